@@ -1,11 +1,11 @@
-"""A job has a delay of 15 s, and its backup is restored 8 s later. It must start about 15 s after it was submitted."""
+"""A job has a delay of 30 s, and its backup is restored 8 s later. It must start about 30 s after it was submitted."""
 
 import time
 
 from ..rig import Cluster, expect, gavel, need, now, until
 
-CORES, SECONDS = 1, 25
-DELAY_S, AGE_S = 15, 8
+CORES, SECONDS = 1, 35
+DELAY_S, AGE_S = 30, 8
 
 
 def test():
@@ -17,6 +17,7 @@ def test():
 
     cluster = Cluster(1, backup=["backup", "--rerun-jobs"])
     cluster.echo_worker()
+    cluster.reopen()
     until("the job to run", lambda: cluster.replicas[0].job("delayed")["state"] == "succeeded")
     late_s = now() - began - DELAY_S
     need(late_s >= 0, "the job started early")

@@ -7,16 +7,16 @@ from pathlib import Path
 
 from ..rig import Cluster, expect, gavel, need, timed_key, until, within
 
-CORES, SECONDS = 1, 5
+CORES, SECONDS = 1, 35
 
 
 def serve(cluster):
     cluster.participant("worker", "worker", "--", "sh", "-c", 'echo "$GAVEL_JOB_KEY" >>effects')
-    cluster.replicas[0].save(f"first-in-{cluster.id}", wait="finished")
+    gavel("job", "submit", "--wait", "finished", "--retry-for", "30s", *cluster.reach())
     return cluster.replicas[0]
 
 
-def test():
+def test(reopen=False):
     with Cluster(1) as cluster:
         node = serve(cluster)
         gavel("cluster", "backup", "backup", *cluster.reach())
@@ -24,7 +24,10 @@ def test():
         for key in keys:
             node.save(key, wait="finished", at_most_once=True)
 
-    node = serve(Cluster(1, backup=["backup"]))
+    cluster = Cluster(1, backup=["backup"])
+    node = serve(cluster)
+    if reopen:
+        cluster.reopen()
     for key in keys:
         until("an answer", lambda key=key: 0 < node.submit(key, wait="finished", at_most_once=True)[0] < 500)
     effects = Path("effects")

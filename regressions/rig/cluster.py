@@ -8,6 +8,7 @@ import shutil
 import signal
 import socket
 import ssl
+import time
 from pathlib import Path
 
 from promises.wire.exchange import Exchange
@@ -159,7 +160,11 @@ class Cluster:
     def _restore(self, arguments):
         first = self.replicas[0]
         place = ["--data", first.data, "--witness", first.witness, "--name", first.name, "--peers", self.peers]
+        place += ["--now", time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())]
         self.id = json.loads(gavel("cluster", "restore", *arguments, *place, "--json").stdout)["cluster"]
+
+    def reopen(self):
+        gavel("cluster", "reopen", *self.reach())
 
     def __enter__(self):
         return self

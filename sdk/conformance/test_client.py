@@ -94,8 +94,10 @@ def test_errors_are_typed_and_none_breaks_the_stream(sdk: Sdk, proxy: Proxy, nam
     for size in 2 << 20, 5 << 20:
         assert failure(client.call("enqueue", queue=name, payload="x" * size)) == ("too_large", "refused")
     assert failure(client.call("get_transaction", key=name)) == ("not_found", "other")
-    from_2020 = "016f5e66-e800-7000-8000-000000000000"
-    assert failure(client.call("enqueue", key=from_2020, queue=name, payload=1)) == ("key_expired", "other")
+    a_day_ago = f"{int((time.time() - 86_400) * 1000):012x}"
+    old = f"{a_day_ago[:8]}-{a_day_ago[8:]}-7000-8000-000000000000"
+    until("the key is too old", lambda: client.call("get_job", key=old)["code"] == "key_expired")
+    assert failure(client.call("enqueue", key=old, queue=name, payload=1)) == ("key_expired", "other")
     assert len(proxy.streams) == streams
 
 

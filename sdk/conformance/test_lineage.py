@@ -84,6 +84,12 @@ def test_an_unanswered_key_does_not_run_again_after_a_restore(
     assert outcomes({sdk: enqueue(sdk, "given-up") for sdk in clients}) == all_say("outcome_unknown")
     assert outcomes({sdk: enqueue(sdk, "refused") for sdk in clients}) == all_say("forbidden")
     until_withheld("job", "-after")
+    unanswered_own_keys = {
+        sdk: client.send("enqueue", queue=f"own-{sdk}", payload=1, deadline_ms=FOR_EVER_MS)
+        for sdk, client in clients.items()
+    }
+    queues = {f"own-{sdk}" for sdk in clients}
+    until("all are answered", lambda: queues <= {reply.job.queue for reply in proxy.received("job")})
     until_withheld("transaction", "")
 
     cluster.restore(tmp_path / "backup")
@@ -93,6 +99,14 @@ def test_an_unanswered_key_does_not_run_again_after_a_restore(
     for stream in list(proxy.streams):
         stream.cut()
 
+    assert outcomes({sdk: enqueue(sdk, "new") for sdk in clients}) == all_say("key_expired")
+    own_keys = {sdk: client.send("enqueue", queue="q", payload=1) for sdk, client in clients.items()}
+    assert outcomes(own_keys) == all_say("waiting")
+    work = {"parts": [{"shard": "shard-0", "payload": {"item": "own", "add": 1}}], "jobs": [{"queue": "q", "payload": 1}]}
+    assert outcomes({sdk: client.send("transact", **work) for sdk, client in clients.items()}) == all_say("committed")
+    assert outcomes(unanswered_own_keys) == all_say("key_expired")
+
+    cluster.command("reopen")
     assert outcomes(jobs) == outcomes(transactions) == all_say("key_expired")
     assert outcomes({sdk: enqueue(sdk, "given-up") for sdk in clients}) == all_say("key_expired")
     reads = {sdk: client.send("get_job", key=f"{sdk}-given-up") for sdk, client in clients.items()}
@@ -101,3 +115,19 @@ def test_an_unanswered_key_does_not_run_again_after_a_restore(
     assert outcomes(in_backup) == all_say("lost")
     for key in ("refused", "new"):
         assert outcomes({sdk: enqueue(sdk, key) for sdk in clients}) == all_say("waiting")
+
+
+def test_a_closed_clusters_refusal_says_nothing_of_an_unanswered_try(sdk: Sdk, proxy: Proxy) -> None:
+    unknown = types.Problem(code=types.CODE_OUTCOME_UNKNOWN)
+    closed = types.Problem(code=types.CODE_KEY_EXPIRED, ends_at_reopen=True)
+    answers = [unknown, closed, closed]
+
+    def answer(stream: Stream, request: pb.Request) -> bool:
+        if request.HasField("submit_job"):
+            stream.inject(pb.Reply(id=request.id, problem=answers.pop(0)))
+        return not request.HasField("submit_job")
+
+    proxy.on_request = answer
+    client = sdk.client()
+    assert client.call("enqueue", key="in-doubt", queue="q", payload=1)["code"] == "outcome_unknown"
+    assert client.call("enqueue", key="first-try", queue="q", payload=1)["code"] == "key_expired"

@@ -1,7 +1,7 @@
 //! Works out the *cluster's time* from the replicas' wall clocks, so that a minority of wrong ones changes nothing.
 //!
 //! It is their median, as in fault-tolerant clock synchronisation (Lamport and Melliar-Smith, 1985). Leaders stamp it
-//! on entries. It decides which keys are too old or too new, and no timeout or lease depends on it.
+//! on entries. It decides which keys expire, and when, and no timeout or lease depends on it.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -44,6 +44,10 @@ impl Clocks {
             *reading = Reading { this_period: offset, last_period: reading.this_period, period_began: uptime };
         }
         reading.this_period = reading.this_period.max(offset);
+    }
+
+    pub(crate) fn has_heard_another(&self) -> bool {
+        !self.peers.is_empty()
     }
 
     pub(crate) fn retain(&mut self, is_member: impl Fn(ReplicaId) -> bool) {

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-pub(crate) use gavel_consensus::tuning::*;
+pub(crate) use crate::consensus::tuning::*;
 
 /// How long a replica must be found slow before it warns gateways off. Metric: `gavel_peer_delay_seconds`.
 pub(crate) const HICCUP: Duration = Duration::from_millis(500);

@@ -146,6 +146,11 @@ impl Admin {
         Ok(self.0.clone().settle(request).await.map(drop)?)
     }
 
+    /// Has a restored cluster take unknown keys again. It gets `recovering` while that would be too soon.
+    pub async fn reopen(&self, request: proto::ReopenRequest) -> Result<ListDoubtsResponse, Problem> {
+        Ok(self.0.clone().reopen(request).await?.into_inner())
+    }
+
     /// Digests of everything the replica holds, to compare with another's. Reads every key.
     pub async fn audit(&self) -> Result<AuditResponse, Problem> {
         Ok(self.0.clone().audit(AuditRequest {}).await?.into_inner())

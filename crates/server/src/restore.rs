@@ -3,15 +3,17 @@
 use std::{
     fs::{self, File},
     io::{self, BufReader},
+    net::{SocketAddr, TcpStream, ToSocketAddrs},
     path::{Path, PathBuf},
     thread,
-    time::Instant,
+    time::Duration,
 };
 
 use anyhow::{Context, ensure};
 use gavel_core::{
-    Epoch, Snapshot,
-    state::{RestorePlan, State},
+    Epoch, Snapshot, UnixMillis,
+    consensus::Member,
+    state::{Restoration, RestorePlan, State},
 };
 use gavel_storage::{
     DataDirectory, Owner,
@@ -23,6 +25,11 @@ use crate::{
     config::{Peer, check_name, default_witness, listed_group},
     machine,
 };
+
+/// Long enough for a first packet that is lost to be sent again.
+const DIAL_WITHIN: Duration = Duration::from_secs(2);
+/// A process that has just been killed keeps its port until its memory has been freed.
+const EXIT_WITHIN: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -46,10 +53,20 @@ pub struct Restore {
     #[arg(long, value_name = "FILE")]
     witness: Option<PathBuf>,
 
-    /// Run the backup's open jobs again if they allow retries, although they may have finished since. Otherwise they
-    /// end as lost, for a person to retry
+    /// Run the backup's open jobs again if they allow retries, although they may have finished since. Otherwise those
+    /// that may have run end as lost, for a person to retry
     #[arg(long)]
     rerun_jobs: bool,
+
+    /// The time, from a clock other than this machine's, such as 2027-01-31T09:30:00Z. The two must be within a minute.
+    /// A group of one needs it, since it has no other clock to compare
+    #[arg(long, value_name = "RFC3339", value_parser = parse_time)]
+    now: Option<UnixMillis>,
+
+    /// Restore although the old replicas' addresses answer. Keep all clients, shards and workers of the old group away
+    /// from the new one
+    #[arg(long)]
+    drill: bool,
 
     /// This machine's clock is right, although the backup's time is later
     #[arg(long)]
@@ -75,6 +92,10 @@ pub struct Contents {
     pub shards: usize,
     pub transactions_in_doubt: usize,
     pub lost_jobs: u64,
+    /// Delayed jobs that wait for the cluster to be reopened.
+    pub held_jobs: usize,
+    #[serde(skip)]
+    replicas: Vec<Member>,
 }
 
 impl Contents {
@@ -90,6 +111,8 @@ impl Contents {
             shards: state.shards().len(),
             transactions_in_doubt: state.doubts().len(),
             lost_jobs: 0,
+            held_jobs: state.restoration().map_or(0, Restoration::held_jobs),
+            replicas: state.members().cloned().collect(),
         }
     }
 }
@@ -104,13 +127,67 @@ pub fn verify_backup(path: &Path) -> anyhow::Result<Contents> {
     read().map(Contents::of).with_context(|| format!("cannot use the backup {}", path.display()))
 }
 
+fn parse_time(text: &str) -> Result<UnixMillis, String> {
+    let time: jiff::Timestamp = text.parse().map_err(|why| format!("{why}; write it like 2027-01-31T09:30:00Z"))?;
+    time.as_millisecond().try_into().map(UnixMillis).map_err(|_| "it is before 1970".into())
+}
+
+/// A replica that is paused or hung greets nobody, and may yet serve again. So it is enough that its port is open.
+fn is_listening(address: &str) -> bool {
+    let answers = |address: &SocketAddr| TcpStream::connect_timeout(address, DIAL_WITHIN).is_ok();
+    let answering = Vec::from_iter(address.to_socket_addrs().into_iter().flatten().filter(answers));
+    if !answering.is_empty() {
+        thread::sleep(EXIT_WITHIN);
+    }
+    answering.iter().any(answers)
+}
+
+/// Two clusters from one history would each run the same keys and jobs.
+fn check_stopped(replicas: &[Member]) -> anyhow::Result<()> {
+    let running: Vec<_> = thread::scope(|scope| {
+        let dials = Vec::from_iter(replicas.iter().map(|replica| scope.spawn(|| is_listening(&replica.address))));
+        let answering = replicas.iter().zip(dials).filter_map(|(replica, dial)| {
+            let is_running = dial.join().expect("dialling does not panic");
+            is_running.then(|| format!("{} at {}", replica.name, replica.address))
+        });
+        answering.collect()
+    });
+    ensure!(
+        running.is_empty(),
+        "the old cluster is still running, and work could be done by both: {}. Stop each for good or, if this is a \
+         drill or something else listens there, give --drill",
+        running.join(", ")
+    );
+    Ok(())
+}
+
 impl Restore {
+    /// How far the operator's time is ahead of this machine's clock. The later is used, since too early a time reuses numbers.
+    fn check_time(&self, replicas: usize) -> anyhow::Result<Duration> {
+        let clock = machine::wall_clock();
+        let Some(stated) = self.now else {
+            ensure!(
+                replicas > 1,
+                "a group of one has no second clock, and under a slow one it would reuse fencing tokens and run jobs \
+                 again; give the time by another clock, as in --now 2027-01-31T09:30:00Z"
+            );
+            return Ok(Duration::ZERO);
+        };
+        ensure!(
+            stated.distance_to(clock) <= Restoration::CLOCK_TOLERANCE,
+            "this machine's clock is {} s {} --now; set the clock, or correct --now",
+            stated.distance_to(clock).as_secs(),
+            if clock < stated { "behind" } else { "ahead of" }
+        );
+        Ok(stated.since(clock))
+    }
+
     pub fn run(self) -> anyhow::Result<Contents> {
-        let began = Instant::now();
         let (first, listed) = listed_group(&self.name, &self.peers)?;
         ensure!(listed.members.len() <= 7, "--peers lists {} replicas; list 7 at most", listed.members.len());
+        let slow_by = self.check_time(listed.members.len())?;
         let verified = verify_backup(&self.backup)?;
-        let now = machine::wall_clock();
+        let now = machine::wall_clock() + slow_by;
         ensure!(
             now.0 >= verified.time_ms || self.trust_clock,
             "this machine's clock is {} s behind the backup's time; set it or, if it is right and the lost cluster's \
@@ -120,6 +197,9 @@ impl Restore {
         let is_empty =
             fs::read_dir(&self.data).map_or(true, |entries| entries.flatten().all(|it| it.file_name() == "lost+found"));
         ensure!(is_empty, "{} is not empty; move what it holds aside, or choose another", self.data.display());
+        if !self.drill {
+            check_stopped(&verified.replicas)?;
+        }
 
         let witness = self.witness.unwrap_or_else(|| default_witness(&verified.cluster, &self.name));
         let directory =
@@ -128,13 +208,17 @@ impl Restore {
         let Backup { label, snapshot: Snapshot { image, .. }, keys: count } =
             backup::read(open(&self.backup)?, |records| keys.store(records))?;
 
-        // The lost cluster had ended when this began. Until the directory is formatted, no replica can start on it.
-        thread::sleep(image.wait_before_restore().saturating_sub(began.elapsed()));
-
         let others = listed.members.into_iter().filter(|member| member.id != first.id).collect();
         let (rerun_jobs, epoch_above) = (self.rerun_jobs, self.epoch_above.map(Epoch));
-        let plan =
-            RestorePlan { now: machine::wall_clock(), first, others, horizon: label.horizon, rerun_jobs, epoch_above };
+        let plan = RestorePlan {
+            now: machine::wall_clock() + slow_by,
+            is_time_checked: self.now.is_some(),
+            first,
+            others,
+            horizon: label.horizon,
+            rerun_jobs,
+            epoch_above,
+        };
         let (snapshot, lost) = image.restore_from_backup(plan);
         keys.store(&lost)?;
         if witness.exists() {

@@ -200,7 +200,13 @@ mod tests {
     fn answers(count: u64, bytes: usize) -> Frame {
         let state = JobState::Succeeded(vec![0; bytes].into());
         let status = Status::Job(JobStatus { state, queue: "q".into(), attempts: 1, error: None, retry_of: None });
-        let reply = Reply::Status { key: "k".into(), status, duplicate: false, is_interrupted: false };
+        let reply = Reply::Status {
+            id: gavel_core::KeyId::new(gavel_core::Kind::Job, ""),
+            key: "k".into(),
+            status,
+            duplicate: false,
+            is_interrupted: false,
+        };
         Frame { items: (0..count).map(|id| (id, reply.clone())).collect(), ..Frame::default() }
     }
 

@@ -99,7 +99,7 @@ fn frame() -> impl Strategy<Value = Vec<u8>> {
 
 /// What a handler with an empty disk would send to the log, if anything.
 fn command(request: handler::Request) -> Option<Command> {
-    let check = KeyCheck { through: Index(0), taken_job: None };
+    let check = KeyCheck { origin: Default::default(), through: Index(0), taken_job: None };
     match request {
         handler::Request::Call(call) => Some(match call.action {
             Action::Begin(transaction) => Command::Begin(*transaction, check),

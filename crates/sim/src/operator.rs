@@ -1,4 +1,5 @@
-//! A careful operator, who reads the shards' own data to settle the transactions that a restore has left in doubt.
+//! A careful operator, who reads the shards' own data to settle the transactions that a restore has left in doubt,
+//! and reopens the cluster only when no key from after the backup will be sent again.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -7,14 +8,23 @@ use gavel_core::{
     state::{Doubt, Evidence, Order},
 };
 
-use crate::{clock::ms, env::Event, world::World};
+use crate::{
+    clock::{ms, true_wall},
+    env::Event,
+    party::{Party, Role},
+    world::World,
+};
 
 const REVIEW_EVERY: Duration = ms(100);
+/// Long enough for whatever is still in the network to land.
+const QUIET_FOR: Duration = ms(500);
 
 #[derive(Default)]
 pub(crate) struct Operator {
     /// Whether each doubt since the latest restore is to commit. An order can be lost, and is then given again.
     verdicts: BTreeMap<Key, bool>,
+    /// Since when no client has had anything left to send, with every replica serving.
+    quiet_since: Option<Duration>,
 }
 
 impl World {
@@ -22,6 +32,9 @@ impl World {
         self.env.schedule(self.env.now + REVIEW_EVERY, Event::ReviewDoubts);
         let serving: Vec<_> = (0..self.machines.len()).filter(|&machine| self.is_serving(machine)).collect();
         let Some(machine) = self.env.random.choice(serving) else { return };
+        if self.env.referee.log.model.is_closed() && self.is_safe_to_reopen() && self.env.chance(0.3) {
+            self.order_reopening(machine);
+        }
         if (0..self.env.profile.shards).any(|party| self.parties[party].shard().is_on_old_disk()) {
             return;
         }
@@ -33,6 +46,30 @@ impl World {
             let earlier = self.operator.verdicts.get(&doubt.key).copied();
             let Some(commit) = earlier.or_else(|| self.reach_verdict(&doubt)) else { continue };
             self.give_order(machine, Order::Settle { key: doubt.key, commit, despite_silent_shards: false });
+        }
+    }
+
+    fn is_safe_to_reopen(&mut self) -> bool {
+        let has_ideas = |party: &Party| matches!(&party.role, Role::Client(client) if client.next_idea_at.is_some());
+        let is_quiet = self.parties.iter().all(|party| party.is_done() && !has_ideas(party))
+            && (0..self.machines.len()).all(|machine| self.is_serving(machine));
+        let since = is_quiet.then(|| self.operator.quiet_since.unwrap_or(self.env.now));
+        self.operator.quiet_since = since;
+        !self.env.referee.restores.resends_everything || since.is_some_and(|since| self.env.now >= since + QUIET_FOR)
+    }
+
+    fn order_reopening(&mut self, machine: usize) {
+        self.env.referee.restores.may_reopen = true;
+        self.give_order(machine, Order::Reopen(Some(true_wall(self.env.now))));
+    }
+
+    /// Does what `gavel cluster reopen` does.
+    pub fn reopen(&mut self) {
+        let deadline = self.env.now + ms(40_000);
+        while self.env.referee.log.model.is_closed() {
+            assert!(self.env.now < deadline, "the cluster must reopen");
+            self.order_reopening(self.restored_first.expect("it has been restored"));
+            self.run(ms(5));
         }
     }
 

@@ -17,10 +17,11 @@ use crate::{
 
 /// How long a seed waits for a replica that can give a backup, before it does without.
 const BACKUP_WITHIN: Duration = ms(2000);
+/// No restore is quicker than this.
+const LEAST_OUTAGE: Duration = ms(10);
 
 struct Backup {
     encoded_snapshot: Vec<u8>,
-    wait_before_restore: Duration,
     /// The finished keys on the replica's disk.
     records: Vec<(KeyId, Record)>,
     /// The keys that the referee knows to have finished by the snapshot's entry.
@@ -40,9 +41,10 @@ impl World {
             let Some(backup) = &latest else { return };
             self.run_up_to_a_moment();
             self.lose_cluster();
-            let outage = backup.wait_before_restore + self.env.up_to(ms(500));
+            let outage = LEAST_OUTAGE + self.env.up_to(ms(500));
             self.run(outage);
             let slow_by = if self.env.random.bool() { self.env.up_to(ms(5000)) } else { Duration::ZERO };
+            self.env.referee.restores.resends_everything = self.env.chance(0.4);
             self.restore(backup, slow_by);
         }
     }
@@ -52,7 +54,7 @@ impl World {
         let backup = self.back_up(0).expect("a calm replica gives a backup");
         meanwhile(self);
         self.lose_cluster();
-        self.run(backup.wait_before_restore);
+        self.run(LEAST_OUTAGE);
         self.restore(&backup, slow_by);
     }
 
@@ -61,7 +63,7 @@ impl World {
         let backup = self.back_up(0).expect("a calm replica gives a backup");
         for slow_by in [Duration::ZERO, slow_by] {
             self.lose_cluster();
-            self.run(backup.wait_before_restore);
+            self.run(LEAST_OUTAGE);
             self.restore(&backup, slow_by);
             self.run(ms(4000));
         }
@@ -104,7 +106,6 @@ impl World {
         let mut expected = self.env.referee.log.finished.clone();
         expected.retain(|_, record| record.finished_at <= state.applied());
         Some(Backup {
-            wait_before_restore: state.image().wait_before_restore(),
             encoded_snapshot: snapshot::encode(&Snapshot { term: state.epoch(), image: state.image() }),
             records: self.machines[machine].storage.finished_between(Index(0), state.applied()),
             expected,
@@ -130,13 +131,17 @@ impl World {
 
     fn restore(&mut self, backup: &Backup, slow_by: Duration) {
         let right_clock = true_wall(self.env.now).0;
-        let now = UnixMillis(right_clock - slow_by.as_millis() as u64);
+        let machines_clock = right_clock - slow_by.as_millis() as u64;
+        // The command demands the operator's time for a group of one, and goes by the later.
+        let is_time_checked = self.env.profile.replicas == 1 || self.env.chance(0.3);
+        let now = UnixMillis(if is_time_checked { right_clock } else { machines_clock });
         let Snapshot { image, .. } = snapshot::decode(&backup.encoded_snapshot).expect("a backup is readable");
         let replicas = self.env.profile.replicas;
         let first = self.env.random.usize(..replicas);
         let others: Vec<_> = (0..replicas).filter(|&machine| machine != first).collect();
         let plan = RestorePlan {
             now,
+            is_time_checked,
             first: group::member(first),
             others: others.iter().copied().map(group::member).collect(),
             horizon: image.horizon(),
@@ -154,7 +159,7 @@ impl World {
 
         self.machines[first] = Machine::restored(first, &snapshot, [&backup.records[..], &lost_jobs].concat());
         self.machines[first].lists_only_itself = self.env.random.bool();
-        self.machines[first].wall_error_ms = -(right_clock - now.0).cast_signed();
+        self.machines[first].wall_error_ms = -(right_clock - machines_clock).cast_signed();
         self.restored_first = Some(first);
         self.machines[first].start(&mut self.env);
         for machine in others {
@@ -164,7 +169,7 @@ impl World {
         }
     }
 
-    /// Clients hear no more from the lost cluster, and do not resend the keys that would run again.
+    /// Clients hear no more from the lost cluster, and most do not resend the keys that would run again once it is reopened.
     fn drop_lost_requests(&mut self) {
         // A gateway may still hold such a request, and would pass it on.
         for gateway in &mut self.gateways {
@@ -186,10 +191,8 @@ impl World {
         match *fault {
             // A shard that has gone back to a time after the backup is not noticed.
             Fault::GiveShardOldDisk(_) => self.awaits_inventories(),
-            // Until a restored cluster has fixed its cut-off for keys, its replicas must be able to outvote a wrong clock.
-            Fault::SetClockError(_, error)
-                if error != 0 && self.env.referee.log.model.is_restore_cut_off_provisional() =>
-            {
+            // Until a restored cluster has been reopened, its replicas must be able to outvote a wrong clock.
+            Fault::SetClockError(_, error) if error != 0 && self.env.referee.log.model.is_closed() => {
                 let is_another_wrong = self.machines.iter().any(|machine| machine.wall_error_ms != 0);
                 is_another_wrong || self.env.profile.replicas < 3
             }

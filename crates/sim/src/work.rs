@@ -17,6 +17,8 @@ pub(crate) const LONG_VOTE: &str = " long-vote";
 pub(crate) const SLOW: &str = " slow";
 /// In a job's payload, this makes the first attempt fail with the longest error that a job may have.
 pub(crate) const LONG_ERROR: &str = " long-error";
+/// A hash that looks like a key from the past seems at least this old.
+pub(crate) const HASHED_KEYS_AGE: Duration = Duration::from_secs(20 * 365 * 86_400);
 
 /// One body sent under one key. Transactions' keys and jobs' keys never coincide here.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -81,6 +83,28 @@ impl Order {
             Self::Read(kind, _) => *kind,
         };
         KeyId::new(kind, self.key())
+    }
+
+    /// Whether an undecided transaction can hold its job's key, or its attempt.
+    pub(crate) fn may_conflict(&self) -> bool {
+        match self {
+            Self::Transaction(spec, _) => !spec.jobs.is_empty() || spec.completes.is_some(),
+            _ => self.key().contains(".job-"),
+        }
+    }
+
+    /// The same request, with any UUID that is its key in upper case.
+    pub(crate) fn in_upper_case(mut self) -> Self {
+        let keys = match &mut self {
+            Self::Transaction(spec, _) => {
+                Vec::from_iter(spec.jobs.iter_mut().map(|job| &mut job.key).chain([&mut spec.key]))
+            }
+            Self::Job(JobSpec { key, .. }, _) | Self::Read(_, key) | Self::Cancel(key) => vec![key],
+        };
+        for key in keys.into_iter().filter(|key| key.as_bytes().get(8) == Some(&b'-')) {
+            key[..36].make_ascii_uppercase();
+        }
+        self
     }
 
     /// Which body it submits, if any.

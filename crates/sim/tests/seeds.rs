@@ -87,6 +87,15 @@ fn restoring_a_backup_breaks_none() {
         run_seeds(RESTORING_SEEDS..RESTORING_SEEDS + 1200, || {}).unwrap_or_else(|failure| panic!("{failure:?}"));
     for what in [
         "acts for lost clusters",
+        "attempts completed while closed",
+        "clusters reopened",
+        "delayed jobs kept by restores",
+        "delayed jobs started after restores",
+        "keys found in another case",
+        "keys refused while closed",
+        "keys taken that are dated ahead",
+        "keys taken that are dated long ago",
+        "new keys taken while closed",
         "bare majorities healed",
         "big inventories",
         "doubts aborted by the operator",

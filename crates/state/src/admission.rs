@@ -28,7 +28,7 @@ impl State {
         transaction.jobs.iter().try_for_each(|job| self.check_queue(&job.spec, completed.is_some()))
     }
 
-    fn check_restored(&self) -> Result<(), Refusal> {
+    pub(super) fn check_restored(&self) -> Result<(), Refusal> {
         let detail = "the cluster has been restored, and waits for its other replicas; start them on empty directories";
         if self.is_regrowing() { Err(Refusal::new(Code::Recovering, detail)) } else { Ok(()) }
     }

@@ -145,6 +145,8 @@ pub enum Order {
         commit: bool,
         despite_silent_shards: bool,
     },
+    /// Has a restored cluster take unknown keys again. With the operator's own time, if that is to be compared.
+    Reopen(Option<UnixMillis>),
 }
 
 /// A handler's word on what its disk held, which spares every replica from reading its own while it applies.
@@ -154,6 +156,18 @@ pub struct KeyCheck {
     pub through: Index,
     /// The position of one of the transaction's jobs whose key was.
     pub taken_job: Option<usize>,
+    pub origin: KeyOrigin,
+}
+
+/// What a caller knows of its key's past, which matters after a restore.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum KeyOrigin {
+    #[default]
+    Unknown,
+    /// It was made for this call, and no other lineage can have taken it.
+    New,
+    /// It was first sent to another lineage.
+    OtherLineage,
 }
 
 /// A shard's place in the order of joining.

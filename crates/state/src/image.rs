@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use gavel_types::{ClusterSettings, Epoch, Name, Outline, Position, Roster, Token, UnixMillis};
+use gavel_types::{Epoch, Name, Outline, Position, Roster, Token, UnixMillis};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -57,10 +57,6 @@ impl Image {
             roster: self.roster(),
             admitted: &self.head.admitted,
         }
-    }
-
-    pub(super) fn settings(&self) -> ClusterSettings {
-        self.head.settings
     }
 
     pub fn horizon(&self) -> UnixMillis {

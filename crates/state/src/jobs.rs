@@ -15,6 +15,7 @@ use super::{
     deadline::Deadline,
     key_bytes,
     key_index::KeyIndex,
+    keys,
     table::{Slot, Table},
 };
 
@@ -200,8 +201,11 @@ impl Jobs {
 
 impl State {
     pub(super) fn enqueue(&mut self, job: Keyed<JobSpec>, check: KeyCheck) -> Verdict {
-        if let Err(why) = self.check_free(job.id, check.through) {
-            return why.verdict(&job);
+        // A stored job can be retried under a key that is made from its own, whatever that begins with.
+        let is_stored = job.spec.retry_of.as_ref().is_some_and(|original| job.key.starts_with(original.as_str()));
+        let is_free = self.check_free(&job, check.through, check.origin);
+        if let Err(why) = is_free.and_then(|()| if is_stored { Ok(()) } else { keys::check_form(&job.key) }) {
+            return why.into();
         }
         if let Err(refusal) = self.admit_job(&job.spec) {
             return Verdict::Refused(refusal);
@@ -233,13 +237,13 @@ impl State {
         self.lose_job(slot);
     }
 
-    fn lose_job(&mut self, slot: Slot) {
+    pub(super) fn lose_job(&mut self, slot: Slot) {
         let error = SmolStr::new_static("the cluster was restored from a backup, and this may have run since");
         let submission = self.jobs.rows[slot].for_the_record();
         self.finish_job(slot, JobState::Lost(submission), Some(error));
     }
 
-    /// After a restore, any job may have run. Only clocks could show that a delay had not ended, and they may be wrong.
+    /// After a restore, any job may have run, unless its delay has yet to end.
     pub(super) fn lose_open_jobs(&mut self, rerun: bool) {
         for slot in self.jobs.rows.slots_by(|job| job.serial) {
             let job = &self.jobs.rows[slot];
@@ -247,8 +251,11 @@ impl State {
             let made = job.attempts.saturating_add(u32::from(!matches!(job.phase, Phase::Running(_))));
             let may_rerun =
                 rerun && matches!(job.submission.spec.retries, Retries::UpTo { attempts, .. } if made < attempts);
-            match job.phase {
-                Phase::Delayed { .. } | Phase::Ready if may_rerun => {}
+            if self.hold_if_not_due(slot, may_rerun) {
+                continue;
+            }
+            match self.jobs.rows[slot].phase {
+                Phase::Ready if may_rerun => {}
                 Phase::Running(Attempt { pin: None, .. }) if may_rerun => self.set_phase(slot, Phase::Ready),
                 _ => self.lose_job(slot),
             }
@@ -299,7 +306,7 @@ impl State {
         self.enter_phase(slot);
     }
 
-    fn set_phase(&mut self, slot: Slot, phase: Phase) {
+    pub(super) fn set_phase(&mut self, slot: Slot, phase: Phase) {
         self.change_job(slot, |job| job.phase = phase);
     }
 

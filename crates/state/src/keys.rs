@@ -2,13 +2,16 @@
 //!
 //! The handler has looked on its disk as of some entry. What finished after that entry is among the recent keys here;
 //! if the entry is too old for them to cover, the handler is asked to look again.
+//!
+//! A key that is on no record may have been used all the same: it may have expired, or have been lost in a restore.
+//! A key that is dated ahead is kept for good, so its time never shows that it is absent, even once that time has come.
 
-use std::{mem, sync::Arc, time::Duration};
+use std::{mem, sync::Arc};
 
-use gavel_types::{ClientKeyedSet, Code, Index, KeyId, Keyed, Refusal, UnixMillis};
+use gavel_types::{ClientKeyedSet, Code, Index, KeyId, Keyed, LogTime, Refusal, Spelling, UnixMillis, names_a_group};
 use serde::{Deserialize, Serialize};
 
-use super::{State, Verdict};
+use super::{Head, KeyOrigin, State, Verdict};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct KeyRows {
@@ -31,12 +34,8 @@ pub(super) struct Keys {
 /// Why a key cannot be used for new work.
 pub(super) enum NotFree {
     OnRecord,
-    /// An undecided transaction will enqueue a job with it, or release it.
-    Reserved,
-    Expired,
-    /// Its time is ahead of the cluster's by this much.
-    Ahead(Duration),
     Unchecked,
+    Refused(Refusal),
 }
 
 impl Keys {
@@ -58,64 +57,122 @@ impl Keys {
     }
 }
 
+impl Head {
+    /// When the log began, by the clocks as they are now. It is late by any time for which every replica was down.
+    pub(super) fn birth(&self) -> UnixMillis {
+        self.wall.saturating_sub(self.time.since(LogTime(0)))
+    }
+
+    /// Works out what format 4 did not record about its keys.
+    pub(super) fn import_keys(&mut self) {
+        // It refused any key that was dated further ahead.
+        self.imported_through = (self.counters.operations > 0).then_some(self.wall + self.settings.key_lead);
+        self.retention.infer_timed_from(self.time.since(LogTime(0)));
+    }
+}
+
 impl State {
     /// Records that expire before this time may be forgotten.
     pub fn horizon(&self) -> UnixMillis {
         self.head.retention.horizon()
     }
 
-    pub(super) fn check_free(&self, id: KeyId, checked_through: Index) -> Result<(), NotFree> {
+    pub(super) fn check_free<T>(&self, work: &Keyed<T>, through: Index, origin: KeyOrigin) -> Result<(), NotFree> {
+        let Keyed { ref key, id, .. } = *work;
         if self.open(id).is_some() || self.keys.newer.contains(&id) || self.keys.older.contains(&id) {
             Err(NotFree::OnRecord)
-        } else if checked_through < self.keys.rows.covers_after {
+        } else if through < self.keys.rows.covers_after {
             Err(NotFree::Unchecked)
-        } else if self.transactions.reserves(id) {
-            Err(NotFree::Reserved)
-        } else if self.is_beyond_recall(id) {
-            Err(NotFree::Expired)
+        } else if self.is_reserved(id) {
+            let detail = format!("job key {key:?} is held by a transaction that is not decided yet; try again shortly");
+            Err(NotFree::Refused(Refusal::new(Code::Conflict, detail)))
         } else {
-            // A restore could not tell such a key from one that was made after it.
-            let lead = Duration::from_millis(id.time().map_or(0, |made| made.0.saturating_sub(self.wall().0)));
-            if lead > self.head.settings.key_lead { Err(NotFree::Ahead(lead)) } else { Ok(()) }
+            self.check_unused(id, key, origin).map_err(NotFree::Refused)
         }
     }
 
-    /// Whether a key that is not on record may have been used all the same.
-    pub fn is_beyond_recall(&self, id: KeyId) -> bool {
-        let oldest = self.head.retention.oldest_key().max(self.restore_cut_off().unwrap_or_default());
-        id.time().is_some_and(|made| made < oldest)
-            || self.restoration().is_some_and(|restoration| restoration.verdicts.contains_key(&id))
+    /// Whether an undecided transaction will enqueue a job with this id, or release it.
+    pub fn is_reserved(&self, id: KeyId) -> bool {
+        self.transactions.reserves(id)
+    }
+
+    /// Fails if a key that is not on record may have been used all the same.
+    pub fn check_unused(&self, id: KeyId, key: &str, origin: KeyOrigin) -> Result<(), Refusal> {
+        let made = id.time().filter(|&made| made >= self.timed_from());
+        // Even a new key is refused here, since this may be a late copy of a request that has run and been forgotten.
+        if made.is_some_and(|made| made < self.head.retention.oldest_key()) {
+            return Err(Refusal::key_expired(key));
+        } else if origin == KeyOrigin::OtherLineage {
+            return Err(Refusal::key_of_another_lineage(key));
+        }
+
+        let Some(restoration) = self.restoration() else { return Ok(()) };
+        if restoration.has_doubted(id.kind(), key) {
+            return Err(Refusal::key_of_another_lineage(key));
+        } else if origin == KeyOrigin::New {
+            return Ok(());
+        }
+        let cut_off = restoration.cut_off().ok_or_else(|| Refusal::closed(key))?;
+        if made.is_some_and(|made| made < cut_off) { Err(Refusal::key_expired(key)) } else { Ok(()) }
+    }
+
+    /// A key that is dated before this is taken for one with no time.
+    pub fn timed_from(&self) -> UnixMillis {
+        self.head.retention.timed_from(self.head.birth(), self.head.settings.key_retention)
+    }
+
+    /// The time in a key, unless it is too early or, as of `now`, too late to be when the key was made.
+    fn credible_time(&self, id: KeyId, now: UnixMillis) -> Option<UnixMillis> {
+        id.time().filter(|made| (self.timed_from()..=now + self.head.settings.key_lead).contains(made))
+    }
+
+    /// The time in a key that was `saved` then, if its record may expire. Any other key is kept for good.
+    pub(super) fn time_if_forgettable(&self, id: KeyId, saved: UnixMillis) -> Option<UnixMillis> {
+        // Only from a fixed point on is a forgotten key sure to be refused.
+        self.credible_time(id, saved).filter(|_| self.head.retention.is_timed_from_fixed())
     }
 
     /// A timed key that is accepted shows that a client's clock agrees with the cluster's. Nothing is fixed by the
     /// cluster's time before then, so even a lone replica can have a wrong clock put right.
     pub(super) fn note_accepted(&mut self, id: KeyId) {
-        if let Some(made) = id.time() {
+        if let Some(made) = self.credible_time(id, self.wall()) {
+            self.head.retention.fix_timed_from(self.timed_from());
             self.head.retention.confirm(made.min(self.head.wall), self.head.settings.key_retention);
-            self.fix_restore_cut_off();
         }
+    }
+
+    pub fn has_imported_keys(&self) -> bool {
+        self.head.imported_through.is_some()
+    }
+
+    /// The ids under which format 4 may have stored a key, in order of preference. Empty if it can only have its own `id`.
+    pub fn imported_ids(&self, id: KeyId, key: &str) -> Vec<KeyId> {
+        let Some(through) = self.head.imported_through else { return Vec::new() };
+        // This spares the SDKs' own keys a second look-up. A key as it was written is looked for whatever its time.
+        let is_later = id.time().is_some_and(|made| made > through) && Spelling::Standard.of(key) == key;
+        if is_later || Spelling::Lower.of(key) == Spelling::Upper.of(key) {
+            return Vec::new();
+        }
+        KeyId::of_each_spelling(id.kind(), key)
     }
 }
 
-impl NotFree {
-    pub(super) fn verdict<T>(self, submission: &Keyed<T>) -> Verdict {
-        let key = &submission.key;
-        match self {
-            Self::OnRecord => Verdict::Duplicate,
-            Self::Unchecked => Verdict::CheckAgain,
-            Self::Expired => Verdict::Refused(Refusal::key_expired(key)),
-            Self::Ahead(lead) => Verdict::Refused(Refusal::new(
-                Code::Conflict,
-                format!(
-                    "the time in key {key:?} is {} s ahead of the cluster's; set the clock of the machine that made \
-                     it or, if that is right, the replicas' clocks",
-                    lead.as_secs()
-                ),
-            )),
-            Self::Reserved => Verdict::Refused(Refusal::new(
-                Code::Conflict,
-                format!("job key {key:?} is held by a transaction that is not decided yet; try again shortly"),
-            )),
+/// Refuses a key for new work if it is among those that are set aside.
+pub(super) fn check_form(key: &str) -> Result<(), NotFree> {
+    if !names_a_group(key) {
+        return Ok(());
+    }
+    let detail =
+        format!("key {key:?} begins with a number between two `~`, and such keys are reserved; choose another");
+    Err(NotFree::Refused(Refusal::new(Code::Invalid, detail)))
+}
+
+impl From<NotFree> for Verdict {
+    fn from(why: NotFree) -> Self {
+        match why {
+            NotFree::OnRecord => Self::Duplicate,
+            NotFree::Unchecked => Self::CheckAgain,
+            NotFree::Refused(refusal) => Self::Refused(refusal),
         }
     }
 }

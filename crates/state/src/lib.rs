@@ -82,6 +82,9 @@ struct Head {
     wall: UnixMillis,
     settings: ClusterSettings,
     retention: retention::Retention,
+    /// If it has keys from format 4: no time in any of them is later than this.
+    #[serde(default)]
+    imported_through: Option<UnixMillis>,
     outages: deadline::Outages,
     admitted: Generations,
     roster: Option<Roster>,
@@ -225,10 +228,11 @@ impl State {
     /// Hands a finished transaction or job over to the disk.
     fn finish(&mut self, id: KeyId, fingerprint: Fingerprint, status: Status, saved: Saved, underway: UnixMillis) {
         let finished_at = self.head.applied.index;
+        let made = self.time_if_forgettable(id, saved.at);
         let Head { retention, time, wall, settings, .. } = &mut self.head;
         // A lost job's record is the only sign that its effect is unknown, and nothing says when a person has seen it.
         let is_lost = matches!(&status, Status::Job(JobStatus { state: JobState::Lost(_), .. }));
-        let made = id.time().filter(|_| !is_lost);
+        let made = made.filter(|_| !is_lost);
         let expires = made.map(|made| retention.note_finish(made, *time, *wall, settings.key_retention));
         let times = Times { saved_in: saved.epoch, saved: saved.at, underway, finished: self.head.wall }.pack(expires);
         self.keys.note_finished(id, finished_at, self.head.settings.recent_keys);

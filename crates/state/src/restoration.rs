@@ -5,12 +5,16 @@
 //! it may have issued is skipped. Each shard says what it still holds before it is sent anything.
 //!
 //! The restoring machine cannot tell whether its clock is right. So which epochs, keys and tokens the lost cluster may have used
-//! is decided later, by the time on which the new replicas agree.
+//! is decided later, by the time on which the new replicas agree. A group of one has the operator's word instead.
+
+mod reopening;
 
 use std::{sync::Arc, time::Duration};
 
-use gavel_types::{Epoch, KeyId, Lineage, LogTime, Member, Record, ReplicaId, Roster, SessionId, Token, UnixMillis};
-use rpds::RedBlackTreeMapSync;
+use gavel_types::{
+    Epoch, KeyId, Kind, Lineage, LogTime, Member, Record, ReplicaId, Roster, SessionId, Token, UnixMillis,
+};
+use rpds::{RedBlackTreeMapSync, RedBlackTreeSetSync};
 use serde::{Deserialize, Serialize};
 
 use super::{Head, Image, State, Wish};
@@ -24,6 +28,8 @@ const EPOCH_GAP: u64 = 1 << 32;
 #[derive(Clone, Debug)]
 pub struct RestorePlan {
     pub now: UnixMillis,
+    /// The operator has stated the time, and the machine's clock agrees.
+    pub is_time_checked: bool,
     /// It is the only voter at first.
     pub first: Member,
     /// They join by themselves, and no new work is taken until they have.
@@ -47,8 +53,18 @@ pub struct Restoration {
     newcomers: Vec<ReplicaId>,
     /// The log's time at the restore.
     resumed: LogTime,
-    /// The cluster's time at `resumed`, once a client's clock has agreed with the cluster's.
-    resumed_wall: Option<UnixMillis>,
+    /// As in the plan.
+    #[serde(default)]
+    is_time_checked: bool,
+    /// The lost cluster had ended by then. It is `time`, unless the new replicas' clocks throw doubt on that.
+    #[serde(default)]
+    lost_by: UnixMillis,
+    /// Set by reopening. Format 4 had it under its other name, and set it at the first timed key.
+    #[serde(alias = "resumed_wall")]
+    cut_off: Option<UnixMillis>,
+    /// The delayed jobs that wait for the reopening, by their places in the order of arrival.
+    #[serde(default)]
+    held: RedBlackTreeMapSync<u64, reopening::HeldJob>,
     /// Its tokens began at a thousand times this, and so did its epochs, roughly.
     numbered_from: u64,
     /// How far the lost cluster's numbers were ahead of its time. It is taken once the new replicas have all joined.
@@ -56,9 +72,22 @@ pub struct Restoration {
     /// Whether each doubt that has been settled commits. One that only shards knew of is here from the start.
     /// The map is persistent, or the first change after each snapshot would copy all of it.
     pub(super) verdicts: RedBlackTreeMapSync<KeyId, Option<bool>>,
+    /// The doubts of which some shard holds parts from two transactions, so that a commit would take effect twice.
+    #[serde(default)]
+    pub(super) held_twice: RedBlackTreeSetSync<KeyId>,
 }
 
 impl Restoration {
+    /// How far an operator's time may be from a machine's, or from the cluster's.
+    pub const CLOCK_TOLERANCE: Duration = Duration::from_secs(60);
+
+    /// Whether a transaction with this key has been in doubt. Verdicts go by a key's exact text, as shards list it.
+    pub(super) fn has_doubted(&self, kind: Kind, key: &str) -> bool {
+        kind == Kind::Transaction
+            && !self.verdicts.is_empty()
+            && KeyId::of_each_spelling(kind, key).iter().any(|id| self.verdicts.contains_key(id))
+    }
+
     pub(super) fn planned_size(&self) -> usize {
         1 + self.newcomers.len()
     }
@@ -69,6 +98,15 @@ impl Restoration {
 }
 
 impl Head {
+    /// Format 4 had no reopening, so a cluster that it restored is open as soon as it has had all its replicas.
+    pub(super) fn import_restoration(&mut self) {
+        let Some(restoration) = self.restoration.as_mut().map(Arc::make_mut) else { return };
+        self.retention.allow_for_earlier_restores(restoration.backup_time, self.settings.key_retention);
+        if restoration.lost_lead.is_none() {
+            restoration.cut_off.get_or_insert(self.wall.saturating_sub(self.time.since(restoration.resumed)));
+        }
+    }
+
     fn awaits_first_epoch(&self) -> bool {
         self.restoration.is_some() && self.roster.as_ref().is_some_and(|it| self.applied.epoch.0 < it.lineage.0)
     }
@@ -80,21 +118,31 @@ impl Image {
         self.head.awaits_first_epoch()
     }
 
-    /// How long must pass between the lost cluster's end and the new one's start. By then the time in every key that
-    /// the lost cluster can have taken is past, although the time of each cluster may be off by the tolerance.
-    pub fn wait_before_restore(&self) -> Duration {
-        self.settings().key_lead + 2 * self.settings().clock_tolerance()
-    }
-
     /// Returns the new cluster's first snapshot, and the records to be stored with it.
     pub fn restore_from_backup(self, plan: RestorePlan) -> (Snapshot, Vec<(KeyId, Record)>) {
         assert!(self.format4.is_none(), "a backup is converted as it is read");
         let mut state = State::restore(self);
         let backup_time = state.head.wall;
+        let birth = state.head.birth();
         let lost_lead = state.lead_of_numbers();
         let term = state.epoch_after_restore(&plan);
         state.head.wall = plan.now;
         state.head.retention.raise_horizon(plan.horizon);
+        state.head.retention.allow_for_lost_keys(birth.min(state.head.birth()), state.head.settings.key_retention);
+        let earlier = state.restoration().cloned().unwrap_or_default();
+        state.head.restoration = Some(Arc::new(Restoration {
+            backup_time,
+            time: plan.now,
+            lost_jobs: 0,
+            newcomers: plan.others.iter().map(|member| member.id).collect(),
+            resumed: state.time(),
+            is_time_checked: plan.is_time_checked,
+            lost_by: plan.now,
+            cut_off: None,
+            numbered_from: term.0,
+            lost_lead: Some(lost_lead),
+            ..earlier
+        }));
 
         state.doubt_open_transactions();
         state.lose_open_jobs(plan.rerun_jobs);
@@ -102,7 +150,6 @@ impl Image {
         state.shards.await_inventories();
         state.head.recovering_shards.clear();
 
-        let newcomers = plan.others.iter().map(|member| member.id).collect();
         // They are members from the start, so that a copy of this first disk calls on them before it counts.
         let alone = Roster { lineage: Lineage(term.0), members: vec![plan.first], removed: Vec::new() };
         let enrol = |roster: Roster, other: &Member| roster.with(Member { votes: false, ..other.clone() });
@@ -113,19 +160,7 @@ impl Image {
         state.head.admitted = Default::default();
 
         let records = std::mem::take(&mut state.out.finished);
-        let verdicts = state.restoration().map(|earlier| earlier.verdicts.clone()).unwrap_or_default();
-        let restoration = Restoration {
-            backup_time,
-            time: plan.now,
-            lost_jobs: records.len() as u64,
-            newcomers,
-            resumed: state.time(),
-            resumed_wall: None,
-            numbered_from: term.0,
-            lost_lead: Some(lost_lead),
-            verdicts,
-        };
-        state.head.restoration = Some(Arc::new(restoration));
+        state.restoration_mut().lost_jobs = records.len() as u64;
         (Snapshot { term, image: state.image() }, records)
     }
 }
@@ -140,8 +175,8 @@ impl State {
         self.restoration().and(self.head.roster.as_ref()).map_or(Lineage(1), |roster| roster.lineage)
     }
 
-    pub(super) fn verdicts_mut(&mut self) -> &mut RedBlackTreeMapSync<KeyId, Option<bool>> {
-        &mut Arc::make_mut(self.head.restoration.as_mut().expect("only a restored cluster has doubts")).verdicts
+    pub(super) fn restoration_mut(&mut self) -> &mut Restoration {
+        Arc::make_mut(self.head.restoration.as_mut().expect("the cluster has been restored"))
     }
 
     /// Whether a restored cluster is still short of the replicas that it was planned with.
@@ -150,27 +185,14 @@ impl State {
         self.restoration().is_some_and(|restoration| restoration.newcomers.iter().any(is_awaited))
     }
 
-    /// The log's time never runs faster than real time, so this is no earlier than the truth.
+    /// When the first replica started. The log's time never runs faster than real time, so this is no earlier than the truth.
     fn resumed_wall(&self, restoration: &Restoration) -> UnixMillis {
-        let elapsed = self.time().since(restoration.resumed).as_millis() as u64;
-        restoration.resumed_wall.unwrap_or(UnixMillis(self.wall().0.saturating_sub(elapsed)))
+        self.wall().saturating_sub(self.time().since(restoration.resumed))
     }
 
-    /// The lost cluster may have taken any key from before this.
-    pub fn restore_cut_off(&self) -> Option<UnixMillis> {
-        self.restoration().map(|restoration| self.resumed_wall(restoration))
-    }
-
-    /// Whether the cut-off still moves with the cluster's time.
-    pub fn is_restore_cut_off_provisional(&self) -> bool {
-        self.restoration().is_some_and(|restoration| restoration.resumed_wall.is_none())
-    }
-
-    pub(super) fn fix_restore_cut_off(&mut self) {
-        if self.is_restore_cut_off_provisional() {
-            let resumed_wall = self.restore_cut_off();
-            Arc::make_mut(self.head.restoration.as_mut().expect("it has a cut-off")).resumed_wall = resumed_wall;
-        }
+    /// Whether its first epoch would be taken from the restoring machine's clock, and nobody has checked that.
+    pub fn needs_second_clock(&self) -> bool {
+        self.awaits_first_epoch() && self.restoration().is_some_and(|restoration| !restoration.is_time_checked)
     }
 
     /// Whether it is as a restore left it.
@@ -196,10 +218,15 @@ impl State {
         if self.is_regrowing() {
             return;
         }
-        let numbered_from = restoration.numbered_from.max(self.resumed_wall(restoration).0 + lead);
+        let started = self.resumed_wall(restoration);
+        let numbered_from = restoration.numbered_from.max(started.0 + lead);
         self.head.counters.token = self.head.counters.token.max(Token(numbered_from * 1000));
-        let restoration = Arc::make_mut(self.head.restoration.as_mut().expect("it has just been read"));
+        let restoration = self.restoration_mut();
         (restoration.numbered_from, restoration.lost_lead) = (numbered_from, None);
+        // A start long after the restore looks just like a restore under a slow clock.
+        if !restoration.is_time_checked {
+            restoration.lost_by = restoration.time.max(started.saturating_sub(Restoration::CLOCK_TOLERANCE));
+        }
     }
 
     /// How many milliseconds a restore has left this cluster's epochs and tokens ahead of its time.

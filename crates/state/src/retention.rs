@@ -9,7 +9,9 @@
 //!
 //! It gains on log time only up to a time that a client's clock has confirmed, so fast replicas cannot take it past new keys.
 //!
-//! Until the first timed key is accepted there is nothing to forget, so the horizon can still be corrected.
+//! Until the first timed key is accepted there is nothing to forget, so the horizon can still be corrected. That key
+//! also fixes the point from which times in keys count. No earlier key can ever have been forgotten, so one that seems
+//! earlier, as a hash may by chance, is taken and kept like a key with no time.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -20,6 +22,8 @@ use serde::{Deserialize, Serialize};
 const INTERVALS: u32 = 1024;
 /// To catch up with the leader's clock, the horizon may gain one part in this many on log time.
 const CATCH_UP_DIVISOR: u32 = 8;
+/// Allows for what a backup cannot show of the lost cluster: slower clocks, a longer retention, or a later horizon.
+const LOST_CLUSTERS_SLACK: Duration = Duration::from_secs(7 * 86_400);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Retention {
@@ -28,6 +32,9 @@ pub(super) struct Retention {
     /// The latest time on which a client's clock has agreed with the cluster's, carried forward by log time. Once there
     /// is one, the horizon never falls again.
     agreed: Option<Duration>,
+    /// Only keys that are dated this or later are ever forgotten. It never moves.
+    #[serde(default)]
+    timed_from: Option<UnixMillis>,
     /// A sliding-window minimum over the expiries of the last retention period: both fields rise from front to back.
     recent: VecDeque<Finish>,
 }
@@ -56,6 +63,37 @@ impl Retention {
     /// The time before which unknown keys are refused.
     pub(super) fn oldest_key(&self) -> UnixMillis {
         in_millis(self.horizon.unwrap_or_default())
+    }
+
+    /// The earliest time in a key that counts: that of the oldest key that the cluster could have taken at its `birth`.
+    pub(super) fn timed_from(&self, birth: UnixMillis, period: Duration) -> UnixMillis {
+        self.timed_from.unwrap_or(birth.saturating_sub(period))
+    }
+
+    pub(super) fn fix_timed_from(&mut self, time: UnixMillis) {
+        self.timed_from.get_or_insert(time);
+    }
+
+    pub(super) fn is_timed_from_fixed(&self) -> bool {
+        self.timed_from.is_some()
+    }
+
+    /// Covers the timed keys that a lost cluster can have taken, even if it had taken none by the time of its backup.
+    pub(super) fn allow_for_lost_keys(&mut self, birth: UnixMillis, period: Duration) {
+        self.fix_timed_from(birth.saturating_sub(period + LOST_CLUSTERS_SLACK));
+    }
+
+    /// Format 4 kept no fixed point, but its horizon can have come only so far in the `age` of its log.
+    pub(super) fn infer_timed_from(&mut self, age: Duration) {
+        let travelled = age + age / CATCH_UP_DIVISOR + Duration::from_secs(1);
+        self.timed_from = self.agreed.map(|_| self.oldest_key().saturating_sub(travelled));
+    }
+
+    /// For a history that format 4 restored, whose horizon jumped by what the lost cluster swept during the backup.
+    pub(super) fn allow_for_earlier_restores(&mut self, backup_time: UnixMillis, period: Duration) {
+        let inferred = self.timed_from.take().map(|time| time.saturating_sub(LOST_CLUSTERS_SLACK));
+        self.allow_for_lost_keys(backup_time, period);
+        self.timed_from = self.timed_from.into_iter().chain(inferred).min();
     }
 
     /// It is at least this late, by both a client's clock and the cluster's.

@@ -15,13 +15,13 @@ pub(super) use doubts::Finding;
 pub use doubts::{Doubt, Evidence};
 
 use super::{
-    Delivery, DeliveryKind, Effect, KeyCheck, Open, ROW_BYTES, Saved, ShardId, State, Step, Verdict,
+    Delivery, DeliveryKind, Effect, KeyCheck, KeyOrigin, Open, ROW_BYTES, Saved, ShardId, State, Step, Verdict,
     budget::Budget,
     deadline::Deadline,
     jobs::{Pinning, submission_bytes},
     key_bytes,
     key_index::KeyIndex,
-    keys::NotFree,
+    keys::{NotFree, check_form},
     table::{Slot, Table},
 };
 
@@ -261,14 +261,21 @@ impl State {
 
     /// Its own key is checked first: a retry must find its transaction, whatever else has changed since.
     fn vet(&self, submission: &Keyed<TransactionSpec>, check: KeyCheck) -> Result<Few<ShardId>, Verdict> {
-        self.check_free(submission.id, check.through).map_err(|why| why.verdict(submission))?;
+        // Only this lineage has had the attempt's token, so no other can have taken the request.
+        let completes_attempt = submission.spec.completes.as_ref().is_some_and(|it| self.jobs.running(it).is_some());
+        let origin = if completes_attempt { KeyOrigin::New } else { check.origin };
+        self.check_free(submission, check.through, origin)?;
+        check_form(&submission.key)?;
         for (position, job) in submission.spec.jobs.iter().enumerate() {
             // Two open jobs with one id would break an invariant, so this does not rest on the handler's check.
             let is_repeat = submission.spec.jobs[..position].iter().any(|earlier| earlier.id == job.id);
             let known = if is_repeat || check.taken_job == Some(position) { Err(NotFree::OnRecord) } else { Ok(()) };
-            known.and_then(|()| self.check_free(job.id, check.through)).map_err(|why| match why {
+            let is_new = origin == KeyOrigin::New && (completes_attempt || submission.has_derived_job_key(position));
+            let origin = if is_new { KeyOrigin::New } else { KeyOrigin::Unknown };
+            let is_free = known.and_then(|()| self.check_free(job, check.through, origin));
+            is_free.and_then(|()| check_form(&job.key)).map_err(|why| match why {
                 NotFree::OnRecord => Verdict::Refused(Refusal::key_reused("job key", &job.key)),
-                why => why.verdict(job),
+                why => why.into(),
             })?;
         }
         let shards = submission.spec.parts.iter().map(|part| {

@@ -35,6 +35,8 @@ impl Upgrade {
 fn convert(image: &old::state::Image) -> Image {
     let mut image: Image = old::convert(image);
     image.head.bound_growth_of_format_4();
+    image.head.import_keys();
+    image.head.import_restoration();
     image
 }
 

@@ -1,7 +1,8 @@
 //! What identifies a request, and so tells a retry from another use of the same key.
 //!
 //! A fingerprint covers what a request asks to have done. It leaves out whatever can differ between two honest tries:
-//! traces, times that count from the moment of sending, and the formatting of JSON. Of those, the first to be saved
+//! traces, times that count from the moment of sending, the formatting of JSON, and the letter case of UUIDs and
+//! ULIDs that are keys. Of those, the first to be saved
 //! stands. Covering too much is the worse mistake, since a caller who is refused may do the work again under a new key.
 //!
 //! Each struct is taken apart without `..`, so a new field does not compile until it is put in or left out here.
@@ -12,7 +13,9 @@ use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Completion, JobSpec, Keyed, PartSpec, TransactionSpec, key::digest};
+use crate::{
+    Completion, JobSpec, KeyId, Keyed, Kind, PartSpec, Spelling, TransactionSpec, derived_job_key, key::digest,
+};
 
 /// A digest of the fields that identify a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,29 +41,70 @@ pub trait Fingerprinted {
 
 impl Fingerprinted for TransactionSpec {
     fn fingerprint(&self) -> Fingerprint {
-        let Self { parts, jobs, completes, vote_timeout: _ } = self;
-        let mut fields = Fields::new();
+        let Self { parts: _, jobs: _, completes, vote_timeout: _ } = self;
+        let completed = completes.as_ref().map(|completion| completion.job);
+        self.finish_fingerprint(self.hash_parts(), |_| Spelling::Standard, completed)
+    }
+}
 
+impl TransactionSpec {
+    fn hash_parts(&self) -> blake3::Hasher {
+        let mut fields = Fields::new();
         // Order counts, because votes are reported, and jobs without keys are named, by position.
-        fields.add(&parts.len());
-        for PartSpec { shard, payload } in parts {
+        fields.add(&self.parts.len());
+        for PartSpec { shard, payload } in &self.parts {
             fields.add(shard);
             fields.add_payload(payload);
         }
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&fields.0);
+        hasher
+    }
 
-        fields.add(&jobs.len());
+    /// `spelling` is that of the key of the job at each position.
+    fn finish_fingerprint(
+        &self,
+        mut parts: blake3::Hasher,
+        spelling: impl Fn(usize) -> Spelling,
+        completed: Option<KeyId>,
+    ) -> Fingerprint {
+        let mut fields = Fields::new();
+        fields.add(&self.jobs.len());
         // The job's own fingerprint stands for its spec, and its key for its id.
-        for Keyed { key, fingerprint, id: _, spec: _, trace: _ } in jobs {
-            fields.add(key);
+        for (position, Keyed { key, fingerprint, id: _, spec: _, trace: _ }) in self.jobs.iter().enumerate() {
+            fields.add(&spelling(position).of(key));
             fields.add(fingerprint);
         }
 
-        if let Some(Completion { job, token, result }) = completes.as_deref() {
-            fields.add(job);
+        if let Some((Completion { job: _, token, result }, job)) = self.completes.as_deref().zip(completed) {
+            fields.add(&job);
             fields.add(token);
             fields.add_payload(result);
         }
-        fields.finish()
+        Fingerprint(digest(parts.update(&fields.0)))
+    }
+}
+
+impl Keyed<TransactionSpec> {
+    /// Whether the job at this position has the key that it gets from the transaction's.
+    pub fn has_derived_job_key(&self, position: usize) -> bool {
+        self.spec.jobs[position].key == derived_job_key(&self.key, position)
+    }
+
+    /// Whether format 4, which hashed keys as they were written, gave it this fingerprint in some letter case.
+    /// `completed_job` is the key in its `completes`.
+    pub fn had_fingerprint_in_format4(&self, fingerprint: Fingerprint, completed_job: Option<&str>) -> bool {
+        if self.spec.jobs.is_empty() && completed_job.is_none() {
+            return false;
+        }
+        let parts = self.spec.hash_parts();
+        Spelling::IN_FORMAT4.into_iter().any(|own| {
+            Spelling::IN_FORMAT4.into_iter().any(|given| {
+                let spelling = |position| if self.has_derived_job_key(position) { own } else { given };
+                let completed = completed_job.map(|key| KeyId::as_written(Kind::Job, &given.of(key)));
+                self.spec.finish_fingerprint(parts.clone(), spelling, completed) == fingerprint
+            })
+        })
     }
 }
 
@@ -114,7 +158,7 @@ mod tests {
     use std::{collections::HashSet, time::Duration};
 
     use super::*;
-    use crate::{KeyId, Kind, Retries, Token, Trace};
+    use crate::{Retries, Token, Trace};
 
     const SECOND: Duration = Duration::from_secs(1);
 

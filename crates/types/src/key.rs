@@ -1,5 +1,7 @@
 //! Idempotency keys, and the digests that stand for them.
 
+use std::borrow::Cow;
+
 use serde::{Deserialize, Serialize};
 use smallstr::SmallString;
 
@@ -28,7 +30,13 @@ pub struct KeyId(pub [u8; Self::BYTES]);
 impl KeyId {
     pub const BYTES: usize = 24;
 
+    /// A UUID or a ULID has the same id in any letter case.
     pub fn new(kind: Kind, key: &str) -> Self {
+        Self::as_written(kind, &Spelling::Standard.of(key))
+    }
+
+    /// The id of exactly this text, which is what format 4 gave every key.
+    pub fn as_written(kind: Kind, key: &str) -> Self {
         let mut id: [u8; Self::BYTES] = digest(blake3::Hasher::new().update(&[kind as u8]).update(key.as_bytes()));
         id[0] &= !TIMED;
         id[Self::BYTES - 1] = id[Self::BYTES - 1] & !1 | kind as u8;
@@ -36,6 +44,17 @@ impl KeyId {
             id[..7].copy_from_slice(&Self::first_at(UnixMillis(time)).0[..7]);
         }
         Self(id)
+    }
+
+    /// The ids that format 4 may have given this key, without repeats, that of its exact text first.
+    pub fn of_each_spelling(kind: Kind, key: &str) -> Vec<Self> {
+        let mut ids = Vec::new();
+        for id in Spelling::IN_FORMAT4.map(|spelling| Self::as_written(kind, &spelling.of(key))) {
+            if !ids.contains(&id) {
+                ids.push(id);
+            }
+        }
+        ids
     }
 
     /// The lowest id of a key made at `time`. Those of earlier keys sort before it.
@@ -50,7 +69,7 @@ impl KeyId {
         if self.0[Self::BYTES - 1] & 1 == Kind::Job as u8 { Kind::Job } else { Kind::Transaction }
     }
 
-    /// When the key says it was made, if it says.
+    /// When the key says it was made, if it has the shape of one that says. A hash can have that shape by chance.
     pub fn time(self) -> Option<UnixMillis> {
         let [marker, a, b, c, d, e, f, ..] = self.0;
         (marker == TIMED).then(|| UnixMillis(u64::from_be_bytes([0, 0, a, b, c, d, e, f])))
@@ -63,6 +82,42 @@ impl std::hash::Hash for KeyId {
     }
 }
 
+/// A letter case for a key that is a UUID or a ULID, or is derived from one. Any other key is left as it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Spelling {
+    AsWritten,
+    Lower,
+    Upper,
+    /// As their standards write them: a UUID in lower case, and a ULID in upper case.
+    Standard,
+}
+
+impl Spelling {
+    /// Those under which a key from format 4 is looked for, in order.
+    pub const IN_FORMAT4: [Self; 3] = [Self::AsWritten, Self::Lower, Self::Upper];
+
+    pub fn of(self, key: &str) -> Cow<'_, str> {
+        let (stem, suffix) = key.split_at(stem_of(key).len());
+        let is_uuid = is_uuid(stem.as_bytes());
+        if self == Self::AsWritten || !(is_uuid || is_ulid(stem.as_bytes())) {
+            return Cow::Borrowed(key);
+        }
+        let wants_lower = self == Self::Lower || (self == Self::Standard && is_uuid);
+        if wants_lower && stem.bytes().any(|byte| byte.is_ascii_uppercase()) {
+            Cow::Owned(stem.to_ascii_lowercase() + suffix)
+        } else if !wants_lower && stem.bytes().any(|byte| byte.is_ascii_lowercase()) {
+            Cow::Owned(stem.to_ascii_uppercase() + suffix)
+        } else {
+            Cow::Borrowed(key)
+        }
+    }
+}
+
+/// Whether it begins `~N~`, where N is a number. Such keys are set aside, to name one of several groups.
+pub fn names_a_group(key: &str) -> bool {
+    key.strip_prefix('~').and_then(|rest| rest.split_once('~')).is_some_and(|(group, _)| is_number(group))
+}
+
 /// The key of a transaction's job that has none of its own. It carries the time that the transaction's key does.
 pub fn derived_job_key(transaction: &str, position: usize) -> Key {
     format!("{transaction}{JOB_SUFFIX}{position}").into()
@@ -72,30 +127,46 @@ pub fn digest<const N: usize>(hasher: &blake3::Hasher) -> [u8; N] {
     *hasher.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes")
 }
 
+fn is_number(text: &str) -> bool {
+    !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
+}
+
+/// The key without the suffix of a derived job's.
+fn stem_of(key: &str) -> &str {
+    key.split_once(JOB_SUFFIX).filter(|(_, position)| is_number(position)).map_or(key, |(stem, _)| stem)
+}
+
 fn time_in(key: &str) -> Option<u64> {
-    let is_number = |text: &str| !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit());
-    let stem = key.split_once(JOB_SUFFIX).filter(|(_, position)| is_number(position)).map_or(key, |(stem, _)| stem);
-    uuid7_time(stem.as_bytes()).or_else(|| ulid_time(stem.as_bytes()))
+    let stem = stem_of(key).as_bytes();
+    uuid7_time(stem).or_else(|| ulid_time(stem))
+}
+
+fn is_uuid(key: &[u8]) -> bool {
+    let fits = |(at, byte): (usize, &u8)| match at {
+        8 | 13 | 18 | 23 => *byte == b'-',
+        _ => byte.is_ascii_hexdigit(),
+    };
+    key.len() == 36 && key.iter().enumerate().all(fits)
 }
 
 fn uuid7_time(key: &[u8]) -> Option<u64> {
-    let fits = |(at, byte): (usize, &u8)| match at {
-        8 | 13 | 18 | 23 => *byte == b'-',
-        14 => *byte == b'7',
-        19 => b"89abAB".contains(byte),
-        _ => byte.is_ascii_hexdigit(),
-    };
-    let digits = (key.len() == 36 && key.iter().enumerate().all(fits)).then(|| &key[..13])?;
+    let digits = (is_uuid(key) && key[14] == b'7' && b"89abAB".contains(&key[19])).then(|| &key[..13])?;
     Some(digits.iter().filter_map(|&byte| char::from(byte).to_digit(16)).fold(0, |time, d| time << 4 | u64::from(d)))
 }
 
+fn ulid_digit(byte: &u8) -> Option<usize> {
+    b"0123456789ABCDEFGHJKMNPQRSTVWXYZ".iter().position(|&digit| digit == byte.to_ascii_uppercase())
+}
+
+fn is_ulid(key: &[u8]) -> bool {
+    key.len() == 26 && (b'0'..=b'7').contains(&key[0]) && key.iter().all(|byte| ulid_digit(byte).is_some())
+}
+
 fn ulid_time(key: &[u8]) -> Option<u64> {
-    let digit = |byte: &u8| b"0123456789ABCDEFGHJKMNPQRSTVWXYZ".iter().position(|&d| d == byte.to_ascii_uppercase());
     // A zero-padded id has the same shape, and would seem to be from 1970.
-    let is_ulid =
-        key.len() == 26 && key[0] == b'0' && !key.starts_with(b"000") && key.iter().all(|byte| digit(byte).is_some());
-    let digits = (is_ulid && !key.iter().all(u8::is_ascii_digit)).then(|| &key[..10])?;
-    Some(digits.iter().filter_map(digit).fold(0, |time, d| time << 5 | d as u64))
+    let is_timed = is_ulid(key) && key[0] == b'0' && !key.starts_with(b"000") && !key.iter().all(u8::is_ascii_digit);
+    let digits = is_timed.then(|| &key[..10])?;
+    Some(digits.iter().filter_map(ulid_digit).fold(0, |time, d| time << 5 | d as u64))
 }
 
 #[cfg(test)]
@@ -130,6 +201,35 @@ mod tests {
         for key in [other_variant, &format!("{uuid}.job-"), &format!("{uuid}.job-a")] {
             assert_eq!(time(key), None, "{key}");
         }
+    }
+
+    #[test]
+    fn the_case_of_a_uuid_or_a_ulid_does_not_count() {
+        let id = |key: &str| KeyId::new(Kind::Job, key);
+        let uuid7 = "017F22e2-79b0-7CC3-98c4-dc0c0c07398F";
+        let uuid4 = "919108f7-52D1-4320-9bac-f847db4148a8";
+        for key in [uuid7, uuid4, "01arZ3NDEKTSV4RRFFQ69G5FAV", "7ZzzZ3NDEKTSV4RRFFQ69G5FAV"] {
+            for other in [key.to_lowercase(), key.to_uppercase()] {
+                assert_eq!(id(key), id(&other));
+                assert_eq!(id(&derived_job_key(key, 12)), id(&derived_job_key(&other, 12)));
+            }
+            assert_eq!(KeyId::of_each_spelling(Kind::Job, key).len(), 3);
+        }
+    }
+
+    #[test]
+    fn the_case_of_any_other_key_does() {
+        let uuid = "017f22e2-79b0-7cc3-98c4-dc0c0c07398f";
+        let others = ["order-a", "017f22e279b07cc398c4dc0c0c07398f", "81arz3ndektsv4rrffq69g5fav", "é.job-1"];
+        for key in others.into_iter().chain([&*format!("x{uuid}"), &format!("{uuid}.ship"), &format!("{uuid}.job-0")]) {
+            assert_ne!(KeyId::new(Kind::Job, key), KeyId::new(Kind::Job, &key.to_uppercase()), "{key}");
+        }
+    }
+
+    #[test]
+    fn only_a_number_between_tildes_names_a_group() {
+        assert!(["~0~", "~12~order"].into_iter().all(names_a_group));
+        assert!(!["~~a", "~1", "~1a~", "a~1~", "~"].into_iter().any(names_a_group));
     }
 
     #[test]

@@ -265,11 +265,19 @@ impl Refusal {
 
     pub fn key_expired(key: &str) -> Self {
         let detail = format!(
-            "key {key:?} is older than the retention period, or than a restore from a backup; it may have run once, \
+            "key {key:?} is older than the retention period, or than the reopening after a restore; it may have run once, \
              and was not run now. Look for its effect before using a new key. If it is new, this machine's clock is \
              slow, or the replicas' clocks are fast"
         );
         Self::new(Code::KeyExpired, detail)
+    }
+
+    pub fn closed(key: &str) -> Self {
+        let detail = format!(
+            "the cluster has been restored from a backup that lacks key {key:?}, so it may have run once, and was not \
+             run now. Look for its effect. Keys that are new are taken again after `gavel cluster reopen`"
+        );
+        Self::new(Code::Closed, detail)
     }
 
     pub fn key_of_another_lineage(key: &str) -> Self {
@@ -292,6 +300,8 @@ pub enum Code {
     OutcomeUnknown,
     KeyReused,
     KeyExpired,
+    /// A `key_expired` that holds only until a restored cluster is reopened.
+    Closed,
     NotFound,
     Invalid,
     Forbidden,

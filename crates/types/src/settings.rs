@@ -21,7 +21,7 @@ pub struct Settings {
     pub failover_lease: Duration,
     /// How long a key that carries its time is remembered.
     pub key_retention: Duration,
-    /// How far a new key's time may be ahead of the cluster's. A restore waits this out.
+    /// How far a new key's time may be ahead of the cluster's, and still count. Reopening after a restore waits this out.
     pub key_lead: Duration,
     /// How many of the latest finished keys stay in memory, at least, to cover the time between a look-up and its entry.
     pub recent_keys: usize,
@@ -78,6 +78,12 @@ impl ClusterSettings {
     /// How far the cluster's time may be from the median of the replicas' clocks.
     pub fn clock_tolerance(&self) -> Duration {
         self.key_lead / 10
+    }
+
+    /// How long a restored cluster runs before it can be reopened. By then the time in every key that the lost cluster
+    /// took for a timed one is past, although the time of each cluster may be off by the tolerance.
+    pub fn wait_before_reopening(&self) -> Duration {
+        self.key_lead + 2 * self.clock_tolerance()
     }
 }
 

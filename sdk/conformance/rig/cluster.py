@@ -98,7 +98,7 @@ class Cluster:
         return json.loads(subprocess.run(argv, env=env, stdout=subprocess.PIPE, check=True).stdout)
 
     def restore(self, backup: Path) -> None:
-        """Loses every replica with its disk, and starts them again from the backup."""
+        """Loses every replica with its disk, and starts them again from the backup. The cluster is then closed."""
 
         def option(replica: Any, name: str) -> list[str]:
             return [name, replica["argv"][replica["argv"].index(name) + 1]]

@@ -1,26 +1,29 @@
 //! The commands of `gavel cluster` that prepare for losing a majority, and recover from it.
 
 use std::{
-    fs,
+    fmt::Display,
+    fs, mem,
     path::{Path, PathBuf},
+    time::{Duration, Instant, SystemTime},
 };
 
 use anyhow::Context;
 use gavel_sdk::{
-    Code, Problem,
-    proto::{ListDoubtsResponse, SettleRequest},
+    Admin, Code, Problem,
+    proto::{ListDoubtsResponse, ReopenRequest, SettleRequest},
 };
 use gavel_server::{Contents, Restore, verify_backup};
 use serde_json::json;
-use tokio::task::JoinSet;
+use tokio::{task::JoinSet, time::sleep};
 
-use super::{Common, backup};
+use super::{Common, backup, millis};
 use crate::{
     exit::Exit,
     output::{Format, cell, moment, table, warn},
 };
 
 const SETTLED_AT_ONCE: usize = 128;
+const REOPEN_EVERY: Duration = Duration::from_millis(250);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -41,8 +44,8 @@ pub enum Command {
     },
     /// Start a new group from a backup, when a majority is gone for good. Whatever came after the backup is lost
     ///
-    /// Stop every replica of the old group first, and never start one again. It takes at least 12 s, so that no key
-    /// that the old group took from a client with a fast clock can pass for a new one.
+    /// Stop every replica of the old group first, and never start one again. The new group refuses keys that may have
+    /// been used since the backup, until `gavel cluster reopen`.
     Restore {
         #[command(flatten)]
         restore: Restore,
@@ -53,6 +56,18 @@ pub enum Command {
     Doubts(Common),
     /// Decide a transaction that a restore left in doubt: commit it if any shard has, and otherwise abort it
     Settle(Settle),
+    /// After a restore, take unknown keys again, and let delayed jobs start
+    ///
+    /// It is your word that no key from after the backup will be sent again: whatever could resend one has been stopped
+    /// or checked. Cancellations since the backup were lost, so repeat them first. It waits until every replica has
+    /// joined, and the first has run for 12 s.
+    Reopen {
+        /// The replicas' clocks are right, although this machine's differs by over a minute
+        #[arg(long)]
+        trust_clock: bool,
+        #[command(flatten)]
+        common: Common,
+    },
 }
 
 #[derive(clap::Args)]
@@ -82,6 +97,7 @@ impl Command {
             Self::Backup { file, replica, common } => return common.conclude(back_up(&file, replica, &common).await),
             Self::Doubts(common) => return common.conclude(doubts(&common).await),
             Self::Settle(settle) => return settle.common.conclude(settle.run().await),
+            Self::Reopen { trust_clock, common } => return common.conclude(reopen(trust_clock, &common).await),
             Self::Verify { file, format } => format.print(&verify_backup(&file)?, describe_backup),
             Self::Restore { restore, format } => format.print(&restore.run()?, describe_restore),
         }
@@ -113,9 +129,29 @@ fn what_is_lost(backup_time_ms: u64, lost_jobs: u64) -> String {
         "LOST: all that the cluster was told after {}. Shards and workers may have acted on it.\n\
          - Jobs submitted since then, alone or in a transaction, will not run.\n\
          - Cancellations and revocations since then are undone.\n\
-         - A key from since then that carries its time is refused as expired. ANY OTHER WOULD RUN AGAIN if it were resent.\n\
          - {lost_jobs} jobs that were open may have run, and have ended as lost: see `gavel job list --state lost`.",
         moment(backup_time_ms)
+    )
+}
+
+fn while_closed(held_jobs: impl Display) -> String {
+    format!(
+        "CLOSED until `gavel cluster reopen`:\n\
+         - Unknown keys get key_expired, unless an SDK made them for that very call.\n\
+         - {held_jobs} delayed jobs go on waiting, and none starts. Cancel again any that was cancelled after the backup."
+    )
+}
+
+fn since_reopening(cut_off_ms: u64) -> String {
+    format!(
+        "REOPENED, with a cut-off of {}:\n\
+         - An unknown UUIDv7 or ULID that is dated before the cut-off is refused as expired.\n\
+         - The cut-off does not cover a key with no time in it, or one that is kept like those: a key that was dated \
+           ahead, or from before the cluster began, as a hash may be. ANY SUCH KEY FROM AFTER THE BACKUP RUNS AGAIN if \
+           it is resent.\n\
+         - Delayed jobs from the backup start when they are due, EVEN IF THEY WERE CANCELLED after it: later \
+           cancellations were lost.",
+        moment(cut_off_ms)
     )
 }
 
@@ -123,9 +159,10 @@ fn describe_restore(contents: &Contents) -> String {
     let Contents { cluster, keys, transactions_in_doubt, .. } = contents;
     format!(
         "restored cluster {cluster}, with {keys} finished keys\n{}\n\
-         - {transactions_in_doubt} transactions that were open are in doubt, and shards may hold others.\n\
+         - {transactions_in_doubt} transactions that were open are in doubt, and shards may hold others.\n{}\n\
          Start this replica, then the others on empty directories, then the shards; then run `gavel cluster doubts`.",
-        what_is_lost(contents.time_ms, contents.lost_jobs)
+        what_is_lost(contents.time_ms, contents.lost_jobs),
+        while_closed(contents.held_jobs)
     )
 }
 
@@ -134,15 +171,37 @@ async fn doubts(common: &Common) -> anyhow::Result<Exit> {
     Ok(Exit::Success)
 }
 
+async fn reopen(trust_clock: bool, common: &Common) -> anyhow::Result<Exit> {
+    let send = async |admin: Admin| {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        admin.reopen(ReopenRequest { now_ms: (!trust_clock).then(|| millis(now)) }).await
+    };
+    let (began, mut has_said_why) = (Instant::now(), false);
+    let reopened = loop {
+        match common.order(send).await {
+            Err(problem) if problem.code().is_retryable() && began.elapsed() + REOPEN_EVERY < common.timeout() => {
+                if !mem::replace(&mut has_said_why, true) {
+                    warn(format_args!("waiting, since the cluster says {problem}"));
+                }
+                sleep(REOPEN_EVERY).await;
+            }
+            outcome => break outcome?,
+        }
+    };
+    common.format.print(&reopened, describe_doubts);
+    Ok(Exit::Success)
+}
+
 fn describe_doubts(list: &ListDoubtsResponse) -> String {
     let ListDoubtsResponse { lost_deliveries, silent_shards, total, doubts, .. } = list;
     if list.restore_time_ms == 0 {
-        return "this cluster has never been restored, so nothing is in doubt".into();
+        return "this cluster has never been restored, so it is open, and nothing is in doubt".into();
     }
     let mut rows = vec![
         format!("restored at {}", moment(list.restore_time_ms)),
         what_is_lost(list.backup_time_ms, list.lost_jobs),
         format!("- Shards have had {lost_deliveries} prepares and decisions that the backup knows nothing of."),
+        list.cut_off_ms.map_or_else(|| while_closed(list.held_jobs), since_reopening),
     ];
     if !silent_shards.is_empty() {
         let names = cell(silent_shards.join(", "));

@@ -1,6 +1,9 @@
 //! Backing up under load, losing every replica, and restoring.
 
-use std::{fs, time::Duration};
+use std::{
+    fs,
+    time::{Duration, SystemTime},
+};
 
 use gavel_sdk::{
     Code, JobSpec, JobState, TransactionSpec, TransactionState, TransactionWait,
@@ -45,13 +48,28 @@ fn start_load(cluster: &Cluster) -> JoinSet<Vec<String>> {
     (0..16).map(task).collect()
 }
 
-/// Empties every replica's disk, and starts them again from the backup.
 pub async fn restore(cluster: &mut Cluster, backup: &str) -> Run {
-    let argv = cluster.node("replica-1").argv.clone();
+    let restored = restore_closed(cluster, backup).await;
+    cluster.cli("cluster reopen").await.exits(0);
+    restored
+}
+
+/// The options that restore a backup to where the first replica was.
+fn place_of_first(cluster: &Cluster) -> String {
+    let argv = &cluster.node("replica-1").argv;
     let option = |name: &str| format!("{name} {}", argv[argv.iter().position(|word| word == name).unwrap() + 1]);
+    ["--data", "--name", "--peers", "--witness"].map(option).join(" ")
+}
+
+fn now() -> String {
+    humantime::format_rfc3339_seconds(SystemTime::now()).to_string()
+}
+
+/// Empties every replica's disk, and starts them again from the backup.
+async fn restore_closed(cluster: &mut Cluster, backup: &str) -> Run {
+    let options = place_of_first(cluster);
     cluster.replicas().iter().for_each(|name| cluster.wipe(name));
-    let options = ["--data", "--name", "--peers", "--witness"].map(option).join(" ");
-    let restored = cluster.cli(&format!("cluster restore {backup} {options}")).await.exits(0);
+    let restored = cluster.cli(&format!("cluster restore {backup} {options} --now {}", now())).await.exits(0);
     cluster.restart("replica-1");
     // It waits for the others, unless it is told that it is no old copy.
     let is_waiting = |status: &Status| status.unavailable.as_ref().is_some_and(|why| why.detail.contains("its disk"));
@@ -177,7 +195,7 @@ async fn a_damaged_backup_is_refused() {
             cluster.cli(&format!("cluster verify {backup}")).await.complains(1, &["damaged"]);
         }
     }
-    let restore = format!("cluster restore {backup} --data {data} --name a --peers a=127.0.0.1:1");
+    let restore = format!("cluster restore {backup} --data {data} --name a --peers a=127.0.0.1:1 --now {}", now());
     cluster.cli(&restore).await.complains(1, &["damaged"]);
     assert!(!fs::exists(data).unwrap());
 }
@@ -341,4 +359,66 @@ async fn neither_a_gateway_nor_a_command_that_outlives_a_restore_has_an_untimed_
     drop(first_copy);
     assert_eq!(command.exit().await.code(), Some(7), "{}", command.output());
     assert_eq!(cluster.client().get_job("failed.retry").await.unwrap_err().code(), Code::NotFound);
+}
+
+#[tokio::test]
+async fn a_restored_cluster_denies_no_key_and_starts_no_delayed_job_until_it_is_reopened() {
+    let mut cluster = Cluster::start("--replicas 3 --shards 2 --workers 1").await;
+    let (http, backup) = (cluster.http("replica-1"), cluster.site.arg("backup"));
+    let job = serde_json::json!({"queue": "default", "payload": 1});
+    cluster.cli("job submit next-week --delay 7d").await.exits(0);
+    cluster.cli(&format!("cluster backup {backup}")).await.exits(0);
+    http.put("/v1/jobs/order-1", &job).await.with_status(200);
+    for name in cluster.replicas() {
+        cluster.kill(&name).await;
+    }
+
+    assert_mentions(&restore_closed(&mut cluster, &backup).await.stdout, &["CLOSED", "1 delayed jobs"]);
+    cluster.cli("job submit --wait finished --retry-for 30s").await.exits(0);
+    let given = cluster.client().transact(traceable("x").key(gavel_sdk::new_key())).await;
+    assert_eq!(given.unwrap_err().code(), Code::KeyExpired);
+    let with_own_key = TransactionSpec { key: String::new(), ..traceable("x") }.job(JobSpec::new("default", "x"));
+    assert_eq!(cluster.client().transact(with_own_key).await.unwrap().state(), TransactionState::Committed);
+    http.put("/v1/jobs/order-1", &job).await.with_status(410);
+    http.get("/v1/jobs/order-1").await.with_status(410);
+    assert_eq!(cluster.client().cancel_job("order-1").await.unwrap_err().code(), Code::KeyExpired);
+    assert_eq!(http.get("/v1/status").await.with_status(200)["closed"], true);
+    assert_mentions(&cluster.cli("cluster status").await.exits(0).stdout, &["gavel cluster reopen"]);
+    cluster.cli(&format!("cluster backup {backup}")).await.exits(0);
+
+    for _ in 0..2 {
+        let said = cluster.cli("cluster reopen").await.exits(0).stdout;
+        assert_mentions(&said, &["cut-off does not cover", "dated ahead", "cancellations were lost"]);
+    }
+    assert_eq!(http.put("/v1/jobs/order-2", &job).await.with_status(200)["duplicate"], false);
+    http.get("/v1/jobs/order-3").await.with_status(404);
+    assert_eq!(http.get("/v1/jobs/next-week").await.with_status(200)["state"], "waiting");
+}
+
+#[tokio::test]
+async fn a_restore_needs_the_old_replicas_stopped_and_a_second_clock() {
+    let mut cluster = Cluster::start("--replicas 3 --shards 0 --workers 0").await;
+    let (backup, data) = (cluster.site.arg("backup"), cluster.site.arg("restored"));
+    cluster.cli(&format!("cluster backup {backup}")).await.exits(0);
+    let witness = cluster.site.arg("witness");
+    let alone = format!("cluster restore {backup} --data {data} --witness {witness} --name a --peers a=127.0.0.1:1");
+    cluster.cli(&format!("{alone} --drill")).await.complains(1, &["--now"]);
+    cluster.cli(&format!("{alone} --drill --now 2020-01-01T01:00:00+01:00")).await.complains(1, &["ahead of --now"]);
+
+    cluster.kill("replica-1").await;
+    cluster.kill("replica-2").await;
+    cluster.signal("replica-3", SIGSTOP);
+    cluster.cli(&format!("{alone} --now {}", now())).await.complains(1, &["still running", "replica-3"]);
+    assert!(!fs::exists(&data).unwrap());
+    cluster.cli(&format!("{alone} --now {} --drill", now())).await.exits(0);
+
+    cluster.kill("replica-3").await;
+    let place = place_of_first(&cluster);
+    cluster.replicas().iter().for_each(|name| cluster.wipe(name));
+    cluster.cli(&format!("cluster restore {backup} {place}")).await.exits(0);
+    cluster.restart("replica-1");
+    cluster.until_status("replica-1", "is up", |_| true).await;
+    assert_mentions(&cluster.admin("replica-1").trust_disk(true).await.unwrap_err().detail, &["second replica"]);
+    cluster.restart("replica-2");
+    until("it is trusted", async || cluster.admin("replica-1").trust_disk(false).await.is_ok()).await;
 }

@@ -1,6 +1,6 @@
 //! Idempotency keys: a key never has a second effect.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use gavel_sdk::{Code, JobSpec, JobState, JobWait, Transaction, TransactionState, TransactionWait, new_key};
 use nix::sys::signal::Signal::SIGKILL;
@@ -156,23 +156,48 @@ async fn a_timed_key_expires_and_never_runs_again_while_any_other_is_kept() {
     assert_eq!(cluster.stock(0).await, (2, 0));
 }
 
-#[tokio::test]
-async fn an_unknown_key_from_before_the_retention_period_is_not_run() {
-    let cluster = Cluster::start("--replicas 1 --shards 0 --workers 0").await;
-    let hours_old = |hours: u64| {
-        let then = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() - hours * 3600;
-        Uuid::new_v7(Timestamp::from_unix(NoContext, then, 0))
-    };
-    cluster.cli(&format!("job submit {}", hours_old(23))).await.exits(0);
-    cluster.cli(&format!("job submit {}", hours_old(48))).await.complains(5, &["key_expired"]);
-    let ulid_from_2016 = "01ARZ3NDEKTSV4RRFFQ69G5FAV";
-    cluster.cli(&format!("job submit {ulid_from_2016}")).await.complains(5, &["key_expired"]);
+fn uuid_made_at(time: SystemTime) -> String {
+    let time = time.duration_since(UNIX_EPOCH).unwrap();
+    Uuid::new_v7(Timestamp::from_unix(NoContext, time.as_secs(), time.subsec_nanos())).to_string()
 }
 
-/// Every example in the document's table is years old, so one that carries its time is refused.
+fn ulid_made_at(time: SystemTime) -> String {
+    let millis = time.duration_since(UNIX_EPOCH).unwrap().as_millis();
+    let digit = |place: u32| char::from(b"0123456789ABCDEFGHJKMNPQRSTVWXYZ"[(millis >> (5 * place)) as usize % 32]);
+    String::from_iter((0..10).rev().map(digit)) + "TSV4RRFFQ69G5FAV"
+}
+
+/// Returns a time within its life that its retention period has passed.
+async fn cluster_with_a_past() -> (Cluster, SystemTime) {
+    let cluster = Cluster::start("--replicas 1 --shards 0 --workers 0 -- --key-retention 2s").await;
+    let (client, then) = (cluster.client(), SystemTime::now());
+    let later = uuid_made_at(then + Duration::from_millis(1));
+    until("it is past", async || client.get_job(&later).await.unwrap_err().code() == Code::KeyExpired).await;
+    (cluster, then)
+}
+
+#[tokio::test]
+async fn an_unknown_key_from_before_the_retention_period_is_not_run_unless_it_is_from_before_the_cluster() {
+    let (cluster, then) = cluster_with_a_past().await;
+    for key in [uuid_made_at(then), ulid_made_at(then)] {
+        cluster.cli(&format!("job submit {key}")).await.complains(5, &["key_expired"]);
+    }
+    let hour = Duration::from_secs(3600);
+    for key in [uuid_made_at(then - hour), ulid_made_at(then - hour), uuid_made_at(then + hour)] {
+        for (key, duplicate) in [(key.to_uppercase(), false), (key.to_lowercase(), true)] {
+            assert_eq!(cluster.cli(&format!("job submit {key} --json")).await.exits(0).json()["duplicate"], duplicate);
+            cluster.cli(&format!("job history {key}")).await.exits(0);
+        }
+    }
+}
+
+/// The times in the document's examples are replaced by one that is past, so a key that carries its time is refused.
 #[tokio::test]
 async fn the_guarantees_say_which_keys_expire() {
-    let cluster = Cluster::start("--replicas 1 --shards 0 --workers 0").await;
+    let (cluster, then) = cluster_with_a_past().await;
+    let dated = |key: &str| {
+        key.replace("016f5e66-e800", &uuid_made_at(then)[..13]).replace("01ARZ3NDEK", &ulid_made_at(then)[..10])
+    };
     let examples = |verdict: &str| {
         let rows = GUARANTEES.lines().filter(|line| line.ends_with(&format!("| {verdict} |")));
         let cells = rows.map(|row| row.split('|').nth(2).unwrap());
@@ -180,10 +205,10 @@ async fn the_guarantees_say_which_keys_expire() {
     };
     let (expiring, kept) = (examples("for the retention period"), examples("for good"));
     assert!(expiring.iter().any(|key| key.contains(".job-")) && !kept.is_empty(), "{expiring:?} {kept:?}");
-    for key in expiring {
+    for key in expiring.into_iter().map(dated) {
         cluster.cli(&format!("job submit {key}")).await.complains(5, &["key_expired"]);
     }
-    for key in kept {
+    for key in kept.into_iter().map(dated) {
         cluster.cli(&format!("job submit {key}")).await.exits(0);
     }
 }

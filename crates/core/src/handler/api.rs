@@ -5,7 +5,10 @@ use std::{sync::Arc, time::Duration};
 use crate::{
     CallerId, Code, Epoch, Fingerprint, Index, JobSpec, Key, KeyId, Keyed, Lineage, Milestone, Name, Names, Refusal,
     Sequence, SessionId, Status, TransactionSpec,
-    state::{Delivery, Dismissal, Dispatch, Inventory, OpenShard, OpenWorker, Order, ShardReport, State, WorkerReport},
+    state::{
+        Delivery, Dismissal, Dispatch, Inventory, KeyOrigin, OpenShard, OpenWorker, Order, ShardReport, State,
+        WorkerReport,
+    },
 };
 
 /// A small request can have a large answer, so one of this size is given only if there is room for it.
@@ -114,6 +117,26 @@ pub struct Call {
     pub relayed_bytes: usize,
     /// The only history in which its key may be taken for new, if its caller named one.
     pub lineage: Option<Lineage>,
+    /// Its caller made the key for this call, and no other lineage can have taken it.
+    pub is_key_new: bool,
+    /// The key in its transaction's `completes`, as it was written.
+    pub completed_job: Option<Key>,
+}
+
+impl Call {
+    /// Takes these two as a request on a stream has them, where 0 stands for no lineage.
+    pub fn bind(&mut self, lineage: u64, is_key_new: bool) {
+        self.lineage = (lineage != 0).then_some(Lineage(lineage));
+        self.is_key_new = is_key_new;
+    }
+
+    pub(super) fn key_origin(&self, state: &State) -> KeyOrigin {
+        match self.lineage {
+            Some(lineage) if lineage != state.lineage() => KeyOrigin::OtherLineage,
+            Some(_) if self.is_key_new => KeyOrigin::New,
+            _ => KeyOrigin::Unknown,
+        }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -133,6 +156,11 @@ impl Action {
         }
     }
 
+    /// Those that its transaction would enqueue.
+    pub(super) fn jobs(&self) -> &[Keyed<JobSpec>] {
+        if let Self::Begin(transaction) = self { &transaction.spec.jobs } else { &[] }
+    }
+
     /// That of the body, if this is a submission.
     pub(super) fn fingerprint(&self) -> Option<Fingerprint> {
         match self {
@@ -150,6 +178,8 @@ pub enum Reply {
     Refused(Refusal),
     Status {
         key: Key,
+        /// That under which the key is stored, which for one from format 4 depends on its letter case there.
+        id: KeyId,
         status: Status,
         duplicate: bool,
         /// This is the state so far, because the replica cannot see the wait through.

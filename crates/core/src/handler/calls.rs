@@ -4,7 +4,11 @@
 //! makes it linearizable, and so does a retry of work that is still open. Either way the call then watches its key
 //! in the state, or finds it on disk, until it has got as far as the client asked.
 
+mod imported;
+
 use std::{collections::BTreeSet, time::Duration};
+
+use imported::ImportedJob;
 
 use super::{Action, Address, Call, Handler, Reply, Waiter};
 use crate::{
@@ -24,6 +28,10 @@ const OVERHEAD_BYTES: usize = 256;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Stage {
+    /// The disk is being asked whether the key was stored in another letter case.
+    Resolving {
+        otherwise: KeyId,
+    },
     /// The disk is being asked whether the key had finished by this entry.
     Checking(Index),
     InLog,
@@ -51,6 +59,9 @@ struct Pending {
     /// This call put the key on record.
     took_effect: bool,
     answer_by: Duration,
+    /// The call's id is not its key's own, but one from format 4, which new work must never get.
+    is_imported: bool,
+    imported_job: Option<ImportedJob>,
 }
 
 #[derive(Default)]
@@ -181,10 +192,20 @@ impl Handler {
         let bytes = OVERHEAD_BYTES + payload_bytes(&call.action).max(call.relayed_bytes);
         self.links.add_call(from, ticket, bytes);
         let answer_by = self.now.saturating_add(call.wait);
-        let pending =
-            Pending { from, caller, call, fingerprint, bytes, stage: Stage::InLog, took_effect: false, answer_by };
+        let pending = Pending {
+            from,
+            caller,
+            call,
+            fingerprint,
+            bytes,
+            stage: Stage::InLog,
+            took_effect: false,
+            answer_by,
+            is_imported: false,
+            imported_job: None,
+        };
         self.calls.pending.insert(ticket, pending);
-        self.start(ticket, state);
+        self.resolve(ticket, state);
     }
 
     /// Forgets the call at an address, if there is one. A command that it has already sent may still take effect.
@@ -205,13 +226,16 @@ impl Handler {
         let jobs = match action {
             Action::Cancel => return self.forward(ticket, &Outgoing::Cancel(*id)),
             Action::Read => return self.forward(ticket, &Outgoing::Barrier),
-            Action::Begin(transaction) => &transaction.spec.jobs[..],
-            Action::Enqueue(_) => &[],
+            Action::Begin(_) | Action::Enqueue(_) => action.jobs(),
         };
         if state.open(*id).is_some() {
             return self.forward(ticket, &Outgoing::Barrier);
         }
-        self.calls.look_up(ticket, jobs.iter().map(|job| job.id).collect());
+        let other_ids = imported::other_job_ids(jobs, state);
+        let job_ids = jobs.iter().map(|job| job.id).chain(other_ids.iter().map(|&(_, id)| id)).collect();
+        self.calls.look_up(ticket, job_ids);
+        let pending = self.calls.pending.get_mut(&ticket).expect("the call is pending");
+        pending.imported_job = imported::find_in_state(&other_ids, state);
         self.calls.set_stage(ticket, Stage::Checking(state.applied()));
     }
 
@@ -231,25 +255,39 @@ impl Handler {
 
     pub(crate) fn take_found(&mut self, Found { ticket, record, taken_job }: Found, state: &State) {
         self.calls.end_look_up(ticket, self.now);
-        let Some(Pending { call, stage, .. }) = self.calls.pending.get(&ticket) else { return };
+        let Some(Pending { call, stage, is_imported, imported_job, .. }) = self.calls.pending.get(&ticket) else {
+            return;
+        };
+        if let Stage::Resolving { otherwise } = *stage {
+            return self.take_resolution(ticket, taken_job, otherwise, state);
+        }
         // A job that was submitted after a cancellation may have finished by now, and its end is no answer to that.
         let is_too_late = |record: &Record| matches!(*stage, Stage::Fetching(at) if record.finished_at > at);
         if let Some(record) = record.filter(|record| !record.has_expired(state.horizon()) && !is_too_late(record)) {
+            self.match_imported(ticket, record.fingerprint, state);
             // This needs no copy, and the host reads only a few megabytes of records for each step.
             return self.answer_with(ticket, Wait::Over, record.fingerprint, 0, || record.status);
         }
-        if call.lineage.is_some_and(|lineage| lineage != state.lineage()) {
-            return self.answer(ticket, Reply::Refused(Refusal::key_of_another_lineage(&call.key)));
-        }
-        let Stage::Checking(through) = *stage else {
-            let refusal = if state.is_beyond_recall(call.id) {
-                Refusal::key_expired(&call.key)
-            } else {
-                Refusal::new(Code::NotFound, format!("nothing has been saved under key {:?} so far", call.key))
+        let origin = call.key_origin(state);
+        let (&Stage::Checking(through), false) = (stage, *is_imported) else {
+            let is_read = call.action.fingerprint().is_none();
+            let refusal = match state.check_unused(call.id, &call.key, origin) {
+                Err(refusal) => refusal,
+                Ok(()) if *is_imported && !(is_read && state.is_reserved(call.id)) => imported::held_by_a_transaction(),
+                Ok(()) => {
+                    Refusal::new(Code::NotFound, format!("nothing has been saved under key {:?} so far", call.key))
+                }
             };
             return self.answer(ticket, Reply::Refused(refusal));
         };
-        let check = KeyCheck { through, taken_job };
+        let taken_job = match *imported_job {
+            Some(ImportedJob::Reserved) => {
+                return self.answer(ticket, Reply::Refused(imported::held_by_a_transaction()));
+            }
+            Some(ImportedJob::OnRecord(position)) => Some(position),
+            None => taken_job.map(|place| imported::job_at(place, call.action.jobs(), state)),
+        };
+        let check = KeyCheck { through, taken_job, origin };
         let command = match (&call.action, call.action.admit(state)) {
             (_, Err(refusal)) => return self.answer(ticket, Reply::Refused(refusal)),
             (Action::Begin(transaction), _) => match &call.on_behalf_of {
@@ -272,19 +310,14 @@ impl Handler {
             verdict => pending.took_effect = verdict == Verdict::Accepted,
         }
         self.links.note_saved(pending.from);
-        let Call { id, action, until, .. } = &pending.call;
-        let id = *id;
-        match state.open(id) {
-            Some(open)
-                if open.milestone >= *until || action.fingerprint().is_some_and(|own| own != open.fingerprint) =>
-            {
-                self.answer_from_state(ticket, Wait::Over, state);
-            }
-            Some(_) => {
-                self.calls.watch(ticket);
-                self.limit_waits(state);
-            }
-            None => self.fetch_record(ticket, state),
+        let Some(open) = state.open(pending.call.id) else { return self.fetch_record(ticket, state) };
+        self.match_imported(ticket, open.fingerprint, state);
+        let Pending { call, fingerprint, .. } = &self.calls.pending[&ticket];
+        if open.milestone >= call.until || fingerprint.is_some_and(|own| own != open.fingerprint) {
+            self.answer_from_state(ticket, Wait::Over, state);
+        } else {
+            self.calls.watch(ticket);
+            self.limit_waits(state);
         }
     }
 
@@ -389,6 +422,7 @@ impl Handler {
             _ if !self.links.make_room(from.stream, copied) => Reply::withheld(),
             own => Reply::Status {
                 key: call.key,
+                id: call.id,
                 status: status(),
                 duplicate: own.is_some() && !took_effect,
                 is_interrupted: wait == Wait::Interrupted,

@@ -1,5 +1,7 @@
 //! A handler over a log that commits only when the test says.
 
+mod imported;
+
 use super::*;
 use crate::{
     Completion, Epoch, Found, JobSpec, KeyId, Keyed, Kind, LogTime, LookUp, Milestone, PartSpec, Position, Record,
@@ -80,9 +82,10 @@ impl Fixture {
             other => unreachable!("{other:?}"),
         });
         if !look_ups.is_empty() {
-            for LookUp { ticket, key, .. } in look_ups {
+            for LookUp { ticket, key, job_keys, .. } in look_ups {
                 let record = self.records.iter().find(|(id, _)| *id == key).map(|(_, record)| record.clone().into());
-                self.handler.take_found(Found { ticket, record, taken_job: None }, &self.state);
+                let taken_job = job_keys.iter().position(|key| self.records.iter().any(|(id, _)| id == key));
+                self.handler.take_found(Found { ticket, record, taken_job }, &self.state);
             }
             return self.flush();
         }
@@ -119,6 +122,8 @@ impl Fixture {
                 on_behalf_of: None,
                 relayed_bytes: 0,
                 lineage: None,
+                is_key_new: false,
+                completed_job: None,
             }),
         );
         self.last_id

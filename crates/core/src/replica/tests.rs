@@ -68,8 +68,18 @@ fn applying_pauses_while_large_records_wait_for_the_key_store() {
         let key = n.to_string();
         let action = Action::Enqueue(Box::new(Keyed::new(Kind::Job, key.as_str().into(), spec.clone())));
         let (id, until, wait) = (KeyId::new(Kind::Job, &key), Milestone::Saved, Duration::ZERO);
-        let call =
-            Call { key: key.into(), id, action, until, wait, on_behalf_of: None, relayed_bytes: 0, lineage: None };
+        let call = Call {
+            key: key.into(),
+            id,
+            action,
+            until,
+            wait,
+            on_behalf_of: None,
+            relayed_bytes: 0,
+            lineage: None,
+            is_key_new: false,
+            completed_job: None,
+        };
         alone.send(n, Request::Call(call));
         // A failed job's record has its payload.
         let endings = [(Sequence(n), Ending::Failed { error: "".into(), permanent: true })].into_iter().collect();

@@ -68,7 +68,7 @@ object!(list_queues_response::Queue, |queue| { name, ready, delayed, running, wo
 object!(AuditResponse, |audit| { state_digest, keys_digest, keys });
 
 object!(ListDoubtsResponse, |list| {
-    backup_time_ms, restore_time_ms, lost_jobs, lost_deliveries, silent_shards, total, doubts,
+    backup_time_ms, restore_time_ms, lost_jobs, lost_deliveries, silent_shards, total, doubts, held_jobs, cut_off_ms,
 });
 
 object!(list_doubts_response::Doubt, |doubt| { key, in_backup, parts });
@@ -84,7 +84,7 @@ object!(Member, |member| {
 object!(Status, |status| {
     cluster, name,
     role: status.role().name(),
-    epoch, lineage,
+    epoch, lineage, closed,
     leader: non_empty(&status.leader),
     unavailable, replicas, members, first_index, last_index, commit_index, applied_index, snapshot_index,
     applied_operations, uncommitted_operations, truncated_operations, open_transactions, undelivered_decisions,

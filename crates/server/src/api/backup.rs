@@ -7,7 +7,7 @@ use std::{
 };
 
 use gavel_core::{
-    Key, KeyId, Record, Refusal, Replica, Snapshot,
+    Key, KeyId, Record, Refusal, Replica, Snapshot, UnixMillis,
     state::{Doubt, Evidence, Order},
 };
 use gavel_proto::{self as proto, BackupChunk, Code, Problem, list_doubts_response as listed};
@@ -101,6 +101,12 @@ impl Service {
         self.order(Order::Settle { key: wire::key(&key)?, commit, despite_silent_shards }).await?;
         Ok(proto::SettleResponse {})
     }
+
+    pub(super) async fn reopen(&self, reopen: proto::ReopenRequest) -> Result<proto::ListDoubtsResponse> {
+        self.order(Order::Reopen(reopen.now_ms.map(UnixMillis))).await?;
+        self.inspect(|replica| proto::ListDoubtsResponse { doubts: Vec::new(), ..list_doubts(replica, Key::new()) })
+            .await
+    }
 }
 
 fn add_keys(
@@ -135,6 +141,8 @@ fn list_doubts(replica: &Replica, after: Key) -> proto::ListDoubtsResponse {
         backup_time_ms: restoration.backup_time.0,
         restore_time_ms: restoration.time.0,
         lost_jobs: restoration.lost_jobs,
+        held_jobs: restoration.held_jobs() as u64,
+        cut_off_ms: restoration.cut_off().map(|time| time.0),
         lost_deliveries: state.lost_deliveries(),
         silent_shards: state.shards_owing_inventories().map(ToString::to_string).collect(),
         total: state.doubts().len() as u64,

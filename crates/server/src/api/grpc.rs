@@ -126,6 +126,10 @@ impl gavel_server::Gavel for Grpc {
         answer(self.replica()?.service.settle(request.into_inner()).await)
     }
 
+    async fn reopen(&self, request: Request<ReopenRequest>) -> Answer<ListDoubtsResponse> {
+        answer(self.replica()?.service.reopen(request.into_inner()).await)
+    }
+
     async fn revoke_token(&self, request: Request<RevokeTokenRequest>) -> Answer<RevokeTokenResponse> {
         answer(self.replica()?.service.revoke_token(&request.get_ref().id).await.map(|()| RevokeTokenResponse {}))
     }

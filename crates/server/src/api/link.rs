@@ -10,7 +10,7 @@ use std::{
 
 use foldhash::HashMap;
 use gavel_core::{
-    CallerId, Lineage,
+    CallerId,
     handler::{Action, GatewayId, Request},
 };
 use gavel_proto::{
@@ -274,10 +274,10 @@ impl Reader {
                 let checked = caller.and_then(|caller| {
                     caller.why_lapsed().map_or(Ok(()), Err)?;
                     let bytes = request.len();
-                    let proto::Request { body, lineage, .. } = decode::relayed(request)?;
+                    let proto::Request { body, lineage, is_key_new, .. } = decode::relayed(request)?;
                     let mut request = caller.request(body, &self.service.sender.cluster)?;
                     if let Request::Call(call) = &mut request {
-                        call.lineage = (lineage != 0).then_some(Lineage(lineage));
+                        call.bind(lineage, is_key_new);
                     }
                     weigh(request, bytes)
                 });

@@ -129,7 +129,7 @@ impl Service {
     pub(super) async fn catch_up(&self) -> Result<()> {
         let absent = proto::GetJobRequest { key: uuid::Uuid::new_v4().to_string(), ..Default::default() };
         match self.call(&Caller::UNRESTRICTED, Body::GetJob(absent)).await {
-            Err(problem) if problem.code() != Code::NotFound => Err(problem),
+            Err(problem) if !matches!(problem.code(), Code::NotFound | Code::KeyExpired) => Err(problem),
             _ => Ok(()),
         }
     }
@@ -206,6 +206,7 @@ fn describe(replica: &Replica, group: &Group) -> proto::Status {
         role: role.into(),
         epoch: state.epoch().0,
         lineage: state.lineage().0,
+        closed: state.is_closed(),
         leader: status.leader.map(|leader| group.name(leader).into()).unwrap_or_default(),
         unavailable: replica.refusal().map(wire::problem),
         replicas: members.iter().map(|member| member.name.clone()).collect(),

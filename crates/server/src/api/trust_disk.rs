@@ -12,6 +12,9 @@ pub(crate) const MAY_LACK_LAST_WRITE: &str = "this replica's disk was slow when 
     that it has the last write that it acknowledged; bring back the others, or run `gavel cluster trust-disk` with \
     --accept-data-loss";
 
+const HAS_ONE_CLOCK: &str = "this replica has been restored, and only its own clock says which epochs and fencing \
+    tokens the lost cluster can have used; start a second replica first, or restore again with --now";
+
 /// Says why a disk is not trusted, and what to do.
 pub(crate) fn explain_objection(objection: Objection) -> String {
     const LOSS: &str = "bring back a majority of the others, or run `gavel cluster trust-disk` with --accept-data-loss";
@@ -40,7 +43,9 @@ impl Service {
         };
         let may_lack_last_write = self.may_lack_last_write && !request.accept_data_loss;
         let objection = move |replica: &Replica| {
-            if may_lack_last_write && replica.status().standing == Standing::Unvouched {
+            if replica.awaits_second_clock() {
+                return Some(HAS_ONE_CLOCK.into());
+            } else if may_lack_last_write && replica.status().standing == Standing::Unvouched {
                 return Some(MAY_LACK_LAST_WRITE.into());
             }
             replica.objection_to_trust(assurance).map(explain_objection)

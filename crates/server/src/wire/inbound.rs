@@ -75,8 +75,11 @@ pub fn request(body: Option<Body>, cluster: &str) -> Result<Request> {
         }
         Body::SubmitTransaction(submit) => {
             let until = transaction_milestone(submit.wait, Milestone::Underway)?;
-            let submission = transaction(required("transaction", submit.transaction)?)?;
-            call(submission.key.clone(), submission.id, Action::Begin(Box::new(submission)), until, submit.wait_ms)
+            let spec = required("transaction", submit.transaction)?;
+            let completed_job = spec.completes.as_ref().map(|completion| completion.job_key.as_str().into());
+            let submission = Box::new(transaction(spec)?);
+            let begin = call(submission.key.clone(), submission.id, Action::Begin(submission), until, submit.wait_ms);
+            Request::Call(Call { completed_job, ..begin })
         }
         Body::SubmitJob(submit) => {
             let spec = required("job", submit.job)?;
@@ -116,17 +119,28 @@ pub(super) fn same_cluster(expected: &str, cluster: &str) -> Result<()> {
     if expected.is_empty() || expected == cluster { Ok(()) } else { Err(invalid(detail())) }
 }
 
-fn call(key: Key, id: KeyId, action: Action, until: Milestone, wait_ms: Option<u64>) -> Request {
+fn call(key: Key, id: KeyId, action: Action, until: Milestone, wait_ms: Option<u64>) -> Call {
     let wait = Duration::from_millis(wait_ms.unwrap_or(limits::DEFAULT_WAIT_MS));
-    Request::Call(Call { key, id, action, until, wait, on_behalf_of: None, relayed_bytes: 0, lineage: None })
+    Call {
+        key,
+        id,
+        action,
+        until,
+        wait,
+        on_behalf_of: None,
+        relayed_bytes: 0,
+        lineage: None,
+        is_key_new: false,
+        completed_job: None,
+    }
 }
 
 fn enqueue(job: Keyed<JobSpec>, until: Milestone, wait_ms: Option<u64>) -> Request {
-    call(job.key.clone(), job.id, Action::Enqueue(Box::new(job)), until, wait_ms)
+    Request::Call(call(job.key.clone(), job.id, Action::Enqueue(Box::new(job)), until, wait_ms))
 }
 
 fn about(kind: Kind, key: &str, action: Action, until: Milestone, wait_ms: Option<u64>) -> Result<Request> {
-    Ok(call(text("key", key, DERIVED_KEY_BYTES)?, KeyId::new(kind, key), action, until, wait_ms))
+    Ok(Request::Call(call(text("key", key, DERIVED_KEY_BYTES)?, KeyId::new(kind, key), action, until, wait_ms)))
 }
 
 fn transaction_milestone(wait: i32, default: Milestone) -> Result<Milestone> {
@@ -162,10 +176,11 @@ fn transaction(spec: proto::TransactionSpec) -> Result<Keyed<TransactionSpec>> {
             "" => derived_job_key(&key, position),
             given => text("a job's key", given, limits::KEY_BYTES)?,
         };
-        if jobs.iter().any(|earlier| earlier.key == job_key) {
-            return Err(invalid(format!("two jobs have the key {job_key:?}; give each its own")));
+        let job = job(job_key, spec)?;
+        if jobs.iter().any(|earlier| earlier.id == job.id) {
+            return Err(invalid(format!("two jobs have the key {:?}; give each its own", job.key)));
         }
-        jobs.push(job(job_key, spec)?);
+        jobs.push(job);
     }
     let completes = spec.completes.map(completion).transpose()?.map(Box::new);
     let vote_timeout = timeout("vote_timeout_ms", spec.vote_timeout_ms)?.unwrap_or(DEFAULT_VOTE_TIMEOUT);

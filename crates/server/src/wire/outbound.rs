@@ -81,7 +81,7 @@ pub(crate) fn problem(refusal: Refusal) -> Problem {
         Code::Conflict => proto::Code::Conflict,
         Code::OutcomeUnknown => proto::Code::OutcomeUnknown,
         Code::KeyReused => proto::Code::KeyReused,
-        Code::KeyExpired => proto::Code::KeyExpired,
+        Code::KeyExpired | Code::Closed => proto::Code::KeyExpired,
         Code::NotFound => proto::Code::NotFound,
         Code::Invalid => proto::Code::Invalid,
         Code::Forbidden => proto::Code::Forbidden,
@@ -91,7 +91,7 @@ pub(crate) fn problem(refusal: Refusal) -> Problem {
         Code::ShardUnavailable => SHARD_UNAVAILABLE_RETRY_AFTER_MS,
         _ => 0,
     };
-    Problem { retry_after_ms, ..Problem::new(code, refusal.detail) }
+    Problem { retry_after_ms, ends_at_reopen: refusal.code == Code::Closed, ..Problem::new(code, refusal.detail) }
 }
 
 fn transaction(key: &str, status: TransactionStatus) -> proto::Transaction {

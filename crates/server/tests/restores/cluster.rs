@@ -148,7 +148,7 @@ impl Cluster {
         };
         let (parts, vote_timeout) = (parts.iter().map(part).collect(), Duration::from_secs(30));
         let spec = TransactionSpec { parts, jobs: Vec::new(), completes: None, vote_timeout };
-        let check = KeyCheck { through: self.state.applied(), taken_job: None };
+        let check = KeyCheck { origin: Default::default(), through: self.state.applied(), taken_job: None };
         self.run(Command::Begin(Keyed::new(Kind::Transaction, key.into(), spec), check), nodes);
     }
 
@@ -179,11 +179,13 @@ impl Cluster {
             horizon: UnixMillis(0),
             rerun_jobs: false,
             epoch_above: None,
+            is_time_checked: false,
         };
         let (snapshot, _) = postcard::from_bytes::<Image>(image).unwrap().restore_from_backup(plan);
         assert!(snapshot.term > self.state.epoch(), "an epoch is used again");
         (self.state, self.records) = (State::restore(snapshot.image), records.clone());
         self.time = self.state.time();
         self.apply(snapshot.term.next(), Vec::new());
+        self.run(Command::Order(gavel_core::state::Order::Reopen(None)), &mut []);
     }
 }

@@ -149,7 +149,7 @@ impl Cluster {
     pub(super) fn begin(&mut self, key: &str, spec: TransactionSpec, hosts: &mut [Host]) {
         let id = KeyId::new(Kind::Transaction, key);
         self.records.parts.extend(spec.parts.iter().map(|part| (part.payload.clone(), (id, part.shard.to_string()))));
-        let check = KeyCheck { through: self.state.applied(), taken_job: None };
+        let check = KeyCheck { through: self.state.applied(), taken_job: None, origin: Default::default() };
         self.run(1, Command::Begin(Keyed::new(Kind::Transaction, key.into(), spec), check), hosts);
     }
 

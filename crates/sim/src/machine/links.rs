@@ -96,6 +96,7 @@ fn check(item: LinkRequest, is_embedded: bool, env: &Env) -> Request {
             let relayed = gavel_proto::Request::decode(relayed).expect("it is a request");
             let mut request = wire::request(relayed.body, CLUSTER).expect("it is valid");
             if let Request::Call(call) = &mut request {
+                call.bind(relayed.lineage, relayed.is_key_new);
                 if matches!(call.action, Action::Cancel) {
                     call.wait = env.profile.cancellation_wait.unwrap_or(call.wait);
                 }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use gavel_proto::{Code, Request, limits, reply};
+use gavel_proto::{Code, Job, Request, Transaction, limits, reply};
 
 use super::{Transport, ideas};
 use crate::{clock::ms, env::Env, referee::Sent, work::Order};
@@ -78,8 +78,15 @@ impl Client {
         }
     }
 
-    pub(super) fn take_answer(&mut self, id: u64, answer: reply::Body, env: &mut Env) {
+    pub(super) fn take_answer(&mut self, id: u64, mut answer: reply::Body, env: &mut Env) {
         let (sent, persists) = self.in_flight.remove(&id).expect("each request must be answered once");
+        if let reply::Body::Job(Job { key, .. }) | reply::Body::Transaction(Transaction { key, .. }) = &mut answer
+            && key != sent.order.key()
+        {
+            assert_eq!(key, sent.order.clone().in_upper_case().key(), "an answer must be about its request's key");
+            *key = sent.order.key().into();
+            env.referee.count("keys found in another case");
+        }
         tracing::debug!(key = sent.order.key(), ?answer);
         env.referee.note_answer(&sent, &answer, env.now);
         if self.is_scripted {
@@ -118,7 +125,23 @@ impl Client {
     fn place(&mut self, order: Order, persists: bool, env: &mut Env) -> Request {
         self.last_id += 1;
         let wait = if self.is_scripted || env.chance(0.8) { ms(3000) } else { env.up_to(ms(100)) };
-        let request = Request { id: self.last_id, lineage: 0, is_key_new: false, body: Some(order.request(wait)) };
+        let is_varied = env.profile.restores > 0 && !self.is_scripted;
+        if is_varied && env.chance(0.6) {
+            env.referee.offer_new_key(&order);
+        }
+        let lineage = env.referee.lineage_of_new_key(&order);
+        // The referee knows each key by its first spelling, which is what shards and workers are given.
+        let body = if is_varied && env.referee.log.has(order.key_id()) && env.chance(0.3) {
+            order.clone().in_upper_case().request(wait)
+        } else {
+            order.request(wait)
+        };
+        let request = Request {
+            id: self.last_id,
+            lineage: lineage.unwrap_or_default().0,
+            is_key_new: lineage.is_some(),
+            body: Some(body),
+        };
         self.in_flight.insert(self.last_id, (env.referee.note_sent(order, env.now), persists));
         request
     }

@@ -7,7 +7,7 @@ use crate::{
     clock::{ms, true_wall},
     env::Env,
     profile::KEY_RETENTIONS,
-    work::{Order, Origin, QUEUES, REFUSE},
+    work::{HASHED_KEYS_AGE, Order, Origin, QUEUES, REFUSE},
 };
 
 /// Orders to be sent together. Usually there is one.
@@ -56,7 +56,7 @@ pub(super) fn completing(completion: Completion, env: &mut Env) -> Order {
 }
 
 /// Half of all keys carry their time. Some of those are nearly too old to be accepted, and so finish older than that.
-/// Where there are restores, some are from a client whose clock is fast.
+/// Where there are restores, some are from a client whose clock is fast, by any amount, and some are hashes.
 pub(crate) fn new_origin(env: &mut Env) -> Origin {
     let mut time = true_wall(env.now).0;
     if env.chance(0.2) {
@@ -64,6 +64,10 @@ pub(crate) fn new_origin(env: &mut Env) -> Origin {
         time -= (retention - env.up_to(ms(500))).as_millis() as u64;
     } else if env.profile.restores > 0 && env.chance(0.2) {
         time += env.up_to(env.profile.settings.key_lead).as_millis() as u64;
+    } else if env.profile.restores > 0 && env.chance(0.1) {
+        let long_ago = time - HASHED_KEYS_AGE.as_millis() as u64;
+        time = [time + env.random.u64(..5000), env.random.u64(..long_ago), env.random.u64(time..1 << 48)]
+            [env.random.usize(..3)];
     }
     let unique = env.random.u64(..1 << 48);
     let timed = format!("{:08x}-{:04x}-7000-8000-{unique:012x}", time >> 16, time & 0xffff);

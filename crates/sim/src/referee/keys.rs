@@ -22,6 +22,8 @@ pub(crate) struct Sent {
     pub(super) progress: Progress,
     /// Whether the key was in the log by then.
     pub(super) was_saved: bool,
+    /// Whether it names an attempt that was running then.
+    pub(super) completes_attempt: bool,
 }
 
 #[derive(Default)]
@@ -92,7 +94,7 @@ impl KeyReferee {
             });
             submission.copies += 1;
         }
-        Sent { progress: self.story(order.key()).progress, was_saved, order, at: now }
+        Sent { progress: self.story(order.key()).progress, was_saved, completes_attempt: false, order, at: now }
     }
 
     pub(super) fn story(&mut self, key: &str) -> &mut Story {
@@ -113,10 +115,7 @@ impl KeyReferee {
     /// `key` is on record because of `origin`: its own key, or that of its job.
     pub(super) fn note_effect(&mut self, key: &str, origin: &Origin) {
         let submission = self.by_origin.get_mut(origin).expect("every effect comes from a request");
-        assert!(
-            !submission.is_lost,
-            "a key from after the backup must not run again if it has a time, and {origin} has"
-        );
+        assert!(!submission.is_lost, "a key from after the backup must not run again, and {origin} has");
         submission.took_effect = true;
         submission.check(origin);
         let story = self.story(key);

@@ -8,6 +8,7 @@ mod leases;
 mod log;
 mod quarantines;
 mod relay;
+mod reopening;
 mod restores;
 mod retention;
 
@@ -59,6 +60,7 @@ pub(crate) struct Referee {
     pub(crate) retention: retention::RetentionReferee,
     cancellations: cancellations::CancellationReferee,
     cost: cost::CostReferee,
+    reopening: reopening::ReopeningReferee,
     quarantines: quarantines::QuarantineReferee,
     /// How often each notable thing happened, which shows that the run tested something.
     pub(crate) counts: BTreeMap<&'static str, u64>,
@@ -76,6 +78,7 @@ impl Referee {
             retention: Default::default(),
             cancellations: Default::default(),
             cost: Default::default(),
+            reopening: Default::default(),
             quarantines: Default::default(),
             counts: BTreeMap::new(),
             last_new_work: Duration::ZERO,
@@ -109,6 +112,7 @@ impl Referee {
         self.check_cost(&applied);
         self.check_leases(&applied);
         self.check_retention(&applied, now);
+        self.check_reopening(&applied, now);
         self.cancellations.note_batch(&applied, &self.log.model);
         self.restores.note_batch(&applied, &self.log.model);
         self.quarantines.check(&applied, &self.log.model);
@@ -151,7 +155,8 @@ impl Referee {
 
     pub(crate) fn note_sent(&mut self, order: Order, now: Duration) -> Sent {
         let was_saved = self.log.has(order.key_id());
-        self.keys.note_sent(order, was_saved, now)
+        let completes_attempt = self.completes_current_attempt(&order);
+        Sent { completes_attempt, ..self.keys.note_sent(order, was_saved, now) }
     }
 
     pub(crate) fn note_answer(&mut self, sent: &Sent, answer: &Body, now: Duration) {
@@ -174,6 +179,7 @@ impl Referee {
             assert!(duplicate || sent.progress == 0, "{key} must be taken as new only once");
             self.count(if duplicate { "duplicates recognised" } else { "new keys acknowledged" });
             if !duplicate {
+                self.count_new_key(sent, now);
                 self.last_new_work = self.last_new_work.max(sent.at);
             }
         }
@@ -199,7 +205,14 @@ impl Referee {
         let key = sent.order.key();
         match problem.code() {
             Code::OutcomeUnknown => return self.count("outcomes unknown"),
-            Code::NotFound => assert_eq!(sent.progress, 0, "a read must find {key}, which was saved before it began"),
+            Code::NotFound => {
+                assert_eq!(sent.progress, 0, "a read must find {key}, which was saved before it began");
+                self.check_not_found(key);
+            }
+            Code::Conflict => {
+                assert!(sent.order.may_conflict(), "nothing holds {key}, and it must be taken whatever its time");
+                self.count("refusals");
+            }
             Code::KeyExpired => self.check_key_expired(sent, now),
             Code::KeyReused => self.count("keys reused"),
             _ => self.count("refusals"),
@@ -231,19 +244,24 @@ impl Referee {
         let Dispatch { job_key: key, attempt, token, .. } = dispatch;
         let origin = Origin::of(&dispatch.payload);
         assert!(self.keys.tokens.insert(*token), "an attempt must be started once, and {key}'s {attempt} was not");
-        if self.keys.by_origin[&origin].job().at_most_once {
+        let is_excused = self.reopening.is_excused(key);
+        if self.keys.by_origin[&origin].job().at_most_once && !is_excused {
             self.restores.check_first_start(&origin);
         }
         if self.restores.is_lost_epoch(epoch) {
             return;
         }
+        self.check_start_of_held_job(key);
         self.keys.note_effect(key, &origin);
         if origin.key != *key {
             self.keys.note_decision(&origin.key, true);
         }
         let submission = &self.keys.by_origin[&origin];
         let job = submission.job();
-        assert!(now >= submission.first_sent + Duration::from_millis(job.delay_ms), "{key} must wait out its delay");
+        assert!(
+            is_excused || now >= submission.first_sent + Duration::from_millis(job.delay_ms),
+            "{key} must wait out its delay"
+        );
         assert!(
             *attempt <= if job.at_most_once { 1 } else { job.max_attempts.unwrap_or(10) },
             "{key} must run no more"

@@ -9,8 +9,8 @@ use std::{
 };
 
 use gavel_core::{
-    Epoch, JobState, KeyId, Kind, Record, SessionId, Snapshot, Status, Token,
-    state::{Effect, Image, RestorePlan, State},
+    Epoch, JobState, JobStatus, KeyId, Kind, Record, SessionId, Snapshot, Status, Token,
+    state::{Dispatch, Effect, Image, RestorePlan, State},
 };
 
 use super::{
@@ -25,15 +25,19 @@ use crate::{
 
 /// A clock that is only a little slow is not outvoted.
 const CUT_OFF_MAY_BE_EARLY_BY: Duration = ms(100);
+const DUE_TIME_ROUNDING: Duration = ms(2);
 
 #[derive(Default)]
 pub(crate) struct RestoreReferee {
     /// The highest numbers of the clusters that have been lost, and of all clusters.
     lost: Numbers,
     issued: Numbers,
-    /// The keys that were used after a backup and that its restore need not refuse: those with no time, which
-    /// would run again, and those from about the time of the restore that the lost cluster never took.
+    /// The keys that were used after a backup and that a reopened cluster need not refuse: those that the cut-off does
+    /// not cover, which would run again, and those from about the time of the restore that the lost cluster never took.
     unsafe_keys: BTreeSet<String>,
+    /// Clients resend those too, and the operator waits for the end of the run before reopening.
+    pub(crate) resends_everything: bool,
+    pub(crate) may_reopen: bool,
     /// The transactions that were undecided in a backup that has been restored.
     doubts: BTreeSet<String>,
     /// Each key that the operator has ordered to commit (true) or abort (false).
@@ -41,6 +45,8 @@ pub(crate) struct RestoreReferee {
     /// The transactions in doubt that a restored cluster has aborted by itself.
     aborted_without_verdict: BTreeSet<Origin>,
     started_at_most_once: BTreeSet<Origin>,
+    /// The latest attempt of each job that any cluster has dispatched.
+    started_jobs: BTreeMap<String, u32>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -52,7 +58,7 @@ struct Numbers {
 
 impl RestoreReferee {
     pub(crate) fn is_safe_to_send(&self, key: &str) -> bool {
-        !self.unsafe_keys.contains(key)
+        self.resends_everything || !self.unsafe_keys.contains(key)
     }
 
     pub(super) fn is_lost_epoch(&self, epoch: u64) -> bool {
@@ -71,7 +77,8 @@ impl RestoreReferee {
         }
         for effect in &applied.effects {
             if let Effect::Dispatch(session, number) = *effect {
-                let token = model.dispatch(session, number).token;
+                let Dispatch { job, attempt, token, .. } = model.dispatch(session, number);
+                self.started_jobs.insert(job.to_string(), attempt);
                 assert!(token > self.issued.token, "a fencing token must be higher than all earlier ones");
                 self.issued.token = token;
             }
@@ -115,6 +122,10 @@ impl Referee {
         let backup = State::restore(backup);
         self.cancellations.note_restore(backup.applied());
         self.retention.note_restore(&backup, &finished, now);
+        self.reopening.note_restore(&backup, plan, now);
+        self.restores.may_reopen = false;
+        let expiring = self.log.finished.iter().filter(|(_, record)| record.expires.is_some());
+        let earliest_timed = expiring.filter_map(|(id, _)| id.time()).min();
 
         let transactions = self.keys.stories.keys().map(|key| KeyId::new(Kind::Transaction, key));
         let saved: Vec<_> = transactions.filter(|&id| self.log.has(id)).collect();
@@ -123,6 +134,10 @@ impl Referee {
             |key: &&String| [Kind::Transaction, Kind::Job].iter().any(|&kind| self.log.has(KeyId::new(kind, key)));
         let taken = BTreeSet::from_iter(self.keys.stories.keys().filter(was_saved).cloned());
         self.log.continue_from(restored.image.clone(), finished);
+        assert!(
+            earliest_timed.is_none_or(|made| made >= self.log.model.timed_from()),
+            "what was a timed key to the lost cluster must be one to the restored cluster"
+        );
 
         for submission in self.keys.by_origin.values_mut() {
             submission.is_lost |= !self.log.has(submission.order.key_id());
@@ -151,13 +166,18 @@ impl Referee {
                 story.progress = SAVED;
                 story.ending = None;
                 story.attempts.retain(|&attempt, _| attempt <= status.attempts);
-                self.check_restored_job(&key, plan);
+                self.check_restored_job(&key, &status, plan, now);
             }
             None if self.log.has(transaction) || self.log.has(job) => {}
             None => {
                 *story = Story::default();
-                match job.time() {
-                    Some(made) if was_taken => self.retention.note_lost_key(made),
+                let covered = self.log.model.timed_from()..=true_wall(now) + backup.settings().key_lead;
+                let made = job.time().filter(|made| covered.contains(made));
+                if was_taken {
+                    self.reopening.note_lost_key(&key, made);
+                }
+                match made {
+                    Some(_) if was_taken => {}
                     Some(made) if made < true_wall(now - CUT_OFF_MAY_BE_EARLY_BY) => {}
                     _ => _ = self.restores.unsafe_keys.insert(key),
                 }
@@ -165,14 +185,28 @@ impl Referee {
         }
     }
 
-    fn check_restored_job(&mut self, key: &str, plan: &RestorePlan) {
+    fn check_restored_job(&mut self, key: &str, in_backup: &JobStatus, plan: &RestorePlan, now: Duration) {
         let id = KeyId::new(Kind::Job, key);
+        // Only of a job that was submitted alone, and has had no attempt, does the referee know that it is delayed.
+        let own = self.keys.stories[key].winner.as_ref().filter(|origin| origin.key == key && in_backup.attempts == 0);
+        let own = own.map(|origin| &self.keys.by_origin[origin]);
+        let is_delayed = own.is_some_and(|it| it.first_sent + ms(it.job().delay_ms) > now + DUE_TIME_ROUNDING);
+
         if let Some(record) = self.log.finished.get(&id) {
             let is_lost = matches!(&record.status, Status::Job(job) if matches!(job.state, JobState::Lost(_)));
             assert!(is_lost, "{key} was open in the backup, and must be lost");
+            assert!(!(is_delayed && self.reopening.knows_the_time()), "{key} is not due yet, and must go on waiting");
             self.count("jobs lost by restores");
+        } else if self.log.model.is_held(id) {
+            assert_eq!(in_backup.state, JobState::Waiting, "{key} was running in the backup, and must be lost");
+            let has_started = self.restores.started_jobs.get(key).is_some_and(|&attempt| attempt > in_backup.attempts);
+            let may_run_again = plan.rerun_jobs || !self.reopening.knows_the_time();
+            assert!(!has_started || may_run_again, "{key} has started since the backup, and must be lost");
+            self.reopening.note_held_job(key);
+            self.count("delayed jobs kept by restores");
         } else {
             assert!(plan.rerun_jobs && self.log.has(id), "{key} was open in the backup, and must be lost");
+            assert!(!is_delayed, "{key} is not due yet, and must wait for the reopening");
             self.count("jobs rerun after restores");
         }
     }

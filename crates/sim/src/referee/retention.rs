@@ -6,13 +6,13 @@ use std::{
     time::Duration,
 };
 
-use gavel_core::{
-    KeyId, LogTime, Now, Position, Record, Settings, UnixMillis,
-    state::{Batch, State},
-};
+use gavel_core::{KeyId, Now, Position, Record, Settings, UnixMillis, state::State};
 
 use super::{Referee, Sent, log::AppliedBatch};
-use crate::clock::{ms, true_wall};
+use crate::{
+    clock::{ms, true_wall},
+    work::HASHED_KEYS_AGE,
+};
 
 /// The horizon may run faster than time by one part in this many.
 const HORIZON_SPEED_UP: u32 = 8;
@@ -28,12 +28,6 @@ pub(crate) struct RetentionReferee {
     latest_batch_at: Duration,
     /// For how long in all the cluster's time has been ahead.
     time_ahead: Duration,
-    /// The log's time at the latest restore.
-    restored_at: Option<LogTime>,
-    /// A restored cluster may refuse keys from before this: the latest that its entries make its start seem.
-    restore_cut_off: Option<UnixMillis>,
-    /// It must refuse those up to this, which a lost cluster may have taken.
-    latest_lost_key: Option<UnixMillis>,
     finishes: BTreeMap<KeyId, Finish>,
     /// The finished keys that the horizon has yet to pass, by when it will.
     remembered: BTreeSet<(UnixMillis, KeyId)>,
@@ -52,9 +46,6 @@ impl Default for RetentionReferee {
             appended: BTreeMap::new(),
             latest_batch_at: Duration::ZERO,
             time_ahead: Duration::ZERO,
-            restored_at: None,
-            restore_cut_off: None,
-            latest_lost_key: None,
             finishes: BTreeMap::new(),
             remembered: BTreeSet::new(),
         }
@@ -75,13 +66,8 @@ impl RetentionReferee {
         self.appended[&entry].monotonic
     }
 
-    pub(super) fn note_lost_key(&mut self, made: UnixMillis) {
-        self.latest_lost_key = self.latest_lost_key.max(Some(made));
-    }
-
     /// `finished` has the backup's keys, and the jobs that the restore has ended.
     pub(super) fn note_restore(&mut self, backup: &State, finished: &BTreeMap<KeyId, Record>, now: Duration) {
-        self.restored_at = Some(backup.time());
         self.finishes.retain(|id, _| finished.contains_key(id));
         self.remembered.clear();
         for (&id, record) in finished {
@@ -90,19 +76,6 @@ impl RetentionReferee {
             }
             self.remembered.extend(record.expires.map(|expires| (expires, id)));
         }
-    }
-
-    /// The bounds come from the entries and the clients' keys, and owe nothing to the state that they are checked against.
-    fn check_restore_cut_off(&mut self, batch: &Batch, state: &State) {
-        let Some(restored_at) = self.restored_at else { return };
-        let start = UnixMillis(batch.wall.0.saturating_sub(batch.time.since(restored_at).as_millis() as u64));
-        self.restore_cut_off = self.restore_cut_off.max(Some(start));
-        let cut_off = state.restore_cut_off();
-        assert!(cut_off <= self.restore_cut_off, "a restored cluster must take keys from after its start");
-        assert!(
-            state.is_restore_cut_off_provisional() || cut_off > self.latest_lost_key,
-            "a restored cluster must refuse every timed key that the lost one may have taken"
-        );
     }
 
     fn check_forgetting(&self, id: KeyId, now: Duration) {
@@ -135,7 +108,6 @@ impl Referee {
             self.retention.time_ahead += appended.monotonic - self.retention.latest_batch_at;
         }
         self.retention.latest_batch_at = appended.monotonic;
-        self.retention.check_restore_cut_off(batch, &self.log.model);
 
         let under_slow_clock = clock_error == Ordering::Less;
         for (id, record) in &applied.finished {
@@ -158,13 +130,20 @@ impl Referee {
 
     pub(super) fn check_key_expired(&mut self, sent: &Sent, now: Duration) {
         let id = sent.order.key_id();
-        let made = id.time().expect("only a key with a time can expire");
         self.count("keys expired");
+        if !sent.was_saved && self.may_refuse_for_restore(sent) {
+            let is_timed = id.time().is_some();
+            return self.count(if is_timed {
+                "keys from before a restore refused"
+            } else {
+                "keys refused while closed"
+            });
+        }
+        let made = id.time().expect("only a key with a time must expire");
         if sent.was_saved {
             self.retention.check_forgetting(id, now);
-        } else if self.retention.restore_cut_off.is_some_and(|cut_off| made < cut_off) {
-            self.count("keys from before a restore refused");
         } else {
+            assert!(age(made, now) < HASHED_KEYS_AGE, "a key from long before the cluster began must be taken");
             self.retention.check_refusing(made, now);
         }
     }

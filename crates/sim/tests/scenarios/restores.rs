@@ -5,8 +5,8 @@ use gavel_core::Settings;
 use super::*;
 
 #[test]
-fn a_slow_clock_on_the_restoring_machine_lets_no_key_run_again_even_in_a_group_of_two() {
-    for (replicas, seed) in [2, 3].into_iter().flat_map(|replicas| (0..3).map(move |seed| (replicas, seed))) {
+fn a_slow_clock_on_the_restoring_machine_lets_no_key_run_again_even_in_a_group_of_one_or_two() {
+    for (replicas, seed) in [1, 2, 3].into_iter().flat_map(|replicas| (0..3).map(move |seed| (replicas, seed))) {
         let mut world = World::calm(replicas, seed);
         let mut key = String::new();
         let meanwhile = |world: &mut World| {
@@ -17,6 +17,8 @@ fn a_slow_clock_on_the_restoring_machine_lets_no_key_run_again_even_in_a_group_o
         };
         world.back_up_and_restore(meanwhile, ms(15_000));
         world.run(ms(4000));
+        assert_eq!(code(&world.ask(0, Order::job(&key))), Code::KeyExpired);
+        world.reopen();
         assert_eq!(code(&world.ask(0, Order::job(&key))), Code::KeyExpired);
         world.finish();
     }
@@ -37,6 +39,8 @@ fn a_cut_off_by_late_heartbeats_still_covers_the_last_key_of_the_fastest_client(
         world.back_up_and_restore(meanwhile, ms(15_000));
         world.run(ms(4000));
         assert_eq!(code(&world.ask(0, Order::job(&key))), Code::KeyExpired);
+        world.reopen();
+        assert_eq!(code(&world.ask(0, Order::job(&key))), Code::KeyExpired);
         world.finish();
     }
 }
@@ -44,17 +48,11 @@ fn a_cut_off_by_late_heartbeats_still_covers_the_last_key_of_the_fastest_client(
 /// The referee checks that no epoch, session or token is used again.
 #[test]
 fn a_second_restore_under_a_clock_that_reads_before_the_first_gets_a_higher_epoch() {
-    for (replicas, seed) in [2, 3].into_iter().flat_map(|replicas| (0..2).map(move |seed| (replicas, seed))) {
+    for (replicas, seed) in [1, 2, 3].into_iter().flat_map(|replicas| (0..2).map(move |seed| (replicas, seed))) {
         let mut world = World::calm(replicas, seed);
         world.restore_twice(ms(25_000));
+        world.reopen();
         world.save(0, "after");
         world.finish();
     }
-}
-
-/// H9. There is no other clock to ask.
-#[test]
-#[should_panic(expected = "a restored cluster must reuse no epoch")]
-fn known_issue_a_lone_replica_that_is_restored_again_under_a_slow_clock_gets_too_low_an_epoch() {
-    World::calm(1, 0).restore_twice(ms(25_000));
 }

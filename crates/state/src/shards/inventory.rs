@@ -1,6 +1,6 @@
 //! What a shard holds after a restore. Its word replaces the backup's, and its numbers go on from the last that it saw.
 
-use gavel_types::{Code, Name, Refusal, Sequence, SessionId};
+use gavel_types::{Code, KeyId, Kind, Name, Refusal, Sequence, SessionId};
 use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +29,10 @@ pub(super) struct Listing {
     /// An operator has accepted that the shard's disk is older than the backup.
     has_lost_data: bool,
     stage: Stage,
+    /// For each key that has been dealt with, the number that a further part of the same transaction would have. A
+    /// transaction's parts on one shard are numbered in a row, and the backup knows all the parts of its own.
+    #[serde(default)]
+    next_parts: RedBlackTreeMapSync<KeyId, Option<Sequence>>,
 }
 
 /// How many parts a shard has listed since the restore, and whose share of the room they count against.
@@ -101,13 +105,23 @@ impl Listing {
         Some(first)
     }
 
-    /// Looks up a part that the backup had open, and takes it off the list.
-    fn find(&mut self, number: Sequence, key: &str, highest: Sequence) -> Finding {
+    /// Takes off the list a part that began after the backup, and says whether another transaction had its key.
+    fn pop_stray(&mut self) -> Option<(Held, bool)> {
+        let stray = self.pop_first()?;
+        let id = KeyId::as_written(Kind::Transaction, &stray.key);
+        let is_repeat = self.next_parts.get(&id).is_some_and(|&next| next != Some(stray.part));
+        self.next_parts.insert_mut(id, (!is_repeat).then(|| stray.part.next()));
+        Some((stray, is_repeat))
+    }
+
+    /// Looks up a part that the backup had open, and takes it off the list. It `is_stray` if an earlier restore adopted it.
+    fn find(&mut self, number: Sequence, key: &str, is_stray: bool, highest: Sequence) -> Finding {
         self.stage = Stage::Comparing { next: number.next(), highest };
         match self.held.get(&number) {
             Some(same) if same.key == *key => {
                 let voted_yes = same.voted_yes;
                 self.held.remove_mut(&number);
+                self.next_parts.insert_mut(KeyId::as_written(Kind::Transaction, key), is_stray.then(|| number.next()));
                 Finding::Held { voted_yes }
             }
             None if number > highest => Finding::NeverAsked,
@@ -195,13 +209,14 @@ impl State {
                     self.shards.change_listing(id, |listing| listing.stage = Stage::Adopting);
                     return Some(1);
                 };
-                let key = self.key_of(part);
-                let finding = self.shards.change_listing(id, |listing| listing.find(number, &key, highest))?;
+                let (key, is_stray) = (self.key_of(part), self.is_stray(part));
+                let finding =
+                    self.shards.change_listing(id, |listing| listing.find(number, &key, is_stray, highest))?;
                 Some(self.weigh_part(part, finding))
             }
             Stage::Adopting => {
-                match self.shards.change_listing(id, Listing::pop_first)? {
-                    Some(stray) => self.adopt_stray(id, stray),
+                match self.shards.change_listing(id, Listing::pop_stray)? {
+                    Some((stray, is_repeat)) => self.adopt_stray(id, stray, is_repeat),
                     None => self.finish_inventory(id),
                 }
                 Some(STEPS_PER_STRAY)

@@ -542,6 +542,7 @@ fn what_a_shard_has_listed_and_left_takes_no_room_from_new_transactions() {
         let mut log = Log::new();
         log.configure(|settings| settings.backlog_bytes = MANY * ROW_BYTES);
         log.restore(plan(&log));
+        log.reopen();
         let liar = log.shard("liar");
         list(&mut log, liar, MANY as u64, &held, total);
         report(&mut log, "honest", 0, &[]);

@@ -21,11 +21,13 @@ fn submit(log: &mut Log, made: u64) -> Verdict {
 fn no_key_that_a_fast_client_can_use_runs_again_after_a_restore() {
     let mut log = with_usual_lead();
     let backup = log.backup();
-    assert_eq!(refused(submit(&mut log, START.0 + 10_001)), Code::Conflict);
     assert_eq!(submit(&mut log, START.0 + 10_000), Verdict::Accepted);
 
-    log.stall(log.state.image().wait_before_restore());
     log.restore_from(backup, RestorePlan { now: log.wall, ..plan(&log) });
+    log.wait(Duration::from_millis(11_999));
+    assert_eq!(refused(log.run(Command::Order(Order::Reopen(None)))), Code::Recovering);
+    log.wait(Duration::from_millis(1));
+    log.reopen();
     assert_eq!(refused(submit(&mut log, START.0 + 10_000)), Code::KeyExpired);
     assert_eq!(submit(&mut log, START.0 + 12_000), Verdict::Accepted);
 }
@@ -40,31 +42,23 @@ fn a_restore_goes_by_the_new_replicas_clocks_and_not_by_the_restoring_machines()
 
         log.restore_from(backup, RestorePlan { now: UnixMillis(restoring_clock), ..plan(&log) });
         // The first replica leads alone by that clock, until the others outvote it.
-        log.wait(seconds(1));
-        log.wall = UnixMillis(START.0 + MONTH + 13_000);
+        log.wait(seconds(12));
+        log.wall = UnixMillis(START.0 + MONTH + 12_000);
+        log.reopen();
         assert_eq!(refused(submit(&mut log, START.0 + MONTH)), Code::KeyExpired);
         assert_eq!(submit(&mut log, START.0 + MONTH + 12_000), Verdict::Accepted);
 
         log.wall = START;
         log.wait(seconds(1));
-        assert!(log.state.is_beyond_recall(KeyId::new(Kind::Job, &key_made_at(UnixMillis(START.0 + MONTH)))));
+        assert_eq!(refused(submit(&mut log, START.0 + MONTH)), Code::KeyExpired);
     }
-}
-
-#[test]
-fn a_delayed_job_does_not_run_again_because_a_backup_seems_younger_than_it_is() {
-    let mut log = Log::new();
-    log.wall.0 += 65_000;
-    log.enqueue("job", JobSpec { delay: seconds(64), retries: Retries::AtMostOnce, ..job_in("q") });
-    log.restore(RestorePlan { now: log.wall, rerun_jobs: true, ..plan(&log) });
-    assert!(matches!(log.job("job"), Some(JobState::Lost(_))));
 }
 
 #[test]
 fn a_wrong_clock_at_a_clusters_start_leaves_no_trace_once_it_is_set() {
     for first_clock in [START.0 + MONTH, START.0 - MONTH] {
         let mut log = Log::at(UnixMillis(first_clock));
-        refused(submit(&mut log, START.0));
+        assert_eq!(submit(&mut log, START.0 - 1), Verdict::Accepted);
         assert_eq!(log.state.horizon(), UnixMillis(0), "storage must be given no horizon that may yet fall");
 
         log.wall = START;
@@ -79,6 +73,7 @@ fn a_backup_whose_time_is_ahead_makes_a_cluster_that_takes_new_keys() {
     log.wall.0 += MONTH;
     log.wait(seconds(1));
     log.restore(RestorePlan { now: UnixMillis(START.0 + 2000), ..plan(&log) });
+    log.reopen();
     assert_eq!(submit(&mut log, START.0 + 2000), Verdict::Accepted);
 }
 
@@ -106,6 +101,7 @@ fn the_horizon_makes_up_for_an_outage_once_a_client_has_confirmed_the_time() {
 
 fn next_token(log: &mut Log) -> Token {
     let worker = log.worker("w", &["q"], 1);
+    log.reopen();
     log.enqueue(&key_made_at(log.wall), job_in("q"));
     log.state.dispatches(worker).1[0].token
 }
@@ -147,6 +143,7 @@ fn a_restored_cluster_that_is_restored_under_a_slow_clock_reuses_no_token() {
     let voter = |id| Member { id: ReplicaId(id), name: format!("r{id}").into(), address: "r:1".into(), votes: true };
     let mut log = Log::new();
     log.restore(plan(&log));
+    log.reopen();
     log.enqueue("rerun", job_in("q"));
     let (backup, backup_time) = (log.backup(), log.wall);
 
@@ -168,42 +165,85 @@ fn a_restored_cluster_that_is_restored_under_a_slow_clock_reuses_no_token() {
     assert!(log.state.dispatches(worker).1[0].token > lost_token);
 }
 
-/// W4. Nothing tells this from a key that is new an hour earlier.
 #[test]
-#[should_panic(expected = "the key must not run again")]
-fn known_issue_a_lone_restored_replica_with_a_slow_clock_takes_a_key_again() {
+fn a_lone_restored_replica_with_a_slow_clock_takes_no_key_again() {
     let mut log = with_usual_lead();
     let backup = log.backup();
     log.wait(seconds(60));
     assert_eq!(submit(&mut log, START.0 + 60_000), Verdict::Accepted);
-    log.wait(seconds(3600));
 
-    log.restore_from(backup, RestorePlan { now: UnixMillis(START.0 + 40_000), ..plan(&log) });
+    // The operator states the time, and the replica goes on by its own clock.
+    log.restore_from(backup, RestorePlan { now: log.wall, is_time_checked: true, ..plan(&log) });
+    log.wall = START;
     log.wait(seconds(20));
-    assert_ne!(submit(&mut log, START.0 + 60_000), Verdict::Accepted, "the key must not run again");
+    assert_eq!(refused(submit(&mut log, START.0 + 60_000)), Code::Closed);
+    log.reopen();
+    assert_eq!(refused(submit(&mut log, START.0 + 60_000)), Code::KeyExpired);
 }
 
-/// W4. The lost cluster can have taken a key from any future, and to refuse them all is to refuse every key for good.
 #[test]
-#[should_panic(expected = "the key must not run again")]
-fn known_issue_a_key_from_a_lost_cluster_whose_time_was_fast_runs_again_when_its_time_comes() {
+fn a_key_from_a_lost_cluster_whose_time_was_fast_is_refused_for_as_long_as_it_is_closed() {
     let mut log = with_usual_lead();
     let (backup, right_clock) = (log.backup(), plan(&log));
     log.wall.0 += 3_600_000;
     assert_eq!(submit(&mut log, START.0 + 3_600_000), Verdict::Accepted);
 
     log.restore_from(backup, right_clock);
-    assert_eq!(refused(submit(&mut log, START.0 + 3_600_000)), Code::Conflict);
+    assert_eq!(refused(submit(&mut log, START.0 + 3_600_000)), Code::Closed);
     log.wait(seconds(3000));
-    assert_ne!(submit(&mut log, START.0 + 3_600_000), Verdict::Accepted, "the key must not run again");
+    assert_eq!(refused(submit(&mut log, START.0 + 3_600_000)), Code::Closed);
 }
 
-/// H8. Nothing tells this from a month's outage, after which one client's clock is a month slow.
+#[test]
+fn keys_are_taken_whichever_clocks_are_wrong() {
+    for error in [-60_000, -20_000, 20_000, 60_000, MONTH as i64] {
+        let mut log = with_usual_lead();
+        submit(&mut log, START.0);
+        assert_eq!(submit(&mut log, START.0.strict_add_signed(error)), Verdict::Accepted, "{error}");
+    }
+}
+
+#[test]
+fn a_cluster_that_begins_with_fast_clocks_all_round_takes_right_keys() {
+    let mut log = Log::new();
+    log.wall.0 += MONTH;
+    assert_eq!(submit(&mut log, START.0 + MONTH), Verdict::Accepted);
+    assert_eq!(submit(&mut log, START.0), Verdict::Accepted);
+}
+
+/// Nothing tells this from a month's outage, after which one client's clock is a month slow.
 #[test]
 #[should_panic(expected = "a new key from a right clock must be taken")]
 fn known_issue_fast_replicas_and_a_client_that_agrees_with_them_get_right_keys_refused() {
     let mut log = Log::new();
+    submit(&mut log, START.0);
     log.wall.0 += MONTH;
     assert_eq!(submit(&mut log, START.0 + MONTH), Verdict::Accepted);
-    assert_eq!(submit(&mut log, START.0), Verdict::Accepted, "a new key from a right clock must be taken");
+    log.wait(9 * RETENTION);
+    let right_clock = log.wall.0 - MONTH;
+    assert_eq!(submit(&mut log, right_clock), Verdict::Accepted, "a new key from a right clock must be taken");
+}
+
+/// The file and the restoring machine are just as they would be if the clocks were right, and the job not yet due.
+#[test]
+#[should_panic(expected = "a job that may have run must be lost")]
+fn known_issue_a_backup_whose_time_was_fast_keeps_a_job_that_may_have_run() {
+    let mut log = Log::at(START + seconds(65));
+    log.enqueue("job", JobSpec { delay: seconds(64), retries: Retries::AtMostOnce, ..job_in("q") });
+    log.restore(RestorePlan { now: START + seconds(70), is_time_checked: true, ..plan(&log) });
+    assert!(matches!(log.job("job"), Some(JobState::Lost(_))), "a job that may have run must be lost");
+}
+
+/// Likewise, nothing tells this from a backup that is two days older.
+#[test]
+#[should_panic(expected = "a job must not start early")]
+fn known_issue_a_backup_whose_time_was_slow_shortens_a_delay() {
+    let day = seconds(86_400);
+    let mut log = Log::at(START.saturating_sub(2 * day));
+    log.enqueue("next week", JobSpec { delay: 7 * day, ..job_in("q") });
+    log.restore(RestorePlan { now: START, ..plan(&log) });
+    log.worker("w", &["q"], 1);
+    log.reopen();
+    log.wait(6 * day);
+    assert_eq!(log.job("next week"), Some(JobState::Waiting), "a job must not start early");
 }

@@ -121,6 +121,11 @@ impl Log {
         self.restore_from(self.backup(), plan);
     }
 
+    /// With no opinion of the operator's about the time.
+    pub(super) fn reopen(&mut self) {
+        assert_eq!(self.run(Command::Order(Order::Reopen(None))), Verdict::Done);
+    }
+
     pub(super) fn backup(&self) -> Backup {
         Backup { image: self.state.image(), disk: self.disk.clone() }
     }
@@ -149,6 +154,7 @@ impl Log {
     /// What a handler would find on its disk now, if the submission's own key is not there.
     pub(super) fn check(&self, jobs: &[Keyed<JobSpec>]) -> KeyCheck {
         KeyCheck {
+            origin: Default::default(),
             through: self.state.applied(),
             taken_job: jobs.iter().position(|job| self.disk.contains_key(&job.id)),
         }

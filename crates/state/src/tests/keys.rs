@@ -209,3 +209,59 @@ fn a_lost_job_is_never_forgotten() {
     assert!(matches!(log.job(&key), Some(JobState::Lost(_))));
     assert!(!log.disk[&KeyId::new(Kind::Job, &key)].has_expired(log.state.horizon()));
 }
+
+#[test]
+fn a_key_that_is_dated_before_the_cluster_began_or_ahead_is_taken_and_kept_for_good() {
+    for has_had_timed_key in [false, true] {
+        let mut log = Log::new();
+        if has_had_timed_key {
+            log.enqueue(&key_made_at(START), job_in("q"));
+        }
+        let times = [UnixMillis(1), START.saturating_sub(2 * RETENTION), START + RETENTION, UnixMillis((1 << 48) - 1)];
+        for key in times.map(key_made_at) {
+            assert_eq!(log.enqueue(&key, job_in("q")), Verdict::Accepted, "{key}");
+            log.wait(seconds(1));
+        }
+        // The third one's time has come by its finish.
+        log.wait(RETENTION);
+        log.enqueue(&key_made_at(log.wall), job_in("q"));
+        for key in times.map(key_made_at) {
+            log.cancel(&key);
+            assert_eq!(log.disk[&KeyId::new(Kind::Job, &key)].expires, None, "{key}");
+        }
+    }
+}
+
+#[test]
+fn the_point_from_which_keys_expire_never_moves() {
+    let mut log = Log::new();
+    let oldest = key_made_at(START.saturating_sub(RETENTION));
+    log.enqueue(&oldest, job_in("q"));
+    log.cancel(&oldest);
+    assert!(log.disk[&KeyId::new(Kind::Job, &oldest)].expires.is_some());
+    log.wait(1000 * RETENTION);
+    log.restore(super::restores::plan(&log));
+    log.reopen();
+    assert_eq!(log.state.timed_from(), START.saturating_sub(RETENTION));
+}
+
+/// Its record would be forgotten, and the key then taken again as one from before the cluster began.
+#[test]
+fn a_key_does_not_expire_while_that_point_is_not_fixed() {
+    let mut log = Log::at(START + 10 * RETENTION);
+    let key = key_made_at(START);
+    log.enqueue(&key, job_in("q"));
+    log.wall = START;
+    log.cancel(&key);
+    assert_eq!(log.disk[&KeyId::new(Kind::Job, &key)].expires, None);
+}
+
+#[test]
+fn new_keys_that_name_a_group_are_refused() {
+    let mut log = Log::new();
+    log.shard("a");
+    let with_job = TransactionSpec { jobs: vec![keyed("~2~ship", job_in("q"))], ..across(&["a"]) };
+    assert_eq!(refused(log.enqueue("~1~job", job_in("q"))), Code::Invalid);
+    assert_eq!(refused(log.begin("~1~order", across(&["a"]))), Code::Invalid);
+    assert_eq!(refused(log.begin("order", with_job)), Code::Invalid);
+}

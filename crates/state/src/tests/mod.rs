@@ -17,6 +17,7 @@ mod orders;
 mod pins;
 mod properties;
 mod recoveries;
+mod reopening;
 mod restores;
 mod sessions;
 mod survey;

@@ -138,7 +138,11 @@ fn running(log: &Log) -> Vec<(SessionId, Dispatch)> {
 fn check(log: &Log, id: KeyId, jobs: &[Keyed<JobSpec>], age: u64) -> Option<KeyCheck> {
     let through = Index(log.state.applied().0.saturating_sub(age));
     let was_there = |id| log.disk.get(&id).is_some_and(|record| record.finished_at <= through);
-    (!was_there(id)).then(|| KeyCheck { through, taken_job: jobs.iter().position(|job| was_there(job.id)) })
+    (!was_there(id)).then(|| KeyCheck {
+        origin: Default::default(),
+        through,
+        taken_job: jobs.iter().position(|job| was_there(job.id)),
+    })
 }
 
 fn command(log: &Log, step: Move) -> Option<Command> {
@@ -307,6 +311,7 @@ proptest! {
         for doubt in Vec::from_iter(log.state.doubts()) {
             prop_assert_eq!(restores::settle(&mut log, &doubt.key, commit), Verdict::Done);
         }
+        log.reopen();
         log.finish_due_work();
         heal(&mut log, &mut told);
 

@@ -7,7 +7,15 @@ use super::*;
 pub(super) fn plan(log: &Log) -> RestorePlan {
     let first = Member { id: ReplicaId(1), name: "a".into(), address: "a:1".into(), votes: true };
     let now = UnixMillis(log.wall.0 + 600_000);
-    RestorePlan { now, first, others: Vec::new(), horizon: UnixMillis(0), rerun_jobs: false, epoch_above: None }
+    RestorePlan {
+        now,
+        first,
+        others: Vec::new(),
+        horizon: UnixMillis(0),
+        rerun_jobs: false,
+        epoch_above: None,
+        is_time_checked: false,
+    }
 }
 
 /// Brings back a shard that has seen `highest` deliveries, and holds these parts.
@@ -67,6 +75,7 @@ fn one_that_a_shard_never_saw_is_aborted_without_a_gap() {
     let a = report(&mut log, "a", 1, &[(1, "t", true)]);
     assert_eq!(log.transaction("t").decision, Some(Decision::Abort(AbortCause::Restored)));
     assert_eq!((log.owed(a), log.owed(b)), (vec![(2, 1, Step::Abort)], vec![]));
+    log.reopen();
     log.begin("next", across(&["b"]));
     assert_eq!(log.owed(b), [(1, 1, prepare())]);
     assert_eq!(log.job("ship"), None);
@@ -77,6 +86,7 @@ fn a_transaction_from_after_the_backup_gets_one_outcome_however_late_a_shard_rep
     let mut log = Log::new();
     log.shard("a");
     log.restore(plan(&log));
+    log.reopen();
     assert_eq!(refused(log.begin("early", across(&["a"]))), Code::ShardUnavailable);
     let a = report(&mut log, "a", 10, &[(9, "stray", true)]);
     assert_eq!(refused(log.begin("stray", across(&["a"]))), Code::KeyExpired);
@@ -102,29 +112,14 @@ fn no_key_job_or_token_of_the_lost_cluster_is_used_again() {
     log.restore(plan(&log));
     assert!(log.state.epoch().0 > before.0 + 1_000_000);
     assert!(matches!((log.job("running"), log.job("waiting")), (Some(JobState::Lost(_)), Some(JobState::Lost(_)))));
-    assert!(matches!(log.job("next week"), Some(JobState::Lost(_))));
+    assert_eq!(log.job("next week"), Some(JobState::Waiting));
 
+    log.reopen();
     let in_the_gap = key_made_at(UnixMillis(backup_time.0 + 1));
     assert_eq!(refused(log.enqueue(&in_the_gap, job_in("q"))), Code::KeyExpired);
     log.worker("w", &["q"], 1);
     log.enqueue(&key_made_at(log.wall), job_in("q"));
     assert!(log.dispatched()[0].token.0 > 1 << 50);
-}
-
-#[test]
-fn a_backup_from_a_leader_with_a_slow_clock_shortens_no_delay() {
-    let day = seconds(86_400);
-    let mut log = Log::new();
-    let right_clock = plan(&log);
-    log.wall.0 -= 2 * day.as_millis() as u64;
-    log.enqueue("next week", JobSpec { delay: 7 * day, ..job_in("q") });
-    log.restore(RestorePlan { rerun_jobs: true, ..right_clock });
-    log.worker("w", &["q"], 1);
-
-    log.wait(6 * day);
-    assert_eq!(log.job("next week"), Some(JobState::Waiting));
-    log.wait(day);
-    assert_eq!(log.job("next week"), Some(JobState::Running));
 }
 
 #[test]
@@ -320,6 +315,7 @@ fn an_operator_is_shown_what_a_restore_has_lost_and_left_in_doubt() {
 fn a_transaction_in_doubt_holds_its_jobs_keys_until_it_aborts() {
     let mut log = restored_with_one_open();
     _ = ["a", "b"].map(|name| report(&mut log, name, 1, &[(1, "t", true)]));
+    log.reopen();
     assert_eq!(refused(log.enqueue("ship", job_in("q"))), Code::Conflict);
     settle(&mut log, "t", false);
     assert_eq!(log.enqueue("ship", job_in("q")), Verdict::Accepted);

@@ -70,7 +70,7 @@ impl Stopwatch {
 
     fn run_all(&mut self, count: u64, per_entry: u64, command: impl Fn(u64, KeyCheck) -> Command) {
         for first in (0..count).step_by(per_entry as usize) {
-            let check = KeyCheck { through: self.state.applied(), taken_job: None };
+            let check = KeyCheck { origin: Default::default(), through: self.state.applied(), taken_job: None };
             self.entry(Vec::new(), (first..count.min(first + per_entry)).map(|n| command(n, check)));
         }
     }

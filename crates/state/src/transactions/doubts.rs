@@ -142,6 +142,11 @@ impl Part {
     }
 }
 
+/// Two transactions from format 4 may differ only in their keys' letter case, and each needs a verdict of its own.
+fn verdict_id(key: &str) -> KeyId {
+    KeyId::as_written(Kind::Transaction, key)
+}
+
 fn vote(yes: bool) -> Option<Vote> {
     Some(Vote::new(yes, Detail::default()))
 }
@@ -225,10 +230,23 @@ impl State {
     }
 
     /// Takes in a part of a transaction that began after the backup. Each gets a row of its own, under no client's key,
-    /// since another shard may report the same transaction at any later time.
-    pub(crate) fn adopt_stray(&mut self, shard: ShardId, Held { part, key, voted_yes }: Held) {
+    /// since another shard may report the same transaction at any later time. It `is_repeat` if the shard also holds
+    /// a part of an earlier transaction with this key.
+    pub(crate) fn adopt_stray(&mut self, shard: ShardId, held: Held, is_repeat: bool) {
+        let Held { part, key, voted_yes } = held;
         let verdict = self.verdict_on(&key);
-        self.verdicts_mut().insert_mut(KeyId::new(Kind::Transaction, &key), verdict);
+        self.restoration_mut().verdicts.insert_mut(verdict_id(&key), verdict);
+        // A repeat in any letter case must be refused.
+        let folded = KeyId::new(Kind::Transaction, &key);
+        if !self.restoration_mut().verdicts.contains_key(&folded) {
+            self.restoration_mut().verdicts.insert_mut(folded, None);
+        }
+        if is_repeat {
+            self.restoration_mut().held_twice.insert_mut(verdict_id(&key));
+        }
+        // It is too late to refuse a verdict that has been given, so only the earlier part commits.
+        let voted_yes = voted_yes && !(is_repeat && verdict == Some(true));
+
         let serial = self.next_operation();
         let part = Part {
             shard,
@@ -277,11 +295,11 @@ impl State {
     }
 
     fn verdict_on(&self, key: &str) -> Option<bool> {
-        *self.restoration()?.verdicts.get(&KeyId::new(Kind::Transaction, key))?
+        *self.restoration()?.verdicts.get(&verdict_id(key))?
     }
 
     fn record_verdict(&mut self, key: &Key, commit: bool) {
-        self.verdicts_mut().insert_mut(KeyId::new(Kind::Transaction, key), Some(commit));
+        self.restoration_mut().verdicts.insert_mut(verdict_id(key), Some(commit));
         let Doubts { open, settled } = &mut self.transactions.doubts;
         let (key, doubt) = open.remove_entry(key).expect("it is in doubt");
         settled.insert(key, doubt.rows);
@@ -302,7 +320,13 @@ impl State {
             let shard = silent.map_or("a shard".into(), |name| format!("shard {name:?}"));
             return Err(format!("{shard} has not said what it holds of {key:?}; start it first"));
         }
-        if !(commit || self.is_in_backup(key, doubt) || despite_silence)
+        if commit && self.restoration().is_some_and(|restoration| restoration.held_twice.contains(&verdict_id(key))) {
+            return Err(format!(
+                "a shard holds {key:?} twice, from before and after a loss of data, and a commit would apply both; \
+                 abort it, and if any shard has committed it, submit what is missing under a new key"
+            ));
+        }
+        if !(commit || self.is_in_backup(doubt) || despite_silence)
             && let Some(shard) = self.shards_owing_inventories().next()
         {
             // It is not fenced yet, so a commit that the lost cluster sent it may still take effect.
@@ -345,9 +369,13 @@ impl State {
         self.transactions.rows[at.slot].key.clone()
     }
 
+    pub(crate) fn is_stray(&self, at: PartRef) -> bool {
+        self.transactions.rows[at.slot].is_stray()
+    }
+
     /// The backup's own row comes before any that a shard has added.
-    fn is_in_backup(&self, key: &str, doubt: &OpenDoubt) -> bool {
-        self.transactions.rows[doubt.rows[0]].id == KeyId::new(Kind::Transaction, key)
+    fn is_in_backup(&self, doubt: &OpenDoubt) -> bool {
+        !self.transactions.rows[doubt.rows[0]].is_stray()
     }
 
     fn parts_shown(&self, doubt: &OpenDoubt) -> impl Iterator<Item = &Part> {
@@ -356,7 +384,7 @@ impl State {
 
     fn describe_doubt(&self, (key, doubt): (&Key, &OpenDoubt)) -> Doubt {
         let parts = self.parts_shown(doubt).map(|part| (self.shards.name(part.shard).clone(), part.evidence()));
-        Doubt { key: key.clone(), is_in_backup: self.is_in_backup(key, doubt), parts: parts.collect() }
+        Doubt { key: key.clone(), is_in_backup: self.is_in_backup(doubt), parts: parts.collect() }
     }
 
     /// In the order of their keys.

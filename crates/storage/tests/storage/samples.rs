@@ -54,7 +54,7 @@ pub fn batch(parcels: Vec<Parcel>) -> Batch {
 
 pub fn parcel() -> Parcel {
     let claim = |name: &str| Claim { name: name.into(), incarnation: 1, serial: 1, intent: Intent::StartIfFree };
-    let check = KeyCheck { through: Index(1), taken_job: None };
+    let check = KeyCheck { origin: Default::default(), through: Index(1), taken_job: None };
     let transaction = TransactionSpec {
         parts: vec![PartSpec { shard: "stock".into(), payload: "reserve".into() }].into(),
         jobs: vec![job("label")],

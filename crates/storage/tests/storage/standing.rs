@@ -269,7 +269,15 @@ fn an_operators_trust_stands_in_for_a_missing_witness_but_overrules_no_evidence(
 fn a_restored_disk_is_not_trusted_until_it_has_opened_an_epoch_however_often_it_is_started() {
     let first = Member { id: ReplicaId(1), name: "a".into(), address: "a:1".into(), votes: true };
     let (now, horizon) = (UnixMillis(5000), UnixMillis(0));
-    let plan = RestorePlan { now, first, others: Vec::new(), horizon, rerun_jobs: false, epoch_above: None };
+    let plan = RestorePlan {
+        now,
+        first,
+        others: Vec::new(),
+        horizon,
+        rerun_jobs: false,
+        epoch_above: None,
+        is_time_checked: false,
+    };
     let (snapshot, _) = samples::snapshot(3).image.restore_from_backup(plan);
     let mut machine = Machine::empty();
     let directory = machine.lock().unwrap();

@@ -92,6 +92,7 @@ async fn each_unary_call_takes_only_its_roles() {
             (grpc.backup(BackupRequest::default()).await.err(), &[Admin]),
             (grpc.list_doubts(ListDoubtsRequest::default()).await.err(), VIEWERS),
             (grpc.settle(SettleRequest::default()).await.err(), &[Admin]),
+            (grpc.reopen(ReopenRequest::default()).await.err(), &[Admin]),
             (grpc.revoke_token(RevokeTokenRequest::default()).await.err(), &[Admin]),
         ];
         for (number, (failure, allowed)) in calls.into_iter().enumerate() {

@@ -108,6 +108,7 @@ const GRPC: &[(&str, Need)] = &[
     ("/gavel.v1.Gavel/MoveLeadership", Need::Operate),
     ("/gavel.v1.Gavel/Backup", Need::Operate),
     ("/gavel.v1.Gavel/Settle", Need::Operate),
+    ("/gavel.v1.Gavel/Reopen", Need::Operate),
     ("/gavel.v1.Gavel/Audit", Need::Operate),
     ("/gavel.v1.Gavel/TrustDisk", Need::Operate),
 ];

@@ -47,6 +47,7 @@ impl Monitor {
         let known = self.find(kind, &key).await?;
         let status = Reply::Status {
             key: key.as_str().into(),
+            id: KeyId::new(kind, &key),
             status: known.status.clone(),
             duplicate: false,
             is_interrupted: false,
@@ -85,8 +86,7 @@ impl Monitor {
     }
 
     async fn find(&self, kind: Kind, key: &str) -> Result<Known> {
-        let id = KeyId::new(kind, key);
-        self.read(kind, key).await?;
+        let Reply::Status { id, .. } = self.read(kind, key).await? else { unreachable!("a read gets a status") };
         if let Some(Progress { status, saved, underway, waits_for }) =
             self.service.inspect(move |replica| replica.state().progress(id)).await?
         {

@@ -168,6 +168,7 @@ impl Scrape {
         page.gauge("gavel_undelivered_decisions", "Those of them that are decided.", status.undelivered_decisions)?;
         let oldest = seconds(self.shards.oldest_open_ms.unwrap_or(0));
         page.gauge("gavel_oldest_open_transaction_age_seconds", "The age of the oldest of them, or 0.", oldest)?;
+        page.gauge("gavel_closed", "1 from a restore until `gavel cluster reopen`.", u64::from(status.closed))?;
         page.gauge("gavel_open_jobs", "Jobs that are waiting or running.", status.open_jobs)?;
         let bytes = [("transactions", *transactions as u64), ("jobs", *jobs as u64)];
         page.gauges("gavel_backlog_bytes", "Memory that open work holds.", "kind", bytes)?;

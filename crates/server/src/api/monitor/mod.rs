@@ -193,6 +193,7 @@ impl Monitor {
             takes_writes,
             summary: words::summary(&status.name, &replicas, takes_writes),
             warnings: words::replica_warnings(&replicas)
+                .chain(status.closed.then(|| words::CLOSED.into()))
                 .chain(gateways::warnings(&gateways))
                 .chain(memory.shard_warnings.sentences())
                 .collect(),

@@ -9,6 +9,9 @@ const MOST_NAMED: usize = 4;
 /// A disk with less than one part in this many free is nearly full.
 const NEARLY_FULL: u64 = 10;
 
+pub(super) const CLOSED: &str = "The cluster has been restored from a backup, and refuses unknown keys until \
+    `gavel cluster reopen`. See `gavel cluster doubts`.";
+
 /// Such as "a, b and c", or "a, b, c, d and 596 more".
 pub(super) fn list<T: AsRef<str>>(names: impl IntoIterator<Item = T>) -> String {
     let mut names: Vec<_> = names.into_iter().map(|name| name.as_ref().to_owned()).collect();

@@ -1,0 +1,246 @@
+//! A restored cluster before and after it is reopened: which keys it takes, and what becomes of delayed jobs.
+
+use gavel_types::Member;
+
+use super::{
+    restores::{plan, report, settle},
+    *,
+};
+
+const DAY: Duration = Duration::from_secs(86_400);
+
+fn submit(log: &mut Log, key: &str, origin: KeyOrigin) -> Verdict {
+    log.run(Command::Enqueue(keyed(key, job_in("q")), KeyCheck { origin, ..log.check(&[]) }))
+}
+
+fn begin(log: &mut Log, key: &str, spec: TransactionSpec, origin: KeyOrigin) -> Verdict {
+    let check = KeyCheck { origin, ..log.check(&spec.jobs) };
+    log.run(Command::Begin(Keyed::new(Kind::Transaction, key.into(), spec), check))
+}
+
+fn with_job(key: &str) -> TransactionSpec {
+    TransactionSpec { jobs: vec![keyed(key, job_in("other"))], ..across(&["a"]) }
+}
+
+fn restored() -> Log {
+    let mut log = Log::new();
+    log.restore(plan(&log));
+    report(&mut log, "a", 0, &[]);
+    log
+}
+
+fn reminder(delay: Duration) -> JobSpec {
+    JobSpec { delay, retries: Retries::AtMostOnce, ..job_in("q") }
+}
+
+fn is_lost(log: &Log, key: &str) -> bool {
+    matches!(log.job(key), Some(JobState::Lost(_)))
+}
+
+#[test]
+fn unknown_keys_are_refused_until_it_is_reopened() {
+    let mut log = restored();
+    let while_closed = key_made_at(log.wall);
+    for key in ["order-1", &while_closed, &key_made_at(log.wall + DAY), &key_made_at(UnixMillis(1))] {
+        assert_eq!(refused(log.enqueue(key, job_in("q"))), Code::Closed, "{key}");
+        assert_eq!(refused(log.begin(key, across(&["a"]))), Code::Closed, "{key}");
+    }
+
+    log.wait(seconds(1));
+    log.reopen();
+    assert_eq!(refused(log.enqueue(&while_closed, job_in("q"))), Code::KeyExpired);
+    for key in ["order-1", &key_made_at(log.wall), &key_made_at(log.wall + DAY), &key_made_at(UnixMillis(1))] {
+        assert_eq!(log.enqueue(key, job_in("q")), Verdict::Accepted, "{key}");
+    }
+}
+
+#[test]
+fn reopening_again_changes_nothing_and_another_restore_closes_it() {
+    let mut log = restored();
+    log.reopen();
+    let key = key_made_at(log.wall);
+    log.wait(seconds(1));
+    log.reopen();
+    assert_eq!(log.enqueue(&key, job_in("q")), Verdict::Accepted);
+
+    log.restore(plan(&log));
+    assert_eq!(refused(log.enqueue("order-1", job_in("q"))), Code::Closed);
+}
+
+#[test]
+fn a_key_that_was_made_for_the_call_is_taken_at_once_and_covers_only_the_job_keys_that_come_from_it() {
+    let mut log = restored();
+    let from_slow_clock = key_made_at(START);
+    assert_eq!(submit(&mut log, &from_slow_clock, KeyOrigin::New), Verdict::Accepted);
+    assert_eq!(refused(begin(&mut log, "t", with_job("ship"), KeyOrigin::New)), Code::Closed);
+    assert_eq!(refused(begin(&mut log, "t", with_job("u.job-0"), KeyOrigin::New)), Code::Closed);
+    assert_eq!(begin(&mut log, "t", with_job("t.job-0"), KeyOrigin::New), Verdict::Accepted);
+}
+
+/// It may be a late copy of a request that has run, and been forgotten since.
+#[test]
+fn even_a_key_that_was_made_for_the_call_expires() {
+    let mut log = restored();
+    let key = key_made_at(log.wall);
+    log.wait(2 * RETENTION);
+    assert_eq!(refused(submit(&mut log, &key, KeyOrigin::New)), Code::KeyExpired);
+}
+
+#[test]
+fn a_key_that_was_sent_to_another_lineage_is_refused_for_good() {
+    let mut log = restored();
+    log.reopen();
+    assert_eq!(refused(submit(&mut log, "order-1", KeyOrigin::OtherLineage)), Code::KeyExpired);
+}
+
+#[test]
+fn a_transaction_that_completes_a_current_attempt_is_always_taken() {
+    for origin in [KeyOrigin::Unknown, KeyOrigin::OtherLineage] {
+        let mut log = restored();
+        log.worker("w", &["q"], 1);
+        submit(&mut log, "job", KeyOrigin::New);
+        let token = log.dispatched()[0].token;
+        let finish = |token| TransactionSpec { completes: completing("job", token), ..with_job("ship") };
+        refused(begin(&mut log, "finish", finish(Token(1)), origin));
+        assert_eq!(begin(&mut log, "finish", finish(token), origin), Verdict::Accepted);
+    }
+}
+
+#[test]
+fn it_is_not_reopened_without_its_replicas_or_against_the_operators_clock() {
+    let other = Member { id: ReplicaId(2), name: "b".into(), address: "b:1".into(), votes: true };
+    let mut log = Log::new();
+    log.restore(RestorePlan { others: vec![other.clone()], ..plan(&log) });
+    assert_eq!(refused(log.run(Command::Order(Order::Reopen(None)))), Code::Recovering);
+
+    log.change_roster(&log.state.roster().unwrap().with(other));
+    for time in [log.wall + seconds(61), log.wall.saturating_sub(seconds(61))] {
+        assert_eq!(refused(log.run(Command::Order(Order::Reopen(Some(time))))), Code::Invalid);
+    }
+    assert_eq!(log.run(Command::Order(Order::Reopen(Some(log.wall + seconds(60))))), Verdict::Done);
+    assert_eq!(log.state.restoration().unwrap().cut_off(), Some(log.wall + seconds(60)));
+}
+
+#[test]
+fn a_job_that_is_not_due_keeps_its_time_by_the_wall_clock() {
+    for rerun_jobs in [false, true] {
+        let mut log = Log::new();
+        log.enqueue("next week", JobSpec { delay: 7 * DAY, ..job_in("q") });
+        log.restore(RestorePlan { now: START + DAY, is_time_checked: true, rerun_jobs, ..plan(&log) });
+        // Its first replica is started a day later.
+        log.wall = START + 2 * DAY;
+        log.worker("w", &["q"], 1);
+        log.reopen();
+
+        log.wait(5 * DAY);
+        assert_eq!(log.job("next week"), Some(JobState::Waiting));
+        log.wait(seconds(1));
+        assert_eq!(log.job("next week"), Some(JobState::Running));
+    }
+}
+
+#[test]
+fn a_job_that_falls_due_while_it_is_closed_waits_and_can_be_cancelled() {
+    let mut log = Log::new();
+    log.enqueue("was due", reminder(seconds(599)));
+    log.enqueue("kept", reminder(seconds(601)));
+    log.enqueue("cancelled", reminder(seconds(601)));
+    log.restore(plan(&log));
+    assert!(is_lost(&log, "was due"));
+    log.worker("w", &["q"], 2);
+    log.wait(DAY);
+    assert_eq!(log.job("kept"), Some(JobState::Waiting));
+
+    log.cancel("cancelled");
+    log.reopen();
+    assert_eq!(log.started(), ["kept"]);
+    assert_eq!(log.state.restoration().unwrap().held_jobs(), 0);
+}
+
+#[test]
+fn a_backup_of_a_closed_cluster_still_knows_when_its_jobs_are_due() {
+    let mut log = Log::new();
+    log.enqueue("soon", reminder(seconds(900)));
+    log.enqueue("later", reminder(seconds(1500)));
+    log.restore(plan(&log));
+    log.restore(plan(&log));
+    assert!(is_lost(&log, "soon"), "the first restored cluster may have been reopened");
+    log.worker("w", &["q"], 1);
+    log.reopen();
+    log.wait(seconds(300));
+    assert_eq!(log.job("later"), Some(JobState::Waiting));
+    log.wait(seconds(1));
+    assert_eq!(log.job("later"), Some(JobState::Running));
+}
+
+#[test]
+fn a_job_that_only_a_slow_restoring_clock_took_for_not_due_is_lost() {
+    let mut log = Log::new();
+    log.enqueue("has run", reminder(DAY));
+    log.enqueue("next week", reminder(7 * DAY));
+    log.restore(plan(&log));
+    log.wall = START + 2 * DAY;
+    log.worker("w", &["q"], 1);
+    log.reopen();
+    assert!(is_lost(&log, "has run"));
+    assert_eq!(log.job("next week"), Some(JobState::Waiting));
+}
+
+#[test]
+fn a_backup_whose_time_is_still_to_come_shows_no_job_not_to_be_due() {
+    let mut log = Log::at(START + 2 * DAY);
+    log.enqueue("job", reminder(DAY));
+    log.restore(RestorePlan { now: START, ..plan(&log) });
+    assert!(is_lost(&log, "job"));
+}
+
+#[test]
+fn held_jobs_are_released_a_few_at_a_time() {
+    let mut log = Log::new();
+    log.configure(|settings| settings.steps_per_entry = 4);
+    (0..20).for_each(|number| _ = log.enqueue(&number.to_string(), reminder(DAY)));
+    log.restore(plan(&log));
+    log.reopen();
+    assert_eq!(log.state.restoration().unwrap().held_jobs(), 18);
+    assert_eq!(log.finish_due_work(), 9);
+}
+
+#[test]
+fn a_key_that_a_shard_holds_from_two_transactions_is_not_committed() {
+    let mut log = Log::new();
+    log.shard("a");
+    log.begin("in backup", across(&["a"]));
+    log.restore(plan(&log));
+    let held = [(1, "in backup"), (2, "in backup"), (4, "later"), (6, "two parts"), (7, "two parts"), (9, "later")];
+    let a = report(&mut log, "a", 9, &held.map(|(part, key)| (part, key, true)));
+    for key in ["in backup", "later"] {
+        assert_eq!(refused(settle(&mut log, key, true)), Code::Invalid, "{key}");
+    }
+    assert_eq!(settle(&mut log, "two parts", true), Verdict::Done);
+    assert_eq!(settle(&mut log, "later", false), Verdict::Done);
+    let steps = Vec::from_iter(log.owed(a).into_iter().map(|(_, part, step)| (part, step)));
+    assert_eq!(steps, [(6, Step::Commit), (7, Step::Commit), (4, Step::Abort), (9, Step::Abort)]);
+}
+
+#[test]
+fn a_shard_that_lists_a_committed_key_twice_applies_it_once() {
+    let mut log = Log::new();
+    log.restore(plan(&log));
+    report(&mut log, "a", 1, &[(1, "t", true)]);
+    settle(&mut log, "t", true);
+    let late = report(&mut log, "late", 5, &[(1, "t", true), (5, "t", true)]);
+    assert_eq!(log.owed(late), [(6, 1, Step::Commit), (7, 5, Step::Abort)]);
+}
+
+#[test]
+fn a_key_that_a_shard_has_listed_is_refused_in_any_case() {
+    let key = "919108f7-52D1-4320-9bac-f847db4148a8";
+    let mut log = Log::new();
+    log.restore(plan(&log));
+    report(&mut log, "a", 1, &[(1, key, true)]);
+    log.reopen();
+    for key in [key.into(), key.to_lowercase(), key.to_uppercase(), key.replace('f', "F")] {
+        assert_eq!(refused(log.begin(&key, across(&["a"]))), Code::KeyExpired, "{key}");
+    }
+    assert_eq!(settle(&mut log, key, true), Verdict::Done);
+}
