@@ -229,6 +229,19 @@ mod tests {
     }
 
     #[test]
+    fn a_shortage_is_retryable_only_if_reservations_cause_it() {
+        let mut shard = Bench::with(10);
+        assert!(shard.votes_for(-7));
+        for (number, taken, retryable) in [(2, 10, true), (3, 11, false)] {
+            let step = Some(Step::Prepare(format!(r#"{{"item":"a","add":-{taken}}}"#).into()));
+            let items = vec![Delivery { number, part: number, step, ..Default::default() }];
+            shard.0.receive(Deliveries { items, ..Default::default() }).unwrap().unwrap();
+            let vote = shard.0.save().unwrap()[0].votes[0].vote.clone().unwrap();
+            assert_eq!((vote.yes, vote.retryable), (false, retryable));
+        }
+    }
+
+    #[test]
     fn nonsense_and_overflow_are_refused() {
         let mut shard = Bench::with(2);
         assert_eq!(shard.deliver(None, Step::Prepare("[]".into())), Some(false));
