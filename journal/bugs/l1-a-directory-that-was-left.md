@@ -1,5 +1,7 @@
 # L1: a moved replica voted on the directory that it had left
 
+*Partly superseded by [trusting only the original](../decisions/trusting-only-the-original.md), which closes most of what this calls unfixable.*
+
 ## How it showed
 
 Of five, `c` was moved to an empty disk. `a`, `b` and the new `c` acknowledged a job, and were killed. The old `c` was started on its first machine, with `d` and `e`.

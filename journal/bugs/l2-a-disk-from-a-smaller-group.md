@@ -1,5 +1,7 @@
 # L2: a disk from a smaller group served alone
 
+*Partly superseded by [bounding a group's growth](../decisions/bounding-growth.md), which closes most of what this calls unfixable.*
+
 ## How it showed
 
 A group grew from one to three. The first replica was rebooted on a copy from before that, while the others were paused. It answered `not_found` for an acknowledged job, acknowledged another alone, and

@@ -1,5 +1,7 @@
 # X1: a witness that is restored together with its disk
 
+*Partly superseded by [remembering what each replica has stored](../decisions/remembering-what-each-replica-stored.md), which closes most of what this calls unfixable.*
+
 ## How it showed
 
 Reverting a virtual machine, memory and all, sets back the disk, the witness and perhaps the running process. The replica then votes as if it had forgotten nothing.

@@ -244,7 +244,7 @@ const BUGS: &[Bug] = &[
         file: "storage/src/recovery.rs",
         sound: "!hard.is_covered_by(",
         broken: "!PLANTED && !hard.is_covered_by(",
-        caught_by: SEEDS,
+        caught_by: Tests { filter: "generations_are_missing", ..SCENARIOS },
     },
     Bug {
         name: "one seal for every directory",

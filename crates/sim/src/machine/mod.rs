@@ -299,7 +299,11 @@ impl Machine {
                 self.storage.root.lose_power(&mut env.random);
                 return self.witness.forget();
             }
-            Loss::Disk => self.storage = Storage::empty(self.number_directory(), &self.fuse),
+            Loss::Disk => {
+                let place = self.storage.place;
+                self.storage = Storage::empty(self.number_directory(), &self.fuse);
+                self.storage.place = place;
+            }
             Loss::SinceBackup => (self.storage, has_rot) = (self.backup.copy(), self.backup_has_rot),
             Loss::SinceBirth => self.storage = self.first_disk.copy(),
             Loss::SinceMove => {
