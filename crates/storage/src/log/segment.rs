@@ -104,7 +104,7 @@ pub(super) fn read_preamble(disk: &impl Disk, number: u64) -> Result<Option<Prea
 /// Whether anything but a preamble has been written to a segment of this size. Only then was the preamble surely synced.
 pub(super) fn has_writes(disk: &impl Disk, number: u64, size: u64) -> Result<bool> {
     let record = Persisted::read(number, &disk.read(&name(number), RECORD_BYTES as u64)?);
-    Ok(size > PREAMBLE_BYTES || record.is_some_and(|record| record.bytes > 0))
+    Ok(size > PREAMBLE_BYTES || record.is_some_and(|record| (1..=size).contains(&record.bytes)))
 }
 
 /// The checksum of each segment's preamble, which stands for the segment and all that came before it.
