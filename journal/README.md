@@ -17,7 +17,6 @@ with `*Superseded` or `*Partly superseded`, and link to what replaced it.
 | [The archive: finished keys in blocks that are the same on every replica](decisions/archive.md) | current |
 | [Backup and restore](decisions/backup-and-restore.md) | current |
 | [One entry must not be able to stop the cluster](decisions/bounded-entries.md) | current |
-| [Bounding a group's growth](decisions/bounding-growth.md) | current |
 | [Bounds: what one bad neighbour can take](decisions/bounds.md) | current |
 | [Catching up](decisions/catching-up.md) | current |
 | [Changing the group](decisions/changing-the-group.md) | current |
@@ -40,7 +39,6 @@ with `*Superseded` or `*Partly superseded`, and link to what replaced it.
 | [Overload](decisions/overload.md) | partly superseded |
 | [The PostgreSQL shard: poolers, silent servers and passing errors](decisions/postgres-connections-and-conflicts.md) | current |
 | [The PostgreSQL shard](decisions/postgres.md) | current |
-| [Remembering what each replica has stored](decisions/remembering-what-each-replica-stored.md) | current |
 | [A retry budget that binds](decisions/retry-budget.md) | current |
 | [SDKs for Python and Go](decisions/sdks.md) | current |
 | [Security](decisions/security.md) | current |
@@ -56,8 +54,6 @@ with `*Superseded` or `*Partly superseded`, and link to what replaced it.
 | [Carrying a trace](decisions/traces.md) | current |
 | [Two trade-offs: where to connect, and how soon to give up on a replica](decisions/trade-offs.md) | current |
 | [Truncation](decisions/truncation.md) | current |
-| [Trusting only the original](decisions/trusting-only-the-original.md) | current |
-| [Tying every file to the log](decisions/tying-files-to-the-log.md) | current |
 | [Measuring against etcd](decisions/versus-etcd.md) | current |
 | [What surrounds a node cannot stop it](decisions/what-surrounds-a-node-cannot-stop-it.md) | current |
 

@@ -226,6 +226,7 @@ impl Machine {
     fn try_start(&mut self, env: &mut Env) -> Result<()> {
         let snapshot = snapshot::load(&self.storage.root)?;
         let generations = generations::load(&self.storage.root)?;
+        self.storage.check_keys(snapshot.as_ref())?;
         // An operator who says that a disk is current is right.
         let moved = self.moved.take().filter(|_| !self.has_lost_data());
         let trust_disk = moved == Some(Move::ByTrustedCopy);

@@ -6,7 +6,7 @@ use gavel_core::{
     Epoch, Found, Index, KeyId, LookUp, Position, Record, ReplicaId, Snapshot,
     consensus::{Caveats, Entry, Generation, HardState, Place, Standing, Stored, Write},
 };
-use gavel_storage::{Disk, Recovered, Result, Seal, Start, generations, log::Limits, recover, snapshot};
+use gavel_storage::{Disk, Error, Recovered, Result, Seal, Start, generations, log::Limits, recover, snapshot};
 
 use crate::{
     disk::{Fuse, SimDisk, SimWitness},
@@ -20,13 +20,21 @@ pub(crate) struct Storage {
     pub(crate) place: Place,
     /// Stands in for the key store, with whether each record has been through a checkpoint.
     keys: BTreeMap<KeyId, (Record, bool)>,
+    /// The entry of the key store's last checkpoint.
+    keys_through: Index,
 }
 
 impl Storage {
     /// No other directory has this `number`.
     pub(crate) fn empty(number: u32, fuse: &Fuse) -> Self {
         let (seal, place) = (Seal::new(number), Place(number));
-        Self { log: SimDisk::new(&seal, fuse), root: SimDisk::new(&seal, fuse), place, keys: BTreeMap::new() }
+        Self {
+            log: SimDisk::new(&seal, fuse),
+            root: SimDisk::new(&seal, fuse),
+            place,
+            keys: BTreeMap::new(),
+            keys_through: Index(0),
+        }
     }
 
     /// Gives a formatted disk a log that format 4 could have left, all of which is committed.
@@ -70,7 +78,21 @@ impl Storage {
     }
 
     pub(crate) fn copy(&self) -> Self {
-        Self { log: self.log.copy(), root: self.root.copy(), place: self.place, keys: self.keys.clone() }
+        Self {
+            log: self.log.copy(),
+            root: self.root.copy(),
+            place: self.place,
+            keys: self.keys.clone(),
+            keys_through: self.keys_through,
+        }
+    }
+
+    /// As the real key store does when it is opened.
+    pub(crate) fn check_keys(&self, snapshot: Option<&Snapshot>) -> Result<()> {
+        if snapshot.is_some_and(|snapshot| snapshot.image.position().index > self.keys_through) {
+            return Err(Error::Damaged("the key store is older than the snapshot".into()));
+        }
+        Ok(())
     }
 
     /// The key store buffers its writes, so even a kill can lose those since the checkpoint.
@@ -101,6 +123,7 @@ impl Storage {
 
     pub(crate) fn save(&mut self, saved: &Snapshot) -> Result<()> {
         self.keys.values_mut().for_each(|(_, is_durable)| *is_durable = true);
+        self.keys_through = saved.image.position().index;
         snapshot::save(&self.root, saved)?;
         self.keys.retain(|_, (record, _)| !record.has_expired(saved.image.horizon()));
         Ok(())
