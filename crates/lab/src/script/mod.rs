@@ -139,7 +139,9 @@ impl Script {
         let mut plan = self.job(op);
         plan.bytes += u32::from(changed);
         let spec = JobSpec::new(queue_name(plan.queue), plan.payload());
-        let spec = spec.key(key).delay(Duration::from_millis(plan.delay_ms.into()));
+        // A transaction's job has no key of its own, and an empty one would be refused.
+        let spec = if key.is_empty() { spec } else { spec.key(key) };
+        let spec = spec.delay(Duration::from_millis(plan.delay_ms.into()));
         if plan.at_most_once { spec.at_most_once() } else { spec }
     }
 }
