@@ -37,6 +37,19 @@ tests:
         expr: count by (alertname, shard) (ALERTS{alertstate="firing"})
         exp_samples: [{labels: '{alertname="GavelShardStalled", shard="s1"}', value: 1}]
 
+  - name: failed jobs warn until they are resolved, and a replica that is behind is not believed
+    interval: 15s
+    input_series:
+      - {series: 'gavel_serving{job="gavel", instance="a"}', values: 1x8}
+      - {series: 'gavel_serving{job="gavel", instance="b"}', values: 0x8}
+      - {series: 'gavel_unresolved_jobs{job="gavel", instance="a", state="failed"}', values: 2x4 0x3}
+      - {series: 'gavel_unresolved_jobs{job="gavel", instance="b", state="failed"}', values: 2x8}
+    promql_expr_test:
+      - eval_time: 1m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples: [{labels: '{alertname="GavelJobsFailed"}', value: 1}]
+      - {eval_time: 2m, expr: 'count(ALERTS{alertstate="firing"})', exp_samples: []}
+
   - name: a certificate warns with 10 days left and pages with one, and a replica without any does neither
     interval: 15s
     input_series:

@@ -193,12 +193,29 @@ groups:
           description: "Start a worker for it, or check how its name is spelt."
           runbook_url: docs/operations.md#work-is-stuck
 
-      - alert: GavelJobsLost
-        expr: max by (job) (increase(gavel_jobs_finished_total{outcome="lost"}[15m])) > 0
+      - alert: GavelJobsFailed
+        expr: max by (job) (gavel_unresolved_jobs{state="failed"} and on (job, instance) gavel_serving == 1) > 0
         labels: {severity: warning}
         annotations:
-          summary: "At-most-once jobs have lost their workers, and may or may not have run"
-          description: "Settle each one: `gavel job list --state lost`."
+          summary: "{{ $value }} jobs have failed for good"
+          description: "Retry or dismiss each one: `gavel job list`."
+          runbook_url: docs/operations.md#work-is-stuck
+
+      - alert: GavelJobsLost
+        expr: max by (job) (gavel_unresolved_jobs{state="lost"} and on (job, instance) gavel_serving == 1) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} jobs are lost, and may or may not have run"
+          description: "Retry or dismiss each one: `gavel job list --state lost`."
+          runbook_url: docs/operations.md#work-is-stuck
+
+      - alert: GavelWorkersFailing
+        expr: max by (job) (gavel_workers_failing and gavel_serving == 1) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} workers are failing job after job"
+          description: "`gavel queue workers` names them, with their last errors."
           runbook_url: docs/operations.md#work-is-stuck
 
   - name: gavel-machines

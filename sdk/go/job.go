@@ -50,7 +50,7 @@ const (
 	Succeeded JobState = "succeeded"
 	Failed    JobState = "failed"
 	Cancelled JobState = "cancelled"
-	// Lost is the end of an at-most-once job whose worker fell silent. It may or may not have run.
+	// Lost means that nobody knows whether the job has run, or whether it should. Its Error says why.
 	Lost JobState = "lost"
 )
 
@@ -59,7 +59,7 @@ type Job struct {
 	Key   string
 	State JobState
 	Queue string
-	// Attempts counts those that have been started.
+	// Attempts counts those given to workers, including any that did not count against MaxAttempts.
 	Attempts uint32
 	// Duplicate says that the key was already on record, perhaps from an earlier try of the same call.
 	Duplicate bool
@@ -67,6 +67,10 @@ type Job struct {
 	Result []byte
 	// Error says why the latest attempt failed.
 	Error string
+	// RetryOf is the key of the job that a person has retried as this one.
+	RetryOf string
+	// WaitsFor names the shards that have yet to apply the transaction that enqueued it.
+	WaitsFor []string
 }
 
 func (s JobSpec) message() (*pb.JobSpec, error) {
@@ -122,5 +126,7 @@ func jobIn(reply *pb.Reply) *Job {
 		Duplicate: message.Duplicate,
 		Result:    message.Result,
 		Error:     message.Error,
+		RetryOf:   message.RetryOf,
+		WaitsFor:  message.WaitsFor,
 	}
 }

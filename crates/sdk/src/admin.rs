@@ -102,10 +102,23 @@ impl Admin {
         Ok(self.0.clone().list_jobs(request).await?.into_inner())
     }
 
-    /// Submits a failed or lost job again, as a new job: `KEY.retry` unless `new_key` is given.
+    /// Submits a failed or lost job again, as a new job: `KEY.retry` unless `new_key` is given. Its handler is given
+    /// the first job's key. If it has been retried already, this follows the chain, and retries or returns its last job.
     pub async fn retry_job(&self, key: &str, new_key: Option<&str>) -> Result<Job, Problem> {
-        let request = RetryJobRequest { key: key.into(), new_key: new_key.unwrap_or_default().into() };
+        self.retry_job_once(key, new_key, fastrand::u64(..)).await
+    }
+
+    /// The same, but all calls with one `request_id` make one job at most, even if that job has failed in between.
+    pub async fn retry_job_once(&self, key: &str, new_key: Option<&str>, request_id: u64) -> Result<Job, Problem> {
+        let retry = RetryJobRequest { key: key.into(), new_key: new_key.unwrap_or_default().into() };
+        let mut request = tonic::Request::new(retry);
+        request.metadata_mut().insert("idempotency-key", request_id.into());
         Ok(self.0.clone().retry_job(request).await?.into_inner())
+    }
+
+    /// Takes a failed or lost job off its list. It can still be read and retried.
+    pub async fn dismiss_job(&self, key: &str) -> Result<Job, Problem> {
+        Ok(self.0.clone().dismiss_job(proto::DismissJobRequest { key: key.into() }).await?.into_inner())
     }
 
     /// Asks for a replica to be added. [`Status::members`] shows when it votes.

@@ -106,6 +106,7 @@ fn command(request: handler::Request) -> Option<Command> {
             Action::Enqueue(job) => Command::Enqueue(*job, check),
             Action::Cancel => Command::Cancel(call.id),
             Action::Read => Command::Barrier,
+            Action::Retry(..) | Action::Resolve(_) => unreachable!("no stream carries these"),
         }),
         handler::Request::OpenShard(open) => Some(Command::OpenShard(open)),
         handler::Request::OpenWorker(open, _) => Some(Command::OpenWorker(open)),

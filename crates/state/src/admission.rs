@@ -19,7 +19,9 @@ impl State {
 
     pub fn admit_transaction(&self, transaction: &TransactionSpec) -> Result<(), Refusal> {
         self.check_restored()?;
-        self.check_shards(transaction)?;
+        if !transaction.parts.is_empty() {
+            self.check_shards(transaction)?;
+        }
 
         let completed = transaction.completes.as_deref().and_then(|completion| self.jobs.running(completion));
         if completed.is_some_and(|completed| leaves_queue_no_larger(completed, &transaction.jobs)) {

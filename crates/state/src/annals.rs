@@ -80,7 +80,7 @@ impl Tally {
             JobState::Failed(_) => self.failed += 1,
             JobState::Cancelled => self.cancelled += 1,
             JobState::Lost(_) => self.lost += 1,
-            JobState::Waiting | JobState::Running => {}
+            JobState::Waiting | JobState::Running | JobState::Held(_) => {}
         }
     }
 }

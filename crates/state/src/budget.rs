@@ -42,7 +42,7 @@ impl State {
             Self::apply_verdicts,
             Self::decide_due_transactions,
             Self::release_ended_workers,
-            Self::release_held_jobs,
+            Self::end_holds,
             Self::run_job_timers,
             // Last, so that every dispatch of an entry still stands when the entry's effects are read.
             Self::assign_jobs,
@@ -60,6 +60,7 @@ impl State {
             || !self.head.returned_shards.is_empty()
             || self.transactions.doubts.has_verdicts_to_apply()
             || self.has_jobs_to_release()
+            || !self.head.job_releases.is_empty()
             || self.workers.has_ended_sessions()
             || (self.workers.pools.has_pending() && !self.is_regrowing())
             || self.next_timer().is_some_and(|due| due <= self.time())

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use gavel_types::{
     BootId, ClusterSettings, Few, Generation, Index, JobSpec, Key, KeyId, Keyed, LogTime, Member, Name, Names,
-    ReplicaId, Sequence, SessionId, TransactionSpec, UnixMillis, Vote,
+    ReplicaId, Resolution, Sequence, SessionId, TransactionSpec, UnixMillis, Vote,
 };
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
@@ -111,6 +111,10 @@ pub enum CommandOf<T, J> {
     Inventory(ShardId, SessionId, Inventory),
     /// A `Begin` that may complete only an attempt of one of these workers.
     BeginFor(T, KeyCheck, Names),
+    /// Enqueues a job in place of one that is over. The check's `taken_job` is set if the resolution is on record.
+    Retry(J, Box<Resolution>, KeyCheck),
+    /// Takes a job off its list.
+    Resolve(Box<Resolution>, KeyCheck),
 }
 
 impl<T, J> CommandOf<T, J> {
@@ -258,12 +262,25 @@ pub struct WorkerReport {
     pub goodbye: bool,
 }
 
-/// How an attempt ends. A worker reports the first two; the state decides the others.
+/// How an attempt ends. `jobs::setbacks` says what each means for the job.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Ending {
     Succeeded(Bytes),
-    Failed { error: SmolStr, permanent: bool },
+    Failed {
+        error: SmolStr,
+        permanent: bool,
+    },
     TimedOut,
+    /// Its worker was lost, and ran nothing else.
     WorkerLost,
     Cancelled,
+    /// Its worker was lost with so many attempts, this one included.
+    WorkerLostAmong(u32),
+    /// None of the job's code has run.
+    NotStarted(SmolStr),
+    /// Its worker is stopping, and has interrupted it.
+    HandedBack(SmolStr),
+    /// Its worker cannot tell what it did.
+    Unknown(SmolStr),
+    Snoozed(Duration),
 }

@@ -29,7 +29,9 @@ pub enum Effect {
     /// The shard has a new delivery, which the handler that holds it reads with
     /// [`State::deliveries_from`](super::State::deliveries_from).
     Deliver(ShardId, DeliveryKind),
-    /// Likewise, see [`State::dispatch`](super::State::dispatch).
+    /// Jobs wait for the decision that the shard has just been given, so that must not wait for another message.
+    Hurry(ShardId),
+    /// The worker has a new dispatch: see [`State::dispatch`](super::State::dispatch).
     Dispatch(SessionId, Sequence),
     /// The attempt's end is in the log.
     Settle(SessionId, Sequence),
@@ -75,6 +77,8 @@ pub enum Step {
 pub struct Dispatch {
     pub number: Sequence,
     pub job: Key,
+    /// For a retry, the key that its handler is given.
+    pub first_job: Option<Box<Key>>,
     pub queue: Name,
     pub payload: Bytes,
     pub attempt: u32,

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use gavel_types::{Epoch, Name, Outline, Position, Roster, Token, UnixMillis};
+use gavel_types::{Epoch, Name, Outline, Position, Record, Roster, Token, UnixMillis};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -34,7 +34,7 @@ pub struct Image {
     pending_checks: PendingChecks,
     queues: BTreeMap<Name, Token>,
     transactions: Table<Transaction>,
-    jobs: Table<Job>,
+    pub(super) jobs: Table<Job>,
     /// Before the log's [`Upgrade`](super::Upgrade), this holds the work, and only the head is filled in beside it.
     #[serde(default)]
     pub(super) format4: Option<Arc<gavel_format4::state::Image>>,
@@ -63,6 +63,11 @@ impl Image {
         self.head.retention.horizon()
     }
 
+    /// See [`State::has_forgotten`].
+    pub fn has_forgotten(&self, record: &Record) -> bool {
+        self.head.has_forgotten(record)
+    }
+
     /// A hash of all the work and the sessions that it holds. The passing of time alone does not change it.
     pub fn digest(&self) -> [u8; 32] {
         let mut transactions: Vec<_> = self.transactions.iter().map(|(_, row)| row).collect();
@@ -73,6 +78,7 @@ impl Image {
             counters, roster, orders, restoration, recovering_shards, returned_shards, forgotten_shards, ..
         } = &self.head;
         let head = (counters, roster, orders, restoration, recovering_shards, returned_shards, forgotten_shards);
+        let head = (head, &self.head.job_releases);
         let work = (head, &self.shards, &self.workers, &self.pending_checks, &self.queues, transactions, jobs);
         postcard::to_io(&work, blake3::Hasher::new()).expect("rows always encode").finalize().into()
     }

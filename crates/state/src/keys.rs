@@ -44,6 +44,15 @@ impl Keys {
         Self { newer: index(&rows.newer), older: index(&rows.older), rows }
     }
 
+    pub(super) fn has_just_finished(&self, id: KeyId) -> bool {
+        self.newer.contains(&id) || self.older.contains(&id)
+    }
+
+    /// Whether every key that finished after this entry is among the recent ones.
+    pub(super) fn covers(&self, through: Index) -> bool {
+        through >= self.rows.covers_after
+    }
+
     pub(super) fn note_finished(&mut self, id: KeyId, at: Index, capacity: usize) {
         assert!(self.newer.insert(id), "a key finishes once");
         let rows = &mut self.rows;
@@ -79,9 +88,9 @@ impl State {
 
     pub(super) fn check_free<T>(&self, work: &Keyed<T>, through: Index, origin: KeyOrigin) -> Result<(), NotFree> {
         let Keyed { ref key, id, .. } = *work;
-        if self.open(id).is_some() || self.keys.newer.contains(&id) || self.keys.older.contains(&id) {
+        if self.open(id).is_some() || self.keys.has_just_finished(id) {
             Err(NotFree::OnRecord)
-        } else if through < self.keys.rows.covers_after {
+        } else if !self.keys.covers(through) {
             Err(NotFree::Unchecked)
         } else if self.is_reserved(id) {
             let detail = format!("job key {key:?} is held by a transaction that is not decided yet; try again shortly");

@@ -22,6 +22,7 @@ mod keys;
 pub mod leases;
 mod limits;
 mod orders;
+mod placement;
 mod pools;
 mod queues;
 mod restoration;
@@ -44,9 +45,8 @@ use std::{
 };
 
 use gavel_types::{
-    BootId, ClusterSettings, Entry, Epoch, Fingerprint, Generation, Generations, Index, JobState, JobStatus, Key,
-    KeyId, Kind, LogTime, Milestone, Position, Record, ReplicaId, Roster, Sequence, SessionId, Status, Times, Token,
-    UnixMillis,
+    BootId, ClusterSettings, Entry, Epoch, Fingerprint, Generation, Generations, Index, Key, KeyId, Kind, LogTime,
+    Milestone, Position, Record, ReplicaId, Roster, Sequence, SessionId, Status, Times, Token, UnixMillis,
 };
 use serde::{Deserialize, Serialize};
 
@@ -95,6 +95,12 @@ struct Head {
     /// Those whose quarantines have ended, with the prepares whose transactions have yet to be looked at again.
     returned_shards: BTreeMap<ShardId, Range<Sequence>>,
     forgotten_shards: shards::Tombstones,
+    /// The horizon at the upgrade from format 4, which let failed jobs expire. Those that had are gone from some disks.
+    #[serde(default)]
+    failed_jobs_kept_from: UnixMillis,
+    /// The transactions whose held jobs have yet to be released or lost, in order.
+    #[serde(default)]
+    job_releases: VecDeque<jobs::Release>,
     counters: Counters,
     annals: annals::Annals,
 }
@@ -212,6 +218,8 @@ impl State {
             Command::Begin(transaction, check) => return self.begin(transaction, check, None),
             Command::BeginFor(transaction, check, workers) => return self.begin(transaction, check, Some(&workers)),
             Command::Enqueue(job, check) => return self.enqueue(job, check),
+            Command::Retry(job, resolution, check) => return self.retry(job, *resolution, check),
+            Command::Resolve(resolution, check) => return self.resolve(*resolution, check),
             Command::OpenShard(open) => return self.open_shard(open),
             Command::OpenWorker(open) => return self.open_worker(open),
             Command::Order(order) => return self.take_order(order),
@@ -230,9 +238,7 @@ impl State {
         let finished_at = self.head.applied.index;
         let made = self.time_if_forgettable(id, saved.at);
         let Head { retention, time, wall, settings, .. } = &mut self.head;
-        // A lost job's record is the only sign that its effect is unknown, and nothing says when a person has seen it.
-        let is_lost = matches!(&status, Status::Job(JobStatus { state: JobState::Lost(_), .. }));
-        let made = made.filter(|_| !is_lost);
+        let made = made.filter(|_| !status.is_dead_letter());
         let expires = made.map(|made| retention.note_finish(made, *time, *wall, settings.key_retention));
         let times = Times { saved_in: saved.epoch, saved: saved.at, underway, finished: self.head.wall }.pack(expires);
         self.keys.note_finished(id, finished_at, self.head.settings.recent_keys);
@@ -277,7 +283,10 @@ impl State {
 
     /// When an entry is next needed for a deadline or a delay to take effect.
     pub fn next_timer(&self) -> Option<LogTime> {
-        self.transactions.next_deadline().into_iter().chain(self.jobs.next_timer()).min()
+        [self.transactions.next_deadline(), self.jobs.next_timer(), self.workers.pools.next_stall_check()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     pub fn open(&self, id: KeyId) -> Option<Open> {
@@ -291,7 +300,7 @@ impl State {
     pub fn status(&self, id: KeyId) -> Option<Status> {
         match id.kind() {
             Kind::Transaction => self.transaction_status(id).map(Status::Transaction),
-            Kind::Job => self.jobs.status(id).map(Status::Job),
+            Kind::Job => self.job_status(id).map(Status::Job),
         }
     }
 }

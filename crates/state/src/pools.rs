@@ -2,17 +2,22 @@
 //!
 //! Comparing every pool with every queue at each entry would cost their product. But a job and a slot can only come
 //! to match when a queue gets its first ready job, or a pool its first free slot. Each such event is queued as a
-//! [`Check`], and assignment looks at nothing else.
+//! [`Check`], and assignment looks at nothing else. The exception is a *stalled* pool, whose free workers may not have
+//! its ready jobs: see `placement`. That is checked at each change to one of its workers, and at intervals.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
+    time::Duration,
 };
 
-use gavel_types::{ClientKeyedMap, Name, SessionId, Token};
+use gavel_types::{ClientKeyedMap, LogTime, Name, SessionId, Token};
 use serde::{Deserialize, Serialize};
 
 use super::limits;
+
+/// How often a stalled pool is checked. Time alone can end a stall, and so can a worker's leaving another pool.
+const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A hash of a pool's queues, which puts pools in the same order on every replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -39,6 +44,8 @@ struct Pool {
     queues: Arc<[Name]>,
     members: usize,
     with_room: BTreeSet<Rank>,
+    /// Those that take jobs, now or once a slot is free.
+    active: BTreeSet<SessionId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -57,6 +64,11 @@ pub(super) struct PendingChecks {
     pools: BTreeSet<PoolId>,
     /// For each queue, the first of its pools that has not been tried.
     queues: BTreeMap<Name, PoolId>,
+    #[serde(default)]
+    stalled: BTreeSet<PoolId>,
+    /// When each of those is due.
+    #[serde(default)]
+    stall_checks: VecDeque<(LogTime, PoolId)>,
 }
 
 #[derive(Debug, Default)]
@@ -93,7 +105,7 @@ impl Pools {
                 self.by_queue.entry(queue.clone()).or_default().insert(id);
             }
             self.listed_queues += queues.len();
-            Pool { queues, members: 0, with_room: BTreeSet::new() }
+            Pool { queues, members: 0, with_room: BTreeSet::new(), active: BTreeSet::new() }
         });
     }
 
@@ -133,9 +145,43 @@ impl Pools {
             with_room.remove(&rank);
         }
         with_room.extend(after);
-        if was_full && after.is_some() {
+        if after.is_some() && (was_full || (before != after && self.pending.stalled.contains(&id))) {
             self.check_pool_later(id);
         }
+    }
+
+    pub(super) fn set_active(&mut self, id: PoolId, session: SessionId, is_active: bool) {
+        let active = &mut self.by_id.get_mut(&id).expect("a worker's pool exists").active;
+        if is_active {
+            active.insert(session);
+        } else {
+            active.remove(&session);
+        }
+    }
+
+    /// The active workers in the first `pools` pools that serve the queue. The newest come first, since they are the
+    /// likeliest to differ from the rest.
+    pub(super) fn active_workers(&self, queue: &Name, pools: usize) -> impl Iterator<Item = SessionId> {
+        let pools = self.by_queue.get(queue).into_iter().flatten().take(pools);
+        pools.flat_map(|id| self.by_id[id].active.iter().rev().copied())
+    }
+
+    pub(super) fn note_stall(&mut self, id: PoolId, now: LogTime) {
+        if self.pending.stalled.insert(id) {
+            self.pending.stall_checks.push_back((now + STALL_CHECK_INTERVAL, id));
+        }
+    }
+
+    pub(super) fn next_stall_check(&self) -> Option<LogTime> {
+        self.pending.stall_checks.front().map(|&(due, _)| due)
+    }
+
+    /// Queues the check of one stalled pool that is due. Returns whether there was one.
+    pub(super) fn check_stalled_pool(&mut self, now: LogTime) -> bool {
+        let Some((_, id)) = self.pending.stall_checks.pop_front_if(|(due, _)| *due <= now) else { return false };
+        self.pending.stalled.remove(&id);
+        self.check_pool_later(id);
+        true
     }
 
     pub(super) fn check_pool_later(&mut self, id: PoolId) {
@@ -183,8 +229,9 @@ impl Pools {
         self.by_id.get(&id).filter(|pool| !pool.with_room.is_empty()).map(|pool| pool.queues.clone())
     }
 
-    pub(super) fn least_busy(&self, id: PoolId) -> Option<Rank> {
-        self.by_id[&id].with_room.first().copied()
+    /// The pool's workers that have a free slot, the least busy first.
+    pub(super) fn with_room(&self, id: PoolId) -> &BTreeSet<Rank> {
+        &self.by_id[&id].with_room
     }
 
     /// Each pool's queues, with the number of its workers.

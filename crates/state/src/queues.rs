@@ -1,24 +1,62 @@
-//! Which job starts next: the queue served least recently goes first, and within it the highest priority.
+//! Each queue's open jobs, and the order of those that are ready: by priority, and then by age.
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
 
 use gavel_types::{ClientKeyedMap, JobSpec, Keyed, Name, Token};
+use smallvec::SmallVec;
 
 use super::{
     State,
-    budget::Budget,
     jobs::{Job, Phase, submission_bytes},
-    pools::PoolId,
     table::Slot,
 };
 
+/// A ready job's place in its queue.
+pub(super) type Rank = (Reverse<i32>, u64, Slot);
+
+/// Ready jobs are kept apart by which workers may have them, so that those which must wait hide no others.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Lane {
+    Fresh,
+    /// It has failed, or lost a worker.
+    Retry,
+    /// Likewise, and another failure would be final.
+    LastRetry,
+    Suspect,
+}
+
+impl Lane {
+    fn of(job: &Job) -> Self {
+        if job.company_limit().is_some() {
+            Self::Suspect
+        } else if job.setbacks().is_none_or(|setbacks| setbacks.newest_session.is_none()) {
+            Self::Fresh
+        } else if job.has_one_attempt_left() {
+            Self::LastRetry
+        } else {
+            Self::Retry
+        }
+    }
+
+    /// How many of its first jobs are offered to a free worker. Each retry may avoid other workers than the last.
+    fn depth(self) -> usize {
+        if self == Self::Fresh { 1 } else { 4 }
+    }
+}
+
+/// A queue's place in line for a free slot: the one with the fewest jobs running goes first, or slow jobs would soon
+/// hold every slot. Among equals it is the one served least recently.
+pub(super) type Turn = (usize, Token);
+
 #[derive(Debug, Default)]
 struct Queue {
-    ready: BTreeSet<(Reverse<i32>, u64, Slot)>,
+    /// By lane.
+    ready: [BTreeSet<Rank>; 4],
+    /// Including those that are held.
     delayed: usize,
     running: usize,
     /// The jobs that undecided transactions would add. They count in `bytes` already.
@@ -32,7 +70,7 @@ struct Queue {
 #[derive(Debug, Default)]
 pub(super) struct Queues {
     by_name: ClientKeyedMap<Name, Queue>,
-    ready: usize,
+    pub(super) ready: usize,
     pub(super) reserved_bytes: usize,
 }
 
@@ -65,12 +103,16 @@ impl QueueCounts {
 }
 
 impl Queue {
+    fn ready_jobs(&self) -> usize {
+        self.ready.iter().map(BTreeSet::len).sum()
+    }
+
     fn open_jobs(&self) -> usize {
-        self.ready.len() + self.delayed + self.running
+        self.ready_jobs() + self.delayed + self.running
     }
 }
 
-fn rank(job: &Job, slot: Slot) -> (Reverse<i32>, u64, Slot) {
+fn rank(job: &Job, slot: Slot) -> Rank {
     (Reverse(job.submission.spec.priority), job.serial, slot)
 }
 
@@ -125,18 +167,19 @@ impl Queues {
         self.by_name.get_mut(name).expect("an open job's queue exists")
     }
 
-    /// Returns whether the job is ready, and is its queue's only ready one.
+    /// Returns whether the job is ready, and so near the front that a worker with a free slot may have had none to take.
     pub(super) fn add(&mut self, job: &Job, slot: Slot) -> bool {
         let queue = self.queue(&job.submission.spec.queue);
         queue.bytes += job.bytes();
         match job.phase {
-            Phase::Delayed { .. } => queue.delayed += 1,
+            Phase::Delayed { .. } | Phase::Held { .. } => queue.delayed += 1,
             Phase::Running(_) => queue.running += 1,
             Phase::Ready => {
-                queue.ready.insert(rank(job, slot));
-                let is_first = queue.ready.len() == 1;
+                let lane = Lane::of(job);
+                queue.ready[lane as usize].insert(rank(job, slot));
+                let is_offered = queue.ready[lane as usize].len() <= lane.depth();
                 self.ready += 1;
-                return is_first;
+                return is_offered;
             }
         }
         false
@@ -146,80 +189,41 @@ impl Queues {
         let queue = self.queue(&job.submission.spec.queue);
         queue.bytes -= job.bytes();
         match job.phase {
-            Phase::Delayed { .. } => queue.delayed -= 1,
+            Phase::Delayed { .. } | Phase::Held { .. } => queue.delayed -= 1,
             Phase::Running(_) => queue.running -= 1,
             Phase::Ready => {
-                queue.ready.remove(&rank(job, slot));
+                queue.ready[Lane::of(job) as usize].remove(&rank(job, slot));
                 self.ready -= 1;
             }
         }
     }
 
-    /// Those of `names` that have a job ready, the one served least recently first.
-    fn in_turn<'a>(&self, names: &'a [Name]) -> VecDeque<&'a Name> {
-        let with_work = |name| self.by_name.get(name).filter(|queue| !queue.ready.is_empty());
-        let mut turns: Vec<_> = names.iter().filter_map(|name| Some((with_work(name)?.served, name))).collect();
-        turns.sort_unstable();
-        turns.into_iter().map(|(_, name)| name).collect()
+    /// `None` unless it has a job ready.
+    pub(super) fn turn(&self, name: &Name) -> Option<Turn> {
+        self.by_name.get(name).filter(|queue| queue.ready_jobs() > 0).map(|queue| (queue.running, queue.served))
     }
 
-    fn first_ready(&self, name: &Name) -> Option<Slot> {
-        self.by_name.get(name)?.ready.first().map(|&(.., slot)| slot)
+    /// The jobs at the front of these lanes, in order.
+    pub(super) fn offers(&self, name: &Name, lanes: &[Lane]) -> SmallVec<[Rank; 9]> {
+        let ready = &self.by_name[name].ready;
+        let fronts = lanes.iter().flat_map(|&lane| ready[lane as usize].iter().take(lane.depth()));
+        let mut offers: SmallVec<_> = fronts.copied().collect();
+        offers.sort_unstable();
+        offers
     }
 }
 
 impl State {
-    pub(super) fn assign_jobs(&mut self, budget: &mut Budget) {
-        // Until then, a token could be one that the lost cluster issued.
-        if self.is_regrowing() {
-            return;
-        }
-        while self.queues.ready > 0 && self.workers.pools.has_pending() && budget.has_room() {
-            budget.spend(1);
-            if let Some(pool) = self.workers.pools.next_to_fill(|queue| self.queues.first_ready(queue).is_some()) {
-                self.fill_pool(pool, budget);
-            }
-        }
-        if self.queues.ready == 0 && self.workers.pools.has_pending() {
-            self.workers.pools.pending = Default::default();
-        }
-    }
-
-    /// Starts jobs until the pool is full, its queues are empty or the budget is spent.
-    fn fill_pool(&mut self, pool: PoolId, budget: &mut Budget) {
-        let Some(queues) = self.workers.pools.queues_if_room(pool) else { return };
-        let mut turns = self.queues.in_turn(&queues);
-        while !turns.is_empty()
-            && let Some((worker, wanted)) = self.workers.least_busy(pool)
-        {
-            for _ in 0..wanted {
-                let Some(queue) = turns.pop_front() else { break };
-                let job = self.queues.first_ready(queue).expect("only queues with a ready job take turns");
-                self.start_attempt(job, worker);
-                budget.spend(1);
-                if self.queues.first_ready(queue).is_some() {
-                    turns.push_back(queue);
-                }
-            }
-            if !budget.has_room() && !turns.is_empty() {
-                self.workers.pools.check_pool_later(pool);
-                break;
-            }
-        }
-        // Charged last, so that a pool with many queues still gets jobs and not only a look at its queues.
-        budget.spend(queues.len());
-    }
-
     /// The memory that a queue's open and reserved jobs hold.
     pub fn queue_bytes(&self, name: &str) -> usize {
         self.queues.by_name.get(name).map_or(0, |queue| queue.bytes)
     }
 
     pub fn count_queues(&self) -> QueueCounts {
-        let summarise = |Queue { ready, delayed, running, .. }: &Queue| QueueSummary {
-            ready: ready.len(),
-            delayed: *delayed,
-            running: *running,
+        let summarise = |queue: &Queue| QueueSummary {
+            ready: queue.ready_jobs(),
+            delayed: queue.delayed,
+            running: queue.running,
             workers: 0,
         };
         let with_jobs = self.queues.by_name.iter().filter(|(_, queue)| queue.open_jobs() > 0);

@@ -7,6 +7,7 @@ use std::{
 };
 
 use gavel_types::{Decision, Epoch, Few, Key, KeyId, Kind, Name, Sequence, SessionId, Status, Token, UnixMillis};
+use smol_str::SmolStr;
 
 use super::{
     Saved, ShardId, ShardSummary, State, jobs,
@@ -43,6 +44,8 @@ pub enum Awaited {
     /// The end of a delay or a backoff.
     Time(UnixMillis),
     FreeSlot,
+    /// The job has lost two workers, and needs one that runs few others or none.
+    QuietWorker,
     /// A restore has left the transaction in doubt.
     Settlement,
     /// The end of an attempt. There is no worker if it has gone, and a transaction that would complete the job is undecided.
@@ -68,6 +71,12 @@ pub struct WorkerReview {
     pub slots: u32,
     pub running: usize,
     pub started: u64,
+    pub succeeded: u64,
+    /// Attempts that failed, timed out, or could not be started.
+    pub failed: u64,
+    pub last_error: Option<SmolStr>,
+    /// The queues whose latest jobs have all failed on it.
+    pub failing_queues: Vec<Name>,
 }
 
 impl Transaction {
@@ -146,6 +155,12 @@ impl State {
         names
     }
 
+    /// None once the transaction has been applied.
+    pub(super) fn shards_awaited_by(&self, transaction: KeyId) -> Few<Name> {
+        let slot = self.transactions.by_key.get(&transaction);
+        slot.map(|&slot| self.awaited_shards(&self.transactions.rows[slot])).unwrap_or_default()
+    }
+
     pub fn progress(&self, id: KeyId) -> Option<Progress> {
         let status = self.status(id)?;
         if id.kind() == Kind::Transaction {
@@ -159,6 +174,8 @@ impl State {
             jobs::Phase::Delayed { until } => {
                 Awaited::Time(UnixMillis(self.wall().0 + until.since(self.time()).as_millis() as u64))
             }
+            jobs::Phase::Held { transaction, .. } => Awaited::Shards(self.shards_awaited_by(*transaction)),
+            jobs::Phase::Ready if row.company_limit().is_some() => Awaited::QuietWorker,
             jobs::Phase::Ready => Awaited::FreeSlot,
             jobs::Phase::Running(attempt) => Awaited::Attempt(self.worker_name(attempt.worker).cloned(), attempt.token),
         };

@@ -326,8 +326,13 @@ impl State {
         for part in &transaction.parts {
             self.out.effects.push(Effect::Deliver(part.shard, DeliveryKind::Prepare));
         }
+        let has_only_jobs = transaction.parts.is_empty();
         let slot = self.transactions.rows.insert(transaction);
         self.index_transaction(slot);
+        if has_only_jobs {
+            self.decide(slot, Decision::Commit);
+            self.retire_if_applied(slot);
+        }
     }
 
     pub(super) fn index_transaction(&mut self, slot: Slot) {
@@ -425,10 +430,12 @@ impl State {
         self.transactions.deadlines.remove(&(voting.due, self.transactions.rows[slot].serial, slot));
 
         let commit = decision == Decision::Commit;
-        if commit {
-            for mut job in voting.jobs {
-                job.trace = job.trace.or_else(|| self.transactions.rows[slot].trace.clone());
-                self.add_job(job);
+        if commit && !voting.jobs.is_empty() {
+            let Transaction { id, parts, trace, .. } = &self.transactions.rows[slot];
+            self.out.effects.extend(parts.iter().map(|part| Effect::Hurry(part.shard)));
+            let (id, trace) = (*id, trace.clone());
+            for job in voting.jobs {
+                self.add_held_job(Keyed { trace: job.trace.or_else(|| trace.clone()), ..job }, id);
             }
         }
         if let Some(completion) = voting.completes {
@@ -466,13 +473,18 @@ impl State {
         self.decide(at.slot, Decision::Abort(AbortCause::Refused));
     }
 
-    /// Aborts an undecided transaction whose shard may have forgotten this prepare, or will skip it. Returns how many
-    /// steps that took.
+    /// Aborts an undecided transaction whose shard may have forgotten this prepare, or will skip it. The jobs of
+    /// one that has committed are lost. Returns how many steps that took.
     ///
     /// Sending the prepare again would put it after later ones, and shards that lock in order would then deadlock.
     pub(super) fn write_off_prepare(&mut self, at: PartRef, is_skipped: bool) -> usize {
         let transaction = &self.transactions.rows[at.slot];
-        let has_vote = transaction.parts[usize::from(at.position)].vote.is_some();
+        let part = &transaction.parts[usize::from(at.position)];
+        let has_vote = part.vote.is_some();
+        if transaction.decision() == Some(Decision::Commit) {
+            self.lose_jobs_of(transaction.id, self.shards.name(part.shard).clone());
+            return 1;
+        }
         // One that is in doubt is still for a person to settle, since the lost cluster may have committed it.
         if !matches!(transaction.phase, Phase::Voting(_)) || !(has_vote || is_skipped) {
             return 1;
@@ -514,6 +526,9 @@ impl State {
             transaction.parts.iter().for_each(|part| self.shards.remove_reference(part.shard));
             self.transactions.stray_bytes -= if transaction.is_stray() { transaction.bytes } else { 0 };
             let Transaction { id, fingerprint, saved, .. } = transaction;
+            if !transaction.job_keys.is_empty() {
+                self.release_jobs_of(id);
+            }
             let decided = transaction.waits_since();
             self.finish(id, fingerprint, Status::Transaction(self.describe(transaction)), saved, decided);
         }

@@ -37,6 +37,10 @@ fn convert(image: &old::state::Image) -> Image {
     image.head.bound_growth_of_format_4();
     image.head.import_keys();
     image.head.import_restoration();
+    image.head.failed_jobs_kept_from = image.horizon();
+    for slot in image.jobs.slots_by(|job| job.serial) {
+        image.jobs[slot].join_chain_if_unstarted();
+    }
     image
 }
 

@@ -1,24 +1,26 @@
 //! Worker sessions, and the attempts that each is running.
 
+mod health;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
-use gavel_types::{ClientKeyedMap, Code, HashMap, Name, Names, Refusal, Sequence, SessionId, Token};
+use gavel_types::{ClientKeyedMap, Code, HashMap, LogTime, Name, Names, Refusal, Sequence, SessionId, Token};
 use serde::{Deserialize, Serialize};
+
+use health::Health;
 
 use super::{
     Dismissal, Dispatch, Effect, Ending, OpenWorker, Participant, State, Verdict, WorkerReport, WorkerReview,
     budget::Budget,
+    jobs::Job,
     limits,
     pools::{PoolId, Pools, Rank},
     session::{Holder, Ruling, judge},
     table::Slot,
 };
-
-/// The most jobs that go to one worker before the next worker is considered. They travel in one packet.
-const MOST_IN_A_ROW: usize = 4;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Worker {
@@ -26,7 +28,7 @@ pub(super) struct Worker {
     holder: Holder,
     pool: PoolId,
     /// Zero while it is shutting down or has no stream, and once its session has ended.
-    slots: u32,
+    pub(super) slots: u32,
     /// How long it may be silent. This never changes, because the worker times its heartbeats by what it was told,
     /// and word of a shorter lease might not reach it in time.
     lease: Duration,
@@ -36,6 +38,13 @@ pub(super) struct Worker {
     issued: Sequence,
     latest_token: Token,
     life: Life,
+    #[serde(default)]
+    pub(super) health: Health,
+    /// When it was last given any job, and a suspect.
+    #[serde(default)]
+    pub(super) last_start: LogTime,
+    #[serde(default)]
+    pub(super) last_suspect_start: LogTime,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -44,14 +53,19 @@ enum Life {
     /// The session has ended, and its attempts from this dispatch on have yet to be ended as lost.
     Ended {
         next_to_release: Sequence,
+        /// How many it had at its end.
+        #[serde(default)]
+        attempts: u32,
     },
 }
 
 /// A worker's row, with its indexes.
 #[derive(Debug)]
-struct WorkerEntry {
-    worker: Worker,
-    running: BTreeMap<Sequence, Slot>,
+pub(super) struct WorkerEntry {
+    pub(super) worker: Worker,
+    pub(super) running: BTreeMap<Sequence, Slot>,
+    /// The suspects among them, by how many jobs each may run among.
+    pub(super) suspects: BTreeSet<(u32, Sequence)>,
 }
 
 #[derive(Debug, Default)]
@@ -86,7 +100,8 @@ impl Workers {
         }
 
         self.pools.join(worker.pool);
-        let entry = WorkerEntry { worker, running: BTreeMap::new() };
+        let entry = WorkerEntry { worker, running: BTreeMap::new(), suspects: BTreeSet::new() };
+        self.pools.set_active(entry.worker.pool, session, entry.worker.slots > 0);
         self.pools.rerank(entry.worker.pool, None, entry.rank());
         self.by_session.insert(session, entry);
     }
@@ -108,6 +123,10 @@ impl Workers {
         self.by_session.get(&session).filter(|entry| entry.worker.life == Life::Open)
     }
 
+    pub(super) fn entry(&self, session: SessionId) -> &WorkerEntry {
+        &self.by_session[&session]
+    }
+
     fn all_open(&self) -> impl Iterator<Item = &WorkerEntry> {
         self.by_session.values().filter(|entry| entry.worker.life == Life::Open)
     }
@@ -115,14 +134,22 @@ impl Workers {
     /// Changes an entry, if it is still there, and keeps its pool's ranking true.
     fn change<T>(&mut self, session: SessionId, change: impl FnOnce(&mut WorkerEntry) -> T) -> Option<T> {
         let entry = self.by_session.get_mut(&session)?;
-        let before = entry.rank();
+        let (before, was_active) = (entry.rank(), entry.worker.slots > 0);
         let result = change(entry);
+        if was_active != (entry.worker.slots > 0) {
+            self.pools.set_active(entry.worker.pool, session, !was_active);
+        }
         self.pools.rerank(entry.worker.pool, before, entry.rank());
         Some(result)
     }
 
-    pub(super) fn next_dispatch(&mut self, session: SessionId, token: Token) -> Sequence {
+    pub(super) fn next_dispatch(&mut self, session: SessionId, token: Token, job: &Job, now: LogTime) -> Sequence {
         let issue = |WorkerEntry { worker, .. }: &mut WorkerEntry| {
+            worker.health.note_start(&job.submission.spec.queue, now);
+            worker.last_start = now;
+            if job.company_limit().is_some() {
+                worker.last_suspect_start = now;
+            }
             worker.latest_token = token;
             worker.issued = worker.issued.next();
             worker.issued
@@ -130,12 +157,34 @@ impl Workers {
         self.change(session, issue).expect("jobs go only to open sessions")
     }
 
-    pub(super) fn occupy(&mut self, session: SessionId, dispatch: Sequence, job: Slot) {
-        self.change(session, |entry| entry.running.insert(dispatch, job));
+    pub(super) fn occupy(&mut self, session: SessionId, dispatch: Sequence, job: Slot, company_limit: Option<u32>) {
+        self.change(session, |entry| {
+            entry.running.insert(dispatch, job);
+            entry.suspects.extend(company_limit.map(|limit| (limit, dispatch)));
+        });
     }
 
-    pub(super) fn vacate(&mut self, session: SessionId, dispatch: Sequence) {
-        self.change(session, |entry| entry.running.remove(&dispatch));
+    pub(super) fn vacate(&mut self, session: SessionId, dispatch: Sequence, company_limit: Option<u32>) {
+        self.change(session, |entry| {
+            entry.running.remove(&dispatch);
+            if let Some(limit) = company_limit {
+                entry.suspects.remove(&(limit, dispatch));
+            }
+        });
+    }
+
+    /// See [`Health::note_ending`].
+    pub(super) fn note_ending(
+        &mut self,
+        session: SessionId,
+        queue: &Name,
+        ending: &Ending,
+        is_repeat: bool,
+        now: LogTime,
+    ) {
+        if let Some(entry) = self.by_session.get_mut(&session) {
+            entry.worker.health.note_ending(queue, ending, is_repeat, now);
+        }
     }
 
     pub(super) fn holder(&self, session: SessionId) -> Option<Holder> {
@@ -146,26 +195,20 @@ impl Workers {
         self.open(session).is_some_and(|entry| names.include(&entry.worker.name))
     }
 
-    /// The pool's least busy worker, and how many jobs it may be given in a row.
-    pub(super) fn least_busy(&self, pool: PoolId) -> Option<(SessionId, usize)> {
-        let Rank { running, session, .. } = self.pools.least_busy(pool)?;
-        let room = self.by_session[&session].worker.slots as usize - running;
-        // So no worker gets more than half as much again as the least busy has.
-        Some((session, (running / 2).clamp(1, MOST_IN_A_ROW).min(room)))
-    }
-
     pub(super) fn has_ended_sessions(&self) -> bool {
         !self.ended.is_empty()
     }
 
-    /// Takes one step with an ended session: returns its next attempt or, if it has no more, forgets the session.
-    fn release_next(&mut self, session: SessionId, budget: &mut Budget) -> Option<Slot> {
+    /// Takes one step with an ended session: returns its next attempt and how that ends or, if it has no more, forgets the session.
+    fn release_next(&mut self, session: SessionId, budget: &mut Budget) -> Option<(Slot, Ending)> {
         let entry = self.by_session.get_mut(&session).expect("an ended session has an entry");
-        let Life::Ended { next_to_release } = &mut entry.worker.life else { unreachable!("it is listed as ended") };
+        let Life::Ended { next_to_release, attempts } = &mut entry.worker.life else {
+            unreachable!("it is listed as ended")
+        };
         if let Some((&dispatch, &job)) = entry.running.range(*next_to_release..).next() {
             *next_to_release = dispatch.next();
             budget.spend(1);
-            return Some(job);
+            return Some((job, if *attempts > 1 { Ending::WorkerLostAmong(*attempts) } else { Ending::WorkerLost }));
         }
 
         budget.spend(self.pools.leave(entry.worker.pool));
@@ -209,6 +252,9 @@ impl State {
                     issued: Sequence(0),
                     latest_token: Token(0),
                     life: Life::Open,
+                    health: Health::default(),
+                    last_start: LogTime(0),
+                    last_suspect_start: LogTime(0),
                 });
                 holder
             }
@@ -248,7 +294,7 @@ impl State {
         let Some(name) = self.worker_name(session).cloned() else { return };
         self.workers.change(session, |entry| {
             entry.worker.slots = 0;
-            entry.worker.life = Life::Ended { next_to_release: Sequence(0) };
+            entry.worker.life = Life::Ended { next_to_release: Sequence(0), attempts: entry.running.len() as u32 };
         });
         self.workers.by_name.remove(&name);
         self.workers.ended.insert(session);
@@ -259,8 +305,8 @@ impl State {
         while budget.has_room()
             && let Some(&session) = self.workers.ended.first()
         {
-            if let Some(job) = self.workers.release_next(session, budget) {
-                self.end_attempt(job, Ending::WorkerLost);
+            if let Some((job, ending)) = self.workers.release_next(session, budget) {
+                self.end_attempt(job, ending);
             }
         }
     }
@@ -306,13 +352,17 @@ impl State {
     }
 
     pub fn review_workers(&self) -> Vec<WorkerReview> {
-        let review = |WorkerEntry { worker, running }: &WorkerEntry| WorkerReview {
+        let review = |WorkerEntry { worker, running, .. }: &WorkerEntry| WorkerReview {
             name: worker.name.clone(),
             session: worker.holder.session,
             queues: self.workers.pools.queues(worker.pool),
             slots: worker.slots,
             running: running.len(),
             started: worker.issued.0,
+            succeeded: worker.health.succeeded,
+            failed: worker.health.failed,
+            last_error: worker.health.last_error.clone(),
+            failing_queues: worker.health.failing_queues(),
         };
         self.workers.all_open().map(review).collect()
     }

@@ -57,6 +57,14 @@ impl KeyId {
         ids
     }
 
+    /// The id of a record about this job. It carries no time, and no key has it.
+    pub(crate) fn derive(self, purpose: &str) -> Self {
+        let mut id: [u8; Self::BYTES] = digest(blake3::Hasher::new_derive_key(purpose).update(&self.0));
+        id[0] &= !TIMED;
+        id[Self::BYTES - 1] = id[Self::BYTES - 1] & !1 | Kind::Job as u8;
+        Self(id)
+    }
+
     /// The lowest id of a key made at `time`. Those of earlier keys sort before it.
     pub fn first_at(time: UnixMillis) -> Self {
         let mut id = [0; Self::BYTES];

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use crate::{
-    Detail, Epoch, Fingerprint, Fingerprinted, Index, Key, KeyId, Kind, PackedTimes, Times, Token, UnixMillis,
+    Detail, Epoch, Fingerprint, Fingerprinted, Index, Key, KeyId, Kind, PackedTimes, Resolution, Times, Token,
+    UnixMillis,
 };
 
 /// The name of a shard, worker or queue.
@@ -151,6 +152,15 @@ pub enum JobState {
     /// Keeps the job, so that a person can examine and retry it.
     Failed(Box<Keyed<JobSpec>>),
     Lost(Box<Keyed<JobSpec>>),
+    /// It waits for these shards to apply the commit that enqueued it.
+    Held(Few<Name>),
+}
+
+impl JobState {
+    /// The job as it was submitted, if it has failed or is lost.
+    pub fn dead_letter(&self) -> Option<&Keyed<JobSpec>> {
+        if let Self::Failed(job) | Self::Lost(job) = self { Some(job) } else { None }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -166,6 +176,7 @@ pub struct JobStatus {
 pub enum Status {
     Transaction(TransactionStatus),
     Job(JobStatus),
+    Resolution(Box<Resolution>),
 }
 
 /// How far a transaction or job has got.
@@ -190,6 +201,12 @@ pub struct Record {
 }
 
 impl Status {
+    /// Whether it is that of a failed or lost job. Such a record is the only sign of work that was not done, or whose
+    /// effect is unknown, so it never expires.
+    pub fn is_dead_letter(&self) -> bool {
+        matches!(self, Self::Job(job) if job.state.dead_letter().is_some())
+    }
+
     /// About how much memory it holds besides its own.
     pub fn bytes(&self) -> usize {
         match self {
@@ -204,6 +221,7 @@ impl Status {
                 };
                 contents + error.as_ref().map_or(0, SmolStr::len)
             }
+            Self::Resolution(_) => size_of::<Resolution>(),
         }
     }
 }
@@ -234,7 +252,12 @@ impl Record {
     }
 
     pub fn has_expired(&self, horizon: UnixMillis) -> bool {
-        self.expires.is_some_and(|expires| expires < horizon)
+        self.forgotten_at().is_some_and(|expires| expires < horizon)
+    }
+
+    /// Its expiry, unless that is one which format 4 gave to a failed job.
+    pub fn forgotten_at(&self) -> Option<UnixMillis> {
+        self.expires.filter(|_| !self.status.is_dead_letter())
     }
 }
 

@@ -50,7 +50,7 @@ pub enum Command {
         #[command(flatten)]
         common: Common,
     },
-    /// Submit a failed or lost job again, as a new job
+    /// Submit a failed or lost job again, as a new job whose handler is given the first job's key
     Retry {
         /// The key of the failed or lost job
         key: String,
@@ -60,7 +60,14 @@ pub enum Command {
         #[command(flatten)]
         common: Common,
     },
-    /// List failed or lost jobs, oldest first
+    /// Take a failed or lost job off its list without running it
+    Dismiss {
+        /// The key of the failed or lost job
+        key: String,
+        #[command(flatten)]
+        common: Common,
+    },
+    /// List the failed or lost jobs that have been neither retried nor dismissed, oldest first
     List {
         #[command(flatten)]
         filter: Filter,
@@ -163,6 +170,7 @@ impl Command {
             Self::History { key, common } => common.conclude(history::of_job(&key, &common).await),
             Self::Cancel { key, common } => common.conclude(cancel(&key, &common).await),
             Self::Retry { key, new_key, common } => common.conclude(retry(&key, new_key.as_deref(), &common).await),
+            Self::Dismiss { key, common } => common.conclude(dismiss(&key, &common).await),
             Self::List { filter, common } => common.conclude(list(filter, &common).await),
         }
     }
@@ -189,14 +197,21 @@ async fn cancel(key: &str, common: &Common) -> anyhow::Result<Exit> {
 
 async fn retry(key: &str, new_key: Option<&str>, common: &Common) -> anyhow::Result<Exit> {
     let copies = Cell::new(0);
+    let request_id = fastrand::u64(..);
     let send = async |admin: Admin| {
         copies.set(copies.get() + 1);
-        admin.retry_job(key, new_key).await
+        admin.retry_job_once(key, new_key, request_id).await
     };
     let mut job = common.order(send).await?;
     // The original may have been this command's other copy.
     job.resent |= job.duplicate && copies.get() > 1;
     common.format.print(&job, describe);
+    Ok(Exit::Success)
+}
+
+async fn dismiss(key: &str, common: &Common) -> anyhow::Result<Exit> {
+    let job = common.order(async |admin| admin.dismiss_job(key).await).await?;
+    common.format.print(&job, |job| format!("job {}: {}, and dismissed", cell(&job.key), job.state().name()));
     Ok(Exit::Success)
 }
 
@@ -252,6 +267,7 @@ fn describe(job: &Job) -> String {
         ("queue", cell(&job.queue)),
         ("attempts", job.attempts.to_string()),
         ("retry of", cell(&job.retry_of)),
+        ("waits for", cell(job.waits_for.join(", "))),
         ("payload", job.spec.as_ref().map(|spec| cell(&spec.payload)).unwrap_or_default()),
         ("result", cell(&job.result)),
         ("error", cell(&job.error)),

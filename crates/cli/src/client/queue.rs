@@ -43,12 +43,20 @@ async fn list(common: &Common) -> anyhow::Result<Exit> {
 }
 
 async fn workers(common: &Common) -> anyhow::Result<Exit> {
-    let row = |WorkerView { name, queues, slots, running, replica, .. }: &WorkerView| {
-        format!("{name}\t{}\t{running}\t{slots}\t{}", or_dash(replica.as_ref()), cell(queues.join(", ")))
+    let row = |worker: &WorkerView| {
+        let WorkerView { name, slots, running, succeeded, failed, .. } = worker;
+        let failing = if worker.failing_queues.is_empty() { "" } else { "FAILING: " };
+        let error = or_dash(worker.last_error.as_ref().map(|error| format!("{failing}{}", cell(error))));
+        let (replica, queues) = (or_dash(worker.replica.as_ref()), cell(worker.queues.join(", ")));
+        format!("{name}\t{replica}\t{running}\t{slots}\t{queues}\t{succeeded}\t{failed}\t{error}")
     };
     common.format.print(&common.ask(async |admin| admin.workers().await).await?, |list| {
         let none = "no worker is in session; start one with `gavel worker`";
-        titled("WORKER\tATTACHED TO\tRUNNING\tSLOTS\tQUEUES", list.workers.iter().map(row), none)
+        titled(
+            "WORKER\tATTACHED TO\tRUNNING\tSLOTS\tQUEUES\tSUCCEEDED\tFAILED\tLAST ERROR",
+            list.workers.iter().map(row),
+            none,
+        )
     });
     Ok(Exit::Success)
 }

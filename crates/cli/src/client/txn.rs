@@ -67,7 +67,7 @@ pub struct Draft {
     key: Option<String>,
 
     /// One shard's share; repeat it for each shard
-    #[arg(long = "part", value_name = "SHARD=PAYLOAD", value_parser = Addressed::parse, required = true)]
+    #[arg(long = "part", value_name = "SHARD=PAYLOAD", value_parser = Addressed::parse, required_unless_present_any = ["jobs", "completes"])]
     parts: Vec<Addressed>,
 
     /// A job to enqueue if the transaction commits; repeat it for more
@@ -224,8 +224,6 @@ fn describe(transaction: &Transaction) -> String {
         }
         None => format!("  {shard}\tno vote"),
     }));
-    if transaction.state() != TransactionState::Aborted {
-        rows.extend(transaction.jobs.iter().map(|job| format!("  job\t{}", cell(job))));
-    }
+    rows.extend(transaction.jobs.iter().map(|job| format!("  job\t{}", cell(job))));
     table(rows)
 }

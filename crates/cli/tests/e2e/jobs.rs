@@ -162,7 +162,7 @@ async fn a_dead_workers_jobs_move_on_in_seconds_or_are_lost_if_at_most_once() {
     assert_eq!(cluster.cli("job list --state lost --json").await.json()["jobs"][0]["key"], "once");
 
     cluster.cli("job retry once").await.exits(0);
-    assert_eq!(heir.next().await.attempt.key, "once.retry");
+    assert_eq!(heir.next().await.attempt.key, "once");
 }
 
 #[tokio::test]
@@ -189,7 +189,7 @@ async fn failed_jobs_are_listed_in_pages_and_retried_as_new_jobs() {
     assert!(!admin.retry_job("z", None).await.unwrap().duplicate);
     assert!(admin.retry_job("z", None).await.unwrap().duplicate);
     let retried = worker.next().await;
-    assert_eq!((retried.attempt.key.as_str(), &retried.attempt.payload[..]), ("z.retry", &b"z"[..]));
+    assert_eq!((retried.attempt.key.as_str(), &retried.attempt.payload[..]), ("z", &b"z"[..]));
     retried.succeed("");
     assert_eq!(finished(&client, "z.retry").await.retry_of, "z");
     assert_eq!(client.get_job("z").await.unwrap().state(), JobState::Failed);

@@ -8,6 +8,7 @@ mod bad_setup;
 mod cli;
 mod connections;
 mod console;
+mod dead_letters;
 mod dev;
 mod disaster;
 mod disks;

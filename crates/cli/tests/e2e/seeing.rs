@@ -83,7 +83,7 @@ async fn a_jobs_history_names_its_worker_its_failures_and_its_retry() {
     assert_mentions(&cluster.cli("queue workers").await.stdout, &[&listed.name]);
     assert_mentions(
         &cluster.cli("job history j").await.stdout,
-        &["Attempt 1 failed", "first", "Attempt 2", &listed.name],
+        &["Attempt 1 did not finish it", "first", "Attempt 2", &listed.name],
     );
 
     second.fail("second");

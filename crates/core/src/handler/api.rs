@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use crate::{
     CallerId, Code, Epoch, Fingerprint, Index, JobSpec, Key, KeyId, Keyed, Lineage, Milestone, Name, Names, Refusal,
-    Sequence, SessionId, Status, TransactionSpec,
+    Resolution, Sequence, SessionId, Status, TransactionSpec,
     state::{
         Delivery, Dismissal, Dispatch, Inventory, KeyOrigin, OpenShard, OpenWorker, Order, ShardReport, State,
         WorkerReport,
@@ -145,14 +145,18 @@ pub enum Action {
     Cancel,
     Begin(Box<Keyed<TransactionSpec>>),
     Enqueue(Box<Keyed<JobSpec>>),
+    /// Enqueues a job in place of another.
+    Retry(Box<Keyed<JobSpec>>, Box<Resolution>),
+    /// Takes a job off its list. The call's id is the resolution's.
+    Resolve(Box<Resolution>),
 }
 
 impl Action {
     pub(super) fn admit(&self, state: &State) -> Result<(), Refusal> {
         match self {
-            Self::Read | Self::Cancel => Ok(()),
+            Self::Read | Self::Cancel | Self::Resolve(_) => Ok(()),
             Self::Begin(transaction) => state.admit_transaction(&transaction.spec),
-            Self::Enqueue(job) => state.admit_job(&job.spec),
+            Self::Enqueue(job) | Self::Retry(job, _) => state.admit_job(&job.spec),
         }
     }
 
@@ -164,9 +168,9 @@ impl Action {
     /// That of the body, if this is a submission.
     pub(super) fn fingerprint(&self) -> Option<Fingerprint> {
         match self {
-            Self::Read | Self::Cancel => None,
+            Self::Read | Self::Cancel | Self::Resolve(_) => None,
             Self::Begin(transaction) => Some(transaction.fingerprint),
-            Self::Enqueue(job) => Some(job.fingerprint),
+            Self::Enqueue(job) | Self::Retry(job, _) => Some(job.fingerprint),
         }
     }
 }

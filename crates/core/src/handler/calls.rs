@@ -162,8 +162,8 @@ impl Calls {
 
 fn payload_bytes(action: &Action) -> usize {
     match action {
-        Action::Read | Action::Cancel => 0,
-        Action::Enqueue(job) => job.spec.payload.len(),
+        Action::Read | Action::Cancel | Action::Resolve(_) => 0,
+        Action::Enqueue(job) | Action::Retry(job, _) => job.spec.payload.len(),
         Action::Begin(transaction) => {
             let jobs = transaction.spec.jobs.iter().map(|job| job.spec.payload.len());
             transaction.spec.parts.iter().map(|part| part.payload.len()).chain(jobs).sum()
@@ -226,13 +226,16 @@ impl Handler {
         let jobs = match action {
             Action::Cancel => return self.forward(ticket, &Outgoing::Cancel(*id)),
             Action::Read => return self.forward(ticket, &Outgoing::Barrier),
-            Action::Begin(_) | Action::Enqueue(_) => action.jobs(),
+            Action::Begin(_) | Action::Enqueue(_) | Action::Retry(..) | Action::Resolve(_) => action.jobs(),
         };
         if state.open(*id).is_some() {
             return self.forward(ticket, &Outgoing::Barrier);
         }
         let other_ids = imported::other_job_ids(jobs, state);
-        let job_ids = jobs.iter().map(|job| job.id).chain(other_ids.iter().map(|&(_, id)| id)).collect();
+        let job_ids = match action {
+            Action::Retry(_, resolution) => vec![resolution.id()],
+            _ => jobs.iter().map(|job| job.id).chain(other_ids.iter().map(|&(_, id)| id)).collect(),
+        };
         self.calls.look_up(ticket, job_ids);
         let pending = self.calls.pending.get_mut(&ticket).expect("the call is pending");
         pending.imported_job = imported::find_in_state(&other_ids, state);
@@ -263,7 +266,7 @@ impl Handler {
         }
         // A job that was submitted after a cancellation may have finished by now, and its end is no answer to that.
         let is_too_late = |record: &Record| matches!(*stage, Stage::Fetching(at) if record.finished_at > at);
-        if let Some(record) = record.filter(|record| !record.has_expired(state.horizon()) && !is_too_late(record)) {
+        if let Some(record) = record.filter(|record| !state.has_forgotten(record) && !is_too_late(record)) {
             self.match_imported(ticket, record.fingerprint, state);
             // This needs no copy, and the host reads only a few megabytes of records for each step.
             return self.answer_with(ticket, Wait::Over, record.fingerprint, 0, || record.status);
@@ -285,6 +288,7 @@ impl Handler {
                 return self.answer(ticket, Reply::Refused(imported::held_by_a_transaction()));
             }
             Some(ImportedJob::OnRecord(position)) => Some(position),
+            None if matches!(call.action, Action::Retry(..)) => taken_job,
             None => taken_job.map(|place| imported::job_at(place, call.action.jobs(), state)),
         };
         let check = KeyCheck { through, taken_job, origin };
@@ -295,6 +299,8 @@ impl Handler {
                 Some(workers) => Outgoing::BeginFor(transaction, check, workers.clone()),
             },
             (Action::Enqueue(job), _) => Outgoing::Enqueue(job, check),
+            (Action::Retry(job, resolution), _) => Outgoing::Retry(job, resolution.clone(), check),
+            (Action::Resolve(resolution), _) => Outgoing::Resolve(resolution.clone(), check),
             (Action::Read | Action::Cancel, _) => unreachable!("only submissions are checked"),
         };
         self.outbox.push(&command, Waiter::Call(ticket));

@@ -276,6 +276,11 @@ impl Handler {
             }
             Effect::Underway(id) => self.note_underway(id, state),
             Effect::Deliver(shard, kind) => participants.deliver(shard, kind),
+            Effect::Hurry(shard) => {
+                if let Some(&session) = participants.by_shard.get(&shard) {
+                    participants.wake(session);
+                }
+            }
             Effect::Dispatch(session, _) => _ = participants.wake(session),
             Effect::Revoke(session, dispatch) => {
                 if let Some(line) = participants.wake(session) {

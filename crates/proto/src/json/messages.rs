@@ -52,6 +52,7 @@ object!(Job, |job| {
     result => &job.result,
     error: non_empty(&job.error),
     retry_of: non_empty(&job.retry_of),
+    waits_for,
     spec,
 });
 
@@ -119,7 +120,9 @@ object!(Reign, |reign| { epoch, leader, first_at_ms, last_at_ms });
 
 object!(ListWorkersResponse, |list| { workers });
 
-object!(WorkerView, |worker| { name, queues, slots, running, started, replica });
+object!(WorkerView, |worker| {
+    name, queues, slots, running, started, replica, succeeded, failed, last_error, failing_queues,
+});
 
 object!(list_shards_response::Shard, |shard| {
     name, backlog, quarantined, ahead_of_cluster, outdated, replica, fence, owed_for_ms, reported_ago_ms,

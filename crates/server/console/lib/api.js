@@ -20,8 +20,8 @@ const exactly = (_, value, context) =>
     ? JSON.rawJSON(context.source)
     : value;
 
-export async function call(path, { method = "GET", query = {}, hasPayloads = false } = {}) {
-  const headers = hasToken() ? { authorization: `Bearer ${sessionStorage.getItem(TOKEN)}` } : {};
+export async function call(path, { method = "GET", query = {}, headers = {}, hasPayloads = false } = {}) {
+  if (hasToken()) headers.authorization = `Bearer ${sessionStorage.getItem(TOKEN)}`;
   const signal = AbortSignal.timeout(ANSWER_WITHIN_MS);
   let response, body;
   try {

@@ -2,7 +2,7 @@
 
 import { call } from "../lib/api.js";
 import { badge, card, choice, h, keyLink, patch } from "../lib/dom.js";
-import { cancelButton, isOpen, retryButton } from "../parts/actions.js";
+import { cancelButton, dismissButton, isOpen, retryButton } from "../parts/actions.js";
 import { table } from "../parts/table.js";
 
 const PAGE = 25;
@@ -11,7 +11,7 @@ const RELOAD_EVERY_MS = 10_000;
 
 const NOTES = {
   failed: "out of attempts, or failed for good; oldest first",
-  lost: "at most once, and their workers vanished, so they may have run; oldest first",
+  lost: "nobody knows whether they ran, or whether they should; oldest first",
 };
 
 export function failed(which) {
@@ -23,10 +23,13 @@ export function failed(which) {
   function actions(job) {
     const remember = (retry) => {
       retries.set(job.key, retry);
+      // The job has left the cluster's list. Its row stays until the next reload, so that the retry can be seen.
+      loadedAt = performance.now();
       list.show(jobs);
     };
     const retry = retries.get(job.key);
-    if (!retry) return retryButton(job, remember);
+    const reload = () => turnTo([...pages]);
+    if (!retry) return [retryButton(job, remember), " ", dismissButton(job, reload)];
     const link = h("a", { href: keyLink(retry.key).hash }, "Retried");
     return [link, " ", badge(retry.state), isOpen(retry) && cancelButton(retry, remember)];
   }

@@ -3,7 +3,7 @@
 import { call, segment } from "../lib/api.js";
 import { badge, h, keyLink, muted, patch } from "../lib/dom.js";
 import { duration, moment } from "../lib/format.js";
-import { canBeRetried, cancelButton, isOpen, retryButton } from "../parts/actions.js";
+import { canBeRetried, cancelButton, dismissButton, isOpen, retryButton } from "../parts/actions.js";
 
 /** A failed job never changes, but it may be retried. */
 const REREAD_FINISHED_MS = 10_000;
@@ -32,7 +32,8 @@ function item(found, changed) {
   const { key, state } = job ?? transaction;
   const what = job ? `job in the queue ${job.queue}` : "transaction";
   const resultTitle = job?.result_encoding === "base64" ? "Result, in base64" : "Result";
-  const tools = job && [canBeRetried(job) && retryButton(job, changed), isOpen(job) && cancelButton(job, changed)];
+  const remedies = job && canBeRetried(job) && [retryButton(job, changed), dismissButton(job, changed)];
+  const tools = job && [remedies, isOpen(job) && cancelButton(job, changed)];
   return h(
     "section",
     { class: "card item" },

@@ -1,7 +1,7 @@
 // The queues, and the workers that serve them.
 
 import { call } from "../lib/api.js";
-import { badge, card } from "../lib/dom.js";
+import { badge, card, h } from "../lib/dom.js";
 import { compare, count } from "../lib/format.js";
 import { numberColumn, table, textColumn } from "../parts/table.js";
 
@@ -10,18 +10,20 @@ const isUnserved = ({ ready, workers }) => ready > 0 && workers === 0;
 const QUEUE_COLUMNS = [
   textColumn("Queue", "name", { cell: (queue) => [queue.name, " ", isUnserved(queue) && badge("no worker", "bad")] }),
   numberColumn("Ready", "ready", { hint: "Due, and waiting for a free slot." }),
-  numberColumn("Delayed", "delayed", { hint: "Waiting out a delay or a backoff." }),
+  numberColumn("Delayed", "delayed", { hint: "Waiting out a delay or a backoff, or for shards to apply their transactions." }),
   numberColumn("Running", "running"),
   numberColumn("Workers", "workers"),
 ];
 
 const WORKER_COLUMNS = [
-  textColumn("Worker", "name"),
+  textColumn("Worker", "name", { cell: ({ name, failing_queues }) => [name, " ", failing_queues.length > 0 && badge("failing", "bad")] }),
   { title: "Queues", cell: ({ queues }) => queues.toSorted(compare).join(", ") },
   textColumn("Attached to", "replica", { width: 160 }),
   numberColumn("Running", "running"),
   numberColumn("Slots", "slots", { cell: ({ slots }) => (slots ? count(slots) : badge("takes none", "warn")) }),
   numberColumn("Started", "started", { hint: "Attempts given to it in this session." }),
+  numberColumn("Failed", "failed", { hint: "Those that failed, timed out or could not be started." }),
+  { title: "Last error", cell: ({ last_error }) => h("span", { title: last_error }, last_error) },
 ];
 
 export function queues() {
@@ -40,7 +42,7 @@ export function queues() {
   async function refresh() {
     const [{ queues }, { workers }] = await Promise.all([call("queues"), call("workers")]);
     queueList.show(queues.sort((a, b) => isUnserved(b) - isUnserved(a) || compare(a.name, b.name)));
-    workerList.show(workers);
+    workerList.show(workers.sort((a, b) => b.failing_queues.length - a.failing_queues.length));
   }
 
   const content = [

@@ -9,6 +9,7 @@ use tonic::{Request, Response, Streaming};
 use super::{
     access::{Caller, Policy, Visit},
     backup,
+    dead_letters::REQUEST_ID,
     decode::Frame,
     exchange, link,
     monitor::Monitor,
@@ -95,7 +96,13 @@ impl gavel_server::Gavel for Grpc {
     }
 
     async fn retry_job(&self, request: Request<RetryJobRequest>) -> Answer<Job> {
-        answer(self.replica()?.service.retry_job(request.into_inner()).await)
+        let (metadata, _, retry) = request.into_parts();
+        let id = metadata.get(REQUEST_ID).map(|id| id.as_encoded_bytes()).unwrap_or_default();
+        answer(self.replica()?.service.retry_job(retry, id).await)
+    }
+
+    async fn dismiss_job(&self, request: Request<DismissJobRequest>) -> Answer<Job> {
+        answer(self.replica()?.service.dismiss_job(&request.into_inner().key).await)
     }
 
     async fn list_jobs(&self, request: Request<ListJobsRequest>) -> Answer<ListJobsResponse> {

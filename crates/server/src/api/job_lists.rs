@@ -1,6 +1,6 @@
 //! Lists of failed and lost jobs, which come from the key store.
 
-use gavel_core::{Index, JobState, KeyId, Record, Status, UnixMillis};
+use gavel_core::{Index, KeyId, Record, Status, UnixMillis};
 use gavel_proto::{self as proto, Code, Problem, limits};
 use gavel_storage::{Attention, KeyStore, Page};
 use prost::Message;
@@ -12,13 +12,15 @@ use crate::wire;
 const TURN_BYTES: usize = 8 << 20;
 /// What reading a record is taken to cost besides its contents.
 const RECORD_BYTES: usize = 4 << 10;
+/// The lists are counted again and again for the metrics, so no further than this.
+const MOST_COUNTED: usize = 10_000;
 
 struct Search {
     kind: Attention,
     /// Empty for any.
     queue: String,
     limit: usize,
-    horizon: UnixMillis,
+    kept_from: UnixMillis,
     /// The last record that it has dealt with.
     after: Option<Page>,
     listed: proto::ListJobsResponse,
@@ -26,6 +28,17 @@ struct Search {
 }
 
 impl Service {
+    /// How many failed jobs this replica would list, and how many lost ones.
+    pub(super) async fn count_listed_jobs(&self) -> Result<[usize; 2]> {
+        let kept_from = self.inspect(|replica| replica.state().failed_jobs_kept_from()).await?;
+        self.read_keys(move |keys| {
+            let listed = |kind| keys.needing_attention(kind, None, kept_from).take(MOST_COUNTED);
+            let count = |kind| listed(kind).try_fold(0, |count, id| id.map(|_| count + 1));
+            Ok([count(Attention::Failed)?, count(Attention::Lost)?])
+        })
+        .await
+    }
+
     pub(super) async fn list_jobs(&self, list: proto::ListJobsRequest) -> Result<proto::ListJobsResponse> {
         let invalid = |detail| Problem::new(Code::Invalid, detail);
         let kind = match list.state() {
@@ -41,9 +54,9 @@ impl Service {
         // It keeps what it has found between its turns.
         let _place = self.searches.acquire().await.expect("it is never closed");
         self.catch_up().await?;
-        let horizon = self.inspect(|replica| replica.state().horizon()).await?;
+        let kept_from = self.inspect(|replica| replica.state().failed_jobs_kept_from()).await?;
         let mut search =
-            Search { kind, queue: list.queue, limit, horizon, after, listed: Default::default(), listed_bytes: 0 };
+            Search { kind, queue: list.queue, limit, kept_from, after, listed: Default::default(), listed_bytes: 0 };
         loop {
             let is_over;
             (is_over, search) = self.read_keys(move |keys| Ok((search.take_turn(keys)?, search))).await?;
@@ -58,13 +71,13 @@ impl Search {
     /// Returns whether the page is complete.
     fn take_turn(&mut self, keys: &KeyStore) -> gavel_storage::Result<bool> {
         let mut bytes_read = 0;
-        for entry in keys.needing_attention(self.kind, self.after) {
-            let (id, record) = entry?;
+        for entry in keys.needing_attention(self.kind, self.after, self.kept_from) {
+            let id = entry?;
+            let Some(record) = keys.get(id)? else { continue };
             let at = (record.finished_at, id);
             bytes_read += RECORD_BYTES + record.status.bytes();
             let wanted = |job: &proto::Job| self.queue.is_empty() || job.queue == self.queue;
-            if let Some(job) = Some(record).filter(|it| !it.has_expired(self.horizon)).and_then(listing).filter(wanted)
-            {
+            if let Some(job) = listing(record).filter(wanted) {
                 if self.listed.jobs.len() == self.limit || self.listed_bytes > limits::PAYLOAD_BYTES {
                     self.listed.next_page = self.after.map(format_page).unwrap_or_default();
                     break;
@@ -83,8 +96,7 @@ impl Search {
 
 fn listing(record: Record) -> Option<proto::Job> {
     let Status::Job(job) = record.status else { return None };
-    let (JobState::Failed(original) | JobState::Lost(original)) = &job.state else { return None };
-    Some(wire::job(&original.key.clone(), job))
+    Some(wire::job(&job.state.dead_letter()?.key.clone(), job))
 }
 
 fn format_page((index, id): Page) -> String {
@@ -99,7 +111,7 @@ fn parse_page(text: &str) -> Option<Page> {
 
 #[cfg(test)]
 mod tests {
-    use gavel_core::{JobSpec, Keyed, Kind, Retries};
+    use gavel_core::{JobSpec, JobState, Keyed, Kind, Retries};
 
     use super::*;
     use crate::samples::finished_job;
@@ -129,9 +141,9 @@ mod tests {
         keys.store(&Vec::from_iter(records)).unwrap();
         let mut after = None;
         for (found, turns) in [("8", 3), ("17", 2), ("30", 1)] {
-            let (kind, queue, horizon) = (Attention::Failed, "rare".into(), UnixMillis(0));
+            let (kind, queue, kept_from) = (Attention::Failed, "rare".into(), UnixMillis(0));
             let mut search =
-                Search { kind, queue, limit: 1, horizon, after, listed: Default::default(), listed_bytes: 0 };
+                Search { kind, queue, limit: 1, kept_from, after, listed: Default::default(), listed_bytes: 0 };
             assert_eq!((1..10).find(|_| search.take_turn(&keys).unwrap()), Some(turns));
             assert_eq!(Vec::from_iter(search.listed.jobs.iter().map(|job| &job.key)), [found]);
             after = parse_page(&search.listed.next_page);

@@ -21,6 +21,7 @@ use tower::ServiceExt;
 
 use super::{
     access::{Caller, is_proxied_write, proxied_routes},
+    dead_letters::REQUEST_ID,
     drain::drain,
     failure::{is_grpc, refuse},
 };
@@ -29,7 +30,8 @@ use crate::gateway::{GatewayHandle, dialer::Dialer};
 /// A proxied request holds a few keys and names at most.
 const REQUEST_BYTES: usize = 16 << 10;
 /// Only these are passed on. The rest describe the caller's own connection.
-const HEADERS: [HeaderName; 3] = [header::AUTHORIZATION, header::CONTENT_TYPE, header::TE];
+const HEADERS: [HeaderName; 4] =
+    [header::AUTHORIZATION, header::CONTENT_TYPE, header::TE, HeaderName::from_static(REQUEST_ID)];
 /// How many replicas a request is sent to, one after another, if they fail before answering.
 const ATTEMPTS: usize = 3;
 /// Long enough for the link to show that a replica has failed, if its other connection has shown that first.
@@ -106,7 +108,9 @@ impl Proxy {
 }
 
 async fn forward(State(proxy): State<Arc<Proxy>>, route: MatchedPath, request: Request) -> Response {
-    let (parts, body) = request.into_parts();
+    let (mut parts, body) = request.into_parts();
+    // Or a second copy of a retry could find that the first one's job has failed, and start another.
+    parts.headers.entry(REQUEST_ID).or_insert_with(|| crate::machine::random().into());
     let is_grpc = is_grpc(&parts.headers);
     let body = match drain(body, REQUEST_BYTES, gavel_proto::limits::FRAME_BYTES).await {
         Ok(Some(body)) => body.freeze(),

@@ -3,7 +3,7 @@
 use std::{future::poll_fn, sync::Arc};
 
 use gavel_core::{
-    CallerId, JobState, Replica, Role, Status,
+    CallerId, Replica, Role,
     handler::{Reply, Request},
     state::{Order, Wish},
 };
@@ -32,7 +32,7 @@ pub(super) struct Service {
     pub(super) backups: Arc<Semaphore>,
     pub(super) probes: Arc<Semaphore>,
     disk_reads: Arc<Semaphore>,
-    retries: Semaphore,
+    pub(super) retries: Semaphore,
     pub(super) histories: Semaphore,
     pub(super) searches: Semaphore,
     pub(super) links: LinkPlaces,
@@ -71,7 +71,7 @@ impl Service {
 
     /// Puts one request to the handler, on a stream of its own. Those that read large records are few at a time, so each
     /// counts as a caller by itself, and none is declined for another's sake.
-    async fn ask(&self, request: Request, bytes: usize) -> Result<Reply> {
+    pub(super) async fn ask(&self, request: Request, bytes: usize) -> Result<Reply> {
         let (stream, replies) = self.core.open_stream();
         stream.send(vec![(0, Request::From(CallerId(random()))), (0, request)], stream.reserve(1, bytes).await);
         match poll_fn(|cx| replies.poll(cx)).await.and_then(|mut replies| replies.items.pop_front()) {
@@ -104,25 +104,6 @@ impl Service {
             reply::Body::Job(job) => job,
             other => unreachable!("a job's key was answered with {other:?}"),
         }
-    }
-
-    pub(super) async fn retry_job(&self, retry: proto::RetryJobRequest) -> Result<proto::Job> {
-        let _turn = self.retries.acquire().await.expect("it is never closed");
-        let get = proto::GetJobRequest { key: retry.key, ..Default::default() };
-        let Reply::Status { key, status: Status::Job(job), .. } =
-            self.call(&Caller::UNRESTRICTED, Body::GetJob(get)).await?
-        else {
-            unreachable!("a job's key is answered with a job");
-        };
-        let (JobState::Failed(original) | JobState::Lost(original)) = job.state else {
-            let state = wire::job(&key, job).state().name();
-            return Err(Problem::new(
-                Code::Invalid,
-                format!("job {key:?} is {state}; only failed and lost jobs can be retried"),
-            ));
-        };
-        let bytes = original.spec.payload.len();
-        Ok(self.as_job(self.ask(wire::retry(*original, &retry.new_key)?, bytes).await?))
     }
 
     /// Returns once the key store holds everything that had finished before the call, which is what any read waits for.
@@ -179,7 +160,7 @@ impl Service {
             store.flush()?;
             for entry in store.records() {
                 let entry = entry?;
-                if !entry.1.has_expired(image.horizon()) {
+                if !image.has_forgotten(&entry.1) {
                     hasher.update(&postcard::to_stdvec(&entry).expect("records always encode"));
                     keys += 1;
                 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use gavel_core::{
-    Completion, JobSpec, Key, KeyId, Keyed, Kind, Milestone, Name, PartSpec, Retries, Sequence, SessionId, Token,
+    Completion, JobSpec, Key, KeyId, Keyed, Kind, Milestone, Name, PartSpec, Resolution, Retries, Sequence, SessionId, Token,
     TransactionSpec, UnixMillis, Vote, derived_job_key,
     handler::{Action, Call, Request},
     state::{
@@ -106,11 +106,18 @@ pub fn request(body: Option<Body>, cluster: &str) -> Result<Request> {
     })
 }
 
-/// Submits a failed or lost job again, at once.
-pub(crate) fn retry(original: Keyed<JobSpec>, new_key: &str) -> Result<Request> {
-    let key = if new_key.is_empty() { &format!("{}.retry", original.key) } else { new_key };
-    let spec = JobSpec { delay: Duration::ZERO, retry_of: Some(Box::new(original.key)), ..original.spec };
-    Ok(enqueue(Keyed::new(Kind::Job, text("new_key", key, limits::KEY_BYTES)?, spec), Milestone::Saved, None))
+/// The key of a job's retry.
+pub(crate) fn retry_key(job: &str, new_key: &str) -> Result<Key> {
+    text("new_key", &if new_key.is_empty() { format!("{job}.retry") } else { new_key.into() }, limits::KEY_BYTES)
+}
+
+pub(crate) fn retry(job: Keyed<JobSpec>, resolution: Resolution) -> Request {
+    call(job.key.clone(), job.id, Action::Retry(Box::new(job), Box::new(resolution)), Milestone::Saved, None)
+}
+
+/// `job` is the key of the job that it is about.
+pub(crate) fn resolve(job: Key, resolution: Resolution) -> Request {
+    call(job, resolution.id(), Action::Resolve(Box::new(resolution)), Milestone::Saved, None)
 }
 
 pub(super) fn same_cluster(expected: &str, cluster: &str) -> Result<()> {
@@ -162,8 +169,11 @@ fn job_milestone(wait: i32) -> Result<Milestone> {
 
 fn transaction(spec: proto::TransactionSpec) -> Result<Keyed<TransactionSpec>> {
     let key: Key = text("key", &spec.key, limits::KEY_BYTES)?;
-    if !(1..=limits::PARTS).contains(&spec.parts.len()) || spec.jobs.len() > limits::PARTS {
-        return Err(invalid(format!("a transaction must have 1 to {0} parts, and at most {0} jobs", limits::PARTS)));
+    if spec.parts.len() > limits::PARTS || spec.jobs.len() > limits::PARTS {
+        return Err(invalid(format!("a transaction has at most {0} parts and {0} jobs", limits::PARTS)));
+    }
+    if spec.parts.is_empty() && spec.jobs.is_empty() && spec.completes.is_none() {
+        return Err(invalid("this transaction is empty; give it parts, jobs, or a job that it completes"));
     }
     let payloads = spec.parts.iter().map(|part| &part.payload).chain(spec.jobs.iter().map(|job| &job.payload));
     at_most("the bytes of all payloads together", payloads.map(Bytes::len).sum(), limits::PAYLOAD_BYTES)?;
@@ -290,21 +300,20 @@ fn open_worker(open: proto::OpenWorker) -> Result<OpenWorker> {
 }
 
 fn worker_report(report: proto::WorkerReport) -> Result<WorkerReport> {
-    let failed = |error: String, permanent| {
-        at_most("the bytes of an error", error.len(), limits::DETAIL_BYTES)?;
-        Ok(Ending::Failed { error: error.into(), permanent })
-    };
+    let why =
+        |error: String| at_most("the bytes of an error", error.len(), limits::DETAIL_BYTES).map(|()| error.into());
     let ending = |ended: proto::worker_report::Ending| {
         let ending = match required("outcome", ended.outcome)? {
             Outcome::Result(result) => {
                 bounded("the bytes of a result", result, limits::RESULT_BYTES).map(Ending::Succeeded)
             }
-            Outcome::Error(error)
-            | Outcome::NotStarted(error)
-            | Outcome::HandedBack(error)
-            | Outcome::Unknown(error) => failed(error, false),
-            Outcome::SnoozeMs(_) => failed("snoozed".into(), false),
-            Outcome::PermanentError(error) => failed(error, true),
+            Outcome::Error(error) => why(error).map(|error| Ending::Failed { error, permanent: false }),
+            Outcome::PermanentError(error) => why(error).map(|error| Ending::Failed { error, permanent: true }),
+            Outcome::NotStarted(error) => why(error).map(Ending::NotStarted),
+            Outcome::HandedBack(error) => why(error).map(Ending::HandedBack),
+            Outcome::Unknown(error) => why(error).map(Ending::Unknown),
+            // A refusal would stop the worker, and with it its other jobs.
+            Outcome::SnoozeMs(millis) => Ok(Ending::Snoozed(Duration::from_millis(millis.min(LONGEST_MS)))),
         };
         Ok((Sequence(ended.dispatch), ending?))
     };

@@ -6,7 +6,7 @@ mod outbound;
 mod traceparent;
 
 pub use inbound::request;
-pub(crate) use inbound::{key, retry};
+pub(crate) use inbound::{key, resolve, retry, retry_key};
 pub use link::{link_departure, link_hello, link_ping};
 pub use outbound::Sender;
 pub(crate) use outbound::{job, problem};

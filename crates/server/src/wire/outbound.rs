@@ -27,6 +27,7 @@ impl Sender {
         let cluster = || self.cluster.clone();
         match reply {
             Reply::Obeyed => unreachable!("the public protocol has no orders on its streams"),
+            Reply::Status { status: Status::Resolution(_), .. } => unreachable!("no key has a resolution's id"),
             Reply::Refused(why) => Body::Problem(problem(why)),
             Reply::Status { key, status: Status::Transaction(status), duplicate, .. } => {
                 Body::Transaction(proto::Transaction { duplicate, ..transaction(&key, status) })
@@ -118,6 +119,7 @@ fn transaction(key: &str, status: TransactionStatus) -> proto::Transaction {
             truncated: vote.is_truncated(),
         }),
     });
+    let jobs = if state == proto::TransactionState::Aborted { Vec::new() } else { status.jobs };
     proto::Transaction {
         key: key.into(),
         state: state.into(),
@@ -128,13 +130,15 @@ fn transaction(key: &str, status: TransactionStatus) -> proto::Transaction {
         abort_cause: abort_cause.into(),
         retryable,
         parts: parts.collect(),
-        jobs: status.jobs.into_iter().map(Key::into_string).collect(),
+        jobs: jobs.into_iter().map(Key::into_string).collect(),
     }
 }
 
 pub(crate) fn job(key: &str, status: JobStatus) -> proto::Job {
+    let waits_for = if let JobState::Held(shards) = &status.state { &shards[..] } else { &[] };
+    let waits_for = waits_for.iter().map(ToString::to_string).collect();
     let (state, result, spec) = match status.state {
-        JobState::Waiting => (proto::JobState::Waiting, None, None),
+        JobState::Waiting | JobState::Held(_) => (proto::JobState::Waiting, None, None),
         JobState::Running => (proto::JobState::Running, None, None),
         JobState::Succeeded(result) => (proto::JobState::Succeeded, Some(result), None),
         JobState::Cancelled => (proto::JobState::Cancelled, None, None),
@@ -151,6 +155,7 @@ pub(crate) fn job(key: &str, status: JobStatus) -> proto::Job {
         result: result.unwrap_or_default(),
         error: status.error.unwrap_or_default().into(),
         retry_of: status.retry_of.map(|key| key.into_string()).unwrap_or_default(),
+        waits_for,
         spec: spec.map(|spec| Box::new(job_spec(*spec))),
     }
 }
@@ -204,14 +209,18 @@ fn delivery(delivery: Delivery) -> proto::Delivery {
 }
 
 fn dispatch(dispatch: Dispatch) -> proto::Dispatch {
+    let (job_key, retry_key) = match dispatch.first_job {
+        Some(first) => (*first, dispatch.job),
+        None => (dispatch.job, Key::new()),
+    };
     proto::Dispatch {
         number: dispatch.number.0,
-        job_key: dispatch.job.into_string(),
+        job_key: job_key.into_string(),
         queue: dispatch.queue.into(),
         payload: dispatch.payload,
         attempt: dispatch.attempt,
         token: dispatch.token.0,
         traceparent: traceparent::format(dispatch.trace.as_deref()),
-        retry_key: String::new(),
+        retry_key: retry_key.into_string(),
     }
 }

@@ -44,6 +44,16 @@ fn new_desk(name: &str, env: &mut Env) -> Desk {
     )
 }
 
+fn unusual_ending(env: &mut Env) -> Option<Outcome> {
+    Some(match env.random.u8(..40) {
+        0 => Outcome::NotStarted("its program is missing".into()),
+        1 => Outcome::HandedBack("its worker is stopping".into()),
+        2 => Outcome::Unknown("its program was killed".into()),
+        3 => Outcome::SnoozeMs(env.random.u64(..500)),
+        _ => return None,
+    })
+}
+
 impl WorkerHost {
     pub(crate) fn new(name: String, env: &mut Env) -> Self {
         Self {
@@ -103,7 +113,15 @@ impl WorkerHost {
     }
 
     fn start(&mut self, dispatch: &Dispatch, epoch: u64, transport: &mut Transport, env: &mut Env) {
-        env.referee.note_start(dispatch, epoch, env.now);
+        let is_free_to_choose =
+            self.steady.is_none() && ![SLOW, LONG_ERROR].iter().any(|it| dispatch.payload.ends_with(it.as_bytes()));
+        let unusual = if is_free_to_choose { unusual_ending(env) } else { None };
+        let is_declined = matches!(unusual, Some(Outcome::NotStarted(_) | Outcome::SnoozeMs(_)));
+        env.referee.note_start(dispatch, is_declined, epoch, env.now);
+        if let Some(outcome) = unusual {
+            self.running.insert(dispatch.number, (env.now + env.up_to(ms(50)), outcome));
+            return;
+        }
         if dispatch.attempt == 1 && dispatch.payload.ends_with(LONG_ERROR.as_bytes()) {
             env.referee.count("long errors");
             self.running.insert(dispatch.number, (env.now, Outcome::Error("e".repeat(limits::DETAIL_BYTES))));

@@ -19,6 +19,7 @@ impl Referee {
                     assert_eq!(self.keys.stories[key].progress, 0, "{key} was acknowledged, and must have an outcome")
                 }
                 Some(Status::Transaction(status)) => self.check_transaction(key, &status, &mut diaries),
+                Some(Status::Resolution(_)) => unreachable!("no key has a resolution's id"),
                 Some(Status::Job(status)) => {
                     let attempts = &self.keys.stories[key].attempts;
                     assert!(

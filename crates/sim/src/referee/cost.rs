@@ -12,6 +12,7 @@ use super::{Referee, log::AppliedBatch};
 /// The most row accesses for one step of due work, or for one item that an entry lists, such as a part or a vote.
 const ACCESSES_PER_STEP: usize = 16;
 /// Each has the whole step budget: deciding, deadlines, job timers, ended workers, assigning, shard recovery, verdicts.
+/// Releasing held jobs must fit in the same bound.
 const KINDS_OF_DUE_WORK: usize = 7;
 /// What the state may hold besides open work: its roster, epochs, shards, workers and counters.
 const FIXED_BYTES: usize = 8 << 10;

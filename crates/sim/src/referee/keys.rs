@@ -133,6 +133,8 @@ impl KeyReferee {
         if answer.state() == TransactionState::Pending {
             return SAVED;
         }
+        let is_aborted = answer.state() == TransactionState::Aborted;
+        assert!(!is_aborted || answer.jobs.is_empty(), "an aborted transaction must list no jobs");
         self.note_decision(&answer.key, answer.state() == TransactionState::Committed);
         let decision = Transaction { duplicate: false, resent: false, applied: false, ..answer.clone() };
         let first = self.story(&answer.key).decision.get_or_insert_with(|| decision.clone());

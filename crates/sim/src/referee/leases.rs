@@ -122,6 +122,7 @@ impl Referee {
             if let Status::Job(status) = &record.status
                 && let JobState::Lost(job) = &status.state
                 && job.spec.timeout.is_none()
+                && !self.attempts.was_given_up(*id)
             {
                 let worker = holder.and_then(|session| self.log.model.worker_name(session));
                 assert_eq!(worker, None, "{} must not be lost while its worker has its session", job.key);

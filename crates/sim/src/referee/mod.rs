@@ -1,5 +1,6 @@
 //! Checks every promise as the run goes, and panics with the first that is broken.
 
+mod attempts;
 mod cancellations;
 mod closing;
 mod cost;
@@ -12,7 +13,10 @@ mod reopening;
 mod restores;
 mod retention;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use gavel_core::{
     Epoch, KeyId, Kind, Milestone, SessionId, Settings,
@@ -58,6 +62,9 @@ pub(crate) struct Referee {
     pub(crate) leases: leases::LeaseReferee,
     pub(crate) restores: restores::RestoreReferee,
     pub(crate) retention: retention::RetentionReferee,
+    attempts: attempts::AttemptReferee,
+    /// The payloads of the parts that shards have committed.
+    committed_parts: BTreeSet<Bytes>,
     cancellations: cancellations::CancellationReferee,
     cost: cost::CostReferee,
     reopening: reopening::ReopeningReferee,
@@ -76,6 +83,8 @@ impl Referee {
             leases: Default::default(),
             restores: Default::default(),
             retention: Default::default(),
+            attempts: Default::default(),
+            committed_parts: BTreeSet::new(),
             cancellations: Default::default(),
             cost: Default::default(),
             reopening: Default::default(),
@@ -110,6 +119,7 @@ impl Referee {
         self.note_restart_of_votes(entry, now);
         let Some(applied) = self.log.note_applied(entry) else { return };
         self.check_cost(&applied);
+        self.check_attempts(&applied);
         self.check_leases(&applied);
         self.check_retention(&applied, now);
         self.check_reopening(&applied, now);
@@ -224,6 +234,9 @@ impl Referee {
 
     pub(crate) fn note_act(&mut self, act: &Act) {
         let origin = Origin::of(&act.payload);
+        if act.deed == Deed::Commit {
+            self.committed_parts.insert(act.payload.clone());
+        }
         if self.restores.is_lost_epoch(act.epoch) {
             return self.note_act_for_lost_cluster(&origin);
         }
@@ -240,12 +253,16 @@ impl Referee {
         }
     }
 
-    pub(crate) fn note_start(&mut self, dispatch: &Dispatch, epoch: u64, now: Duration) {
+    /// An attempt that its worker declines, by not starting it or by snoozing, has no effect.
+    pub(crate) fn note_start(&mut self, dispatch: &Dispatch, is_declined: bool, epoch: u64, now: Duration) {
         let Dispatch { job_key: key, attempt, token, .. } = dispatch;
         let origin = Origin::of(&dispatch.payload);
         assert!(self.keys.tokens.insert(*token), "an attempt must be started once, and {key}'s {attempt} was not");
+        let mut parts = self.keys.by_origin[&origin].transaction().into_iter().flat_map(|spec| &spec.parts);
+        let has_its_rows = parts.all(|part| self.committed_parts.contains(&part.payload));
+        assert!(has_its_rows, "{key} must not start before every shard has applied its transaction");
         let is_excused = self.reopening.is_excused(key);
-        if self.keys.by_origin[&origin].job().at_most_once && !is_excused {
+        if self.keys.by_origin[&origin].job().at_most_once && !is_excused && !is_declined {
             self.restores.check_first_start(&origin);
         }
         if self.restores.is_lost_epoch(epoch) {
@@ -261,10 +278,6 @@ impl Referee {
         assert!(
             is_excused || now >= submission.first_sent + Duration::from_millis(job.delay_ms),
             "{key} must wait out its delay"
-        );
-        assert!(
-            *attempt <= if job.at_most_once { 1 } else { job.max_attempts.unwrap_or(10) },
-            "{key} must run no more"
         );
 
         let story = self.keys.story(key);

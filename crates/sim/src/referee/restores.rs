@@ -166,8 +166,12 @@ impl Referee {
                 story.progress = SAVED;
                 story.ending = None;
                 story.attempts.retain(|&attempt, _| attempt <= status.attempts);
+                if status.state == JobState::Running {
+                    self.attempts.note_restored_while_running(job, status.attempts);
+                }
                 self.check_restored_job(&key, &status, plan, now);
             }
+            Some(Status::Resolution(_)) => unreachable!("a resolution is never open"),
             None if self.log.has(transaction) || self.log.has(job) => {}
             None => {
                 *story = Story::default();

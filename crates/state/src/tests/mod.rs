@@ -1,12 +1,14 @@
 //! Stories told to the state machine through one [`Log`], and properties of arbitrary logs.
 
 mod admission;
+mod blame;
 mod bounds;
 mod clocks;
 mod deadlines;
 mod divergence;
 mod entries;
 mod harness;
+mod holds;
 mod jobs;
 mod keys;
 mod leases;
@@ -18,6 +20,7 @@ mod pins;
 mod properties;
 mod recoveries;
 mod reopening;
+mod resolutions;
 mod restores;
 mod sessions;
 mod survey;

@@ -59,7 +59,7 @@ fn job() -> impl Strategy<Value = Keyed<JobSpec>> {
 }
 
 fn transaction() -> impl Strategy<Value = TransactionSpec> {
-    (vec(select(&SHARDS), 1..4), vec(job(), 0..3), span()).prop_map(|(shards, jobs, vote_timeout)| TransactionSpec {
+    (vec(select(&SHARDS), 0..4), vec(job(), 0..3), span()).prop_map(|(shards, jobs, vote_timeout)| TransactionSpec {
         jobs,
         vote_timeout,
         ..across(&shards)
@@ -79,6 +79,9 @@ fn any_claim() -> impl Strategy<Value = Claim> {
 
 fn any_move() -> impl Strategy<Value = Move> {
     let permanent = Ending::Failed { error: "hopeless".into(), permanent: true };
+    let why = || "why".into();
+    let free = [Ending::NotStarted(why()), Ending::HandedBack(why()), Ending::Snoozed(seconds(1))];
+    let others = [&free[..], &[Ending::Unknown(why()), Ending::Snoozed(TEN_YEARS)]].concat();
     let literal = prop_oneof![
         2 => key().prop_map(|key| Command::Cancel(KeyId::new(Kind::Job, &key))),
         2 => (any_claim(), select(&[0, 1, 5, u64::MAX])).prop_map(|(claim, position)| open_shard(claim, position)),
@@ -94,6 +97,7 @@ fn any_move() -> impl Strategy<Value = Move> {
         6 => (0..SHARDS.len(), any::<u64>(), prop::bool::weighted(0.85), any::<bool>())
             .prop_map(|(shard, part, yes, acknowledge)| Move::Answer { shard, part, yes, acknowledge }),
         2 => (any::<u64>(), select(vec![success(), failure(), permanent])).prop_map(|(n, end)| Move::End(n, end)),
+        1 => (any::<u64>(), select(others)).prop_map(|(n, end)| Move::End(n, end)),
         3 => literal.prop_map(Move::Literal),
     ]
 }
@@ -178,11 +182,20 @@ fn command(log: &Log, step: Move) -> Option<Command> {
     })
 }
 
+/// Only a setback, the job's or the worker's, or a suspect's need for room, may keep a job from a free slot. Even then
+/// the pair must be looked at again.
 fn has_job_beside_free_slot(state: &State) -> bool {
-    let queues = state.count_queues().by_name();
-    let has_ready_job = |queue| queues.get(queue).is_some_and(|summary: &QueueSummary| summary.ready > 0);
+    let jobs = Vec::from_iter(state.jobs.rows.iter().map(|(_, job)| job));
+    let has_suspect = jobs.iter().any(|job| job.company_limit().is_some());
+    let will_look_again = state.workers.pools.next_stall_check().is_some();
     let workers = state.review_workers();
-    workers.iter().any(|worker| worker.running < worker.slots as usize && worker.queues.iter().any(has_ready_job))
+    let free = workers.iter().filter(|worker| worker.running < worker.slots as usize);
+    free.flat_map(|worker| jobs.iter().map(move |job| (worker, job))).any(|(worker, job)| {
+        let could_start =
+            matches!(job.phase, crate::jobs::Phase::Ready) && worker.queues.contains(&job.submission.spec.queue);
+        let has_excuse = has_suspect || worker.failed > 0 || job.setbacks().is_some();
+        could_start && !(has_excuse && will_look_again)
+    })
 }
 
 /// What the participants have been told so far.
@@ -299,7 +312,7 @@ proptest! {
         let mut last_attempts = running(&log);
         last_attempts.retain(|(_, dispatch)| {
             let job = &log.state.jobs.rows[log.state.jobs.by_key[&KeyId::new(Kind::Job, &dispatch.job)]];
-            !matches!(job.submission.spec.retries, Retries::UpTo { attempts, .. } if dispatch.attempt < attempts)
+            !matches!(job.submission.spec.retries, Retries::UpTo { attempts, .. } if job.charged_attempts() < attempts)
         });
         log.keeps_restoring = true;
         log.restore(RestorePlan { rerun_jobs, ..restores::plan(&log) });

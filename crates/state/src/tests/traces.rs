@@ -21,6 +21,7 @@ fn the_first_trace_reaches_every_step_and_every_job_without_its_own() {
 
     log.vote(shard, 1, true);
     assert_eq!(owed(&log), [(Step::Commit, trace(1))]);
+    log.acknowledge(shard, 1);
     assert_eq!(Vec::from_iter(log.dispatched().into_iter().map(|dispatch| dispatch.trace)), [trace(1), trace(3)]);
 }
 

@@ -17,7 +17,7 @@ fn it_commits_on_the_last_yes_and_retires_on_the_last_acknowledgement() {
 
     log.vote(b, 1, true);
     assert_eq!(log.transaction("order").decision, Some(Decision::Commit));
-    assert_eq!(log.job("ship"), Some(JobState::Waiting));
+    assert_eq!(log.job("ship"), Some(JobState::Held(smallvec!["a".into(), "b".into()])));
 
     log.acknowledge(a, 1);
     assert_eq!((log.owed(a), log.owed(b)), (vec![], vec![(2, 1, Step::Commit)]));
@@ -26,6 +26,7 @@ fn it_commits_on_the_last_yes_and_retires_on_the_last_acknowledgement() {
 
     log.acknowledge(b, 1);
     assert!(log.transaction("order").applied);
+    assert_eq!(log.job("ship"), Some(JobState::Waiting));
     assert_eq!((log.state.open_transactions(), log.state.transaction_bytes()), (0, 0));
 }
 

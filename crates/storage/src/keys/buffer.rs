@@ -28,7 +28,7 @@ impl Buffer {
         self.encoded = super::record::append(record, std::mem::take(&mut self.encoded));
         self.places.insert(id, start..self.encoded.len());
         self.latest_finish = self.latest_finish.max(record.finished_at);
-        self.attention.extend(attention::key_for(id, record).map(|key| (key, attention::value_for(record))));
+        self.attention.extend(attention::entry_for(id, record));
     }
 
     pub(super) fn get(&self, id: KeyId) -> Option<&[u8]> {

@@ -26,7 +26,7 @@ use std::{
 };
 
 use fjall::{Database, UserKey, UserValue, compaction::Leveled, config::CompressionPolicy};
-use gavel_core::{Found, Index, KeyId, LookUp, Record, UnixMillis};
+use gavel_core::{Found, Index, KeyId, LookUp, Record, Resolution, UnixMillis};
 use gavel_tables::{Expiry, Tree, View};
 
 pub use attention::{Attention, Page};
@@ -102,7 +102,7 @@ fn decode_entry(entry: fjall::Result<(UserKey, UserValue)>) -> Result<(KeyId, Re
 
 fn expiry(key: &[u8], value: &[u8]) -> Option<u64> {
     KeyId(key.try_into().ok()?).time()?;
-    decode(value).ok()?.expires.map(|expires| expires.0)
+    decode(value).ok()?.forgotten_at().map(|expires| expires.0)
 }
 
 impl KeyStore {
@@ -288,24 +288,27 @@ impl KeyStore {
         entries.filter(|entry| !entry.as_ref().is_ok_and(|(key, _)| key[..] >= HISTORY[..])).map(decode_entry)
     }
 
-    /// Failed or lost jobs, oldest first, from after `page`.
+    /// The failed or lost jobs that have been neither retried nor dismissed, oldest first, from after `page`.
+    /// `kept_from` is [`State::failed_jobs_kept_from`](gavel_core::state::State::failed_jobs_kept_from).
     pub fn needing_attention(
         &self,
         kind: Attention,
         page: Option<Page>,
-    ) -> impl Iterator<Item = Result<(KeyId, Record)>> {
+        kept_from: UnixMillis,
+    ) -> impl Iterator<Item = Result<KeyId>> {
         let (mut bounds, mut taken) = (attention::after(kind, page), BTreeMap::new());
         let mut next = move || loop {
             if taken.is_empty() {
                 taken = self.first_in_index(&bounds)?;
             }
             let Some((key, value)) = taken.pop_first() else { return Ok(None) };
-            let (id, expires) = (id_at_end(&key)?, attention::expiry(&key, &value));
+            let id = id_at_end(&key)?;
             bounds.0 = Bound::Excluded(key);
-            if expires.is_none_or(|expires| expires >= self.horizon().0)
-                && let Some(record) = self.get(id)?
+            if attention::is_live(&value, kept_from)
+                && self.get(Resolution::retry_id(id))?.is_none()
+                && self.get(Resolution::dismissal_id(id))?.is_none()
             {
-                return Ok(Some((id, record)));
+                return Ok(Some(id));
             }
         };
         std::iter::from_fn(move || next().transpose())

@@ -52,7 +52,7 @@ fn check(store: &KeyStore, through: u64, horizon: impl Fn() -> UnixMillis) {
             store.get(id).unwrap().as_ref() == Some(&record),
             scanned.get(&id) == Some(&record),
             lately.get(&id) == Some(&record) || record.finished_at <= since,
-            listed.contains(&id) == attention::key_for(id, &record).is_some(),
+            listed.contains(&id) == attention::entry_for(id, &record).is_some(),
         ];
         assert!(found == [true; 4] || record.has_expired(horizon()), "the key that finished at {now}: {found:?}");
     }

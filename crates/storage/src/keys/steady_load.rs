@@ -34,9 +34,9 @@ impl Load {
         };
         let state = if now % self.odd_one_in == 3 {
             record.expires = None;
-            JobState::Lost(job())
+            if now % (2 * self.odd_one_in) == 3 { JobState::Lost(job()) } else { JobState::Failed(job()) }
         } else if now.is_multiple_of(10) {
-            JobState::Failed(job())
+            JobState::Cancelled
         } else {
             JobState::Succeeded(vec![1; self.result_bytes].into())
         };
@@ -72,7 +72,7 @@ impl Load {
         for now in (0..end).filter(|now| *now >= horizon.0 || now % self.odd_one_in < 5) {
             let (id, record) = self.key(now);
             let live = Some(record).filter(|record| !record.has_expired(horizon));
-            let kind = live.as_ref().and_then(|record| attention::key_for(id, record)).map(|key| key[0]);
+            let kind = live.as_ref().and_then(|record| attention::entry_for(id, record)).map(|(key, _)| key[0]);
             failed += usize::from(kind == Some(Attention::Failed as u8));
             lost += usize::from(kind == Some(Attention::Lost as u8));
             assert!(store.get(id).unwrap() == live, "the key that finished at {now}");

@@ -46,7 +46,7 @@ fn empty_store() -> (TempDir, KeyStore) {
 }
 
 pub(super) fn listed(store: &KeyStore, kind: Attention, page: Option<Page>) -> Vec<KeyId> {
-    store.needing_attention(kind, page).map(|entry| entry.unwrap().0).collect()
+    store.needing_attention(kind, page, UnixMillis(0)).map(Result::unwrap).collect()
 }
 
 pub(super) fn sweep(store: &KeyStore, horizon: u64) {
@@ -88,14 +88,32 @@ fn failed_and_lost_jobs_are_listed_apart_in_the_order_of_finishing() {
 }
 
 #[test]
-fn sweeping_takes_a_failed_job_out_of_the_index_too() {
+fn a_failed_job_outlasts_sweeps_unless_it_had_expired_under_format_4() {
     let (_directory, store) = empty_store();
-    store
-        .store(&[with_state(finished("00000000-0010-7000-8000-000000000000", 20), JobState::Failed(job()), 1)])
-        .unwrap();
+    let (id, record) = with_state(finished("00000000-0010-7000-8000-000000000000", 20), JobState::Failed(job()), 1);
+    store.store(&[(id, record.clone())]).unwrap();
     store.flush().unwrap();
     sweep(&store, 1000);
-    assert_eq!(store.attention.range(..).count(), 0);
+    assert_eq!(store.get(id).unwrap(), Some(record));
+    let count = |kept_from| store.needing_attention(Attention::Failed, None, UnixMillis(kept_from)).count();
+    assert_eq!([20, 21].map(count), [1, 0]);
+}
+
+#[test]
+fn a_resolved_job_leaves_the_list_whichever_is_stored_first_and_the_index_if_it_is_the_job() {
+    let job = with_state(finished("failed", 0), JobState::Failed(job()), 1);
+    let listing = Some(gavel_core::Listing { is_lost: false, finished_at: Index(1) });
+    let resolution = Resolution { job: job.0, listing, retry: None };
+    let dismissal = (resolution.id(), Record { status: Status::Resolution(Box::new(resolution)), ..job.1.clone() });
+    for (records, left_in_index) in [([job.clone(), dismissal.clone()], 0), ([dismissal, job], 1)] {
+        let (_directory, store) = empty_store();
+        store.store(&records).unwrap();
+        assert_eq!(listed(&store, Attention::Failed, None), []);
+        store.flush().unwrap();
+        sweep(&store, 1000);
+        assert_eq!(listed(&store, Attention::Failed, None), []);
+        assert_eq!(store.attention.range(..).count(), left_in_index);
+    }
 }
 
 #[test]
@@ -271,12 +289,12 @@ fn a_listing_writes_nothing_and_misses_nothing_that_is_written_meanwhile() {
     store.flush().unwrap();
     store.store(&buffered).unwrap();
 
-    let mut listing = store.needing_attention(Attention::Failed, None).map(Result::unwrap);
+    let mut listing = store.needing_attention(Attention::Failed, None, UnixMillis(0)).map(Result::unwrap);
     let mut seen = Vec::from_iter(listing.by_ref().take(LISTED_AT_ONCE + 1));
     assert_eq!(table_files(&directory).len(), 1);
     store.flush().unwrap();
     seen.extend(listing);
-    assert!(seen == all);
+    assert!(seen.iter().eq(all.iter().map(|(id, _)| id)));
 }
 
 #[test]

@@ -232,7 +232,7 @@ const (
 	JobState_JOB_STATE_SUCCEEDED   JobState = 3
 	JobState_JOB_STATE_FAILED      JobState = 4
 	JobState_JOB_STATE_CANCELLED   JobState = 5
-	// An at-most-once job whose worker fell silent. It may or may not have run.
+	// Nobody knows whether it has run, or whether it should. Its error says why.
 	JobState_JOB_STATE_LOST JobState = 6
 )
 
@@ -581,9 +581,10 @@ type TransactionSpec struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The idempotency key. Transactions and jobs have separate sets of keys.
 	Key string `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	// From 1 to 64. A shard may have several, each prepared and decided in its own right.
+	// At most 64. A shard may have several, each prepared and decided in its own right. With none, it commits at once.
 	Parts []*Part `protobuf:"bytes,2,rep,name=parts,proto3" json:"parts,omitempty"`
-	// Enqueued if and only if the transaction commits. A job without a key is called KEY.job-N, counting from 0.
+	// Enqueued if and only if the transaction commits, and started only once every shard has applied that.
+	// A job without a key is called KEY.job-N, counting from 0.
 	Jobs      []*JobSpec  `protobuf:"bytes,3,rep,name=jobs,proto3" json:"jobs,omitempty"`
 	Completes *Completion `protobuf:"bytes,4,opt,name=completes,proto3" json:"completes,omitempty"`
 	// How long the shards have to vote. 30 s if absent. A retry may have another; the first to be saved stands.
@@ -926,7 +927,7 @@ type Transaction struct {
 	Applied    bool          `protobuf:"varint,5,opt,name=applied,proto3" json:"applied,omitempty"`
 	AbortCause AbortCause    `protobuf:"varint,6,opt,name=abort_cause,json=abortCause,proto3,enum=gavel.v1.AbortCause" json:"abort_cause,omitempty"`
 	Parts      []*PartStatus `protobuf:"bytes,7,rep,name=parts,proto3" json:"parts,omitempty"`
-	// The keys of the jobs that it enqueues if it commits.
+	// The keys of the jobs that it enqueues if it commits. Empty once it has aborted.
 	Jobs []string `protobuf:"bytes,8,rep,name=jobs,proto3" json:"jobs,omitempty"`
 	// Set with `duplicate` when a gateway sent the request again, because the replica that had it failed or was slow.
 	// The original may then have been this very request.
@@ -1042,7 +1043,7 @@ type Job struct {
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	State JobState               `protobuf:"varint,2,opt,name=state,proto3,enum=gavel.v1.JobState" json:"state,omitempty"`
 	Queue string                 `protobuf:"bytes,3,opt,name=queue,proto3" json:"queue,omitempty"`
-	// How many attempts have been started.
+	// How many attempts have been given to workers, including those that did not count against max_attempts.
 	Attempts  uint32 `protobuf:"varint,4,opt,name=attempts,proto3" json:"attempts,omitempty"`
 	Duplicate bool   `protobuf:"varint,5,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
 	// Set once it has succeeded.
@@ -1054,7 +1055,9 @@ type Job struct {
 	// Kept for failed and lost jobs, so that they can be examined and retried.
 	Spec *JobSpec `protobuf:"bytes,9,opt,name=spec,proto3" json:"spec,omitempty"`
 	// As for a transaction.
-	Resent        bool `protobuf:"varint,10,opt,name=resent,proto3" json:"resent,omitempty"`
+	Resent bool `protobuf:"varint,10,opt,name=resent,proto3" json:"resent,omitempty"`
+	// While it is waiting: the shards that have yet to apply the transaction that enqueued it.
+	WaitsFor      []string `protobuf:"bytes,11,rep,name=waits_for,json=waitsFor,proto3" json:"waits_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1157,6 +1160,13 @@ func (x *Job) GetResent() bool {
 		return x.Resent
 	}
 	return false
+}
+
+func (x *Job) GetWaitsFor() []string {
+	if x != nil {
+		return x.WaitsFor
+	}
+	return nil
 }
 
 type SubmitTransactionRequest struct {
@@ -1511,7 +1521,7 @@ const file_gavel_v1_types_proto_rawDesc = "" +
 	"\x04jobs\x18\b \x03(\tR\x04jobs\x12\x16\n" +
 	"\x06resent\x18\t \x01(\bR\x06resent\x12\x1c\n" +
 	"\tretryable\x18\n" +
-	" \x01(\bR\tretryable\"\x99\x02\n" +
+	" \x01(\bR\tretryable\"\xb6\x02\n" +
 	"\x03Job\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x12.gavel.v1.JobStateR\x05state\x12\x14\n" +
@@ -1523,7 +1533,8 @@ const file_gavel_v1_types_proto_rawDesc = "" +
 	"\bretry_of\x18\b \x01(\tR\aretryOf\x12%\n" +
 	"\x04spec\x18\t \x01(\v2\x11.gavel.v1.JobSpecR\x04spec\x12\x16\n" +
 	"\x06resent\x18\n" +
-	" \x01(\bR\x06resent\"\xb0\x01\n" +
+	" \x01(\bR\x06resent\x12\x1b\n" +
+	"\twaits_for\x18\v \x03(\tR\bwaitsFor\"\xb0\x01\n" +
 	"\x18SubmitTransactionRequest\x12;\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x19.gavel.v1.TransactionSpecR\vtransaction\x12-\n" +
 	"\x04wait\x18\x02 \x01(\x0e2\x19.gavel.v1.TransactionWaitR\x04wait\x12\x1c\n" +

@@ -133,6 +133,8 @@ def job(message: pb.Job) -> Job:
         duplicate=message.duplicate,
         result=message.result,
         error=message.error,
+        retry_of=message.retry_of or None,
+        waits_for=tuple(message.waits_for),
     )
 
 

@@ -97,7 +97,7 @@ class Transaction:
     votes: tuple[Vote, ...]
     """In the order of the parts."""
     jobs: tuple[str, ...]
-    """The keys of the jobs that it enqueues if it commits."""
+    """The keys of the jobs that it enqueues if it commits. Empty once it has aborted."""
     retryable: bool = False
     """It is aborted, and the same work may succeed under a new key. This key stays aborted."""
 
@@ -126,13 +126,17 @@ class Job:
     state: Literal["waiting", "running", "succeeded", "failed", "cancelled", "lost"]
     queue: str
     attempts: int
-    """How many have been started."""
+    """How many have been given to workers, including any that did not count against `max_attempts`."""
     duplicate: bool
     """The key was already on record, perhaps from an earlier try of the same call."""
     result: bytes
     """Set once the job has succeeded."""
     error: str
     """Why the latest attempt failed."""
+    retry_of: str | None = None
+    """The key of the job that a person has retried as this one."""
+    waits_for: tuple[str, ...] = ()
+    """The shards that have yet to apply the transaction that enqueued it."""
 
     def json(self) -> Any:
         """The result, or None if there is none."""

@@ -74,6 +74,7 @@ async fn each_unary_call_takes_only_its_roles() {
             (grpc.get_job(GetJobRequest::default()).await.err(), READERS),
             (grpc.cancel_job(CancelJobRequest::default()).await.err(), STEERERS),
             (grpc.retry_job(RetryJobRequest::default()).await.err(), STEERERS),
+            (grpc.dismiss_job(DismissJobRequest::default()).await.err(), STEERERS),
             (grpc.list_jobs(ListJobsRequest::default()).await.err(), VIEWERS),
             (grpc.list_queues(ListQueuesRequest::default()).await.err(), VIEWERS),
             (grpc.list_shards(ListShardsRequest::default()).await.err(), VIEWERS),

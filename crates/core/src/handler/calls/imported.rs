@@ -46,6 +46,10 @@ impl Handler {
     /// Starts a call, once it is known which id its key stands for.
     pub(super) fn resolve(&mut self, ticket: Ticket, state: &State) {
         let call = &self.calls.pending[&ticket].call;
+        // Its id is not that of its key.
+        if let Action::Resolve(_) = call.action {
+            return self.start(ticket, state);
+        }
         let mut ids = state.imported_ids(call.id, &call.key);
         let in_state = ids.iter().position(|&id| state.open(id).is_some() || state.is_reserved(id));
         let otherwise = in_state.map_or(call.id, |place| ids[place]);

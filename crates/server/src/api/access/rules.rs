@@ -12,7 +12,7 @@ pub(super) enum Need {
     Submit,
     /// Read the transaction or job under a key that it knows.
     Read,
-    /// Cancel or retry any job.
+    /// Cancel, retry or dismiss any job.
     Steer,
     /// See lists, histories and metrics.
     View,
@@ -59,6 +59,7 @@ const HTTP: &[(&str, &str, Need)] = &[
     ("GET", "/v1/jobs/{key}", Need::Read),
     ("POST", "/v1/jobs/{key}/cancel", Need::Steer),
     ("POST", "/v1/jobs/{key}/retry", Need::Steer),
+    ("POST", "/v1/jobs/{key}/dismiss", Need::Steer),
     ("GET", "/v1/jobs", Need::View),
     ("GET", "/v1/queues", Need::View),
     ("GET", "/v1/shards", Need::View),
@@ -91,6 +92,7 @@ const GRPC: &[(&str, Need)] = &[
     ("/gavel.v1.Gavel/GetJob", Need::Read),
     ("/gavel.v1.Gavel/CancelJob", Need::Steer),
     ("/gavel.v1.Gavel/RetryJob", Need::Steer),
+    ("/gavel.v1.Gavel/DismissJob", Need::Steer),
     ("/gavel.v1.Gavel/ListJobs", Need::View),
     ("/gavel.v1.Gavel/ListQueues", Need::View),
     ("/gavel.v1.Gavel/ListShards", Need::View),
@@ -120,7 +122,8 @@ fn is_proxied(path: &str, need: Need) -> bool {
 
 /// These must be safe to repeat, since a gateway sends them again if a replica fails.
 pub(crate) fn is_proxied_write(path: &str) -> bool {
-    ["/v1/jobs/{key}/retry", "/gavel.v1.Gavel/RetryJob"].contains(&path)
+    ["/v1/jobs/{key}/retry", "/gavel.v1.Gavel/RetryJob", "/v1/jobs/{key}/dismiss", "/gavel.v1.Gavel/DismissJob"]
+        .contains(&path)
 }
 
 /// The method and the route of each request that is proxied.

@@ -13,7 +13,7 @@ use serde_json::value::RawValue;
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct Transaction {
-    parts: Few<Part>,
+    parts: Option<Few<Part>>,
     jobs: Option<Few<Job>>,
     completes: Option<Completion>,
     vote_timeout_ms: Option<u64>,
@@ -86,7 +86,7 @@ impl Transaction {
         let part = |part: Part| Ok(proto::Part { shard: part.shard, payload: json::payload(&part.payload)? });
         Ok(proto::TransactionSpec {
             key,
-            parts: self.parts.0.into_iter().map(part).collect::<Result<_, Problem>>()?,
+            parts: self.parts.into_iter().flat_map(|parts| parts.0).map(part).collect::<Result<_, Problem>>()?,
             jobs: self.jobs.into_iter().flat_map(|jobs| jobs.0).map(Job::spec).collect::<Result<_, _>>()?,
             completes: self.completes.map(Completion::spec).transpose()?,
             vote_timeout_ms: self.vote_timeout_ms,

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use axum::{
     Extension, Json, Router,
     extract::State,
-    http::{StatusCode, header},
+    http::{HeaderMap, StatusCode, header},
     response::{IntoResponse, Response},
     routing::{get, post},
 };
@@ -25,6 +25,7 @@ use extract::{JsonBody, Key, Params, Traceparent};
 
 use super::{
     access::Caller,
+    dead_letters::REQUEST_ID,
     monitor::{
         Monitor,
         metrics::{self, GatewayMetrics},
@@ -56,6 +57,7 @@ pub(super) fn replica_routes(service: Arc<Service>, monitor: Arc<Monitor>) -> Ro
     Router::new()
         .route("/v1/jobs", get(list_jobs))
         .route("/v1/jobs/{key}/retry", post(retry_job))
+        .route("/v1/jobs/{key}/dismiss", post(dismiss_job))
         .merge(monitor::router().with_state(monitor))
         .with_state(service)
 }
@@ -211,8 +213,18 @@ struct Retry {
     new_key: String,
 }
 
-async fn retry_job(State(api): Api, Key(key): Key, Params(Retry { new_key }): Params<Retry>) -> Answer {
-    ok(api.retry_job(RetryJobRequest { key, new_key }).await?)
+async fn retry_job(
+    State(api): Api,
+    Key(key): Key,
+    Params(Retry { new_key }): Params<Retry>,
+    headers: HeaderMap,
+) -> Answer {
+    let id = headers.get(REQUEST_ID).map(|id| id.as_bytes()).unwrap_or_default();
+    ok(api.retry_job(RetryJobRequest { key, new_key }, id).await?)
+}
+
+async fn dismiss_job(State(api): Api, Key(key): Key) -> Answer {
+    ok(api.dismiss_job(&key).await?)
 }
 
 #[derive(Default, Deserialize)]

@@ -12,9 +12,12 @@ use gavel_core::{
 use gavel_proto::{self as proto, Code, Event, History, JobState, Problem, TransactionState, reply, request::Body};
 
 use super::{Monitor, words::list};
-use crate::api::{
-    access::Caller,
-    service::{Result, stopped},
+use crate::{
+    api::{
+        access::Caller,
+        service::{Result, stopped},
+    },
+    wire,
 };
 
 struct Known {
@@ -61,13 +64,13 @@ impl Monitor {
             }
             reply::Body::Job(job) => {
                 tell_job(&job, &known, &mut events);
-                events.extend(self.find_retry(&job).await?);
+                events.extend(self.resolutions(&key, &known.status).await?);
                 history.job = Some(job);
             }
             other => unreachable!("a status became {other:?}"),
         }
         let is_decided = history.transaction.as_ref().is_some_and(|it| it.state() != TransactionState::Pending);
-        Ok(History { events, waiting: waiting(&known.end, is_decided), ..history })
+        Ok(History { events, waiting: waiting(&known.end, kind, is_decided), ..history })
     }
 
     /// An ordinary read, which is linearizable.
@@ -102,18 +105,18 @@ impl Monitor {
         Ok(Known { status, saved, underway: times.underway, end: End::Finished(times.finished, epoch) })
     }
 
-    /// A record never changes, so it cannot point to its retry. One under the usual key can be found all the same.
-    async fn find_retry(&self, job: &proto::Job) -> Result<Option<Event>> {
-        if !matches!(job.state(), JobState::Failed | JobState::Lost) {
-            return Ok(None);
+    /// What people have done about a job that did not succeed.
+    async fn resolutions(&self, key: &str, status: &Status) -> Result<Vec<Event>> {
+        let Status::Job(job) = status else { return Ok(Vec::new()) };
+        if !(status.is_dead_letter() || job.retry_of.is_some()) {
+            return Ok(Vec::new());
         }
-        let retry = match self.read(Kind::Job, &format!("{}.retry", job.key)).await {
-            Ok(reply) => Some(self.service.as_job(reply)).filter(|retry| retry.retry_of == job.key),
-            Err(problem) if problem.code().is_retryable() => return Err(problem),
-            Err(_) => None,
-        };
-        Ok(retry
-            .map(|retry| about_job("retried", &format!("Retried by hand ({}) as", retry.state().name()), &retry.key)))
+        let retried = self.service.retry_of(key, job).await?.map(|(key, retry)| {
+            let text = format!("Retried by hand ({}) as", wire::job(&key, retry).state().name());
+            about_job("retried", &text, &key)
+        });
+        let dismissed = self.service.dismissed_at(key, job).await?;
+        Ok(dismissed.map(|at| timed("dismissed", "Dismissed by hand", at, None)).into_iter().chain(retried).collect())
     }
 }
 
@@ -150,8 +153,15 @@ fn tell_job(job: &proto::Job, known: &Known, events: &mut Vec<Event>) {
     let is_running = job.state() == JobState::Running;
     if job.attempts > 1 {
         let earlier = job.attempts - 1;
-        let text = if earlier == 1 { "Attempt 1 failed".into() } else { format!("Attempts 1 to {earlier} failed") };
-        events.push(event("attempts", if is_running { format!("{text}, most recently: {}", job.error) } else { text }));
+        let text = if earlier == 1 {
+            "Attempt 1 did not finish it".into()
+        } else {
+            format!("Attempts 1 to {earlier} did not finish it")
+        };
+        events.push(event(
+            "attempts",
+            if is_running && !job.error.is_empty() { format!("{text}, most recently: {}", job.error) } else { text },
+        ));
     }
     if job.attempts > 0 {
         events.push(timed("started", format!("Attempt {} was given to a worker", job.attempts), known.underway, None));
@@ -163,16 +173,19 @@ fn tell_job(job: &proto::Job, known: &Known, events: &mut Vec<Event>) {
         let text = match job.state() {
             JobState::Succeeded => "Succeeded",
             JobState::Failed => "Failed for good",
-            JobState::Lost => "Lost: it may or may not have run, and will not be started again",
+            JobState::Lost => "Lost: it will not start unless a person retries it",
             _ => "Cancelled",
         };
         events.push(timed("finished", text, at, epoch));
     }
 }
 
-fn waiting(end: &End, is_decided: bool) -> Option<String> {
+fn waiting(end: &End, kind: Kind, is_decided: bool) -> Option<String> {
     let End::Awaits(awaited) = end else { return None };
     Some(match awaited {
+        Awaited::Shards(shards) if kind == Kind::Job => {
+            format!("Waiting for {} to apply the transaction that enqueued it", list(shards))
+        }
         Awaited::Shards(shards) if is_decided => format!("Waiting for {} to apply the decision", list(shards)),
         Awaited::Shards(shards) => format!("Waiting for {} to vote", list(shards)),
         Awaited::Time(due) => {
@@ -181,6 +194,7 @@ fn waiting(end: &End, is_decided: bool) -> Option<String> {
         }
         Awaited::Settlement => "In doubt since the cluster was restored; see `gavel cluster doubts`".into(),
         Awaited::FreeSlot => "Waiting for a worker with a free slot".into(),
+        Awaited::QuietWorker => "It has lost two workers, and waits for one that runs few other jobs, or none".into(),
         Awaited::Attempt(Some(worker), token) => format!("Running on {worker}, with the fencing token {token}"),
         Awaited::Attempt(None, _) => {
             "Its worker has gone, and a transaction that would complete it is undecided".into()

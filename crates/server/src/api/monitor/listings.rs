@@ -127,15 +127,22 @@ impl Monitor {
         Ok(self.listings.in_turn(build).await)
     }
 
+    pub(super) async fn survey_workers(&self) -> Result<Arc<Vec<WorkerReview>>> {
+        self.listings.workers.take(&self.service.core, (), |replica| replica.state().review_workers()).await
+    }
+
     pub(in crate::api) async fn workers(&self) -> Result<proto::ListWorkersResponse> {
-        let survey = self.listings.workers.take(&self.service.core, (), |replica| replica.state().review_workers());
-        let (reviews, glance) = tokio::try_join!(survey, self.glance())?;
+        let (reviews, glance) = tokio::try_join!(self.survey_workers(), self.glance())?;
         let worker = |worker: &WorkerReview, attachments: &HashMap<u64, Name>| proto::WorkerView {
             name: worker.name.to_string(),
             queues: name_queues(&worker.queues, LISTED_QUEUE_BYTES / reviews.len()),
             slots: worker.slots,
             running: worker.running as u64,
             started: worker.started,
+            succeeded: worker.succeeded,
+            failed: worker.failed,
+            last_error: worker.last_error.as_ref().map(Name::to_string),
+            failing_queues: name_queues(&worker.failing_queues, LISTED_QUEUE_BYTES / reviews.len()),
             replica: attachments.get(&worker.session.0).map(Name::to_string),
         };
         let build = || {

@@ -37,6 +37,8 @@ struct Scrape {
     shards: Arc<Shards>,
     detached_shards: usize,
     queues: Vec<Queue>,
+    listed_jobs: [usize; 2],
+    failing_workers: usize,
     gateway: gavel_gateway::Stats,
     process: Process,
     data_bytes: [(&'static str, u64); 4],
@@ -48,8 +50,8 @@ impl Monitor {
     pub(in crate::api) async fn metrics(&self) -> Result<String> {
         let (core_inputs, data) = (self.service.core.waiting(), self.data.clone());
         let usage = self.service.read_disk(move || (system::usage(), system::data_bytes(&data)));
-        let (glance, shards, queues, (usage, data_bytes)) =
-            tokio::try_join!(self.glance(), self.survey_shards(), self.queues(), usage)?;
+        let (glance, shards, queues, workers, (usage, data_bytes)) =
+            tokio::try_join!(self.glance(), self.survey_shards(), self.queues(), self.survey_workers(), usage)?;
         let heard = self.bulletins(&glance);
         let attached = attachments(&heard);
         let gateway = self.gateway.with(|gateway| gateway.stats());
@@ -58,6 +60,8 @@ impl Monitor {
             replicas: memory.roster.update(&glance, &heard),
             detached_shards: shards.reviews.iter().filter(|shard| !attached.contains_key(&shard.session.0)).count(),
             queues: deepest(queues),
+            listed_jobs: memory.listed_jobs,
+            failing_workers: workers.iter().filter(|worker| !worker.failing_queues.is_empty()).count(),
             space: memory.space,
             process: Process::new(usage, self.started_at_ms, self.service.group.trust.as_ref()),
             glance,
@@ -174,9 +178,12 @@ impl Scrape {
         page.gauges("gavel_backlog_bytes", "Memory that open work holds.", "kind", bytes)?;
         page.gauge("gavel_backlog_limit_bytes", "The most that each kind may hold.", self.glance.load.backlog_limit as u64)?;
         page.gauge("gavel_workers", "Open worker sessions.", status.workers)?;
+        page.gauge("gavel_workers_failing", "Workers on which a queue's last three jobs have failed.", self.failing_workers as u64)?;
+        let listed = [("failed", self.listed_jobs[0] as u64), ("lost", self.listed_jobs[1] as u64)];
+        page.gauges("gavel_unresolved_jobs", "Jobs that wait to be retried or dismissed, counted up to 10,000.", "state", listed)?;
         let by_queue = |count: fn(&Queue) -> u64| self.queues.iter().map(move |queue| (&queue.name, count(queue)));
         page.gauges("gavel_queue_ready_jobs", "Jobs waiting for a free slot.", "queue", by_queue(|it| it.ready))?;
-        page.gauges("gavel_queue_delayed_jobs", "Jobs waiting out a delay or backoff.", "queue", by_queue(|it| it.delayed))?;
+        page.gauges("gavel_queue_delayed_jobs", "Jobs waiting for a time, or for their shards.", "queue", by_queue(|it| it.delayed))?;
         page.gauges("gavel_queue_running_jobs", "Jobs that are running.", "queue", by_queue(|it| it.running))?;
         page.gauges("gavel_queue_workers", "Workers that serve the queue.", "queue", by_queue(|it| it.workers))
     }

@@ -35,6 +35,7 @@ use survey::Survey;
 const GLANCE_EVERY: Duration = Duration::from_millis(250);
 const GLANCES_PER_SAMPLE: u64 = 4;
 const CHECK_SPACE_EVERY: Duration = Duration::from_secs(5);
+const COUNT_JOBS_EVERY: Duration = Duration::from_secs(2);
 
 pub(super) struct Monitor {
     service: Arc<Service>,
@@ -59,6 +60,8 @@ struct Memory {
     shards: Arc<listings::Shards>,
     shard_warnings: words::ShardWarnings,
     space: Option<Space>,
+    /// Failed ones and lost ones.
+    listed_jobs: [usize; 2],
     /// Those whose homes are other replicas.
     gateways_elsewhere: Vec<proto::GatewayView>,
 }
@@ -143,7 +146,15 @@ impl Monitor {
                 sleep(CHECK_SPACE_EVERY).await;
             }
         };
-        tokio::join!(watch_core, watch_disk);
+        let count_jobs = async {
+            loop {
+                if let Ok(counts) = self.service.count_listed_jobs().await {
+                    self.memory().listed_jobs = counts;
+                }
+                sleep(COUNT_JOBS_EVERY).await;
+            }
+        };
+        tokio::join!(watch_core, watch_disk, count_jobs);
     }
 
     async fn watch(&self, is_sampled: bool) -> Result<()> {

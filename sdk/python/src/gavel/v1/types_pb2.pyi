@@ -215,7 +215,7 @@ class Transaction(_message.Message):
     def __init__(self, key: _Optional[str] = ..., state: _Optional[_Union[TransactionState, str]] = ..., epoch: _Optional[int] = ..., duplicate: bool = ..., applied: bool = ..., abort_cause: _Optional[_Union[AbortCause, str]] = ..., parts: _Optional[_Iterable[_Union[PartStatus, _Mapping]]] = ..., jobs: _Optional[_Iterable[str]] = ..., resent: bool = ..., retryable: bool = ...) -> None: ...
 
 class Job(_message.Message):
-    __slots__ = ("key", "state", "queue", "attempts", "duplicate", "result", "error", "retry_of", "spec", "resent")
+    __slots__ = ("key", "state", "queue", "attempts", "duplicate", "result", "error", "retry_of", "spec", "resent", "waits_for")
     KEY_FIELD_NUMBER: _ClassVar[int]
     STATE_FIELD_NUMBER: _ClassVar[int]
     QUEUE_FIELD_NUMBER: _ClassVar[int]
@@ -226,6 +226,7 @@ class Job(_message.Message):
     RETRY_OF_FIELD_NUMBER: _ClassVar[int]
     SPEC_FIELD_NUMBER: _ClassVar[int]
     RESENT_FIELD_NUMBER: _ClassVar[int]
+    WAITS_FOR_FIELD_NUMBER: _ClassVar[int]
     key: str
     state: JobState
     queue: str
@@ -236,7 +237,8 @@ class Job(_message.Message):
     retry_of: str
     spec: JobSpec
     resent: bool
-    def __init__(self, key: _Optional[str] = ..., state: _Optional[_Union[JobState, str]] = ..., queue: _Optional[str] = ..., attempts: _Optional[int] = ..., duplicate: bool = ..., result: _Optional[bytes] = ..., error: _Optional[str] = ..., retry_of: _Optional[str] = ..., spec: _Optional[_Union[JobSpec, _Mapping]] = ..., resent: bool = ...) -> None: ...
+    waits_for: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, key: _Optional[str] = ..., state: _Optional[_Union[JobState, str]] = ..., queue: _Optional[str] = ..., attempts: _Optional[int] = ..., duplicate: bool = ..., result: _Optional[bytes] = ..., error: _Optional[str] = ..., retry_of: _Optional[str] = ..., spec: _Optional[_Union[JobSpec, _Mapping]] = ..., resent: bool = ..., waits_for: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class SubmitTransactionRequest(_message.Message):
     __slots__ = ("transaction", "wait", "wait_ms")

@@ -1,0 +1,143 @@
+//! Which attempts count against a job's limit, judged from the log's commands and effects and not from the state's rows.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use gavel_core::{
+    JobState, KeyId, Kind, Retries, Sequence, SessionId, Status, Token,
+    state::{Command, Effect, Ending},
+};
+
+use super::{Referee, cost::commands, log::AppliedBatch};
+use crate::work::Origin;
+
+#[derive(Default)]
+pub(super) struct AttemptReferee {
+    /// Each job's attempts, by number.
+    jobs: BTreeMap<KeyId, BTreeMap<u32, Attempt>>,
+    /// Each session's attempts that have not ended.
+    standing: BTreeMap<SessionId, BTreeMap<Sequence, (KeyId, u32)>>,
+    /// Those that a transaction has tried to complete, which can hold an earlier ending back.
+    pinned: BTreeSet<Token>,
+}
+
+#[derive(Clone, Copy)]
+struct Attempt {
+    token: Token,
+    end: End,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum End {
+    Other,
+    /// It was not started, or it snoozed.
+    Declined,
+    HandedBack,
+    Unknown,
+    /// Its session ended while it was running, among so many.
+    Lost(usize),
+}
+
+impl AttemptReferee {
+    fn note_end(&mut self, (job, number): (KeyId, u32), end: End) {
+        self.jobs.get_mut(&job).and_then(|attempts| attempts.get_mut(&number)).expect("it was dispatched").end = end;
+    }
+
+    /// A restored cluster cannot know how the attempt ended, so it counts.
+    pub(super) fn note_restored_while_running(&mut self, job: KeyId, number: u32) {
+        self.note_end((job, number), End::Other);
+    }
+
+    /// Whether the job's worker has said that it interrupted the latest attempt, or cannot tell what that did.
+    pub(super) fn was_given_up(&self, job: KeyId) -> bool {
+        let latest = self.jobs.get(&job).and_then(|attempts| attempts.values().next_back());
+        latest.is_some_and(|attempt| matches!(attempt.end, End::HandedBack | End::Unknown))
+    }
+
+    /// How many of a job's attempts cannot have been free.
+    fn least_charged(&self, job: KeyId, at_most_once: bool) -> usize {
+        let may_be_free = |end| match end {
+            End::Declined => true,
+            End::HandedBack | End::Lost(2..) => !at_most_once,
+            End::Other | End::Unknown | End::Lost(_) => false,
+        };
+        self.jobs[&job].values().filter(|attempt| !may_be_free(attempt.end)).count()
+    }
+
+    /// How many may have been the job's own fault. A timeout can come between a session's end and its attempts'.
+    fn most_charged(&self, job: KeyId, has_timeout: bool) -> usize {
+        let mut losses = 0;
+        let is_free = |attempt: &&Attempt| match attempt.end {
+            End::Declined | End::HandedBack => true,
+            End::Lost(among) => {
+                losses += 1;
+                among > 1 && losses <= 2 && !has_timeout && !self.pinned.contains(&attempt.token)
+            }
+            End::Other | End::Unknown => false,
+        };
+        self.jobs[&job].len() - self.jobs[&job].values().filter(is_free).count()
+    }
+}
+
+impl Referee {
+    pub(super) fn check_attempts(&mut self, AppliedBatch { batch, applied, .. }: &AppliedBatch) {
+        let mut reported = BTreeMap::new();
+        for command in commands(batch) {
+            match command {
+                Command::WorkerReport(session, report) => {
+                    reported.extend(report.endings.into_iter().map(|(number, ending)| ((session, number), ending)));
+                }
+                Command::Begin(transaction, _) | Command::BeginFor(transaction, ..) => {
+                    self.attempts.pinned.extend(transaction.spec.completes.map(|completion| completion.token));
+                }
+                _ => {}
+            }
+        }
+
+        for effect in &applied.effects {
+            match *effect {
+                Effect::Dispatch(session, number) => self.check_dispatch(session, number),
+                Effect::Settle(session, number) | Effect::Revoke(session, number) => {
+                    let attempt = self.attempts.standing.get_mut(&session).and_then(|all| all.remove(&number));
+                    let end = match reported.get(&(session, number)).filter(|_| matches!(effect, Effect::Settle(..))) {
+                        Some(Ending::NotStarted(_) | Ending::Snoozed(_)) => End::Declined,
+                        Some(Ending::HandedBack(_)) => End::HandedBack,
+                        Some(Ending::Unknown(_)) => End::Unknown,
+                        _ => continue,
+                    };
+                    self.attempts.note_end(attempt.expect("only a standing attempt is settled"), end);
+                    self.count("attempts with unusual endings");
+                }
+                Effect::Dismiss(session, _) => {
+                    let lost = self.attempts.standing.remove(&session).unwrap_or_default();
+                    lost.values().for_each(|&attempt| self.attempts.note_end(attempt, End::Lost(lost.len())));
+                }
+                _ => {}
+            }
+        }
+
+        for (id, record) in &applied.finished {
+            if let Status::Job(status) = &record.status
+                && let JobState::Failed(job) = &status.state
+            {
+                assert_eq!(record.expires, None, "{} has failed, and must be kept", job.key);
+                let limit = if let Retries::UpTo { attempts, .. } = job.spec.retries { attempts as usize } else { 1 };
+                let charged = self.attempts.most_charged(*id, job.spec.timeout.is_some());
+                assert!(charged >= limit, "{} must not fail for what was not its fault", job.key);
+            }
+        }
+    }
+
+    fn check_dispatch(&mut self, session: SessionId, number: Sequence) {
+        let dispatch = self.log.model.dispatch(session, number);
+        let (key, job) = (&dispatch.job, KeyId::new(Kind::Job, &dispatch.job));
+        self.attempts.standing.entry(session).or_default().insert(number, (job, dispatch.attempt));
+        let attempts = self.attempts.jobs.entry(job).or_default();
+        // A restore takes later ones back.
+        attempts.retain(|&earlier, _| earlier < dispatch.attempt);
+        attempts.insert(dispatch.attempt, Attempt { token: dispatch.token, end: End::Other });
+
+        let spec = self.keys.by_origin[&Origin::of(&dispatch.payload)].job();
+        let limit = if spec.at_most_once { 1 } else { spec.max_attempts.unwrap_or(10) as usize };
+        assert!(self.attempts.least_charged(job, spec.at_most_once) <= limit, "{key} must run no more");
+    }
+}

@@ -1,0 +1,234 @@
+//! A worker's fault is not charged to sound jobs, nor one job's to its neighbours.
+
+use super::*;
+
+const TICK: Duration = Duration::from_millis(250);
+
+fn with_attempts(attempts: u32) -> JobSpec {
+    JobSpec { retries: Retries::UpTo { attempts, backoff: Duration::from_millis(20) }, ..job_in("q") }
+}
+
+fn at_most_once() -> JobSpec {
+    JobSpec { retries: Retries::AtMostOnce, ..job_in("q") }
+}
+
+/// What a worker does about an attempt.
+enum Step {
+    Wait,
+    End(Ending),
+    /// It is lost, and started again under a new name.
+    Crash,
+}
+
+/// Workers that act on their attempts as time passes.
+struct Fleet {
+    log: Log,
+    /// Each with its queues and its slots.
+    workers: Vec<(SessionId, &'static [&'static str], u32)>,
+    keys: Vec<String>,
+}
+
+impl Fleet {
+    fn new(workers: &[(&'static [&'static str], u32)], jobs: usize, spec: &JobSpec) -> Self {
+        let mut log = Log::new();
+        log.keeps_restoring = false;
+        let start = |(n, &(queues, slots))| (log.worker(&format!("w{n}"), queues, slots), queues, slots);
+        let workers = workers.iter().enumerate().map(start).collect();
+        let keys = Vec::from_iter((0..jobs).map(|n| format!("job-{n}")));
+        keys.iter().for_each(|key| _ = log.enqueue(key, spec.clone()));
+        Self { log, workers, keys }
+    }
+
+    /// `act` is given the worker's position, the attempt and its age. Returns how long it took to finish every job.
+    fn run(&mut self, act: impl Fn(usize, &Dispatch, Duration) -> Step) -> Duration {
+        let mut started = BTreeMap::new();
+        for now in (0..4000).map(|tick| TICK * tick) {
+            if self.log.state.open_jobs() == 0 {
+                return now;
+            }
+            self.log.keeps_restoring = now.subsec_millis() == 0 && now.as_secs() % 8 == 0;
+            for (position, (session, queues, slots)) in self.workers.iter_mut().enumerate() {
+                for dispatch in self.log.state.dispatches(*session).1 {
+                    match act(position, &dispatch, now - *started.entry(dispatch.token).or_insert(now)) {
+                        Step::Wait => {}
+                        Step::End(ending) => self.log.end(*session, dispatch.number.0, ending),
+                        Step::Crash => {
+                            self.log.direct(Directive::ExpireWorker(*session));
+                            *session = self.log.worker(&format!("after-{session:?}"), queues, *slots);
+                            break;
+                        }
+                    }
+                }
+            }
+            self.log.wait(TICK);
+        }
+        panic!("{} jobs never finished", self.log.state.open_jobs());
+    }
+
+    fn unsuccessful(&self) -> Vec<&str> {
+        let keys = self.keys.iter().map(String::as_str);
+        keys.filter(|key| !matches!(self.log.job(key), Some(JobState::Succeeded(_)))).collect()
+    }
+}
+
+fn succeed_after(takes: u64, age: Duration) -> Step {
+    if age >= seconds(takes) { Step::End(success()) } else { Step::Wait }
+}
+
+#[test]
+fn no_job_fails_while_a_sound_worker_serves_its_queue() {
+    // Some of the broken ones have lists of their own, and so are in other pools.
+    let workers: [(&[&str], _); 4] = [(&["q"], 3), (&["q"], 3), (&["q", "r"], 3), (&["p", "q"], 3)];
+    for (sound, attempts) in [(3, 10), (3, 2), (1, 2)] {
+        let mut fleet = Fleet::new(&workers, 40, &with_attempts(attempts));
+        fleet.run(|worker, _, age| if worker < sound { succeed_after(10, age) } else { Step::End(failure()) });
+        assert_eq!(fleet.unsuccessful(), [""; 0], "{sound} sound workers, {attempts} attempts");
+        let failing = fleet.log.state.review_workers().into_iter().filter(|it| it.failing_queues == ["q"]);
+        assert_eq!(failing.count(), 4 - sound);
+    }
+}
+
+#[test]
+fn a_retry_avoids_a_worker_that_fails_only_some_jobs() {
+    let mut fleet = Fleet::new(&[(&["q"], 1), (&["q"], 1)], 30, &with_attempts(2));
+    fleet.run(|worker, dispatch, age| match worker {
+        0 => succeed_after(10, age),
+        _ if dispatch.job.ends_with(['0', '5']) => Step::End(failure()),
+        _ => Step::End(success()),
+    });
+    assert_eq!(fleet.unsuccessful(), [""; 0]);
+}
+
+#[test]
+fn a_broken_worker_gets_few_of_the_jobs_that_have_one_attempt() {
+    let mut fleet = Fleet::new(&[(&["q"], 4), (&["q"], 1)], 100, &at_most_once());
+    fleet.run(|worker, _, age| if worker == 0 { succeed_after(1, age) } else { Step::End(failure()) });
+    assert!(fleet.unsuccessful().len() <= 4, "{:?}", fleet.unsuccessful());
+}
+
+#[test]
+fn a_worker_that_has_recovered_gets_its_share_again() {
+    for spec in [with_attempts(10), at_most_once()] {
+        let mut fleet = Fleet::new(&[(&["q"], 1), (&["q"], 4)], 60, &spec);
+        let took = fleet.run(|worker, dispatch, age| match worker {
+            0 => succeed_after(20, age),
+            _ if dispatch.number.0 <= 6 => Step::End(failure()),
+            _ => Step::End(success()),
+        });
+        assert!(took <= seconds(60), "{took:?}");
+    }
+}
+
+#[test]
+fn jobs_that_fail_everywhere_use_up_their_attempts_without_waiting() {
+    let mut fleet = Fleet::new(&[(&["q"], 8), (&["q"], 8)], 16, &with_attempts(3));
+    assert!(fleet.run(|_, _, _| Step::End(failure())) <= 4 * TICK);
+    assert!(fleet.keys.iter().all(|key| fleet.log.job_status(key).unwrap().attempts == 3));
+}
+
+#[test]
+fn a_retry_does_not_wait_without_end_behind_another_workers_long_job() {
+    let mut fleet = Fleet::new(&[(&["q"], 1), (&["q"], 1)], 2, &with_attempts(10));
+    fleet.log.end(fleet.workers[1].0, 1, failure());
+    fleet.log.wait(seconds(4));
+    assert_eq!(fleet.log.started(), [""; 0]);
+    fleet.log.wait(seconds(2));
+    assert_eq!(fleet.log.started(), ["job-1"]);
+}
+
+#[test]
+fn a_job_that_kills_its_worker_fails_alone() {
+    let cases: [(&[(&[&str], _)], _, _); 4] = [
+        (&[(&["q"], 8)], 8, 1),
+        (&[(&["q"], 8)], 60, 10),
+        (&[(&["q"], 4), (&["q"], 4), (&["q"], 4)], 100, 3),
+        (&[(&["q"], 200)], 200, 1),
+    ];
+    for (workers, jobs, attempts) in cases {
+        let mut fleet = Fleet::new(workers, jobs, &with_attempts(attempts));
+        let took =
+            fleet.run(|_, dispatch, age| if dispatch.job == "job-0" { Step::Crash } else { succeed_after(1, age) });
+        assert_eq!(fleet.unsuccessful(), ["job-0"], "{jobs} jobs");
+        assert!(took < seconds(60), "{jobs} jobs took {took:?}");
+    }
+}
+
+#[test]
+fn a_worker_that_dies_at_every_job_and_returns_under_a_new_name_fails_none() {
+    let mut fleet = Fleet::new(&[(&["q"], 4), (&["q"], 4)], 40, &with_attempts(10));
+    fleet.run(|worker, _, age| if worker == 0 { Step::Crash } else { succeed_after(5, age) });
+    assert_eq!(fleet.unsuccessful(), [""; 0]);
+}
+
+#[test]
+fn a_suspect_keeps_a_workers_slots_empty_for_a_minute_at_most() {
+    let mut log = Log::new();
+    log.enqueue("suspect", JobSpec { retries: Retries::UpTo { attempts: 9, backoff: seconds(1) }, ..job_in("q") });
+    for name in ["first", "second"] {
+        let worker = log.worker(name, &["q"], 1);
+        log.direct(Directive::ExpireWorker(worker));
+    }
+    log.worker("w", &["q"], 8);
+    log.enqueue("endless", job_in("q"));
+    assert_eq!(log.started(), ["endless"], "the suspect is backing off");
+    log.wait(seconds(2));
+    log.enqueue("next", job_in("q"));
+    for expected in ["suspect", "next"] {
+        log.wait(seconds(57));
+        assert_eq!(log.started(), [""; 0]);
+        log.wait(seconds(3));
+        assert_eq!(log.started(), [expected]);
+    }
+}
+
+#[test]
+fn handing_back_snoozing_and_not_starting_cost_no_attempt() {
+    let mut log = Log::new();
+    let worker = log.worker("w", &["q"], 1);
+    log.enqueue("job", with_attempts(1));
+    log.end(worker, 1, Ending::HandedBack("stopping".into()));
+    assert_eq!(log.started(), ["job"]);
+    log.end(worker, 2, Ending::Snoozed(seconds(30)));
+    log.wait(seconds(29));
+    assert_eq!(log.job("job"), Some(JobState::Waiting));
+    log.wait(seconds(1));
+    log.end(worker, 3, Ending::NotStarted("no such file".into()));
+    assert_eq!(log.job("job"), Some(JobState::Waiting));
+    log.wait(seconds(3));
+    assert_eq!(log.dispatched()[0].attempt, 4);
+    log.end(worker, 4, Ending::Unknown("killed".into()));
+    assert!(matches!(log.job("job"), Some(JobState::Failed(_))));
+}
+
+#[test]
+fn an_at_most_once_job_starts_again_only_on_its_workers_word_that_it_may() {
+    let why = || "why".into();
+    for (ending, starts_again) in [
+        (Ending::NotStarted(why()), true),
+        (Ending::Snoozed(seconds(1)), true),
+        (Ending::HandedBack(why()), false),
+        (Ending::Unknown(why()), false),
+    ] {
+        let mut log = Log::new();
+        let worker = log.worker("w", &["q"], 1);
+        log.enqueue("job", at_most_once());
+        log.end(worker, 1, ending);
+        log.wait(seconds(1));
+        let lost = JobState::Lost(Box::new(keyed("job", at_most_once())));
+        assert_eq!(log.job("job"), Some(if starts_again { JobState::Running } else { lost }));
+    }
+}
+
+#[test]
+fn slow_jobs_do_not_take_every_slot_from_another_queue() {
+    let mut log = Log::new();
+    for n in 0..20 {
+        log.enqueue(&format!("slow-{n}"), job_in("slow"));
+        log.enqueue(&format!("quick-{n}"), job_in("quick"));
+    }
+    let worker = log.worker("w", &["quick", "slow"], 4);
+    for _ in 0..20 {
+        let quick = log.state.dispatches(worker).1.into_iter().find(|dispatch| dispatch.queue == "quick");
+        log.end(worker, quick.expect("the quick queue keeps a slot").number.0, success());
+    }
+}

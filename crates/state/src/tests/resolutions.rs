@@ -1,0 +1,68 @@
+//! Failed jobs are kept, and retried under the first job's key.
+
+use super::*;
+
+fn failed(key: &str) -> (Log, SessionId) {
+    let mut log = Log::new();
+    let worker = log.worker("w", &["q"], 2);
+    log.enqueue(key, job_in("q"));
+    log.end(worker, 1, Ending::Failed { error: "hopeless".into(), permanent: true });
+    (log, worker)
+}
+
+/// The handler looked at its disk before any retry was saved.
+fn retry(log: &Log, key: &str) -> Command {
+    let chain = Chain { first_key: "ship".into(), earlier_attempts: 1 };
+    let retry = Some(Retry { key: key.into(), chain, request: Default::default() });
+    let job = keyed(key, JobSpec { retry_of: Some(Box::new("ship".into())), ..job_in("q") });
+    Command::Retry(
+        job,
+        Box::new(Resolution { job: KeyId::new(Kind::Job, "ship"), listing: None, retry }),
+        log.check(&[]),
+    )
+}
+
+#[test]
+fn a_failed_job_with_a_timed_key_never_expires() {
+    let key = key_made_at(START);
+    let (mut log, _) = failed(&key);
+    log.wait(10 * RETENTION);
+    assert!(log.state.horizon() > START);
+    assert!(!log.state.has_forgotten(&log.disk[&KeyId::new(Kind::Job, &key)]));
+}
+
+#[test]
+fn of_two_retries_of_one_job_only_the_first_is_enqueued() {
+    let (mut log, _) = failed("ship");
+    let verdicts = log.entry(Vec::new(), &["one", "one", "two"].map(|key| retry(&log, key)));
+    assert_eq!(verdicts[..2], [Verdict::Accepted, Verdict::Duplicate]);
+    assert_eq!(refused(verdicts[2].clone()), Code::Conflict);
+    let dispatches = log.dispatched();
+    let [Dispatch { first_job, attempt, .. }] = &dispatches[..] else { panic!("{dispatches:?}") };
+    assert_eq!((first_job.as_ref().map(|key| key.as_str()), *attempt), (Some("ship"), 2));
+}
+
+#[test]
+fn a_completion_may_name_a_retry_by_either_key_and_by_no_other() {
+    for (named, commits) in [("ship", true), ("again", true), ("other", false)] {
+        let (mut log, _) = failed("ship");
+        let shard = log.shard("a");
+        log.enqueue("other", job_in("q"));
+        log.run(retry(&log, "again"));
+        let completes = completing(named, log.dispatched()[0].token);
+        log.begin("finish", TransactionSpec { completes, ..across(&["a"]) });
+        log.vote(shard, 1, true);
+        assert_eq!(log.transaction("finish").decision == Some(Decision::Commit), commits, "{named}");
+        assert_eq!(log.job("again") == Some(JobState::Succeeded("by transaction".into())), commits, "{named}");
+        assert!(matches!(log.job("ship"), Some(JobState::Failed(_))));
+    }
+}
+
+#[test]
+fn a_retry_is_not_completed_with_the_token_of_the_first_job() {
+    let (mut log, _) = failed("ship");
+    log.run(retry(&log, "again"));
+    let completes = completing("ship", Token(log.dispatched()[0].token.0 - 1));
+    log.begin("finish", TransactionSpec { completes, ..across(&[]) });
+    assert_eq!(log.transaction("finish").decision, Some(Decision::Abort(AbortCause::StaleAttempt)));
+}

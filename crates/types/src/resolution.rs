@@ -1,0 +1,57 @@
+//! What a person has done about a job that failed or was lost.
+//!
+//! A job's record never changes, so a retry or a dismissal is a record of its own, under an id that is derived from the
+//! job's. Like any key, that id finishes once. That is what keeps two people from each starting a retry of one job.
+
+use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
+
+use crate::{Index, Key, KeyId};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Resolution {
+    pub job: KeyId,
+    /// Where the job was listed until now. A retry that was cancelled may be retried, and is on no list.
+    pub listing: Option<Listing>,
+    /// Without one, the job is dismissed.
+    pub retry: Option<Retry>,
+}
+
+/// A job's place in the list of failed jobs, or in that of lost ones.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Listing {
+    pub is_lost: bool,
+    pub finished_at: Index,
+}
+
+/// The job that takes another's place.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Retry {
+    pub key: Key,
+    pub chain: Chain,
+    /// The id of the request that made it, if that had one. A copy of that request must not retry it in turn.
+    pub request: SmolStr,
+}
+
+/// What a retry inherits from the jobs before it. To a handler they are all one job.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Chain {
+    pub first_key: Key,
+    /// Handlers build keys from an attempt's number, so numbers carry on from these.
+    pub earlier_attempts: u32,
+}
+
+impl Resolution {
+    pub fn id(&self) -> KeyId {
+        if self.retry.is_some() { Self::retry_id(self.job) } else { Self::dismissal_id(self.job) }
+    }
+
+    pub fn retry_id(job: KeyId) -> KeyId {
+        job.derive("retry")
+    }
+
+    /// It is apart from the retry's, so that a job which was dismissed by mistake can still be retried.
+    pub fn dismissal_id(job: KeyId) -> KeyId {
+        job.derive("dismissal")
+    }
+}
