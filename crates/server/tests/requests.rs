@@ -207,7 +207,8 @@ fn the_limits_on_a_transaction_are_exact() {
     assert_eq!(code(spec(limits::KEY_BYTES, limits::PARTS, room)), None);
     assert_eq!(code(spec(limits::KEY_BYTES + 1, 1, 0)), Some(Code::Invalid));
     assert_eq!(code(spec(1, limits::PARTS + 1, 0)), Some(Code::Invalid));
-    assert_eq!(code(spec(1, 0, 0)), Some(Code::Invalid));
+    assert_eq!(code(spec(1, 0, 0)), None);
+    assert_eq!(code(TransactionSpec::default().key("k")), Some(Code::Invalid));
     assert_eq!(code(spec(1, limits::PARTS, room + 1)), Some(Code::TooLarge));
     assert_eq!(code(spec(1, 1, 0).job(JobSpec::new("q", "").key("k.job-0"))), Some(Code::Invalid));
 }

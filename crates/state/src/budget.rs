@@ -42,6 +42,7 @@ impl State {
             Self::apply_verdicts,
             Self::decide_due_transactions,
             Self::release_ended_workers,
+            Self::release_held_jobs,
             Self::end_holds,
             Self::run_job_timers,
             // Last, so that every dispatch of an entry still stands when the entry's effects are read.

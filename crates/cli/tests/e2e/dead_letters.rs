@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gavel_sdk::{Client, Code, Completion, Job, JobSpec, JobState, JobWait, TransactionSpec, TransactionState};
+use gavel_sdk::{Client, Code, Job, JobSpec, JobState, JobWait, TransactionSpec, TransactionState, proto::Completion};
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 use reqwest::Method;
 use serde_json::json;
@@ -50,7 +50,7 @@ async fn a_chain_of_retries_is_one_job_to_its_handler_and_never_forks() {
     assert_eq!((held.attempt.key.as_str(), held.attempt.number), ("ship", 2));
     held.fail("still broken");
     finished(&client, second).await;
-    assert_eq!(listed(&cluster, "failed").await, [second.clone()]);
+    assert_eq!(listed(&cluster, "failed").await, [second.as_str()]);
 
     // The chain is followed past a retry that failed, and past one that was cancelled.
     let third = admin.retry_job("ship", None).await.unwrap().key;
@@ -93,7 +93,7 @@ async fn a_failed_job_outlasts_its_key_and_is_counted_until_it_is_dismissed() {
     until("a later key expires", has_expired).await;
 
     let counts = async |jobs| http.get("/metrics").await.text.contains(&format!("jobs{{state=\"failed\"}} {jobs}\n"));
-    assert_eq!(listed(&cluster, "failed").await, [key.clone()]);
+    assert_eq!(listed(&cluster, "failed").await, [key.as_str()]);
     until("it is counted", async || counts(1).await).await;
     cluster.cli(&format!("job dismiss {key}")).await.exits(0);
     assert_eq!(

@@ -23,8 +23,8 @@ struct Dispatch {
     token: u64,
 }
 
-/// A transaction's job, given whether the transaction has one and whether it committed.
-pub fn check_enqueued(trail: &mut Trail, enqueued: Option<bool>) {
+/// A transaction's job, given whether the transaction has one, whether it committed, and when it was applied.
+pub fn check_enqueued(trail: &mut Trail, enqueued: Option<bool>, applied_at: Option<Micros>) {
     let Some(committed) = enqueued else {
         return trail.require(trail.events.is_empty(), OnlyCommittedWorkIsDelivered, "its transaction has no job");
     };
@@ -33,6 +33,9 @@ pub fn check_enqueued(trail: &mut Trail, enqueued: Option<bool>) {
     trail.require(is_on_record || !committed || !is_answered, AtomicCommit, "its transaction committed without it");
     trail.require(committed || !is_on_record, AtomicCommit, "it exists, although its transaction did not commit");
     if committed {
+        let is_early = |(at, _)| applied_at.is_some_and(|applied_at| trail.precedes(at, applied_at));
+        let is_early = trail.arrivals().any(is_early);
+        trail.require(!is_early, AtomicCommit, "it was dispatched before every shard had applied its transaction");
         check_attempts(trail, is_on_record);
     }
 }

@@ -155,7 +155,8 @@ fn judge_pile(court: &Court, pieces: Vec<Vec<Event>>) -> Tally {
             job::check(&mut trail, is_on_record);
         } else {
             let enqueues = transaction::check(&mut trail, is_on_record);
-            job::check_enqueued(&mut Trail { op: op.enqueued(), events: enqueued, ..trail }, enqueues);
+            let applied_at = transaction::last_application(&trail);
+            job::check_enqueued(&mut Trail { op: op.enqueued(), events: enqueued, ..trail }, enqueues, applied_at);
         }
     }
     tally

@@ -1,5 +1,7 @@
 //! The promises of two-phase commit.
 
+use std::collections::BTreeMap;
+
 use super::{
     Promise::*,
     trail::{Trail, What},
@@ -40,6 +42,14 @@ pub fn check(trail: &mut Trail, is_on_record: bool) -> Option<bool> {
         decided_at.inspect(|&at| count_undelivered(trail, &plan, at));
     }
     plan.has_job.then_some(committed)
+}
+
+/// When the last of its shards applied the commit, for good.
+pub fn last_application(trail: &Trail) -> Option<Micros> {
+    let applications = trail.acts().filter(|(_, acted)| acted.kept && acted.act == Act::Apply { commit: true });
+    let first_by_shard: BTreeMap<_, _> =
+        Vec::from_iter(applications).iter().rev().map(|(at, it)| (it.by, *at)).collect();
+    first_by_shard.into_values().max()
 }
 
 fn check_deliveries(trail: &mut Trail, plan: &TransactionPlan) {

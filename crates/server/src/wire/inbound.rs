@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use gavel_core::{
-    Completion, JobSpec, Key, KeyId, Keyed, Kind, Milestone, Name, PartSpec, Resolution, Retries, Sequence, SessionId, Token,
-    TransactionSpec, UnixMillis, Vote, derived_job_key,
+    Completion, JobSpec, Key, KeyId, Keyed, Kind, Milestone, Name, PartSpec, Resolution, Retries, Sequence, SessionId,
+    Token, TransactionSpec, UnixMillis, Vote, derived_job_key,
     handler::{Action, Call, Request},
     state::{
         Claim, Ending, Held, Intent, Inventory, OpenShard, OpenWorker, Receipts, SavedClaim, ShardReport, WorkerReport,

@@ -57,7 +57,12 @@ fn jobs_are_lost_if_their_shard_accepts_a_loss_even_if_its_acknowledgement_overt
     log.configure(|settings| settings.steps_per_entry = 1);
     log.acknowledge(b, 1);
     let claim = claim("a", 2, 1, Intent::Replace(a.session));
-    let a = granted(log.run(Command::OpenShard(OpenShard { claim, position: Sequence(0), accept_data_loss: true })));
+    let a = granted(log.run(Command::OpenShard(OpenShard {
+        claim,
+        position: Sequence(0),
+        accept_data_loss: true,
+        receipts: Default::default(),
+    })));
     while !log.transaction("order").applied {
         log.acknowledge(a, 1);
     }

@@ -32,6 +32,17 @@ fn a_failed_job_with_a_timed_key_never_expires() {
 }
 
 #[test]
+fn one_of_format_4_is_kept_if_it_had_not_expired_by_the_upgrade() {
+    let (mut log, _) = failed(&key_made_at(START));
+    log.state.head.failed_jobs_kept_from = START;
+    log.wait(10 * RETENTION);
+    let record = log.disk.values().next().unwrap();
+    let is_forgotten =
+        |expires| log.state.has_forgotten(&Record { expires: Some(UnixMillis(expires)), ..record.clone() });
+    assert_eq!([START.0 - 1, START.0].map(is_forgotten), [true, false]);
+}
+
+#[test]
 fn of_two_retries_of_one_job_only_the_first_is_enqueued() {
     let (mut log, _) = failed("ship");
     let verdicts = log.entry(Vec::new(), &["one", "one", "two"].map(|key| retry(&log, key)));

@@ -25,6 +25,11 @@ fn breaks(promises: &[Promise], doctor: impl FnOnce(&mut Story)) {
     assert_eq!(story.broken(), promises);
 }
 
+/// Moves the start of the committed transaction's job.
+fn start_job_at(story: &mut Story, ms: i64) {
+    story.lines.iter_mut().filter(|line| line.node == worker(0) && line.ms == 20).for_each(|line| line.ms = ms);
+}
+
 fn replicas(indexes: &[u32]) -> Vec<Node> {
     indexes.iter().copied().map(Node::replica).collect()
 }
@@ -69,6 +74,11 @@ fn there_is_one_outcome() {
 }
 
 #[test]
+fn a_job_waits_for_its_transaction_to_be_applied() {
+    breaks(&[AtomicCommit], |s| start_job_at(s, 14));
+}
+
+#[test]
 fn a_commit_is_all_or_nothing() {
     let without = |s: &mut Story, act| {
         let order = s.order;
@@ -100,6 +110,7 @@ fn a_batch_may_be_repeated_only_if_the_crash_lost_it() {
         s.lines.retain(|line| line.record != Record::Saved { shard: 0, position: 2 });
         s.deliver(shard(0), 50, s.order, Step::Decide { commit: true }, Some(COMMIT));
         s.restart_shard(0, 40, position);
+        start_job_at(s, 60);
     };
     breaks(&[], |s| repeat_after_crash(s, 1));
     breaks(&[NoSecondEffect], |s| repeat_after_crash(s, 2));
