@@ -274,7 +274,7 @@ impl State {
             let origin = if is_new { KeyOrigin::New } else { KeyOrigin::Unknown };
             let is_free = known.and_then(|()| self.check_free(job, check.through, origin));
             is_free.and_then(|()| check_form(&job.key)).map_err(|why| match why {
-                NotFree::OnRecord => Verdict::Refused(Refusal::key_reused("job key", &job.key)),
+                NotFree::OnRecord => Verdict::Refused(Refusal::job_key_taken(&job.key)),
                 why => why.into(),
             })?;
         }

@@ -277,10 +277,18 @@ impl Refusal {
         Self::new(Code::Overloaded, format!("{what}; try again shortly, and send less"))
     }
 
-    /// `what` says whose key it is: the request's own, or that of one of its jobs.
-    pub fn key_reused(what: &str, key: &str) -> Self {
+    /// Whatever the earlier job's body, it cannot wait for this transaction, and may have run already.
+    pub fn job_key_taken(key: &str) -> Self {
         let detail = format!(
-            "{what} {key:?} is on record for a different request, so this one was not saved. The first request stands \
+            "a job with the key {key:?} is on record already, so this transaction cannot enqueue it and was not saved. \
+             Leave the job out if that one will do, or give it another key"
+        );
+        Self::new(Code::KeyReused, detail)
+    }
+
+    pub fn key_reused(key: &str) -> Self {
+        let detail = format!(
+            "key {key:?} is on record for a different request, so this one was not saved. The first request stands \
              and may have taken effect; read it before using a new key"
         );
         Self::new(Code::KeyReused, detail)

@@ -151,6 +151,11 @@ async fn a_transaction_may_have_only_jobs_and_an_aborted_one_lists_none() {
     cluster.cli("txn submit by-command --job default=3").await.exits(0);
     assert_eq!(client.transact(TransactionSpec::default()).await.unwrap_err().code(), Code::Invalid);
 
+    let again =
+        json!({"parts": movement_json(&[(0, 1)])["parts"], "jobs": [{"key": "a", "queue": "default", "payload": 1}]});
+    let taken = http.put("/v1/transactions/again", again).await;
+    taken.is_problem(422, "key_reused", &["on record already", "Leave the job out"]);
+
     let refused = client.transact(movement("short", &[(0, -1)]).job(job("never"))).await.unwrap();
     assert_eq!((refused.state(), refused.jobs), (TransactionState::Aborted, vec![]));
 }

@@ -424,7 +424,7 @@ impl Handler {
     ) {
         let Pending { from, call, fingerprint, took_effect, .. } = self.remove_call(ticket);
         let reply = match fingerprint {
-            Some(own) if own != on_record => Reply::Refused(Refusal::key_reused("key", &call.key)),
+            Some(own) if own != on_record => Reply::Refused(Refusal::key_reused(&call.key)),
             _ if !self.links.make_room(from.stream, copied) => Reply::withheld(),
             own => Reply::Status {
                 key: call.key,

@@ -112,12 +112,18 @@ pub(crate) fn retry_key(job: &str, new_key: &str) -> Result<Key> {
 }
 
 pub(crate) fn retry(job: Keyed<JobSpec>, resolution: Resolution) -> Request {
-    call(job.key.clone(), job.id, Action::Retry(Box::new(job), Box::new(resolution)), Milestone::Saved, None)
+    Request::Call(call(
+        job.key.clone(),
+        job.id,
+        Action::Retry(Box::new(job), Box::new(resolution)),
+        Milestone::Saved,
+        None,
+    ))
 }
 
 /// `job` is the key of the job that it is about.
 pub(crate) fn resolve(job: Key, resolution: Resolution) -> Request {
-    call(job, resolution.id(), Action::Resolve(Box::new(resolution)), Milestone::Saved, None)
+    Request::Call(call(job, resolution.id(), Action::Resolve(Box::new(resolution)), Milestone::Saved, None))
 }
 
 pub(super) fn same_cluster(expected: &str, cluster: &str) -> Result<()> {
