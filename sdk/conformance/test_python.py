@@ -72,16 +72,24 @@ def test_a_coroutine_that_blocks_its_loop_keeps_the_lease(serve: Serve, control:
 
 def test_no_exception_or_result_leaves_a_job_running(serve: Serve, control: gavel.Client, name: str) -> None:
     errors = {"StopIteration": StopIteration(), "Cancelled": asyncio.CancelledError(), "?": OSError("\udcff")}
+    errors["must be a time"] = gavel.Snooze(float("nan"))
+    endless: list[object] = []
+    endless.append(endless)
+    results = {"type object": object(), "float": float("nan"), "surrogates": "\udcff", "recursion": endless}
 
     def misbehave(attempt: gavel.Attempt) -> object:
         if attempt.json() in errors:
             raise errors[attempt.json()]
-        return object()
+        return results[attempt.json()]
 
     serve(misbehave)
-    for words in *errors, "neither bytes nor JSON":
+    for words in errors:
         job = control.enqueue(name, words, max_attempts=1, wait="finished")
         assert job.state == "failed" and words in job.error
+    for words in results:
+        job = control.enqueue(name, words, wait="finished")
+        assert (job.state, job.attempts) == ("succeeded", 1)
+        assert job.result.startswith(b"gavel: result dropped") and words.encode() in job.result
 
 
 def test_cancelling_serve_lets_a_handler_clean_up_and_reports_nothing(
@@ -112,12 +120,13 @@ def test_cancelling_serve_lets_a_handler_clean_up_and_reports_nothing(
 def test_a_second_signal_kills_a_worker_that_is_stuck(cluster: Cluster, control: gavel.Client, name: str) -> None:
     source = f"import gavel, time; w = gavel.Worker(); w.handler({name!r})(lambda _: time.sleep({PATIENCE})); w.run()"
     with program(source, cluster) as worker:
-        control.enqueue(name, wait="started")
+        key = control.enqueue(name, max_attempts=1, wait="started").key
         worker.send_signal(signal.SIGINT)
         with pytest.raises(subprocess.TimeoutExpired):
             worker.wait(0.5)
         worker.send_signal(signal.SIGINT)
         assert worker.wait() == -signal.SIGINT
+    until("the job has been handed back", lambda: control.get_job(key).state == "waiting")
 
 
 def test_a_fork_is_fine_before_the_first_call_and_explained_after(cluster: Cluster, name: str) -> None:
@@ -281,11 +290,46 @@ def test_a_handler_that_keeps_the_interpreters_lock_keeps_the_lease(
         assert control.enqueue(name, int(2 * LEASE), at_most_once=True, wait="finished").state == "succeeded"
 
 
-def test_a_worker_that_never_gets_the_lock_back_loses_its_lease(
+def test_a_worker_that_runs_no_python_keeps_its_jobs_and_gets_no_more_until_it_does(
+    cluster: Cluster, control: gavel.Client, name: str, tmp_path: Path
+) -> None:
+    source = f"""
+import ctypes, gavel
+worker = gavel.Worker(name={name!r}, slots=4)
+worker.handler({name!r})(lambda attempt: ctypes.PyDLL(None).system(attempt.payload))
+worker.run()
+"""
+    os.mkfifo(gate := tmp_path / "gate")
+    with running(source, cluster):
+        held = control.enqueue(name, f"read -r _ < {gate}".encode(), at_most_once=True, wait="started").key
+        try:
+            until("it asks for no more", lambda: cluster.slots_of(name) == 0)
+            other = control.enqueue(name, b"true").key
+            time.sleep(2 * LEASE)
+            assert (control.get_job(held).state, control.get_job(other).attempts) == ("running", 0)
+        finally:
+            gate.write_text("\n")
+        assert [control.get_job(key, wait="finished").state for key in (held, other)] == ["succeeded"] * 2
+
+
+def test_the_job_of_a_worker_that_never_gets_the_lock_back_ends_with_its_timeout(
     cluster: Cluster, control: gavel.Client, name: str
 ) -> None:
-    with running(worker_that_holds_the_lock(name, "gavel.worker._session_process.HUNG_AFTER = 2"), cluster):
-        assert control.enqueue(name, 600, at_most_once=True, wait="finished").state == "lost"
+    with running(worker_that_holds_the_lock(name), cluster):
+        job = control.enqueue(name, 600, timeout=5, max_attempts=1, wait="finished")
+        assert job.state == "failed" and "time" in job.error
+
+
+def test_a_worker_whose_log_is_not_read_goes_on(cluster: Cluster, control: gavel.Client, name: str) -> None:
+    source = f"""
+import gavel
+worker = gavel.Worker()
+worker.handler({name!r})(lambda attempt: attempt.json() or {{}}["more than a pipe holds" * 9999])
+worker.run()
+"""
+    with running(source, cluster):
+        assert control.enqueue(name, 0, max_attempts=1, wait="finished").state == "failed"
+        assert control.enqueue(name, 1, wait="finished").state == "succeeded"
 
 
 def test_a_killed_worker_loses_its_lease_though_its_forked_child_lives(

@@ -32,7 +32,8 @@ def test_each_way_for_a_handler_to_end(sdk: Sdk, control: gavel.Client, name: st
     for padding in "", "x", "xx":
         assert "€€" in run(control, name, {"do": "give_up", "text": padding + "€" * 2000}).error
     huge = run(control, name, {"text": "x" * 70_000})
-    assert (huge.state, huge.attempts) == ("failed", 1) and "65536" in huge.error
+    assert (huge.state, huge.attempts) == ("succeeded", 1)
+    assert huge.result == b"gavel: result dropped: it has 70002 bytes, and the limit is 65536"
 
     tokens = worker.said("token")
     assert tokens == sorted(set(tokens)) and worker.said("attempt")[:3] == [1, 1, 2]

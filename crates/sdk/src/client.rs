@@ -104,7 +104,12 @@ impl Client {
             let transaction = Some(transaction.clone());
             request::Body::SubmitTransaction(SubmitTransactionRequest { transaction, wait: wait.into(), wait_ms })
         };
-        self.call(KeyInUse::new(&transaction.key, is_key_new), Access::Write, request, as_transaction).await
+        let answer =
+            self.call(KeyInUse::new(&transaction.key, is_key_new), Access::Write, request, as_transaction).await;
+        if transaction.completes.is_some() {
+            crate::worker::note_completion(answer.as_ref().map_err(Error::code));
+        }
+        answer
     }
 
     /// Reads a transaction. The answer reflects everything acknowledged before the call.

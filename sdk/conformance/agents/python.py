@@ -74,16 +74,21 @@ def begin(attempt: gavel.Attempt) -> Path:
     return Path(attempt.json().get("gate", "/"))
 
 
-def end(order: Json) -> object:
+def end(attempt: gavel.Attempt) -> object:
+    order = attempt.json()
     match order.get("do"):
         case "fail":
             raise ValueError(order["text"])
         case "give_up":
             raise gavel.PermanentFailure(order["text"])
+        case "snooze" if attempt.number <= 3:
+            raise gavel.Snooze(order["delay_ms"] / 1000)
         case "crash":
             sys.exit(order["text"])
         case "finish":
-            return gavel.Finish(*parts(order), result=order["text"])
+            return gavel.Finish(
+                *parts(order), jobs=[gavel.JobSpec(**job) for job in order.get("jobs", [])], result=order["text"]
+            )
     return order["text"]
 
 
@@ -94,7 +99,7 @@ def blocking_handler(attempt: gavel.Attempt) -> object:
         if attempt.cancelled.is_set() and "stubborn" not in attempt.json():
             say(stopped=attempt.key)
             return None
-    return end(attempt.json())
+    return end(attempt)
 
 
 async def asyncio_handler(attempt: gavel.Attempt) -> object:
@@ -106,7 +111,7 @@ async def asyncio_handler(attempt: gavel.Attempt) -> object:
             if "stubborn" not in attempt.json():
                 say(stopped=attempt.key)
                 raise
-    return end(attempt.json())
+    return end(attempt)
 
 
 async def serve(worker: gavel.Worker) -> None:
@@ -115,7 +120,8 @@ async def serve(worker: gavel.Worker) -> None:
 
 
 def work(style: str, name: str, queue: str) -> None:
-    worker = gavel.Worker(name=name, slots=16, **OPTIONS)
+    grace = int(os.environ["GRACE_MS"]) / 1000 if "GRACE_MS" in os.environ else None
+    worker = gavel.Worker(name=name, slots=16, grace=grace, **OPTIONS)
     try:
         if style == "asyncio":
             worker.handler(queue)(asyncio_handler)

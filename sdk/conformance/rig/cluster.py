@@ -64,6 +64,10 @@ class Cluster:
         """Those that hold a lease."""
         return [worker["name"] for worker in _get(f"http://{self.leader()}/v1/workers")["workers"]]
 
+    def slots_of(self, worker: str) -> int:
+        workers = _get(f"http://{self.leader()}/v1/workers")["workers"]
+        return int(next(each["slots"] for each in workers if each["name"] == worker))
+
     def until_leases_are_short(self) -> None:
         time.sleep(max(0, self._whole_at + _STRETCHED_FOR - time.monotonic()))
 
@@ -91,9 +95,9 @@ class Cluster:
             replica["pid"] = self.start(replica["argv"]).pid
             self._until_whole()
 
-    def command(self, *arguments: str) -> Any:
-        """Runs `gavel cluster`, and returns its JSON."""
-        argv = [str(self._program), "cluster", *arguments, "--json"]
+    def command(self, *arguments: str, of: str = "cluster") -> Any:
+        """Runs `gavel cluster`, or another group's command, and returns its JSON."""
+        argv = [str(self._program), of, *arguments, "--json"]
         env = os.environ | {"GAVEL_ENDPOINTS": ",".join(self.endpoints)}
         return json.loads(subprocess.run(argv, env=env, stdout=subprocess.PIPE, check=True).stdout)
 

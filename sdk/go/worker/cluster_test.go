@@ -43,12 +43,16 @@ func TestNoPayloadOrHandlerLeavesAJobRunning(t *testing.T) {
 	})
 	defer stop()
 	for payload, want := range map[any]string{
-		7: "not what the handler takes", "exit": "ended its goroutine", "binary": "not ? text", "channel": "cannot be sent",
+		7: "not what the handler takes", "exit": "ended its goroutine", "binary": "not ? text",
 	} {
 		job, err := client.SubmitJob(t.Context(), gavel.JobSpec{Queue: queue, Payload: payload, MaxAttempts: 1}, gavel.JobFinished)
 		if err != nil || job.State != gavel.Failed || !strings.Contains(job.Error, want) {
 			t.Errorf("%v: got %+v, %v; want a failure with %q", payload, job, err, want)
 		}
+	}
+	job, err := client.SubmitJob(t.Context(), gavel.JobSpec{Queue: queue, Payload: "channel"}, gavel.JobFinished)
+	if err != nil || job.State != gavel.Succeeded || !strings.HasPrefix(string(job.Result), "gavel: result dropped") {
+		t.Errorf("got %+v, %v; want a success with a note", job, err)
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 	"math/rand/v2"
 	"runtime/debug"
 	"slices"
-	"strings"
 	"time"
 
 	"gavel"
@@ -24,6 +23,8 @@ const (
 	endingsPerReport   = pb.FrameBytes / pb.ResultBytes / 2
 	// How long an idle worker that is shutting down waits for a cluster that does not answer.
 	farewellWait = 2 * time.Second
+	// How long cancelled handlers have to end, before their jobs are handed back all the same.
+	cancelWait = 2 * time.Second
 )
 
 // A shift is a running worker: its session, its handlers, its heartbeat and its orderly end.
@@ -40,9 +41,10 @@ type shift struct {
 	isOpen    bool
 	heartbeat *time.Ticker
 	// The parent of the handlers' contexts.
-	jobs     context.Context
-	running  int
-	finished chan finished
+	jobs       context.Context
+	cancelJobs context.CancelCauseFunc
+	running    int
+	finished   chan finished
 }
 
 type finished struct {
@@ -64,10 +66,9 @@ func newShift(w *Worker, l *link.Link, client func() (*gavel.Client, error)) *sh
 }
 
 func (s *shift) run(ctx context.Context) error {
-	jobs, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	s.jobs = jobs
+	s.jobs, s.cancelJobs = context.WithCancelCause(context.WithoutCancel(ctx))
 	defer func() {
-		cancel()
+		s.cancelJobs(nil)
 		s.link.Close()
 		for range s.running {
 			<-s.finished
@@ -82,28 +83,47 @@ func (s *shift) run(ctx context.Context) error {
 }
 
 func (s *shift) windDown() error {
-	grace := context.Background()
-	if s.Grace > 0 {
-		var cancel context.CancelFunc
-		grace, cancel = context.WithTimeout(grace, s.Grace)
-		defer cancel()
-	}
 	s.slots = 0
 	s.claim()
-	for lastBusy := time.Now(); grace.Err() == nil; {
-		if s.running > 0 || !s.docket.isClear() {
-			lastBusy = time.Now()
-		} else if s.isOpen {
-			break
-		} else if time.Since(lastBusy) > farewellWait {
-			return nil
-		}
-		if err := s.step(grace); err != nil {
-			return err
+	if isOver, err := s.drain(s.Grace); isOver {
+		return err
+	}
+	s.cancelJobs(errStopping)
+	if isOver, err := s.drain(cancelWait); isOver {
+		return err
+	}
+	for _, t := range s.docket.held {
+		if t.ending == nil {
+			t.ending = ending(t.Number, nil, marked{errStopping, handedBack})
+			s.report(t.ending)
 		}
 	}
 	s.sayGoodbye()
 	return nil
+}
+
+// drain waits until every job has been reported, and closes the session, unless the limit comes first. Zero is no limit.
+func (s *shift) drain(limit time.Duration) (isOver bool, err error) {
+	ctx := context.Background()
+	if limit > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, limit)
+		defer cancel()
+	}
+	for lastBusy := time.Now(); ctx.Err() == nil; {
+		if s.running > 0 || !s.docket.isClear() {
+			lastBusy = time.Now()
+		} else if s.isOpen {
+			s.sayGoodbye()
+			return true, nil
+		} else if time.Since(lastBusy) > farewellWait {
+			return true, nil
+		}
+		if err := s.step(ctx); err != nil {
+			return true, err
+		}
+	}
+	return false, nil
 }
 
 // sayGoodbye closes the session. If the message is lost, the lease does that instead.
@@ -191,6 +211,11 @@ func (s *shift) send(report *pb.WorkerReport) {
 }
 
 func (s *shift) start(t *task) {
+	if s.jobs.Err() != nil {
+		t.ending = ending(t.Number, nil, marked{errStopping, notStarted})
+		s.report(t.ending)
+		return
+	}
 	ctx, cancel := context.WithCancel(s.jobs)
 	t.stop = cancel
 	s.running++
@@ -205,29 +230,19 @@ func (s *shift) start(t *task) {
 			if panicked := recover(); panicked != nil {
 				err = fmt.Errorf("panic: %v\n%s", panicked, debug.Stack())
 			}
-			if err != nil && ctx.Err() == nil {
-				s.log.Warn("gavel: an attempt failed", "job", t.JobKey, "attempt", t.Attempt, "error", err)
+			if context.Cause(ctx) == errStopping {
+				// Whatever it returns, it may have left its work half done.
+				err = marked{errStopping, handedBack}
 			}
+			_, isSnoozed := errors.AsType[snooze](err)
+			hasFailed := err != nil && !isSnoozed && ctx.Err() == nil
 			cancel()
 			s.finished <- finished{t, ending(t.Number, result, err)}
+			// Last, since it waits if nobody reads the log.
+			if hasFailed {
+				s.log.Warn("gavel: an attempt failed", "job", t.JobKey, "attempt", t.Attempt, "error", err)
+			}
 		}()
 		result, err = s.handlers[t.Queue](ctx, attempt, t.Payload)
 	}()
-}
-
-func ending(dispatch uint64, result []byte, err error) *pb.WorkerReport_Ending {
-	if len(result) > pb.ResultBytes {
-		const format = "the job ran, but its result has %d bytes and the limit is %d; return less"
-		err = Permanent(fmt.Errorf(format, len(result), pb.ResultBytes))
-	}
-	ending := &pb.WorkerReport_Ending{Dispatch: dispatch, Outcome: &pb.WorkerReport_Ending_Result{Result: result}}
-	if err != nil {
-		text := fmt.Sprint(err)
-		text = strings.ToValidUTF8(text[:min(len(text), pb.DetailBytes)], "?")
-		ending.Outcome = &pb.WorkerReport_Ending_Error{Error: text}
-		if _, ok := errors.AsType[permanent](err); ok {
-			ending.Outcome = &pb.WorkerReport_Ending_PermanentError{PermanentError: text}
-		}
-	}
-	return ending
 }

@@ -22,7 +22,8 @@ type Worker struct {
 	Name string
 	// Slots is how many jobs to run at once. The default is 1.
 	Slots uint32
-	// Grace is how long a shutdown may wait for jobs before it cancels them. The default is no limit.
+	// Grace is how long a shutdown may wait for jobs before it cancels them, and hands them back at no cost to their
+	// attempts. The default is no limit.
 	Grace time.Duration
 
 	handlers map[string]handler
@@ -34,6 +35,7 @@ type handler func(context.Context, *Attempt, []byte) ([]byte, error)
 // unless their type is []byte.
 //
 // An error or a panic fails the attempt, and the job is tried again unless the error is [Permanent].
+// See also [Snooze]. If a result is too large or cannot be encoded, the job succeeds with a note in its place.
 // The context is cancelled if the job is cancelled, times out, or goes to another worker because the lease was lost.
 func Handle[Payload, Result any](w *Worker, queue string, handle func(context.Context, *Attempt, Payload) (Result, error)) {
 	if w.handlers[queue] != nil {
@@ -51,10 +53,7 @@ func Handle[Payload, Result any](w *Worker, queue string, handle func(context.Co
 		if err != nil {
 			return nil, err
 		}
-		if data, err = payload.Encode(result); err != nil {
-			return nil, Permanent(fmt.Errorf("the job ran, but its result cannot be sent: %w", err))
-		}
-		return data, nil
+		return encodeResult(result), nil
 	}
 }
 
@@ -83,7 +82,7 @@ func (w *Worker) Run(ctx context.Context) error {
 
 // An Attempt is one try at a job.
 type Attempt struct {
-	// Key is the job's idempotency key, the same for every attempt.
+	// Key is the job's idempotency key, the same for every attempt, and for a person's retry of the job.
 	Key   string
 	Queue string
 	// Number is 1 for the first attempt.
@@ -102,29 +101,27 @@ type Attempt struct {
 // attempt is the current one. So its parts take effect once, however many attempts the job has.
 //
 // It returns nil only if the transaction committed, and what the handler returns is then ignored. Otherwise return the
-// error. Leave the transaction's key empty: each attempt needs its own. Its Traceparent defaults to the attempt's.
+// error, which is [Permanent] if the transaction can never work.
+// Leave the transaction's key empty: each attempt needs its own. Its Traceparent defaults to the attempt's.
 func (a *Attempt) Finish(ctx context.Context, result any, spec gavel.TransactionSpec) error {
 	client, err := a.client()
 	if err != nil {
 		return err
 	}
-	spec.Completes = &gavel.Completion{JobKey: a.Key, Token: a.Token, Result: result}
+	spec.Completes = &gavel.Completion{JobKey: a.Key, Token: a.Token, Result: encodeResult(result)}
 	spec.Traceparent = cmp.Or(spec.Traceparent, a.Traceparent)
 	outcome, err := client.Transact(ctx, spec)
-	if err == nil && outcome.State != gavel.Committed {
-		err = fmt.Errorf("transaction %s has not committed: %s", outcome.Key, outcome.Reason())
+	switch {
+	case errors.Is(err, gavel.Invalid), errors.Is(err, gavel.TooLarge), errors.Is(err, gavel.KeyReused):
+		return Permanent(err)
+	case errors.Is(err, gavel.OutcomeUnknown):
+		return marked{err, unknown}
+	case err != nil || outcome.State == gavel.Committed:
+		return err
+	}
+	err = fmt.Errorf("transaction %s has not committed: %s", outcome.Key, outcome.Reason())
+	if outcome.State == gavel.Pending {
+		return marked{err, unknown}
 	}
 	return err
 }
-
-// Permanent marks an error as one that fails the job, however many attempts it has left. Permanent(nil) is nil.
-func Permanent(err error) error {
-	if err == nil {
-		return nil
-	}
-	return permanent{err}
-}
-
-type permanent struct{ error }
-
-func (p permanent) Unwrap() error { return p.error }

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use gavel_sdk::{
-    JobSpec, Problem, Transaction, TransactionSpec, TransactionState, TransactionWait,
+    Code, JobSpec, Problem, Transaction, TransactionSpec, TransactionState, TransactionWait,
     proto::{Completion, ListTransactionsRequest, OpenTransaction, PartStatus, limits::STUCK_AFTER_MS},
+    worker::{fit_result, is_hopeless},
 };
 
 use super::{
@@ -13,7 +14,8 @@ use super::{
 };
 use crate::{
     exit::Exit,
-    output::{cell, moment, span, table, titled},
+    nodes::program::GIVE_UP,
+    output::{self, cell, moment, span, table, titled},
     process,
 };
 
@@ -136,12 +138,26 @@ impl From<Wait> for TransactionWait {
 impl Command {
     pub async fn run(self) -> anyhow::Result<Exit> {
         match self {
-            Self::Submit { draft, wait, common } => common.conclude(submit(draft, wait, &common).await),
+            Self::Submit { draft, wait, common } => {
+                let completes_a_job = draft.completes.is_some();
+                let outcome = submit(draft, wait, &common).await;
+                let must_give_up = completes_a_job && outcome.as_ref().err().and_then(code_of).is_some_and(is_hopeless);
+                let exit = common.conclude(outcome);
+                if must_give_up {
+                    // For the `gavel worker` that runs this, which would otherwise repeat the work in vain.
+                    output::warn(GIVE_UP);
+                }
+                exit
+            }
             Self::List { filter, common } => common.conclude(list(filter, &common).await),
             Self::History { key, common } => common.conclude(history::of_transaction(&key, &common).await),
             Self::Get { key, wait, common } => common.conclude(get(&key, wait, &common).await),
         }
     }
+}
+
+fn code_of(error: &anyhow::Error) -> Option<Code> {
+    error.downcast_ref().map(gavel_sdk::Error::code).or(error.downcast_ref().map(Problem::code))
 }
 
 async fn submit(draft: Draft, wait: Wait, common: &Common) -> anyhow::Result<Exit> {
@@ -190,7 +206,7 @@ impl Draft {
         }
         if let Some((job_key, token)) = self.completes.zip(self.token) {
             let result = self.result.map(|result| self.encoding.read(&result)).transpose()?.unwrap_or_default();
-            spec = spec.completes(Completion { job_key, token, result });
+            spec = spec.completes(Completion { job_key, token, result: fit_result(result) });
         }
         Ok(spec)
     }

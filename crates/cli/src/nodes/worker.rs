@@ -1,22 +1,30 @@
 //! `gavel worker`: takes jobs, and hands each to a program.
 
-use std::{ffi::OsString, sync::Arc};
+use std::{ffi::OsString, sync::Arc, time::Duration};
 
-use anyhow::bail;
+use anyhow::{bail, ensure};
 use gavel_sdk::{
     proto::limits,
     worker::{Attempt, Worker},
 };
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
 
-use super::program::Program;
+use super::program::{Phase, Program};
 use crate::{endpoints::Endpoints, process::StopSignals};
 
 const HELP: &str = "\
 COMMAND gets the payload on standard input, and GAVEL_JOB_KEY, GAVEL_QUEUE, GAVEL_ATTEMPT, GAVEL_FENCING_TOKEN and \
 GAVEL_EPOCH in its environment, with TRACEPARENT if the job has one. What it prints is the job's result. \
-Any exit code but 0 fails the attempt.
+Any exit code but 0 fails the attempt, unless the last line of its standard error is `gavel: snooze 30s`, which runs it \
+again that much later and costs no attempt, or `gavel: give up`, which fails the job.
 
-The first SIGTERM or Ctrl-C lets running jobs finish. A second kills them.";
+The first SIGTERM or Ctrl-C lets running jobs finish. A second kills them, and hands them back at no cost.";
+
+/// How long a worker that has been told not to wait still does, for its programs to die and the cluster to hear of it.
+const HAND_BACK_WITHIN: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 #[command(after_help = HELP)]
@@ -35,6 +43,10 @@ pub struct Args {
     #[arg(long)]
     name: Option<String>,
 
+    /// How long the running jobs may take after the first signal, before they are handed back [default: no limit]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    grace: Option<Duration>,
+
     /// Run no program: each job's result is its payload
     #[arg(long, conflicts_with = "command")]
     echo: bool,
@@ -48,7 +60,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let (mut first_signal, mut both_signals) = (StopSignals::catch()?, StopSignals::catch()?);
+    let mut signals = StopSignals::catch()?;
     let program = match args.command.split_first() {
         Some((name, arguments)) => Some(Arc::new(Program::find(name, arguments, args.slots, &args.endpoints)?)),
         None => None,
@@ -60,25 +72,30 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     }
     tracing::info!(slots = args.slots, "serving {}", args.queues.join(", "));
 
+    let phase = watch::Sender::new(Phase::Serving);
     let handler = |attempt: Attempt| {
-        let (program, connection) = (program.clone(), connection.clone());
+        let (program, connection, phase) = (program.clone(), connection.clone(), phase.subscribe());
         async move {
             match program {
-                Some(program) => program.run(attempt, &connection.endpoints()).await,
+                Some(program) => program.run(attempt, &connection.endpoints(), phase).await,
                 None => Ok(attempt.payload),
             }
         }
     };
-    let wind_down = async {
-        first_signal.next().await;
-        tracing::info!("finishing the running jobs; signal again to kill them");
-    };
-    let stop_now = async {
-        both_signals.next().await;
-        both_signals.next().await;
+    let shutdown = async { _ = phase.subscribe().wait_for(|&phase| phase != Phase::Serving).await };
+    let mut is_forced = false;
+    let stop = async {
+        signals.next().await;
+        phase.send_replace(Phase::Draining);
+        tracing::info!("finishing the running jobs; signal again to kill them and hand them back");
+        is_forced = timeout(args.grace.unwrap_or(Duration::MAX), signals.next()).await.is_ok();
+        phase.send_replace(Phase::HandingBack);
+        sleep(HAND_BACK_WITHIN).await;
     };
     tokio::select! {
-        stopped = worker.run_until(wind_down, handler) => Ok(stopped?),
-        () = stop_now => bail!("stopped without waiting; the running jobs move on when the lease runs out"),
+        stopped = worker.run_until(shutdown, handler) => stopped?,
+        () = stop => bail!("stopped before the cluster had taken the running jobs back; they move on when the lease runs out"),
     }
+    ensure!(!is_forced, "stopped without waiting; the running jobs were handed back");
+    Ok(())
 }

@@ -12,6 +12,7 @@ mod dead_letters;
 mod dev;
 mod disaster;
 mod disks;
+mod endings;
 mod failover;
 mod gateways;
 mod grpc;

@@ -17,7 +17,7 @@ const NO_WORKERS: &str = "--replicas 1 --shards 0 --workers 0";
 /// Starts a grandchild, records its id, and waits.
 const LINGERS: &str = "sleep 600 & echo $! > grandchild-$GAVEL_ATTEMPT; wait";
 
-fn worker(cluster: &Cluster, script: &str) -> Process {
+pub fn worker(cluster: &Cluster, script: &str) -> Process {
     let mut command = cluster.command(["worker", "--queue", "default", "--queue", "other", "--", "sh", "-c", script]);
     command.current_dir(cluster.site.path("")).env("GAVEL", env!("CARGO_BIN_EXE_gavel"));
     Process::start(command, cluster.site.path("worker.log"))
@@ -27,7 +27,7 @@ async fn run_once(cluster: &Cluster, spec: JobSpec) -> Job {
     cluster.client().submit_job(spec.retries(1, Duration::from_millis(1)), JobWait::Finished).await.unwrap()
 }
 
-async fn grandchild(cluster: &Cluster, attempt: u32) -> i32 {
+pub async fn grandchild(cluster: &Cluster, attempt: u32) -> i32 {
     let path = cluster.site.path(&format!("grandchild-{attempt}"));
     until_some("the program has started", async || fs::read_to_string(&path).ok()?.trim().parse().ok()).await
 }
@@ -51,7 +51,9 @@ async fn failures_carry_the_end_of_stderr_and_all_output_is_bounded() {
     assert_eq!(noisy.state(), JobState::Failed);
     assert!(noisy.error.starts_with("exit status: 3") && noisy.error.ends_with("the last words"), "{}", noisy.error);
     assert_mentions(&shell("kill -s KILL $$").await.error, &["SIGKILL"]);
-    assert_mentions(&shell("cat").await.error, &["printed over 65536 bytes"]);
+    let long = shell("cat").await;
+    assert_eq!(long.state(), JobState::Succeeded);
+    assert_eq!(long.result, "gavel: result dropped: the program printed over 65536 bytes");
     assert_eq!(shell("head -c 65536").await.result.len(), 65536);
 
     let left_behind = shell("sleep 600 & printf $!").await.result;
@@ -262,11 +264,16 @@ async fn a_process_outside_the_group_ends_with_a_worker_and_a_supervisor_that_ar
     assert!(is_running(bystander));
 }
 
+/// Nothing can end every process, so this is the limit that docs/guarantees.md states.
 #[tokio::test]
-#[should_panic(expected = "it has outlived its attempt")]
-async fn known_issue_a_process_with_no_group_or_mark_outlives_a_worker_and_a_supervisor() {
-    let cluster = Cluster::start(NO_WORKERS).await;
-    let doomed = worker(&cluster, &ESCAPES.replace("setsid", "env -i prlimit --locks=100 setsid"));
+async fn a_process_that_outlives_its_attempt_cannot_complete_the_job_or_change_a_shard() {
+    let cluster = Cluster::start("--replicas 1 --shards 1 --workers 0").await;
+    let late = r#"echo $$ > grandchild-1; for _ in $(seq 1200); do [ -e go ] || sleep 0.05; done
+        "$GAVEL" txn submit --part "shard-0={\"item\": \"sku\", \"add\": 1}" \
+            --completes "$GAVEL_JOB_KEY" --token "$GAVEL_FENCING_TOKEN"; echo $? > grandchild-2"#;
+    let unmarked = "env -u GAVEL_SUPERVISOR prlimit --locks=100 setsid";
+    let doomed =
+        worker(&cluster, &format!("echo $PPID > grandchild-0; {unmarked} sh -c '{late}' >late.log 2>&1 & wait"));
     cluster.client().enqueue(job("j")).await.unwrap();
     let (escaped, supervisor) = (grandchild(&cluster, 1).await, Pid::from_raw(grandchild(&cluster, 0).await));
     kill(supervisor, SIGSTOP).unwrap();
@@ -275,10 +282,13 @@ async fn known_issue_a_process_with_no_group_or_mark_outlives_a_worker_and_a_sup
     kill(supervisor, SIGKILL).unwrap();
     doomed.signal(SIGKILL);
 
-    let _heir = worker(&cluster, "sleep 1");
-    cluster.cli("job get j --wait finished").await.exits(0);
-    let has_outlived = is_running(escaped) && kill(Pid::from_raw(escaped), SIGKILL).is_ok();
-    assert!(!has_outlived, "it has outlived its attempt");
+    let _heir = worker(&cluster, "echo $$ > grandchild-3; until [ -e grandchild-2 ]; do sleep 0.05; done; echo heir");
+    grandchild(&cluster, 3).await;
+    assert!(is_running(escaped));
+    fs::write(cluster.site.path("go"), "").unwrap();
+    assert_eq!(grandchild(&cluster, 2).await, 3, "the late transaction must abort");
+    assert_eq!(cluster.client().wait_for_job("j", JobWait::Finished).await.unwrap().result, "heir\n");
+    assert_eq!(cluster.stock(0).await, (0, 0));
 }
 
 /// A broken library ends it in the loader, as a machine with no file to spare does.

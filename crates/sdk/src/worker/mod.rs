@@ -20,15 +20,18 @@
 
 mod desk;
 mod docket;
+mod ending;
 mod shift;
 
-use std::{error::Error, future};
+use std::{future, time::Duration};
 
 use bytes::Bytes;
 use gavel_proto::Completion;
 
 pub use desk::Desk;
 pub use docket::Orders;
+pub(crate) use ending::note_completion;
+pub use ending::{Failure, dropped_result, fit_result, is_hopeless};
 
 use crate::{
     Connection,
@@ -39,7 +42,7 @@ use crate::{
 /// One try at a job.
 #[derive(Clone, Debug)]
 pub struct Attempt {
-    /// The job's idempotency key, the same for every attempt.
+    /// The job's idempotency key, the same for every attempt, and for a person's retry of the job.
     pub key: String,
     pub queue: String,
     pub payload: Bytes,
@@ -56,29 +59,10 @@ pub struct Attempt {
 impl Attempt {
     /// For [`TransactionSpec::completes`](crate::TransactionSpec::completes): the job then succeeds with `result` if
     /// and only if the transaction commits, which it cannot do unless this attempt is still the current one.
-    /// If it commits, whatever the handler returns is ignored. If it does not, return an error.
+    /// If it commits, whatever the handler returns is ignored. If it does not, return an error. That error
+    /// fails the job at once if the transaction was refused as one that can never work.
     pub fn completion(&self, result: impl Into<Bytes>) -> Completion {
-        Completion { job_key: self.key.clone(), token: self.token, result: result.into() }
-    }
-}
-
-/// Why an attempt failed. Any error converts into one that allows a retry.
-#[derive(Clone, Debug)]
-pub struct Failure {
-    message: String,
-    permanent: bool,
-}
-
-impl Failure {
-    /// Fails the job, however many attempts it has left.
-    pub fn permanent(message: impl Into<String>) -> Self {
-        Self { message: message.into(), permanent: true }
-    }
-}
-
-impl<E: Into<Box<dyn Error>>> From<E> for Failure {
-    fn from(error: E) -> Self {
-        Self { message: error.into().to_string(), permanent: false }
+        Completion { job_key: self.key.clone(), token: self.token, result: fit_result(result.into()) }
     }
 }
 
@@ -88,6 +72,7 @@ pub struct Worker {
     name: String,
     queues: Vec<String>,
     slots: u32,
+    grace: Duration,
 }
 
 impl Worker {
@@ -98,6 +83,7 @@ impl Worker {
             name: format!("worker-{:016x}", unique_number()),
             queues: queues.into_iter().map(Into::into).collect(),
             slots: 1,
+            grace: Duration::MAX,
         }
     }
 
@@ -109,6 +95,11 @@ impl Worker {
     /// How many jobs to run at once.
     pub fn slots(self, slots: u32) -> Self {
         Self { slots, ..self }
+    }
+
+    /// How long a shutdown waits for jobs. It then drops their handlers, and hands them back. The default is no limit.
+    pub fn grace(self, grace: Duration) -> Self {
+        Self { grace, ..self }
     }
 
     /// The id that this worker's replies carry, as a [`Tap`](crate::Tap) sees them.

@@ -7,13 +7,16 @@ use std::{
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use gavel_proto::{WorkerReport, limits, reply, request, worker_report::ending::Outcome};
+use gavel_proto::{WorkerReport, reply, request, worker_report::ending::Outcome};
 use tokio::{
     task::{self, AbortHandle, JoinError, JoinSet},
     time::{Instant, Sleep, sleep_until, timeout},
 };
 
-use super::{Attempt, Desk, Failure, Orders, Worker};
+use super::{
+    Attempt, Desk, Failure, Orders, Worker,
+    ending::{conclude, outcome},
+};
 use crate::{
     connection::Line,
     participant::{Event, Stopped, unique_number},
@@ -21,14 +24,18 @@ use crate::{
 
 /// How long an idle worker that is shutting down waits for a cluster that does not answer.
 const FAREWELL_WAIT: Duration = Duration::from_secs(2);
+const STOPPING: &str = "the worker was stopping";
 
-type Finished = Result<(task::Id, Result<Bytes, Failure>), JoinError>;
+type Finished = Result<(task::Id, Outcome), JoinError>;
 
 pub(super) struct Shift<H> {
     line: Line,
     desk: Desk,
     handler: H,
-    tasks: JoinSet<Result<Bytes, Failure>>,
+    grace: Duration,
+    /// The grace is over, and no handler may run.
+    is_handing_back: bool,
+    tasks: JoinSet<Outcome>,
     dispatch_of: HashMap<task::Id, u64>,
     task_of: HashMap<u64, AbortHandle>,
     last_report: Instant,
@@ -41,11 +48,13 @@ where
     H: Fn(Attempt) -> F,
     F: Future<Output = Result<Bytes, Failure>> + Send + 'static,
 {
-    pub(super) fn new(Worker { line, name, queues, slots }: Worker, handler: H) -> Self {
+    pub(super) fn new(Worker { line, name, queues, slots, grace }: Worker, handler: H) -> Self {
         Self {
             line,
             desk: Desk::new(&name, unique_number(), queues, slots),
             handler,
+            grace,
+            is_handing_back: false,
             tasks: JoinSet::new(),
             dispatch_of: HashMap::default(),
             task_of: HashMap::default(),
@@ -63,6 +72,16 @@ where
             }
         }
         self.line.send(self.desk.wind_down());
+        if let Ok(drained) = timeout(self.grace, self.drain()).await {
+            return drained;
+        }
+        self.is_handing_back = true;
+        self.tasks.abort_all();
+        timeout(FAREWELL_WAIT, self.drain()).await.unwrap_or(Ok(()))
+    }
+
+    /// Waits until every job has been reported, and closes the session.
+    async fn drain(&mut self) -> Result<(), Stopped> {
         let mut last_busy = Instant::now();
         loop {
             if !(self.desk.is_clear() && self.tasks.is_empty()) {
@@ -104,7 +123,12 @@ where
             task.abort();
         }
         for dispatch in start {
-            let task = self.tasks.spawn((self.handler)(Attempt {
+            if self.is_handing_back {
+                let ended = (dispatch.number, outcome(Failure::not_started(STOPPING)));
+                self.desk.report([ended]).into_iter().for_each(|message| self.line.send(message));
+                continue;
+            }
+            let task = self.tasks.spawn(conclude((self.handler)(Attempt {
                 key: dispatch.job_key,
                 queue: dispatch.queue,
                 payload: dispatch.payload,
@@ -112,7 +136,7 @@ where
                 token: dispatch.token,
                 epoch,
                 traceparent: dispatch.traceparent,
-            }));
+            })));
             self.dispatch_of.insert(task.id(), dispatch.number);
             // A handler that settled its job by a transaction can outlive its session, whose numbers are then reused.
             if let Some(survivor) = self.task_of.insert(dispatch.number, task) {
@@ -126,27 +150,14 @@ where
     fn report(&mut self, first: Option<Finished>) {
         let finished = first.into_iter().chain(std::iter::from_fn(|| self.tasks.try_join_next_with_id()));
         let ended = finished.filter_map(|finished| {
-            let (task, result) = finished.unwrap_or_else(|error| (error.id(), Err(error.into())));
+            let (task, outcome) = finished.unwrap_or_else(|error| {
+                (error.id(), outcome(if error.is_cancelled() { Failure::handed_back(STOPPING) } else { error.into() }))
+            });
             let dispatch = self.dispatch_of.remove(&task)?;
             self.task_of.remove(&dispatch);
-            Some((dispatch, outcome(result)))
+            Some((dispatch, outcome))
         });
         self.desk.report(ended).into_iter().for_each(|message| self.line.send(message));
         self.last_report = Instant::now();
-    }
-}
-
-fn outcome(result: Result<Bytes, Failure>) -> Outcome {
-    match result {
-        Ok(result) if result.len() <= limits::RESULT_BYTES => Outcome::Result(result),
-        Ok(result) => Outcome::PermanentError(format!(
-            "the job ran, but its result has {} bytes and the limit is {}; return less",
-            result.len(),
-            limits::RESULT_BYTES
-        )),
-        Err(Failure { mut message, permanent }) => {
-            message.truncate(message.floor_char_boundary(limits::DETAIL_BYTES));
-            if permanent { Outcome::PermanentError(message) } else { Outcome::Error(message) }
-        }
     }
 }

@@ -45,6 +45,9 @@ func main() {
 		answerCalls()
 	case "worker":
 		w := &worker.Worker{Options: options(), Name: args[1], Slots: 16}
+		if millis := os.Getenv("GRACE_MS"); millis != "" {
+			w.Grace = must(time.ParseDuration(millis + "ms"))
+		}
 		worker.Handle(w, args[2], work)
 		err = w.Run(ctx)
 	case "shard":
@@ -210,6 +213,10 @@ func work(ctx context.Context, attempt *worker.Attempt, o order) (string, error)
 		return "", errors.New(o.Text)
 	case "give_up":
 		return "", worker.Permanent(errors.New(o.Text))
+	case "snooze":
+		if attempt.Number <= 3 {
+			return "", worker.Snooze(o.Delay.duration())
+		}
 	case "crash":
 		panic(o.Text)
 	case "finish":

@@ -23,7 +23,7 @@ from .errors import (
     Unavailable,
 )
 from .model import Completion, Job, JobSpec, Part, Transaction, Vote, new_key
-from .worker import Attempt, Finish, PermanentFailure, Worker
+from .worker import Attempt, Finish, PermanentFailure, Snooze, Worker
 
 __all__ = [
     "AsyncClient",
@@ -45,6 +45,7 @@ __all__ = [
     "PermanentFailure",
     "Refused",
     "Replaced",
+    "Snooze",
     "Transaction",
     "Unavailable",
     "Vote",

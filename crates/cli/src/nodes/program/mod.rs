@@ -17,7 +17,6 @@ use std::{
     process::{Output, Stdio},
     sync::mpsc,
     thread,
-    time::Duration,
 };
 
 use anyhow::{anyhow, ensure};
@@ -30,8 +29,7 @@ use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     process::{Child, Command},
     runtime::Handle,
-    sync::oneshot,
-    time::sleep,
+    sync::{oneshot, watch},
 };
 
 use crate::{
@@ -39,12 +37,26 @@ use crate::{
     process::{PARENT_VARIABLE, TRACE_VARIABLE},
 };
 use orphans::Orphans;
-use supervisor::{Ending, is_shortage};
+use supervisor::Ending;
 
 /// Two pipes, and the handles of its supervisor and of a cancelled one that is still ending.
 const FILES_PER_SLOT: u64 = 4;
 const OTHER_FILES: u64 = 64;
-const SHORTAGE_PAUSE: Duration = Duration::from_secs(1);
+
+/// As the last line of a failing program's standard error, this fails the job however many attempts it has left.
+pub const GIVE_UP: &str = "gavel: give up";
+/// Likewise, followed by a time, this runs the job again that much later, and costs no attempt.
+const SNOOZE: &str = "gavel: snooze ";
+
+/// How far the worker has got with stopping.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Phase {
+    Serving,
+    /// It takes no more jobs, and lets the running ones finish.
+    Draining,
+    /// It kills the running ones.
+    HandingBack,
+}
 
 pub struct Program {
     path: PathBuf,
@@ -77,47 +89,72 @@ impl Program {
     }
 
     /// Dropping the future kills the program and everything it started.
-    pub async fn run(&self, attempt: Attempt, endpoints: &[String]) -> Result<Bytes, Failure> {
-        let error = loop {
-            let ending = self.supervise(&attempt, endpoints).await;
-            match ending.unwrap_or_else(|error| Ending::Failed(format!("its supervisor failed: {error}"))) {
-                Ending::Succeeded(result) => return Ok(result.into()),
-                Ending::FailedForGood(error) => return Err(Failure::permanent(error)),
-                Ending::Failed(error) => break error,
-                Ending::Postponed(why) => {
-                    tracing::warn!(job = attempt.key, "cannot start the program yet; still trying: {why}");
-                    sleep(SHORTAGE_PAUSE).await;
-                }
-            }
+    pub async fn run(
+        &self,
+        attempt: Attempt,
+        endpoints: &[String],
+        phase: watch::Receiver<Phase>,
+    ) -> Result<Bytes, Failure> {
+        let ending = match self.start_supervisor(&attempt, endpoints).await {
+            Ok(_) if *phase.borrow() == Phase::HandingBack => Ending::NotStarted("the worker was stopping".into()),
+            Ok(supervisor) => self.supervise(supervisor, &attempt.payload, phase.clone()).await,
+            Err(error) => Ending::NotStarted(format!("its supervisor did not start: {error}")),
         };
-        tracing::warn!(job = attempt.key, attempt = attempt.number, error, "an attempt failed");
-        Err(error.into())
+        let (what, why, failure): (_, _, fn(String) -> Failure) = match ending {
+            Ending::Succeeded(result) => return Ok(result.into()),
+            Ending::Snoozed(delay) => return Err(Failure::snooze(delay)),
+            Ending::Failed(why) => ("failed", why, Failure::from),
+            Ending::FailedForGood(why) => ("failed for good", why, Failure::permanent),
+            Ending::NotStarted(why) => ("could not be started", why, Failure::not_started),
+            Ending::Killed(why) if *phase.borrow() == Phase::Serving => ("was killed", why, Failure::unknown),
+            // Whoever is stopping the worker may have signalled its programs too.
+            Ending::Killed(why) => ("is handed back", why, Failure::handed_back),
+        };
+        tracing::warn!(job = attempt.key, attempt = attempt.number, error = why, "an attempt {what}");
+        Err(failure(why))
     }
 
-    async fn supervise(&self, attempt: &Attempt, endpoints: &[String]) -> io::Result<Ending> {
-        let mut supervisor = match self.spawner.spawn(self.command(attempt, endpoints)).await {
-            Err(error) if is_shortage(&error) => return Ok(Ending::Postponed(error.to_string())),
-            spawned => spawned?,
-        };
-        let mut lifeline = supervisor.stdin.take().expect("a pipe was asked for");
-        // It can die before it is able to say why, as in the loader. Without `START`, it has run nothing.
+    /// Returns one that is ready. Until it is sent `START`, it runs nothing.
+    async fn start_supervisor(&self, attempt: &Attempt, endpoints: &[String]) -> io::Result<Child> {
+        let mut supervisor = self.spawner.spawn(self.command(attempt, endpoints)).await?;
+        // It can die before it is able to say why, as in the loader.
         let first = supervisor.stdout.as_mut().expect("a pipe was asked for").read_u8().await.ok();
-        if first != Some(supervisor::READY) {
-            drop(lifeline);
-            let Output { status, stdout, .. } = supervisor.wait_with_output().await?;
-            let why = String::from_utf8_lossy(&Vec::from_iter(first.into_iter().chain(stdout))).into_owned();
-            return Ok(Ending::Postponed(format!("its supervisor did not start: {status} {why}")));
+        if first == Some(supervisor::READY) {
+            return Ok(supervisor);
         }
-        // If it has gone already, its exit says why.
-        let _ = lifeline.write_all(&attempt.payload).await;
-        let _ = lifeline.write_u8(supervisor::START).await;
         let Output { status, stdout, .. } = supervisor.wait_with_output().await?;
-        let ending = Ending::decode(status, stdout);
-        match ending {
-            Some(_) => self.orphans.reap(),
-            None => self.orphans.kill().await,
+        let why = String::from_utf8_lossy(&Vec::from_iter(first.into_iter().chain(stdout))).into_owned();
+        Err(io::Error::other(format!("{status} {why}")))
+    }
+
+    /// Returns once the program is gone, so that a job which is handed back does not overlap its next attempt.
+    async fn supervise(&self, mut supervisor: Child, payload: &[u8], mut phase: watch::Receiver<Phase>) -> Ending {
+        let mut lifeline = supervisor.stdin.take().expect("a pipe was asked for");
+        // If it has gone already, its exit says why.
+        let _ = lifeline.write_all(payload).await;
+        let _ = lifeline.write_u8(supervisor::START).await;
+        let cut_lifeline = async {
+            let _ = phase.wait_for(|&phase| phase == Phase::HandingBack).await;
+            drop(lifeline);
+            std::future::pending().await
+        };
+        let exit = tokio::select! {
+            exit = supervisor.wait_with_output() => exit,
+            never = cut_lifeline => never,
+        };
+        let decode = |Output { status, stdout, .. }| {
+            Ending::decode(status, stdout).ok_or_else(|| io::Error::other(status.to_string()))
+        };
+        match exit.and_then(decode) {
+            Ok(ending) => {
+                self.orphans.reap();
+                ending
+            }
+            Err(error) => {
+                self.orphans.kill().await;
+                Ending::Killed(format!("its supervisor failed: {error}"))
+            }
         }
-        ending.ok_or_else(|| io::Error::other(status.to_string()))
     }
 
     /// The program inherits the supervisor's environment.

@@ -3,19 +3,22 @@
 use std::{
     fs::File,
     io,
-    os::{fd::AsFd, unix::fs::MetadataExt},
-    process::{Command, Stdio},
+    os::{
+        fd::AsFd,
+        unix::{fs::MetadataExt, process::ExitStatusExt},
+    },
+    process::{Command, ExitStatus, Stdio},
     time::Duration,
 };
 
-use gavel_sdk::proto::limits;
+use gavel_sdk::{proto::limits, worker::dropped_result};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::unix::pipe::{self, Receiver, Sender},
     time::{sleep, timeout},
 };
 
-use super::{family::Family, supervisor::Ending};
+use super::{GIVE_UP, SNOOZE, family::Family, supervisor::Ending};
 
 /// Leaves room in a job's error for the exit status.
 const STDERR_TAIL_BYTES: usize = limits::DETAIL_BYTES / 2;
@@ -23,6 +26,8 @@ const STDERR_TAIL_BYTES: usize = limits::DETAIL_BYTES / 2;
 const GRACE: Duration = Duration::from_secs(1);
 const FILTER_GRACE: Duration = Duration::from_secs(10);
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(100);
+/// How a shell or a JVM says that SIGKILL or SIGTERM has ended the work: with 128 and the signal's number.
+const EXITS_AFTER_A_SIGNAL: [i32; 2] = [128 + 9, 128 + 15];
 
 pub struct Pipes {
     stdin: Option<Sender>,
@@ -62,10 +67,7 @@ impl Pipes {
         *stdin = None;
         let _ = timeout(GRACE, async { tokio::join!(stdout.fill(), stderr.fill()) }).await;
         if !status.success() {
-            return Ending::Failed(match String::from_utf8_lossy(&stderr.bytes).trim() {
-                "" => status.to_string(),
-                complaint => format!("{status}: {complaint}"),
-            });
+            return failure(status, String::from_utf8_lossy(&stderr.bytes).trim());
         }
         if !stdout.has_ended {
             // Again and again, since a loop in the background passes for a filter while it runs a pipeline.
@@ -84,18 +86,33 @@ impl Pipes {
             };
             let _ = timeout(FILTER_GRACE, rest).await;
         }
-        // For good, since another attempt would repeat the program's effects.
-        if stdout.overflowed {
-            Ending::FailedForGood(format!("the program ran, but printed over {} bytes; print less", stdout.limit))
-        } else if !stdout.has_ended {
+        if !stdout.has_ended {
+            // For good, since another attempt would repeat the program's effects.
             Ending::FailedForGood(format!(
                 "the program ran, but its output was still incomplete {:?} after it exited; have it wait for what it \
                  starts, or redirect their output",
                 GRACE + FILTER_GRACE
             ))
+        } else if stdout.overflowed {
+            Ending::Succeeded(dropped_result(&format!("the program printed over {} bytes", stdout.limit)).into())
         } else {
             Ending::Succeeded(stdout.bytes.clone())
         }
+    }
+}
+
+/// How an attempt ends whose program did not exit with 0. The last line of its standard error may ask for an ending.
+fn failure(status: ExitStatus, complaint: &str) -> Ending {
+    let why = if complaint.is_empty() { status.to_string() } else { format!("{status}: {complaint}") };
+    let last_line = complaint.lines().last().unwrap_or_default();
+    if status.signal().is_some() || status.code().is_some_and(|code| EXITS_AFTER_A_SIGNAL.contains(&code)) {
+        return Ending::Killed(why);
+    }
+    match last_line.strip_prefix(SNOOZE).map(humantime::parse_duration) {
+        Some(Ok(delay)) => Ending::Snoozed(delay),
+        Some(Err(error)) => Ending::Failed(format!("{why} (which is not a time such as 30s: {error})")),
+        None if last_line == GIVE_UP => Ending::FailedForGood(why),
+        None => Ending::Failed(why),
     }
 }
 

@@ -1,7 +1,7 @@
 //! The process that stands between a worker and the program of one attempt. It is this binary under another name.
 //!
 //! It prints a byte to say that it is ready, reads the payload and one more byte from its standard input, and starts
-//! the program. If that pipe then closes, the attempt has been taken away or the worker has died. It tells how the
+//! the program. If that pipe then closes, the attempt has been taken away or the worker is stopping or has died. It tells how the
 //! attempt ended by the rest of its output and its exit code.
 
 use std::{
@@ -11,12 +11,10 @@ use std::{
     os::fd::AsFd,
     path::Path,
     process::{self, ExitCode, ExitStatus},
+    time::Duration,
 };
 
-use rustix::{
-    io::Errno,
-    process::{Resource, Rlimit, getrlimit, setrlimit},
-};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{io::AsyncReadExt, net::unix::pipe, process::Command, runtime};
 
 use super::{family::Family, output::Pipes};
@@ -33,8 +31,10 @@ pub enum Ending {
     Succeeded(Vec<u8>),
     Failed(String),
     FailedForGood(String),
-    /// The machine is short of something, and the program has not been started.
-    Postponed(String),
+    NotStarted(String),
+    /// A signal ended the program, or its supervisor, so nobody knows what it has done.
+    Killed(String),
+    Snoozed(Duration),
 }
 
 impl Ending {
@@ -43,7 +43,9 @@ impl Ending {
             Self::Succeeded(result) => (0, result),
             Self::Failed(error) => (10, error.into()),
             Self::FailedForGood(error) => (11, error.into()),
-            Self::Postponed(why) => (12, why.into()),
+            Self::NotStarted(why) => (12, why.into()),
+            Self::Killed(why) => (13, why.into()),
+            Self::Snoozed(delay) => (14, humantime::format_duration(delay).to_string().into()),
         }
     }
 
@@ -53,15 +55,12 @@ impl Ending {
             0 => Some(Self::Succeeded(printed)),
             10 => Some(Self::Failed(text())),
             11 => Some(Self::FailedForGood(text())),
-            12 => Some(Self::Postponed(text())),
+            12 => Some(Self::NotStarted(text())),
+            13 => Some(Self::Killed(text())),
+            14 => humantime::parse_duration(&text()).ok().map(Self::Snoozed),
             _ => None,
         }
     }
-}
-
-/// Whether it is for want of files, processes or memory.
-pub fn is_shortage(error: &io::Error) -> bool {
-    matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::AGAIN | Errno::NOMEM))
 }
 
 pub fn command(file_limit: u64, payload_bytes: usize, program: &Path, arguments: &[OsString]) -> Command {
@@ -82,10 +81,8 @@ pub fn run_if_asked() -> Option<ExitCode> {
 
     let runtime = runtime::Builder::new_current_thread().enable_all().build();
     let ending = runtime.and_then(|runtime| runtime.block_on(supervise(&mut program, file_limit, payload_bytes)));
-    let ending = ending.unwrap_or_else(|error| {
-        let why = format!("cannot run {}: {error}", program.get_program().display());
-        if is_shortage(&error) { Ending::Postponed(why) } else { Ending::Failed(why) }
-    });
+    let name = program.get_program().display();
+    let ending = ending.unwrap_or_else(|error| Ending::NotStarted(format!("cannot run {name}: {error}")));
     let (code, report) = ending.encode();
     let mut stdout = io::stdout();
     Some(stdout.write_all(&report).and_then(|()| stdout.flush()).map_or(ExitCode::FAILURE, |()| code.into()))
@@ -109,7 +106,7 @@ async fn supervise(program: &mut process::Command, file_limit: u64, payload_byte
     Pipes::detach(program);
     let ending = tokio::select! {
         ending = pipes.collect(&payload, &mut family) => ending,
-        _ = lifeline.read_u8() => Ending::Failed("the worker has left".into()),
+        _ = lifeline.read_u8() => Ending::Killed("the worker was stopping".into()),
     };
     family.kill().await;
     Ok(ending)

@@ -140,7 +140,8 @@ impl Drop for Waiting<'_> {
 
 async fn work(connection: Connection, name: &str, queue: &str) -> Result<(), Stopped> {
     let mut terminate = signal(SignalKind::terminate()).unwrap();
-    let worker = Worker::new(&connection, [queue]).name(name).slots(16);
+    let grace = env::var("GRACE_MS").map_or(Duration::MAX, |millis| Duration::from_millis(millis.parse().unwrap()));
+    let worker = Worker::new(&connection, [queue]).name(name).slots(16).grace(grace);
     let handler = |attempt: Attempt| {
         let client = Client::new(connection.clone());
         async move {
@@ -162,6 +163,9 @@ async fn work(connection: Connection, name: &str, queue: &str) -> Result<(), Sto
             match order["do"].as_str() {
                 Some("fail") => Err(text(&order["text"]).into()),
                 Some("give_up") => Err(Failure::permanent(text(&order["text"]))),
+                Some("snooze") if *number <= 3 => {
+                    Err(Failure::snooze(Duration::from_millis(order["delay_ms"].as_u64().unwrap())))
+                }
                 Some("crash") => panic!("{}", text(&order["text"])),
                 Some("finish") => {
                     let spec = transaction_spec(&order).completes(attempt.completion(result)).traceparent(traceparent);

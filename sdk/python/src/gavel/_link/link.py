@@ -9,7 +9,7 @@ import math
 from collections.abc import Callable
 from typing import Protocol
 
-from .. import _wire
+from .. import _log, _wire
 from ..errors import Error, Invalid, OutcomeUnknown, Unavailable
 from ..v1 import exchange_pb2 as pb
 from .options import Options
@@ -23,8 +23,6 @@ _FINISH_CALLS_WITHIN = 1.0
 """How long the calls on a stream that was left, and is not silent, may take to finish there."""
 _WARN_AFTER_FAILURES = 3
 """How many attempts at one address must fail before a participant with no stream logs a warning."""
-
-_log = logging.getLogger("gavel")
 
 
 class Participant(Protocol):
@@ -165,7 +163,7 @@ class Link:
                 self._replace_stream(None)
             case Attempt(target):
                 if self._participant and not self._stream and target.failures == _WARN_AFTER_FAILURES:
-                    _log.warning("still looking for a gateway: %s", self._planner.problem())
+                    _log.log(logging.WARNING, "still looking for a gateway: %s", self._planner.problem())
                 hello = pb.Hello(protocol_version=_wire.VERSION, cluster=self.onward.cluster)
                 hello.shares_search = self._planner.endpoints.may_have_several()
                 hello.wants_pieces = self._planner.has_met_silence
@@ -186,7 +184,7 @@ class Link:
             self._end_attempt(attempt, stream, news)
         if stream is self._stream:
             if isinstance(news, Error):
-                _log.debug("lost the stream: %s", news)
+                _log.log(logging.DEBUG, "lost the stream: %s", news)
                 self._planner.lose_stream(news)
                 self._replace_stream(None)
             else:

@@ -9,16 +9,18 @@ import sys
 import traceback
 from collections.abc import Callable, Iterator, Mapping
 
-from .. import _wire
+from .. import _log, errors
 from ..client import AsyncClient
 from ..model import Completion
 from ._docket import Ending
+from ._endings import STOPPING, Undecided, after_error, encode_result
 from ._threads import Threads
-from .attempt import Attempt, Finish, PermanentFailure
+from .attempt import Attempt, Finish, PermanentFailure, Snooze
 
 Handler = Callable[[Attempt], object]
 
-_log = logging.getLogger("gavel")
+_END_WITHIN = 2.0
+"""How long cancelled handlers have to clean up when the worker stops."""
 
 
 class Crew:
@@ -35,8 +37,8 @@ class Crew:
         self._loop = asyncio.get_running_loop()
         self._threads = Threads(slots)
         self._tasks: set[asyncio.Task[None]] = set()
-        self._wanted: dict[Attempt, asyncio.Task[None]] = {}
-        """Those that have not been stopped."""
+        self._wanted: dict[Attempt, tuple[int, asyncio.Task[None]]] = {}
+        """Those that have not been stopped, with their dispatches."""
         self._is_dismissed = False
 
     def start(self, dispatch: int, attempt: Attempt) -> None:
@@ -46,26 +48,39 @@ class Crew:
         attempt.cancelled.set()
         self._soon(lambda: self._stop(attempt))
 
-    async def dismiss(self) -> None:
-        """Stops every handler, and waits for the coroutines among them, and a little for the rest."""
+    async def hand_back(self) -> None:
+        """Stops every handler, waits a little for them to end, and reports their jobs as handed back."""
         self._is_dismissed = True
-        for attempt in list(self._wanted):
+        interrupted = {attempt: dispatch for attempt, (dispatch, _) in self._wanted.items()}
+        for attempt in interrupted:
             self._stop(attempt)
-        await asyncio.gather(self._threads.close(), *self._tasks, return_exceptions=True)
+        closing = asyncio.create_task(self._threads.close(_END_WITHIN))
+        await asyncio.wait([closing, *self._tasks], timeout=_END_WITHIN)
+        for attempt, dispatch in interrupted.items():
+            self._ended(attempt, Ending(dispatch=dispatch, handed_back=STOPPING))
+        await closing
+
+    async def join(self) -> None:
+        """Waits for the handlers that are coroutines."""
+        await asyncio.gather(*self._tasks, return_exceptions=True)
 
     def _soon(self, action: Callable[[], object]) -> None:
         with contextlib.suppress(RuntimeError):  # The loop has closed, and its tasks with it.
             self._loop.call_soon_threadsafe(action)
 
     def _start(self, dispatch: int, attempt: Attempt) -> None:
-        if not (attempt.cancelled.is_set() or self._is_dismissed):
-            task = self._wanted[attempt] = asyncio.create_task(self._run(dispatch, attempt))
+        if self._is_dismissed:
+            self._ended(attempt, Ending(dispatch=dispatch, not_started=STOPPING))
+        elif not attempt.cancelled.is_set():
+            task = asyncio.create_task(self._run(dispatch, attempt))
+            self._wanted[attempt] = dispatch, task
             self._tasks.add(task)
             task.add_done_callback(self._tasks.discard)
 
     def _stop(self, attempt: Attempt) -> None:
         # Only once, or the second cancellation would interrupt the handler's cleaning up after the first.
-        if task := self._wanted.pop(attempt, None):
+        if attempt in self._wanted:
+            _, task = self._wanted.pop(attempt)
             attempt.cancelled.set()
             task.cancel()
 
@@ -75,11 +90,9 @@ class Crew:
         except BaseException as error:  # Whatever it is, the job must not be left running for ever.
             if attempt not in self._wanted:
                 return
-            _log.warning("attempt %d of job %r failed", attempt.number, attempt.key, exc_info=error)
-            if isinstance(error, PermanentFailure):
-                ending = Ending(dispatch=dispatch, permanent_error=_describe(error))
-            else:
-                ending = Ending(dispatch=dispatch, error=_describe(error))
+            if not isinstance(error, Snooze):
+                _log.log(logging.WARNING, "attempt %d of job %r failed", attempt.number, attempt.key, error=error)
+            ending = after_error(dispatch, error)
         if self._wanted.pop(attempt, None):
             self._ended(attempt, ending)
 
@@ -95,20 +108,26 @@ class Crew:
                 result = await result
         if isinstance(result, Finish):
             return await self._finish(attempt, result)
-        return _encode(result)
+        return encode_result(result)
 
     async def _finish(self, attempt: Attempt, finish: Finish) -> bytes:
-        result = _encode(finish.result)
+        result = encode_result(finish.result)
         completes = Completion(attempt.key, attempt.token, result)
-        outcome = await self._client().transact(
-            *finish.parts,
-            jobs=finish.jobs,
-            completes=completes,
-            vote_timeout=finish.vote_timeout,
-            traceparent=finish.traceparent or attempt.traceparent,
-        )
+        try:
+            outcome = await self._client().transact(
+                *finish.parts,
+                jobs=finish.jobs,
+                completes=completes,
+                vote_timeout=finish.vote_timeout,
+                traceparent=finish.traceparent or attempt.traceparent,
+            )
+        except (errors.Invalid, errors.KeyReused, TypeError, ValueError, AttributeError, RecursionError) as error:
+            raise PermanentFailure(f"the handler ran, but its Finish can never work: {error}") from error
+        except errors.OutcomeUnknown as error:
+            raise Undecided(str(error)) from error
         if not outcome.committed:
-            raise RuntimeError(f"transaction {outcome.key} has not committed: {outcome.reason}")
+            failure = Undecided if outcome.state == "pending" else RuntimeError
+            raise failure(f"transaction {outcome.key} has not committed: {outcome.reason}")
         return result
 
 
@@ -140,20 +159,3 @@ def _ending_forks() -> Iterator[None]:
                 with contextlib.suppress(Exception):
                     stream.flush()
             os._exit(code)
-
-
-def _encode(result: object) -> bytes:
-    try:
-        encoded = _wire.payload(result)
-    except (TypeError, ValueError) as error:
-        raise PermanentFailure(f"the job ran, but its result is neither bytes nor JSON: {error}") from error
-    if len(encoded) > _wire.RESULT_BYTES:
-        raise PermanentFailure(
-            f"the job ran, but its result has {len(encoded)} bytes and the limit is {_wire.RESULT_BYTES}; return less"
-        )
-    return encoded
-
-
-def _describe(error: BaseException) -> str:
-    text = "".join(traceback.format_exception_only(error)).strip()
-    return text.encode(errors="replace")[: _wire.ERROR_BYTES].decode(errors="ignore")

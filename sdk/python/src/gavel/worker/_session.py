@@ -11,7 +11,7 @@ import time
 from collections.abc import AsyncIterator
 from pathlib import Path
 
-from .. import _thread
+from .. import _log, _thread
 from .._link import Options
 from . import _session_process
 from ._channel import Channel
@@ -24,8 +24,6 @@ _BOOTSTRAP = (
 )
 _ALIVE_EVERY = 1.0
 _STALE_AFTER = 0.1
-
-_log = logging.getLogger("gavel")
 
 
 class Session:
@@ -44,7 +42,11 @@ class Session:
             try:
                 channel = await stack.enter_async_context(self._in_a_process())
             except OSError as error:
-                _log.warning("a handler that keeps the interpreter's lock can cost this worker its lease: %s", error)
+                _log.log(
+                    logging.WARNING,
+                    "a handler that keeps the interpreter's lock can cost this worker its lease: %s",
+                    error,
+                )
                 channel = await self._on_this_thread()
             stack.callback(channel.close)
             stack.callback(_thread.spawn(_show_life(channel)).cancel)
@@ -108,7 +110,7 @@ class Session:
             try:
                 if not await channel.receive():
                     raise OSError("the process for its heartbeats did not start")
-                channel.send(self._terms, _log.getEffectiveLevel(), _session_process.HUNG_AFTER)
+                channel.send(self._terms, _log.logger.getEffectiveLevel())
                 yield channel
             finally:
                 process.kill()

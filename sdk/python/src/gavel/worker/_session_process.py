@@ -4,24 +4,28 @@ It stands for the worker only while that is alive and running. `_session` starts
 """
 
 import asyncio
+import contextlib
 import itertools
 import logging
 import os
-import select
 import signal
 import socket
 import time
 from pathlib import Path
 
+from .. import _log
 from .._link import Options
 from ._channel import Channel
 from ._docket import Docket, Ending
+from ._endings import STOPPING
 from ._shift import Shift
 from .attempt import Attempt
 
-HUNG_AFTER = 60.0
-"""A worker that has run no Python for this long is taken for hung, or it could keep its jobs and take more for ever."""
+_BUSY_AFTER = 3.0
+"""A worker that has run no Python for this long is given no more jobs. It keeps those that it has, as any handler does
+that takes long."""
 _LOOK_EVERY = 0.1
+_HAND_BACK_WITHIN = 2.0
 
 
 class Relay:
@@ -33,7 +37,10 @@ class Relay:
         self._onward = options
         self._next_id = itertools.count()
         self._attempts: dict[int, Attempt] = {}
-        self._ids: dict[Attempt, int] = {}
+        self._ids: dict[Attempt, tuple[int, int]] = {}
+        """Each with its dispatch."""
+        self._is_alone = False
+        """The worker has gone."""
 
     async def run(self) -> None:
         """Returns when the worker has closed the channel."""
@@ -48,9 +55,18 @@ class Relay:
                         self._channel.send(*message)
                     case ("wind down",):
                         self._shift.wind_down()
+            if self._shift.is_winding_down:
+                # It was killed while it was stopping, as by a second signal, and that is no fault of its jobs.
+                self._is_alone = True
+                for attempt, (_, dispatch) in self._ids.items():
+                    self._shift.finish(attempt, Ending(dispatch=dispatch, handed_back=STOPPING))
+                await asyncio.wait([shift], timeout=_HAND_BACK_WITHIN)
         finally:
             self._channel.close()
             shift.cancel()
+
+    def watch_worker(self) -> None:
+        self._shift.set_busy(time.monotonic() > self._channel.heard_at + _BUSY_AFTER)
 
     async def _run_shift(self) -> None:
         try:
@@ -61,16 +77,21 @@ class Relay:
             self._channel.send("over", None)
 
     def _start(self, dispatch: int, attempt: Attempt) -> None:
+        if self._is_alone:
+            self._shift.finish(attempt, Ending(dispatch=dispatch, not_started=STOPPING))
+            return
         if self._shift.link.onward is not self._onward:
             self._onward = self._shift.link.onward
             self._channel.send("onward", self._onward)
-        id_ = self._ids[attempt] = next(self._next_id)
+        id_ = next(self._next_id)
+        self._ids[attempt] = id_, dispatch
         self._attempts[id_] = attempt
         fields = {name: value for name, value in vars(attempt).items() if name != "cancelled"}
         self._channel.send("start", id_, dispatch, fields, time.monotonic())
 
     def _stop(self, attempt: Attempt) -> None:
-        if (id_ := self._ids.pop(attempt, None)) is not None:
+        if attempt in self._ids:
+            id_, _ = self._ids.pop(attempt)
             del self._attempts[id_]
             self._channel.send("stop", id_)
 
@@ -78,7 +99,7 @@ class Relay:
 def main(worker: int) -> None:
     """Takes the worker's process id. The channel is standard input."""
     # A signal to all of a service's processes is for the worker to act on.
-    for number in signal.SIGINT, signal.SIGTERM:
+    for number in signal.SIGHUP, signal.SIGINT, signal.SIGTERM:
         signal.signal(number, signal.SIG_IGN)
     asyncio.run(_serve(worker, socket.socket(fileno=0)))
 
@@ -88,33 +109,42 @@ async def _serve(worker: int, connected: socket.socket) -> None:
     _is_stopped(worker)  # If this cannot be told, it fails while the worker can still do without it.
     channel.send("ready")
     if message := await channel.receive():
-        terms, log_level, hung_after = message
-        log = logging.getLogger("gavel")
-        log.setLevel(log_level)
-        log.addHandler(_LogForwarder(channel))
-        relay = asyncio.create_task(Relay(channel, *terms).run())
-        while not (await asyncio.wait([relay], timeout=_LOOK_EVERY))[0]:
+        terms, log_level = message
+        _log.logger.setLevel(log_level)
+        _log.logger.addHandler(_LogForwarder(channel))
+        relay = Relay(channel, *terms)
+        relaying = asyncio.create_task(relay.run())
+        while not (await asyncio.wait([relaying], timeout=_LOOK_EVERY))[0]:
             # It blocks its own event loop, so that the cluster sees just what it would of a paused worker.
-            while _is_stopped(worker) or (
-                time.monotonic() > channel.heard_at + hung_after and not select.select([connected], [], [], 0)[0]
-            ):
+            while _is_stopped(worker):
                 time.sleep(_LOOK_EVERY)
-        relay.result()
+            if _has_died(worker):
+                # The channel may not show that, since the worker's forked children share it.
+                with contextlib.suppress(OSError):
+                    connected.shutdown(socket.SHUT_RDWR)
+                break
+            relay.watch_worker()
+        await relaying
 
 
 def _is_stopped(worker: int) -> bool:
-    """Exits if the worker has died. The channel may not show that, since the worker's forked children share it."""
     try:
-        return Path(f"/proc/{worker}/stat").read_bytes().rpartition(b")")[2].split()[0] in (b"T", b"t")
-    finally:
-        if os.getppid() != worker:
-            os._exit(0)
+        state = Path(f"/proc/{worker}/stat").read_bytes().rpartition(b")")[2].split()[0]
+    except OSError:
+        if not _has_died(worker):
+            raise
+        return False
+    return state in (b"T", b"t") and not _has_died(worker)
+
+
+def _has_died(worker: int) -> bool:
+    return os.getppid() != worker
 
 
 class _LogForwarder(logging.Handler):
     def __init__(self, channel: Channel) -> None:
         super().__init__()
-        self._channel = channel
+        self._channel, self._loop = channel, asyncio.get_running_loop()
 
     def emit(self, record: logging.LogRecord) -> None:
-        self._channel.send("log", record.levelno, self.format(record))
+        self._loop.call_soon_threadsafe(self._channel.send, "log", record.levelno, self.format(record))

@@ -25,6 +25,8 @@ class Shift:
         self._claimant = Claimant(name)
         self._docket, self._queues, self._slots = docket, queues, slots
         self._heartbeat_every = 1.0
+        self.is_winding_down = False
+        self._is_busy = False
         self._is_open = False
         """Whether the latest claim has been granted."""
         self._has_said_goodbye = False
@@ -39,7 +41,7 @@ class Shift:
         self.link.poll()
         try:
             while not self._is_over and now() < leave_by:
-                is_done = not self._slots and self._docket.is_clear()
+                is_done = self.is_winding_down and self._docket.is_clear()
                 leave_by = min(leave_by, now() + _FAREWELL_WAIT) if is_done else math.inf
                 if is_done and self._is_open and not self._has_said_goodbye:
                     # If the goodbye is lost, the lease ends the session instead.
@@ -59,10 +61,16 @@ class Shift:
 
     def wind_down(self) -> None:
         """Asks for no more jobs."""
-        if self._slots:
-            self._slots = 0
+        if not self.is_winding_down:
+            self.is_winding_down = True
             self._claim()
             self._changed.set()
+
+    def set_busy(self, is_busy: bool) -> None:
+        """A worker that is busy keeps its jobs, and asks for no others."""
+        if is_busy != self._is_busy:
+            self._is_busy = is_busy
+            self._claim()
 
     def finish(self, attempt: Attempt, ending: Ending) -> None:
         if self._docket.finish(attempt, ending):
@@ -107,7 +115,8 @@ class Shift:
     def _claim(self) -> None:
         if not self._has_said_goodbye:
             self._is_open = False
-            claim = pb.OpenWorker(claim=self._claimant.claim(), queues=self._queues, slots=self._slots)
+            slots = 0 if self.is_winding_down or self._is_busy else self._slots
+            claim = pb.OpenWorker(claim=self._claimant.claim(), queues=self._queues, slots=slots)
             claim.received = self._docket.received()
             self.link.send(pb.Request(open_worker=claim))
 

@@ -11,10 +11,8 @@ import threading
 from collections.abc import Callable
 from concurrent.futures import Future
 
-_END_WITHIN = 2.0
-"""How long cancelled handlers have to clean up when the worker stops."""
-
-_log = logging.getLogger("gavel")
+from .. import _log
+from ._endings import NotStarted
 
 _Task = tuple[Callable[[], object], "Future[object]"]
 
@@ -38,22 +36,31 @@ class Threads:
         self._tasks.put((function, future))
         return await asyncio.wrap_future(future)
 
-    async def close(self) -> None:
+    async def close(self, within: float) -> None:
         for _ in range(self._started):
             self._tasks.put(None)
         now = asyncio.get_running_loop().time
-        deadline = now() + _END_WITHIN
+        deadline = now() + within
         while self._running and now() < deadline:
             await asyncio.sleep(0.01)
         if self._running:
-            _log.warning("%d cancelled handlers are still running, and will end with the process", len(self._running))
+            _log.log(
+                logging.WARNING,
+                "%d cancelled handlers are still running, and will end with the process",
+                len(self._running),
+            )
 
     def _start_thread(self) -> None:
         if self._started >= self._warn_at:
             self._warn_at *= 2
             abandoned = self._started - self._slots + 1
-            _log.warning("%d cancelled handlers are still running; have them watch attempt.cancelled", abandoned)
-        threading.Thread(target=self._serve, name=f"gavel-handler_{self._started}", daemon=True).start()
+            _log.log(
+                logging.WARNING, "%d cancelled handlers are still running; have them watch attempt.cancelled", abandoned
+            )
+        try:
+            threading.Thread(target=self._serve, name=f"gavel-handler_{self._started}", daemon=True).start()
+        except RuntimeError as error:
+            raise NotStarted(f"the worker has no thread for it: {error}") from error
         self._started += 1
 
     def _serve(self) -> None:

@@ -14,7 +14,7 @@ class Attempt:
     """One try at a job."""
 
     key: str
-    """The job's idempotency key, the same for every attempt."""
+    """The job's idempotency key, the same for every attempt, and for a person's retry of the job."""
     queue: str
     payload: bytes
     number: int = 1
@@ -38,6 +38,7 @@ class Finish:
 
     The job succeeds with `result` if and only if the transaction commits, which it can do only while this attempt is
     the current one. So its parts take effect once, however many attempts the job has. If it aborts, the attempt fails.
+    If it is refused as one that can never work, so does the job.
     Its `traceparent` is the attempt's, unless it is given another.
     """
 
@@ -58,3 +59,14 @@ class Finish:
 
 class PermanentFailure(Exception):
     """Raise this from a handler to fail the job, however many attempts it has left."""
+
+
+class Snooze(Exception):
+    """Raise this from a handler to run the job again after a delay. It costs no attempt.
+
+    Even an at-most-once job starts again.
+    """
+
+    def __init__(self, delay: Seconds) -> None:
+        super().__init__(delay)
+        self.delay = delay

@@ -8,10 +8,11 @@ import threading
 from collections.abc import Callable, Iterable
 from typing import TypeVar
 
-from .. import _thread
+from .. import _thread, _wire
 from .._link import Options
 from ..client import AsyncClient
 from ..credentials import Credentials
+from ..model import Seconds
 from . import _signals
 from ._crew import Crew, Handler
 from ._docket import Ending
@@ -19,6 +20,9 @@ from ._session import Session
 from .attempt import Attempt
 
 H = TypeVar("H", bound=Handler)
+
+_HAND_BACK_WITHIN = 2.0
+"""How long a worker that has stopped its handlers waits for the cluster to take their jobs back."""
 
 
 class Worker:
@@ -29,6 +33,7 @@ class Worker:
         name: Random by default. A worker that restarts under the same name gives up its old jobs at once, without
             waiting for the lease to run out.
         slots: How many jobs to run at once.
+        grace: How long a shutdown waits for jobs, before it cancels them and hands them back. No limit by default.
     """
 
     def __init__(
@@ -37,6 +42,7 @@ class Worker:
         *,
         name: str | None = None,
         slots: int = 1,
+        grace: Seconds | None = None,
         cluster: str | None = None,
         fixed_endpoints: bool = False,
         credentials: Credentials | None = None,
@@ -48,12 +54,15 @@ class Worker:
         self._name, self._slots = name, slots
         self._handlers: dict[str, Handler] = {}
         self._session: Session | None = None
+        self._grace = None if grace is None else _wire.in_seconds(grace)
         self._is_shut_down = False
+        self._begin_grace: Callable[[], object] = lambda: None
 
     def handler(self, queue: str) -> Callable[[H], H]:
         """Decorates the function that serves a queue. It takes an `Attempt`, and returns a result or a `Finish`.
 
         An exception fails the attempt, and the job is tried again unless it is a `PermanentFailure`.
+        See also `Snooze`. If a result is too large or cannot be encoded, the job succeeds with a note in its place.
         If the attempt is taken away, a coroutine is cancelled. Any other function runs on a thread, and should watch
         `attempt.cancelled` if it takes long.
         """
@@ -72,7 +81,10 @@ class Worker:
         asyncio.run(self._serve_until_signalled() if gets_signals else self.serve())
 
     async def serve(self) -> None:
-        """Runs jobs until `shutdown`. If it is cancelled, or cannot go on, as after `Replaced`, so are they."""
+        """Runs jobs until `shutdown`. If it is cancelled, or cannot go on, as after `Replaced`, so are they.
+
+        Jobs that it cancels because it is stopping are handed back, which costs them no attempt.
+        """
         if not self._handlers:
             raise ValueError("the worker has no handlers; decorate one with @worker.handler(QUEUE)")
         if self._session:
@@ -99,17 +111,36 @@ class Worker:
         async with contextlib.AsyncExitStack() as stack:
             crew = Crew(dict(self._handlers), self._slots, client, ended)
             session = self._session = Session(options, name, list(self._handlers), self._slots, crew)
+            stack.push_async_callback(crew.join)
+            await self._serve_session(session, crew)
+
+    async def _serve_session(self, session: Session, crew: Crew) -> None:
+        loop, is_over = asyncio.get_running_loop(), asyncio.Event()
+        if (grace := self._grace) is not None:
+            self._begin_grace = lambda: loop.call_soon_threadsafe(loop.call_later, grace, is_over.set)
+        if self._is_shut_down:
+            return
+        running = asyncio.create_task(_thread.run(session.run()))
+        running.add_done_callback(lambda _: is_over.set())
+        try:
+            await is_over.wait()
+        finally:
             try:
-                if not self._is_shut_down:
-                    await _thread.run(session.run())
+                self.shutdown()
+                await crew.hand_back()
+                await asyncio.wait([running], timeout=_HAND_BACK_WITHIN)
             finally:
-                await crew.dismiss()
+                is_cut_short = running.cancel()
+        if not is_cut_short:
+            running.result()
 
     def shutdown(self) -> None:
         """Makes the worker take no more jobs, finish and report those it has, and return. Any thread may call it."""
         self._is_shut_down = True
         if self._session:
             _thread.loop().call_soon_threadsafe(self._session.wind_down)
+            with contextlib.suppress(RuntimeError):  # It has stopped already, and its event loop has closed.
+                self._begin_grace()
 
     async def _serve_until_signalled(self) -> None:
         with _signals.caught(self.shutdown):

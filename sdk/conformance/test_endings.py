@@ -1,0 +1,125 @@
+"""An attempt is charged to its job only if the job is at fault, and work that is done is not done again."""
+
+import signal
+import time
+from pathlib import Path
+
+import gavel
+from gavel.v1 import exchange_pb2 as pb
+from gavel.v1 import types_pb2
+from rig import Cluster, Json, Proxy, Sdk, until
+
+
+def endings(proxy: Proxy) -> list[str]:
+    return [str(ending.WhichOneof("outcome")) for report in proxy.sent("worker_report") for ending in report.endings]
+
+
+def finish(*parts: Json, **more: object) -> Json:
+    return {"do": "finish", "text": "done", "parts": parts, **more}
+
+
+def test_a_snooze_waits_and_costs_no_attempt(sdk: Sdk, control: gavel.Client, name: str) -> None:
+    worker, order = sdk.worker(), {"do": "snooze", "delay_ms": 300, "text": "awake"}
+    for at_most_once in False, True:
+        began = time.monotonic()
+        job = control.enqueue(name, order, max_attempts=1, at_most_once=at_most_once, wait="finished")
+        assert (job.state, job.json()) == ("succeeded", "awake") and time.monotonic() - began >= 0.9
+    assert worker.said("attempt") == [1, 2, 3, 4] * 2
+
+
+def test_a_worker_whose_grace_runs_out_hands_its_jobs_back_at_no_cost(
+    sdk: Sdk, control: gavel.Client, proxy: Proxy, name: str, tmp_path: Path
+) -> None:
+    sdk.env["GRACE_MS"] = "100"
+    order = {"text": "done", "gate": str(tmp_path / "gate")}
+    once = control.enqueue(name, order, at_most_once=True).key
+    key = control.enqueue(name, order, max_attempts=1).key
+    for deployment in range(3):
+        worker = sdk.worker(f"worker-{deployment}")
+        worker.until_said("started", key)
+        if not deployment:
+            worker.until_said("started", once)
+        worker.process.send_signal(signal.SIGTERM)
+        assert worker.exit() == "shutdown" and key in worker.said("stopped")
+        assert control.get_job(key).state == "waiting"
+    assert set(endings(proxy)) == {"handed_back"} and control.get_job(once).state == "lost"
+
+    (tmp_path / "gate").touch()
+    sdk.worker()
+    assert control.get_job(key, wait="finished").state == "succeeded"
+
+
+def test_a_job_that_arrives_after_the_grace_is_never_started(
+    sdk: Sdk, control: gavel.Client, proxy: Proxy, name: str
+) -> None:
+    sdk.env["GRACE_MS"] = "50"
+    worker = sdk.worker()
+    stream = proxy.until_stream_with("session_opened")
+    worker.until_said("started", witness := control.enqueue(name, {"gate": "/never"}).key)
+    stream.flowing.clear()
+    late = control.enqueue(name, {"text": "done"}, at_most_once=True, wait="started").key
+    worker.process.send_signal(signal.SIGTERM)
+    worker.until_said("stopped", witness)
+    stream.flowing.set()
+
+    assert worker.exit() == "shutdown" and late not in worker.said("started")
+    control.cancel_job(witness)
+    sdk.worker("heir")
+    assert control.get_job(late, wait="finished").state == "succeeded"
+
+
+def test_a_finish_needs_no_part(sdk: Sdk, control: gavel.Client, name: str) -> None:
+    worker = sdk.worker()
+    chained = finish(jobs=[{"key": f"{name}-next", "queue": name, "payload": {"text": "next"}}])
+    job = control.enqueue(name, chained, wait="finished")
+    assert (job.state, job.json()) == ("succeeded", "done")
+    assert control.get_job(f"{name}-next", wait="finished").json() == "next"
+    assert worker.said("started") == [job.key, f"{name}-next"]
+
+
+def test_a_finish_that_can_never_work_fails_its_job_at_once(sdk: Sdk, control: gavel.Client, name: str) -> None:
+    worker, part = sdk.worker(), {"shard": "shard-0", "payload": {"item": name, "add": 1}}
+    taken = control.enqueue(f"{name}-other", 1).key
+    orders = [
+        finish(*[part] * 65),
+        finish(part, jobs=[{"queue": ""}]),
+        finish(part, jobs=[{"key": "", "queue": name}]),
+        finish(part, jobs=[{"key": taken, "queue": name}]),
+    ]
+    jobs = [control.enqueue(name, order, backoff=0, wait="finished") for order in orders]
+    assert [job.state for job in jobs] == ["failed"] * len(orders)
+    assert worker.said("started") == [job.key for job in jobs]
+
+
+def test_a_finish_with_too_large_a_result_still_commits(sdk: Sdk, control: gavel.Client, name: str) -> None:
+    sdk.worker()
+    order = finish({"shard": "shard-0", "payload": {"item": name, "add": 1}}, text="x" * 70_000)
+    job = control.enqueue(name, order, wait="finished")
+    assert (job.state, job.attempts) == ("succeeded", 1) and job.result.startswith(b"gavel: result dropped")
+
+
+def test_a_finish_that_is_not_decided_in_time_is_unknown(
+    sdk: Sdk, control: gavel.Client, proxy: Proxy, name: str
+) -> None:
+    def still_pending(reply: pb.Reply) -> list[pb.Reply]:
+        if reply.HasField("transaction"):
+            reply.transaction.state = types_pb2.TRANSACTION_STATE_PENDING
+        return [reply]
+
+    proxy.on_reply = lambda stream, reply: still_pending(reply)
+    sdk.worker()
+    refused = finish({"shard": "shard-0", "payload": {"item": name, "add": -1}})
+    assert control.enqueue(name, refused, at_most_once=True, wait="finished").state == "lost"
+
+
+def test_a_retried_job_has_the_first_jobs_key_and_can_end_by_a_finish(
+    sdk: Sdk, cluster: Cluster, control: gavel.Client, name: str
+) -> None:
+    worker, order = sdk.worker(), finish({"shard": "shard-0", "payload": {"item": name, "add": -1}})
+    assert control.enqueue(name, order, key=name, max_attempts=1, wait="finished").state == "failed"
+    control.transact(gavel.Part("shard-0", {"item": name, "add": 1}), wait="applied")
+
+    retry = cluster.command("retry", name, of="job")["key"]
+    assert control.get_job(retry, wait="finished").state == "succeeded"
+    assert worker.said("started") == [name, name] and control.get_job(name).state == "failed"
+    until("the item is taken once", lambda: cluster.stock("shard-0", name) == (0, 0))

@@ -1,0 +1,94 @@
+package worker
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"gavel/internal/payload"
+	"gavel/internal/pb"
+)
+
+// Permanent marks an error as one that fails the job, however many attempts it has left. Permanent(nil) is nil.
+func Permanent(err error) error {
+	if err == nil {
+		return nil
+	}
+	return marked{err, permanent}
+}
+
+// Snooze returns an error that runs the job again after the delay, and costs it no attempt. Even an at-most-once job
+// starts again.
+func Snooze(delay time.Duration) error { return snooze(delay) }
+
+type snooze time.Duration
+
+func (s snooze) Error() string { return fmt.Sprintf("snoozed for %v", time.Duration(s)) }
+
+// A marked error ends its attempt in another way than as an ordinary failure.
+type marked struct {
+	error
+	mark mark
+}
+
+type mark int
+
+const (
+	permanent mark = iota + 1
+	notStarted
+	handedBack
+	unknown
+)
+
+func (m marked) Unwrap() error { return m.error }
+
+var errStopping = errors.New("the worker was stopping")
+
+// encodeResult never fails, since the job's work is done. In place of a result that cannot be kept it puts a note,
+// which is not JSON, so that nothing decodes it as the result.
+func encodeResult(result any) (encoded []byte) {
+	dropped := func(why any) []byte { return fmt.Appendf(nil, "gavel: result dropped: %.1000s", fmt.Sprint(why)) }
+	defer func() {
+		// As from the result's own MarshalJSON.
+		if panicked := recover(); panicked != nil {
+			encoded = dropped(panicked)
+		}
+	}()
+	encoded, err := payload.Encode(result)
+	if err != nil {
+		return dropped(err)
+	} else if len(encoded) > pb.ResultBytes {
+		return dropped(fmt.Sprintf("it has %d bytes, and the limit is %d", len(encoded), pb.ResultBytes))
+	}
+	return encoded
+}
+
+func ending(dispatch uint64, result []byte, err error) *pb.WorkerReport_Ending {
+	ending := &pb.WorkerReport_Ending{Dispatch: dispatch}
+	if err == nil {
+		ending.Outcome = &pb.WorkerReport_Ending_Result{Result: result}
+		return ending
+	}
+	if delay, ok := errors.AsType[snooze](err); ok {
+		// Rounded up, so that the job never starts early.
+		millis := (uint64(max(delay, 0)) + uint64(time.Millisecond) - 1) / uint64(time.Millisecond)
+		ending.Outcome = &pb.WorkerReport_Ending_SnoozeMs{SnoozeMs: millis}
+		return ending
+	}
+	text := fmt.Sprint(err)
+	text = strings.ToValidUTF8(text[:min(len(text), pb.DetailBytes)], "?")
+	switch found, _ := errors.AsType[marked](err); found.mark {
+	case permanent:
+		ending.Outcome = &pb.WorkerReport_Ending_PermanentError{PermanentError: text}
+	case notStarted:
+		ending.Outcome = &pb.WorkerReport_Ending_NotStarted{NotStarted: text}
+	case handedBack:
+		ending.Outcome = &pb.WorkerReport_Ending_HandedBack{HandedBack: text}
+	case unknown:
+		ending.Outcome = &pb.WorkerReport_Ending_Unknown{Unknown: text}
+	default:
+		ending.Outcome = &pb.WorkerReport_Ending_Error{Error: text}
+	}
+	return ending
+}
