@@ -45,3 +45,5 @@ The child process had brought two bugs: [the program's own types](a-python-worke
 Test: `very_long_python_call_loses_the_lease`.
 
 **A second look.** It is a proof: a call that holds the lock for 75 s, and one that holds it for ever, are the same for 75 s. The job is then retried or `lost`, as its promise allows for a silent worker, so none runs twice that may not. No fix is left to try.
+
+**Closed.** That proof assumed that a hung worker's jobs must move, which no other hung handler's do. The worker now [keeps its lease and claims no slots](../decisions/how-workers-end-attempts.md#a-long-python-call).

@@ -129,21 +129,66 @@ def test_a_second_signal_kills_a_worker_that_is_stuck(cluster: Cluster, control:
     until("the job has been handed back", lambda: control.get_job(key).state == "waiting")
 
 
-def test_a_fork_is_fine_before_the_first_call_and_explained_after(cluster: Cluster, name: str) -> None:
+def test_a_forked_process_can_call_whatever_its_parent_has_done(cluster: Cluster, name: str) -> None:
     source = f"""
-import gavel, os
+import asyncio, gavel, os
 client = gavel.Client()
-for _ in range(2):
+for _ in range(3):
     if os.fork():
-        os._exit(os.wait()[1])
+        os._exit(os.waitstatus_to_exitcode(os.wait()[1]))
+    key = client.enqueue({name!r}, "x" * 500_000).key
+    with gavel.Client() as own:
+        print(own.cancel_job(key).state, asyncio.run(gavel.AsyncClient().get_job(key)).state, flush=True)
+for call in lambda: client.enqueue({name!r}, key=key), lambda: own.get_job(key, deadline=1):
     try:
-        print(client.enqueue({name!r}).state, flush=True)
-    except RuntimeError as error:
-        print(error, flush=True)
-        os._exit(0)
+        call()
+    except gavel.Error as error:
+        print(type(error).__name__, error.key == key, flush=True)
+worker = gavel.Worker()
+worker.handler({name!r})(print)
+worker.run()
 """
-    printed = program(source, cluster).communicate(timeout=PATIENCE)[0]
-    assert printed.startswith("waiting\n") and "does not survive a fork" in printed
+    with running(source, cluster) as caller:
+        printed = caller.communicate(timeout=PATIENCE)[0]
+    assert printed.startswith("cancelled cancelled\n" * 3 + "KeyReused True\nInvalid True\n"), printed
+    assert "does not survive a fork" in printed
+
+
+def test_under_gevent_calls_overlap_and_a_worker_says_that_it_cannot_run(cluster: Cluster, name: str) -> None:
+    source = f"""
+from gevent import monkey; monkey.patch_all()
+import gavel, gevent
+client = gavel.Client()
+keys = [call.get().key for call in [gevent.spawn(client.enqueue, {name!r}, n) for n in range(200)]]
+waits = [gevent.spawn(client.get_job, key, wait="finished") for key in keys]
+gevent.sleep(0.2)
+for key in keys:
+    client.cancel_job(key)
+print({{wait.get().state for wait in waits}}, len(set(keys)), flush=True)
+worker = gavel.Worker()
+worker.handler({name!r})(print)
+worker.run()
+"""
+    with running(source, cluster) as caller:
+        printed = caller.communicate(timeout=PATIENCE)[0]
+    assert printed.startswith("{'cancelled'} 200\n") and "without it" in printed, printed
+
+
+def test_a_call_whose_process_is_killed_is_in_doubt_and_the_next_works(cluster: Cluster, name: str) -> None:
+    source = f"""
+from gevent import monkey; monkey.patch_all()
+import gavel, gevent, os, pathlib
+client = gavel.Client()
+key = client.enqueue({name!r}).key
+wait = gevent.spawn(client.get_job, key, wait="finished")
+gevent.sleep(0.2)
+os.kill(int(pathlib.Path(f"/proc/self/task/{{os.getpid()}}/children").read_text()), 9)
+wait.join()
+gevent.sleep(0.2)
+print("after", type(wait.exception).__name__, client.get_job(key).state)
+"""
+    with running(source, cluster) as caller:
+        assert "after OutcomeUnknown waiting" in caller.communicate(timeout=PATIENCE)[0]
 
 
 def test_a_client_that_is_dropped_hangs_up(proxy: Proxy, name: str) -> None:

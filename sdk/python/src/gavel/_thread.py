@@ -5,6 +5,7 @@ So blocking and asyncio programs share one implementation, and a handler that bl
 
 import asyncio
 import os
+import sys
 import threading
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
@@ -18,11 +19,20 @@ _pid = 0
 _tasks: set[asyncio.Task[None]] = set()
 
 
+def obstacle() -> str | None:
+    """Why gRPC cannot run in this process, where it would hang."""
+    if _pid not in (0, os.getpid()):
+        return "gRPC does not survive a fork; to run a worker, fork before the first call to Gavel, or spawn instead"
+    if (monkey := sys.modules.get("gevent.monkey")) and monkey.is_anything_patched():
+        return "gRPC does not work under gevent's monkey patching; run a worker in a process without it"
+    return None
+
+
 def loop() -> asyncio.AbstractEventLoop:
     """The thread's event loop. It starts when it is first needed, so a program may fork until then."""
     global _loop, _thread, _pid
-    if _pid not in (0, os.getpid()):
-        raise RuntimeError("gRPC does not survive a fork; fork before the first call to Gavel, or spawn instead")
+    if why := obstacle():
+        raise RuntimeError(why)
     with _lock:
         if _loop is None:
             _loop, _pid = asyncio.new_event_loop(), os.getpid()
@@ -52,7 +62,7 @@ def block_on(work: Coroutine[Any, Any, T]) -> T:
 
 def tidy(action: Callable[[], None]) -> None:
     """Runs an action on the thread, unless that has never been needed."""
-    if _loop and _pid == os.getpid():
+    if _loop and not obstacle():
         _loop.call_soon_threadsafe(action)
 
 

@@ -3,9 +3,10 @@
 import functools
 import time
 from collections.abc import Callable, Coroutine, Iterable
-from typing import Any, Concatenate, ParamSpec, TypeVar, cast
+from typing import Any, Concatenate, Literal, ParamSpec, TypeVar, cast
 
 from . import _thread, _wire
+from ._client_process import RemoteCaller
 from ._link import Options
 from ._retry import Caller
 from .credentials import Credentials
@@ -44,7 +45,9 @@ class AsyncClient:
         keepalive_timeout: float = 0.25,
         deadline: Seconds = 40,
     ) -> None:
-        self._caller = Caller(Options(endpoints, cluster, credentials, keepalive_timeout, fixed_endpoints))
+        options = Options(endpoints, cluster, credentials, keepalive_timeout, fixed_endpoints)
+        self._caller = Caller(options)
+        self._remote = RemoteCaller(options, blocks=isinstance(self, _BlockingCalls))
         self._deadline = deadline
 
     async def transact(
@@ -134,7 +137,7 @@ class AsyncClient:
 
     async def close(self) -> None:
         """Fails the calls in flight, and any later ones."""
-        await self._run(self._caller.close())
+        await (self._remote.close() if _thread.obstacle() else self._run(self._caller.close()))
 
     async def __aenter__(self) -> "AsyncClient":
         return self
@@ -143,18 +146,25 @@ class AsyncClient:
         await self.close()
 
     async def _transaction(self, key: str, request: Request, deadline: Seconds | None) -> Transaction:
-        reply = await self._run(self._caller.call(key, request, "transaction", self._within(deadline)))
+        reply = await self._call(key, request, "transaction", self._within(deadline))
         return _wire.transaction(reply.transaction)
 
     async def _job(self, key: str, request: Request, deadline: Seconds | None) -> Job:
-        reply = await self._run(self._caller.call(key, request, "job", self._within(deadline)))
+        reply = await self._call(key, request, "job", self._within(deadline))
         return _wire.job(reply.job)
+
+    async def _call(
+        self, key: str, request: Request, kind: Literal["transaction", "job"], within: float
+    ) -> exchange_pb2.Reply:
+        if _thread.obstacle():
+            return await self._remote.call(key, request, kind, within)
+        return await self._run(self._caller.call(key, request, kind, within))
 
     def _within(self, deadline: Seconds | None) -> float:
         return _wire.in_seconds(self._deadline if deadline is None else deadline)
 
     async def _run(self, work: Coroutine[Any, Any, T]) -> T:
-        """All waiting goes through here."""
+        """All waiting for this process's own connection goes through here."""
         return await _thread.run(work)
 
 

@@ -3,25 +3,19 @@
 import asyncio
 import contextlib
 import logging
-import os
 import socket
-import subprocess
 import sys
 import time
 from collections.abc import AsyncIterator
-from pathlib import Path
 
 from .. import _log, _thread
+from .._channel import Channel, spawn
 from .._link import Options
 from . import _session_process
-from ._channel import Channel
 from ._crew import Crew
 from ._docket import Ending
 from .attempt import Attempt
 
-_BOOTSTRAP = (
-    f"import sys; sys.path[:] = sys.argv[2:]; import {_session_process.__name__} as it; it.main(int(sys.argv[1]))"
-)
 _ALIVE_EVERY = 1.0
 _STALE_AFTER = 0.1
 
@@ -98,14 +92,11 @@ class Session:
 
     @contextlib.asynccontextmanager
     async def _in_a_process(self) -> AsyncIterator[Channel]:
-        # In a frozen or embedded program, the executable is that program.
-        is_python = Path(sys.executable or "").name.startswith(("python", "pypy"))
-        if sys.platform != "linux" or getattr(sys, "frozen", False) or not is_python:
-            raise OSError("heartbeats from another process need Linux, and an ordinary Python")
+        if sys.platform != "linux":
+            raise OSError("heartbeats from another process need Linux")
         ours, theirs = socket.socketpair()
         with theirs, contextlib.closing(await Channel.over(ours)) as channel:
-            argv = [sys.executable, "-c", _BOOTSTRAP, str(os.getpid()), *map(str, sys.path)]
-            process = subprocess.Popen(argv, stdin=theirs.fileno(), stdout=subprocess.DEVNULL, start_new_session=True)
+            process = spawn(_session_process.__name__, theirs)
             theirs.close()
             try:
                 if not await channel.receive():

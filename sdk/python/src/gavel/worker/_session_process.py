@@ -14,8 +14,8 @@ import time
 from pathlib import Path
 
 from .. import _log
+from .._channel import Channel
 from .._link import Options
-from ._channel import Channel
 from ._docket import Docket, Ending
 from ._endings import STOPPING
 from ._shift import Shift

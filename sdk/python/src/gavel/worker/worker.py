@@ -89,6 +89,8 @@ class Worker:
             raise ValueError("the worker has no handlers; decorate one with @worker.handler(QUEUE)")
         if self._session:
             raise RuntimeError("a worker runs once; make another")
+        if why := _thread.obstacle():
+            raise RuntimeError(why)
 
         def ended(attempt: Attempt, ending: Ending) -> None:
             _thread.loop().call_soon_threadsafe(session.finish, attempt, ending)

@@ -1,13 +1,17 @@
-"""Messages between a worker and its session's process, over a socket that only they hold."""
+"""Child processes of the SDK, and messages to them, over a socket that only the two hold."""
 
 import asyncio
 import io
+import os
 import pickle
 import socket
+import subprocess
+import sys
 import time
+from pathlib import Path
 from typing import Any
 
-from ..credentials import Credentials
+from .credentials import Credentials
 
 _LENGTH_BYTES = 4
 
@@ -28,6 +32,32 @@ class _Pickler(pickle.Pickler):
         return NotImplemented
 
 
+def spawn(module: str, stdin: socket.socket) -> "subprocess.Popen[bytes]":
+    """Runs the module's `main` in a new Python, and gives it this process's id."""
+    # In a frozen or embedded program, the executable is that program.
+    if getattr(sys, "frozen", False) or not Path(sys.executable or "").name.startswith(("python", "pypy")):
+        raise OSError("a child process needs an ordinary Python")
+    bootstrap = f"import sys; sys.path[:] = sys.argv[2:]; import {module} as it; it.main(int(sys.argv[1]))"
+    argv = [sys.executable, "-c", bootstrap, str(os.getpid()), *map(str, sys.path)]
+    return subprocess.Popen(argv, stdin=stdin.fileno(), stdout=subprocess.DEVNULL, start_new_session=True)
+
+
+def _pack(message: object) -> bytes:
+    _Pickler(buffer := io.BytesIO()).dump(message)
+    return buffer.tell().to_bytes(_LENGTH_BYTES, "big") + buffer.getvalue()
+
+
+def exchange(connected: socket.socket, *message: object) -> Any:
+    """Blocks while it sends a message and reads one answer. None if the other side goes, or the socket times out."""
+    try:
+        connected.sendall(_pack(message))
+        with connected.makefile("rb") as reader:
+            reader.read(_LENGTH_BYTES)
+            return pickle.load(reader)
+    except (OSError, EOFError, pickle.UnpicklingError):
+        return None
+
+
 class Channel:
     def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         self._reader, self._writer = reader, writer
@@ -39,9 +69,7 @@ class Channel:
 
     def send(self, *message: object) -> None:
         if not self._writer.is_closing():
-            _Pickler(buffer := io.BytesIO()).dump(message)
-            encoded = buffer.getvalue()
-            self._writer.write(len(encoded).to_bytes(_LENGTH_BYTES, "big") + encoded)
+            self._writer.write(_pack(message))
 
     async def receive(self) -> Any:
         """None once the other side has gone."""
