@@ -1,7 +1,11 @@
 """An attempt is charged to its job only if the job is at fault, and work that is done is not done again."""
 
+import itertools
 import signal
+import threading
 import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import gavel
@@ -123,3 +127,42 @@ def test_a_retried_job_has_the_first_jobs_key_and_can_end_by_a_finish(
     assert control.get_job(retry, wait="finished").state == "succeeded"
     assert worker.said("started") == [name, name] and control.get_job(name).state == "failed"
     until("the item is taken once", lambda: cluster.stock("shard-0", name) == (0, 0))
+
+
+def test_deployments_under_load_and_through_failovers_fail_no_job_and_repeat_no_effect(
+    sdk: Sdk, cluster: Cluster, control: gavel.Client, name: str
+) -> None:
+    sdk.env["GRACE_MS"] = "1"
+    is_over, names = threading.Event(), map(str, itertools.count())
+    orders: list[Json] = [finish({"shard": "shard-0", "payload": {"item": name, "add": 1}}), {"text": "done"}]
+
+    def submit(at_most_once: bool) -> list[str]:
+        keys = []
+        while not is_over.wait(0.005):
+            keys.append(control.enqueue(name, orders[at_most_once], at_most_once=at_most_once).key)
+        return keys
+
+    def deploy() -> None:
+        worker = sdk.worker(next(names), cluster.endpoints)
+        until("it has work", lambda: len(worker.said("started")) >= 20)
+        worker.process.send_signal(signal.SIGTERM)
+        assert worker.exit() == "shutdown"
+
+    with ThreadPoolExecutor(8) as callers:
+        submitted = [callers.submit(submit, at_most_once) for at_most_once in [False, True] * 4]
+        try:
+            for _ in range(3):
+                deploy()
+                with cluster.killed(cluster.leader()):
+                    deploy()
+        finally:
+            is_over.set()
+    repeatable, single = ([key for keys in submitted[first::2] for key in keys.result()] for first in (0, 1))
+
+    sdk.worker("last", cluster.endpoints)
+    assert {control.get_job(key, wait="finished").state for key in repeatable} == {"succeeded"}
+    assert {control.get_job(key, wait="finished").state for key in single} <= {"succeeded", "lost"}
+    starts = Counter(key for agent in sdk.agents for key in agent.said("started"))
+    assert max(starts[key] for key in single) == 1
+    control.transact(gavel.Part("shard-0", {"item": name, "add": 0}), wait="applied")
+    assert cluster.stock("shard-0", name) == (len(repeatable), 0)

@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use crate::{
     Connection, RetryBudget,
     connection::{Call, KeyInUse},
+    worker,
 };
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
@@ -94,6 +95,19 @@ impl Client {
     /// Submits a transaction and waits until it is saved, decided or applied.
     pub async fn submit_transaction(
         &self,
+        transaction: TransactionSpec,
+        wait: TransactionWait,
+    ) -> Result<Transaction, Error> {
+        let completes_a_job = transaction.completes.is_some();
+        let answer = self.send_transaction(transaction, wait).await;
+        if completes_a_job {
+            worker::note_completion(answer.as_ref().map_err(Error::code));
+        }
+        answer
+    }
+
+    async fn send_transaction(
+        &self,
         mut transaction: TransactionSpec,
         wait: TransactionWait,
     ) -> Result<Transaction, Error> {
@@ -104,12 +118,7 @@ impl Client {
             let transaction = Some(transaction.clone());
             request::Body::SubmitTransaction(SubmitTransactionRequest { transaction, wait: wait.into(), wait_ms })
         };
-        let answer =
-            self.call(KeyInUse::new(&transaction.key, is_key_new), Access::Write, request, as_transaction).await;
-        if transaction.completes.is_some() {
-            crate::worker::note_completion(answer.as_ref().map_err(Error::code));
-        }
-        answer
+        self.call(KeyInUse::new(&transaction.key, is_key_new), Access::Write, request, as_transaction).await
     }
 
     /// Reads a transaction. The answer reflects everything acknowledged before the call.
