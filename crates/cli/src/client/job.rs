@@ -196,6 +196,7 @@ async fn cancel(key: &str, common: &Common) -> anyhow::Result<Exit> {
 }
 
 async fn retry(key: &str, new_key: Option<&str>, common: &Common) -> anyhow::Result<Exit> {
+    anyhow::ensure!(new_key != Some(""), Problem::empty_key());
     let copies = Cell::new(0);
     let request_id = fastrand::u64(..);
     let send = async |admin: Admin| {

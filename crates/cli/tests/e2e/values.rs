@@ -10,7 +10,9 @@ use crate::harness::*;
 async fn a_key_that_is_given_but_empty_is_refused_on_every_route() {
     let cluster = Cluster::start("--replicas 1 --shards 1 --workers 0").await;
     let part = r#"shard-0={"item":"sku","add":5}"#;
-    for line in [&["job", "submit", ""][..], &["txn", "submit", "", "--part", part]] {
+    for line in
+        [&["job", "submit", ""][..], &["txn", "submit", "", "--part", part], &["job", "retry", "j", "--new-key", ""]]
+    {
         run(cluster.command(line.iter().copied())).await.complains(2, &["empty"]);
     }
 
@@ -22,6 +24,7 @@ async fn a_key_that_is_given_but_empty_is_refused_on_every_route() {
     }
 
     let http = cluster.http("replica-1");
+    http.send(Method::POST, "/v1/jobs/j/retry?new_key=", "").await.is_problem(400, "invalid", &["empty"]);
     let mut body = movement_json(&[(0, 5)]);
     http.put("/v1/transactions/", &body).await.is_problem(400, "invalid", &["empty"]);
     body["jobs"] = json!([{"key": "", "queue": "default", "payload": 1}]);

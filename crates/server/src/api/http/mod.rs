@@ -209,8 +209,7 @@ async fn cancel_job(State(api): Relay, Extension(caller): Who, Key(key): Key) ->
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Retry {
-    #[serde(default)]
-    new_key: String,
+    new_key: Option<String>,
 }
 
 async fn retry_job(
@@ -220,7 +219,10 @@ async fn retry_job(
     headers: HeaderMap,
 ) -> Answer {
     let id = headers.get(REQUEST_ID).map(|id| id.as_bytes()).unwrap_or_default();
-    ok(api.retry_job(RetryJobRequest { key, new_key }, id).await?)
+    if new_key.as_deref() == Some("") {
+        return Err(gavel_proto::Problem::empty_key().into());
+    }
+    ok(api.retry_job(RetryJobRequest { key, new_key: new_key.unwrap_or_default() }, id).await?)
 }
 
 async fn dismiss_job(State(api): Api, Key(key): Key) -> Answer {
