@@ -102,7 +102,10 @@ def test_an_unanswered_key_does_not_run_again_after_a_restore(
     assert outcomes({sdk: enqueue(sdk, "new") for sdk in clients}) == all_say("key_expired")
     own_keys = {sdk: client.send("enqueue", queue="q", payload=1) for sdk, client in clients.items()}
     assert outcomes(own_keys) == all_say("waiting")
-    work = {"parts": [{"shard": "shard-0", "payload": {"item": "own", "add": 1}}], "jobs": [{"queue": "q", "payload": 1}]}
+    work = {
+        "parts": [{"shard": "shard-0", "payload": {"item": "own", "add": 1}}],
+        "jobs": [{"queue": "q", "payload": 1}],
+    }
     assert outcomes({sdk: client.send("transact", **work) for sdk, client in clients.items()}) == all_say("committed")
     assert outcomes(unanswered_own_keys) == all_say("key_expired")
 
