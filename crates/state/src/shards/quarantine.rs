@@ -4,6 +4,8 @@
 //! copy of a shard's disk that was left behind may have done as many deliveries as the current one. A shard's receipts
 //! tell: when its highest delivery was issued, and which claim it last saved.
 
+use gavel_types::UnixMillis;
+
 use super::Shard;
 use crate::{Dismissal, Effect, OpenShard, Receipts, Sequence, ShardId, State, Verdict};
 
@@ -60,8 +62,9 @@ impl State {
         let receipts = open.receipts.filter(|it| !shard.has_reported_since(it) && it.delivery > shard.position);
         receipts.is_some_and(|Receipts { delivery, issued_at, .. }| {
             let issued = self.shards.issued_from(id, delivery).next().filter(|&(number, ..)| number == delivery);
-            delivery > last_sent
-                || issued.is_some_and(|(_, kind, part)| self.transactions.issued_at(part, kind) != issued_at)
+            let is_other = issued.is_some_and(|(_, kind, part)| self.transactions.issued_at(part, kind) != issued_at);
+            // A shard that was upgraded before its cluster has taken deliveries that carried no time.
+            delivery > last_sent || (is_other && issued_at != UnixMillis(0))
         })
     }
 

@@ -55,6 +55,20 @@ fn a_prepare_or_a_decision_that_was_issued_at_another_time_is_from_another_past(
 }
 
 #[test]
+fn a_shard_that_was_upgraded_before_the_cluster_has_no_time_in_its_receipt_and_is_judged_by_the_number() {
+    let mut log = Log::new();
+    let a = log.shard("a");
+    log.wait(seconds(1));
+    log.begin("unreported", across(&["a"]));
+    let resume = |serial, delivery| {
+        let receipts = Receipts { delivery: Sequence(delivery), ..Receipts::default() };
+        Command::OpenShard(open(claim("a", 1, serial, Intent::Resume(a.session)), 1, receipts))
+    };
+    granted(log.run(resume(2, 1)));
+    assert_quarantined(log.run(resume(3, 2)), "the cluster has lost");
+}
+
+#[test]
 fn a_copy_that_was_left_is_refused_once_another_has_reported_and_accepting_it_is_a_loss() {
     let mut log = Log::new();
     let first =
