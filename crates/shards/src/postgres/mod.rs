@@ -38,6 +38,7 @@ pub use error::Error;
 pub use server::Server;
 use suspects::Suspects;
 use tenure::Tenure;
+use watchdog::Watchdog;
 
 const RECONNECT_AFTER: Duration = Duration::from_millis(200);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(3);
@@ -151,6 +152,7 @@ impl Adapter<'_> {
     }
 
     async fn serve_from(&mut self, backend: &Arc<Backend>) -> Result<Infallible, Error> {
+        let watchdog = Watchdog::new(backend, &self.settings).await;
         let take_over = async {
             let database = Database::open(backend.clone(), &self.settings).await?;
             database.take_over(&self.settings.name, self.token, !self.is_holder).await?;
@@ -159,7 +161,7 @@ impl Adapter<'_> {
             let runners = database.runners(&self.settings, self.token).await?;
             Ok((database, saved, runners))
         };
-        let (database, saved, runners) = watchdog::guard(backend, &self.settings, take_over).await?;
+        let (database, saved, runners) = watchdog.guard(take_over).await?;
 
         // The cluster checks that nothing is missing only for a new session, so a database that has gone back, or is
         // another copy, must ask for one.
@@ -170,7 +172,7 @@ impl Adapter<'_> {
         };
         let feed = self.feed.insert(feed.with_receipts(saved.receipts));
         let mut tenure = Tenure::new(&self.settings, database, runners, saved, &mut self.suspects);
-        let ended = watchdog::guard(backend, &self.settings, tenure.run(feed)).await;
+        let ended = watchdog.guard(tenure.run(feed)).await;
         self.position = tenure.position;
         self.claim = tenure.claim;
         self.settings.accept_data_loss &= !tenure.is_serving;

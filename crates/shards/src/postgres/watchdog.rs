@@ -17,59 +17,77 @@ use super::{
 
 const PROBE_EVERY: Duration = Duration::from_millis(500);
 
-/// Runs `work`, unless the server behind `backend` has to be left first.
-pub async fn guard<T>(
-    backend: &Backend,
-    settings: &Settings,
-    work: impl Future<Output = Result<T, Error>>,
-) -> Result<T, Error> {
-    tokio::select! {
-        biased;
-        done = work => done,
-        reason = watch(backend, settings) => Err(reason),
-    }
+pub struct Watchdog<'a> {
+    backend: &'a Backend,
+    settings: &'a Settings,
+    /// Read at the start, since a primary on which every commit hangs soon has no connections left to give.
+    timeline: Option<String>,
 }
 
-async fn watch(backend: &Backend, settings: &Settings) -> Error {
-    loop {
-        sleep(PROBE_EVERY).await;
-        if backend.in_flight.is_empty() {
-            continue;
-        }
-        // It queues behind any checkpoint, and so also measures that.
-        let mut probe = pin!(backend.execute_unchecked(""));
+impl<'a> Watchdog<'a> {
+    pub async fn new(backend: &'a Backend, settings: &'a Settings) -> Self {
+        Self { backend, settings, timeline: timeline(backend, settings).await }
+    }
+
+    /// Runs `work`, unless the server has to be left first.
+    pub async fn guard<T>(&self, work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
         tokio::select! {
             biased;
-            answer = &mut probe => if let Err(error) = answer { return error.into() },
-            reason = investigate(backend, settings) => return reason,
+            done = work => done,
+            reason = self.watch() => Err(reason),
         }
     }
-}
 
-/// Returns only with a reason to leave.
-async fn investigate(backend: &Backend, settings: &Settings) -> Error {
-    let silent = || Error::Silent(backend.address.to_string());
-    loop {
-        sleep(silence_timeout(settings)).await;
-        match timeout(silence_timeout(settings), activity(backend, settings)).await {
-            Ok(Ok(Some(wait))) => tracing::warn!("waiting for PostgreSQL at {}: {wait}", backend.address),
-            Err(_) | Ok(Ok(None) | Err(Error::Silent(_))) => return silent(),
-            // It is alive, if only to say that it has too many connections.
-            Ok(Err(refusal)) => tracing::warn!("waiting for PostgreSQL at {}, which says: {refusal}", backend.address),
-        }
-        for address in address::resolve(settings).await.into_iter().filter(|address| *address != backend.address) {
-            if let Some(theirs) = timeline(&address, settings).await
-                && timeline(&backend.address, settings).await.is_some_and(|ours| theirs > ours)
-            {
-                return Error::Superseded { old: backend.address.to_string(), new: address.to_string() };
+    async fn watch(&self) -> Error {
+        loop {
+            sleep(PROBE_EVERY).await;
+            if self.backend.in_flight.is_empty() {
+                continue;
+            }
+            // It queues behind any checkpoint, and so also measures that.
+            let mut probe = pin!(self.backend.execute_unchecked(""));
+            tokio::select! {
+                biased;
+                answer = &mut probe => if let Err(error) = answer { return error.into() },
+                reason = self.investigate() => return reason,
             }
         }
     }
+
+    /// Returns only with a reason to leave.
+    async fn investigate(&self) -> Error {
+        let (address, patience) = (&self.backend.address, silence_timeout(self.settings));
+        loop {
+            sleep(patience).await;
+            match timeout(patience, activity(self.backend, self.settings)).await {
+                Ok(Ok(Some(wait))) => tracing::warn!("waiting for PostgreSQL at {address}: {wait}"),
+                Err(_) | Ok(Ok(None) | Err(Error::Silent(_))) => return Error::Silent(address.to_string()),
+                // It is alive, if only to say that it has too many connections.
+                Ok(Err(refusal)) => tracing::warn!("waiting for PostgreSQL at {address}, which says: {refusal}"),
+            }
+            if let Some(promoted) = self.find_promoted().await {
+                return Error::Superseded { old: address.to_string(), new: promoted.to_string() };
+            }
+        }
+    }
+
+    /// Another of the URL's servers that takes writes. A standby is promoted to a later timeline than its primary's.
+    async fn find_promoted(&self) -> Option<Address> {
+        let ours = self.timeline.as_ref()?;
+        for address in address::resolve(self.settings).await {
+            if address != self.backend.address
+                && let Ok(other) = Backend::connect(&address, self.settings).await
+                && timeline(&other, self.settings).await.is_some_and(|theirs| theirs > *ours)
+            {
+                return Some(address);
+            }
+        }
+        None
+    }
 }
 
-/// In hex, if the server takes writes and will say. A standby is promoted to a later timeline than its primary's.
-async fn timeline(address: &Address, settings: &Settings) -> Option<String> {
-    let backend = Backend::connect(address, settings).await.ok()?;
+/// In hex, if the server will say.
+async fn timeline(backend: &Backend, settings: &Settings) -> Option<String> {
     let query = backend.query_unchecked("SELECT left(pg_walfile_name(pg_current_wal_lsn()), 8)", &[]);
     timeout(silence_timeout(settings), query).await.ok()?.ok()?.first()?.get(0)
 }

@@ -94,6 +94,27 @@ async fn a_primary_that_is_frozen_or_has_lost_its_standby_is_left_for_the_promot
 }
 
 #[tokio::test]
+async fn a_primary_that_has_lost_its_standby_is_left_although_it_refuses_new_connections() {
+    let cluster = Cluster::start(SMALL_CLUSTER).await;
+    let bank = Bank::create(&cluster, "bank", 0, &format!("{SETTINGS}\nmax_connections = 12")).await;
+    let (standby, url) = bank.standby(&cluster).await;
+    let adapter = bank.serve(&cluster, bank.command_at(&cluster, &url, "--connections 2")).await;
+    cluster.commit(alone("before", add(0, 1))).await;
+    standby.execute("SELECT pg_promote()").await;
+    // As other programs' do, once none of their commits returns.
+    let mut hung = Vec::new();
+    for _ in 0..20 {
+        hung.extend(bank.server.connect("postgres").await);
+        tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+    }
+    assert!(hung.len() < 12);
+    let outcome = cluster.client().submit_transaction(alone("after", add(0, 10)), TransactionWait::Applied).await;
+    assert!(outcome.is_ok_and(|outcome| outcome.applied), "{}", adapter.output());
+    assert_eq!(standby.balance(0).await, 111);
+    assert_mentions(&adapter.output(), &["too many clients", "has been promoted"]);
+}
+
+#[tokio::test]
 async fn a_slow_server_is_waited_for() {
     let cluster = Cluster::start(SMALL_CLUSTER).await;
     let bank = Bank::create(&cluster, "bank", 0, SETTINGS).await;
