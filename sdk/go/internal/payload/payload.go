@@ -40,7 +40,11 @@ var longNumber = regexp.MustCompile(`[0-9]{16}`)
 
 // restoreFloats makes a float64 of each json.Number in an interface, as json.Unmarshal would have, unless it is an
 // integer beyond 2^53. Those stay as they are, since a rounded id is another id.
+// A type that decodes itself is left as it made itself.
 func restoreFloats(value reflect.Value) {
+	if value.IsValid() && reflect.PointerTo(value.Type()).Implements(reflect.TypeFor[json.Unmarshaler]()) {
+		return
+	}
 	switch value.Kind() {
 	case reflect.Interface:
 		if number, ok := reflect.TypeAssert[json.Number](value); !ok {

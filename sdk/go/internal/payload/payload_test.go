@@ -1,6 +1,7 @@
 package payload
 
 import (
+	"bytes"
 	"encoding/json"
 	"reflect"
 	"testing"
@@ -32,5 +33,26 @@ func TestLongIntegersKeepEveryDigitAndOtherNumbersStayFloats(t *testing.T) {
 	}
 	if _, err := Decode[any]([]byte(long + " and more")); err == nil {
 		t.Fatal("what follows the value was ignored")
+	}
+}
+
+// exact is what a program wrote for itself to keep its numbers whole.
+type exact struct{ Fields map[string]any }
+
+func (e *exact) UnmarshalJSON(data []byte) error {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.UseNumber()
+	return decoder.Decode(&e.Fields)
+}
+
+func TestATypeThatDecodesItselfIsLeftAsItMadeItself(t *testing.T) {
+	const text = `{"price": 0.1234567890123456789, "count": 1}`
+	want := exact{map[string]any{"price": json.Number("0.1234567890123456789"), "count": json.Number("1")}}
+	if got, err := Decode[exact]([]byte(text)); err != nil || !reflect.DeepEqual(got, want) {
+		t.Fatalf("got %#v, %v", got, err)
+	}
+	got, err := Decode[map[string]*exact]([]byte(`{"line": ` + text + `}`))
+	if err != nil || !reflect.DeepEqual(*got["line"], want) {
+		t.Fatalf("got %#v, %v", got["line"], err)
 	}
 }
