@@ -61,7 +61,7 @@ pub struct Opened {
 impl DataDirectory {
     /// Locks the directory, and creates it if need be. It must be empty or belong to `owner`.
     pub fn lock(path: &Path, owner: Owner) -> Result<Self> {
-        fs::create_dir_all(path)?;
+        gavel_folders::create(path)?;
         let lock = File::open(path)?;
         lock.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => {

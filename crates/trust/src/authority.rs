@@ -8,8 +8,7 @@
 
 use std::{
     collections::BTreeMap,
-    fs::{self, DirBuilder, File},
-    os::unix::fs::DirBuilderExt,
+    fs::{self, File},
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -231,14 +230,7 @@ fn new_token_key() -> Result<String> {
 }
 
 fn create_folder(folder: &Path) -> Result<()> {
-    let create = || {
-        let folder = std::path::absolute(folder)?;
-        let new = folder.ancestors().take_while(|ancestor| !ancestor.exists()).count();
-        DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
-        // Or a power cut could take a new folder away, with the keys in it.
-        folder.ancestors().skip(1).take(new).try_for_each(|parent| File::open(parent)?.sync_all())
-    };
-    create().with_context(|| format!("cannot create {}", folder.display()))
+    gavel_folders::create_private(folder).with_context(|| format!("cannot create {}", folder.display()))
 }
 
 fn lock(folder: &Path) -> Result<File> {

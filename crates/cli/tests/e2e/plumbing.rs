@@ -114,6 +114,25 @@ async fn new_certificates_and_tokens_are_synced_with_their_folders() {
 }
 
 #[tokio::test]
+async fn a_data_directory_is_synced_with_every_folder_that_was_made_for_it() {
+    let site = Site::claim();
+    // The shard ends once it has opened its disk, since it cannot listen.
+    let _taken = std::net::TcpListener::bind(site.address(0)).unwrap();
+    let shard = format!("shard --name s --endpoints {} --http {}", site.address(1), site.address(0));
+    for (top, line, exit) in [("replicas", "cluster init --name a --cluster new", 0), ("shards", &shard, 1)] {
+        let mut strace = Command::new("strace");
+        strace.args(["-fy", "-o", &site.arg("trace"), "-e", "trace=fsync", env!("CARGO_BIN_EXE_gavel")]);
+        let data = site.path(top).join("new/data");
+        strace.args(line.split(' ')).arg("--data").arg(&data);
+        run(strace).await.exits(exit);
+        let trace = fs::read_to_string(site.path("trace")).unwrap();
+        for folder in data.ancestors().take(4) {
+            assert_mentions(&trace, &[&format!("<{}>", folder.display())]);
+        }
+    }
+}
+
+#[tokio::test]
 async fn the_installer_takes_names_and_ipv6_addresses() {
     let site = Site::claim();
     let in_site = |mut command: Command| {

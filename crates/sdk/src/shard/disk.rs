@@ -9,7 +9,7 @@ mod tables;
 
 use std::{
     collections::BTreeMap,
-    fs::{self, File},
+    fs::File,
     io, mem,
     path::{Path, PathBuf},
     sync::Arc,
@@ -64,7 +64,7 @@ impl Disk {
     /// Opens the directory, or creates it.
     pub fn open(directory: impl AsRef<Path>, durability: Durability) -> io::Result<Self> {
         let directory = std::path::absolute(directory)?;
-        fs::create_dir_all(&directory)?;
+        gavel_folders::create(&directory)?;
         // The tables' own lock cannot cover their creation.
         let opening = File::open(&directory)?;
         opening.lock()?;
