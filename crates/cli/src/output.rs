@@ -6,6 +6,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+use gavel_sdk::proto::readable;
 use serde::Serialize;
 use tabwriter::TabWriter;
 
@@ -41,7 +42,7 @@ pub fn or_dash(value: Option<impl ToString>) -> String {
 
 /// Makes somebody else's bytes fit on one line, and harmless to a terminal.
 pub fn cell(bytes: impl AsRef<[u8]>) -> String {
-    let text = String::from_utf8_lossy(bytes.as_ref());
+    let text = readable(bytes.as_ref());
     let mut characters = text.trim().chars().map(|c| if c.is_control() { ' ' } else { c });
     let shown: String = characters.by_ref().take(LONGEST_CELL).collect();
     if characters.next().is_some() { shown + "... (--json shows it all)" } else { shown }

@@ -12,6 +12,7 @@ mod words;
 pub use builders::EMPTY_KEY;
 pub use generated::*;
 pub use outline::{EncodedRequest, RequestKind};
+pub use words::readable;
 
 #[allow(clippy::large_enum_variant)]
 mod generated {

@@ -30,6 +30,11 @@ impl JobState {
     }
 }
 
+/// A user's bytes as text for people. One that is not UTF-8 is written as `\xff`, so that different ones stay different.
+pub fn readable(bytes: &[u8]) -> String {
+    bytes.utf8_chunks().map(|chunk| format!("{}{}", chunk.valid(), chunk.invalid().escape_ascii())).collect()
+}
+
 impl Transaction {
     /// Why it was aborted, in a sentence.
     pub fn reason(&self) -> Option<String> {
@@ -37,7 +42,7 @@ impl Transaction {
             AbortCause::Unspecified => None,
             AbortCause::Refused => self.parts.iter().find_map(|part| {
                 let vote = part.vote.as_ref().filter(|vote| !vote.yes)?;
-                Some(format!("{} refused: {}", part.shard, String::from_utf8_lossy(&vote.detail)))
+                Some(format!("{} refused: {}", part.shard, readable(&vote.detail)))
             }),
             AbortCause::TimedOut => {
                 let silent = self.parts.iter().filter(|part| part.vote.is_none());

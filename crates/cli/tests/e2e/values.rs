@@ -61,6 +61,20 @@ fn binary_votes_and_payloads_are_marked_in_json_too() {
 }
 
 #[tokio::test]
+async fn bytes_that_are_not_text_stay_distinct_in_a_sentence_or_a_table() {
+    let vote = gavel_sdk::Vote { detail: b"caf\xe9 \xc3\xa9"[..].into(), ..Default::default() };
+    let part = gavel_sdk::proto::PartStatus { shard: "s".into(), vote: Some(vote) };
+    let refused = gavel_sdk::proto::AbortCause::Refused.into();
+    let shown = json!(gavel_sdk::Transaction { parts: vec![part], abort_cause: refused, ..Default::default() });
+    assert_eq!([&shown["parts"][0]["reason"], &shown["reason"]], [r"caf\xe9 é", r"s refused: caf\xe9 é"]);
+
+    let cluster = Cluster::start("--replicas 1 --shards 0 --workers 1").await;
+    let picture = JobSpec::new("default", &b"\x89PNG\xff"[..]).key("picture");
+    cluster.client().submit_job(picture, JobWait::Finished).await.unwrap();
+    assert_mentions(&cluster.cli("job get picture").await.stdout, &[r"\x89PNG\xff"]);
+}
+
+#[tokio::test]
 async fn a_key_whose_slash_was_decoded_on_the_way_is_not_said_to_be_unsaved() {
     let cluster = Cluster::start("--replicas 1 --gateways 1 --shards 0 --workers 0").await;
     cluster.client().enqueue(job("orders/42")).await.unwrap();

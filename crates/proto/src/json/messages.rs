@@ -42,7 +42,7 @@ object!(PartStatus, |part| {
     vote: part.vote.as_ref().map(|vote| if vote.yes { "yes" } else { "no" }),
     truncated: part.vote.as_ref().is_some_and(|vote| vote.truncated),
     result => part.vote.as_ref().filter(|vote| vote.yes).map_or(&[], |vote| &vote.detail[..]),
-    reason: part.vote.as_ref().filter(|vote| !vote.yes).map(|vote| String::from_utf8_lossy(&vote.detail)),
+    reason: part.vote.as_ref().filter(|vote| !vote.yes).map(|vote| readable(&vote.detail)),
 });
 
 object!(Job, |job| {

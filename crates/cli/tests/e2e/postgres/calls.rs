@@ -262,6 +262,8 @@ async fn a_result_that_is_cut_says_so_and_one_that_just_fits_does_not() {
             assert_eq!(apply(&cluster, alone(&key, payload)).await.parts[0].vote.as_ref().unwrap().truncated, is_cut);
             let shown = cluster.cli(&format!("txn get {key}")).await.exits(0).stdout;
             assert_eq!(shown.contains("cut at 4 KiB"), is_cut);
+            let history = cluster.cli(&format!("txn history {key} --json")).await.exits(0).stdout;
+            assert_eq!(history.contains("cut at 4 KiB"), is_cut);
             let json = cluster.cli(&format!("txn get {key} --json")).await.exits(0).stdout;
             assert!(json.contains(&format!(r#""truncated":{is_cut}"#)));
         }

@@ -123,8 +123,9 @@ impl Monitor {
 fn tell_transaction(transaction: &proto::Transaction, known: &Known, events: &mut Vec<Event>) {
     for proto::PartStatus { shard, vote } in &transaction.parts {
         events.extend(vote.as_ref().map(|vote| {
-            let (word, detail) = (if vote.yes { "yes" } else { "no" }, String::from_utf8_lossy(&vote.detail));
-            event("vote", format!("{shard} voted {word}{}{detail}", if detail.is_empty() { "" } else { ": " }))
+            let (word, detail) = (if vote.yes { "yes" } else { "no" }, proto::readable(&vote.detail));
+            let cut = if vote.truncated { " (cut at 4 KiB)" } else { "" };
+            event("vote", format!("{shard} voted {word}{cut}{}{detail}", if detail.is_empty() { "" } else { ": " }))
         }));
     }
     let decided = |text| timed("decided", text, known.underway, Some(Epoch(transaction.epoch)));
