@@ -1,5 +1,7 @@
 # H9: a fast clock spoiled a backup, or a restore
 
+*Partly superseded:* see [what a restore does now](../decisions/closed-after-a-restore.md).
+
 ## How it showed
 
 A backup taken under a leader 30 days fast was refused. A restore on a machine 30 days fast refused every new UUIDv7, and a second restore with a right clock was fenced out by the shards.

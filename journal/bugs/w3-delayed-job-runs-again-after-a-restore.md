@@ -1,5 +1,7 @@
 # W3: an `at_most_once` job ran twice across a restore
 
+*Partly superseded:* see [what a restore does now](../decisions/closed-after-a-restore.md).
+
 ## How it showed
 
 The leader's clock was 65 s fast, and the job had a delay of 64 s. It ran after the backup, was `waiting` after the restore, and ran again.

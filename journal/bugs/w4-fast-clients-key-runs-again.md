@@ -1,5 +1,7 @@
 # W4: a timed key from a fast client was applied twice across a restore
 
+*Partly superseded:* see [what a restore does now](../decisions/closed-after-a-restore.md).
+
 ## How it showed
 
 A client five minutes fast committed a transaction after the backup, and resent it after the restore. It committed again.

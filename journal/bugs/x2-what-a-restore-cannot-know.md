@@ -1,5 +1,7 @@
 # X2: what a restore cannot know
 
+*Partly superseded:* see [what a restore does now](../decisions/closed-after-a-restore.md).
+
 ## How it showed
 
 After a restore, a key with no time in it runs again if it is resent. A transaction that was answered `committed` can end as aborted. A majority of the old replicas can go on serving.

@@ -1,6 +1,8 @@
 # X3: after a restore, a delayed job starts late by the backup's age
 
-Open, and beyond repair while a job must never start early.
+*Partly superseded:* see [what a restore does now](../decisions/closed-after-a-restore.md).
+
+It was thought beyond repair while a job must never start early.
 
 ## How it showed
 

@@ -1,5 +1,7 @@
 # Backup and restore
 
+*Partly superseded:* a restored cluster is now [closed until it is reopened](closed-after-a-restore.md), and keeps delayed jobs that are not due.
+
 **The problem.** Copying the state is easy. The difficulty is that the lost cluster went on after the copy, and shards, workers and clients remember what it said.
 A restore that simply carries on would time out transactions that have committed, ship parcels again, and number its deliveries so that shards take them for repeats.
 

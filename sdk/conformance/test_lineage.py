@@ -99,6 +99,7 @@ def test_an_unanswered_key_does_not_run_again_after_a_restore(
     for stream in list(proxy.streams):
         stream.cut()
 
+    assert outcomes(unanswered_own_keys) == all_say("key_expired")
     assert outcomes({sdk: enqueue(sdk, "new") for sdk in clients}) == all_say("key_expired")
     own_keys = {sdk: client.send("enqueue", queue="q", payload=1) for sdk, client in clients.items()}
     assert outcomes(own_keys) == all_say("waiting")
@@ -107,7 +108,6 @@ def test_an_unanswered_key_does_not_run_again_after_a_restore(
         "jobs": [{"queue": "q", "payload": 1}],
     }
     assert outcomes({sdk: client.send("transact", **work) for sdk, client in clients.items()}) == all_say("committed")
-    assert outcomes(unanswered_own_keys) == all_say("key_expired")
 
     cluster.command("reopen")
     assert outcomes(jobs) == outcomes(transactions) == all_say("key_expired")

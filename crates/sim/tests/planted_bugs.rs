@@ -286,7 +286,7 @@ const BUGS: &[Bug] = &[
         file: "types/src/settings.rs",
         sound: "self.key_lead + 2",
         broken: "self.key_lead * u32::from(!PLANTED) + 2",
-        caught_by: RESTORES,
+        caught_by: Tests { filter: "restores::", ..SCENARIOS },
     },
     Bug {
         name: "a cut-off for keys by the restoring machine's clock",

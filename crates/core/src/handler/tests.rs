@@ -26,6 +26,8 @@ struct Fixture {
     replies: Vec<(u64, Reply)>,
     records: Vec<(KeyId, Record)>,
     last_id: u64,
+    /// The key in the `completes` of the next call.
+    completed_job: Option<crate::Key>,
     /// Both the log's time and the cluster's, as of the next `settle`.
     now: Duration,
 }
@@ -53,6 +55,7 @@ impl Fixture {
             replies: vec![],
             records: vec![],
             last_id: 100,
+            completed_job: None,
             now: Duration::ZERO,
         };
         fixture.apply(Default::default());
@@ -111,6 +114,7 @@ impl Fixture {
     fn call(&mut self, kind: Kind, key: &str, action: Action, until: Milestone) -> u64 {
         self.last_id += 1;
         let (id, wait) = (KeyId::new(kind, key), Duration::from_secs(3600));
+        let completed_job = self.completed_job.take();
         self.send(
             self.last_id,
             Request::Call(Call {
@@ -123,7 +127,7 @@ impl Fixture {
                 relayed_bytes: 0,
                 lineage: None,
                 is_key_new: false,
-                completed_job: None,
+                completed_job,
             }),
         );
         self.last_id

@@ -27,8 +27,9 @@ pub(crate) struct ReopeningReferee {
     /// When the cluster was last seen to be closed, and its cut-off since then.
     last_closed: Option<Duration>,
     cut_off: Option<UnixMillis>,
-    /// The delayed jobs that a restore has kept.
+    /// The delayed jobs that the latest restore has kept, and that any has.
     held_jobs: BTreeSet<String>,
+    ever_held: BTreeSet<String>,
     /// The times of the entries that had the right time, which a backup's may be among.
     right_times: BTreeSet<(LogTime, UnixMillis)>,
     /// A wrong clock has had a say in when the held jobs are due, which is among the limits of a restore.
@@ -39,6 +40,7 @@ impl ReopeningReferee {
     pub(super) fn note_restore(&mut self, backup: &State, plan: &RestorePlan, now: Duration) {
         self.last_closed = Some(now);
         self.cut_off = None;
+        self.held_jobs.clear();
         self.has_misjudged_time |=
             plan.now != true_wall(now) || !self.right_times.contains(&(backup.time(), backup.wall()));
     }
@@ -50,6 +52,7 @@ impl ReopeningReferee {
 
     pub(super) fn note_held_job(&mut self, key: &str) {
         self.held_jobs.insert(key.into());
+        self.ever_held.insert(key.into());
     }
 
     pub(super) fn knows_the_time(&self) -> bool {
@@ -58,7 +61,7 @@ impl ReopeningReferee {
 
     /// Whether the job may start early, or a second time.
     pub(super) fn is_excused(&self, job: &str) -> bool {
-        self.has_misjudged_time && self.held_jobs.contains(job)
+        self.has_misjudged_time && self.ever_held.contains(job)
     }
 }
 

@@ -5,7 +5,7 @@
 //! thus stay apart. New work always gets the folded id, so the other ids can only finish or expire, and never appear.
 //! The exception is a job of an imported transaction that is still undecided, whose id is reserved.
 
-use super::{Action, Handler, Stage};
+use super::{Action, Call, Handler, Stage};
 use crate::{Code, Fingerprint, JobSpec, KeyId, Keyed, Refusal, Ticket, state::State};
 
 /// A job of a transaction, whose key is in use under an imported id.
@@ -42,16 +42,31 @@ pub(super) fn held_by_a_transaction() -> Refusal {
     Refusal::new(Code::Conflict, detail)
 }
 
+fn is_in_state(id: KeyId, state: &State) -> bool {
+    state.open(id).is_some() || state.is_reserved(id)
+}
+
+/// Has a transaction's `completes` name an imported job by that job's own id. Only an open job can be completed.
+fn resolve_completion(Call { action, completed_job, .. }: &mut Call, state: &State) {
+    if let Action::Begin(transaction) = action
+        && let Some((completion, key)) = transaction.spec.completes.as_mut().zip(completed_job.as_ref())
+        && let Some(id) = state.imported_ids(completion.job, key).into_iter().find(|&id| is_in_state(id, state))
+    {
+        completion.job = id;
+    }
+}
+
 impl Handler {
     /// Starts a call, once it is known which id its key stands for.
     pub(super) fn resolve(&mut self, ticket: Ticket, state: &State) {
-        let call = &self.calls.pending[&ticket].call;
+        let call = &mut self.calls.pending.get_mut(&ticket).expect("the call is pending").call;
+        resolve_completion(call, state);
         // Its id is not that of its key.
         if let Action::Resolve(_) = call.action {
             return self.start(ticket, state);
         }
         let mut ids = state.imported_ids(call.id, &call.key);
-        let in_state = ids.iter().position(|&id| state.open(id).is_some() || state.is_reserved(id));
+        let in_state = ids.iter().position(|&id| is_in_state(id, state));
         let otherwise = in_state.map_or(call.id, |place| ids[place]);
         ids.truncate(in_state.unwrap_or(ids.len()));
         if ids.is_empty() {

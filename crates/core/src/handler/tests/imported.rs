@@ -160,3 +160,22 @@ fn a_stored_key_that_names_a_group_can_be_read_and_repeated() {
     assert_eq!(fixture.submit_job("~1~done", 1), Ok((true, Some(JobState::Cancelled))));
     assert_eq!(fixture.submit_job("~1~new", 1), Err(Code::Invalid));
 }
+
+#[test]
+fn a_transaction_completes_an_imported_job_in_any_case() {
+    for key in [UPPER, LOWER] {
+        let mut fixture = upgraded(vec![enqueue(UPPER, 1)]);
+        fixture.claim_worker();
+        fixture.settle();
+        let session = fixture.state.worker_sessions().next().expect("the worker has a session");
+        let token = fixture.state.dispatch(session, Sequence(1)).token;
+
+        let completion = Completion { job: KeyId::new(Kind::Job, key), token, result: Default::default() };
+        let spec = TransactionSpec { completes: Some(Box::new(completion)), ..transaction("follow-up") };
+        let finish = Keyed::new(Kind::Transaction, "finish".into(), spec);
+        let id = finish.id;
+        fixture.completed_job = Some(key.into());
+        fixture.outcome(Kind::Transaction, "finish", Action::Begin(Box::new(finish))).unwrap();
+        assert!(fixture.state.open(id).is_some(), "it must be put to the vote, and not be aborted as stale");
+    }
+}
