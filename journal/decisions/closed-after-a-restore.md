@@ -36,4 +36,5 @@ Losing every reminder at every restore was the greater harm. A job's own key as 
 ## How it was checked
 
 In the simulator, clients resend every lost key in two restores of five, and the operator then reopens only at the end. `planted_bugs.rs` has ten bugs for these rules.
+Seed 3071000396 found an older bug: a newcomer with a fast clock worked out which epochs to skip, kept the figure, and used it at an election long after. A second restore, from a backup that could not know, then got too low an epoch. The figure is now dropped once the first epoch has opened.
 It never runs two lineages side by side, nor has a shard hold a key twice; unit tests and `old_replicas_serve_beside_a_restored_cluster` cover those.

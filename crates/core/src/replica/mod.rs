@@ -172,7 +172,7 @@ impl Replica {
             Input::SnapshotFetched(from, snapshot) => self.snapshot_fetched(from, snapshot),
             Input::Announce(contents) => self.announce(&contents),
             Input::TrustDisk(assurance) => {
-                if self.consensus.trust(assurance) {
+                if !self.awaits_second_clock() && self.consensus.trust(assurance) {
                     tracing::warn!(?assurance, "an operator has vouched for this replica's disk");
                 }
             }
