@@ -22,9 +22,10 @@ mod generated {
 /// Sent in every [`Hello`], and raised when an old peer could misread a message.
 pub const PROTOCOL_VERSION: u32 = 2;
 
-/// The versions of the link between a gateway and a replica that this build speaks. A new one is needed only for a
-/// change that an older peer could misread; an added field or kind of item is ignored.
-pub const LINK_VERSIONS: std::ops::RangeInclusive<u32> = 1..=1;
+/// The versions of the link between a gateway and a replica that this build speaks. A new one is needed for a change
+/// that an older peer could misread. That includes a field of a reply that callers rely on, since a gateway drops any
+/// that it does not know.
+pub const LINK_VERSIONS: std::ops::RangeInclusive<u32> = 2..=2;
 
 /// Every replica's certificate is made out to this name. Checking it, and not the address, works for any address.
 pub const TLS_NAME: &str = "replica.gavel.internal";

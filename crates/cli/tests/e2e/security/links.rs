@@ -171,6 +171,8 @@ async fn a_malformed_link_is_ended_with_a_reason() {
         (vec![call(1)], "must begin with a hello"),
         (vec![greet(good.clone()), greet(good.clone())], "only one"),
         (vec![greet(LinkHello { lowest_version: 999, ..good.clone() })], "upgrade the older side"),
+        // 0.1.0's gateway would drop the fields that replies have gained.
+        (vec![greet(LinkHello { highest_version: 1, ..good.clone() })], "upgrade the older side"),
         (vec![greet(LinkHello { cluster: "another".into(), ..good.clone() })], "another"),
         (vec![greet(LinkHello { name: String::new(), ..good.clone() })], "name"),
         (vec![greet(LinkHello { address: "x".repeat(1000), ..good.clone() })], "address"),
