@@ -33,7 +33,7 @@ pub struct Image {
     workers: Vec<Worker>,
     pending_checks: PendingChecks,
     queues: BTreeMap<Name, Token>,
-    transactions: Table<Transaction>,
+    pub(super) transactions: Table<Transaction>,
     pub(super) jobs: Table<Job>,
     /// Before the log's [`Upgrade`](super::Upgrade), this holds the work, and only the head is filled in beside it.
     #[serde(default)]

@@ -127,6 +127,11 @@ impl Transaction {
         self.fingerprint == Fingerprint::NONE
     }
 
+    /// The keys of the jobs that it has enqueued, each with its own id.
+    pub(super) fn enqueued_jobs(&self) -> impl Iterator<Item = (&Key, KeyId)> {
+        self.job_keys.iter().filter(|_| self.decision() == Some(Decision::Commit)).map(|key| (key, self.id))
+    }
+
     /// What its votes have made certain.
     fn decision_by_votes(&self) -> Option<Decision> {
         let mut votes = self.parts.iter().map(|part| part.vote.as_ref().map(|vote| vote.yes));

@@ -7,7 +7,7 @@
 //! An empty log may yet turn out to be of format 4, so every log begins that way. One with no batch of that format has
 //! nothing to convert, and needs no such entry: today's rules hold from its first batch.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use gavel_format4 as old;
@@ -38,8 +38,13 @@ fn convert(image: &old::state::Image) -> Image {
     image.head.import_keys();
     image.head.import_restoration();
     image.head.failed_jobs_kept_from = image.horizon();
+    let unapplied: BTreeMap<_, _> = image.transactions.iter().flat_map(|(_, row)| row.enqueued_jobs()).collect();
     for slot in image.jobs.slots_by(|job| job.serial) {
-        image.jobs[slot].join_chain_if_unstarted();
+        let job = &mut image.jobs[slot];
+        job.join_chain_if_unstarted();
+        if let Some(&transaction) = unapplied.get(&job.submission.key) {
+            job.hold_if_unstarted(transaction);
+        }
     }
     image
 }

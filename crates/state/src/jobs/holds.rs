@@ -1,9 +1,9 @@
 //! Holds a transaction's jobs until every shard has applied its commit, so that a handler finds the transaction's rows.
 
-use gavel_types::{JobSpec, JobState, KeyId, Keyed, Name};
+use gavel_types::{JobSpec, JobState, KeyId, Keyed, LogTime, Name};
 use serde::{Deserialize, Serialize};
 
-use super::{Jobs, Phase};
+use super::{Job, Jobs, Phase};
 use crate::{State, budget::Budget, table::Slot};
 
 /// The end of a transaction's hold. It is due work, since an acknowledgement of two bytes can release 64 jobs.
@@ -12,6 +12,18 @@ pub(crate) struct Release {
     transaction: KeyId,
     /// A shard that may never apply the commit. The jobs are then lost.
     lost_by: Option<Name>,
+}
+
+impl Job {
+    /// For a job of format 4, which made it ready as soon as its transaction had committed.
+    pub(crate) fn hold_if_unstarted(&mut self, transaction: KeyId) {
+        let until = match self.phase {
+            Phase::Ready if self.attempts == 0 => LogTime(0),
+            Phase::Delayed { until } if self.attempts == 0 => until,
+            _ => return,
+        };
+        self.phase = Phase::Held { transaction, until };
+    }
 }
 
 impl Jobs {
