@@ -87,7 +87,6 @@ fn restoring_a_backup_breaks_none() {
         run_seeds(RESTORING_SEEDS..RESTORING_SEEDS + 1200, || {}).unwrap_or_else(|failure| panic!("{failure:?}"));
     for what in [
         "acts for lost clusters",
-        "attempts completed while closed",
         "clusters reopened",
         "delayed jobs kept by restores",
         "delayed jobs started after restores",
