@@ -177,4 +177,5 @@ fn a_gateway_never_returns_to_replicas_that_a_restore_has_replaced() {
     fixture.replicas.pop();
     fixture.run(ms(5000));
     assert!(fixture.gateway.unavailable().is_some_and(|why| why.detail.contains("restored from a backup")));
+    assert_eq!(fixture.gateway.best_link(), None, "histories and retries must not go there either");
 }
