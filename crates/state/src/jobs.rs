@@ -220,8 +220,10 @@ impl State {
         slot
     }
 
-    pub(super) fn add_lost_job(&mut self, submission: Keyed<JobSpec>) {
+    /// It dates from when its transaction was `saved`, or a retry would be late by however long that was in doubt.
+    pub(super) fn add_lost_job(&mut self, submission: Keyed<JobSpec>, saved: Saved) {
         let slot = self.add_job(submission);
+        self.jobs.rows[slot].saved = saved;
         self.lose_job(slot);
     }
 
@@ -315,6 +317,7 @@ impl State {
         let job = Job { error, ..self.jobs.rows.remove(slot) };
         let Keyed { id, fingerprint, spec, .. } = &job.submission;
         self.jobs.by_key.remove(id);
+        self.stop_holding(job.serial);
         self.queues.drop_if_empty(&spec.queue);
         self.head.annals.tally.count_job(&state);
         self.finish(*id, *fingerprint, Status::Job(job.status(state)), job.saved, job.started);

@@ -43,6 +43,8 @@ pub enum Awaited {
     Shards(Few<Name>),
     /// The end of a delay or a backoff.
     Time(UnixMillis),
+    /// The reopening of a restored cluster, and then this time.
+    Reopening(UnixMillis),
     FreeSlot,
     /// The job has lost two workers, and needs one that runs few others or none.
     QuietWorker,
@@ -171,9 +173,10 @@ impl State {
         }
         let row = &self.jobs.rows[self.jobs.by_key[&id]];
         let waits_for = match &row.phase {
-            jobs::Phase::Delayed { until } => {
-                Awaited::Time(UnixMillis(self.wall().0 + until.since(self.time()).as_millis() as u64))
-            }
+            jobs::Phase::Delayed { until } => match self.due_after_reopening(row.serial) {
+                Some(due) => Awaited::Reopening(due),
+                None => Awaited::Time(self.wall() + until.since(self.time())),
+            },
             jobs::Phase::Held { transaction, .. } => Awaited::Shards(self.shards_awaited_by(*transaction)),
             jobs::Phase::Ready if row.company_limit().is_some() => Awaited::QuietWorker,
             jobs::Phase::Ready => Awaited::FreeSlot,

@@ -52,6 +52,18 @@ impl State {
             .is_some_and(|&slot| matches!(self.jobs.rows[slot].phase, Phase::Delayed { until: NEVER }))
     }
 
+    /// When a job is due, if it is held. Its phase does not say.
+    pub(crate) fn due_after_reopening(&self, serial: u64) -> Option<UnixMillis> {
+        self.restoration()?.held.get(&serial).map(|job| job.due)
+    }
+
+    /// For a job that ends, as a held one does when it is cancelled.
+    pub(crate) fn stop_holding(&mut self, serial: u64) {
+        if self.due_after_reopening(serial).is_some() {
+            self.restoration_mut().held.remove_mut(&serial);
+        }
+    }
+
     /// Holds a delayed job, unless it may have run and must be lost for that. Returns whether it is held.
     pub(crate) fn hold_if_not_due(&mut self, slot: Slot, may_rerun: bool) -> bool {
         let job = &self.jobs.rows[slot];
@@ -128,9 +140,7 @@ impl State {
             restoration.held.remove_mut(&serial);
             let may_have_run = due <= restoration.lost_by;
 
-            // It may have been cancelled meanwhile.
-            let slot = self.jobs.by_key.get(&id).copied().filter(|&slot| self.jobs.rows[slot].serial == serial);
-            let Some(slot) = slot else { continue };
+            let slot = self.jobs.by_key[&id];
             self.make_due_at(slot, due);
             if may_have_run && !may_rerun {
                 self.restoration_mut().lost_jobs += 1;

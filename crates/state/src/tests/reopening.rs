@@ -244,3 +244,29 @@ fn a_key_that_a_shard_has_listed_is_refused_in_any_case() {
     }
     assert_eq!(settle(&mut log, key, true), Verdict::Done);
 }
+
+#[test]
+fn a_held_job_shows_its_due_time_and_is_not_counted_once_it_is_cancelled() {
+    let mut log = Log::new();
+    log.enqueue("job", reminder(DAY));
+    let (id, due) = (KeyId::new(Kind::Job, "job"), log.wall + DAY);
+    log.restore(plan(&log));
+    let waits_for = log.state.progress(id).unwrap().waits_for;
+    assert!(matches!(waits_for, crate::Awaited::Reopening(at) if (due..due + seconds(1)).contains(&at)));
+    log.run(Command::Cancel(id));
+    assert_eq!(log.state.restoration().unwrap().held_jobs(), 0);
+}
+
+/// A retry's due time is worked out from when the job was saved.
+#[test]
+fn the_delay_of_a_doubts_job_does_not_begin_again_when_it_is_settled() {
+    let mut log = Log::new();
+    log.shard("a");
+    log.begin("t", TransactionSpec { jobs: vec![keyed("job", reminder(7 * DAY))], ..across(&["a"]) });
+    let begun = log.wall;
+    log.restore(RestorePlan { now: log.wall + DAY, ..plan(&log) });
+    report(&mut log, "a", 1, &[(1, "t", true)]);
+    settle(&mut log, "t", true);
+    assert!(is_lost(&log, "job"));
+    assert_eq!(log.disk[&KeyId::new(Kind::Job, "job")].times().saved, begun);
+}

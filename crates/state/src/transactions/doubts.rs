@@ -359,7 +359,7 @@ impl State {
 
         if commit {
             for job in jobs {
-                self.add_lost_job(job);
+                self.add_lost_job(job, self.transactions.rows[slot].saved);
             }
         }
         self.retire_if_applied(slot);

@@ -181,6 +181,10 @@ fn tell_job(job: &proto::Job, known: &Known, events: &mut Vec<Event>) {
     }
 }
 
+fn moment(time: UnixMillis) -> humantime::Rfc3339Timestamp {
+    humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_millis(time.0))
+}
+
 fn waiting(end: &End, kind: Kind, is_decided: bool) -> Option<String> {
     let End::Awaits(awaited) = end else { return None };
     Some(match awaited {
@@ -189,10 +193,8 @@ fn waiting(end: &End, kind: Kind, is_decided: bool) -> Option<String> {
         }
         Awaited::Shards(shards) if is_decided => format!("Waiting for {} to apply the decision", list(shards)),
         Awaited::Shards(shards) => format!("Waiting for {} to vote", list(shards)),
-        Awaited::Time(due) => {
-            let due = SystemTime::UNIX_EPOCH + Duration::from_millis(due.0);
-            format!("Not due to start until {}", humantime::format_rfc3339_seconds(due))
-        }
+        Awaited::Time(due) => format!("Not due to start until {}", moment(*due)),
+        Awaited::Reopening(due) => format!("Due at {}, but not before `gavel cluster reopen`", moment(*due)),
         Awaited::Settlement => "In doubt since the cluster was restored; see `gavel cluster doubts`".into(),
         Awaited::FreeSlot => "Waiting for a worker with a free slot".into(),
         Awaited::QuietWorker => "It has lost two workers, and waits for one that runs few other jobs, or none".into(),
