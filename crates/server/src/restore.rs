@@ -197,11 +197,18 @@ impl Restore {
         let is_empty =
             fs::read_dir(&self.data).map_or(true, |entries| entries.flatten().all(|it| it.file_name() == "lost+found"));
         ensure!(is_empty, "{} is not empty; move what it holds aside, or choose another", self.data.display());
-        if !self.drill {
+        let witness = self.witness.unwrap_or_else(|| default_witness(&verified.cluster, &self.name));
+        if self.drill {
+            ensure!(
+                !witness.exists(),
+                "{} may be the witness of a replica that is running; give this command and the restored replicas \
+                 another --witness, or delete it if its replica is gone for good",
+                witness.display()
+            );
+        } else {
             check_stopped(&verified.replicas)?;
         }
 
-        let witness = self.witness.unwrap_or_else(|| default_witness(&verified.cluster, &self.name));
         let directory =
             DataDirectory::lock(&self.data, Owner { cluster: verified.cluster.clone(), replica: self.name })?;
         let keys = directory.create_keys()?;

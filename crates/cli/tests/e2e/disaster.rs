@@ -367,13 +367,17 @@ async fn a_restored_cluster_denies_no_key_and_starts_no_delayed_job_until_it_is_
     let (http, backup) = (cluster.http("replica-1"), cluster.site.arg("backup"));
     let job = serde_json::json!({"queue": "default", "payload": 1});
     cluster.cli("job submit next-week --delay 7d").await.exits(0);
+    cluster.cli("job submit called-off --delay 7d").await.exits(0);
     cluster.cli(&format!("cluster backup {backup}")).await.exits(0);
     http.put("/v1/jobs/order-1", &job).await.with_status(200);
     for name in cluster.replicas() {
         cluster.kill(&name).await;
     }
 
-    assert_mentions(&restore_closed(&mut cluster, &backup).await.stdout, &["CLOSED", "1 delayed jobs"]);
+    assert_mentions(&restore_closed(&mut cluster, &backup).await.stdout, &["CLOSED", "2 delayed jobs"]);
+    assert_mentions(&cluster.cli("job history next-week").await.exits(0).stdout, &["gavel cluster reopen"]);
+    cluster.cli("job cancel called-off").await.exits(0);
+    assert_mentions(&cluster.cli("cluster doubts").await.exits(0).stdout, &["1 delayed jobs"]);
     cluster.cli("job submit --wait finished --retry-for 30s").await.exits(0);
     let given = cluster.client().transact(traceable("x").key(gavel_sdk::new_key())).await;
     assert_eq!(given.unwrap_err().code(), Code::KeyExpired);
@@ -404,6 +408,8 @@ async fn a_restore_needs_the_old_replicas_stopped_and_a_second_clock() {
     let alone = format!("cluster restore {backup} --data {data} --witness {witness} --name a --peers a=127.0.0.1:1");
     cluster.cli(&format!("{alone} --drill")).await.complains(1, &["--now"]);
     cluster.cli(&format!("{alone} --drill --now 2020-01-01T01:00:00+01:00")).await.complains(1, &["ahead of --now"]);
+    let beside = place_of_first(&cluster).replacen("--data ", &format!("--data {data}"), 1);
+    cluster.cli(&format!("cluster restore {backup} {beside} --drill")).await.complains(1, &["--witness"]);
 
     cluster.kill("replica-1").await;
     cluster.kill("replica-2").await;
