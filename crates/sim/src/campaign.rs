@@ -82,7 +82,7 @@ pub fn run_seed(seed: u64) -> Result<Tally, Failure> {
         profile.add_congestion(&mut random);
     } else if seed >= REGROUPING_SEEDS {
         profile.add_regrouping(&mut random);
-    } else if random.f64() < 0.2 {
+    } else if random.f64() < 0.35 {
         profile.add_growth(&mut random);
     }
     profile.lists_stranger = profile.format_4_founders.is_none() && random.f64() < 0.2;
