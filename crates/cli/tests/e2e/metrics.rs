@@ -76,7 +76,7 @@ async fn they_count_and_time_what_happens_and_include_all_that_the_rules_dashboa
     }
 
     // Some metrics need a peer, and one is only a gateway's.
-    add_in_vain(&cluster, "new", 59, "").await;
+    add_in_vain(&cluster, "new", 59, "replica-1").await;
     let has_peer = async || Some(scrape(&cluster, "replica-1").await).filter(|it| it.contains(r#"peer="new""#));
     let page = page + &until_some("it has a peer", has_peer).await + &scrape(&cluster, "gateway-1").await;
     let samples: String = page.split_inclusive('\n').filter(|line| !line.starts_with('#')).collect();
