@@ -34,7 +34,7 @@ type Options struct {
 	// KeepaliveTimeout is how long a gateway that owes an answer may be silent before another is sought.
 	// The default is 250 ms. It grows on a slow network.
 	KeepaliveTimeout time.Duration
-	// Logger defaults to slog's.
+	// Logger defaults to slog's. If it stalls, lines are held back, and then dropped and counted.
 	Logger *slog.Logger
 }
 

@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"gavel"
+	"gavel/internal/logging"
 	"gavel/internal/pb"
 	"gavel/internal/session"
 )
@@ -115,6 +116,7 @@ func votedKey(number uint64) string { return fmt.Sprint(votedPrefix, number) }
 
 // openLedger carries on from what the backend holds, which must be nothing or this shard's data.
 func openLedger(name string, shard Shard, backend Backend, log *slog.Logger) (*ledger, error) {
+	log = logging.Impatient(log).With("shard", name)
 	l := &ledger{shard: shard, backend: backend, log: log, voted: map[uint64]voted{}, unsaved: map[string][]byte{}}
 	l.writtenOff = math.MaxUint64
 	saved, err := backend.Get(headKey)

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"errors"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -20,12 +19,7 @@ func commitOfFirst(key string) *pb.Delivery {
 }
 
 func opened(t *testing.T, shard Shard, writtenOff uint64) *ledger {
-	disk, err := OpenDisk(filepath.Join(t.TempDir(), "disk"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { disk.Close() })
-	l := open(t, shard, disk)
+	l := open(t, shard, newDisk(t))
 	if err := l.openSession(&pb.SessionOpened{Cluster: "c", Session: 7, Serial: 3, WrittenOff: &writtenOff}, false); err != nil {
 		t.Fatal(err)
 	}

@@ -5,11 +5,9 @@
 package shard
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"sync/atomic"
 
 	"gavel"
@@ -105,7 +103,7 @@ func (s *Server) Run(ctx context.Context) error {
 	if s.Name == "" || s.Shard == nil || s.Backend == nil {
 		return errors.New("gavel: a shard's server needs a Name, a Shard and a Backend")
 	}
-	ledger, err := openLedger(s.Name, s.Shard, s.Backend, cmp.Or(s.Logger, slog.Default()).With("shard", s.Name))
+	ledger, err := openLedger(s.Name, s.Shard, s.Backend, s.Logger)
 	if err != nil {
 		return fmt.Errorf("gavel: opening shard %s: %w", s.Name, err)
 	}

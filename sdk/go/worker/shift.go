@@ -14,6 +14,7 @@ import (
 
 	"gavel"
 	"gavel/internal/link"
+	"gavel/internal/logging"
 	"gavel/internal/pb"
 	"gavel/internal/session"
 )
@@ -57,7 +58,7 @@ func newShift(w *Worker, l *link.Link, client func() (*gavel.Client, error)) *sh
 		Worker:    w,
 		link:      l,
 		client:    client,
-		log:       cmp.Or(w.Logger, slog.Default()),
+		log:       logging.Impatient(w.Logger),
 		claimant:  session.NewClaimant(cmp.Or(w.Name, fmt.Sprintf("worker-%016x", rand.Uint64()))),
 		slots:     cmp.Or(w.Slots, 1),
 		heartbeat: time.NewTicker(time.Second),
@@ -238,7 +239,6 @@ func (s *shift) start(t *task) {
 			hasFailed := err != nil && !isSnoozed && ctx.Err() == nil
 			cancel()
 			s.finished <- finished{t, ending(t.Number, result, err)}
-			// Last, since it waits if nobody reads the log.
 			if hasFailed {
 				s.log.Warn("gavel: an attempt failed", "job", t.JobKey, "attempt", t.Attempt, "error", err)
 			}

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"gavel/internal/logging"
 )
 
 const (
@@ -50,7 +52,7 @@ func (o Options) complete(hasTLS bool) (Options, error) {
 	o.FixedEndpoints = o.FixedEndpoints || os.Getenv("GAVEL_FIXED_ENDPOINTS") == "true"
 	o.Cluster = cmp.Or(o.Cluster, os.Getenv("GAVEL_CLUSTER"))
 	o.KeepaliveTimeout = cmp.Or(max(o.KeepaliveTimeout, 0), defaultKeepaliveTimeout)
-	o.Logger = cmp.Or(o.Logger, slog.Default())
+	o.Logger = logging.Impatient(o.Logger)
 	return o, nil
 }
 
