@@ -33,6 +33,22 @@ fn an_old_shard_that_resumes_beyond_the_last_number_stays_quarantined_once_the_c
     assert!(!log.state.shard("a").unwrap().is_ahead);
 }
 
+/// Without receipts, its claim and its vote are just those of a shard that has prepared the new transaction.
+#[test]
+#[should_panic(expected = "a vote for other work must not commit")]
+fn known_issue_an_outdated_shard_votes_for_other_work_once_a_cluster_that_went_back_has_caught_up() {
+    let [(lost, a), (mut log, _)] = ["lost", "new"].map(|key| {
+        let mut log = Log::new();
+        let a = log.shard("a");
+        log.begin(key, across(&["a"]));
+        (log, a)
+    });
+    let held = unanswered(&lost.state, shard_id(a)).pop().unwrap().number.0;
+    log.run(open_shard(claim("a", 1, 2, Intent::Resume(a.session)), held));
+    log.vote(a, held, true);
+    assert_ne!(log.transaction("new").decision, Some(Decision::Commit), "a vote for other work must not commit");
+}
+
 #[test]
 fn a_prepare_or_a_decision_that_was_issued_at_another_time_is_from_another_past() {
     for is_decision in [false, true] {
