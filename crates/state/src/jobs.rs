@@ -12,7 +12,7 @@ use std::{
 
 use gavel_types::{
     Chain, HashMap, JobSpec, JobState, JobStatus, KeyId, Keyed, LogTime, Milestone, Retries, Sequence, SessionId,
-    Status, Token, UnixMillis,
+    Spelling, Status, Token, UnixMillis,
 };
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
@@ -20,7 +20,7 @@ use smol_str::SmolStr;
 use attempts::Pin;
 pub(super) use attempts::{Pinning, shorten};
 pub(super) use holds::Release;
-pub(super) use setbacks::Setbacks;
+pub(super) use setbacks::{Circumstances, Setbacks};
 
 use super::{
     Dispatch, Ending, KeyCheck, Open, ROW_BYTES, Saved, State, Verdict,
@@ -86,8 +86,8 @@ pub(super) struct Jobs {
     timers: BTreeSet<(LogTime, u64, Slot)>,
     /// Those that are held, by their transactions and serials.
     held: BTreeMap<(KeyId, u64), Slot>,
-    /// A retry's handler knows it by another job's key, so a completion finds it by its token.
-    running_retries: HashMap<Token, Slot>,
+    /// The running jobs that a completion cannot find by their ids: see [`Job::has_alias`].
+    by_token: HashMap<Token, Slot>,
     bytes: usize,
     /// The part of `bytes` that is errors.
     error_bytes: usize,
@@ -105,6 +105,16 @@ impl Job {
     pub(super) fn join_chain_if_unstarted(&mut self) {
         let repeated = self.submission.spec.retry_of.clone().filter(|_| self.attempts == 0);
         self.chain = repeated.map(|key| Box::new(Chain { first_key: *key, earlier_attempts: 0 }));
+    }
+
+    fn handlers_key(&self) -> &str {
+        self.chain.as_ref().map_or(&self.submission.key, |chain| &chain.first_key)
+    }
+
+    /// Whether the key that its handler is given may have another id than the job. A retry's is the first job's key,
+    /// and format 4 did not fold a key's case.
+    fn has_alias(&self) -> bool {
+        self.chain.is_some() || Spelling::Standard.of(&self.submission.key) != self.submission.key.as_str()
     }
 
     fn error_bytes(&self) -> usize {
@@ -274,7 +284,7 @@ impl State {
         match &job.phase {
             Phase::Running(attempt) => {
                 self.workers.occupy(attempt.worker, attempt.dispatch, slot, job.company_limit());
-                self.jobs.running_retries.extend(job.chain.as_ref().map(|_| (attempt.token, slot)));
+                self.jobs.by_token.extend(job.has_alias().then_some((attempt.token, slot)));
             }
             Phase::Held { transaction, .. } => _ = self.jobs.held.insert((*transaction, job.serial), slot),
             Phase::Delayed { .. } | Phase::Ready => {}
@@ -292,9 +302,7 @@ impl State {
         match &job.phase {
             Phase::Running(attempt) => {
                 self.workers.vacate(attempt.worker, attempt.dispatch, job.company_limit());
-                if job.chain.is_some() {
-                    self.jobs.running_retries.remove(&attempt.token);
-                }
+                self.jobs.by_token.remove(&attempt.token);
             }
             Phase::Held { transaction, .. } => _ = self.jobs.held.remove(&(*transaction, job.serial)),
             Phase::Delayed { .. } | Phase::Ready => {}

@@ -13,7 +13,15 @@ use std::{cmp::Reverse, collections::BinaryHeap, time::Duration};
 
 use gavel_types::{LogTime, Name, SessionId};
 
-use super::{State, budget::Budget, jobs::Job, pools::PoolId, queues::Lane, table::Slot, workers::WorkerEntry};
+use super::{
+    Ending, State,
+    budget::Budget,
+    jobs::{Circumstances, Job},
+    pools::PoolId,
+    queues::Lane,
+    table::Slot,
+    workers::WorkerEntry,
+};
 
 /// The most jobs that go to one worker before the next worker is considered. They travel in one packet.
 const MOST_IN_A_ROW: usize = 4;
@@ -24,7 +32,8 @@ const WORKERS_TRIED: usize = 16;
 const WORKERS_COMPARED: usize = 32;
 /// Looking at this many workers counts as a step.
 const WORKERS_PER_STEP: usize = 16;
-/// How long a retry waits for a less doubtful worker. It doubles with each attempt that the job has used.
+/// How long a retry waits for a less doubtful worker. It doubles with each attempt that the job has used, or
+/// with each worker that it has lost.
 const FIRST_PATIENCE: Duration = Duration::from_secs(5);
 const LONGEST_PATIENCE: Duration = Duration::from_secs(600);
 /// How long a worker's slots are kept empty, for a suspect that waits and again for one that runs. Any longer, and one
@@ -36,6 +45,9 @@ const ISOLATION: Duration = Duration::from_secs(60);
 struct Doubt {
     is_failing: bool,
     has_failed_this_job: bool,
+    /// This is a retry's last attempt, and the worker's latest job failed. One that is slow to fail takes long to be
+    /// failing, and meanwhile several such would use up each other's jobs.
+    has_just_failed: bool,
     /// It has joined since the job first went wrong, and completed nothing: it may be the same worker, started again.
     is_unproven: bool,
 }
@@ -165,9 +177,12 @@ impl State {
         let ranked = free.iter().take(WORKERS_TRIED).chain(busiest).map(|rank| rank.session);
 
         let is_suspect = job.company_limit().is_some();
+        let mut candidates = round.run.map(|(worker, _)| worker).into_iter().chain(ranked);
         let mut least_doubt = None;
+        // The worker that the job waits for is tried last, or a crowd of others could hide it for ever.
+        let mut awaited = None;
         let mut to_drain = None;
-        for session in round.run.map(|(worker, _)| worker).into_iter().chain(ranked) {
+        while let Some(session) = candidates.next().or_else(|| awaited.take()) {
             round.workers_seen += 1;
             let entry = self.workers.entry(session);
             if entry.worker.health.is_resting(self.time()) || (round.drained == Some(session) && !is_suspect) {
@@ -176,7 +191,13 @@ impl State {
             let doubt = self.doubt(job, session);
             let is_fit = doubt == Doubt::default()
                 || self.may_probe(job, entry, doubt)
-                || doubt <= *least_doubt.get_or_insert_with(|| self.least_doubt(job, round));
+                || doubt
+                    <= *least_doubt.get_or_insert_with(|| {
+                        let least = self.least_doubt(job, &mut round.workers_seen);
+                        awaited =
+                            least.map(|(_, it)| it).filter(|&it| self.workers.entry(it).has_free_slot_in(round.pool));
+                        least.map_or(doubt, |(least, _)| least)
+                    });
             if is_fit && entry.has_room_for(job, self.time()) {
                 return Some(session);
             }
@@ -194,30 +215,46 @@ impl State {
         Doubt {
             is_failing: health.is_failing(&job.submission.spec.queue),
             has_failed_this_job: job.has_failed_on(worker),
+            has_just_failed: newest_known.is_some()
+                && job.has_one_attempt_left()
+                && health.has_just_failed(&job.submission.spec.queue),
             is_unproven: newest_known.is_some_and(|newest| worker > newest) && !health.has_succeeded(),
         }
     }
 
-    /// The least doubt that the job has about any worker of its queue, however busy.
-    fn least_doubt(&self, job: &Job, round: &mut Round) -> Doubt {
-        let mut least = Doubt { is_failing: true, has_failed_this_job: true, is_unproven: true };
-        let workers = self.workers.pools.active_workers(&job.submission.spec.queue, WORKERS_COMPARED);
-        for worker in workers.take(WORKERS_COMPARED) {
-            round.workers_seen += 1;
-            least = least.min(self.doubt(job, worker));
-            if least == Doubt::default() {
+    /// The worker of its queue that the job doubts least, however busy.
+    fn least_doubt(&self, job: &Job, workers_seen: &mut usize) -> Option<(Doubt, SessionId)> {
+        let mut least = None;
+        for worker in self.workers.pools.soundest_workers(&job.submission.spec.queue, WORKERS_COMPARED) {
+            *workers_seen += 1;
+            let doubt = self.doubt(job, worker);
+            least = least.into_iter().chain([(doubt, worker)]).min();
+            if doubt == Doubt::default() {
                 break;
             }
         }
         least
     }
 
+    pub(super) fn circumstances(&self, job: &Job, worker: SessionId, ending: &Ending) -> Circumstances {
+        let entry = self.workers.entry_if_kept(worker);
+        let is_lost = matches!(ending, Ending::WorkerLost | Ending::WorkerLostAmong(_));
+        let doubt = entry.filter(|_| is_lost).map(|_| self.doubt(job, worker)).filter(|doubt| doubt.is_unproven);
+        Circumstances {
+            worker,
+            newest_session: entry.and_then(|entry| entry.worker.left_after).unwrap_or(self.head.counters.session),
+            is_lost_newcomer: doubt
+                .is_some_and(|doubt| self.least_doubt(job, &mut 0).is_some_and(|(it, _)| it < doubt)),
+        }
+    }
+
     /// Whether the job may go to this worker although there is a less doubtful one.
     fn may_probe(&self, job: &Job, entry: &WorkerEntry, doubt: Doubt) -> bool {
         let is_last = job.has_one_attempt_left();
         if let Some(setbacks) = job.setbacks().filter(|setbacks| setbacks.newest_session.is_some()) {
-            let doublings = job.charged_attempts().saturating_sub(1);
-            let patience = FIRST_PATIENCE.saturating_mul(2u32.saturating_pow(doublings)).min(LONGEST_PATIENCE);
+            let doublings = job.charged_attempts().max(setbacks.losses).saturating_sub(1);
+            let doubled = FIRST_PATIENCE.saturating_mul(2u32.saturating_pow(doublings));
+            let patience = if doubt.has_just_failed { LONGEST_PATIENCE } else { doubled.min(LONGEST_PATIENCE) };
             let must_wait = is_last && (doubt.is_failing || doubt.has_failed_this_job);
             if must_wait || self.time().since(setbacks.ready_at) < patience {
                 return false;

@@ -38,6 +38,14 @@ pub(super) struct Rank {
     pub(super) session: SessionId,
 }
 
+/// How a worker has done. The highest is the soundest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Standing {
+    /// On no queue has its latest job failed.
+    pub(super) is_untroubled: bool,
+    pub(super) has_succeeded: bool,
+}
+
 /// Thousands of workers usually make a handful of pools.
 #[derive(Debug)]
 struct Pool {
@@ -45,7 +53,7 @@ struct Pool {
     members: usize,
     with_room: BTreeSet<Rank>,
     /// Those that take jobs, now or once a slot is free.
-    active: BTreeSet<SessionId>,
+    active: BTreeSet<(Standing, SessionId)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -150,20 +158,30 @@ impl Pools {
         }
     }
 
-    pub(super) fn set_active(&mut self, id: PoolId, session: SessionId, is_active: bool) {
-        let active = &mut self.by_id.get_mut(&id).expect("a worker's pool exists").active;
-        if is_active {
-            active.insert(session);
-        } else {
-            active.remove(&session);
+    /// Follows a change to one worker, which has a standing only while it takes jobs.
+    pub(super) fn restand(
+        &mut self,
+        id: PoolId,
+        session: SessionId,
+        before: Option<Standing>,
+        after: Option<Standing>,
+    ) {
+        if before != after {
+            let active = &mut self.by_id.get_mut(&id).expect("a worker's pool exists").active;
+            if let Some(standing) = before {
+                active.remove(&(standing, session));
+            }
+            active.extend(after.map(|standing| (standing, session)));
         }
     }
 
-    /// The active workers in the first `pools` pools that serve the queue. The newest come first, since they are the
-    /// likeliest to differ from the rest.
-    pub(super) fn active_workers(&self, queue: &Name, pools: usize) -> impl Iterator<Item = SessionId> {
-        let pools = self.by_queue.get(queue).into_iter().flatten().take(pools);
-        pools.flat_map(|id| self.by_id[id].active.iter().rev().copied())
+    /// Up to `most` of the queue's active workers: the soundest of each pool, and among equals the newest.
+    pub(super) fn soundest_workers(&self, queue: &Name, most: usize) -> impl Iterator<Item = SessionId> {
+        self.by_queue.get(queue).into_iter().flat_map(move |pools| {
+            let share = (most / pools.len()).max(1);
+            let soundest = move |id| self.by_id[id].active.iter().rev().take(share).map(|&(_, session)| session);
+            pools.iter().take(most).flat_map(soundest)
+        })
     }
 
     pub(super) fn note_stall(&mut self, id: PoolId, now: LogTime) {

@@ -17,7 +17,7 @@ use super::{
     budget::Budget,
     jobs::Job,
     limits,
-    pools::{PoolId, Pools, Rank},
+    pools::{PoolId, Pools, Rank, Standing},
     session::{Holder, Ruling, judge},
     table::Slot,
 };
@@ -45,6 +45,9 @@ pub(super) struct Worker {
     pub(super) last_start: LogTime,
     #[serde(default)]
     pub(super) last_suspect_start: LogTime,
+    /// The newest session when its stream or its session ended. A restart can come before its lease runs out.
+    #[serde(default)]
+    pub(super) left_after: Option<SessionId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -77,7 +80,22 @@ pub(super) struct Workers {
     pub(super) pools: Pools,
 }
 
+impl Worker {
+    fn leave(&mut self, newest_session: SessionId) {
+        self.slots = 0;
+        self.left_after.get_or_insert(newest_session);
+    }
+}
+
 impl WorkerEntry {
+    fn standing(&self) -> Option<Standing> {
+        (self.worker.slots > 0).then(|| self.worker.health.standing())
+    }
+
+    pub(super) fn has_free_slot_in(&self, pool: PoolId) -> bool {
+        self.worker.pool == pool && self.rank().is_some()
+    }
+
     fn rank(&self) -> Option<Rank> {
         let Worker { slots, latest_token, holder, .. } = self.worker;
         let running = self.running.len();
@@ -101,7 +119,7 @@ impl Workers {
 
         self.pools.join(worker.pool);
         let entry = WorkerEntry { worker, running: BTreeMap::new(), suspects: BTreeSet::new() };
-        self.pools.set_active(entry.worker.pool, session, entry.worker.slots > 0);
+        self.pools.restand(entry.worker.pool, session, None, entry.standing());
         self.pools.rerank(entry.worker.pool, None, entry.rank());
         self.by_session.insert(session, entry);
     }
@@ -127,6 +145,11 @@ impl Workers {
         &self.by_session[&session]
     }
 
+    /// An ending that a transaction held back can outlast its worker's entry.
+    pub(super) fn entry_if_kept(&self, session: SessionId) -> Option<&WorkerEntry> {
+        self.by_session.get(&session)
+    }
+
     fn all_open(&self) -> impl Iterator<Item = &WorkerEntry> {
         self.by_session.values().filter(|entry| entry.worker.life == Life::Open)
     }
@@ -134,11 +157,9 @@ impl Workers {
     /// Changes an entry, if it is still there, and keeps its pool's ranking true.
     fn change<T>(&mut self, session: SessionId, change: impl FnOnce(&mut WorkerEntry) -> T) -> Option<T> {
         let entry = self.by_session.get_mut(&session)?;
-        let (before, was_active) = (entry.rank(), entry.worker.slots > 0);
+        let (before, standing) = (entry.rank(), entry.standing());
         let result = change(entry);
-        if was_active != (entry.worker.slots > 0) {
-            self.pools.set_active(entry.worker.pool, session, !was_active);
-        }
+        self.pools.restand(entry.worker.pool, session, standing, entry.standing());
         self.pools.rerank(entry.worker.pool, before, entry.rank());
         Some(result)
     }
@@ -182,9 +203,10 @@ impl Workers {
         is_repeat: bool,
         now: LogTime,
     ) {
-        if let Some(entry) = self.by_session.get_mut(&session) {
-            entry.worker.health.note_ending(queue, ending, is_repeat, now);
-        }
+        let Some(entry) = self.by_session.get_mut(&session) else { return };
+        let standing = entry.standing();
+        entry.worker.health.note_ending(queue, ending, is_repeat, now);
+        self.pools.restand(entry.worker.pool, session, standing, entry.standing());
     }
 
     pub(super) fn holder(&self, session: SessionId) -> Option<Holder> {
@@ -228,6 +250,7 @@ impl State {
                     entry.worker.holder = holder;
                     entry.worker.slots = slots;
                     entry.worker.missed_at = None;
+                    entry.worker.left_after = None;
                 });
                 self.note_moved(holder);
                 holder
@@ -255,6 +278,7 @@ impl State {
                     health: Health::default(),
                     last_start: LogTime(0),
                     last_suspect_start: LogTime(0),
+                    left_after: None,
                 });
                 holder
             }
@@ -264,7 +288,7 @@ impl State {
 
     pub(super) fn detach_worker(&mut self, session: SessionId, serial: u64) {
         if self.workers.holder(session).is_some_and(|holder| holder.serial == serial) {
-            self.workers.change(session, |entry| entry.worker.slots = 0);
+            self.workers.change(session, |entry| entry.worker.leave(self.head.counters.session));
         }
     }
 
@@ -293,7 +317,7 @@ impl State {
     pub(super) fn end_worker(&mut self, session: SessionId, why: Dismissal) {
         let Some(name) = self.worker_name(session).cloned() else { return };
         self.workers.change(session, |entry| {
-            entry.worker.slots = 0;
+            entry.worker.leave(self.head.counters.session);
             entry.worker.life = Life::Ended { next_to_release: Sequence(0), attempts: entry.running.len() as u32 };
         });
         self.workers.by_name.remove(&name);

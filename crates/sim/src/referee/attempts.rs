@@ -18,11 +18,14 @@ pub(super) struct AttemptReferee {
     standing: BTreeMap<SessionId, BTreeMap<Sequence, (KeyId, u32)>>,
     /// Those that a transaction has tried to complete, which can hold an earlier ending back.
     pinned: BTreeSet<Token>,
+    /// The sessions that have reported a result.
+    proven: BTreeSet<SessionId>,
 }
 
 #[derive(Clone, Copy)]
 struct Attempt {
     token: Token,
+    worker: SessionId,
     end: End,
 }
 
@@ -55,12 +58,16 @@ impl AttemptReferee {
 
     /// How many of a job's attempts cannot have been free.
     fn least_charged(&self, job: KeyId, at_most_once: bool) -> usize {
-        let may_be_free = |end| match end {
+        let attempts = self.jobs[&job].values();
+        let first_worker = attempts.clone().next().map(|attempt| attempt.worker);
+        let is_newcomer = |worker| Some(worker) > first_worker && !self.proven.contains(&worker);
+        let may_be_free = |attempt: &Attempt| match attempt.end {
             End::Declined => true,
             End::HandedBack | End::Lost(2..) => !at_most_once,
-            End::Other | End::Unknown | End::Lost(_) => false,
+            End::Lost(_) => !at_most_once && is_newcomer(attempt.worker),
+            End::Other | End::Unknown => false,
         };
-        self.jobs[&job].values().filter(|attempt| !may_be_free(attempt.end)).count()
+        attempts.filter(|attempt| !may_be_free(attempt)).count()
     }
 
     /// How many may have been the job's own fault. A timeout can come between a session's end and its attempts'.
@@ -102,6 +109,10 @@ impl Referee {
                         Some(Ending::NotStarted(_) | Ending::Snoozed(_)) => End::Declined,
                         Some(Ending::HandedBack(_)) => End::HandedBack,
                         Some(Ending::Unknown(_)) => End::Unknown,
+                        Some(Ending::Succeeded(_)) => {
+                            self.attempts.proven.insert(session);
+                            continue;
+                        }
                         _ => continue,
                     };
                     self.attempts.note_end(attempt.expect("only a standing attempt is settled"), end);
@@ -134,7 +145,7 @@ impl Referee {
         let attempts = self.attempts.jobs.entry(job).or_default();
         // A restore takes later ones back.
         attempts.retain(|&earlier, _| earlier < dispatch.attempt);
-        attempts.insert(dispatch.attempt, Attempt { token: dispatch.token, end: End::Other });
+        attempts.insert(dispatch.attempt, Attempt { token: dispatch.token, worker: session, end: End::Other });
 
         let spec = self.keys.by_origin[&Origin::of(&dispatch.payload)].job();
         let limit = if spec.at_most_once { 1 } else { spec.max_attempts.unwrap_or(10) as usize };

@@ -71,12 +71,9 @@ impl Jobs {
     /// The job whose current attempt this names. A retry may be named by its own key, or by the first job's.
     fn completed_by(&self, completion: &Completion) -> Option<Slot> {
         let holds_token = |&slot: &Slot| self.rows[slot].attempt().is_some_and(|it| it.token == completion.token);
-        let is_of_chain = |&slot: &Slot| {
-            let chain = self.rows[slot].chain.as_ref();
-            chain.is_some_and(|chain| KeyId::new(Kind::Job, &chain.first_key) == completion.job)
-        };
+        let is_alias = |&slot: &Slot| KeyId::new(Kind::Job, self.rows[slot].handlers_key()) == completion.job;
         let named = self.by_key.get(&completion.job).copied().filter(holds_token);
-        named.or_else(|| self.running_retries.get(&completion.token).copied().filter(is_of_chain))
+        named.or_else(|| self.by_token.get(&completion.token).copied().filter(is_alias))
     }
 
     pub(crate) fn running(&self, completion: &Completion) -> Option<&Keyed<JobSpec>> {
@@ -126,7 +123,7 @@ impl State {
         match ending {
             Ending::Succeeded(result) => self.finish_job(slot, JobState::Succeeded(result), None),
             Ending::Cancelled => self.finish_as_cancelled(slot),
-            ending => match job.fate(&ending, worker, self.head.counters.session) {
+            ending => match job.fate(&ending, self.circumstances(job, worker, &ending)) {
                 Fate::Failed => self.finish_job(slot, JobState::Failed(job.for_the_record()), ending.error()),
                 Fate::Lost => self.finish_job(slot, JobState::Lost(job.for_the_record()), ending.error()),
                 Fate::Again(wait, setbacks) => self.retry_later(slot, wait, setbacks, ending.error()),

@@ -3,7 +3,8 @@
 //! Only what may be the job's own doing counts against `max_attempts`: an error, a timeout, an unknown outcome, and the
 //! loss of a worker that ran nothing else. A worker that is lost with several jobs was killed by one of them at most,
 //! so none is charged. From its second loss on, a job is a *suspect*: each loss cuts the number of jobs that it may run
-//! among, as in a bisection, until it runs alone and a further loss is its own.
+//! among, as in a bisection, until it runs alone and a further loss is its own. The loss of a newcomer that the job had
+//! reason to avoid shows nothing about the job, since a worker that dies at every job is always such a newcomer.
 
 use std::time::Duration;
 
@@ -29,7 +30,7 @@ pub(crate) struct Setbacks {
     /// How many did not count against its limit.
     uncharged: u32,
     /// How many ended with the loss of their worker.
-    losses: u32,
+    pub(crate) losses: u32,
     /// For a suspect, the most jobs that its worker may run, itself included.
     company_limit: Option<u32>,
     /// The latest workers on which it has failed.
@@ -38,6 +39,16 @@ pub(crate) struct Setbacks {
     pub(crate) newest_session: Option<SessionId>,
     /// When its latest wait ended, or will.
     pub(crate) ready_at: LogTime,
+}
+
+/// What is known of the worker on which an attempt has ended.
+#[derive(Clone, Copy)]
+pub(crate) struct Circumstances {
+    pub(crate) worker: SessionId,
+    /// The newest session when that worker was last known to be alive.
+    pub(crate) newest_session: SessionId,
+    /// It is lost, had completed nothing, and was given the job only because a sounder one was busy.
+    pub(crate) is_lost_newcomer: bool,
 }
 
 pub(super) enum Fate {
@@ -57,9 +68,8 @@ impl Setbacks {
     }
 
     /// Returns whether the job is to blame for the loss of a worker that had so many jobs.
-    fn note_loss(&mut self, jobs: u32) -> bool {
+    fn weigh_loss(&mut self, jobs: u32) -> bool {
         let company = self.company_limit.map_or(jobs, |limit| limit.min(jobs));
-        self.losses = self.losses.saturating_add(1);
         if self.losses > 1 {
             self.company_limit = Some((company / COMPANY_DIVISOR).max(1));
         }
@@ -93,8 +103,9 @@ impl Job {
         self.setbacks().is_some_and(|setbacks| setbacks.failed_on.contains(&worker))
     }
 
-    /// What follows an attempt on `worker` that has neither succeeded nor been cancelled.
-    pub(super) fn fate(&self, ending: &Ending, worker: SessionId, newest_session: SessionId) -> Fate {
+    /// What follows an attempt that has neither succeeded nor been cancelled.
+    pub(super) fn fate(&self, ending: &Ending, circumstances: Circumstances) -> Fate {
+        let Circumstances { worker, newest_session, is_lost_newcomer } = circumstances;
         let mut setbacks = self.setbacks.clone().unwrap_or_default();
         let (is_charged, wait) = match (ending, self.submission.spec.retries) {
             (Ending::Succeeded(_) | Ending::Cancelled, _) => unreachable!("such an ending is no setback"),
@@ -116,8 +127,9 @@ impl Job {
                 (true, self.backoff(backoff, self.charged_attempts().saturating_sub(1), LONGEST_BACKOFF))
             }
             (Ending::WorkerLost | Ending::WorkerLostAmong(_), Retries::UpTo { backoff, .. }) => {
-                let is_to_blame =
-                    setbacks.note_loss(if let Ending::WorkerLostAmong(jobs) = ending { *jobs } else { 1 });
+                let jobs = if let Ending::WorkerLostAmong(jobs) = ending { *jobs } else { 1 };
+                setbacks.losses = setbacks.losses.saturating_add(1);
+                let is_to_blame = !is_lost_newcomer && setbacks.weigh_loss(jobs);
                 setbacks.newest_session.get_or_insert(newest_session);
                 // Nearly every first loss is a machine's, and its jobs have waited out a lease already.
                 let doublings = setbacks.losses.checked_sub(2);

@@ -161,6 +161,106 @@ fn a_worker_that_dies_at_every_job_and_returns_under_a_new_name_fails_none() {
 }
 
 #[test]
+fn nor_does_it_under_a_long_backlog_or_make_the_sound_worker_run_jobs_one_by_one() {
+    for (slots, attempts) in [(8, 3), (1, 2), (8, 10)] {
+        let mut fleet = Fleet::new(&[(&["q"], slots), (&["q"], 8)], 80, &with_attempts(attempts));
+        let took = fleet.run(|worker, _, age| if worker == 0 { Step::Crash } else { succeed_after(10, age) });
+        assert_eq!(fleet.unsuccessful(), [""; 0], "{slots} slots, {attempts} attempts");
+        assert!(took < seconds(150), "ten rounds of 10 s took {took:?}");
+    }
+}
+
+#[test]
+fn a_worker_that_is_back_before_its_loss_is_noticed_counts_as_a_newcomer() {
+    for name_after in ["broken", "another"] {
+        let mut log = Log::new();
+        log.worker("sound", &["q"], 1);
+        log.enqueue("long", job_in("q"));
+        let broken = log.worker("broken", &["q"], 1);
+        log.enqueue("job", job_in("q"));
+        log.run(Command::DetachWorker(broken, 1));
+        let intent = if name_after == "broken" { Intent::Replace(broken) } else { Intent::StartIfFree };
+        granted(log.run(open_worker(claim(name_after, 2, 1, intent), &["q"], 1)));
+        log.direct(Directive::ExpireWorker(broken));
+        assert_eq!(log.job("job"), Some(JobState::Waiting), "{name_after}");
+        log.wait(seconds(5));
+        assert_eq!(log.started(), ["job"]);
+    }
+}
+
+#[test]
+fn a_job_that_kills_newcomers_lets_its_neighbours_finish_while_the_only_other_worker_is_busy() {
+    let spec = JobSpec { retries: Retries::UpTo { attempts: 3, backoff: seconds(1) }, ..job_in("q") };
+    let mut fleet = Fleet::new(&[(&["q"], 1), (&["q"], 8)], 9, &spec);
+    let is_busy = std::cell::Cell::new(true);
+    fleet.run(|_, dispatch, age| match dispatch.job.as_str() {
+        "job-0" if age < seconds(400) => Step::Wait,
+        "job-0" => {
+            is_busy.set(false);
+            Step::End(success())
+        }
+        "job-1" => Step::Crash,
+        _ => {
+            assert!(is_busy.get(), "{} waited for the busy worker", dispatch.job);
+            succeed_after(1, age)
+        }
+    });
+    assert_eq!(fleet.unsuccessful(), ["job-1"]);
+}
+
+#[test]
+fn a_job_that_kills_workers_with_one_slot_has_just_its_attempts_once_all_are_newcomers() {
+    let mut fleet = Fleet::new(&[(&["q"], 1), (&["q"], 1)], 1, &with_attempts(4));
+    fleet.run(|_, _, _| Step::Crash);
+    assert_eq!(fleet.log.job_status("job-0").unwrap().attempts, 4);
+}
+
+#[test]
+fn a_last_attempt_reaches_an_idle_sound_worker_that_is_in_the_middle_of_a_crowd() {
+    let mut log = Log::new();
+    let workers = Vec::from_iter((0..41).map(|n| log.worker(&format!("w{n}"), &["q"], 1)));
+    (0..41).for_each(|n| _ = log.enqueue(&format!("job-{n}"), with_attempts(2)));
+    for (n, &worker) in workers.iter().enumerate() {
+        log.end(worker, 1, if n == 20 { success() } else { failure() });
+    }
+    log.wait(seconds(1));
+    assert_eq!(log.state.dispatches(workers[20]).1.len(), 1);
+    assert_eq!(log.started().len(), 1);
+}
+
+#[test]
+fn several_jobs_that_kill_their_workers_fail_alone() {
+    for workers in [1, 2, 4] {
+        let mut fleet = Fleet::new(&vec![(&["q"][..], 8); workers], 100, &with_attempts(3));
+        let is_poison = |key: &str| ["job-0", "job-1", "job-20", "job-55"].contains(&key);
+        fleet.run(|_, dispatch, age| if is_poison(&dispatch.job) { Step::Crash } else { succeed_after(3, age) });
+        assert_eq!(fleet.unsuccessful(), ["job-0", "job-1", "job-20", "job-55"], "{workers} workers");
+    }
+}
+
+#[test]
+fn workers_that_are_slow_to_fail_do_not_pass_jobs_to_each_other() {
+    for (broken, attempts) in [(2, 2), (3, 3)] {
+        let mut fleet = Fleet::new(&vec![(&["q"][..], 1); 1 + broken], 8, &with_attempts(attempts));
+        fleet.run(|worker, _, age| match worker {
+            0 => succeed_after(40, age),
+            _ if age >= seconds(10) => Step::End(failure()),
+            _ => Step::Wait,
+        });
+        assert_eq!(fleet.unsuccessful(), [""; 0], "{broken} broken workers");
+    }
+}
+
+#[test]
+fn a_few_sound_workers_are_found_in_a_crowd_of_broken_ones() {
+    for sound in [0..2, 24..26, 48..50] {
+        let mut fleet = Fleet::new(&[(&["q"][..], 1); 50], 60, &with_attempts(2));
+        fleet.run(|worker, _, age| if sound.contains(&worker) { succeed_after(1, age) } else { Step::End(failure()) });
+        assert_eq!(fleet.unsuccessful(), [""; 0], "{sound:?}");
+    }
+}
+
+#[test]
 fn a_suspect_keeps_a_workers_slots_empty_for_a_minute_at_most() {
     let mut log = Log::new();
     log.enqueue("suspect", JobSpec { retries: Retries::UpTo { attempts: 9, backoff: seconds(1) }, ..job_in("q") });

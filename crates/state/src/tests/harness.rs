@@ -50,6 +50,25 @@ impl Log {
         log
     }
 
+    /// A log in which format 4 has applied these commands, each in an entry of its own, before the upgrade.
+    pub(super) fn upgraded_after(commands: &[Command]) -> Self {
+        use gavel_format4 as old;
+        let mut frozen = old::state::State::default();
+        let batches = commands.iter().map(|command| {
+            let commands = postcard::to_stdvec(&old::convert::<old::state::Command>(command)).unwrap().into();
+            let parcel = old::state::Parcel { origin: old::BootId(1), number: 0, operations: 0, steps: 0, commands };
+            let (time, wall) = (old::LogTime(1), old::UnixMillis(START.0));
+            old::state::Batch { time, wall, directives: Vec::new(), parcels: vec![parcel] }.encode()
+        });
+        // An epoch opens with an empty entry.
+        for (index, data) in (1..).zip([Default::default()].into_iter().chain(batches)) {
+            let position = old::Position { epoch: old::Epoch(1), index: old::Index(index) };
+            frozen.apply(&old::consensus::Entry { position, data }, old::BootId(1), &mut Default::default());
+        }
+        let state = State::restore(Image::of_format4(frozen.image()).upgraded());
+        Self { time: state.time(), state, ..Self::new() }
+    }
+
     fn apply(&mut self, epoch: Epoch, data: Vec<u8>) -> Vec<Verdict> {
         if self.keeps_restoring {
             let saved = postcard::to_stdvec(&self.state.image()).unwrap();

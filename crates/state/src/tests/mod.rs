@@ -9,6 +9,7 @@ mod divergence;
 mod entries;
 mod harness;
 mod holds;
+mod imported_jobs;
 mod jobs;
 mod keys;
 mod leases;

@@ -6,7 +6,7 @@ use gavel_types::{LogTime, Name};
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use crate::{Ending, jobs::shorten};
+use crate::{Ending, jobs::shorten, pools::Standing};
 
 /// A worker is *failing* on a queue once so many of that queue's jobs have failed on it in a row.
 const FAILURES_IN_A_ROW: u32 = 3;
@@ -70,6 +70,16 @@ impl Health {
 
     pub(crate) fn has_succeeded(&self) -> bool {
         self.succeeded > 0
+    }
+
+    /// Orders workers by how likely a job is to trust them, whatever its queue.
+    pub(super) fn standing(&self) -> Standing {
+        Standing { is_untroubled: self.streaks.is_empty(), has_succeeded: self.has_succeeded() }
+    }
+
+    /// Whether the latest of the queue's jobs to end here failed.
+    pub(crate) fn has_just_failed(&self, queue: &Name) -> bool {
+        self.streaks.contains_key(queue)
     }
 
     pub(crate) fn is_resting(&self, now: LogTime) -> bool {
