@@ -281,7 +281,8 @@ impl Refusal {
     pub fn job_key_taken(key: &str) -> Self {
         let detail = format!(
             "a job with the key {key:?} is on record already, so this transaction cannot enqueue it and was not saved. \
-             Leave the job out if that one will do, or give it another key"
+             That job stands and may have taken effect; read it before using a new key. Leave the job out if that one \
+             will do"
         );
         Self::new(Code::KeyReused, detail)
     }

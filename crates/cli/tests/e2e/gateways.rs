@@ -101,13 +101,14 @@ async fn dev_starts_gateways_which_serve_what_a_replica_does_apart_from_admin_ca
     for path in ["/v1/cluster", "/v1/activity", "/v1/epochs", "/v1/shards", "/v1/workers", "/v1/transactions"] {
         http.get(path).await.with_status(200);
     }
+    let admin = cluster.admin("gateway-2");
+    let failed = ListJobsRequest { state: JobState::Failed.into(), ..Default::default() };
+    assert_eq!(admin.list_jobs(failed.clone()).await.unwrap().jobs[0].key, "a/b");
     assert_eq!(http.send(Method::POST, "/v1/jobs/a%2Fb/retry", "").await.with_status(200)["key"], "a/b.retry");
     let oversized = http.send(Method::POST, "/v1/jobs/a%2Fb/retry", "x".repeat(100_000)).await;
     oversized.is_problem(413, "too_large", &["at most"]);
 
-    let admin = cluster.admin("gateway-2");
-    let failed = ListJobsRequest { state: JobState::Failed.into(), ..Default::default() };
-    assert_eq!(admin.list_jobs(failed).await.unwrap().jobs[0].key, "a/b");
+    assert_eq!(admin.list_jobs(failed).await.unwrap().jobs, [], "a job leaves the list once it is retried");
     assert_eq!(admin.job_history("absent").await.unwrap_err().code(), Code::NotFound);
     assert!(admin.retry_job("a/b", None).await.unwrap().duplicate);
     for (line, word) in [("cluster shards", "shard-0"), ("txn history t", "Committed"), ("queue workers", "worker-0")] {
