@@ -35,7 +35,8 @@ impl State {
         Err(format!(
             "this group may have at most {most} voting replica{}, or a few old disks could pass for a smaller group that \
              it has been, and lose saved work. `gavel cluster replace` swaps a replica. For a larger group, stop the \
-             traffic, run `gavel cluster backup`, stop the replicas, and `gavel cluster restore` with the new --peers",
+             traffic, let open jobs finish, run `gavel cluster backup`, stop the replicas, and `gavel cluster restore` \
+             with the new --peers",
             if most == 1 { "" } else { "s" }
         ))
     }

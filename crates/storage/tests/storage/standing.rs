@@ -35,6 +35,14 @@ fn a_restart_keeps_the_entries_the_vote_and_the_standing() {
     }
 }
 
+/// Under any other, an upgrade would look like a reboot, and need every replica. The fixtures hold no witness.
+#[test]
+fn the_witness_has_the_subject_that_format_4_gave_it() {
+    let machine = Machine::used();
+    let subject = "format 4\ncluster tallow\nreplica replica-1\nchecksum 94ee9af8\n";
+    assert!(WitnessFile::open(&machine.witness(), subject).unwrap().recall().is_some());
+}
+
 #[test]
 fn a_new_clusters_disk_is_unvouched() {
     assert_eq!(Machine::formatted().standing(), Unvouched);
