@@ -366,6 +366,19 @@ impl Cluster {
     }
 }
 
+#[test]
+fn a_part_that_was_applied_and_is_held_again_after_a_loss_is_not_taken_for_a_second_transaction() {
+    use Event::*;
+    let mut cluster = Cluster::new(1, false);
+    for event in
+        [Begin(2, vec![0, 0]), Serve(0, ALL), CopyDisk(0), Begin(1, vec![0]), Serve(0, 3), LoseData(0), Restore]
+    {
+        cluster.happen(&event);
+    }
+    cluster.heal();
+    assert_eq!(cluster.shards[0].disk.committed["1"], 2);
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(1000))]
 

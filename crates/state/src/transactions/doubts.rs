@@ -6,7 +6,7 @@ use std::{
     ops::Bound,
 };
 
-use gavel_types::{AbortCause, Decision, Detail, Fingerprint, Key, KeyId, Kind, Name, Vote};
+use gavel_types::{AbortCause, Decision, Detail, Fingerprint, Key, KeyId, Kind, Name, Sequence, Vote};
 
 use super::{Part, PartRef, Phase, Transaction};
 use crate::{Held, ROW_BYTES, ShardId, State, budget::Budget, key_bytes, table::Slot};
@@ -234,6 +234,7 @@ impl State {
     /// a part of an earlier transaction with this key.
     pub(crate) fn adopt_stray(&mut self, shard: ShardId, held: Held, is_repeat: bool) {
         let Held { part, key, voted_yes } = held;
+        let is_repeat = is_repeat && !self.is_part_in_backup(&key, shard, part);
         let verdict = self.verdict_on(&key);
         self.restoration_mut().verdicts.insert_mut(verdict_id(&key), verdict);
         // A repeat in any letter case must be refused.
@@ -273,6 +274,17 @@ impl State {
         });
         self.index_transaction(slot);
         self.settle_if_certain(&key);
+    }
+
+    /// A shard that has lost data may list again a part of an open transaction that the backup has as applied.
+    fn is_part_in_backup(&self, key: &Key, shard: ShardId, number: Sequence) -> bool {
+        let ids = [verdict_id(key), KeyId::new(Kind::Transaction, key)];
+        let rows = ids
+            .into_iter()
+            .filter_map(|id| self.transactions.by_key.get(&id))
+            .map(|&slot| &self.transactions.rows[slot]);
+        let mut parts = rows.filter(|row| row.key == *key).flat_map(|row| &row.parts);
+        parts.any(|part| part.shard == shard && part.prepare == number)
     }
 
     /// Settles a doubt if the inventories, or an earlier word of a person's, leave no choice about it.
