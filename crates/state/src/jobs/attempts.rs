@@ -71,7 +71,8 @@ impl Jobs {
     /// The job whose current attempt this names. A retry may be named by its own key, or by the first job's.
     fn completed_by(&self, completion: &Completion) -> Option<Slot> {
         let holds_token = |&slot: &Slot| self.rows[slot].attempt().is_some_and(|it| it.token == completion.token);
-        let is_alias = |&slot: &Slot| KeyId::new(Kind::Job, self.rows[slot].handlers_key()) == completion.job;
+        let is_alias =
+            |&slot: &Slot| KeyId::of_each_spelling(Kind::Job, self.rows[slot].handlers_key()).contains(&completion.job);
         let named = self.by_key.get(&completion.job).copied().filter(holds_token);
         named.or_else(|| self.by_token.get(&completion.token).copied().filter(is_alias))
     }

@@ -270,3 +270,34 @@ fn the_delay_of_a_doubts_job_does_not_begin_again_when_it_is_settled() {
     assert!(is_lost(&log, "job"));
     assert_eq!(log.disk[&KeyId::new(Kind::Job, "job")].times().saved, begun);
 }
+
+/// What format 4 had when it had restored an empty cluster at `START`, and had then run for a minute, or not at all.
+fn restored_by_format_4(has_run: bool) -> State {
+    use gavel_format4 as old;
+    let first = old::convert(&Member { id: ReplicaId(1), name: "a".into(), address: "a:1".into(), votes: true });
+    let (now, horizon) = (old::UnixMillis(START.0), old::UnixMillis(0));
+    let plan =
+        old::state::RestorePlan { now, first, others: Vec::new(), horizon, rerun_jobs: false, epoch_above: None };
+    let (old::Snapshot { term, image }, _) = old::state::State::default().image().restore_from_backup(plan);
+    let mut state = old::state::State::restore(image);
+    if has_run {
+        let (time, wall) = (old::LogTime(60_000_000), old::UnixMillis(START.0 + 60_000));
+        let batch = old::state::Batch { time, wall, directives: Vec::new(), parcels: Vec::new() };
+        for (index, data) in [(1, Default::default()), (2, batch.encode())] {
+            let position = old::Position { epoch: term, index: old::Index(index) };
+            state.apply(&old::consensus::Entry { position, data }, old::BootId(0), &mut Default::default());
+        }
+    }
+    State::restore(crate::Snapshot::from(old::Snapshot { term, image: state.image() }).image.upgraded())
+}
+
+#[test]
+fn a_cluster_that_format_4_restored_keeps_its_cut_off_and_is_closed_only_if_it_never_served() {
+    let judge = |state: &State, key: &str| {
+        state.check_unused(KeyId::new(Kind::Job, key), key, KeyOrigin::Unknown).map_err(|refusal| refusal.code)
+    };
+    let served = restored_by_format_4(true);
+    assert_eq!(judge(&served, &key_made_at(UnixMillis(START.0 - 1))), Err(Code::KeyExpired));
+    assert_eq!([key_made_at(START).as_str(), "order-1"].map(|key| judge(&served, key)), [Ok(()), Ok(())]);
+    assert_eq!(judge(&restored_by_format_4(false), "order-1"), Err(Code::Closed));
+}

@@ -77,3 +77,18 @@ fn a_retry_is_not_completed_with_the_token_of_the_first_job() {
     log.begin("finish", TransactionSpec { completes, ..across(&[]) });
     assert_eq!(log.transaction("finish").decision, Some(Decision::Abort(AbortCause::StaleAttempt)));
 }
+
+/// A handler resolves the key to that id while format 4's job in the other letter case is open.
+#[test]
+fn a_retry_is_completed_although_its_first_key_is_stored_in_another_case_too() {
+    let key = "919108f7-52d1-4320-9bac-f847db4148a8";
+    let (mut log, _) = failed(key);
+    let Command::Retry(job, mut resolution, check) = retry(&log, "again") else { unreachable!() };
+    resolution.retry.as_mut().unwrap().chain.first_key = key.into();
+    log.run(Command::Retry(job, resolution, check));
+
+    let mut completes = completing(key, log.dispatched()[0].token);
+    completes.as_mut().unwrap().job = KeyId::as_written(Kind::Job, &key.to_uppercase());
+    log.begin("finish", TransactionSpec { completes, ..across(&[]) });
+    assert_eq!(log.transaction("finish").decision, Some(Decision::Commit));
+}
