@@ -103,30 +103,38 @@ fn catch_failure(seed: u64, run: impl FnOnce() -> Tally) -> Result<Tally, Failur
 
 /// Runs seeds on every core, and calls `on_seed` after each. Stops early at a failure, and returns the lowest.
 pub fn run_seeds(seeds: Range<u64>, on_seed: impl Fn() + Sync) -> Result<Tally, Failure> {
+    let (tally, failures) = run_seeds_while(seeds, |failure| {
+        on_seed();
+        failure.is_none()
+    });
+    failures.into_iter().next().map_or(Ok(tally), Err)
+}
+
+/// Runs seeds on every core for as long as `go_on`, which is told whether each failed. Failures come lowest first.
+pub fn run_seeds_while(seeds: Range<u64>, go_on: impl Fn(Option<&Failure>) -> bool + Sync) -> (Tally, Vec<Failure>) {
     let next = AtomicU64::new(seeds.start);
-    let outcome = Mutex::new(Ok::<_, Failure>(Tally::default()));
+    let outcome = Mutex::new((Tally::default(), Vec::new()));
     let work = || {
         while let seed = next.fetch_add(1, Ordering::Relaxed)
             && seed < seeds.end
         {
             let result = run_seed(seed);
-            on_seed();
-            let outcome = &mut *outcome.lock().expect("panics are caught");
-            match (result, &mut *outcome) {
-                (Ok(tally), Ok(total)) => total.add(tally),
-                (Err(failure), Ok(_)) => *outcome = Err(failure),
-                (Err(failure), Err(first)) if failure.seed < first.seed => *first = failure,
-                _ => {}
+            if !go_on(result.as_ref().err()) {
+                next.fetch_max(seeds.end, Ordering::Relaxed);
             }
-            if outcome.is_err() {
-                return;
+            let (total, failures) = &mut *outcome.lock().expect("panics are caught");
+            match result {
+                Ok(tally) => total.add(tally),
+                Err(failure) => failures.push(failure),
             }
         }
     };
     thread::scope(|scope| {
         (0..thread::available_parallelism().map_or(1, Into::into)).for_each(|_| drop(scope.spawn(work)))
     });
-    outcome.into_inner().expect("panics are caught")
+    let (total, mut failures) = outcome.into_inner().expect("panics are caught");
+    failures.sort_by_key(|failure| failure.seed);
+    (total, failures)
 }
 
 impl World {

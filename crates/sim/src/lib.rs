@@ -35,6 +35,7 @@ mod world;
 
 pub use campaign::{
     DIVERGING_SEEDS, Failure, GATEWAY_SEEDS, REGROUPING_SEEDS, RESTORING_SEEDS, Tally, run_seed, run_seeds,
+    run_seeds_while,
 };
 pub use clock::ms;
 pub use fault::{Fault, File, Loss, Move, Slowness, Substitute};
