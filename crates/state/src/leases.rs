@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use gavel_types::{HashMap, LogTime, SessionId};
+use gavel_types::{HashMap, HashSet, LogTime, SessionId};
 
 use crate::{Directive, State};
 
@@ -24,6 +24,8 @@ pub struct Leases {
     failure_at: Option<LogTime>,
     /// `None` once the expiry has been proposed.
     sessions: HashMap<SessionId, Option<Lease>>,
+    /// Those that were heard before their leases had started.
+    heard_early: HashSet<SessionId>,
     congested_at: Option<LogTime>,
     deaf_at: Option<LogTime>,
     deaf_to_a_follower_at: Option<LogTime>,
@@ -65,9 +67,13 @@ impl Leases {
     }
 
     pub fn hear(&mut self, session: SessionId, time: LogTime) {
-        if let Some(Some(lease)) = self.sessions.get_mut(&session) {
-            let news = if lease.news == News::UnmarkProposed { lease.news } else { News::Heard };
-            *lease = Lease { since: time, is_heard: true, news };
+        match self.sessions.get_mut(&session) {
+            Some(Some(lease)) => {
+                let news = if lease.news == News::UnmarkProposed { lease.news } else { News::Heard };
+                *lease = Lease { since: time, is_heard: true, news };
+            }
+            Some(None) => {}
+            None => _ = self.heard_early.insert(session),
         }
     }
 
@@ -93,10 +99,13 @@ impl Leases {
     /// acknowledgements of entries, so a queue that delays the one delays the other.
     pub fn check(&mut self, state: &State, time: LogTime, directives: &mut Vec<Directive>) {
         self.failure_at.get_or_insert(time);
-        let fresh = Lease { since: time, is_heard: false, news: News::None };
+        let heard_early = std::mem::take(&mut self.heard_early);
         let mut renewed = HashMap::with_capacity_and_hasher(self.sessions.len(), Default::default());
         for session in state.worker_sessions() {
-            let mut lease = self.sessions.get(&session).copied().unwrap_or(Some(fresh));
+            let mut lease = self.sessions.get(&session).copied().unwrap_or_else(|| {
+                let news = if heard_early.contains(&session) { News::Heard } else { News::None };
+                Some(Lease { since: time, is_heard: false, news })
+            });
             if directives.len() < state.settings().steps_per_entry
                 && let Some(running) = &mut lease
                 && let Some(directive) = self.judge(session, running, state, time)

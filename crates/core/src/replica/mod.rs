@@ -10,7 +10,7 @@ mod story;
 mod tests;
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
@@ -20,8 +20,8 @@ pub use bulletins::{Bulletin, Load, PeerTiming};
 pub use health::{ReplicaStatus, Role};
 
 use crate::{
-    BootId, ClusterSettings, Envelope, Input, LogTime, Message, Need, Now, Output, PeerReport, ReplicaId, Settings,
-    Snapshot,
+    BootId, ClusterSettings, Envelope, Input, LogTime, Message, Need, Now, Output, PeerReport, Relay, ReplicaId,
+    SessionId, Settings, Snapshot,
     clocks::Clocks,
     consensus::{Action, Consensus, Identity, RaftBody, RaftMessage, RecoveredLog},
     handler::{Handler, Leadership},
@@ -50,6 +50,9 @@ pub struct Replica {
     state: State,
     handler: Handler,
     sequencer: Option<Sequencer>,
+    /// The workers that were heard of while this replica led, but had no sequencer yet. With a slow disk, it applies its
+    /// opening entry after its followers have. They send a parcel again, but not a heartbeat.
+    early_heartbeats: BTreeSet<SessionId>,
     /// The latest from each peer.
     reports: BTreeMap<ReplicaId, PeerReport>,
     clocks: Clocks,
@@ -100,6 +103,7 @@ impl Replica {
             consensus,
             handler: Handler::new(identity.boot, settings.clone()),
             sequencer: None,
+            early_heartbeats: BTreeSet::new(),
             reports: BTreeMap::new(),
             clocks: Clocks::new(ClusterSettings::from(&settings).clock_tolerance()),
             has_wrong_clock: false,
@@ -196,6 +200,11 @@ impl Replica {
                 }
                 self.reports.insert(header.from, report);
             }
+            Message::ToLeader(epoch, Relay::Alive(sessions))
+                if self.leads() == Some(epoch) && self.sequencer.as_ref().map(Sequencer::epoch) != Some(epoch) =>
+            {
+                self.early_heartbeats.extend(sessions)
+            }
             Message::ToLeader(epoch, relay) => {
                 if let Some(sequencer) = self.sequencer.as_mut().filter(|sequencer| sequencer.epoch() == epoch)
                     && let Some(from) = sequencer.take(header.from_boot, relay, self.now)
@@ -249,7 +258,12 @@ impl Replica {
         if leader != Some(self.id) {
             self.sequencer = None;
         } else if self.sequencer.as_ref().is_none_or(|sequencer| sequencer.epoch() != epoch) {
-            self.sequencer = Some(Sequencer::new(epoch, self.log_time, &self.settings));
+            let sequencer = self.sequencer.insert(Sequencer::new(epoch, self.log_time, &self.settings));
+            let heard = std::mem::take(&mut self.early_heartbeats);
+            sequencer.take(self.boot, Relay::Alive(heard.into_iter().collect()), self.now);
+        }
+        if self.leads().is_none() {
+            self.early_heartbeats.clear();
         }
         while let Some(leader) = leader
             && let Some(relay) = self.handler.next_relay()

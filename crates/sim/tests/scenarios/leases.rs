@@ -157,3 +157,28 @@ fn a_replica_that_hardly_runs_does_not_sit_on_the_heartbeats_that_it_has_taken()
         world.finish();
     }
 }
+
+/// The followers apply the opening entry before the leader does, and pass on the worker's only heartbeat meanwhile.
+#[test]
+fn a_heartbeat_counts_although_the_new_leaders_disk_has_yet_to_take_its_opening_entry() {
+    for seed in 0..4 {
+        let mut world = with_worker_at_gateway(seed);
+        let old = world.leader().expect("there is a leader");
+        // Long enough for the log to say that it is missed.
+        world.inject(PauseParty(WORKER, ms(60_000)));
+        world.run(ms(2800));
+        world.all([Crash(old, Loss::Nothing), Start(old)]);
+        assert!(world.run_until(ms(1000), |world| world.leader().is_some()));
+        world.inject(StallLog(world.leader().expect("there is a leader"), ms(600)));
+        world.run(ms(100));
+        world.inject(PauseParty(WORKER, ms(0)));
+        world.run(ms(100));
+        world.inject(PauseParty(WORKER, ms(60_000)));
+        world.run(ms(1000));
+
+        replace_leaders(&mut world, 4, ms(1700));
+        assert_eq!(world.count("leases expired"), 0, "it was heard less than two leases ago");
+        replace_leaders(&mut world, 4, ms(1700));
+        assert_eq!(world.count("leases expired"), 1);
+    }
+}
