@@ -172,6 +172,40 @@ fn no_single_file_of_the_key_store_can_hide_a_key() {
     }
 }
 
+/// A key that finished after the snapshot is stored again from the log. One from before it has no other source.
+#[test]
+fn no_mix_of_a_directorys_own_ages_starts_without_a_key_from_before_its_snapshot() {
+    let (machine, ages) = (Machine::formatted(), tempfile::tempdir().unwrap());
+    let at = |age: u64| ages.path().join(age.to_string());
+    let record = |index: u64| samples::record(&index.to_string());
+    copy(&machine.data(), &at(0));
+    for index in 1..=2 {
+        run(&machine, index);
+        let store = machine.open().unwrap().keys;
+        store.store(&[record(index)]).unwrap();
+        store.checkpoint(Index(index)).unwrap();
+        snapshot::save(&machine.lock().unwrap().root(), &samples::snapshot(index)).unwrap();
+        copy(&machine.data(), &at(index));
+    }
+    for (rest, snapshot, keys) in (0..27).map(|mix| (mix / 9, mix / 3 % 3, mix % 3)) {
+        remove(&machine.data());
+        copy(&at(rest), &machine.data());
+        for (name, age) in [("snapshot", snapshot), ("keys", keys)] {
+            let (path, source) = (machine.data().join(name), at(age).join(name));
+            if path.exists() {
+                remove(&path);
+            }
+            if source.exists() {
+                copy(&source, &path);
+            }
+        }
+        let has_all = |opened: Opened| (1..=snapshot).all(|index| opened.keys.get(record(index).0).unwrap().is_some());
+        let outcome = machine.open().map(has_all);
+        let is_right = matches!((keys >= snapshot, &outcome), (true, Ok(true)) | (false, Err(Error::Damaged(_))));
+        assert!(is_right, "snapshot {snapshot}, keys {keys}, the rest {rest}: {outcome:?}");
+    }
+}
+
 /// A restart does not read it, but a follower that is behind would be sent its entries.
 #[test]
 fn an_old_segment_from_another_directory_is_never_read_back() {
