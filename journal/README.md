@@ -15,18 +15,21 @@ with `*Superseded` or `*Partly superseded`, and link to what replaced it.
 | [A thin leader: votes, reads and time all go through the log](decisions/a-thin-leader.md) | current |
 | [An outage in a crowd](decisions/an-outage-in-a-crowd.md) | partly superseded |
 | [The archive: finished keys in blocks that are the same on every replica](decisions/archive.md) | current |
-| [Backup and restore](decisions/backup-and-restore.md) | current |
+| [Backup and restore](decisions/backup-and-restore.md) | partly superseded |
 | [One entry must not be able to stop the cluster](decisions/bounded-entries.md) | current |
+| [Bounding a group's growth](decisions/bounding-growth.md) | current |
 | [Bounds: what one bad neighbour can take](decisions/bounds.md) | current |
 | [Catching up](decisions/catching-up.md) | current |
 | [Changing the group](decisions/changing-the-group.md) | current |
 | [What clients, shards and workers cost](decisions/client-cost.md) | current |
+| [A restored cluster is closed until it is reopened](decisions/closed-after-a-restore.md) | current |
 | [Congestion control](decisions/congestion-control.md) | current |
 | [Fencing](decisions/fencing.md) | current |
 | [What makes two requests the same](decisions/fingerprints.md) | current |
 | [fjall or RocksDB for the finished keys](decisions/fjall-or-rocksdb.md) | current |
 | [Gateways: the first attempt](decisions/gateways-first-attempt.md) | superseded |
 | [Gateways](decisions/gateways.md) | current |
+| [How workers end attempts](decisions/how-workers-end-attempts.md) | current |
 | [Ignoring dials](decisions/ignoring-dials.md) | superseded |
 | [Idempotency keys](decisions/keys.md) | current |
 | [The lab across machines](decisions/lab-across-machines.md) | current |
@@ -39,6 +42,8 @@ with `*Superseded` or `*Partly superseded`, and link to what replaced it.
 | [Overload](decisions/overload.md) | partly superseded |
 | [The PostgreSQL shard: poolers, silent servers and passing errors](decisions/postgres-connections-and-conflicts.md) | current |
 | [The PostgreSQL shard](decisions/postgres.md) | current |
+| [Python's calls where gRPC cannot run](decisions/python-calls-where-grpc-cannot-run.md) | current |
+| [Remembering what each replica has stored](decisions/remembering-what-each-replica-stored.md) | current |
 | [A retry budget that binds](decisions/retry-budget.md) | current |
 | [SDKs for Python and Go](decisions/sdks.md) | current |
 | [Security](decisions/security.md) | current |
@@ -54,7 +59,11 @@ with `*Superseded` or `*Partly superseded`, and link to what replaced it.
 | [Carrying a trace](decisions/traces.md) | current |
 | [Two trade-offs: where to connect, and how soon to give up on a replica](decisions/trade-offs.md) | current |
 | [Truncation](decisions/truncation.md) | current |
+| [Trusting only the original](decisions/trusting-only-the-original.md) | current |
+| [Tying every file to the log](decisions/tying-files-to-the-log.md) | current |
 | [Measuring against etcd](decisions/versus-etcd.md) | current |
+| [What a key's shape means](decisions/what-a-keys-shape-means.md) | current |
+| [What becomes of a job](decisions/what-becomes-of-a-job.md) | current |
 | [What surrounds a node cannot stop it](decisions/what-surrounds-a-node-cannot-stop-it.md) | current |
 
 ## Runs
@@ -66,6 +75,7 @@ Measurements and checks, as they came.
 - [The release's runs on one machine](runs/benchmarks-release.md)
 - [Every run on one machine: `11416dc`, and the baseline `a1ec60c`](runs/benchmarks.md)
 - [What the fixes cost, and how they did at full size](runs/cost-of-the-fixes.md)
+- [Fresh seeds after the changes to old disks, restores, shards and jobs](runs/fresh-seeds-after-format-4.md)
 - [Fresh seeds over the old-disk families](runs/fresh-seeds.md)
 - [What the lab found when it first ran gateways](runs/gateways-in-the-lab.md)
 - [The lab: what it found, and what it got wrong](runs/lab-findings.md)
@@ -94,7 +104,9 @@ Reviews of the code, and of tests that were changed.
 - [Tests changed while putting gateways in the simulator](reviews/changed-tests-gateways-simulator.md)
 - [Fault tests that were changed after failing](reviews/changed-tests.md)
 - [Checking the gateways from outside](reviews/checking-gateways.md)
+- [Review of the fixes for old disks, and of the upgrade from format 4](reviews/old-disks-and-the-upgrade.md)
 - [Checking the promises from outside](reviews/release-check.md)
+- [A review of restores, reopening and keys](reviews/reopen.md)
 - [A review of bounded entries](reviews/review-of-bounded-entries.md)
 - [A review of shortcuts, moving streams and the SDKs](reviews/review-of-catching-up.md)
 - [Review of the changed tests](reviews/review-of-changed-tests.md)
@@ -104,6 +116,8 @@ Reviews of the code, and of tests that were changed.
 - [Review of pacing and balance](reviews/review-of-pacing.md)
 - [A review of backup and restore](reviews/review-of-restore.md)
 - [Review of the changed checks](reviews/review-of-the-changed-checks.md)
+- [Review of the shards' receipts, the PostgreSQL shard, and what surrounds a node](reviews/shards-and-edges.md)
+- [Review: what becomes of a job](reviews/what-becomes-of-a-job.md)
 
 ## Bugs
 
@@ -127,11 +141,13 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [After a restore, one shard's list got every transaction refused for good](bugs/a-list-fills-the-backlog.md)
 - [A thin leader's long message stopped all writes](bugs/a-long-message-stopped-all-writes.md)
 - [A mark broke the log's replay after damage](bugs/a-mark-broke-replay-after-damage.md)
+- [A new leader dropped the heartbeats that came before it had applied its opening entry](bugs/a-new-leader-dropped-heartbeats.md)
 - [A newcomer's queue stopped all writes](bugs/a-newcomers-queue-stopped-writes.md)
 - [A Python worker whose queues were an enum did not start](bugs/a-python-workers-own-types.md)
 - [A restored replica with `--trust-disk` chose its first epoch by its own clock](bugs/a-restored-disk-was-trusted.md)
 - [A short lease ran out before a failed gateway was left](bugs/a-short-lease-and-a-silent-gateway.md)
 - [A silent stream hid the only gateway that served](bugs/a-silent-stream-hides-its-gateway.md)
+- [A snapshot that was ahead of the simulator's keys](bugs/a-snapshot-ahead-of-the-simulators-keys.md)
 - [A starved replica sat on its workers' heartbeats](bugs/a-starved-replica-sat-on-heartbeats.md)
 - [A test's listener outlived its test step, now and then](bugs/a-test-keeps-a-port.md)
 - [A test killed a restored cluster's newcomer before it had its vote](bugs/a-test-killed-a-newcomer-before-its-vote.md)

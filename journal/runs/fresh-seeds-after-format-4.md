@@ -4,8 +4,13 @@ Each range was named here before it ran, and carried on after a failure.
 
 | code | first seed | of | result |
 | --- | --: | --: | --- |
-| f89d886 | 110,000,000 | 2,000 | |
-| | 1,110,000,000 | 1,000 | |
-| | 2,110,000,000 | 200 | |
-| | 3,110,000,000 | 1,500 | |
-| | 9,110,000,000 | 2,000 | |
+| f89d886 | 110,000,000 | 2,000 | passed |
+| | 1,110,000,000 | 1,000 | passed |
+| | 2,110,000,000 | 200 | passed |
+| | 3,110,000,000 | 1,500 | passed |
+| | 9,110,000,000 | 2,000 | passed |
+| with [early heartbeats](../bugs/a-new-leader-dropped-heartbeats.md) kept, and claims counted as heartbeats | 111,000,000 | 2,000 | |
+| | 1,111,000,000 | 1,500 | |
+| | 2,111,000,000 | 300 | |
+| | 3,111,000,000 | 2,000 | |
+| | 9,111,000,000 | 4,000 | |
