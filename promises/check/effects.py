@@ -1,6 +1,7 @@
 """Promises about what happens on shards and workers. Every transaction adds to an item named by its key, so a count is its effects."""
 
 from itertools import pairwise
+from math import inf
 
 from .. import plan
 from ..plan import POSTGRES_SHARDS
@@ -67,7 +68,8 @@ def jobs_are_enqueued_only_by_a_commit(history, expect):
                 expect(
                     all(call["code"] == "ok" for call in job.finals), "committed without its job", parent.last, job.name
                 )
-            elif parent.outcome or not parent.shaken:
+            # One that may have been saved, and was never read back, fails the run as a gap in its record.
+            elif parent.outcome or not (parent.shaken or (parent.possible_tries(inf) and not parent.finals)):
                 expect(not job.answers and not job.starts, "a job without a commit", job.name, parent.outcome)
 
 

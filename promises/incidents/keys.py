@@ -5,6 +5,7 @@ import hashlib
 import time
 import uuid
 from dataclasses import replace
+from itertools import chain
 
 from ..record import ending
 from ..record.load import timed_key
@@ -111,12 +112,14 @@ async def keys_that_only_look_timed(cluster, load):
     await load.start()
     worker = await load.worker("go", "forms")
     ahead_s = [-20 * YEAR_S, 12, 15, 20, YEAR_S]
-    keys = hashed_keys(site.options.seed, 5) + [
-        form(time.time() + s, rng) for form in (timed_key, ulid) for s in ahead_s
-    ]
-    works, until_ = _both_kinds(load, keys), time.time() + 20 + 3 * retention_s
-    for work in works:
-        site.trial("forms", f"the new key {work.key}", await _send(cluster, load, work), "new")
+    # Each is dated as it is sent, since one that is no longer over 10 s ahead by then is rightly forgotten.
+    dated = (form(time.time() + s, rng) for form in (timed_key, ulid) for s in ahead_s)
+    works = []
+    for key in chain(hashed_keys(site.options.seed, 5), dated):
+        works += (pair := _both_kinds(load, [key]))
+        for answer in await asyncio.gather(*(_send(cluster, load, work) for work in pair)):
+            site.trial("forms", f"the new key {key}", answer, "new")
+    until_ = time.time() + 20 + 3 * retention_s
 
     async def faults():
         await cluster[rebuilt].wipe()

@@ -251,9 +251,10 @@ async def shards_outlive_a_cluster_that_goes_back(cluster, load):
             await cluster.await_ready(name)
             if {(await load.try_at(name, work))["code"] for work in works.values()} != {"ok"}:
                 raise NotAsPlanned("the new transactions were refused")
-    answers = await asyncio.gather(*(load.await_end(work, deadline_s=8) for work in works.values()))
+    # A quarantined shard never applies an abort, so only a commit is waited for any further.
+    answers = await asyncio.gather(*(load.call("get", work, "decided", deadline_s=8) for work in works.values()))
     for shard, answer in zip(shards, answers, strict=True):
-        if answer.get("state") != "committed" or not answer["applied"]:
+        if answer.get("state") != "committed" or not (await load.await_end(works[shard], deadline_s=8)).get("applied"):
             site.trial("payloads of others", f"a new transaction on {shard}", answer.get("state"), "aborted")
         elif shard in POSTGRES_SHARDS:
             rows = await server.stock(shard)

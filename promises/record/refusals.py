@@ -15,6 +15,18 @@ MUTE_LEASES = 4
 PASSING_CODES = "unsent", "unanswered", "outcome_unknown", "no_quorum", "recovering", "overloaded", "conflict"
 
 
+async def _open(stream, role, opening):
+    """Gives the answer to a claim. A change of home drops one that is on its way, so each `Welcome` gets another."""
+
+    def claim_again(_, reply):
+        if "welcome" in reply and PARTICIPANT in stream.waiting and not stream.waiting[PARTICIPANT].done():
+            opening["claim"]["serial"] += 1
+            stream.tell({f"open_{role}": opening})
+
+    stream.listener = claim_again
+    return await asyncio.wait_for(stream.ask({f"open_{role}": opening}, PARTICIPANT), 10)
+
+
 class Refusals:
     def __init__(self, site, client, load):
         self.site, self.client, self.load = site, client, load
@@ -46,9 +58,13 @@ class Refusals:
             ("2,049 entries on a stream", "invalid", "submit", body),
             ("the next request on that stream", "not_found", "get", None),
         ):
-            answer = await self.client.call(
-                verb, "transaction", key, self.endpoint, "grpc", sent, stream=stream, amount=1
-            )
+            # A gateway whose replica fails with the call in hand cannot say that neither copy will take effect.
+            for _ in range(3):
+                answer = await self.client.call(
+                    verb, "transaction", key, self.endpoint, "grpc", sent, stream=stream, amount=1
+                )
+                if answer["code"] != "outcome_unknown":
+                    break
             self._note("errors", what, wanted, answer["code"])
         stream.close()
 
@@ -66,7 +82,7 @@ class Refusals:
         stream, endings = await self._stream("worker"), []
         name = f"worker-mute-{self.site.index}"
         opening = {"claim": {"name": name, "incarnation": 1, "serial": 1}, "queues": ["unused"], "slots": 1}
-        opened = (await asyncio.wait_for(stream.ask({"open_worker": opening}, PARTICIPANT), 10))["session_opened"]
+        opened = (await _open(stream, "worker", opening))["session_opened"]
 
         def hear(_, reply):
             if "session_refused" in reply:
@@ -79,8 +95,8 @@ class Refusals:
             await asyncio.sleep(0.1)
         if not endings:
             # After a change of home, it is told only when it asks.
-            opening["claim"] |= {"serial": 2, "resume": opened["session"]}
-            hear(stream, await asyncio.wait_for(stream.ask({"open_worker": opening}, PARTICIPANT), 10))
+            opening["claim"] |= {"serial": opening["claim"]["serial"] + 1, "resume": opened["session"]}
+            hear(stream, await _open(stream, "worker", opening))
         stream.close()
         self._note("leases", "a worker that only pings", "expired", endings[0] if endings else "kept")
 
@@ -133,7 +149,7 @@ class Refusals:
         stream = await self._stream(holder)
         opening = {"claim": {"name": name, "incarnation": 1, "serial": 1}}
         opening |= {"queues": ["probes"], "slots": 1} if role == "worker" else {}
-        reply = await asyncio.wait_for(stream.ask({f"open_{role}": opening}, PARTICIPANT), 10)
+        reply = await _open(stream, role, opening)
         stream.close()
         self._note(
             "roles",

@@ -7,7 +7,7 @@ from pathlib import Path
 from unittest import mock
 
 from .. import plan
-from ..check import crowd, doctor, keys, verdict
+from ..check import crowd, doctor, effects, keys, verdict
 from ..check.history import History
 
 LOAD_S = 60
@@ -85,3 +85,22 @@ class FinalReads(unittest.TestCase):
 
     def test_a_loss_is_called_one(self):
         self.assertIn(keys.saved_work_is_never_lost, self.alarms("ok", "not_found"))
+
+
+class JobsOfATransaction(unittest.TestCase):
+    """Its job has started. A record that was cut short must not pass for proof that it never committed."""
+
+    def is_breach(self, *calls):
+        works = event("work", noun="transaction", key="k1"), event("work", noun="job", key="k1.job-0", parent="k1")
+        history = History(record("faults", [], *works, *calls, event("start", 2, key="k1.job-0")))
+        return bool(verdict.run_check(effects.jobs_are_enqueued_only_by_a_commit, history)[1])
+
+    def test_one_that_was_never_read_back_proves_nothing(self):
+        self.assertFalse(self.is_breach(call("k1", 1, state="pending")))
+        self.assertFalse(self.is_breach(call("k1", 1, code="unanswered")))
+
+    def test_one_that_was_refused_aborted_or_absent_is_a_breach(self):
+        self.assertTrue(self.is_breach(call("k1", 1, code="no_quorum")))
+        self.assertTrue(self.is_breach(call("k1", 1, state="aborted")))
+        absent = call("k1", 3, verb="get", code="not_found", final=True)
+        self.assertTrue(self.is_breach(call("k1", 1, code="unanswered"), absent))
