@@ -54,9 +54,9 @@ class Impostor:
     def _answer(self, call, item):
         if "hello" in item:
             call.send({"items": [{"id": 0, "welcome": {"cluster": "a", "gateway": "impostor"}}]})
-        elif "open_shard" in item or "open_worker" in item:
+        elif opening := item.get("open_shard") or item.get("open_worker"):
             self.call, self.id = call, item["id"]
-            self.send("session_opened", self.epoch, session=1, lease_ms=60000)
+            self.send("session_opened", self.epoch, session=1, serial=opening["claim"]["serial"], lease_ms=60000)
             self.opened.set()
 
 
