@@ -10,7 +10,7 @@ use gavel_core::{
     WriteNumber,
     consensus::{Entry, SavedGenerations, Write},
     handler::Request,
-    state::State,
+    state::{Intent, OpenWorker, State},
 };
 use gavel_storage::{
     Result, generations,
@@ -343,6 +343,15 @@ impl Process {
                 for (id, _) in requests.iter().filter(|(_, request)| matches!(request, Request::WorkerReport(_))) {
                     if let Some(&(session, serial)) = self.links.sessions.get(&(*stream, *id))
                         && env.referee.leases.is_latest_claim(session, serial)
+                    {
+                        env.referee.leases.note_heartbeat(epoch, session, env.now);
+                    }
+                }
+                // A claim takes the place of the heartbeats that it has overtaken.
+                for (_, request) in requests.iter().filter(|_| self.replica.refusal().is_none()) {
+                    if let Request::OpenWorker(OpenWorker { claim, .. }, _) = request
+                        && let Intent::Resume(session) = claim.intent
+                        && self.replica.state().worker_session(&claim.name) == Some(session)
                     {
                         env.referee.leases.note_heartbeat(epoch, session, env.now);
                     }
