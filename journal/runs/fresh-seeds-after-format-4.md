@@ -9,11 +9,21 @@ Each range was named here before it ran, and carried on after a failure.
 | | 2,110,000,000 | 200 | passed |
 | | 3,110,000,000 | 1,500 | passed |
 | | 9,110,000,000 | 2,000 | passed |
-| with [early heartbeats](../bugs/a-new-leader-dropped-heartbeats.md) kept, and claims counted as heartbeats | 111,000,000 | 2,000 | |
+| with [early heartbeats](../bugs/a-new-leader-dropped-heartbeats.md) kept, and claims counted as heartbeats | 111,000,000 | 2,000 | 111001261 failed, by the simulator's mistake. See below |
 | | 1,111,000,000 | 1,500 | |
 | | 2,111,000,000 | 300 | |
 | | 3,111,000,000 | 2,000 | |
 | | 9,111,000,000 | 4,000 | |
+| with that seed's fix | 112,000,000 | 2,000 | |
+| | 3,112,000,000 | 1,000 | |
+
+## 111001261 lost three disks of five
+
+"With a majority, service must resume within 5 s", with three replicas stale. Replica 2's disk went back to its backup, and before it had started again, a second fault put that backup's witness back too.
+So it started as confirmed, and was found out by the others 11 ms later, rightly. But the simulator had taken those 11 ms for its repair, and went on to spoil two more disks. That is beyond the promise, and the cluster refused to serve, as it should.
+
+The simulator already had one fault that sets a disk back with its witness. It now treats the two in a row like that one: the disk counts as lost until it has been found out and admitted, and the others must have heard from the replica since the backup.
+No check or limit has changed. The seed's story is the same until the third loss, which is now left out.
 
 ## Two restoring seeds that had failed
 

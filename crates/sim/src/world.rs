@@ -18,7 +18,7 @@ use crate::{
     clock::ms,
     disk::Blow,
     env::{Env, Event},
-    fault::{Fault, Loss, Move, Slowness, Substitute},
+    fault::{Fault, File, Loss, Move, Slowness, Substitute},
     gateway::{GatewayMachine, GatewayProcess},
     group::{self, id},
     machine::Machine,
@@ -295,6 +295,10 @@ impl World {
         let is_possible = match loss {
             Loss::SinceMove => self.may_go_back(machine),
             Loss::WithWitness | Loss::WithMemory => self.is_remembered_since_backup(machine),
+            // The same, in two steps.
+            Loss::File(File::Witness, Substitute::Older) if self.machines[machine].has_gone_back => {
+                self.is_remembered_since_backup(machine)
+            }
             _ => true,
         };
         if loss == Loss::Power || (is_possible && others.count() < spare_disks) { loss } else { Loss::Nothing }

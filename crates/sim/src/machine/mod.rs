@@ -43,6 +43,8 @@ pub(crate) struct Machine {
     left_behind: Option<LeftBehind>,
     /// It has gone back to that, and has not yet been told so.
     is_deluded: bool,
+    /// Its disk has gone back without its witness, and it has not started since.
+    pub(crate) has_gone_back: bool,
     /// Since the last move, an operator has said, or is about to, that the directory that it left is gone.
     pub(crate) was_vouched_for: bool,
     /// How it was moved, until its first start there.
@@ -80,6 +82,7 @@ impl Machine {
             first_disk: storage.copy(),
             left_behind: None,
             is_deluded: false,
+            has_gone_back: false,
             backup_witness: SimWitness::new(&fuse),
             was_vouched_for: false,
             moved: None,
@@ -263,7 +266,7 @@ impl Machine {
         if moved == Some(Move::ByVouchedCopy) {
             process.post(Input::TrustDisk(Assurance::OriginalIsGone), env);
         }
-        (self.paused_until, self.is_stopping) = (Duration::ZERO, false);
+        (self.paused_until, self.is_stopping, self.has_gone_back) = (Duration::ZERO, false, false);
         env.runs[self.index] += 1;
         Ok(())
     }
@@ -324,6 +327,7 @@ impl Machine {
             Loss::Bit => self.storage.log.flip_bit(&mut env.random),
         }
         self.has_amnesia = true;
+        self.has_gone_back |= matches!(loss, Loss::SinceBackup | Loss::SinceBirth);
         // A copy may hold rot too.
         self.has_rot = loss == Loss::Bit || has_rot;
         self.may_be_damaged = true;
@@ -333,7 +337,10 @@ impl Machine {
     pub(crate) fn substitute(&mut self, file: File, by: Substitute, another: Option<&Storage>, env: &mut Env) {
         env.referee.count("single files replaced");
         match (file, by) {
-            (File::Witness, Substitute::Older) => self.witness = self.backup_witness.copy(),
+            (File::Witness, Substitute::Older) => {
+                self.witness = self.backup_witness.copy();
+                self.is_deluded |= self.has_gone_back;
+            }
             // Another replica's fails its checksum.
             (File::Witness, _) => self.witness.forget(),
             (_, Substitute::Older) => self.storage.substitute(file, Some(&self.backup), &mut env.random),
