@@ -10,10 +10,10 @@ Each range was named here before it ran, and carried on after a failure.
 | | 3,110,000,000 | 1,500 | passed |
 | | 9,110,000,000 | 2,000 | passed |
 | with [early heartbeats](../bugs/a-new-leader-dropped-heartbeats.md) kept, and claims counted as heartbeats | 111,000,000 | 2,000 | 111001261 failed, by the simulator's mistake. See below |
-| | 1,111,000,000 | 1,500 | |
-| | 2,111,000,000 | 300 | |
-| | 3,111,000,000 | 2,000 | |
-| | 9,111,000,000 | 4,000 | |
+| | 1,111,000,000 | 1,500 | passed |
+| | 2,111,000,000 | 300 | passed |
+| | 3,111,000,000 | 2,000 | passed |
+| | 9,111,000,000 | 4,000 | passed |
 | with that seed's fix | 112,000,000 | 2,000 | |
 | | 3,112,000,000 | 1,000 | |
 
