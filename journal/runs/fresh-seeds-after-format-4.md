@@ -14,8 +14,10 @@ Each range was named here before it ran, and carried on after a failure.
 | | 2,111,000,000 | 300 | passed |
 | | 3,111,000,000 | 2,000 | passed |
 | | 9,111,000,000 | 4,000 | passed |
-| with that seed's fix | 112,000,000 | 2,000 | |
-| | 3,112,000,000 | 1,000 | |
+| with that seed's fix | 112,000,000 | 2,000 | passed |
+| | 3,112,000,000 | 1,000 | passed |
+
+19,499 of 19,500 passed. At `opt-level = 3` with assertions, on a busy machine, a seed took this much processor time: 0.27 to 0.37 s if plain, 0.49 s regrouping, 0.56 s congested, 0.17 to 0.28 s restoring, and 6 ms in the shards' world.
 
 ## 111001261 lost three disks of five
 
