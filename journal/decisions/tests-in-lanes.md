@@ -34,7 +34,7 @@ The planted bugs are one job, which runs every scenario eleven times, so that is
 - **`cargo build --bins` without `--tests` can choose other features,** and would then replace `gavel` while other lanes run it. Every job that builds the workspace asks for both.
 - **`retry_storm` failed its one run** on those four cores, with a gap of 122 ms against 99. Other programs were using them. That is what showed that a lane is less than it had before.
 - **The `restore` scenario failed its one run** there, with exit code 1, near ac3fac6 (seed 1, standalone). One fault began 3.6 s late, the backup command failed, and the restore then found no file, which ended the recording before the final reads.
-  The check reported 348 jobs without a commit, in that broken record, and 99 errors later than 2 s, the slowest after 5.86 s. We take it for starvation, but the record was deleted before that was shown. The scenario also asked for `reopen`, which that build lacked.
+  The check reported 348 jobs without a commit, in that broken record, and 99 errors later than 2 s, the slowest after 5.86 s. We take it for starvation, but the record was deleted before that was shown. The scenario also asked for `reopen`, which that build lacked. [The 348 were the check's own mistake](../runs/promise-check-on-the-fixes.md).
 
 ## Lints
 

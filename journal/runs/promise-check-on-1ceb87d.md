@@ -61,7 +61,7 @@ Seed 7303, debug builds, and 1ceb87d's SDKs. Each build had only some of the fix
 | old disks | 7 new or moved incidents, and `group_changes_as_leaders_stall` | `a_group_of_one_is_asked_to_grow`: 1, because it also forbade `replace`, which nothing promises. Without that part, it exited with 0 |
 | shards | `postgres_fails_over_and_back` | `shards_outlive_a_cluster_that_goes_back`: 1. The stock shard and both PostgreSQL modes held. **Rust's and Go's shards on 1ceb87d's SDKs still apply another's payload** |
 
-Never seen to pass, for want of a build with all their fixes: `deployments_interrupt_long_jobs`, `reminders_across_a_restore`, `upgrade_of_three_after_a_kill` and `shards_outlive_a_cluster_that_goes_back`.
+[The runs on the merged work](promise-check-on-the-fixes.md) came later. Until then, these were never seen to pass, for want of a build with all their fixes: `deployments_interrupt_long_jobs`, `reminders_across_a_restore`, `upgrade_of_three_after_a_kill` and `shards_outlive_a_cluster_that_goes_back`.
 No scenario exited with 0 here but `fences`, and no run used the new SDKs.
 
 ## What changed in the older checks, and why each is as strict
