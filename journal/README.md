@@ -74,16 +74,19 @@ Measurements and checks, as they came.
 - [The baseline](runs/baseline.md)
 - [The release's runs on one machine](runs/benchmarks-release.md)
 - [Every run on one machine: `11416dc`, and the baseline `a1ec60c`](runs/benchmarks.md)
+- [What the fixes of 8 January 2027 cost](runs/cost-of-closing-the-wrong-answers.md)
 - [What the fixes cost, and how they did at full size](runs/cost-of-the-fixes.md)
 - [Fresh seeds after the changes to old disks, restores, shards and jobs](runs/fresh-seeds-after-format-4.md)
 - [Fresh seeds over the old-disk families](runs/fresh-seeds.md)
 - [What the lab found when it first ran gateways](runs/gateways-in-the-lab.md)
 - [The lab: what it found, and what it got wrong](runs/lab-findings.md)
+- [Merging the fixes for wrong answers](runs/merging-the-fixes.md)
 - [Mutation testing of consensus, the key store and the state machine](runs/mutation-testing.md)
 - [Trying the runbooks](runs/operations.md)
 - [The scripts that first showed the bugs](runs/original-scripts.md)
 - [Performance before gateways](runs/performance-before-gateways.md)
 - [The promise check on 1ceb87d, before the fixes to wrong answers](runs/promise-check-on-1ceb87d.md)
+- [The promise check on the fixes to wrong answers](runs/promise-check-on-the-fixes.md)
 - [Every run of the promise check](runs/promise-check-runs.md)
 - [The promises, checked by someone who did not write the code](runs/promise-check.md)
 - [The full load on separate machines](runs/real-machines.md)

@@ -819,3 +819,22 @@ fn a_call_that_was_sent_only_in_an_epoch_that_is_over_is_no_longer_in_doubt() {
     fixture.flush();
     assert!(matches!(fixture.answer_to(call), Some(Reply::Refused(why)) if why.code == Code::NoQuorum));
 }
+
+#[test]
+#[should_panic(expected = "a wait must count the time in which the replica did not run")]
+fn known_issue_a_wait_leaves_out_the_replicas_pauses() {
+    let mut fixture = Fixture::new(Settings::default());
+    let waiting = fixture.enqueue("waiting", 0, Milestone::Finished);
+    fixture.settle();
+    let wait = Duration::from_secs(3600);
+
+    fixture.handler.note_pause(wait);
+    fixture.handler.set_time(Duration::from_secs(1));
+    fixture.settle();
+    let is_answered_in_time = fixture.answer_to(waiting).is_some();
+
+    fixture.handler.set_time(wait + Duration::from_secs(1));
+    fixture.settle();
+    assert!(fixture.answer_to(waiting).is_some(), "the wait ends once the replica has run for that long");
+    assert!(is_answered_in_time, "a wait must count the time in which the replica did not run");
+}
