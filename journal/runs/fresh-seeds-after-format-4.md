@@ -32,3 +32,19 @@ No check or limit has changed. The seed's story is the same until the third loss
 Both failed with "a restored cluster must reuse no epoch", after an operator had vouched for a restored disk that had heard no second clock.
 3000000649 fails at b011c41, and passes there with only b91eb11's change to the replica. Its story is the same up to the vouching, which is now refused, so that is no redraw.
 3000000112, on the changes to jobs as they stood on a3ed7ca, tells the same story. It was not run again with that change.
+
+## After the last fix to the product
+
+On 56657b3. These ranges were fixed before they ran, but written here afterwards.
+
+| first seed | seeds | result |
+| --: | --: | --- |
+| 120,000,000 | 7,000 | passed |
+| 1,120,000,000 | 5,000 | passed |
+| 2,120,000,000 | 1,000 | passed |
+| 3,120,000,000 | 7,000 | 3120000791 failed |
+| 9,120,000,000 | 4,000 | passed |
+
+**3120000791 was the checker's mistake:** "must not fail for what was not its fault". The job was running in the backup, and a restore with `--rerun-jobs` counts that attempt, since nobody knows how it ended.
+The checker has the same rule, but applied it only to keys that some client or worker had seen, and this job's dispatch had never arrived. So it went by the lost cluster, which had excused the attempt with its worker.
+It now applies the rule to every job that it saw dispatched. The seed passes, and is kept among those that once failed. Nobody else has reviewed that change.

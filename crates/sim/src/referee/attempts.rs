@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use gavel_core::{
     JobState, KeyId, Kind, Retries, Sequence, SessionId, Status, Token,
-    state::{Command, Effect, Ending},
+    state::{Command, Effect, Ending, State},
 };
 
 use super::{Referee, cost::commands, log::AppliedBatch};
@@ -45,9 +45,15 @@ impl AttemptReferee {
         self.jobs.get_mut(&job).and_then(|attempts| attempts.get_mut(&number)).expect("it was dispatched").end = end;
     }
 
-    /// A restored cluster cannot know how the attempt ended, so it counts.
-    pub(super) fn note_restored_while_running(&mut self, job: KeyId, number: u32) {
-        self.note_end((job, number), End::Other);
+    /// A restored cluster cannot know how an attempt that was running in the backup ended, so it counts.
+    pub(super) fn note_restore(&mut self, backup: &State) {
+        for job in Vec::from_iter(self.jobs.keys().copied()) {
+            if let Some(Status::Job(status)) = backup.status(job)
+                && status.state == JobState::Running
+            {
+                self.note_end((job, status.attempts), End::Other);
+            }
+        }
     }
 
     /// Whether the job's worker has said that it interrupted the latest attempt, or cannot tell what that did.

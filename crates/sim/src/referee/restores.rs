@@ -142,6 +142,7 @@ impl Referee {
         for submission in self.keys.by_origin.values_mut() {
             submission.is_lost |= !self.log.has(submission.order.key_id());
         }
+        self.attempts.note_restore(&backup);
         for key in Vec::from_iter(self.keys.stories.keys().cloned()) {
             let was_taken = taken.contains(&key);
             self.take_story_back(key, was_taken, &backup, plan, now);
@@ -166,9 +167,6 @@ impl Referee {
                 story.progress = SAVED;
                 story.ending = None;
                 story.attempts.retain(|&attempt, _| attempt <= status.attempts);
-                if status.state == JobState::Running {
-                    self.attempts.note_restored_while_running(job, status.attempts);
-                }
                 self.check_restored_job(&key, &status, plan, now);
             }
             Some(Status::Resolution(_)) => unreachable!("a resolution is never open"),
