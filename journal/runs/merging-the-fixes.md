@@ -27,3 +27,8 @@ These changes came from reviews, or from failing seeds, and were only read after
 
 One gap was left as it is. `settle` tells two transactions under one key by a gap in their parts' numbers. Two with no gap would pass for one.
 That needs a key that was used twice although its first decision never reached the shard, and no schedule for it was found or tried.
+
+## The whole run on a quiet machine
+
+On b2d6aa7, `dev_starts_gateways_which_serve…` failed. It retried a job twice beside a worker that fails every job, and expected a duplicate. The first retry had failed in between, so the second followed the chain, as it should.
+The test now stops that worker first, and its assertions are unchanged. Nobody else has reviewed that.

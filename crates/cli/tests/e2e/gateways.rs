@@ -84,9 +84,12 @@ async fn dev_starts_gateways_which_serve_what_a_replica_does_apart_from_admin_ca
     let slow = json!({"queue": "slow", "payload": 1, "max_attempts": 1});
     http.put("/v1/jobs/a%2Fb", slow).await.with_status(200);
     let endpoint = format!("--endpoints={}", http.0);
-    let _worker =
+    let mut worker =
         Process::start(gavel(["worker", "--queue=slow", &endpoint, "--", "false"]), cluster.site.path("w.log"));
     assert_eq!(http.get("/v1/jobs/a%2Fb?wait=finished").await.with_status(200)["state"], "failed");
+    // The retry below must stay open, or a second one would follow the chain and be no duplicate.
+    worker.signal(SIGTERM);
+    worker.exit().await;
 
     let same = ["/v1/jobs?state=failed", "/v1/jobs/a%2Fb/history", "/v1/transactions/t/history", "/v1/queues", "/"];
     let refused = ["/v1/jobs?state=odd", "/v1/jobs/absent/history", "/v1/odd"];
