@@ -10,7 +10,7 @@ use crate::{
     WriteNumber,
     consensus::{Assurance, Entry, Header, Member, Pulse, RaftMessage, Roster, SavedGenerations, Write},
     handler::{Frame, Request},
-    state::{Parcel, Snapshot},
+    state::{Finished, Parcel, Snapshot},
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -80,7 +80,7 @@ pub enum Output {
         snapshot: Index,
         wanted_after: Index,
     },
-    StoreKeys(Vec<(KeyId, Record)>),
+    StoreKeys(Finished),
     LookUp(Vec<LookUp>),
     SaveSnapshot(Box<Snapshot>),
     /// Copy a peer's snapshot, and the keys that finished after `since`.
@@ -108,6 +108,8 @@ pub struct LookUp {
     pub key: KeyId,
     /// The keys of the jobs that a transaction would enqueue.
     pub job_keys: Vec<KeyId>,
+    /// The answer must take in every key that had finished by this entry.
+    pub after: Index,
 }
 
 #[derive(Debug)]
@@ -116,6 +118,8 @@ pub struct Found {
     pub record: Option<Box<Record>>,
     /// The position of the first of the job keys that has a record.
     pub taken_job: Option<usize>,
+    /// It takes in every key that had finished by this entry, which is no earlier than [`LookUp::after`].
+    pub through: Index,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

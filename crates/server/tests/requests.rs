@@ -160,7 +160,7 @@ proptest! {
                     let entry = entry(&state, batch(LogTime(state.time().0 + 700), &command));
                     let mut applied = gavel_core::state::Applied::default();
                     state.apply(&entry, BootId(1), &mut applied);
-                    for (id, _) in applied.finished {
+                    for id in applied.finished.ids() {
                         prop_assert!(finished.insert(id), "a key finished twice");
                     }
                 }

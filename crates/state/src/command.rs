@@ -4,11 +4,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use gavel_types::{
-    BootId, ClusterSettings, Few, Generation, Index, JobSpec, Key, KeyId, Keyed, LogTime, Member, Name, Names,
-    ReplicaId, Resolution, Sequence, SessionId, TransactionSpec, UnixMillis, Vote,
+    ClusterSettings, Few, Generation, Index, JobSpec, Key, KeyId, Keyed, LogTime, Member, Name, Names, ReplicaId,
+    Resolution, Sequence, SessionId, TransactionSpec, UnixMillis, Vote,
 };
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
+
+use super::Parcel;
 
 /// Tells a batch from the entries that consensus writes for itself, and from format 4's, which start with `B`.
 const MARK: u8 = b'C';
@@ -61,32 +63,6 @@ pub enum Directive {
     MissWorker(SessionId, Duration),
     /// A worker that was missed has been heard from.
     HearWorker(SessionId),
-}
-
-/// Commands from one handler, encoded there and not opened until they are applied.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Parcel {
-    pub origin: BootId,
-    pub number: u64,
-    /// How many of the commands submit a transaction or a job.
-    pub operations: u32,
-    /// The commands' [`steps`](CommandOf::steps) together.
-    pub steps: u32,
-    pub commands: Bytes,
-}
-
-impl Parcel {
-    pub fn commands(&self) -> impl Iterator<Item = postcard::Result<Command>> {
-        let mut rest = &self.commands[..];
-        std::iter::from_fn(move || {
-            let bytes = std::mem::take(&mut rest);
-            (!bytes.is_empty()).then(|| {
-                let command;
-                (command, rest) = postcard::take_from_bytes(bytes)?;
-                Ok(command)
-            })
-        })
-    }
 }
 
 pub type Command = CommandOf<Keyed<TransactionSpec>, Keyed<JobSpec>>;

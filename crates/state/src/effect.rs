@@ -3,16 +3,16 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use gavel_types::{Key, KeyId, Name, Record, Refusal, ReplicaId, Sequence, SessionId, Token, Trace, UnixMillis};
+use gavel_types::{Key, KeyId, Name, Refusal, ReplicaId, Sequence, SessionId, Token, Trace, UnixMillis};
 
-use super::ShardId;
+use super::{Finished, ShardId};
 
 /// The caller drains these lists, and hands them in again with the next entry.
 #[derive(Debug, Default)]
 pub struct Applied {
     pub effects: Vec<Effect>,
     /// To be stored, and to answer whoever waits for them.
-    pub finished: Vec<(KeyId, Record)>,
+    pub finished: Finished,
     /// For each of this replica's own parcels: its number, and a verdict on each command.
     pub verdicts: Vec<(u64, Vec<Verdict>)>,
     /// The replica that an operator wants to lead.

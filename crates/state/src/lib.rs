@@ -14,6 +14,7 @@ mod budget;
 mod command;
 mod deadline;
 mod effect;
+mod finished;
 mod growth;
 mod image;
 mod jobs;
@@ -22,6 +23,7 @@ mod keys;
 pub mod leases;
 mod limits;
 mod orders;
+mod parcel;
 mod placement;
 mod pools;
 mod queues;
@@ -54,8 +56,10 @@ pub use annals::{Reign, Saved, Tally};
 pub use command::*;
 pub use deadline::COUNTED_OF_AN_OUTAGE;
 pub use effect::*;
+pub use finished::Finished;
 pub use image::{Image, Snapshot};
 pub use orders::Wish;
+pub use parcel::{Parcel, ParcelWriter};
 pub use queues::{QueueCounts, QueueSummary};
 pub use restoration::{Restoration, RestorePlan};
 pub use shards::ShardSummary;
@@ -146,6 +150,7 @@ impl State {
             Some(frozen) => self.apply_format4(frozen, entry),
             None => self.apply_entry(entry, listener),
         }
+        self.out.finished.through = entry.position.index;
         std::mem::swap(&mut self.out, out);
     }
 
@@ -242,7 +247,7 @@ impl State {
         let expires = made.map(|made| retention.note_finish(made, *time, *wall, settings.key_retention));
         let times = Times { saved_in: saved.epoch, saved: saved.at, underway, finished: self.head.wall }.pack(expires);
         self.keys.note_finished(id, finished_at, self.head.settings.recent_keys);
-        self.out.finished.push((id, Record { expires, finished_at, fingerprint, status, times }));
+        self.out.finished.push(id, Record { expires, finished_at, fingerprint, status, times });
     }
 
     fn next_operation(&mut self) -> u64 {

@@ -159,7 +159,7 @@ impl Image {
         state.head.orders.most_voters = None;
         state.head.admitted = Default::default();
 
-        let records = std::mem::take(&mut state.out.finished);
+        let records: Vec<_> = state.out.finished.take().records().collect();
         state.restoration_mut().lost_jobs = records.len() as u64;
         (Snapshot { term, image: state.image() }, records)
     }

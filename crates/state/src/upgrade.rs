@@ -102,8 +102,9 @@ impl State {
             old::Position { epoch: old::Epoch(entry.position.epoch.0), index: old::Index(entry.position.index.0) };
         let mut applied = old::state::Applied::default();
         frozen.apply(&old::consensus::Entry { position, data: entry.data.clone() }, old::BootId(0), &mut applied);
-        let finished = applied.finished.iter().map(|(id, record)| (gavel_types::KeyId(id.0), convert_record(record)));
-        self.out.finished.extend(finished);
+        for (id, record) in &applied.finished {
+            self.out.finished.push(gavel_types::KeyId(id.0), convert_record(record));
+        }
         self.out.steps += applied.steps;
         if entry.position.epoch > self.epoch() {
             self.out.effects.push(Effect::EpochOpened);

@@ -73,6 +73,8 @@ pub(super) struct Calls {
     oldest_watchers: BTreeSet<Ticket>,
     watching_bytes: usize,
     last_ticket: Ticket,
+    /// The last entry whose finished keys have been handed over.
+    pub(super) applied: Index,
     unsent_look_ups: Vec<LookUp>,
     unanswered_look_ups: usize,
     /// The reads whose look-ups have been issued, whether or not their callers still wait, and those that await a turn.
@@ -111,7 +113,14 @@ impl Calls {
     fn look_up(&mut self, ticket: Ticket, job_keys: Vec<KeyId>) {
         let Pending { caller, call, .. } = &self.pending[&ticket];
         let is_for_read = matches!(call.action, Action::Read);
-        self.unsent_look_ups.push(LookUp { ticket, caller: *caller, is_for_read, key: call.id, job_keys });
+        self.unsent_look_ups.push(LookUp {
+            ticket,
+            caller: *caller,
+            is_for_read,
+            key: call.id,
+            job_keys,
+            after: self.applied,
+        });
     }
 
     fn end_look_up(&mut self, ticket: Ticket, now: Duration) {
@@ -256,7 +265,7 @@ impl Handler {
         self.answer(ticket, Reply::Refused(Refusal::new(code, detail)));
     }
 
-    pub(crate) fn take_found(&mut self, Found { ticket, record, taken_job }: Found, state: &State) {
+    pub(crate) fn take_found(&mut self, Found { ticket, record, taken_job, .. }: Found, state: &State) {
         self.calls.end_look_up(ticket, self.now);
         let Some(Pending { call, stage, is_imported, imported_job, .. }) = self.calls.pending.get(&ticket) else {
             return;
@@ -364,10 +373,14 @@ impl Handler {
         }
     }
 
-    pub(super) fn note_finished(&mut self, id: KeyId, record: &Record) {
+    pub(super) fn note_finished(&mut self, id: KeyId, record: impl FnOnce() -> Record) {
         let watching = Vec::from_iter(self.calls.watching(id));
+        if watching.is_empty() {
+            return;
+        }
+        let record = record();
         // The copies of a job's status share what is large in it.
-        let copied = if id.kind() == Kind::Transaction && !watching.is_empty() { record.status.bytes() } else { 0 };
+        let copied = if id.kind() == Kind::Transaction { record.status.bytes() } else { 0 };
         for ticket in watching {
             self.answer_with(ticket, Wait::Over, record.fingerprint, copied, || record.status.clone());
         }

@@ -163,8 +163,9 @@ impl Handler {
         for effect in applied.effects.drain(..) {
             self.take_effect(effect, state);
         }
-        for (id, record) in &applied.finished {
-            self.note_finished(*id, record);
+        self.calls.applied = applied.finished.through();
+        for (position, id) in applied.finished.ids().enumerate() {
+            self.note_finished(id, || applied.finished.record(position));
         }
         for (parcel, verdicts) in applied.verdicts.drain(..) {
             let waiters = self.outbox.applied(parcel).into_iter().chain(std::iter::repeat(Waiter::Nobody));

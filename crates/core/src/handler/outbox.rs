@@ -5,12 +5,10 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use bytes::Bytes;
-
 use super::Waiter;
 use crate::{
     BootId, Relay,
-    state::{Outgoing, Parcel},
+    state::{Outgoing, Parcel, ParcelWriter},
     tuning::LONGEST_GATHERING,
 };
 
@@ -32,19 +30,23 @@ pub(super) struct Weight {
 }
 
 /// A command that must wait, in a form that keeps nothing else in memory.
-pub(super) struct Encoded {
-    bytes: Box<[u8]>,
-    steps: usize,
-}
+pub(super) struct Encoded(ParcelWriter);
 
 impl Encoded {
     pub(super) fn new(command: &Outgoing) -> Self {
-        Self { bytes: postcard::to_stdvec(command).expect("commands always encode").into(), steps: command.steps() }
+        let mut commands = ParcelWriter::default();
+        commands.push(command);
+        commands.shrink_to_fit();
+        Self(commands)
     }
 
     pub(super) fn weight(&self) -> usize {
-        self.bytes.len() + self.steps * STEP_BYTES
+        weigh(&self.0)
     }
+}
+
+fn weigh(commands: &ParcelWriter) -> usize {
+    commands.bytes() + commands.steps() * STEP_BYTES
 }
 
 struct Sealed {
@@ -55,10 +57,8 @@ struct Sealed {
 
 #[derive(Default)]
 struct Draft {
-    commands: Vec<u8>,
+    commands: ParcelWriter,
     waiters: Vec<Waiter>,
-    operations: u32,
-    steps: usize,
     weight: Weight,
 }
 
@@ -103,51 +103,41 @@ impl Outbox {
     }
 
     pub(super) fn push(&mut self, command: &Outgoing, waiter: Waiter) {
-        self.draft.operations +=
-            u32::from(matches!(command, Outgoing::Begin(..) | Outgoing::BeginFor(..) | Outgoing::Enqueue(..)));
         self.draft.weight.others += self.encode(command);
-        self.end_command(command.steps(), waiter);
+        self.end_command(waiter);
     }
 
     pub(super) fn push_report(&mut self, command: &Outgoing, waiter: Waiter) {
         self.draft.weight.reports += self.encode(command);
-        self.end_command(command.steps(), waiter);
+        self.end_command(waiter);
     }
 
     pub(super) fn push_encoded_report(&mut self, command: &Encoded, waiter: Waiter) {
-        self.draft.commands.extend_from_slice(&command.bytes);
+        self.draft.commands.append(&command.0);
         self.draft.weight.reports += command.weight();
-        self.end_command(command.steps, waiter);
+        self.end_command(waiter);
     }
 
     /// Returns the command's weight.
     fn encode(&mut self, command: &Outgoing) -> usize {
-        let commands = std::mem::take(&mut self.draft.commands);
-        let start = commands.len();
-        self.draft.commands = postcard::to_extend(command, commands).expect("commands always encode");
-        self.draft.commands.len() - start + command.steps() * STEP_BYTES
+        let before = weigh(&self.draft.commands);
+        self.draft.commands.push(command);
+        weigh(&self.draft.commands) - before
     }
 
-    fn end_command(&mut self, steps: usize, waiter: Waiter) {
+    fn end_command(&mut self, waiter: Waiter) {
         let draft = &mut self.draft;
         draft.waiters.push(waiter);
-        draft.steps += steps;
-        if draft.commands.len() >= FULL_PARCEL_BYTES || draft.steps >= FULL_PARCEL_STEPS {
+        if draft.commands.bytes() >= FULL_PARCEL_BYTES || draft.commands.steps() >= FULL_PARCEL_STEPS {
             self.seal();
         }
     }
 
     fn seal(&mut self) {
-        // The draft keeps its buffer, which is warm and already big enough.
-        let commands = Bytes::copy_from_slice(&self.draft.commands);
-        self.draft.commands.clear();
-        self.draft.commands.shrink_to(2 * FULL_PARCEL_BYTES);
         let waiters = self.draft.waiters.drain(..).collect();
-        let operations = std::mem::take(&mut self.draft.operations);
-        let steps = std::mem::take(&mut self.draft.steps) as u32;
         self.sealed_weight = self.weight();
         let weight = std::mem::take(&mut self.draft.weight);
-        let parcel = Parcel { origin: self.origin, number: self.next_number, operations, steps, commands };
+        let parcel = self.draft.commands.seal(self.origin, self.next_number);
         self.sealed.push_back(Sealed { parcel, weight, waiters });
         self.next_number += 1;
         self.sealed_at = self.now;

@@ -69,7 +69,7 @@ impl Fixture {
         let mut applied = Applied::default();
         self.state.apply(&entry, BOOT, &mut applied);
         self.handler.take_applied(&mut applied, &self.state);
-        self.records.extend(applied.finished);
+        self.records.extend(applied.finished.records());
     }
 
     fn send(&mut self, id: u64, request: Request) {
@@ -88,7 +88,8 @@ impl Fixture {
             for LookUp { ticket, key, job_keys, .. } in look_ups {
                 let record = self.records.iter().find(|(id, _)| *id == key).map(|(_, record)| record.clone().into());
                 let taken_job = job_keys.iter().position(|key| self.records.iter().any(|(id, _)| id == key));
-                self.handler.take_found(Found { ticket, record, taken_job }, &self.state);
+                self.handler
+                    .take_found(Found { ticket, record, taken_job, through: self.state.applied() }, &self.state);
             }
             return self.flush();
         }
@@ -397,7 +398,10 @@ fn a_submissions_look_up_waits_behind_few_reads_and_every_read_has_its_turn() {
     // One that is being fetched and one that is not are given up.
     [reads[0], reads[1999]].into_iter().for_each(|read| fixture.send(read, Request::Release));
     for LookUp { ticket, .. } in look_ups {
-        fixture.handler.take_found(Found { ticket, record: None, taken_job: None }, &fixture.state);
+        fixture.handler.take_found(
+            Found { ticket, record: None, taken_job: None, through: fixture.state.applied() },
+            &fixture.state,
+        );
     }
     fixture.settle();
     assert_eq!((fixture.replies.len(), fixture.handler.calls()), (1999, 0));
@@ -742,7 +746,9 @@ fn a_cancellation_is_not_answered_with_the_end_of_a_job_that_came_after_it() {
     fixture.settle();
 
     let record = Some(fixture.records[0].1.clone().into());
-    fixture.handler.take_found(Found { ticket, record, taken_job: None }, &fixture.state);
+    fixture
+        .handler
+        .take_found(Found { ticket, record, taken_job: None, through: fixture.state.applied() }, &fixture.state);
     fixture.flush();
     assert!(matches!(fixture.answer_to(early), Some(Reply::Refused(why)) if why.code == Code::NotFound));
 }

@@ -311,12 +311,11 @@ impl Replica {
             bytes += entry.bytes().max(std::mem::take(&mut self.applied.steps) * BYTES_PER_WORK_STEP);
             self.handler.take_applied(&mut self.applied, &self.state);
             if !self.applied.finished.is_empty() {
-                let room = Vec::with_capacity(self.applied.finished.len() * 3 / 2);
-                let held = self.applied.finished.iter().map(|(_, record)| record.status.bytes()).sum();
+                let held = self.applied.finished.bytes();
                 self.unstored_keys += self.applied.finished.len();
                 self.unstored_bytes += held;
                 self.unstored_batches.push_back(held);
-                out(Output::StoreKeys(std::mem::replace(&mut self.applied.finished, room)));
+                out(Output::StoreKeys(self.applied.finished.take()));
             }
         }
         self.has_more = bytes >= APPLY_BYTES_PER_STEP;

@@ -32,8 +32,12 @@ impl Alone {
         for _ in 0..millis {
             let Now { monotonic, wall } = self.replica.now;
             self.replica.advance(Now { monotonic: monotonic + Duration::from_millis(1), wall: UnixMillis(wall.0 + 1) });
-            let (mut inputs, absent) =
-                (Vec::new(), |it: LookUp| Found { ticket: it.ticket, record: None, taken_job: None });
+            let (mut inputs, absent) = (Vec::new(), |it: LookUp| Found {
+                ticket: it.ticket,
+                record: None,
+                taken_job: None,
+                through: it.after,
+            });
             self.replica.drain(&mut |output| match output {
                 Output::Write(number, _) => inputs.push(Input::Written(number)),
                 Output::LookUp(asked) => inputs.push(Input::Found(asked.into_iter().map(absent).collect())),

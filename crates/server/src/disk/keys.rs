@@ -4,7 +4,7 @@ use std::{iter, thread, time::Duration};
 
 use crossbeam_channel::{Receiver, Sender};
 use foldhash::HashMap;
-use gavel_core::{CallerId, Index, Input, KeyId, LookUp, Record, ReplicaId, Snapshot};
+use gavel_core::{CallerId, Index, Input, LookUp, ReplicaId, Snapshot, state::Finished};
 use gavel_storage::{Folder, KeyStore, Result, snapshot};
 use tokio::sync::oneshot;
 
@@ -26,7 +26,7 @@ const SHARE_BYTES: usize = 32 << 20;
 type Shares = HashMap<(CallerId, bool), usize>;
 
 enum Task {
-    Store(Vec<(KeyId, Record)>),
+    Store(Finished),
     LookUp(Vec<LookUp>),
     /// It passes through this queue so that it is saved after every record sent before it has been stored.
     Save(Save),
@@ -69,7 +69,7 @@ impl KeyKeeper {
         let _ = self.tasks.send(task);
     }
 
-    pub(crate) fn store(&self, records: Vec<(KeyId, Record)>) {
+    pub(crate) fn store(&self, records: Finished) {
         self.send(Task::Store(records));
     }
 
@@ -94,7 +94,7 @@ impl KeyKeeper {
             for task in iter::once(first).chain(tasks.try_iter().take(tasks.len())) {
                 match task {
                     Task::Store(records) => {
-                        self.store.store(&records)?;
+                        self.store.store(&Vec::from_iter(records.records()))?;
                         core.send(Input::KeysStored(records.len()));
                     }
                     Task::LookUp(look_ups) => METERS.key_look_ups.time(|| self.answer(&look_ups, &mut shares, core))?,
@@ -174,7 +174,14 @@ mod tests {
             KeyKeeper { tasks: crossbeam_channel::unbounded().0, store, folder: Folder::new(directory.path().into()) };
         let look_up = |n| {
             let key = if n < 40 { large } else { finished_job(2, 0).0 };
-            LookUp { ticket: Ticket(n), caller: CallerId::default(), is_for_read: n < 40, key, job_keys: Vec::new() }
+            LookUp {
+                ticket: Ticket(n),
+                caller: CallerId::default(),
+                is_for_read: n < 40,
+                key,
+                job_keys: Vec::new(),
+                after: Index(0),
+            }
         };
         let look_ups = Vec::from_iter((0..=40).map(look_up));
         thread::spawn(move || keeper.answer(&look_ups, &mut Shares::default(), &core));

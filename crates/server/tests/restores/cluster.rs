@@ -51,7 +51,7 @@ impl Cluster {
         let entry = Entry { position: Position { epoch, index: self.state.applied().next() }, data: data.into() };
         let mut applied = Applied::default();
         self.state.apply(&entry, HANDLER, &mut applied);
-        for (id, record) in applied.finished.drain(..) {
+        for (id, record) in applied.finished.take().records() {
             assert_eq!(self.records.insert(id, record), None, "a key finished twice");
         }
         applied

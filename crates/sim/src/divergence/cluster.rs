@@ -69,7 +69,7 @@ impl Cluster {
         let entry = Entry { position: Position { epoch, index: self.state.applied().next() }, data };
         let mut applied = Applied::default();
         self.state.apply(&entry, HANDLER, &mut applied);
-        self.records.finished.extend(applied.finished.drain(..).map(|(id, record)| (id, record.status)));
+        self.records.finished.extend(applied.finished.take().records().map(|(id, record)| (id, record.status)));
         applied
     }
 

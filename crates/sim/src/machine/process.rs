@@ -381,7 +381,7 @@ impl Process {
             Output::Write(number, write) => self.writes.push((number, write), disk, env),
             Output::SaveGenerations(newest) => self.unsaved_generations = Some(newest),
             Output::ReadLog { .. } | Output::Trim { .. } => self.chores.push(output, disk + env.profile.chore, env),
-            Output::StoreKeys(records) => self.keys.push(KeyTask::Store(records), disk, env),
+            Output::StoreKeys(records) => self.keys.push(KeyTask::Store(records.records().collect()), disk, env),
             Output::LookUp(keys) => self.keys.push(KeyTask::LookUp(keys), disk, env),
             Output::SaveSnapshot(snapshot) => {
                 self.keys.push(KeyTask::Save(Save { snapshot, fetched_from: None }), disk, env)

@@ -116,9 +116,9 @@ impl Storage {
         generations::load(&self.root.copy_without_fuse()).ok()?.newest.of(id)
     }
 
-    pub(crate) fn look_up(&self, LookUp { ticket, key, job_keys, .. }: &LookUp) -> Found {
+    pub(crate) fn look_up(&self, LookUp { ticket, key, job_keys, after, .. }: &LookUp) -> Found {
         let taken_job = job_keys.iter().position(|id| self.keys.contains_key(id));
-        Found { ticket: *ticket, record: self.record(*key).cloned().map(Box::new), taken_job }
+        Found { ticket: *ticket, record: self.record(*key).cloned().map(Box::new), taken_job, through: *after }
     }
 
     pub(crate) fn save(&mut self, saved: &Snapshot) -> Result<()> {

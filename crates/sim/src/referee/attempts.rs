@@ -132,7 +132,7 @@ impl Referee {
             }
         }
 
-        for (id, record) in &applied.finished {
+        for (id, record) in &Vec::from_iter(applied.finished.records()) {
             if let Status::Job(status) = &record.status
                 && let JobState::Failed(job) = &status.state
             {

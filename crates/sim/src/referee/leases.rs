@@ -117,7 +117,7 @@ impl Referee {
                 _ => {}
             }
         }
-        for (id, record) in &applied.finished {
+        for (id, record) in &Vec::from_iter(applied.finished.records()) {
             let holder = self.leases.holders.remove(id);
             if let Status::Job(status) = &record.status
                 && let JobState::Lost(job) = &status.state

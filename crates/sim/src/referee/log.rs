@@ -91,7 +91,7 @@ impl LogReferee {
         let accesses_before = State::row_accesses();
         self.model.apply(entry, BootId(0), &mut applied);
         let row_accesses = State::row_accesses() - accesses_before;
-        for (id, record) in &applied.finished {
+        for (id, record) in &Vec::from_iter(applied.finished.records()) {
             assert!(self.finished.insert(*id, record.clone()).is_none(), "a key must never run twice, and {id:?} has");
         }
         self.committed.push((entry.clone(), self.model.image().digest()));

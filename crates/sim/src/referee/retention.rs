@@ -110,7 +110,7 @@ impl Referee {
         self.retention.latest_batch_at = appended.monotonic;
 
         let under_slow_clock = clock_error == Ordering::Less;
-        for (id, record) in &applied.finished {
+        for (id, record) in &Vec::from_iter(applied.finished.records()) {
             self.retention.finishes.insert(*id, Finish { at: appended.monotonic, under_slow_clock });
             self.retention.remembered.extend(record.expires.map(|expires| (expires, *id)));
             if under_slow_clock && id.time().is_some_and(|made| age(made, now) > self.retention.period) {

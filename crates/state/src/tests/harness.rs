@@ -81,7 +81,7 @@ impl Log {
         assert_eq!((&ours.effects, &ours.finished, &ours.verdicts), (&twins.effects, &twins.finished, &twins.verdicts));
         assert_eq!(outside_view(&self.state), outside_view(&self.twin));
 
-        for (id, record) in ours.finished {
+        for (id, record) in ours.finished.records() {
             assert_eq!(self.disk.insert(id, record), None, "a key finished twice");
         }
         self.effects = ours.effects;

@@ -269,7 +269,12 @@ impl KeyStore {
                 break;
             }
         }
-        Ok(Found { ticket: look_up.ticket, record: self.read(look_up.key, bytes_read)?.map(Box::new), taken_job })
+        Ok(Found {
+            ticket: look_up.ticket,
+            record: self.read(look_up.key, bytes_read)?.map(Box::new),
+            taken_job,
+            through: look_up.after,
+        })
     }
 
     /// Every record that has been written, in the order of their ids.

@@ -68,8 +68,14 @@ fn a_look_up_finds_the_record_and_the_first_job_key_that_is_taken() {
     store.store(std::slice::from_ref(&buffered)).unwrap();
 
     let job_keys = vec![free.0, written.0, buffered.0, free.0];
-    let look_up =
-        LookUp { ticket: Ticket(1), caller: Default::default(), is_for_read: false, key: buffered.0, job_keys };
+    let look_up = LookUp {
+        ticket: Ticket(1),
+        caller: Default::default(),
+        is_for_read: false,
+        key: buffered.0,
+        job_keys,
+        after: Index(0),
+    };
     let found = store.look_up(&look_up, &mut 0).unwrap();
     assert_eq!((found.record, found.taken_job), (Some(Box::new(buffered.1)), Some(1)));
 }
