@@ -44,5 +44,11 @@ no check of the time, and no check of the claim. The last was missed in 1,000 se
 **Fresh seeds then found a hole,** once in about 7,400; it is planted too. A slow shard sent a claim, and only then took deliveries that the lost history had left in its queue, so the claim vouched for less than the disk held. A shard now takes no work while its latest claim
 is unanswered. The grant brings that work again, so it costs no round trip, as claiming once more would have.
 
-*Left.* A shard on an old SDK is unprotected once the cluster has passed its position. Asking it for an inventory would show its keys, but an old PostgreSQL adapter refuses its waiting parts when asked, at every failover.
+## Shards that send no receipts
+
+At first these were unprotected once the cluster had passed their position, which takes milliseconds under load. Asking for an inventory would show their keys, but an old PostgreSQL adapter refuses its waiting parts when asked, at every failover.
+We took that for the end of it, wrongly: the state can know which numbers were never *sent*, if it makes them so. Going back always opens an epoch. So when an epoch first has work for such a shard, the state notes the last number,
+and challenges the shard, which old libraries understand. No sound disk can be beyond that number at the next claim. It costs those shards one more round of the log after each election, and the others nothing.
+
+*Left.* An old library still takes what is in its queue after it has claimed. If it had saved none of the lost history by then, nothing that it sends differs from a sound shard's.
 A cluster that goes back while a shard also moves to a copy from the abandoned history, with exactly the reported position, is not noticed by receipts.

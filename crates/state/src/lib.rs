@@ -201,6 +201,7 @@ impl State {
 
         self.skip_lost_tokens();
         self.do_due_work();
+        self.send_challenges();
     }
 
     fn obey(&mut self, directive: Directive, last_entry: LogTime) {

@@ -59,7 +59,8 @@ impl State {
 
     /// Whether a grant still stands, or the same entry has overtaken it. If so, why its session ended, if it has.
     pub fn check_grant(&self, grant: Grant) -> Result<(), Option<Dismissal>> {
-        let is_challenged = matches!(grant.participant, Participant::Shard(shard) if self.shards.is_quarantined(shard));
+        let is_challenged =
+            matches!(grant.participant, Participant::Shard(shard) if self.shards.must_claim_again(shard));
         let if_standing = if is_challenged { Err(Some(Dismissal::Challenged)) } else { Ok(()) };
         let (holder, if_ended) = match grant.participant {
             Participant::Shard(shard) => (Some(self.shards.holder(shard)), Dismissal::Replaced),

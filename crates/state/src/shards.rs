@@ -49,6 +49,12 @@ pub(super) struct Shard {
     /// Set if that disk was ahead of the cluster. Later numbers have not been sent, so no sound disk has one.
     #[serde(default)]
     issued_before_quarantine: Option<Sequence>,
+    /// The epoch in which a claim was last granted.
+    #[serde(default)]
+    claimed_in: Epoch,
+    /// Set for a shard without receipts, once a later epoch has work for it. It is sent no more until it claims again.
+    #[serde(default)]
+    issued_before_challenge: Option<Sequence>,
     /// The latest claim that it had saved when it reported new work. Absent if its library sends no receipts.
     #[serde(default)]
     reported_claim: Option<SavedClaim>,
@@ -110,6 +116,8 @@ pub(super) struct Shards {
     owing_inventories: BTreeSet<ShardId>,
     /// Those that are known never to have had a delivery, by when they were last claimed.
     unused: BTreeSet<(LogTime, ShardId)>,
+    /// Those that this entry asks to claim again.
+    challenged: Vec<SessionId>,
     /// How many rows this entry has searched for one to forget.
     searched: usize,
     /// How many parts all the inventories in hand list.
@@ -194,6 +202,8 @@ impl Shards {
         shard.holder = holder;
         shard.claimed = now;
         shard.note_seen(now);
+        shard.claimed_in = self.epoch;
+        shard.issued_before_challenge = None;
         shard.quarantined = false;
         shard.issued_before_quarantine = None;
         shard.reported_claim = has_receipts.then(|| shard.reported_claim.unwrap_or_default());
@@ -234,11 +244,15 @@ impl Shards {
             shard.listed = None;
             shard.write_off = None;
             shard.issued_before_quarantine = None;
+            shard.issued_before_challenge = None;
             shard.lost_deliveries = 0;
         }
     }
 
     pub(super) fn next_number(&mut self, shard: ShardId) -> Sequence {
+        if self.rows[shard.0].heard.issued_in != self.epoch {
+            self.challenge_if_outdated(shard);
+        }
         let Shard { issued, heard, claimed, .. } = &mut self.rows[shard.0];
         if *issued == Sequence(0) {
             self.unused.remove(&(*claimed, shard));
@@ -356,6 +370,8 @@ impl State {
                 position: last_number,
                 quarantined: false,
                 issued_before_quarantine: None,
+                claimed_in: self.epoch(),
+                issued_before_challenge: None,
                 reported_claim: None,
                 written_off: None,
                 // It may have joined the lost cluster after the backup.

@@ -3,10 +3,13 @@
 //! Positions alone cannot tell. A cluster that has gone back soon issues as many numbers as the shard has seen, and a
 //! copy of a shard's disk that was left behind may have done as many deliveries as the current one. A shard's receipts
 //! tell: when its highest delivery was issued, and which claim it last saved.
+//!
+//! A shard whose library keeps no receipts must claim again in each epoch before it gets that epoch's work. Going back
+//! opens an epoch, so the numbers that the cluster issues afterwards cannot be on that shard's disk by right.
 
 use gavel_types::UnixMillis;
 
-use super::Shard;
+use super::{Shard, Shards};
 use crate::{Dismissal, Effect, OpenShard, Receipts, Sequence, ShardId, State, Verdict};
 
 /// How a claimant's disk compares with what the cluster knows of its shard.
@@ -26,7 +29,29 @@ impl Shard {
     }
 }
 
+impl Shards {
+    /// Comes before an epoch issues its first number to the shard.
+    pub(super) fn challenge_if_outdated(&mut self, id: ShardId) {
+        let shard = &mut self.rows[id.0];
+        // An inventory moves the numbers on, and ends with a challenge of its own.
+        if shard.reported_claim.is_none() && shard.claimed_in < self.epoch && shard.inventory.is_none() {
+            shard.issued_before_challenge.get_or_insert(shard.issued);
+            self.challenged.push(shard.holder.session);
+        }
+    }
+
+    pub(crate) fn must_claim_again(&self, id: ShardId) -> bool {
+        self.rows[id.0].quarantined || self.rows[id.0].issued_before_challenge.is_some()
+    }
+}
+
 impl State {
+    pub(crate) fn send_challenges(&mut self) {
+        let challenges =
+            self.shards.challenged.drain(..).map(|session| Effect::Dismiss(session, Dismissal::Challenged));
+        self.out.effects.extend(challenges);
+    }
+
     /// A running shard's claim may have been overtaken by its own reports, so only a new session can be judged behind.
     pub(super) fn compare_disk(&self, known: Option<ShardId>, open: &OpenShard, is_resuming: bool) -> Comparison {
         if self.is_ahead(known, open) {
@@ -54,7 +79,10 @@ impl State {
             return false;
         }
         let shard = &self.shards.rows[id.0];
-        let last_sent = shard.issued_before_quarantine.unwrap_or(shard.issued);
+        let last_sent = [shard.issued_before_quarantine, shard.issued_before_challenge]
+            .into_iter()
+            .flatten()
+            .fold(shard.issued, Sequence::min);
         if open.position > last_sent {
             return true;
         }

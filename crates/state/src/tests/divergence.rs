@@ -33,19 +33,49 @@ fn an_old_shard_that_resumes_beyond_the_last_number_stays_quarantined_once_the_c
     assert!(!log.state.shard("a").unwrap().is_ahead);
 }
 
-/// Without receipts, its claim and its vote are just those of a shard that has prepared the new transaction.
+/// A cluster that has gone back to when the shard had no work, and has issued its first number again.
+fn gone_back() -> (Log, Grant) {
+    let mut log = Log::new();
+    let a = log.shard("a");
+    log.elect();
+    log.begin("new", across(&["a"]));
+    (log, a)
+}
+
+#[test]
+fn an_outdated_shard_is_quarantined_although_a_cluster_that_went_back_has_caught_up_with_it() {
+    let (mut log, a) = gone_back();
+    log.elect();
+    log.begin("newer", across(&["a"]));
+    assert_quarantined(log.run(open_shard(claim("a", 1, 2, Intent::Resume(a.session)), 1)), "the cluster has lost");
+    assert_quarantined(log.run(open_shard(claim("a", 2, 1, Intent::Replace(a.session)), 1)), "the cluster has lost");
+}
+
+#[test]
+fn only_an_outdated_shard_claims_again_before_it_gets_a_new_epochs_work() {
+    let mut log = Log::new();
+    let old = log.shard("old");
+    let new =
+        granted(log.run(Command::OpenShard(open(claim("new", 1, 1, Intent::StartIfFree), 0, Receipts::default()))));
+    log.begin("before", across(&["old", "new"]));
+    log.elect();
+    log.effects.clear();
+    log.begin("after", across(&["old", "new"]));
+    let is_challenged = |grant: Grant| log.effects.contains(&Effect::Dismiss(grant.session, Dismissal::Challenged));
+    assert_eq!([old, new].map(is_challenged), [true, false]);
+    assert_eq!([old, new].map(|grant| log.state.check_grant(grant)), [Err(Some(Dismissal::Challenged)), Ok(())]);
+
+    let again = granted(log.run(open_shard(claim("old", 1, 2, Intent::Resume(old.session)), 1)));
+    assert_eq!(log.state.check_grant(again), Ok(()));
+}
+
+/// An old library goes on with the deliveries in its queue after it has made a claim, and its votes say nothing of that.
 #[test]
 #[should_panic(expected = "a vote for other work must not commit")]
-fn known_issue_an_outdated_shard_votes_for_other_work_once_a_cluster_that_went_back_has_caught_up() {
-    let [(lost, a), (mut log, _)] = ["lost", "new"].map(|key| {
-        let mut log = Log::new();
-        let a = log.shard("a");
-        log.begin(key, across(&["a"]));
-        (log, a)
-    });
-    let held = unanswered(&lost.state, shard_id(a)).pop().unwrap().number.0;
-    log.run(open_shard(claim("a", 1, 2, Intent::Resume(a.session)), held));
-    log.vote(a, held, true);
+fn known_issue_an_outdated_shard_takes_a_lost_delivery_after_it_has_claimed() {
+    let (mut log, a) = gone_back();
+    log.run(open_shard(claim("a", 1, 2, Intent::Resume(a.session)), 0));
+    log.vote(a, 1, true);
     assert_ne!(log.transaction("new").decision, Some(Decision::Commit), "a vote for other work must not commit");
 }
 
