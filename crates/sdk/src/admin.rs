@@ -138,7 +138,8 @@ impl Admin {
 
     /// Starts a backup. A replica without a majority refuses, unless `even_if_behind`.
     pub async fn backup(&self, even_if_behind: bool) -> Result<Backup, Problem> {
-        Ok(Backup(self.0.clone().backup(BackupRequest { even_if_behind }).await?.into_inner()))
+        let now_ms = std::time::SystemTime::UNIX_EPOCH.elapsed().ok().map(|now| now.as_millis() as u64);
+        Ok(Backup(self.0.clone().backup(BackupRequest { even_if_behind, now_ms }).await?.into_inner()))
     }
 
     /// What a restore has lost, and what it has left for a person to settle.

@@ -219,6 +219,7 @@ impl Restore {
         let (rerun_jobs, epoch_above) = (self.rerun_jobs, self.epoch_above.map(Epoch));
         let plan = RestorePlan {
             now: machine::wall_clock() + slow_by,
+            backup_time_by_caller: label.time_by_caller,
             is_time_checked: self.now.is_some(),
             first,
             others,

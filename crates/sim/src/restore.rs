@@ -140,6 +140,7 @@ impl World {
         let first = self.env.random.usize(..replicas);
         let others: Vec<_> = (0..replicas).filter(|&machine| machine != first).collect();
         let plan = RestorePlan {
+            backup_time_by_caller: None,
             now,
             is_time_checked,
             first: group::member(first),

@@ -340,8 +340,8 @@ const BUGS: &[Bug] = &[
     Bug {
         name: "a restore that keeps jobs that were due",
         file: "state/src/restoration/reopening.rs",
-        sound: "&& due > now)",
-        broken: "&& (due > now || PLANTED))",
+        sound: "&& soonest > now)",
+        broken: "&& (soonest > now || PLANTED))",
         caught_by: RESTORES,
     },
     Bug {

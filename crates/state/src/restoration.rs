@@ -28,6 +28,8 @@ const EPOCH_GAP: u64 = 1 << 32;
 #[derive(Clone, Debug)]
 pub struct RestorePlan {
     pub now: UnixMillis,
+    /// The time of the backup's last entry, by the clock of the machine that took the backup.
+    pub backup_time_by_caller: Option<UnixMillis>,
     /// The operator has stated the time, and the machine's clock agrees.
     pub is_time_checked: bool,
     /// It is the only voter at first.
@@ -47,6 +49,9 @@ pub struct RestorePlan {
 pub struct Restoration {
     /// The time of the backup's last entry. Whatever came later is lost.
     pub backup_time: UnixMillis,
+    /// As in the plan.
+    #[serde(default)]
+    backup_time_by_caller: Option<UnixMillis>,
     /// By the restoring machine's clock.
     pub time: UnixMillis,
     pub lost_jobs: u64,
@@ -132,6 +137,7 @@ impl Image {
         let earlier = state.restoration().cloned().unwrap_or_default();
         state.head.restoration = Some(Arc::new(Restoration {
             backup_time,
+            backup_time_by_caller: plan.backup_time_by_caller,
             time: plan.now,
             lost_jobs: 0,
             newcomers: plan.others.iter().map(|member| member.id).collect(),

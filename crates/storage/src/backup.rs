@@ -16,10 +16,10 @@ const LARGEST_FRAME: usize = 16 << 20;
 const RECORD_BYTES: usize = 128;
 
 #[derive(Serialize, Deserialize)]
-enum Piece<R = Record> {
+enum Piece<R = Record, L = Label> {
     Keys(Vec<(KeyId, R)>),
     Snapshot(Vec<u8>),
-    End(Label),
+    End(L),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,6 +29,8 @@ pub struct Label {
     pub is_complete: bool,
     /// Keys that had expired by this time may be missing.
     pub horizon: UnixMillis,
+    /// The time of its last entry, by the clock of the machine that asked for it.
+    pub time_by_caller: Option<UnixMillis>,
 }
 
 pub struct Backup {
@@ -88,11 +90,13 @@ impl<W: Write> Writer<W> {
 type TakePiece = fn(&mut &[u8], u32) -> Option<(Piece, u32)>;
 
 fn take_format4_piece(bytes: &mut &[u8], seed: u32) -> Option<(Piece, u32)> {
-    let (piece, checksum) = frame::take::<Piece<gavel_format4::Record>>(bytes, seed)?;
+    let (piece, checksum) = frame::take::<Piece<gavel_format4::Record, _>>(bytes, seed)?;
     let piece = match piece {
         Piece::Keys(records) => Piece::Keys(records.iter().map(|(id, old)| (*id, convert_record(old))).collect()),
         Piece::Snapshot(bytes) => Piece::Snapshot(bytes),
-        Piece::End(label) => Piece::End(label),
+        Piece::End((cluster, is_complete, horizon)) => {
+            Piece::End(Label { cluster, is_complete, horizon, time_by_caller: None })
+        }
     };
     Some((piece, checksum))
 }

@@ -53,7 +53,9 @@ impl Write for Pipe {
 
 impl Service {
     /// A stream that ends early is noticed by its reader, since the file then lacks its end.
-    pub(super) async fn backup(self: Arc<Self>, reader: Caller, even_if_behind: bool) -> Result<Chunks> {
+    pub(super) async fn backup(self: Arc<Self>, reader: Caller, request: proto::BackupRequest) -> Result<Chunks> {
+        let proto::BackupRequest { even_if_behind, now_ms } = request;
+        let asked_at = self.inspect(Replica::cluster_time).await?;
         let detail = "this replica is giving a backup already; wait, or ask another";
         let busy = |_| wire::problem(Refusal::new(gavel_core::Code::Overloaded, detail));
         let turn = self.backups.clone().try_acquire_owned().map_err(busy)?;
@@ -61,16 +63,18 @@ impl Service {
             Err(problem) if !even_if_behind => return Err(problem),
             caught_up => caught_up.is_ok(),
         };
-        let (term, image) = self.inspect(|replica| (replica.state().epoch(), replica.state().image())).await?;
+        let (term, wall, image) =
+            self.inspect(|replica| (replica.state().epoch(), replica.state().wall(), replica.state().image())).await?;
         if image.roster().is_none() {
             return Err(Problem::new(Code::Recovering, "this replica holds nothing yet; ask another"));
         }
+        let time_by_caller = now_ms.map(|now| UnixMillis(now.saturating_add(wall.0).saturating_sub(asked_at.0)));
         self.core.wait_for_keys().await.ok_or_else(stopped)?;
         let (sender, chunks) = mpsc::channel(4);
         tokio::task::spawn_blocking(move || {
             let _turn = turn;
             let out = BufWriter::with_capacity(CHUNK_BYTES, Pipe { chunks: sender, reader });
-            match self.write_backup(out, &Snapshot { term, image }, is_complete) {
+            match self.write_backup(out, &Snapshot { term, image }, is_complete, time_by_caller) {
                 Ok(()) => tracing::info!(is_complete, "gave a backup"),
                 Err(error) => tracing::warn!(%error, "a backup was broken off"),
             }
@@ -78,7 +82,13 @@ impl Service {
         Ok(chunks.into())
     }
 
-    fn write_backup(&self, out: impl Write, snapshot: &Snapshot, is_complete: bool) -> io::Result<()> {
+    fn write_backup(
+        &self,
+        out: impl Write,
+        snapshot: &Snapshot,
+        is_complete: bool,
+        time_by_caller: Option<UnixMillis>,
+    ) -> io::Result<()> {
         let stopped = || io::Error::other("this replica has stopped");
         let mut writer = Writer::new(out)?;
         self.core.check(self.keys.flush()).ok_or_else(stopped)?;
@@ -88,7 +98,7 @@ impl Service {
         let horizon = runtime::Handle::current().block_on(self.core.inspect(|replica| replica.state().horizon()));
         // The store is ahead of the state while a fetched snapshot is being installed.
         let horizon = horizon.ok_or_else(stopped)?.max(self.keys.horizon());
-        writer.finish(snapshot, Label { cluster: self.sender.cluster.clone(), is_complete, horizon })
+        writer.finish(snapshot, Label { cluster: self.sender.cluster.clone(), is_complete, horizon, time_by_caller })
     }
 
     pub(super) async fn doubts(&self, after: String) -> Result<proto::ListDoubtsResponse> {
@@ -214,7 +224,7 @@ mod tests {
         });
         let file = tokio::task::spawn_blocking(move || {
             let mut out = Sweeping(&service, Vec::new());
-            service.write_backup(&mut out, &snapshot, true).map(|()| out.1)
+            service.write_backup(&mut out, &snapshot, true, None).map(|()| out.1)
         });
 
         let mut saved = Vec::new();

@@ -53,7 +53,7 @@ async fn calls_that_hold_a_record_take_turns_and_those_for_the_status_share_a_lo
 #[tokio::test]
 async fn a_replica_gives_one_backup_at_a_time() {
     let (service, _events, _directory) = service();
-    let backup = || service.clone().backup(Caller::UNRESTRICTED, false);
+    let backup = || service.clone().backup(Caller::UNRESTRICTED, Default::default());
     let first = start(backup());
     let second = tokio::time::timeout(Duration::ZERO, backup()).await.expect("it was not refused");
     assert_eq!(second.err().map(|why| why.code()), Some(Code::Overloaded));

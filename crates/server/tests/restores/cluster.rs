@@ -173,6 +173,7 @@ impl Cluster {
         self.wall.0 += 1000;
         let first = Member { id: ReplicaId(1), name: "a".into(), address: "a:1".into(), votes: true };
         let plan = RestorePlan {
+            backup_time_by_caller: None,
             now: self.wall,
             first,
             others: Vec::new(),

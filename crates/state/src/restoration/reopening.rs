@@ -21,8 +21,10 @@ const ROUNDING: Duration = Duration::from_millis(2);
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct HeldJob {
     id: KeyId,
-    /// By the lost cluster's time. The log's time would not count the backup's age.
+    /// By the later of the backup's two clocks. The log's time would not count the backup's age.
     due: UnixMillis,
+    /// By the earlier. If the lost cluster lived until then, it may have started the job.
+    soonest: UnixMillis,
     /// The operator has allowed it to run although it may have run already.
     may_rerun: bool,
 }
@@ -69,15 +71,18 @@ impl State {
         let job = &self.jobs.rows[slot];
         let Phase::Delayed { until } = job.phase else { return false };
         let (serial, id) = (job.serial, job.submission.id);
-        let Restoration { backup_time, time: now, ref held, .. } = *self.restoration().expect("it is being restored");
+        let Restoration { backup_time, backup_time_by_caller, time: now, ref held, .. } =
+            *self.restoration().expect("it is being restored");
 
         // If the backup's time is still to come, the lost cluster's clocks were fast, and say nothing of its age.
         let is_age_known = backup_time <= now;
-        let by_log = backup_time.min(now) + until.since(self.time()) + ROUNDING;
-        let due = held.get(&serial).map_or(by_log, |earlier| earlier.due);
-        let is_held = may_rerun || (is_age_known && due > now);
+        let by_clock = |taken: UnixMillis| taken.min(now) + until.since(self.time()) + ROUNDING;
+        let (by_cluster, by_caller) = (by_clock(backup_time), by_clock(backup_time_by_caller.unwrap_or(backup_time)));
+        let by_both = (by_cluster.min(by_caller), by_cluster.max(by_caller));
+        let (soonest, due) = held.get(&serial).map_or(by_both, |earlier| (earlier.soonest, earlier.due));
+        let is_held = may_rerun || (is_age_known && soonest > now);
         if is_held {
-            self.restoration_mut().held.insert_mut(serial, HeldJob { id, due, may_rerun });
+            self.restoration_mut().held.insert_mut(serial, HeldJob { id, due, soonest, may_rerun });
             self.set_phase(slot, Phase::Delayed { until: NEVER });
         } else {
             self.restoration_mut().held.remove_mut(&serial);
@@ -136,9 +141,9 @@ impl State {
         while budget.has_room() && self.has_jobs_to_release() {
             budget.spend(2);
             let restoration = self.restoration_mut();
-            let (&serial, &HeldJob { id, due, may_rerun }) = restoration.held.first().expect("there is one");
+            let (&serial, &HeldJob { id, due, soonest, may_rerun }) = restoration.held.first().expect("there is one");
             restoration.held.remove_mut(&serial);
-            let may_have_run = due <= restoration.lost_by;
+            let may_have_run = soonest <= restoration.lost_by;
 
             let slot = self.jobs.by_key[&id];
             self.make_due_at(slot, due);

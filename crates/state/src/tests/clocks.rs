@@ -224,26 +224,41 @@ fn known_issue_fast_replicas_and_a_client_that_agrees_with_them_get_right_keys_r
     assert_eq!(submit(&mut log, right_clock), Verdict::Accepted, "a new key from a right clock must be taken");
 }
 
-/// The file and the restoring machine are just as they would be if the clocks were right, and the job not yet due.
 #[test]
-#[should_panic(expected = "a job that may have run must be lost")]
-fn known_issue_a_backup_whose_time_was_fast_keeps_a_job_that_may_have_run() {
-    let mut log = Log::at(START + seconds(65));
-    log.enqueue("job", JobSpec { delay: seconds(64), retries: Retries::AtMostOnce, ..job_in("q") });
-    log.restore(RestorePlan { now: START + seconds(70), is_time_checked: true, ..plan(&log) });
-    assert!(matches!(log.job("job"), Some(JobState::Lost(_))), "a job that may have run must be lost");
+fn a_job_that_may_have_run_is_lost_if_either_of_a_backups_clocks_was_fast() {
+    for (by_cluster, by_caller) in [(START + seconds(65), START), (START, START + seconds(65))] {
+        let mut log = Log::at(by_cluster);
+        log.enqueue("job", JobSpec { delay: seconds(64), retries: Retries::AtMostOnce, ..job_in("q") });
+        let (now, backup_time_by_caller) = (START + seconds(70), Some(by_caller));
+        log.restore(RestorePlan { now, backup_time_by_caller, is_time_checked: true, ..plan(&log) });
+        assert!(matches!(log.job("job"), Some(JobState::Lost(_))), "a job that may have run must be lost");
+    }
 }
 
-/// Likewise, nothing tells this from a backup that is two days older.
-#[test]
-#[should_panic(expected = "a job must not start early")]
-fn known_issue_a_backup_whose_time_was_slow_shortens_a_delay() {
+/// Restores a backup that is a moment old, and has a job for next week.
+fn restore_next_weeks_job(by_cluster: UnixMillis, backup_time_by_caller: Option<UnixMillis>) {
     let day = seconds(86_400);
-    let mut log = Log::at(START.saturating_sub(2 * day));
+    let mut log = Log::at(by_cluster);
     log.enqueue("next week", JobSpec { delay: 7 * day, ..job_in("q") });
-    log.restore(RestorePlan { now: START, ..plan(&log) });
+    log.restore(RestorePlan { now: START, backup_time_by_caller, ..plan(&log) });
     log.worker("w", &["q"], 1);
     log.reopen();
-    log.wait(6 * day);
+    log.wait(7 * day - seconds(600));
     assert_eq!(log.job("next week"), Some(JobState::Waiting), "a job must not start early");
+    log.wait(seconds(1200));
+    assert_ne!(log.job("next week"), Some(JobState::Waiting));
+}
+
+#[test]
+fn a_delay_is_kept_if_either_of_a_backups_clocks_was_slow() {
+    let slow = START.saturating_sub(seconds(2 * 86_400));
+    restore_next_weeks_job(slow, Some(START));
+    restore_next_weeks_job(START, Some(slow));
+}
+
+/// Nothing tells this from a backup that is two days older.
+#[test]
+#[should_panic(expected = "a job must not start early")]
+fn known_issue_a_backup_whose_every_clock_was_slow_shortens_a_delay() {
+    restore_next_weeks_job(START.saturating_sub(seconds(2 * 86_400)), None);
 }

@@ -9,6 +9,7 @@ pub(super) fn plan(log: &Log) -> RestorePlan {
     let now = UnixMillis(log.wall.0 + 600_000);
     RestorePlan {
         now,
+        backup_time_by_caller: None,
         first,
         others: Vec::new(),
         horizon: UnixMillis(0),

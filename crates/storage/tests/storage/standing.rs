@@ -278,6 +278,7 @@ fn a_restored_disk_is_not_trusted_until_it_has_opened_an_epoch_however_often_it_
     let first = Member { id: ReplicaId(1), name: "a".into(), address: "a:1".into(), votes: true };
     let (now, horizon) = (UnixMillis(5000), UnixMillis(0));
     let plan = RestorePlan {
+        backup_time_by_caller: None,
         now,
         first,
         others: Vec::new(),
