@@ -23,7 +23,7 @@ impl State {
 
     /// Whether a newcomer would enlarge the group, rather than take the place of a voter.
     pub fn is_growth(&self, replaces: Option<ReplicaId>) -> bool {
-        !replaces.is_some_and(|old| self.roster().is_some() && self.will_stay(old))
+        self.group().is_growth(replaces)
     }
 
     pub(super) fn check_growth(&self, newcomer: ReplicaId, replaces: Option<ReplicaId>) -> Result<(), String> {

@@ -2,7 +2,7 @@
 
 mod attempts;
 mod holds;
-mod resolutions;
+pub(crate) mod resolutions;
 mod setbacks;
 
 use std::{

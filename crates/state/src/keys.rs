@@ -156,14 +156,18 @@ impl State {
 
     /// The ids under which format 4 may have stored a key, in order of preference. Empty if it can only have its own `id`.
     pub fn imported_ids(&self, id: KeyId, key: &str) -> Vec<KeyId> {
-        let Some(through) = self.head.imported_through else { return Vec::new() };
-        // This spares the SDKs' own keys a second look-up. A key as it was written is looked for whatever its time.
-        let is_later = id.time().is_some_and(|made| made > through) && Spelling::Standard.of(key) == key;
-        if is_later || Spelling::Lower.of(key) == Spelling::Upper.of(key) {
-            return Vec::new();
-        }
-        KeyId::of_each_spelling(id.kind(), key)
+        imported_ids(id, key, self.head.imported_through)
     }
+}
+
+pub(super) fn imported_ids(id: KeyId, key: &str, imported_through: Option<UnixMillis>) -> Vec<KeyId> {
+    let Some(through) = imported_through else { return Vec::new() };
+    // This spares the SDKs' own keys a second look-up. A key as it was written is looked for whatever its time.
+    let is_later = id.time().is_some_and(|made| made > through) && Spelling::Standard.of(key) == key;
+    if is_later || Spelling::Lower.of(key) == Spelling::Upper.of(key) {
+        return Vec::new();
+    }
+    KeyId::of_each_spelling(id.kind(), key)
 }
 
 /// Refuses a key for new work if it is among those that are set aside.

@@ -35,6 +35,7 @@ mod survey;
 mod table;
 mod transactions;
 mod upgrade;
+mod view;
 mod workers;
 
 #[cfg(test)]
@@ -58,7 +59,7 @@ pub use deadline::COUNTED_OF_AN_OUTAGE;
 pub use effect::*;
 pub use finished::Finished;
 pub use image::{Image, Snapshot};
-pub use orders::Wish;
+pub use orders::{Group, Wish};
 pub use parcel::{Parcel, ParcelWriter};
 pub use queues::{QueueCounts, QueueSummary};
 pub use restoration::{Restoration, RestorePlan};
@@ -66,6 +67,7 @@ pub use shards::ShardSummary;
 pub use survey::*;
 pub use transactions::{Doubt, Evidence};
 pub use upgrade::{Upgrade, convert_record};
+pub use view::View;
 
 /// How many epochs' openings are remembered. The log cannot be sent to a follower from before the oldest.
 const EPOCH_HISTORY: usize = 1024;

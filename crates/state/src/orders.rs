@@ -31,7 +31,43 @@ impl Wish {
     }
 }
 
+/// The roster that was last applied, and the changes to it that are pending.
+#[derive(Clone, Copy)]
+pub struct Group<'a> {
+    pub roster: Option<&'a Roster>,
+    pub wishes: &'a BTreeMap<ReplicaId, Wish>,
+}
+
+impl<'a> Group<'a> {
+    /// The members, and those that are about to be.
+    pub fn members(self) -> impl Iterator<Item = &'a Member> {
+        let members = self.roster.map_or(&[][..], |roster| &roster.members);
+        let newcomers = self.wishes.values().filter_map(move |wish| match wish {
+            Wish::Join { newcomer, .. } if members.iter().all(|member| member.id != newcomer.id) => Some(newcomer),
+            _ => None,
+        });
+        members.iter().chain(newcomers)
+    }
+
+    pub fn is_leaving(self, id: ReplicaId) -> bool {
+        matches!(self.wishes.get(&id), Some(Wish::Leave { .. }))
+    }
+
+    fn will_stay(self, id: ReplicaId) -> bool {
+        self.roster.is_some_and(|roster| roster.has_voter(id)) && !self.is_leaving(id)
+    }
+
+    /// Whether a newcomer would enlarge the group, rather than take the place of a voter.
+    pub fn is_growth(self, replaces: Option<ReplicaId>) -> bool {
+        !replaces.is_some_and(|old| self.will_stay(old))
+    }
+}
+
 impl State {
+    pub fn group(&self) -> Group<'_> {
+        Group { roster: self.roster(), wishes: self.wishes() }
+    }
+
     /// Repeating an order changes nothing, and is not refused.
     pub(super) fn take_order(&mut self, order: Order) -> Verdict {
         let outcome = match order {
@@ -40,7 +76,7 @@ impl State {
             Order::Add { newcomer, replaces } => self.wish_to_add(newcomer, replaces),
             Order::Remove(id) => self.wish_to_remove(id),
             Order::Settle { key, commit, despite_silent_shards } => self.settle(&key, commit, despite_silent_shards),
-            Order::Lead(id) if self.will_stay(id) => return self.name_successor(id),
+            Order::Lead(id) if self.group().will_stay(id) => return self.name_successor(id),
             Order::Lead(_) => Err("only a replica that votes, and is not leaving, can lead".into()),
         };
         outcome.map_or_else(|why| Verdict::Refused(Refusal::new(Code::Invalid, why)), |()| Verdict::Done)
@@ -58,10 +94,6 @@ impl State {
 
     fn settled_roster(&self) -> &Roster {
         self.roster().expect("a log has a roster before its first command")
-    }
-
-    pub(super) fn will_stay(&self, id: ReplicaId) -> bool {
-        self.settled_roster().has_voter(id) && !self.is_leaving(id)
     }
 
     /// Why an order to add this replica would be refused.
@@ -100,7 +132,7 @@ impl State {
             return was_known
                 .then_some(())
                 .ok_or_else(|| "there is no such replica; see `gavel cluster status`".into());
-        } else if !roster.voters().any(|other| other != id && self.will_stay(other)) {
+        } else if !roster.voters().any(|other| other != id && self.group().will_stay(other)) {
             return Err("no replica that votes would be left; swap this one with `gavel cluster replace`".into());
         } else if !self.is_leaving(id) {
             self.head.orders.wishes.insert(id, Wish::Leave { since });
@@ -130,12 +162,7 @@ impl State {
 
     /// The members, and those that are about to be.
     pub fn members(&self) -> impl Iterator<Item = &Member> {
-        let members = self.roster().map_or(&[][..], |roster| &roster.members);
-        let newcomers = self.wishes().values().filter_map(move |wish| match wish {
-            Wish::Join { newcomer, .. } if members.iter().all(|member| member.id != newcomer.id) => Some(newcomer),
-            _ => None,
-        });
-        members.iter().chain(newcomers)
+        self.group().members()
     }
 
     pub fn wishes(&self) -> &BTreeMap<ReplicaId, Wish> {
@@ -143,7 +170,7 @@ impl State {
     }
 
     pub fn is_leaving(&self, id: ReplicaId) -> bool {
-        matches!(self.wishes().get(&id), Some(Wish::Leave { .. }))
+        self.group().is_leaving(id)
     }
 
     /// The ids of the credentials that have been revoked. The set only grows.

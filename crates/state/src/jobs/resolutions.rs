@@ -57,8 +57,11 @@ impl State {
 
 impl Head {
     pub(crate) fn has_forgotten(&self, record: &Record) -> bool {
-        let horizon =
-            if record.status.is_dead_letter() { self.failed_jobs_kept_from } else { self.retention.horizon() };
-        record.expires.is_some_and(|expires| expires < horizon)
+        has_forgotten(record, self.retention.horizon(), self.failed_jobs_kept_from)
     }
+}
+
+pub(crate) fn has_forgotten(record: &Record, horizon: UnixMillis, failed_jobs_kept_from: UnixMillis) -> bool {
+    let horizon = if record.status.is_dead_letter() { failed_jobs_kept_from } else { horizon };
+    record.expires.is_some_and(|expires| expires < horizon)
 }
