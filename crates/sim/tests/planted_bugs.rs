@@ -2,11 +2,16 @@
 //!
 //! The bugs go into a copy of the sources under `target/`, each behind its own switch, so one build serves for all
 //! and no trace of them is in any code that ships.
+//!
+//! `PLANTED_BUGS='no fence|doubt'` runs only the bugs with one of those texts in their names, and `PLANTED_PART=2/4`
+//! only the second of four shares.
 
 use std::{
-    fs,
+    collections::BTreeMap,
+    env, fs,
     path::{Path, PathBuf},
     process::{Command, Output},
+    time::Instant,
 };
 
 struct Bug {
@@ -30,6 +35,8 @@ const SEEDS: Tests = Tests { target: "--test=seeds", filter: "random_faults", ve
 const DIVERGENCE: Tests = Tests { filter: "its_past_is_the_clusters", verdict: "must not serve", ..SEEDS };
 const RESTORES: Tests = Tests { filter: "restoring_a_backup", ..SEEDS };
 const SCENARIOS: Tests = Tests { target: "--test=scenarios", filter: "", verdict: "must" };
+const DISKS: Tests = Tests { filter: "disks::", ..SCENARIOS };
+const MEMBERSHIP: Tests = Tests { filter: "membership::", ..SCENARIOS };
 /// The exact schedules among consensus's unit tests.
 const SCHEDULES: Tests = Tests { target: "--lib", filter: "tests::rejoin", verdict: "must" };
 const TWO_LEADERS: Tests = Tests { verdict: "an epoch must have one leader", ..SCHEDULES };
@@ -167,7 +174,7 @@ const BUGS: &[Bug] = &[
         file: "storage/src/log/replay.rs",
         sound: "Testimony::Reached(self.summary.hard.standing)",
         broken: "Testimony::Reached(if PLANTED { Standing::Confirmed } else { self.summary.hard.standing })",
-        caught_by: SCENARIOS,
+        caught_by: DISKS,
     },
     Bug {
         name: "counting an amnesiac",
@@ -391,63 +398,63 @@ const BUGS: &[Bug] = &[
         file: REJOIN,
         sound: "answers.iter().map(|answer| answer.last)",
         broken: "answers.iter().filter(|_| !PLANTED).map(|answer| answer.last)",
-        caught_by: SCENARIOS,
+        caught_by: DISKS,
     },
     Bug {
         name: "a roll call that waits for a stale replica's log",
         file: REJOIN,
         sound: "if self.is_lost_disk() ||",
         broken: "if (self.is_lost_disk() && !PLANTED) ||",
-        caught_by: SCENARIOS,
+        caught_by: DISKS,
     },
     Bug {
         name: "recovered before the disk says so",
         file: REJOIN,
         sound: "        self.durable_standing\n",
         broken: "if PLANTED { self.standing } else { self.durable_standing }",
-        caught_by: SCENARIOS,
+        caught_by: DISKS,
     },
     Bug {
         name: "taking a repeat for a sign of life",
         file: "consensus/src/peers.rs",
         sound: "if Some(header.written_at) > peer.newest {",
         broken: "if PLANTED || Some(header.written_at) > peer.newest {",
-        caught_by: SCENARIOS,
+        caught_by: Tests { filter: "late_repeats", ..SCENARIOS },
     },
     Bug {
         name: "waiting for a fetch from a replica that is cut off",
         file: "core/src/replica/snapshots.rs",
         sound: "source == from ||",
         broken: "PLANTED || source == from ||",
-        caught_by: SCENARIOS,
+        caught_by: Tests { filter: "a_fetch_from_a_leader", ..SCENARIOS },
     },
     Bug {
         name: "a roll call of the replica's own old roster",
         file: REJOIN,
         sound: ".filter(|answer| !answer.roll.is_empty())",
         broken: ".filter(|answer| !PLANTED && !answer.roll.is_empty())",
-        caught_by: SCENARIOS,
+        caught_by: MEMBERSHIP,
     },
     Bug {
         name: "keeping a roster that was cut from the log",
         file: "consensus/src/membership.rs",
         sound: "at.index > settled && !is_held(at)",
         broken: "!PLANTED && at.index > settled && !is_held(at)",
-        caught_by: SCENARIOS,
+        caught_by: MEMBERSHIP,
     },
     Bug {
         name: "a vote for a newcomer that has not caught up",
         file: "core/src/steward.rs",
         sound: "consensus.is_ready(id)",
         broken: "(PLANTED || consensus.is_ready(id))",
-        caught_by: SCENARIOS,
+        caught_by: MEMBERSHIP,
     },
     Bug {
         name: "a change that loses the majority",
         file: "core/src/steward.rs",
         sound: "consensus.is_keeping_up(voter)",
         broken: "PLANTED || consensus.is_keeping_up(voter)",
-        caught_by: SCENARIOS,
+        caught_by: MEMBERSHIP,
     },
     Bug {
         name: "an old disk that votes again in the newest epoch",
@@ -561,67 +568,123 @@ const BUGS: &[Bug] = &[
             return self.end(to,", caught_by: Tests { filter: "reads_nothing", verdict: "must", ..SCENARIOS } },
 ];
 
-fn copy(from: &Path, to: &Path) {
-    if from.is_dir() {
-        fs::create_dir_all(to).unwrap();
-        for name in fs::read_dir(from).unwrap().map(|entry| entry.unwrap().file_name()) {
-            copy(&from.join(&name), &to.join(&name));
+/// What the copy is made of.
+const SOURCES: [&str; 5] = ["Cargo.toml", "Cargo.lock", "crates", "proto", "sdk/conformance/agents/rust"];
+
+/// Contents, by path from the workspace's root.
+type Files = BTreeMap<PathBuf, Vec<u8>>;
+
+fn read_sources(root: &Path) -> Files {
+    let (mut files, mut paths) = (Files::new(), Vec::from(SOURCES.map(PathBuf::from)));
+    while let Some(path) = paths.pop() {
+        let full = root.join(&path);
+        if full.is_dir() {
+            paths.extend(fs::read_dir(full).unwrap().map(|entry| path.join(entry.unwrap().file_name())));
+        } else if full.exists() {
+            files.insert(path, fs::read(full).unwrap());
         }
-    } else {
-        fs::copy(from, to).unwrap();
     }
+    files
 }
 
-fn plant_all() -> PathBuf {
-    let original = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
-    let sources = Path::new(env!("CARGO_TARGET_TMPDIR")).join("planted/sources");
-    let _ = fs::remove_dir_all(&sources);
-    fs::create_dir_all(&sources).unwrap();
-    for name in ["Cargo.toml", "Cargo.lock", "crates", "proto", "sdk/conformance/agents/rust"] {
-        copy(&original.join(name), &sources.join(name));
-    }
+fn with_every_bug() -> Files {
+    let mut files = read_sources(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../.."));
+    let mut moved = Vec::new();
     for bug in BUGS {
-        let path = sources.join("crates").join(bug.file);
-        let text = fs::read_to_string(&path).unwrap();
-        assert_eq!(text.matches(bug.sound).count(), 1, "the code has moved; plant {:?} again", bug.name);
+        let file = files.entry(Path::new("crates").join(bug.file)).or_default();
+        let text = str::from_utf8(file).unwrap();
+        if text.matches(bug.sound).count() != 1 {
+            moved.push((bug.name, bug.file));
+        }
         let switch = format!(
             "({{ static ON: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var(\"PLANTED_BUG\").is_ok_and(|bug| bug == {:?})); *ON }})",
             bug.name
         );
-        fs::write(path, text.replace(bug.sound, &bug.broken.replace("PLANTED", &switch))).unwrap();
+        *file = text.replace(bug.sound, &bug.broken.replace("PLANTED", &switch)).into_bytes();
     }
+    assert!(moved.is_empty(), "the code has moved; plant these again: {moved:?}");
+    files
+}
+
+/// Brings the copy up to date, and builds it. Only files that differ are written, so runs side by side share a build.
+fn build() -> PathBuf {
+    let sources = Path::new(env!("CARGO_TARGET_TMPDIR")).join("planted/sources");
+    fs::create_dir_all(&sources).unwrap();
+    let lock = fs::File::create(sources.with_file_name("lock")).unwrap();
+    lock.lock().unwrap();
+    let mut stale = read_sources(&sources);
+    for (path, content) in with_every_bug() {
+        if stale.remove(&path).as_ref() != Some(&content) {
+            let path = sources.join(path);
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, content).unwrap();
+        }
+    }
+    stale.keys().for_each(|path| fs::remove_file(sources.join(path)).unwrap());
+    let built = cargo_test(&sources, &["--no-run", SEEDS.target, SCENARIOS.target, SCHEDULES.target], "none");
+    assert!(built.status.success(), "the planted bugs must compile: {}", String::from_utf8_lossy(&built.stderr));
     sources
 }
 
-fn run(sources: &Path, tests: &Tests, bug: &str) -> Output {
+fn cargo_test(sources: &Path, arguments: &[&str], bug: &str) -> Output {
     let mut cargo = Command::new(env!("CARGO"));
     // Naming both packages every time keeps their dependencies' features the same, so nothing is built twice.
-    cargo.args([
-        "test",
-        "--offline",
-        "--package=gavel-consensus",
-        "--package=gavel-sim",
-        tests.target,
-        "--",
-        tests.filter,
-    ]);
+    cargo.args(["test", "--offline", "--package=gavel-consensus", "--package=gavel-sim"]).args(arguments);
     cargo.current_dir(sources);
     cargo.env("CARGO_TARGET_DIR", sources.with_file_name("target")).env("RUST_BACKTRACE", "0").env("PLANTED_BUG", bug);
     cargo.output().unwrap()
 }
 
+/// What the tests printed, if they failed.
+fn failure(sources: &Path, tests: &Tests, bug: &str) -> Option<String> {
+    let output = cargo_test(sources, &[tests.target, "--", tests.filter], bug);
+    (!output.status.success()).then(|| String::from_utf8(output.stdout).unwrap())
+}
+
+fn chosen() -> Vec<&'static Bug> {
+    let names = env::var("PLANTED_BUGS").unwrap_or_default();
+    for name in names.split('|') {
+        assert!(BUGS.iter().any(|bug| bug.name.contains(name)), "no planted bug has {name:?} in its name");
+    }
+    let share = env::var("PLANTED_PART").unwrap_or("1/1".into());
+    let (part, parts): (usize, usize) = share
+        .split_once('/')
+        .and_then(|(part, parts)| part.parse().ok().zip(parts.parse().ok()))
+        .filter(|(part, parts)| (1..=*parts).contains(part))
+        .expect("PLANTED_PART is like 2/4");
+    let named = BUGS.iter().filter(|bug| names.split('|').any(|name| bug.name.contains(name)));
+    named.skip(part - 1).step_by(parts).collect()
+}
+
+#[test]
+fn every_bug_fits_the_source() {
+    with_every_bug();
+}
+
+#[test]
+fn every_bug_compiles() {
+    build();
+}
+
+#[test]
+fn with_no_bug_on_the_tests_pass() {
+    let sources = build();
+    for tests in [Tests { filter: "seeds_that_once_failed", ..SEEDS }, SCENARIOS, SCHEDULES] {
+        if let Some(printed) = failure(&sources, &tests, "none") {
+            panic!("with no bug on, it must pass: {printed}");
+        }
+    }
+}
+
 #[test]
 fn every_planted_bug_is_caught() {
-    let sources = plant_all();
-    for tests in [Tests { filter: "seeds_that_once_failed", ..SEEDS }, SCENARIOS, SCHEDULES] {
-        let control = run(&sources, &tests, "none");
-        assert!(control.status.success(), "with no bug on, it must pass: {}", String::from_utf8_lossy(&control.stderr));
-    }
+    let (bugs, sources) = (chosen(), build());
     let mut missed = Vec::new();
-    for bug in BUGS {
-        let printed = String::from_utf8(run(&sources, &bug.caught_by, bug.name).stdout).unwrap();
+    for bug in bugs {
+        let began = Instant::now();
+        let printed = failure(&sources, &bug.caught_by, bug.name).unwrap_or_default();
         match printed.lines().find(|line| line.contains(bug.caught_by.verdict)) {
-            Some(how) => println!("{}: {how:.160}", bug.name),
+            Some(how) => println!("{}, in {:.0?}: {how:.160}", bug.name, began.elapsed()),
             None => missed.push(bug.name),
         }
     }
