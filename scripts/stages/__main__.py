@@ -71,7 +71,7 @@ def main() -> int:
     print(f"\n{len(failed)} job(s) failed" if failed else "\nEverything passed", end=" ")
     print(f"in {report.duration(time.monotonic() - began)}.")
     for result in failed:
-        print(report.failures(result))
+        print(report.failures(result, len(failed)))
     return 1 if failed else 0
 
 

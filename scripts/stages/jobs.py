@@ -17,6 +17,7 @@ CARGO_TEST = ["cargo", "test", "--workspace", "--locked", "--no-fail-fast"]
 NAMED_TARGETS = {"seeds", "scenarios", "planted_bugs", "e2e", "cluster"}
 # Tests whose limits are so tight that another lane's writes to the disk could break them: those that use `Lab::alone`.
 ALONE = ["faults::retry_storm"]
+PLANTED, EVERY_BUG = [*CARGO_TEST, "--test=planted_bugs", "--"], "every_planted_bug_is_caught"
 
 
 @dataclass(frozen=True)
@@ -80,10 +81,19 @@ def simulator(lanes: int) -> list[Job]:
     return in_parts("seeds", "seeds")(lanes) + in_parts("scenarios", "scenarios")(lanes)
 
 
+def planted_bugs(lanes: int) -> list[Job]:
+    parts = [
+        Job(f"planted-bugs-{n}", ["env", f"PLANTED_PART={n}/{lanes}", *PLANTED, EVERY_BUG]) for n in range(1, lanes + 1)
+    ]
+    return [*parts, Job("planted-bugs-control", [*PLANTED, "--skip", EVERY_BUG])]
+
+
 def promises(_lanes: int) -> list[Job]:
     if os.geteuid() != 0:
         return [Job("promises", ["echo", "NOT RUN: the outside check needs root"])]
-    return [Job("promises", ["promises/run", "--only", "restore", "--through", "standalone", "--gavel", str(GAVEL)])]
+    # Its nine machines hold every write in an outage to 2 s, which another lane's writes to the disk could break.
+    command = ["promises/run", "--only", "restore", "--through", "standalone", "--gavel", str(GAVEL)]
+    return [Job("promises", command, alone=True)]
 
 
 def single(name: str, *command: str) -> Callable[[int], list[Job]]:
@@ -93,10 +103,7 @@ def single(name: str, *command: str) -> Callable[[int], list[Job]]:
 # Jobs start in this order. Those that compile or write much come first, so that they are over before most clusters
 # start; then the long ones, so that short ones fill the gaps at the end.
 STAGES = {
-    "planted-bugs": Stage(
-        "the simulator must catch each bug that is planted for it",
-        single("planted-bugs", *CARGO_TEST, "--test=planted_bugs"),
-    ),
+    "planted-bugs": Stage("the simulator must catch each bug that is planted for it", planted_bugs),
     "simulator": Stage("the simulator's seeds and scenarios", simulator),
     "lint": Stage("formatting, lints and types, in every language", single("lint", "scripts/lint")),
     "deny": Stage("dependencies' licences, bans and sources", single("deny", "scripts/deny")),
@@ -120,6 +127,8 @@ GROUPS = {
 def preparations(stages: list[str]) -> list[Job]:
     """What is built or installed first, or jobs would race to do it, and a compiler's writes would slow syncs."""
     jobs = []
+    if "planted-bugs" in stages:
+        jobs.append(Job("build-planted-bugs", [*PLANTED, "every_bug_compiles"]))
     if set(stages) - {"lint", "deny"}:
         jobs.append(Job("build", ["cargo", "build", "--workspace", "--locked", "--bins", "--tests"]))
     if "lint" in stages:

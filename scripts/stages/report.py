@@ -10,10 +10,15 @@ SUMMARY = re.compile(r"^test result: (?!ok\. 0 passed)|^=+ .*\d+ (passed|failed)
 FAILURE = re.compile(
     r"^test .* FAILED$|^(FAILED|FAIL:|ERROR:?|error(\[\w+\])?:|checks that failed:) |did not end as it should$"
 )
+# The lines that say why: the outside check's, the lab's, an exception, and a panic with its message.
+REASON = re.compile(
+    r"^(?:breach:|conditions:|[ |]*[\w.]*Error:) .*|^.*(?:NOT MET|BROKEN).*|^thread .* panicked at .*\n.*", re.MULTILINE
+)
 PASSED_TEST = re.compile(r"^test .* \.\.\. ok$")
 # A build server may keep nothing but what is printed, so this is generous.
 MOST_LINES_SHOWN = 1500
-MOST_FAILURES_LISTED = 20
+# Or it may keep only the end, so the list of failures has about this many lines, however many jobs failed.
+LINES_LISTED, LONGEST_LINE = 20, 400
 
 
 def duration(seconds: float) -> str:
@@ -35,6 +40,10 @@ def output(result: Result) -> str:
     return "\n".join([f"\n===== The output of {result.job.name} =====", *lines[-MOST_LINES_SHOWN:]])
 
 
-def failures(result: Result) -> str:
-    named = list(filter(FAILURE.search, lines_of(result)))[:MOST_FAILURES_LISTED]
-    return "\n    ".join([f"FAILED {result.job.name} ({result.failure}); its log is {result.log}", *named])
+def failures(result: Result, among: int = 1) -> str:
+    lines, room = lines_of(result), max(LINES_LISTED // among - 1, 2)
+    names = list(dict.fromkeys(filter(FAILURE.search, lines)))
+    reasons = list(dict.fromkeys(" ".join(reason.split()) for reason in REASON.findall("\n".join(lines))))
+    listed = (names[: max(room - len(reasons), room // 2)] + reasons)[:room]
+    heading = f"FAILED {result.job.name} ({result.failure}); its log is {result.log}"
+    return "\n    ".join([heading, *(line[:LONGEST_LINE] for line in listed)])

@@ -45,6 +45,16 @@ class Stages(unittest.TestCase):
         self.assertEqual(report.failures(results["first"]).splitlines()[1:], ["    test bad ... FAILED"])
         self.assertEqual(report.output(results["first"]).splitlines()[2:], ["test bad ... FAILED", "why"])
 
+    def test_the_last_lines_say_why_each_job_failed(self):
+        scripts = {
+            "rust": "seq -f 'test t%g ... FAILED' 50; echo 'thread t1 panicked at a.rs:1:'; echo why; exit 101",
+            "promises": "echo 'checks that failed: some'; seq -f 'breach: number %g' 50; exit 2",
+        }
+        results = self.run_jobs(scripts).values()
+        lines = [line.strip() for result in results for line in report.failures(result, len(results)).splitlines()]
+        self.assertLessEqual(len(lines), report.LINES_LISTED)
+        self.assertLessEqual({"test t1 ... FAILED", "thread t1 panicked at a.rs:1: why", "breach: number 1"}, {*lines})
+
     def test_a_test_that_did_not_run_is_shown_though_its_job_passed(self):
         result = self.run_jobs({"job": "echo noise; echo '*** NOT RUN: split *** no root'"})["job"]
         self.assertEqual(report.progress(result, 0).splitlines()[1:], ["*** NOT RUN: split *** no root"])
