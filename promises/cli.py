@@ -191,8 +191,8 @@ def _all(options):
             print(checked.stdout, flush=True)
             codes.append(checked.returncode)
             if checked.returncode:
-                names = [line for line in checked.stdout.splitlines() if line.startswith(verdict.FAILED)]
-                failures.append(" ".join([f"{folder.name}: {VERDICTS[checked.returncode]};", *names]).rstrip(";"))
+                lines = [line for line in checked.stdout.splitlines() if line.startswith(verdict.SUMMARY)]
+                failures.append("\n".join([f"{folder.name}: {VERDICTS[checked.returncode]}", *lines]))
             if checked.returncode in (0, 3):
                 shutil.rmtree(folder / "data", ignore_errors=True)
         return codes

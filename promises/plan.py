@@ -62,6 +62,10 @@ class Step:
     def is_outage(self):
         return set(self.members) <= set(self.stranded)
 
+    @property
+    def loses_disks(self):
+        return any(act.verb in ("wipe", "rollback") for act in self.acts)
+
     def strands(self, endpoint):
         return self.is_outage or endpoint in self.stranded
 

@@ -294,9 +294,8 @@ for _promise, _check in effects.TRIALS.items():
 def _outages(h, via=None):
     """None if there is a real one, in which a forged one could hide."""
     if all(seconds <= timing.RESUME_S for seconds, _ in timing.gaps(h, via)):
-        for step in h.steps:
+        for step, at in h.steps_begun():
             if not step.stranded:
-                at = h.events["began"][0]["start"] + step.at
                 yield [(c, None) for c in h.events["call"] if via in (None, c["via"]) and at < c["at"] < at + 5.5]
 
 

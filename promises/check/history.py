@@ -113,6 +113,10 @@ class History:
                 ):
                     key.shake(backup_at, lost_at)
 
+    def steps_begun(self):
+        """Each step that was reached, and when."""
+        return [(self.steps[each["step"]], each["began"]) for each in self.events["step"] if each["machine"] == 0]
+
     def traced_effects(self):
         """Each delivery, dispatch or start that has a trace, with the key whose submission gave it that trace."""
         for event in self.events["delivery"] + self.events["dispatch"] + self.events["start"]:

@@ -36,7 +36,7 @@ def gaps(history, via=None):
     )
     for earlier, later in pairwise(moments):
         if later - earlier > 0.1 and not any(begin <= earlier and later <= end for begin, end in excused):
-            steps = [step.name for step in history.steps if start + step.at - 2 <= earlier]
+            steps = [step.name for step, began in history.steps_begun() if began - 2 <= earlier]
             yield later - earlier, (steps or ["the start"])[-1]
 
 

@@ -5,12 +5,13 @@ import json
 from collections import Counter
 from statistics import fmean, median
 
-from ..plan import FOUNDERS
+from ..plan import FOUNDERS, POSTGRES_SHARDS
 from . import crowd, doctor, effects, incidents, keys, timing
 from .history import History, grouped, read
 
 SHOWN = 3
-FAILED = "checks that failed:"
+# The lines that are repeated at the very end, since a build server may keep no others.
+SUMMARY = FAILED, BREACH, CONDITIONS = "checks that failed:", "breach:", "conditions:"
 # These last from when they are entered until they are left. The others do their harm at once.
 LASTING_FAULTS = "kill", "pause", "cut", "unlink", "power"
 
@@ -49,6 +50,12 @@ def the_record_is_whole(history, expect):
     for drained in history.events["drained"]:
         for status in filter(None, drained["statuses"].values()):
             expect(sorted(status["replicas"]) == history.members, "the members are not as planned", status["replicas"])
+    acted = grouped(history.events["fault"], "step", "act")
+    absent = [] if history.run.get("postgres") else ["postgres-0", *POSTGRES_SHARDS]
+    for index, step in enumerate(history.steps):
+        for place, act in enumerate(step.acts):
+            if act.verb != "lead" and act.node not in absent:
+                expect(acted[index, place], "a planned fault never happened", step.name, act.verb, act.node)
     if history.steps:
         expect(
             sum(key.outcome == "committed" for key in history.transactions) > len(history.transactions) / 4,
@@ -63,11 +70,7 @@ def every_fault_was_as_planned(history, expect):
     for fault in history.events["fault"]:
         expect(fault["verb"] == fault["planned"], "made milder", fault)
         if fault["planned"] in LASTING_FAULTS and "planned_s" in fault:
-            expect(
-                fault["ended"] - fault["began"] >= fault["planned_s"] / 2,
-                "it began so late that it was cut by half",
-                fault,
-            )
+            expect(fault["ended"] - fault["began"] > fault["planned_s"] - 0.001, "shorter than planned", fault)
 
 
 def every_kind_of_refusal_was_given(history, expect):
@@ -113,6 +116,10 @@ def _describe(history):
         "faults made milder",
         _tally(f"{f['planned']} to {f['verb']}" for f in events["fault"] if f["planned"] != f["verb"]),
     )
+    delays = [step["began"] - step["due"] for step in events["step"] if step["machine"] == 0]
+    yield "steps put off", _over(0, delays)
+    lasting = (fault for fault in events["fault"] if fault["planned"] in LASTING_FAULTS)
+    yield "faults slow to bite", _over(0.5, [fault["began"] - fault["asked"] for fault in lasting])
     yield "commands", _tally(event["command"] + ("" if event["ok"] else " (failed)") for event in events["admin"])
     yield (
         "epochs",
@@ -227,8 +234,14 @@ def judge(folders):
     forgeries = list(doctor.examine(events, planted, lambda check, history: run_check(check, history)[1]))
     missed = [name for name, caught in forgeries if not caught]
     print(f"doctored records: {len(forgeries) - len(missed)} of {len(forgeries)} caught", *missed, sep="; MISSED ")
+    for name in missed:
+        print(BREACH, "a doctored record passed:", name)
     if found:
         print(FAILED, "; ".join(name.replace("_", " ") for group in found.values() for name in group))
+        for breaches in (each for group in found.values() for each in group.values()):
+            for breach in breaches[:SHOWN]:
+                print(BREACH, f"{breach['what']}: {json.dumps(breach['evidence'])[:300]}")
+        print(CONDITIONS, _describe_load(history.events["load"], history))
         (folders[0] / "breaches.json").write_text(json.dumps(found, indent=1))
         print(f"every breach is in {folders[0]}/breaches.json")
     return 1 if "safety" in found else 2 if "record" in found or missed else 3 if found else 0

@@ -21,14 +21,14 @@ class Crowd(Load):
         self.listings = set()
         self.counts, self.members = {}, []
 
-    async def run(self, until, bursts):
+    async def run(self):
         self.members = [
             Member(self, None if n % ONE_WORKER_IN else ProbeWorker(self.site, self, f"worker-crowd{n}"))
             for n in range(CROWD // (len(self.site.hosts) - len(FOUNDERS)))
         ]
         async with asyncio.TaskGroup() as group:
             keepers = [group.create_task(each) for each in (self._report(), *(m.run() for m in self.members))]
-            await asyncio.gather(super().run(until, bursts), self._chatter(until))
+            await asyncio.gather(super().run(), self._chatter())
             self.members = []
             for keeper in keepers:
                 keeper.cancel()
@@ -40,10 +40,10 @@ class Crowd(Load):
         stream = await member.serving_stream()
         return member.endpoint, "crowd", stream
 
-    async def _chatter(self, until):
+    async def _chatter(self):
         calls, last = set(), time.time()
         async with asyncio.TaskGroup() as group:
-            while last < until:
+            while last < self.progress.until:
                 await asyncio.sleep(0.01)
                 due, last = min(time.time() - last, 0.5) * CALLS_PER_S * len(self.members), time.time()
                 # Callers that are kept waiting ask for no more, beyond two seconds' worth.

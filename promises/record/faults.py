@@ -2,13 +2,13 @@
 
 import asyncio
 import json
-import shutil
 import signal
 import time
 from contextlib import asynccontextmanager
 
-from ..plan import FOUNDERS, LEAD_S
+from ..plan import CALM_S, FOUNDERS, LAST_CALM_S
 from . import host, releases
+from .clock import Clock
 from .site import command, sleep_until
 
 # How often a victim's role is looked at, and the least time between the last look and its fault.
@@ -23,19 +23,40 @@ class Faults:
         # On a slow disk, a copy can still be under way when it is due to be put back.
         self.copying, self.copied_at = asyncio.Lock(), 0
 
-    async def perform(self, step, index, start):
-        acts = [
-            act for act in step.acts if self.site.is_mine(act.node) and (act.node in self.nodes or act.verb == "power")
-        ]
-        await sleep_until(start + step.at - LEAD_S)
-        async with asyncio.TaskGroup() as group:
-            if step.leader and self.site.is_mine(step.leader):
-                group.create_task(self._aim(step.leader, index, start + step.at))
-            # Losing a disk is fair only while no other is in doubt. To ask any later might find this step's other victim.
-            may_lose = any(act.verb in ("wipe", "rollback") for act in acts) and await self._all_confirmed(step.members)
-        async with asyncio.TaskGroup() as group:
-            for act in acts:
-                group.create_task(self._act(act, index, start + step.at, may_lose))
+    async def run(self, board, steps, start, progress, on_step=lambda step: None):
+        site, due = self.site, start + steps[0].at
+        for index, step in enumerate(steps):
+            on_step(step)
+            clock = progress.clock = Clock(board, step, index, due)
+            is_ready = not step.leader or await self._await_readiness(clock)
+            site.note("step", step=index, due=due, began=max(clock.origin, time.time()))
+            async with asyncio.TaskGroup() as group:
+                group.create_task(clock.follow())
+                group.create_task(progress.follow(clock))
+                for place, act in enumerate(step.acts):
+                    if site.is_mine(act.node):
+                        group.create_task(self._act(act, place, clock, is_ready))
+            ended = await clock.finish(site.index, len(site.addresses))
+            due = ended + CALM_S
+        progress.until = ended + LAST_CALM_S
+        await sleep_until(progress.until)
+
+    async def _await_readiness(self, clock):
+        """The leader's machine decides for all, so that nothing comes between its last look and the fault."""
+        step, role = clock.step, None
+        if not self.site.is_mine(step.leader):
+            return await clock.start(None)
+
+        async def prepare(at):
+            nonlocal role
+            # Losing a disk is fair only while no other is in doubt.
+            is_fair = not step.loses_disks or await self._all_confirmed(step.members)
+            role = await self._aim(step.leader, at)
+            return is_fair and role == "leader"
+
+        is_ready = await clock.start(prepare)
+        self.site.note("aim", step=clock.index, node=step.leader, role=role)
+        return is_ready
 
     async def _lead(self, name, patience_s=1):
         code, _ = await self.site.admin("cluster", "lead", name, "--timeout", f"{round(patience_s * 1000)}ms")
@@ -44,30 +65,36 @@ class Faults:
     async def _role(self, name):
         return ((await self.client.look(name, "/v1/status")) or {}).get("role")
 
-    async def _aim(self, name, index, at):
-        """Keeps the leadership on the victim until the step is due, and notes whether it was there at the last look."""
+    async def _aim(self, name, at):
+        """Keeps the leadership on the victim until the step is due, and gives its role at the last look."""
         await self._lead(name)
         while (left_s := at - AIM_S - time.time()) > AIM_S:
             await (asyncio.sleep(AIM_S) if await self._role(name) == "leader" else self._lead(name, left_s))
-        self.site.note("aim", step=index, node=name, role=await self._role(name))
+        return await self._role(name)
 
     async def _all_confirmed(self, members):
         statuses = await asyncio.gather(*(self.client.look(name, "/v1/status") for name in members))
         return all(status and status["role"] != "recovering" for status in statuses)
 
-    async def _act(self, act, index, at, may_lose):
+    async def _act(self, act, place, clock, is_ready):
         verb, options = act.verb, act.options
-        if verb in ("wipe", "rollback") and not may_lose:
+        if verb in ("wipe", "rollback") and not is_ready:
             verb, options = "kill", {}
-        await sleep_until(at + act.begin)
+        await clock.reach(act.begin)
         if verb == "lead":
             return await self._lead(act.node)
-        facts = {"step": index, "node": act.node, "strands": act.strands, "planned": act.verb, "asked": time.time()}
-        facts["planned_s"] = act.end - act.begin
+        if act.node not in self.nodes and verb != "power":
+            # PostgreSQL is not installed.
+            clock.mark(place, "begin")
+            return clock.mark(place, "end")
+        facts = {"step": clock.index, "node": act.node, "strands": act.strands, "planned": act.verb}
+        facts |= {"act": place, "asked": time.time(), "planned_s": act.end - act.begin}
         async with getattr(self, verb)(self.nodes.get(act.node), **options):
             facts["began"] = time.time()
-            await sleep_until(at + act.end)
+            clock.mark(place, "begin")
+            await clock.reach(act.end)
             facts["ended"] = time.time()
+        clock.mark(place, "end")
         verb = "reboot" if verb == "power" and self.disk.path.exists() and not self.disk.can_lose_power else verb
         self.site.note("fault", verb=verb, whole_machine=act.verb == "power" or "whole_machine" in options, **facts)
 
@@ -205,7 +232,7 @@ class Faults:
     @asynccontextmanager
     async def lose_all(self, node):
         async with self.kill(node):
-            shutil.rmtree(node.data)
+            await command("rm", "-rf", node.data)
             node.witness.unlink(missing_ok=True)
             yield
             # A restore is refused while anything answers at an old replica's address.

@@ -7,8 +7,9 @@ import signal
 import time
 
 from .. import plan
-from . import host, nodes, releases
+from . import board, host, nodes, releases
 from .client import Client
+from .clock import Progress
 from .faults import Faults
 from .machine import FINISH_S, QUIET_S, SET_UP_S
 from .signals import Signals
@@ -66,7 +67,6 @@ class GatewayMachine:
         self.gateway.note_privileges()
         faults = Faults(site, self.client, {self.gateway.name: self.gateway}, host.Disk(site.disk))
         await sleep_until(start)
-        async with host.short_of_packets(site) if site.options.scenario == "crowd" else contextlib.nullcontext():
-            for index, step in enumerate(self.steps):
-                await faults.perform(step, index, start)
-            await sleep_until(start + self.steps[-1].end + plan.LAST_CALM_S)
+        network = host.short_of_packets(site) if site.options.scenario == "crowd" else contextlib.nullcontext()
+        async with network, board.connect(site.addresses[0]) as shared:
+            await faults.run(shared, self.steps, start, Progress())

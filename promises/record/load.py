@@ -9,6 +9,7 @@ import uuid
 from dataclasses import dataclass, field
 
 from ..plan import POSTGRES_SHARDS, is_timed
+from .clock import Progress
 
 MOST_IN_FLIGHT, BURST, RIVAL_AMOUNT = 3000, 6, 1000
 CONTESTS_PER_S, PADDING = 4, 16_000
@@ -47,26 +48,25 @@ class Load:
         self.rng = random.Random(f"{site.options.seed} {site.index}")
         self.serials, self.tasks, self.works, self.saved = itertools.count(), set(), [], []
         self.endpoints = site.endpoints
-        # A restore forgets keys, so those from between these two moments are sent after the second only if they carry their time.
-        self.backup_at = self.disaster_at = math.inf
+        self.progress = Progress()
 
-    async def run(self, until, bursts):
+    async def run(self):
         usual = {self._transaction: 55, self._job: 35, self._rivals: 3, self._old_key: 7}
         contests = {self._cancel_in_a_race: 1}
         contests |= {self._conflict: 1} if self.site.probe_shards else {}
         contests |= {self._large_job: 2} if self.site.options.scenario == "overload" else {}
         await asyncio.gather(
-            self._begin(usual, self.site.options.rate, until, bursts),
-            self._begin(contests, CONTESTS_PER_S, until, bursts),
+            self._begin(usual, self.site.options.rate),
+            self._begin(contests, CONTESTS_PER_S),
         )
 
-    async def _begin(self, shares, rate, until, bursts):
+    async def _begin(self, shares, rate):
         owed, last = 0, time.time()
         async with asyncio.TaskGroup() as group:
-            while last < until:
+            while last < self.progress.until:
                 await asyncio.sleep(0.01)
                 now = time.time()
-                factor = BURST if any(abs(now - at) < 0.4 for at in bursts) else 1
+                factor = BURST if self.progress.is_in_a_burst(now) else 1
                 owed, last = owed + min(now - last, 0.5) * rate * factor, now
                 while owed >= 1:
                     owed -= 1
@@ -84,7 +84,9 @@ class Load:
         return f"k{self.site.index}-{next(self.serials)}"
 
     def is_forgotten(self, work):
-        return work.began < self.disaster_at < time.time() and work.saved_at > self.backup_at and not is_timed(work.key)
+        """A restore forgets the keys from between these two moments, so only those that carry their time are sent again."""
+        backup_at, disaster_at = self.progress.backup_at, self.progress.disaster_at
+        return work.began < disaster_at < time.time() and work.saved_at > backup_at and not is_timed(work.key)
 
     async def route(self):
         """The endpoint for an attempt, the way there, and the stream if that is not the client's own."""

@@ -6,7 +6,7 @@ import signal
 import time
 
 from .. import plan
-from . import ending, host, nodes, postgres, releases
+from . import board, ending, host, nodes, postgres, releases
 from .client import Client
 from .crowd import Crowd
 from .faults import Faults
@@ -57,6 +57,8 @@ class Machine:
             await self.disk.remove()
 
     async def _start_nodes(self):
+        if self.site.index == 0:
+            self.board_server = await board.serve(self.site.addresses[0])
         await host.heal()
         await self.disk.create()
         self.nodes = await nodes.create(self.site)
@@ -83,25 +85,16 @@ class Machine:
 
     async def _load_and_break(self, start):
         self.site.note("began", start=start)
-        moments = {act.verb: start + step.at + act.begin for step in self.steps for act in step.acts}
-        if "restore" in moments:
-            self.load.backup_at, self.load.disaster_at = moments["backup"] - 0.5, moments["restore"] + 2
-        faults = Faults(self.site, self.client, self.nodes, self.disk)
-
-        async def inject():
-            for index, step in enumerate(self.steps):
-                joining = [act.node for act in step.acts if act.verb == "join"]
-                self.load.endpoints = self.site.gateways or step.members + joining
-                await faults.perform(step, index, start)
-                await sleep_until(start + step.end)
-
+        faults, progress = Faults(self.site, self.client, self.nodes, self.disk), self.load.progress
         await sleep_until(start)
-        until = start + self.steps[-1].end + plan.LAST_CALM_S
-        bursts = [start + step.at + act.begin for step in self.steps for act in step.acts[:6]]
-        async with self.network, asyncio.TaskGroup() as group:
-            group.create_task(inject())
-            await self.load.run(until, bursts)
-        self.site.note("load_ended", until=until)
+        async with self.network, board.connect(self.site.addresses[0]) as shared, asyncio.TaskGroup() as group:
+            group.create_task(faults.run(shared, self.steps, start, progress, self._direct_load))
+            await self.load.run()
+        self.site.note("load_ended", until=progress.until)
+
+    def _direct_load(self, step):
+        joining = [act.node for act in step.acts if act.verb == "join"]
+        self.load.endpoints = self.site.gateways or step.members + joining
 
     async def _finish(self, start):
         site, client = self.site, self.client

@@ -1,20 +1,21 @@
 """Where things are, as seen from one machine, and the file that its record goes to."""
 
 import asyncio
-import gzip
 import json
 import ssl
 import time
 
 from .. import plan
 from ..plan import FOUNDERS, POSTGRES_SHARDS, REPLICAS, number
+from .record_file import RecordFile
 
 CLUSTER = "promises"
 API_PORT, GATEWAY_PORT, PEER_PORT, SHARD_PORT = 7700, 7719, 7720, 7740
 
 
 async def sleep_until(moment):
-    await asyncio.sleep(max(0, moment - time.time()))
+    while (left_s := moment - time.time()) > 0:
+        await asyncio.sleep(left_s)
 
 
 async def command(*argv, stdin="", check=True, **options):
@@ -41,7 +42,7 @@ class Site:
         # A probe does not take an inventory, so it could not serve after a restore.
         self.probe_shards = [] if options.scenario == "restore" else [f"probe-{n}" for n in range(len(self.hosts))]
         self.out.mkdir(parents=True, exist_ok=True)
-        self.file = gzip.open(self.out / "record.jsonl.gz", "xt", compresslevel=1)  # noqa: SIM115
+        self.file = RecordFile(self.out / "record.jsonl.gz")
 
     def note(self, kind, **facts):
         # Streams that were left open go on hearing until the process ends.
@@ -50,6 +51,7 @@ class Site:
 
     def note_run(self):
         facts = {"machines": len(self.hosts), "gateways": len(self.gateways), "secure": bool(self.credentials)}
+        facts["postgres"] = self.options.postgres
         self.note("run", scenario=self.options.scenario, seed=self.options.seed, **facts)
 
     def timetable(self):

@@ -6,7 +6,6 @@ from pathlib import Path
 from types import SimpleNamespace
 from unittest import mock
 
-from ..plan import Act, Step
 from ..record.faults import OLD_S, Faults
 from ..record.nodes import Node
 
@@ -27,20 +26,3 @@ class OldDisks(unittest.IsolatedAsyncioTestCase):
         await asyncio.gather(suffer(faults.copy), suffer(faults.swap_disk))
         await shard.watcher
         self.assertGreaterEqual(killed_at[0] - began, OLD_S)
-
-
-class Wipes(unittest.IsolatedAsyncioTestCase):
-    async def test_the_leaders_machine_asks_whether_one_is_fair_before_the_other_victim_is_gone(self):
-        faults = Faults(SimpleNamespace(is_mine=lambda _: True), None, {"replica-0": None}, None)
-        is_due = False
-
-        async def aim(*_):
-            nonlocal is_due
-            await asyncio.sleep(0)
-            is_due = True
-
-        faults._aim, faults._act = aim, mock.AsyncMock()
-        faults._all_confirmed = mock.AsyncMock(side_effect=lambda _: not is_due)
-        await faults.perform(Step("wipe", [Act("wipe", "replica-0", 0, 2)], "replica-0"), 0, 0)
-        *_, may_lose = faults._act.call_args.args
-        self.assertTrue(may_lose)

@@ -58,8 +58,17 @@ class Verdict(unittest.TestCase):
     def test_a_fault_that_is_milder_than_planned_fails_the_run(self):
         kill = event("fault", 12, verb="kill", planned="kill", planned_s=2, asked=10, began=10, ended=12)
         kill |= {"node": "replica-0", "step": 0, "strands": False, "whole_machine": False}
-        for changes, code in ({}, 0), ({"planned": "wipe"}, 2), ({"began": 11.5}, 2):
+        for changes, code in ({}, 0), ({"planned": "wipe"}, 2), ({"began": 11.5}, 2), ({"began": 10.01}, 2):
             self.assertEqual(exit_code(record("faults", range(LOAD_S), kill | changes)), code)
+
+    def test_a_fault_that_never_happened_fails_the_run(self):
+        def missing(*faults):
+            _, breaches = verdict.run_check(verdict.the_record_is_whole, History(record("faults", [], *faults)))
+            return sum(breach["what"] == "a planned fault never happened" for breach in breaches)
+
+        steps = enumerate(History(record("faults", [])).steps)
+        faults = [event("fault", verb="kill", step=n, act=act) for n, step in steps for act in range(len(step.acts))]
+        self.assertEqual([missing(*faults), missing(*faults[:-1])], [0, 1])
 
 
 class Forgeries(unittest.TestCase):
