@@ -160,7 +160,8 @@ def claim_ports() -> tuple[socket.socket, int]:
     """As in the Rust tests, holding the last port of a block of 100 claims the block."""
     while True:
         first = random.randrange(110, 190) * 100
-        with contextlib.suppress(OSError):
+        with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", first + 99)) as claim:
+            # Only now, or this could hold a port just as another test's node comes to take it.
             for port in range(first, first + 20):
                 socket.create_server(("127.0.0.1", port)).close()
-            return socket.create_server(("127.0.0.1", first + 99)), first
+            return claim.dup(), first
