@@ -105,12 +105,8 @@ fn exercise(rig: &mut Rig, progress: &Progress, observations: &mut Observations)
     let cpu_before = hosts.map(|kind| rig.cpu_seconds(kind));
     let end = start + clock::from_seconds(workload.load_s());
     let mut timetable = Timetable::start(&workload, measured_from);
-    let mut copies = Vec::from_iter(workload.fault.iter().filter_map(|fault| fault.copy_at_s));
     while clock::now() < end {
         progress.advance(start);
-        if copies.extract_if(.., |&mut at_s| clock::now() >= measured_from + clock::from_seconds(at_s)).count() > 0 {
-            inject::copy_old_disks(rig)?;
-        }
         timetable.act(rig, progress)?;
         rig.tick()?;
     }

@@ -6,7 +6,10 @@
 use anyhow::{Context, Result, bail, ensure};
 use rand::{SeedableRng, seq::SliceRandom};
 
-use super::{inject::Active, progress::Progress};
+use super::{
+    inject::{self, Active},
+    progress::Progress,
+};
 use crate::{
     clock::{self, Micros},
     history::Injected,
@@ -26,13 +29,16 @@ pub struct Timetable<'a> {
     fired: Vec<(Active, Option<Micros>)>,
     /// The next fault is overdue, because it has not been clear who leads.
     waiting: bool,
+    /// The planned moments at which disks are still to be copied.
+    copies: Vec<Micros>,
 }
 
 impl<'a> Timetable<'a> {
     /// Its clock starts now, though it was planned to start at `zero`.
     pub fn start(workload: &'a Workload, zero: Micros) -> Self {
         let (delay, rng) = (clock::now() - zero, Random::seed_from_u64(workload.seed));
-        Self { workload, zero, delay, rng, fired: Vec::new(), waiting: false }
+        let copies = workload.fault.iter().filter_map(|fault| Some(zero + clock::from_seconds(fault.copy_at_s?)));
+        Self { workload, zero, delay, rng, fired: Vec::new(), waiting: false, copies: copies.collect() }
     }
 
     /// Does all that is due. A lifting comes before a firing that is due with it.
@@ -43,6 +49,11 @@ impl<'a> Timetable<'a> {
             let fire_at = next.map_or(Micros::MAX, |fault| self.zero + clock::from_seconds(fault.at_s));
             let now = clock::now() - self.delay;
             let horizon = if self.waiting { now } else { now.min(fire_at) };
+            if let Some(planned) = self.copies.extract_if(.., |at| *at <= horizon).min() {
+                inject::copy_old_disks(rig)?;
+                self.delay = self.delay.max(clock::now() - planned);
+                continue;
+            }
             let liftable = self.fired.iter_mut().filter(|(_, lift_at)| lift_at.is_some_and(|at| at <= horizon));
             if let Some((active, lift_at)) = liftable.min_by_key(|(_, lift_at)| *lift_at) {
                 *lift_at = None;
