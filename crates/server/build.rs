@@ -8,6 +8,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         .build_client(false)
         .codec_path("crate::api::decode::Codec")
         .extern_path(".gavel.v1", "::gavel_proto")
+        .extern_path(".gavel.v1.Replies", "::gavel_proto::EncodedReplies")
         .extern_path(".gavel.v1.Requests", "crate::api::decode::Frame")
         .extern_path(".gavel.v1.LinkRequests", "crate::api::decode::Frame")
         .compile_fds(protox::compile(["gavel/v1/gavel.proto"], ["../../proto"])?)?;

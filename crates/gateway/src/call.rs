@@ -65,6 +65,10 @@ impl Call {
         self.lineage == lineage
     }
 
+    pub(crate) fn has_earlier_copy(&self) -> bool {
+        self.is_in_doubt || self.state_so_far.is_some()
+    }
+
     /// A replica calls the second copy of a request a duplicate, but the caller sent only one and must not be misled.
     pub(crate) fn qualify_duplicate(&mut self, answer: &mut reply::Body) {
         let Some((duplicate, resent)) = duplicate_flags(answer).filter(|(duplicate, _)| **duplicate) else { return };

@@ -397,7 +397,7 @@ mod tests {
                 Body::Unavailable(notice) if notice.search_spacing_ms > 0 => "look slowly",
                 _ => "unavailable",
             };
-            frame.items.into_iter().filter_map(|reply| reply.body).map(name).collect()
+            frame.decoded().unwrap().items.into_iter().filter_map(|reply| reply.body).map(name).collect()
         }
     }
 
@@ -448,8 +448,12 @@ mod tests {
 
         /// The last notice since the stream was read.
         fn notice(&mut self, stream: StreamId) -> Option<Unavailable> {
-            let Poll::Ready(Ok(mut frame)) = self.gateway.poll_stream(stream) else { return None };
-            if let Body::Unavailable(notice) = frame.items.pop()?.body? { Some(notice) } else { None }
+            let Poll::Ready(Ok(frame)) = self.gateway.poll_stream(stream) else { return None };
+            if let Body::Unavailable(notice) = frame.decoded().unwrap().items.pop()?.body? {
+                Some(notice)
+            } else {
+                None
+            }
         }
 
         fn watched(&mut self, stream: StreamId) -> Option<Vec<String>> {
@@ -578,7 +582,7 @@ mod tests {
         fixture.gateway.take_frame(restored, LinkReplies { status, ..LinkReplies::default() });
         fixture.gateway.close_link(fixture.link);
         let Poll::Ready(Ok(frame)) = fixture.gateway.poll_stream(stream) else { panic!("it was not told") };
-        assert!(matches!(&frame.items[0].body, Some(Body::Welcome(Welcome { lineage: 7, .. }))));
+        assert!(matches!(&frame.decoded().unwrap().items[0].body, Some(Body::Welcome(Welcome { lineage: 7, .. }))));
     }
 
     #[test]
@@ -619,7 +623,9 @@ mod tests {
 
         fixture.hear(Some(crate::unreachable()));
         let Poll::Ready(Ok(frame)) = fixture.gateway.poll_stream(streams[0]) else { panic!("it was not told") };
-        let Some(Body::Unavailable(notice)) = &frame.items[0].body else { panic!("it was welcomed") };
+        let Some(Body::Unavailable(notice)) = &frame.decoded().unwrap().items[0].body else {
+            panic!("it was welcomed")
+        };
         assert!(notice.problem.as_ref().unwrap().retry_after_ms <= 1000);
     }
 
@@ -635,7 +641,9 @@ mod tests {
 
         let visitor = fixture.connect();
         let Poll::Ready(Ok(frame)) = fixture.gateway.poll_stream(visitor) else { panic!("it was not greeted") };
-        let Some(Body::Unavailable(notice)) = &frame.items[0].body else { panic!("it was welcomed") };
+        let Some(Body::Unavailable(notice)) = &frame.decoded().unwrap().items[0].body else {
+            panic!("it was welcomed")
+        };
         assert_eq!(notice.problem.as_ref().unwrap().code(), Code::Recovering);
     }
 

@@ -10,7 +10,7 @@ use std::{mem, sync::Arc};
 
 use bytes::Bytes;
 use gavel_proto::{
-    Code, LinkReply, Problem, Reply, limits,
+    Code, EncodedBody, LinkReply, Problem, limits,
     link_request::{self, Departure, More, Release},
     reply,
 };
@@ -151,12 +151,12 @@ impl Gateway {
         }
     }
 
-    pub(crate) fn take_reply(&mut self, from: LinkId, LinkReply { reply, is_interrupted, has_more }: LinkReply) {
-        let Some(Reply { id, body: Some(body) }) = reply else { return };
+    pub(crate) fn take_reply(&mut self, from: LinkId, reply: &LinkReply) {
+        let Some((id, body)) = reply.outline() else { return };
         if let Some(call) = self.take_forwarded(from, id) {
-            self.take_answer(from, call, body, is_interrupted);
+            self.take_answer(from, call, body, reply.is_interrupted);
         } else if let Some(&participant) = self.participants.get(&id).filter(|_| self.home.link == Some(from)) {
-            if let reply::Body::SessionOpened(opened) = &body
+            if let Some(opened) = body.session_opened()
                 && opened.lease_ms > 0
                 && let Some(stream) = self.streams.live(participant.stream)
             {
@@ -166,12 +166,12 @@ impl Gateway {
                     stream.workers.pop_first();
                 }
             }
-            match body {
+            match body.problem() {
                 // The SDK connects again, with whatever its token file now holds, and repeats any reports that were dropped.
-                reply::Body::Problem(why) if matches!(why.code(), Code::Unauthenticated | Code::OutcomeUnknown) => {
+                Some(why) if matches!(why.code(), Code::Unauthenticated | Code::OutcomeUnknown) => {
                     self.streams.end(participant.stream, why);
                 }
-                body => self.streams.send_page(participant.stream, participant.id, body, has_more.then_some(id)),
+                _ => self.streams.send_page(participant.stream, participant.id, body, reply.has_more.then_some(id)),
             }
         }
     }
@@ -188,7 +188,14 @@ impl Gateway {
         Some(call)
     }
 
-    fn take_answer(&mut self, from: LinkId, mut call: Call, mut answer: reply::Body, is_interrupted: bool) {
+    fn take_answer(&mut self, from: LinkId, mut call: Call, answer: EncodedBody, is_interrupted: bool) {
+        let needs_reading = is_interrupted || call.has_earlier_copy();
+        let Some(mut answer) =
+            (if needs_reading { answer.decoded() } else { answer.problem().map(reply::Body::Problem) })
+        else {
+            self.call_bytes.remove(&call);
+            return self.streams.send_page(call.stream, call.id, answer, None);
+        };
         call.undelivered_since = self.now;
         call.qualify_duplicate(&mut answer);
         let reply::Body::Problem(why) = answer else {

@@ -78,7 +78,7 @@ impl Fixture {
 
     fn read(&mut self, stream: StreamId) -> Vec<reply::Body> {
         let Poll::Ready(Ok(frame)) = self.gateway.poll_stream(stream) else { return Vec::new() };
-        frame.items.into_iter().filter_map(|reply| reply.body).collect()
+        frame.decoded().unwrap().items.into_iter().filter_map(|reply| reply.body).collect()
     }
 }
 
@@ -137,7 +137,7 @@ fn a_congested_gateway_holds_no_answer_back_once_it_has_stopped() {
 
     let answer = reply::Body::Job(Job::default());
     let Replica { link, last_request, .. } = fixture.replicas[0];
-    let item = LinkReply { reply: Some(Reply { id: last_request, body: Some(answer.clone()) }), ..Default::default() };
+    let item = LinkReply::from(Reply { id: last_request, body: Some(answer.clone()) });
     fixture.gateway.take_frame(link, LinkReplies { items: vec![item], ..LinkReplies::default() });
     assert_eq!(fixture.read(stream), [], "it is held");
     fixture.run(TICK);

@@ -7,11 +7,13 @@ pub mod json;
 pub mod limits;
 mod outline;
 mod problem;
+mod relayed;
 mod words;
 
 pub use builders::EMPTY_KEY;
 pub use generated::*;
 pub use outline::{EncodedRequest, RequestKind};
+pub use relayed::{EncodedBody, EncodedReplies, LinkReply};
 pub use words::readable;
 
 #[allow(clippy::large_enum_variant)]
@@ -23,9 +25,9 @@ mod generated {
 pub const PROTOCOL_VERSION: u32 = 2;
 
 /// The versions of the link between a gateway and a replica that this build speaks. A new one is needed for a change
-/// that an older peer could misread. That includes a field of a reply that callers rely on, since a gateway drops any
-/// that it does not know.
-pub const LINK_VERSIONS: std::ops::RangeInclusive<u32> = 2..=2;
+/// that an older peer could misread. That includes a field of an answer that callers rely on: a gateway that has sent a
+/// call twice decodes the answer, and so drops any field that it does not know.
+pub const LINK_VERSIONS: std::ops::RangeInclusive<u32> = 3..=3;
 
 /// Every replica's certificate is made out to this name. Checking it, and not the address, works for any address.
 pub const TLS_NAME: &str = "replica.gavel.internal";

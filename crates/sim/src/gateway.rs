@@ -250,6 +250,7 @@ impl GatewayProcess {
                 match self.gateway.poll_stream(id) {
                     Poll::Pending => break,
                     Poll::Ready(Ok(frame)) => {
+                        let frame = frame.decoded().expect("a gateway must send only frames that can be read");
                         self.referee.check_replies(id, &frame);
                         env.send(connection, Direction::ToCaller, Payload::Replies(frame));
                     }

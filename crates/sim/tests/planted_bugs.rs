@@ -539,12 +539,19 @@ const BUGS: &[Bug] = &[
     Bug { name: "doubt that a deadline clears", file: CALL, sound: "holds_for_every_copy() {", broken: "holds_for_every_copy() || (PLANTED && problem.detail.contains(\"cannot reach any\")) {", caught_by: Tests { filter: "a_deadline", verdict: "must", ..SCENARIOS } },
     Bug { name: "doubt that a stop clears", file: CALL, sound: "problem.holds_for_every_copy()", broken: "(PLANTED && problem.detail.contains(\"shutting down\")) || problem.holds_for_every_copy()", caught_by: Tests { filter: "a_graceful_stop", verdict: "must", ..SCENARIOS } },
     Bug { name: "passing on the work of a home that was left", file: RELAY, sound: "self.participants.get(&id).filter(|_| self.home.link == Some(from))", broken: "self.participants.get(&id).or(self.participants.values().next().filter(|_| PLANTED))", caught_by: Tests { filter: "was_left", verdict: "only its home's work", ..SCENARIOS } },
-    Bug { name: "merging deliveries under the newer epoch", file: "gateway/src/streams.rs", sound: "        let bytes = body.encoded_len() + OVERHEAD_BYTES;", broken: "if let Some(Unread { body: Packed::Other(last), .. }) = stream.unread.back_mut()
-                && let Body::Deliveries(last) = &mut **last
-                && let Body::Deliveries(next) = &body && PLANTED
-            { last.epoch = next.epoch; return last.items.extend(next.items.clone()); }
-            let bytes = body.encoded_len() + OVERHEAD_BYTES;", caught_by: Tests { filter: "pile_up", verdict: "only its home's work", ..SCENARIOS } },
-    Bug { name: "reordering deliveries", file: "gateway/src/streams.rs", sound: "        self.wake(to);", broken: "if PLANTED { stream.unread.rotate_right(1); } self.wake(to);", caught_by: Tests { filter: "pile_up", verdict: "must", ..SCENARIOS } },
+    Bug { name: "merging deliveries under the newer epoch", file: "gateway/src/streams.rs", sound: "        last.frame.push(id, body);", broken: "last.frame.push(id, body);
+            if PLANTED && let Ok(mut frame) = last.frame.clone().decoded()
+                && let Some(Some(Body::Deliveries(next))) = frame.items.pop().map(|reply| reply.body)
+                && let Some(Some(Body::Deliveries(earlier))) = frame.items.last_mut().map(|reply| &mut reply.body)
+            {
+                earlier.epoch = next.epoch; earlier.items.extend(next.items); last.frame = Default::default();
+                for reply in frame.items { last.frame.push(reply.id, EncodedBody::new(&reply.body.unwrap(), &mut Vec::new())); }
+            }", caught_by: Tests { filter: "pile_up", verdict: "only its home's work", ..SCENARIOS } },
+    Bug { name: "reordering deliveries", file: "gateway/src/streams.rs", sound: "        last.bytes += bytes;", broken: "last.bytes += bytes;
+            if PLANTED && let Ok(mut frame) = std::mem::take(&mut last.frame).decoded() {
+                frame.items.rotate_right(1);
+                for reply in frame.items { last.frame.push(reply.id, EncodedBody::new(&reply.body.unwrap(), &mut Vec::new())); }
+            }", caught_by: Tests { filter: "pile_up", verdict: "must", ..SCENARIOS } },
     Bug { name: "a gateway that claims for its participants", file: RELAY, sound: "        link.push_urgent(Outgoing { id, body: link_request::Body::Request(message), token });", broken: "thread_local!(static CLAIM: std::cell::RefCell<Option<Bytes>> = Default::default());
             if let Some(old) = known.is_none().then(|| CLAIM.replace(Some(message.clone()))).flatten().filter(|_| PLANTED) {
                 link.push_urgent(Outgoing { id, body: link_request::Body::Request(old), token: None });

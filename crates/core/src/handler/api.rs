@@ -43,6 +43,8 @@ pub struct GatewayId {
     /// Where clients reach it.
     pub address: Name,
     pub is_embedded: bool,
+    /// Each of its lanes has a link. That of lane 0 speaks for the whole gateway.
+    pub lane: usize,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

@@ -131,8 +131,8 @@ impl Links {
     pub(super) fn greet(&mut self, stream: StreamId, id: GatewayId, now: Duration) {
         // A gateway's earlier link may still be open, and the gateway must not be compared with, or listed beside, itself.
         let others = self.open.values_mut().filter_map(|link| link.gateway.as_mut());
-        for earlier in others.filter(|it| (&it.linked.id.name, it.linked.id.is_embedded) == (&id.name, id.is_embedded))
-        {
+        let is_same = |it: &GatewayId| (&it.name, it.is_embedded, it.lane) == (&id.name, id.is_embedded, id.lane);
+        for earlier in others.filter(|it| is_same(&it.linked.id)) {
             earlier.heard_at = now.saturating_sub(HOLD);
         }
         let linked = LinkedGateway { id, report: GatewayReport::default(), is_outlier: false, is_silent: false };
@@ -234,7 +234,7 @@ impl Links {
     }
 
     pub(super) fn gateways(&self) -> impl Iterator<Item = &LinkedGateway> {
-        self.states().map(|gateway| &gateway.linked)
+        self.states().map(|gateway| &gateway.linked).filter(|gateway| gateway.id.lane == 0)
     }
 
     /// Applies a change to every gateway, each of which is then due a frame.
@@ -277,7 +277,9 @@ impl Links {
     ///
     /// The embedded gateway has no other home to go to, so it is marked when this replica is slow.
     pub(super) fn find_outlier(&mut self, is_replica_slow: bool, now: Duration) {
-        let is_comparable = |gateway: &Gateway| !gateway.linked.id.is_embedded && now < gateway.heard_at + HOLD;
+        let is_comparable = |gateway: &Gateway| {
+            gateway.linked.id.lane == 0 && !gateway.linked.id.is_embedded && now < gateway.heard_at + HOLD
+        };
         let comparable = || self.states().filter(|gateway| is_comparable(gateway)).map(|gateway| &gateway.linked);
         let mut delays: Vec<_> = comparable().map(|gateway| gateway.report.delay).collect();
         delays.sort_unstable();
@@ -337,7 +339,8 @@ impl Links {
         if self.due.is_empty() {
             return;
         }
-        let busy_gateways = self.states().filter(|gateway| gateway.is_busy_here()).count();
+        let busy = || self.states().filter(|gateway| gateway.is_busy_here());
+        let (busy_links, busy_gateways) = (busy().count(), busy().filter(|it| it.linked.id.lane == 0).count());
         // Each may have as much as is still free, as switches share their buffers (Choudhury and Hahne, 1998).
         let window_bytes = window_bytes.saturating_sub(self.unsaved_bytes).max(LEAST_WINDOW_BYTES);
 
@@ -353,7 +356,7 @@ impl Links {
                 continue;
             };
             if gateway.is_busy_here() {
-                gateway.next_frame_at = now + (FRAME_SPACING * busy_gateways as u32).min(LONGEST_FRAME_SPACING);
+                gateway.next_frame_at = now + (FRAME_SPACING * busy_links as u32).min(LONGEST_FRAME_SPACING);
             }
 
             let Availability { unavailable, is_leaving, leads, follows, lineage } = self.announced.clone();
@@ -371,7 +374,7 @@ impl Links {
                 was_found_slow: self.was_found_slow,
                 leads,
                 follows,
-                other_gateways: busy_gateways - usize::from(gateway.is_busy_here()),
+                other_gateways: busy_gateways.saturating_sub(gateway.is_busy_here().into()),
                 is_outlier: gateway.linked.is_outlier,
                 rebalance_to: gateway.rebalance_to.clone(),
                 network_delay: self.network_delay,
@@ -391,7 +394,11 @@ mod tests {
         let mut links = Links::default();
         let now = Duration::from_secs(10);
         for (stream, delay_ms) in [(StreamId(1), 1), (StreamId(2), 500)] {
-            links.greet(stream, GatewayId { name: "g".into(), address: "g:1".into(), is_embedded: false }, now);
+            links.greet(
+                stream,
+                GatewayId { name: "g".into(), address: "g:1".into(), is_embedded: false, lane: 0 },
+                now,
+            );
             let report = GatewayReport { delay: Duration::from_millis(delay_ms), ..GatewayReport::default() };
             links.take_ping(Address { stream, id: 1 }, report, now);
         }

@@ -60,7 +60,8 @@ impl Fixture {
         };
         fixture.apply(Default::default());
         fixture.handler.open();
-        fixture.send(0, Request::Hello(GatewayId { name: "g".into(), address: "g:1".into(), is_embedded: true }));
+        fixture
+            .send(0, Request::Hello(GatewayId { name: "g".into(), address: "g:1".into(), is_embedded: true, lane: 0 }));
         fixture
     }
 
@@ -373,7 +374,7 @@ fn a_gateway_is_answered_soon_however_many_say_that_they_are_busy() {
     let mut fixture = Fixture::new(Settings::default());
     let ping = || (1, Request::Ping(GatewayReport { is_home: true, streams: 1, ..GatewayReport::default() }));
     for n in 2..258 {
-        let id = GatewayId { name: n.to_string().into(), address: "g:1".into(), is_embedded: false };
+        let id = GatewayId { name: n.to_string().into(), address: "g:1".into(), is_embedded: false, lane: 0 };
         fixture.handler.take_requests(StreamId(n), vec![(0, Request::Hello(id)), ping()], &fixture.state);
     }
     fixture.flush();

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use gavel_proto::{EncodedRequest, LinkReplies, LinkRequests, LinkStatus, RequestKind};
+use gavel_proto::{EncodedRequest, LinkReplies, LinkRequests, LinkStatus, Reply, RequestKind};
 
 use super::*;
 use crate::{Settings, TICK};
@@ -60,7 +60,7 @@ impl Replica {
         }
         let unavailable = (now >= self.refuses_from).then(|| Problem::new(Code::NoQuorum, ""));
         let body = Some(reply::Body::Problem(Problem::new(Code::OutcomeUnknown, "")));
-        let answer = |id| LinkReply { reply: Some(Reply { id, body: body.clone() }), ..LinkReply::default() };
+        let answer = |id| LinkReply::from(Reply { id, body: body.clone() });
         let items = if unavailable.is_some() { self.held.drain(..).map(answer).collect() } else { Vec::new() };
         let saved_through = self.held.first().filter(|_| !self.saves_calls).map_or(self.ping, |id| id - 1);
         let (ping, window_bytes, applied_index) = (self.ping, u32::MAX, now.min(self.applies_until));

@@ -3,7 +3,7 @@
 use std::{task::Poll, time::Duration};
 
 use gavel_proto::{
-    EncodedRequest, Hello, Job, LinkReplies, LinkRequest, LinkStatus, PROTOCOL_VERSION, RequestKind, limits,
+    EncodedRequest, Hello, Job, LinkReplies, LinkRequest, LinkStatus, PROTOCOL_VERSION, Reply, RequestKind, limits,
 };
 
 use super::*;
@@ -55,7 +55,7 @@ impl Fixture {
     fn answer_frame(&mut self) -> Vec<usize> {
         let (ids, sizes): (Vec<_>, _) = self.frame().into_iter().unzip();
         let body = Some(reply::Body::Job(Job::default()));
-        let answer = |id| LinkReply { reply: Some(Reply { id, body: body.clone() }), ..LinkReply::default() };
+        let answer = |id| LinkReply::from(Reply { id, body: body.clone() });
         let items = ids.into_iter().map(answer).collect();
         self.gateway.take_frame(self.link, LinkReplies { items, ..LinkReplies::default() });
         sizes
@@ -122,7 +122,7 @@ fn a_participant_whose_reports_the_replica_has_dropped_loses_its_stream() {
     let worker = fixture.gateway.open_stream(None);
     fixture.report(worker, 2);
     let body = Some(reply::Body::Problem(Problem::new(Code::OutcomeUnknown, "dropped")));
-    let item = LinkReply { reply: Some(Reply { id: fixture.frame()[0].0, body }), ..LinkReply::default() };
+    let item = LinkReply::from(Reply { id: fixture.frame()[0].0, body });
     fixture.gateway.take_frame(fixture.link, LinkReplies { items: vec![item], ..LinkReplies::default() });
     assert!(fixture.has_ended(worker));
 }
@@ -254,8 +254,7 @@ fn a_write_that_a_replica_may_have_saved_is_never_refused() {
         let id = fixture.frame()[0].0;
 
         let (other, why) = (fixture.gateway.open_link(), Problem::new(Code::NoQuorum, ""));
-        let reply =
-            |body, is_interrupted| LinkReply { reply: Some(Reply { id, body }), is_interrupted, has_more: false };
+        let reply = |body, is_interrupted| LinkReply { is_interrupted, ..Reply { id, body }.into() };
         let items = vec![reply(Some(reply::Body::Problem(why.clone())), false)];
         // It was never sent there.
         fixture.gateway.take_frame(other, LinkReplies { items, ..LinkReplies::default() });
@@ -272,7 +271,8 @@ fn a_write_that_a_replica_may_have_saved_is_never_refused() {
         }
 
         let Poll::Ready(Ok(frame)) = fixture.gateway.poll_stream(client) else { panic!("it has no answer") };
-        let answer = frame.items.into_iter().find(|reply| reply.id == 1).and_then(|reply| reply.body);
+        let answer =
+            frame.decoded().unwrap().items.into_iter().find(|reply| reply.id == 1).and_then(|reply| reply.body);
         assert!(matches!(&answer, Some(reply::Body::Problem(why)) if why.code() == Code::OutcomeUnknown), "{way}");
     }
 }

@@ -8,7 +8,7 @@ use std::{
 };
 
 use gavel_gateway::{StreamId, TICK};
-use gavel_proto::{Code, EncodedRequest, Problem, Replies, RequestKind};
+use gavel_proto::{Code, EncodedReplies, EncodedRequest, Problem, RequestKind};
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::{Status, Streaming};
@@ -105,7 +105,7 @@ pub(super) struct Frames {
 }
 
 impl tokio_stream::Stream for Frames {
-    type Item = Result<Replies, Status>;
+    type Item = Result<EncodedReplies, Status>;
 
     fn poll_next(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Self::Item>> {
         if let Some(piece) = self.cutter.next_piece() {

@@ -8,6 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use bytes::BytesMut;
 use foldhash::HashMap;
 use gavel_core::{
     CallerId,
@@ -119,7 +120,7 @@ fn connect(service: Arc<Service>, policy: Policy, gateway: Option<Caller>) -> (R
         stopwatches: stopwatches.clone(),
         participants: HashMap::default(),
     };
-    (reader, Frames { service, stopwatches, replies, rejected, reader: None })
+    (reader, Frames { service, stopwatches, replies, rejected, buffer: BytesMut::new(), reader: None })
 }
 
 /// Serves a gateway in another process.
@@ -213,8 +214,7 @@ impl Reader {
                         call.wait = call.wait.saturating_sub(Duration::from_millis(waited_ms.into()));
                     }
                     if let (Request::Hello(hello), Some(gateway)) = (&request, &self.gateway) {
-                        self.place =
-                            Some(self.service.links.take(hello.name.clone(), gateway.token(), &self.presence).await);
+                        self.place = Some(self.service.links.take(hello, gateway.token(), &self.presence).await);
                     }
                     let caller = self.caller_of(id, &request);
                     if let Some(caller) = caller.filter(|&caller| caller != batch.caller) {
@@ -338,8 +338,7 @@ impl Reader {
 
         let reject = |(id, problem): (u64, Problem)| {
             METERS.note_refusal(&problem);
-            let reply = proto::Reply { id, body: Some(reply::Body::Problem(problem)) };
-            LinkReply { reply: Some(reply), ..LinkReply::default() }
+            LinkReply::from(proto::Reply { id, body: Some(reply::Body::Problem(problem)) })
         };
         let frame = LinkReplies { items: refused.into_iter().map(reject).collect(), ..LinkReplies::default() };
         self.rejections.send(Ok(frame)).await.map_err(|_| closed())
@@ -352,6 +351,7 @@ pub(super) struct Frames {
     stopwatches: Arc<Stopwatches>,
     replies: Arc<Unread>,
     rejected: mpsc::Receiver<Result<LinkReplies, Status>>,
+    buffer: BytesMut,
     reader: Option<AbortOnDropHandle<()>>,
 }
 
@@ -368,10 +368,11 @@ impl tokio_stream::Stream for Frames {
             // The reader gives its reason before it closes the stream.
             return Poll::Ready(Some(self.rejected.try_recv().unwrap_or_else(|_| Err(closed()))));
         };
-        let sender = &self.service.sender;
+        self.stopwatches.stop(&items);
+        let Self { service, buffer, .. } = &mut *self;
+        let sender = &service.sender;
         let mut frame = sender.link_frame(status, directory.as_deref());
-        frame.items.extend(items.into_iter().map(|(id, reply)| sender.link_reply(id, reply)));
-        self.stopwatches.stop(frame.items.iter().filter_map(|item| item.reply.as_ref()));
+        frame.items.extend(items.iter().map(|(id, reply)| sender.link_reply(*id, reply, buffer)));
         Poll::Ready(Some(Ok(frame)))
     }
 }

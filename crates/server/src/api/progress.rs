@@ -14,7 +14,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use gavel_proto::Replies;
+use gavel_proto::{EncodedReplies, Replies};
 use prost::Message;
 use tokio::time::Instant;
 
@@ -74,18 +74,19 @@ impl Cutter {
     }
 
     /// Returns the frame, or its first piece.
-    pub(super) fn begin(&mut self, frame: Replies) -> Replies {
+    pub(super) fn begin(&mut self, mut frame: EncodedReplies) -> EncodedReplies {
         let has_greeted = std::mem::replace(&mut self.has_greeted, true);
         if has_greeted && self.progress.wants_pieces.load(Relaxed) && frame.encoded_len() > 2 * PIECE_BYTES {
             self.rest = frame.encode_to_vec().into();
             self.buffer.set_to(self.rest.len());
-            self.heading = Replies { items: Vec::new(), ..frame };
+            self.heading = Replies { items: Vec::new(), ..frame.heading };
             return self.next_piece().expect("the frame is not empty");
         }
-        Replies { is_mid_frame: self.progress.is_reading_a_frame.load(Relaxed), ..frame }
+        frame.heading.is_mid_frame = self.progress.is_reading_a_frame.load(Relaxed);
+        frame
     }
 
-    pub(super) fn next_piece(&mut self) -> Option<Replies> {
+    pub(super) fn next_piece(&mut self) -> Option<EncodedReplies> {
         let piece = match self.rest.len() {
             0 => return None,
             1..=PIECE_BYTES => {
@@ -94,13 +95,13 @@ impl Cutter {
             }
             _ => self.rest.split_to(PIECE_BYTES),
         };
-        Some(Replies { piece, is_mid_frame: !self.rest.is_empty(), ..self.heading.clone() })
+        Some(Replies { piece, is_mid_frame: !self.rest.is_empty(), ..self.heading.clone() }.into())
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use gavel_proto::{Reply, Welcome, reply::Body};
+    use gavel_proto::{EncodedBody, Welcome, reply::Body};
 
     use super::*;
 
@@ -110,12 +111,13 @@ mod tests {
         progress.want_pieces(true);
         let mut cutter = Cutter::new(progress, Charge::of_nobody());
         let welcome = Welcome { addresses: vec!["a".repeat(100); 256], ..Welcome::default() };
-        let frame = Replies { items: vec![Reply { id: 0, body: Some(Body::Welcome(welcome)) }], ..Replies::default() };
+        let mut frame = EncodedReplies::default();
+        frame.push(0, EncodedBody::new(&Body::Welcome(welcome), &mut Vec::new()));
         assert!(cutter.begin(frame.clone()) == frame, "the greeting must be whole");
 
         let mut pieces = vec![cutter.begin(frame.clone())];
         pieces.extend(std::iter::from_fn(|| cutter.next_piece()));
-        assert_eq!(Vec::from_iter(pieces.iter().map(|piece| piece.is_mid_frame)), [true, true, true, false]);
-        assert_eq!(Vec::from_iter(pieces.into_iter().flat_map(|piece| piece.piece)), frame.encode_to_vec());
+        assert_eq!(Vec::from_iter(pieces.iter().map(|piece| piece.heading.is_mid_frame)), [true, true, true, false]);
+        assert_eq!(Vec::from_iter(pieces.into_iter().flat_map(|piece| piece.heading.piece)), frame.encode_to_vec());
     }
 }

@@ -3,8 +3,7 @@
 use std::{sync::Mutex, time::Instant};
 
 use foldhash::HashMap;
-use gavel_core::handler::Request;
-use gavel_proto::{Reply, reply::Body};
+use gavel_core::handler::{Reply, Request};
 
 use crate::meters::{METERS, Operation};
 
@@ -28,22 +27,22 @@ impl Stopwatches {
         self.0.lock().expect("nothing panics under this lock").remove(&id);
     }
 
-    pub(super) fn stop<'a>(&self, replies: impl Iterator<Item = &'a Reply>) {
+    pub(super) fn stop<'a>(&self, replies: impl IntoIterator<Item = &'a (u64, Reply)>) {
         let mut running = self.0.lock().expect("nothing panics under this lock");
         if running.is_empty() {
             return;
         }
         let now = Instant::now();
-        for Reply { id, body } in replies {
-            match body {
-                Some(Body::Transaction(_) | Body::Job(_)) => {
+        for (id, reply) in replies {
+            match reply {
+                Reply::Status { .. } => {
                     if let Some((operation, started)) = running.remove(id) {
                         METERS.requests(operation).observe(now - started);
                     }
                 }
-                Some(Body::Problem(problem)) => {
+                Reply::Refused(why) => {
                     running.remove(id);
-                    METERS.note_refusal(problem);
+                    METERS.note_refusal(&crate::wire::problem(why.clone()));
                 }
                 _ => {}
             }

@@ -16,7 +16,7 @@ use std::{
 
 use foldhash::HashMap;
 use gavel_gateway::{Gateway, LinkId, Settings, StreamId, TICK};
-use gavel_proto::{Code, LinkReplies, LinkRequests, Problem, Replies, Request, reply, request};
+use gavel_proto::{Code, EncodedReplies, LinkReplies, LinkRequests, Problem, Request, reply, request};
 use smallvec::SmallVec;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
@@ -100,8 +100,10 @@ impl GatewayHandle {
             gateway.latest_lineage()
         });
         let mut write = Write { gateway: self, key, sent_to };
-        let Replies { mut items, .. } = poll_fn(|cx| stream.poll_frame(cx)).await?;
-        match items.pop().and_then(|reply| reply.body).expect("a stream that never pings gets no empty frame") {
+        let frame = poll_fn(|cx| stream.poll_frame(cx)).await?;
+        let detail = "the replica's answer could not be read; try again with the same key";
+        let answer = frame.decoded().ok().and_then(|mut frame| frame.items.pop()?.body);
+        match answer.ok_or_else(|| Problem::new(Code::OutcomeUnknown, detail))? {
             reply::Body::Problem(problem) => {
                 // After `key_reused`, an earlier request stands.
                 write.key = key.filter(|_| matches!(problem.code(), Code::OutcomeUnknown | Code::KeyReused));
@@ -150,7 +152,7 @@ pub(crate) struct Stream {
 
 impl Stream {
     /// The next frame, or why the stream has ended.
-    pub(crate) fn poll_frame(&self, cx: &mut Context<'_>) -> Poll<Result<Replies, Problem>> {
+    pub(crate) fn poll_frame(&self, cx: &mut Context<'_>) -> Poll<Result<EncodedReplies, Problem>> {
         self.gateway.with_wakers(|locked| {
             let frame = locked.gateway.poll_stream(self.id);
             if frame.is_pending() {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::BytesMut;
 use gavel_core::{
     Name, Names, SessionId,
     handler::{Assignments, Departure, Directory, GatewayId, GatewayReport, LinkStatus, Reply, Request},
@@ -16,6 +17,9 @@ use super::{
 
 /// A host's name, and a port.
 const ADDRESS_BYTES: usize = 260;
+/// A buffer with less room than the first is given the second.
+const USUAL_REPLY_BYTES: usize = 1 << 10;
+const REPLY_BUFFER_BYTES: usize = 32 << 10;
 
 /// `cluster` is this replica's.
 pub fn link_hello(hello: LinkHello, cluster: &str) -> Result<GatewayId, Problem> {
@@ -29,8 +33,12 @@ pub fn link_hello(hello: LinkHello, cluster: &str) -> Result<GatewayId, Problem>
         return Err(Problem::new(Code::Invalid, detail));
     }
     same_cluster(&hello.cluster, cluster)?;
+    let lane = hello.lane as usize;
+    if lane >= proto::limits::LANES {
+        return Err(Problem::new(Code::Invalid, format!("a gateway has {} lanes at most", proto::limits::LANES)));
+    }
     let address = text("a gateway's address", &hello.address, ADDRESS_BYTES)?;
-    Ok(GatewayId { name: name("a gateway's name", &hello.name)?, address, is_embedded: false })
+    Ok(GatewayId { name: name("a gateway's name", &hello.name)?, address, is_embedded: false, lane })
 }
 
 pub fn link_ping(LinkPing { is_home, streams, delay_us, is_draining, is_congested }: LinkPing) -> Request {
@@ -76,14 +84,18 @@ impl Sender {
         LinkReplies { status, directory, items: Vec::new() }
     }
 
-    pub fn link_reply(&self, id: u64, reply: Reply) -> LinkReply {
+    /// It takes its room from `buffer`, which a link should keep for all its replies.
+    pub fn link_reply(&self, id: u64, reply: &Reply, buffer: &mut BytesMut) -> LinkReply {
+        if buffer.capacity() < USUAL_REPLY_BYTES {
+            buffer.reserve(REPLY_BUFFER_BYTES);
+        }
         LinkReply {
             is_interrupted: matches!(reply, Reply::Status { is_interrupted: true, .. }),
             has_more: matches!(
                 reply,
                 Reply::Deliveries { has_more: true, .. } | Reply::Assignments(Assignments { has_more: true, .. })
             ),
-            reply: Some(proto::Reply { id, body: Some(self.reply(reply)) }),
+            reply: self.encode(id, reply, buffer),
         }
     }
 }

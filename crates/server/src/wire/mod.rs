@@ -4,6 +4,7 @@ mod inbound;
 mod link;
 mod outbound;
 mod traceparent;
+mod writer;
 
 pub use inbound::request;
 pub(crate) use inbound::{key, resolve, retry, retry_key};

@@ -1,14 +1,18 @@
 //! Puts the core's replies into the public protocol.
+//!
+//! The usual ones are written straight from the core's types. The numbers are those of their fields in `proto/`.
 
+use bytes::{Bytes, BytesMut};
 use gavel_core::{
-    AbortCause, Code, Decision, JobSpec, JobState, JobStatus, Key, Keyed, Refusal, Retries, Sequence, Status,
+    AbortCause, Code, Decision, JobSpec, JobState, JobStatus, Keyed, Refusal, Retries, Sequence, Status,
     TransactionStatus,
     handler::{Assignments, Reply},
     state::{Delivery, Dismissal, Dispatch, Step},
 };
 use gavel_proto::{self as proto, Problem, reply::Body, session_refused::Reason};
+use prost::Message;
 
-use super::traceparent;
+use super::{traceparent, writer::Writer};
 
 /// How long a caller is told to wait after `overloaded`. A burst is often over by then.
 const OVERLOADED_RETRY_AFTER_MS: u32 = 100;
@@ -23,54 +27,70 @@ pub struct Sender {
 }
 
 impl Sender {
+    /// A [`proto::Reply`], which takes its room from `buffer`.
+    pub(super) fn encode(&self, id: u64, reply: &Reply, buffer: &mut BytesMut) -> Bytes {
+        Writer::write(buffer, |out| {
+            out.number(1, id);
+            self.write_body(out, reply);
+        })
+    }
+
     pub fn reply(&self, reply: Reply) -> Body {
-        let cluster = || self.cluster.clone();
+        read_back::<proto::Reply>(|out| self.write_body(out, &reply)).body.expect("one was written")
+    }
+
+    fn write_body(&self, out: &mut Writer, reply: &Reply) {
         match reply {
             Reply::Obeyed => unreachable!("the public protocol has no orders on its streams"),
             Reply::Status { status: Status::Resolution(_), .. } => unreachable!("no key has a resolution's id"),
-            Reply::Refused(why) => Body::Problem(problem(why)),
+            Reply::Refused(why) => out.built(4, &problem(why.clone())),
             Reply::Status { key, status: Status::Transaction(status), duplicate, .. } => {
-                Body::Transaction(proto::Transaction { duplicate, ..transaction(&key, status) })
+                out.message(5, |out| write_transaction(out, key, status, *duplicate));
             }
             Reply::Status { key, status: Status::Job(status), duplicate, .. } => {
-                Body::Job(proto::Job { duplicate, ..job(&key, status) })
+                out.message(6, |out| write_job(out, key, status, *duplicate));
             }
             Reply::Opened { epoch, session, serial, position, running, lease, wants_inventory, written_off } => {
-                Body::SessionOpened(proto::SessionOpened {
-                    cluster: cluster(),
+                let opened = proto::SessionOpened {
+                    cluster: self.cluster.clone(),
                     epoch: epoch.0,
                     session: session.0,
-                    serial,
+                    serial: *serial,
                     position: position.0,
-                    running: numbers(running),
+                    running: numbers(running).collect(),
                     lease_ms: lease.as_millis() as u64,
-                    wants_inventory,
+                    wants_inventory: *wants_inventory,
                     written_off: written_off.map(|number| number.0),
-                })
+                };
+                out.built(7, &opened);
             }
-            Reply::Dismissed(why) => Body::SessionRefused(dismissal(why)),
-            Reply::Deliveries { epoch, floor, items, .. } => Body::Deliveries(proto::Deliveries {
-                cluster: cluster(),
-                epoch: epoch.0,
-                floor: floor.0,
-                items: items.into_iter().map(delivery).collect(),
+            Reply::Dismissed(why) => out.built(8, &dismissal(why.clone())),
+            Reply::Deliveries { epoch, floor, items, .. } => out.message(9, |out| {
+                out.text(1, &self.cluster);
+                out.number(2, epoch.0);
+                out.number(3, floor.0);
+                items.iter().for_each(|item| out.message(4, |out| write_delivery(out, item)));
             }),
             Reply::Assignments(Assignments { epoch, session, dispatches, settled, revoked, .. }) => {
-                Body::Assignments(proto::Assignments {
-                    cluster: cluster(),
-                    epoch: epoch.0,
-                    session: session.0,
-                    dispatches: dispatches.into_iter().map(dispatch).collect(),
-                    settled: numbers(settled),
-                    revoked: numbers(revoked),
-                })
+                out.message(10, |out| {
+                    out.text(1, &self.cluster);
+                    out.number(2, epoch.0);
+                    out.number(3, session.0);
+                    dispatches.iter().for_each(|item| out.message(4, |out| write_dispatch(out, item)));
+                    out.numbers(5, numbers(settled));
+                    out.numbers(6, numbers(revoked));
+                });
             }
         }
     }
 }
 
-fn numbers(sequence: Vec<Sequence>) -> Vec<u64> {
-    sequence.into_iter().map(|number| number.0).collect()
+fn read_back<T: Message + Default>(fields: impl FnOnce(&mut Writer)) -> T {
+    T::decode(Writer::write(&mut BytesMut::new(), fields)).expect("what was just written can be read")
+}
+
+fn numbers(sequence: &[Sequence]) -> impl ExactSizeIterator<Item = u64> {
+    sequence.iter().map(|number| number.0)
 }
 
 pub(crate) fn problem(refusal: Refusal) -> Problem {
@@ -95,7 +115,7 @@ pub(crate) fn problem(refusal: Refusal) -> Problem {
     Problem { retry_after_ms, ends_at_reopen: refusal.code == Code::Closed, ..Problem::new(code, refusal.detail) }
 }
 
-fn transaction(key: &str, status: TransactionStatus) -> proto::Transaction {
+fn write_transaction(out: &mut Writer, key: &str, status: &TransactionStatus, duplicate: bool) {
     let (state, abort_cause) = match status.decision {
         None => (proto::TransactionState::Pending, proto::AbortCause::Unspecified),
         Some(Decision::Commit) => (proto::TransactionState::Committed, proto::AbortCause::Unspecified),
@@ -109,54 +129,57 @@ fn transaction(key: &str, status: TransactionStatus) -> proto::Transaction {
             },
         ),
     };
-    let retryable = status.is_retryable();
-    let parts = status.parts.into_iter().map(|(shard, vote)| proto::PartStatus {
-        shard: shard.into(),
-        vote: vote.map(|vote| proto::Vote {
-            yes: vote.yes,
-            detail: vote.detail.to_vec().into(),
-            retryable: vote.retryable,
-            truncated: vote.is_truncated(),
-        }),
-    });
-    let jobs = if state == proto::TransactionState::Aborted { Vec::new() } else { status.jobs };
-    proto::Transaction {
-        key: key.into(),
-        state: state.into(),
-        epoch: status.epoch.0,
-        duplicate: false,
-        resent: false,
-        applied: status.applied,
-        abort_cause: abort_cause.into(),
-        retryable,
-        parts: parts.collect(),
-        jobs: jobs.into_iter().map(Key::into_string).collect(),
+    out.text(1, key);
+    out.number(2, state as u64);
+    out.number(3, status.epoch.0);
+    out.number(4, duplicate);
+    out.number(5, status.applied);
+    out.number(6, abort_cause as u64);
+    for (shard, vote) in &status.parts {
+        out.message(7, |out| {
+            out.text(1, shard);
+            let Some(vote) = vote else { return };
+            out.message(2, |out| {
+                out.number(1, vote.yes);
+                out.bytes(2, &vote.detail);
+                out.number(3, vote.retryable);
+                out.number(4, vote.is_truncated());
+            });
+        });
     }
+    if state != proto::TransactionState::Aborted {
+        status.jobs.iter().for_each(|job| out.present_bytes(8, job.as_bytes()));
+    }
+    out.number(10, status.is_retryable());
 }
 
 pub(crate) fn job(key: &str, status: JobStatus) -> proto::Job {
-    let waits_for = if let JobState::Held(shards) = &status.state { &shards[..] } else { &[] };
-    let waits_for = waits_for.iter().map(ToString::to_string).collect();
-    let (state, result, spec) = match status.state {
-        JobState::Waiting | JobState::Held(_) => (proto::JobState::Waiting, None, None),
-        JobState::Running => (proto::JobState::Running, None, None),
-        JobState::Succeeded(result) => (proto::JobState::Succeeded, Some(result), None),
-        JobState::Cancelled => (proto::JobState::Cancelled, None, None),
-        JobState::Failed(spec) => (proto::JobState::Failed, None, Some(spec)),
-        JobState::Lost(spec) => (proto::JobState::Lost, None, Some(spec)),
+    read_back(|out| write_job(out, key, &status, false))
+}
+
+fn write_job(out: &mut Writer, key: &str, status: &JobStatus, duplicate: bool) {
+    let state = match status.state {
+        JobState::Waiting | JobState::Held(_) => proto::JobState::Waiting,
+        JobState::Running => proto::JobState::Running,
+        JobState::Succeeded(_) => proto::JobState::Succeeded,
+        JobState::Cancelled => proto::JobState::Cancelled,
+        JobState::Failed(_) => proto::JobState::Failed,
+        JobState::Lost(_) => proto::JobState::Lost,
     };
-    proto::Job {
-        key: key.into(),
-        state: state.into(),
-        queue: status.queue.into(),
-        attempts: status.attempts,
-        duplicate: false,
-        resent: false,
-        result: result.unwrap_or_default(),
-        error: status.error.unwrap_or_default().into(),
-        retry_of: status.retry_of.map(|key| key.into_string()).unwrap_or_default(),
-        waits_for,
-        spec: spec.map(|spec| Box::new(job_spec(*spec))),
+    out.text(1, key);
+    out.number(2, state as u64);
+    out.text(3, &status.queue);
+    out.number(4, status.attempts);
+    out.number(5, duplicate);
+    if let JobState::Succeeded(result) = &status.state {
+        out.bytes(6, result);
+    }
+    status.error.iter().for_each(|error| out.text(7, error));
+    status.retry_of.iter().for_each(|earlier| out.text(8, earlier));
+    match &status.state {
+        JobState::Failed(spec) | JobState::Lost(spec) => out.built(9, &job_spec(Keyed::clone(spec))),
+        JobState::Held(shards) => shards.iter().for_each(|shard| out.present_bytes(11, shard.as_bytes())),
+        _ => {}
     }
 }
 
@@ -190,37 +213,33 @@ fn dismissal(why: Dismissal) -> proto::SessionRefused {
     proto::SessionRefused { reason: reason.into(), session, detail }
 }
 
-fn delivery(delivery: Delivery) -> proto::Delivery {
-    let step = match delivery.step {
-        Step::Prepare(payload) => proto::delivery::Step::Prepare(payload),
-        Step::Skip => proto::delivery::Step::Skip(proto::delivery::Skip {}),
-        Step::Commit => proto::delivery::Step::Commit(true),
-        Step::Abort => proto::delivery::Step::Commit(false),
-    };
-    proto::Delivery {
-        number: delivery.number.0,
-        part: delivery.part.0,
-        transaction_key: delivery.transaction.into_string(),
-        step: Some(step),
-        issued_at_ms: delivery.issued_at.0,
-        vote_within_ms: delivery.vote_within.as_millis() as u64,
-        traceparent: traceparent::format(delivery.trace.as_deref()),
+fn write_delivery(out: &mut Writer, delivery: &Delivery) {
+    out.number(1, delivery.number.0);
+    out.number(2, delivery.part.0);
+    out.text(3, &delivery.transaction);
+    match &delivery.step {
+        Step::Prepare(payload) => out.present_bytes(4, payload),
+        Step::Commit => out.present_number(5, true),
+        Step::Abort => out.present_number(5, false),
+        Step::Skip => out.present_bytes(6, &[]),
+    }
+    out.text(7, &traceparent::format(delivery.trace.as_deref()));
+    out.number(8, delivery.issued_at.0);
+    out.number(9, delivery.vote_within.as_millis() as u64);
+}
+
+fn write_dispatch(out: &mut Writer, dispatch: &Dispatch) {
+    out.number(1, dispatch.number.0);
+    out.text(2, dispatch.first_job.as_deref().unwrap_or(&dispatch.job));
+    out.text(3, &dispatch.queue);
+    out.bytes(4, &dispatch.payload);
+    out.number(5, dispatch.attempt);
+    out.number(6, dispatch.token.0);
+    out.text(7, &traceparent::format(dispatch.trace.as_deref()));
+    if dispatch.first_job.is_some() {
+        out.text(8, &dispatch.job);
     }
 }
 
-fn dispatch(dispatch: Dispatch) -> proto::Dispatch {
-    let (job_key, retry_key) = match dispatch.first_job {
-        Some(first) => (*first, dispatch.job),
-        None => (dispatch.job, Key::new()),
-    };
-    proto::Dispatch {
-        number: dispatch.number.0,
-        job_key: job_key.into_string(),
-        queue: dispatch.queue.into(),
-        payload: dispatch.payload,
-        attempt: dispatch.attempt,
-        token: dispatch.token.0,
-        traceparent: traceparent::format(dispatch.trace.as_deref()),
-        retry_key: retry_key.into_string(),
-    }
-}
+#[cfg(test)]
+mod tests;

@@ -20,6 +20,7 @@ use crate::{
 pub(super) struct Links {
     machine: usize,
     sender: wire::Sender,
+    buffer: bytes::BytesMut,
     streams: BTreeMap<ConnectionId, StreamId>,
     connections: BTreeMap<StreamId, ConnectionId>,
     /// The session that was last opened for each participant, and its claim's serial, by its link and its id there.
@@ -31,6 +32,7 @@ impl Links {
         Self {
             machine,
             sender: wire::Sender { cluster: CLUSTER.into(), replica: address(machine) },
+            buffer: Default::default(),
             streams: BTreeMap::new(),
             connections: BTreeMap::new(),
             sessions: BTreeMap::new(),
@@ -61,14 +63,14 @@ impl Links {
                 self.sessions.insert((stream, id), (session, serial));
                 env.referee.leases.note_claim(session, serial);
             }
-            let item = self.sender.link_reply(id, reply);
+            let item = self.sender.link_reply(id, &reply, &mut self.buffer);
             if item.has_more {
                 env.referee.count("full pages of deliveries");
             }
             if item.is_interrupted {
                 env.referee.count("waits interrupted");
             }
-            item.reply.iter().flat_map(|reply| &reply.body).for_each(|body| env.referee.log.check_committed(body));
+            item.decoded().expect("it is a reply").body.iter().for_each(|body| env.referee.log.check_committed(body));
             frame.items.push(item);
         }
         if let Some(&connection) = self.connections.get(&stream) {

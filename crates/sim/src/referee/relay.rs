@@ -32,8 +32,8 @@ fn is_participants(body: &request::Body) -> bool {
 
 impl RelayReferee {
     pub(crate) fn work_in(frame: &LinkReplies) -> Vec<reply::Body> {
-        let bodies = frame.items.iter().flat_map(|item| &item.reply).flat_map(|reply| &reply.body);
-        bodies.filter(|body| is_work(body)).cloned().collect()
+        let bodies = frame.items.iter().filter_map(|item| item.decoded().expect("it is a reply").body);
+        bodies.filter(is_work).collect()
     }
 
     pub(crate) fn note_work_from_home(&mut self, work: Vec<reply::Body>) {

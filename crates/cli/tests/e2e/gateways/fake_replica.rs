@@ -46,7 +46,7 @@ fn odd_reply(id: u64, random: &mut Rng) -> LinkReply {
     ];
     let reply = Reply { id, body: random.choice(bodies).unwrap() };
     LinkReply {
-        reply: Some(reply).filter(|_| random.u8(..20) > 0),
+        reply: if random.u8(..20) > 0 { reply.encode_to_vec().into() } else { Bytes::new() },
         is_interrupted: random.bool(),
         has_more: random.bool(),
     }

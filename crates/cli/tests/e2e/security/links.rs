@@ -47,7 +47,7 @@ impl Link {
         while self.unread.is_empty() {
             let frame = timeout(PATIENCE, self.frames.message()).await.expect("the replica says nothing")?;
             let frame = frame.expect("the link has ended with no reason");
-            self.unread.extend(frame.items.into_iter().map(|item| item.reply.unwrap()));
+            self.unread.extend(frame.items.into_iter().map(|item| item.decoded().unwrap()));
         }
         Ok(self.unread.pop_front().unwrap().body.unwrap())
     }
@@ -75,7 +75,14 @@ impl Link {
 
 fn hello(cluster: &Cluster) -> LinkHello {
     let cluster = cluster.authority().cluster().into();
-    LinkHello { lowest_version: 1, highest_version: 1000, cluster, name: "g".into(), address: "127.0.0.1:1".into() }
+    LinkHello {
+        lowest_version: 1,
+        highest_version: 1000,
+        cluster,
+        name: "g".into(),
+        address: "127.0.0.1:1".into(),
+        lane: 0,
+    }
 }
 
 fn item(id: u64, body: Body) -> LinkRequest {
