@@ -9,8 +9,13 @@ Trials as a new user found several places where what a caller said, or what Gave
 | where | options | chosen |
 | --- | --- | --- |
 | Rust | make the proto field `optional`, which changes the type of a public field; panic in `.key("")`; have the builder store a mark | the mark, `EMPTY_KEY`. It is a control character, so every cluster refuses it too, if it gets past the client |
-| Go | make `Key` an `any` or a pointer, which breaks programs that read or set it; require keys, which breaks the guide's first example; add `WithKey` | `WithKey`, which the guide uses. **`Key: ""` still means no key**, and nothing compatible can change that |
+| Go | add `WithKey`; make `Key` a pointer or a type of our own, which stops the guide's `Key: key` from compiling; require keys, which breaks the guide's first example; make `Key` an `any` | `any`. See below |
 | gRPC | | a submission's own key was always required. For a transaction's job, proto3 sends nothing for an empty string, and the key is then derived from the transaction's, so a repeat is still noticed |
+
+**Go, twice.** The first fix added `WithKey`, and left `Key: ""` meaning no key. So the guide's own `Key: key` still ran twice on an empty order id: an option is no fix.
+Only an interface can both take a `string` variable and show that it was left out, and `any` is the only one that a string satisfies. Every example in 0.1.0's guide compiles and behaves as before.
+The price: reading the field as a string no longer compiles; a key of the wrong type is refused when the call is made, and not by the compiler; and `spec.Key == ""` still compiles but is false for a key that was left out, which the changelog stresses.
+`Finish` still takes an empty key for none, since its token rules out a second effect.
 
 ## Options that the cluster does not know
 

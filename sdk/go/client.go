@@ -7,7 +7,9 @@ package gavel
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"reflect"
 	"time"
 
 	"github.com/google/uuid"
@@ -64,7 +66,26 @@ func (c *Client) Close() { c.link.Close() }
 // NewKey makes an idempotency key that carries its time (a UUIDv7), so that the cluster can safely forget it one day.
 func NewKey() string { return uuid.Must(uuid.NewV7()).String() }
 
-var errEmptyKey = errors.New("a key was given but is empty, so a repeat could not be noticed; give one, or leave it out")
+// givenKey returns "" only for a key that was left out. That is why a spec's Key is not of type string: an empty one
+// would pass for none, and a caller's own retry would run the work twice.
+func givenKey(key any) (string, error) {
+	switch value := reflect.ValueOf(key); {
+	case key == nil:
+		return "", nil
+	case value.Kind() != reflect.String:
+		return "", fmt.Errorf("a key must be a string, not %T", key)
+	case value.Len() == 0:
+		return "", errors.New("a key was given but is empty, so a repeat could not be noticed; give one, or leave it out")
+	default:
+		return value.String(), nil
+	}
+}
+
+// unsendable is the error of a spec that cannot be made into a request.
+func unsendable(key any, why error) *Error {
+	text, _ := givenKey(key)
+	return &Error{Code: Invalid, Detail: why.Error(), Key: text}
+}
 
 // A TransactionWait is how far a transaction must have got before a call returns.
 type TransactionWait int32
@@ -89,15 +110,15 @@ func (c *Client) Transact(ctx context.Context, spec TransactionSpec) (*Transacti
 
 // SubmitTransaction submits a transaction and waits until it is saved, decided or applied.
 func (c *Client) SubmitTransaction(ctx context.Context, spec TransactionSpec, until TransactionWait) (*Transaction, error) {
-	isKeyNew := spec.Key == "" && !spec.isKeyRequired
+	isKeyNew := spec.Key == nil
 	if isKeyNew {
 		spec.Key = NewKey()
 	}
 	message, err := spec.message()
 	if err != nil {
-		return nil, &Error{Code: Invalid, Detail: err.Error(), Key: spec.Key}
+		return nil, unsendable(spec.Key, err)
 	}
-	return call(ctx, c, spec.Key, transactionIn, func(waitMs *uint64) *pb.Request {
+	return call(ctx, c, message.Key, transactionIn, func(waitMs *uint64) *pb.Request {
 		submit := &pb.SubmitTransactionRequest{Transaction: message, Wait: pb.TransactionWait(until), WaitMs: waitMs}
 		return &pb.Request{IsKeyNew: isKeyNew, Body: &pb.Request_SubmitTransaction{SubmitTransaction: submit}}
 	})
@@ -123,15 +144,15 @@ func (c *Client) Enqueue(ctx context.Context, spec JobSpec) (*Job, error) {
 
 // SubmitJob submits a job and waits until it is saved, started or finished.
 func (c *Client) SubmitJob(ctx context.Context, spec JobSpec, until JobWait) (*Job, error) {
-	isKeyNew := spec.Key == "" && !spec.isKeyRequired
+	isKeyNew := spec.Key == nil
 	if isKeyNew {
 		spec.Key = NewKey()
 	}
 	message, err := spec.message()
 	if err != nil {
-		return nil, &Error{Code: Invalid, Detail: err.Error(), Key: spec.Key}
+		return nil, unsendable(spec.Key, err)
 	}
-	return call(ctx, c, spec.Key, jobIn, func(waitMs *uint64) *pb.Request {
+	return call(ctx, c, message.Key, jobIn, func(waitMs *uint64) *pb.Request {
 		submit := &pb.SubmitJobRequest{Job: message, Wait: pb.JobWait(until), WaitMs: waitMs}
 		return &pb.Request{IsKeyNew: isKeyNew, Body: &pb.Request_SubmitJob{SubmitJob: submit}}
 	})

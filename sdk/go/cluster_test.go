@@ -49,3 +49,22 @@ func TestWhatCannotBeSentIsRefused(t *testing.T) {
 		t.Errorf("after Close: got %v, want it refused", err)
 	}
 }
+
+func TestOnlyAKeyThatIsLeftOutIsMade(t *testing.T) {
+	type orderID string
+	client, queue := connect(t), gavel.NewKey()
+	for _, key := range []any{"", orderID(""), 0, (*string)(nil), []byte{}} {
+		job := gavel.JobSpec{Key: key, Queue: queue}
+		_, ofJob := client.Enqueue(t.Context(), job)
+		_, ofTransaction := client.Transact(t.Context(), gavel.TransactionSpec{Key: key, Jobs: []gavel.JobSpec{{Queue: queue}}})
+		_, ofItsJob := client.Transact(t.Context(), gavel.TransactionSpec{Jobs: []gavel.JobSpec{job}})
+		for _, err := range []error{ofJob, ofTransaction, ofItsJob} {
+			if !errors.Is(err, gavel.Invalid) {
+				t.Errorf("the key %#v: got %v, want it invalid", key, err)
+			}
+		}
+	}
+	if job, err := client.Enqueue(t.Context(), gavel.JobSpec{Key: orderID(queue), Queue: queue}); err != nil || job.Key != queue {
+		t.Errorf("a key of the caller's own type: got %+v, %v", job, err)
+	}
+}

@@ -11,9 +11,9 @@ import (
 
 // A JobSpec is work for any worker that serves its queue.
 type JobSpec struct {
-	// Key is the idempotency key. Without one, the client makes one for each call.
-	// An empty string counts as none, so set a key that comes from elsewhere with [JobSpec.WithKey].
-	Key     string
+	// Key is the idempotency key, a string. If it is left out, the client makes one for each call.
+	// An empty one, as from an unset variable, is refused as [Invalid].
+	Key     any
 	Queue   string
 	Payload any
 	// Priority orders the jobs of a queue. Higher starts first.
@@ -30,15 +30,6 @@ type JobSpec struct {
 	AtMostOnce bool
 	// Traceparent is a W3C traceparent for every attempt. Without one, a transaction's job has the transaction's.
 	Traceparent string
-
-	isKeyRequired bool
-}
-
-// WithKey returns the spec with this idempotency key. If that is empty, as from an unset variable, the call is refused
-// as [Invalid].
-func (s JobSpec) WithKey(key string) JobSpec {
-	s.Key, s.isKeyRequired = key, true
-	return s
 }
 
 // A JobState never changes once it is neither waiting nor running.
@@ -74,15 +65,16 @@ type Job struct {
 }
 
 func (s JobSpec) message() (*pb.JobSpec, error) {
-	if s.isKeyRequired && s.Key == "" {
-		return nil, errEmptyKey
+	key, err := givenKey(s.Key)
+	if err != nil {
+		return nil, err
 	}
 	encoded, err := payload.Encode(s.Payload)
 	if err != nil {
 		return nil, fmt.Errorf("the payload for queue %s: %w", s.Queue, err)
 	}
 	message := &pb.JobSpec{
-		Key:         s.Key,
+		Key:         key,
 		Queue:       s.Queue,
 		Payload:     encoded,
 		Priority:    s.Priority,

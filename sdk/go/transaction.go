@@ -10,9 +10,9 @@ import (
 
 // A TransactionSpec is work for several shards, of which all happens or none does.
 type TransactionSpec struct {
-	// Key is the idempotency key. Without one, the client makes one for each call.
-	// An empty string counts as none, so set a key that comes from elsewhere with [TransactionSpec.WithKey].
-	Key   string
+	// Key is the idempotency key, a string. If it is left out, the client makes one for each call.
+	// An empty one, as from an unset variable, is refused as [Invalid].
+	Key   any
 	Parts []Part
 	// Jobs are enqueued if and only if the transaction commits. One without a key is called KEY.job-N.
 	Jobs []JobSpec
@@ -22,15 +22,6 @@ type TransactionSpec struct {
 	VoteTimeout time.Duration
 	// Traceparent is a W3C traceparent for its shards and its jobs. A retry may have another, and an invalid one is ignored.
 	Traceparent string
-
-	isKeyRequired bool
-}
-
-// WithKey returns the spec with this idempotency key. If that is empty, as from an unset variable, the call is refused
-// as [Invalid].
-func (s TransactionSpec) WithKey(key string) TransactionSpec {
-	s.Key, s.isKeyRequired = key, true
-	return s
 }
 
 // A Part is one shard's share of a transaction.
@@ -117,10 +108,11 @@ func (t *Transaction) Reason() string {
 }
 
 func (s TransactionSpec) message() (*pb.TransactionSpec, error) {
-	if s.isKeyRequired && s.Key == "" {
-		return nil, errEmptyKey
+	key, err := givenKey(s.Key)
+	if err != nil {
+		return nil, err
 	}
-	message := &pb.TransactionSpec{Key: s.Key, VoteTimeoutMs: optionalMillis(s.VoteTimeout), Traceparent: sendable(s.Traceparent)}
+	message := &pb.TransactionSpec{Key: key, VoteTimeoutMs: optionalMillis(s.VoteTimeout), Traceparent: sendable(s.Traceparent)}
 	for _, part := range s.Parts {
 		encoded, err := payload.Encode(part.Payload)
 		if err != nil {

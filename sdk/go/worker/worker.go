@@ -102,11 +102,15 @@ type Attempt struct {
 //
 // It returns nil only if the transaction committed, and what the handler returns is then ignored. Otherwise return the
 // error, which is [Permanent] if the transaction can never work.
-// Leave the transaction's key empty: each attempt needs its own. Its Traceparent defaults to the attempt's.
+// Leave the transaction's key out: each attempt needs its own. Its Traceparent defaults to the attempt's.
 func (a *Attempt) Finish(ctx context.Context, result any, spec gavel.TransactionSpec) error {
 	client, err := a.client()
 	if err != nil {
 		return err
+	}
+	if spec.Key == "" {
+		// The attempt's token keeps it from having a second effect, so this is no reason to fail the job.
+		spec.Key = nil
 	}
 	spec.Completes = &gavel.Completion{JobKey: a.Key, Token: a.Token, Result: encodeResult(result)}
 	spec.Traceparent = cmp.Or(spec.Traceparent, a.Traceparent)

@@ -75,7 +75,7 @@ func (ms millis) duration() time.Duration { return time.Duration(ms) * time.Mill
 type order struct {
 	ID, Client                  int
 	Do, Wait, Queue, Gate, Text string
-	Key                         *string
+	Key                         any
 	Traceparent                 string
 	Payload                     any
 	Parts                       []gavel.Part
@@ -92,24 +92,17 @@ type order struct {
 }
 
 func (o order) job() gavel.JobSpec {
-	spec := gavel.JobSpec{
-		Queue: o.Queue, Payload: o.Payload, Priority: o.Priority, Delay: o.Delay.duration(),
+	return gavel.JobSpec{
+		Key: o.Key, Queue: o.Queue, Payload: o.Payload, Priority: o.Priority, Delay: o.Delay.duration(),
 		Timeout: o.Timeout.duration(), MaxAttempts: o.MaxAttempts, Backoff: o.Backoff.duration(), AtMostOnce: o.AtMostOnce,
 		Traceparent: o.Traceparent,
 	}
-	if o.Key != nil {
-		return spec.WithKey(*o.Key)
-	}
-	return spec
 }
 
 func (o order) transaction() gavel.TransactionSpec {
-	spec := gavel.TransactionSpec{Parts: o.Parts, VoteTimeout: o.VoteTimeout.duration(), Traceparent: o.Traceparent}
+	spec := gavel.TransactionSpec{Key: o.Key, Parts: o.Parts, VoteTimeout: o.VoteTimeout.duration(), Traceparent: o.Traceparent}
 	for _, job := range o.Jobs {
 		spec.Jobs = append(spec.Jobs, job.job())
-	}
-	if o.Key != nil {
-		return spec.WithKey(*o.Key)
 	}
 	return spec
 }
@@ -146,13 +139,13 @@ func makeCall(client *gavel.Client, call order) object {
 	case "transact":
 		return transaction(client.SubmitTransaction(ctx, call.transaction(), transactionWait))
 	case "get_transaction":
-		return transaction(client.WaitForTransaction(ctx, *call.Key, transactionWait))
+		return transaction(client.WaitForTransaction(ctx, call.Key.(string), transactionWait))
 	case "enqueue":
 		return job(client.SubmitJob(ctx, call.job(), jobWait))
 	case "get_job":
-		return job(client.WaitForJob(ctx, *call.Key, jobWait))
+		return job(client.WaitForJob(ctx, call.Key.(string), jobWait))
 	}
-	return job(client.CancelJob(ctx, *call.Key))
+	return job(client.CancelJob(ctx, call.Key.(string)))
 }
 
 func transaction(t *gavel.Transaction, err error) object {
