@@ -32,8 +32,12 @@ An exit code for snoozing, such as 75, would change what existing programs mean,
 ## A Finish that can never work
 
 In Rust a handler submits that transaction itself, and its error is erased by `?`. Treating every `invalid` as permanent would catch other calls, and a new field in `Error` would break programs that take it apart.
-So the client notes the answer to a completing transaction in the handler's task, and the worker reads that if the handler fails.
-A shard that has never joined is `invalid` too, though it may join later. The job then fails, and can be retried.
+So the client notes the answer to a completing transaction under the attempt's token, and the worker reads that if the handler fails.
+The note was first kept in the handler's task. A completion from a spawned task was then missed: a hopeless one ran the handler ten times, and one in doubt left an at-most-once job `failed` and not `lost`.
+
+A shard that had never joined was `invalid` too, so a worker that started before its shard failed its jobs for good. A mark on the refusal would have needed four clients to read it, and would have run the handler again.
+The cluster now answers `shard_unavailable` if the transaction would complete a running attempt. Every client, 0.1.0's too, sends that again until its deadline, with no second run of the handler.
+The price is that a misspelt shard fails the job as slowly as a dead one does.
 
 ## A long Python call
 

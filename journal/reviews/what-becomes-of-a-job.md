@@ -30,6 +30,5 @@ The simulator's referee counted every lone loss. It now allows one to be free, b
 
 - Long jobs whose workers are killed twice stay suspects, and on 15 slots or fewer each then runs alone.
 - `max_attempts` of 1 no longer rules out a second start. The changelog says so.
-- A `Finish` that names a shard which has yet to join fails its job for good, since that is `invalid`. To tell it apart needs a mark on the refusal, read by four clients.
-- In Rust, a completion from a spawned task is not seen by the worker, so its error is an ordinary one.
+- A `Finish` that named a shard which had yet to join failed its job for good, and in Rust the worker did not see a completion from a spawned task. Both were [fixed later](../decisions/how-workers-end-attempts.md#a-finish-that-can-never-work).
 - Jobs that format 4 had retried stay listed until they are dismissed or retried, and one whose retry was named can be retried again.

@@ -95,6 +95,27 @@ def test_a_finish_that_can_never_work_fails_its_job_at_once(sdk: Sdk, control: g
     assert worker.said("started") == [job.key for job in jobs]
 
 
+def test_a_finish_from_another_task_ends_its_attempt_as_the_handlers_own_would(
+    sdk: Sdk, control: gavel.Client, name: str
+) -> None:
+    worker = sdk.worker()
+    job = control.enqueue(name, finish(jobs=[{"queue": ""}], spawned=True), backoff=0, wait="finished")
+    assert (job.state, worker.said("started")) == ("failed", [job.key])
+
+
+def test_a_finish_waits_for_a_shard_that_has_not_joined_yet(
+    sdk: Sdk, control: gavel.Client, proxy: Proxy, name: str
+) -> None:
+    worker = sdk.worker()
+    key = control.enqueue(name, finish({"shard": name, "payload": {"add": 1}}), max_attempts=1).key
+    until(
+        "the transaction has been refused",
+        lambda: len(proxy.sent("submit_transaction")) > 1 or control.get_job(key).state == "failed",
+    )
+    sdk.shard()
+    assert (control.get_job(key, wait="finished").state, worker.said("started")) == ("succeeded", [key])
+
+
 def test_a_finish_with_too_large_a_result_still_commits(sdk: Sdk, control: gavel.Client, name: str) -> None:
     sdk.worker()
     order = finish({"shard": "shard-0", "payload": {"item": name, "add": 1}}, text="x" * 70_000)

@@ -98,10 +98,10 @@ impl Client {
         transaction: TransactionSpec,
         wait: TransactionWait,
     ) -> Result<Transaction, Error> {
-        let completes_a_job = transaction.completes.is_some();
+        let completes = transaction.completes.as_ref().map(|it| worker::AttemptId::new(&it.job_key, it.token));
         let answer = self.send_transaction(transaction, wait).await;
-        if completes_a_job {
-            worker::note_completion(answer.as_ref().map_err(Error::code));
+        if let Some(attempt) = completes {
+            worker::note_completion(attempt, answer.as_ref().map_err(Error::code));
         }
         answer
     }

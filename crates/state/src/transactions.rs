@@ -287,6 +287,8 @@ impl State {
             let (code, trouble) = match self.shards.named(&part.shard) {
                 Some(shard) if !self.shards.owes_inventory(shard) => return Ok(shard),
                 Some(_) => (Code::ShardUnavailable, "has not said what it holds since the restore; start it"),
+                // The job's work is done. `invalid` would fail it for good, although the shard may be about to join.
+                None if completes_attempt => (Code::ShardUnavailable, "has not joined; check its name, or start it"),
                 None => (Code::Invalid, "has never joined; check its name, or start it"),
             };
             Err(Verdict::Refused(Refusal::new(code, format!("shard {:?} {trouble}", part.shard))))

@@ -1,9 +1,16 @@
 //! The ways in which a handler can end, and what is reported for each.
 
-use std::{cell::Cell, error::Error, time::Duration};
+use std::{
+    error::Error,
+    sync::{LazyLock, Mutex, MutexGuard},
+    time::Duration,
+};
 
 use bytes::Bytes;
+use foldhash::HashMap;
 use gavel_proto::{Code, Transaction, TransactionState, limits, worker_report::ending::Outcome};
+
+use super::Attempt;
 
 /// Why an attempt has no result. Any error converts into one that allows a retry.
 #[derive(Clone, Debug)]
@@ -74,34 +81,62 @@ pub fn is_hopeless(code: Code) -> bool {
     matches!(code, Code::Invalid | Code::TooLarge | Code::KeyReused)
 }
 
-tokio::task_local! {
-    /// What an ordinary error from this task's handler means, given its latest try at completing the job.
-    static ERROR_MEANS: Cell<Kind>;
+/// Names an attempt within this process: its token and, since two clusters may give out one token, its key's checksum.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) struct AttemptId(u64, u32);
+
+impl AttemptId {
+    pub(crate) fn new(job_key: &str, token: u64) -> Self {
+        Self(token, crc32fast::hash(job_key.as_bytes()))
+    }
 }
 
-/// Takes the answer to a transaction that would complete a job. Outside a handler's own task, it does nothing.
-pub(crate) fn note_completion(answer: Result<&Transaction, Code>) {
+/// What an ordinary error from each running handler means, given the latest try at completing its job.
+/// It is for the whole process, since a handler may make that try from any task or thread, with any client.
+fn error_meanings() -> MutexGuard<'static, HashMap<AttemptId, Kind>> {
+    static MEANINGS: LazyLock<Mutex<HashMap<AttemptId, Kind>>> = LazyLock::new(Mutex::default);
+    MEANINGS.lock().expect("nothing panics under this lock")
+}
+
+/// An attempt's entry in [`error_meanings`].
+pub(super) struct Running(AttemptId);
+
+impl Running {
+    /// Comes before the handler is called.
+    pub(super) fn new(attempt: &Attempt) -> Self {
+        let id = AttemptId::new(&attempt.key, attempt.token);
+        error_meanings().insert(id, Kind::Error);
+        Self(id)
+    }
+
+    /// Runs the handler to its end.
+    pub(super) async fn conclude(self, handling: impl Future<Output = Result<Bytes, Failure>>) -> Outcome {
+        match handling.await {
+            Ok(result) => Outcome::Result(fit_result(result)),
+            Err(Failure { message, kind: Kind::Error }) => {
+                let kind = error_meanings().get(&self.0).copied().unwrap_or(Kind::Error);
+                outcome(Failure { message, kind })
+            }
+            Err(failure) => outcome(failure),
+        }
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        error_meanings().remove(&self.0);
+    }
+}
+
+/// Takes what is known of a transaction that would complete a job. Unless the attempt runs here, it does nothing.
+pub(crate) fn note_completion(attempt: AttemptId, answer: Result<&Transaction, Code>) {
     let kind = match answer {
         Ok(transaction) if transaction.state() == TransactionState::Pending => Kind::Unknown,
         Err(Code::OutcomeUnknown) => Kind::Unknown,
         Err(code) if is_hopeless(code) => Kind::Permanent,
         _ => Kind::Error,
     };
-    let _ = ERROR_MEANS.try_with(|means| means.set(kind));
-}
-
-/// Runs a handler to its end.
-pub(super) async fn conclude(handling: impl Future<Output = Result<Bytes, Failure>>) -> Outcome {
-    let concluding = async {
-        match handling.await {
-            Ok(result) => Outcome::Result(fit_result(result)),
-            Err(Failure { message, kind: Kind::Error }) => {
-                outcome(Failure { message, kind: ERROR_MEANS.with(Cell::get) })
-            }
-            Err(failure) => outcome(failure),
-        }
-    };
-    ERROR_MEANS.scope(Cell::new(Kind::Error), concluding).await
+    error_meanings().entry(attempt).and_modify(|meaning| *meaning = kind);
 }
 
 pub(super) fn outcome(Failure { mut message, kind }: Failure) -> Outcome {

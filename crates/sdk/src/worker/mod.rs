@@ -30,7 +30,7 @@ use gavel_proto::Completion;
 
 pub use desk::Desk;
 pub use docket::Orders;
-pub(crate) use ending::note_completion;
+pub(crate) use ending::{AttemptId, note_completion};
 pub use ending::{Failure, dropped_result, fit_result, is_hopeless};
 
 use crate::{
@@ -60,8 +60,7 @@ impl Attempt {
     /// For [`TransactionSpec::completes`](crate::TransactionSpec::completes): the job then succeeds with `result` if
     /// and only if the transaction commits, which it cannot do unless this attempt is still the current one.
     /// If it commits, whatever the handler returns is ignored. If it does not, return an error. That error
-    /// fails the job at once if the transaction was refused as one that can never work, provided that it was
-    /// submitted from the handler's own task. From a spawned one, see [`is_hopeless`] and [`Failure::permanent`].
+    /// fails the job at once if the transaction was refused as one that can never work.
     pub fn completion(&self, result: impl Into<Bytes>) -> Completion {
         Completion { job_key: self.key.clone(), token: self.token, result: fit_result(result.into()) }
     }

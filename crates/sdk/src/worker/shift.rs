@@ -15,7 +15,7 @@ use tokio::{
 
 use super::{
     Attempt, Desk, Failure, Orders, Worker,
-    ending::{conclude, outcome},
+    ending::{Running, outcome},
 };
 use crate::{
     connection::Line,
@@ -128,7 +128,7 @@ where
                 self.desk.report([ended]).into_iter().for_each(|message| self.line.send(message));
                 continue;
             }
-            let task = self.tasks.spawn(conclude((self.handler)(Attempt {
+            let attempt = Attempt {
                 key: dispatch.job_key,
                 queue: dispatch.queue,
                 payload: dispatch.payload,
@@ -136,7 +136,8 @@ where
                 token: dispatch.token,
                 epoch,
                 traceparent: dispatch.traceparent,
-            })));
+            };
+            let task = self.tasks.spawn(Running::new(&attempt).conclude((self.handler)(attempt)));
             self.dispatch_of.insert(task.id(), dispatch.number);
             // A handler that settled its job by a transaction can outlive its session, whose numbers are then reused.
             if let Some(survivor) = self.task_of.insert(dispatch.number, task) {

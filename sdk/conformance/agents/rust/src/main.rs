@@ -169,7 +169,9 @@ async fn work(connection: Connection, name: &str, queue: &str) -> Result<(), Sto
                 Some("crash") => panic!("{}", text(&order["text"])),
                 Some("finish") => {
                     let spec = transaction_spec(&order).completes(attempt.completion(result)).traceparent(traceparent);
-                    let outcome = client.transact(spec).await?;
+                    let finishing = async move { client.transact(spec).await };
+                    let outcome =
+                        if order["spawned"] == true { tokio::spawn(finishing).await? } else { finishing.await }?;
                     match outcome.state().name().as_str() {
                         "committed" => Ok("".into()),
                         _ => Err(outcome.reason().unwrap_or_default().into()),
