@@ -21,6 +21,8 @@
 //! # }
 //! ```
 //!
+//! To make many calls at once, use a [`Batch`].
+//!
 //! # Tracing
 //!
 //! A W3C `traceparent` given to [`TransactionSpec::traceparent()`] or [`JobSpec::traceparent()`] arrives in
@@ -39,7 +41,7 @@ pub mod worker;
 
 pub use admin::{Admin, Backup};
 pub use bytes::Bytes;
-pub use client::{Client, Error, new_key};
+pub use client::{Answer, Batch, Call, Client, Error, new_key};
 pub use connection::{Connection, Grpc, Options, StreamEvent, StreamTap, Tap, planner};
 pub use credentials::Credentials;
 pub use gavel_proto as proto;

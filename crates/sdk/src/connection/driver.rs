@@ -8,16 +8,14 @@ use std::{
     time::Duration,
 };
 
-use gavel_proto::{Code, Hello, Moved, PROTOCOL_VERSION, Problem, Replies, Request, reply, request};
-use tokio::{
-    sync::mpsc,
-    time::{Instant, sleep_until, timeout},
-};
+use gavel_proto::{Code, Hello, Moved, PROTOCOL_VERSION, Problem, Replies, reply, request};
+use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::{sync::WaitForCancellationFutureOwned, task::AbortOnDropHandle};
 
 use super::{
     Options, StreamEvent,
     multiplexer::{Multiplexer, moving},
+    outbox::Outbox,
     planner::{Action, AttemptId, Dials, Need, Planner},
     stream::{Greeted, Incoming, connect},
 };
@@ -125,14 +123,14 @@ impl Driver {
         let Ok((requests, replies, frame)) = outcome.map_err(|why| self.planner.fail_attempt(id, why)) else { return };
         let (was_silent, shared_search) = (self.planner.is_silent(), self.planner.shares_search());
         if let Some(reached) = self.planner.report_of(id, &frame) {
-            self.multiplexer.send(0, Some(request::Body::Reached(reached)));
+            self.multiplexer.send(0, request::Body::Reached(reached));
         }
         if !self.planner.take_greeting(id, &frame) {
             return;
         }
         self.options.report(StreamEvent::Adopted);
         if shared_search {
-            self.multiplexer.send(0, Some(request::Body::Moved(Moved {})));
+            self.multiplexer.send(0, request::Body::Moved(Moved {}));
         }
         self.leave(Some(requests), was_silent, shared_search);
         self.retirement = Some(Box::pin(replies.retired.clone().cancelled_owned()));
@@ -149,7 +147,7 @@ impl Driver {
 
     fn perform(&mut self, action: Action) {
         match action {
-            Action::Ping => self.multiplexer.send(0, None),
+            Action::Ping => self.multiplexer.ping(),
             Action::CancelAttempt(id) => self.attempts.retain(|&(other, _)| other != id),
             Action::Connect(id, address) => {
                 self.options.report(StreamEvent::Attempted);
@@ -169,7 +167,7 @@ impl Driver {
     /// Sends on `next` from now on, and reads the old stream for a while. A gateway that is well answers its calls,
     /// which then need not be in doubt. A silent one may only have been paused, and what it sends is committed work.
     /// If its replica has been deposed meanwhile, the participant's fence rejects that, and counts it.
-    fn leave(&mut self, next: Option<mpsc::Sender<Request>>, is_silent: bool, has_last_word: bool) {
+    fn leave(&mut self, next: Option<Outbox>, is_silent: bool, has_last_word: bool) {
         let multiplexer = self.multiplexer.clone();
         if let Some(old) = self.replies.as_ref().filter(|_| is_silent) {
             old.stop_sending();

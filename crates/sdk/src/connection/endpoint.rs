@@ -26,7 +26,8 @@ use crate::{Credentials, Options};
 const WINDOW_BYTES: u32 = 4 << 20;
 
 /// The generated gRPC client, with the credentials in place.
-pub type Grpc = GavelClient<InterceptedService<Channel, Credentials>>;
+pub type Grpc = GavelClient<Authorized>;
+type Authorized = InterceptedService<Channel, Credentials>;
 
 /// A connection, with TLS or without.
 trait Io: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -67,9 +68,9 @@ impl Endpoint {
     }
 
     /// `retired` is cancelled if a CA leaves its file, and the connection is then about to end.
-    pub(super) async fn connect(&self, retired: CancellationToken) -> Result<Grpc, transport::Error> {
+    pub(super) async fn connect(&self, retired: CancellationToken) -> Result<Authorized, transport::Error> {
         let channel = self.transport.connect_with_connector(self.connector(Some(retired))).await?;
-        Ok(GavelClient::with_interceptor(channel, self.credentials.clone()))
+        Ok(InterceptedService::new(channel, self.credentials.clone()))
     }
 
     /// Connects when first used. Each call takes at most `timeout`.

@@ -7,28 +7,28 @@ mod dial;
 mod driver;
 mod endpoint;
 mod endpoints;
+mod mailbox;
 mod multiplexer;
 mod options;
+mod outbox;
 pub mod planner;
 mod stream;
 mod tls;
 mod unanswered;
 
-use std::{
-    fmt,
-    sync::{Arc, OnceLock},
-};
+use std::{fmt, sync::Arc};
 
-use gavel_proto::{Code, Problem, reply, request};
-use tokio::sync::{mpsc, oneshot};
+use gavel_proto::{Problem, request};
 use tokio_util::task::AbortOnDropHandle;
 
 use endpoint::Endpoint;
 pub use endpoint::Grpc;
+pub(crate) use mailbox::Mailbox;
+pub(crate) use multiplexer::{Caller, Response};
 use multiplexer::{Multiplexer, moving};
 pub use options::{Options, StreamEvent, StreamTap, Tap};
 
-use crate::participant::Event;
+use crate::{client::CallRequest, participant::Event};
 
 /// A handle to a self-healing stream. Clones share it, and it closes when the last is dropped.
 #[derive(Clone)]
@@ -82,12 +82,15 @@ impl Connection {
         self.multiplexer.service.borrow().clone().err().unwrap_or_else(moving)
     }
 
-    /// Sends one request about a key. An error here means that it was not sent.
-    pub(crate) fn call<'a>(&'a self, key: &'a KeyInUse<'a>, body: request::Body) -> Result<Call<'a>, Problem> {
-        let is_read = matches!(body, request::Body::GetTransaction(_) | request::Body::GetJob(_));
-        let lineage = key.doubted_in.get().copied().unwrap_or_else(|| self.multiplexer.lineage_for(key.text));
-        let (id, answer) = self.multiplexer.place_call(lineage, key.is_new, body)?;
-        Ok(Call { multiplexer: &self.multiplexer, id, answer, in_doubt: (!is_read).then_some((key, lineage)) })
+    /// Sends one try of a call, and sets its id and, unless it `keeps_lineage`, its lineage.
+    /// An error means that it was not sent.
+    pub(crate) fn call(&self, request: &mut CallRequest, keeps_lineage: bool, caller: Caller) -> Result<(), Problem> {
+        self.multiplexer.place_call(request, keeps_lineage, caller)
+    }
+
+    /// Stops waiting for the latest try of a call, which may yet take effect.
+    pub(crate) fn abandon(&self, request: &CallRequest) {
+        self.multiplexer.abandon_call(request);
     }
 
     /// Registers a shard or a worker.
@@ -103,68 +106,17 @@ impl fmt::Debug for Connection {
     }
 }
 
-/// A key, for the length of one call with all its tries.
-pub(crate) struct KeyInUse<'a> {
-    pub(crate) text: &'a str,
-    /// The client made it for this call.
-    is_new: bool,
-    /// The lineage of the first try that may have taken effect. The connection's own notes can be crowded out.
-    doubted_in: OnceLock<u64>,
-}
-
-impl<'a> KeyInUse<'a> {
-    pub(crate) fn new(text: &'a str, is_new: bool) -> Self {
-        Self { text, is_new, doubted_in: OnceLock::new() }
-    }
-
-    pub(crate) fn given(text: &'a str) -> Self {
-        Self::new(text, false)
-    }
-}
-
-/// A request that has been sent.
-pub(crate) struct Call<'a> {
-    multiplexer: &'a Multiplexer,
-    id: u64,
-    answer: oneshot::Receiver<reply::Body>,
-    /// A write's key and lineage, until its outcome is known.
-    in_doubt: Option<(&'a KeyInUse<'a>, u64)>,
-}
-
-impl Call<'_> {
-    /// The reply, or `None` if the stream was lost first.
-    pub(crate) async fn answer(mut self) -> Option<reply::Body> {
-        let answer = (&mut self.answer).await.ok()?;
-        if !matches!(&answer, reply::Body::Problem(problem) if problem.code() == Code::OutcomeUnknown) {
-            self.in_doubt = None;
-        }
-        Some(answer)
-    }
-}
-
-impl Drop for Call<'_> {
-    fn drop(&mut self) {
-        if !self.answer.is_terminated() {
-            self.multiplexer.forget(self.id);
-        }
-        if let Some((key, lineage)) = self.in_doubt {
-            key.doubted_in.get_or_init(|| lineage);
-            self.multiplexer.note_unanswered(key.text, lineage);
-        }
-    }
-}
-
 /// A participant's share of the connection.
 pub(crate) struct Line {
     connection: Connection,
     id: u64,
-    pub(crate) events: mpsc::Receiver<Event>,
+    pub(crate) events: Arc<Mailbox<Event>>,
 }
 
 impl Line {
     /// Sends on the current stream, if there is one. If not, [`Event::Connected`] will follow.
     pub(crate) fn send(&self, body: request::Body) {
-        self.connection.multiplexer.send(self.id, Some(body));
+        self.connection.multiplexer.send(self.id, body);
     }
 
     pub(crate) fn id(&self) -> u64 {
@@ -174,6 +126,6 @@ impl Line {
 
 impl Drop for Line {
     fn drop(&mut self) {
-        self.connection.multiplexer.forget(self.id);
+        self.connection.multiplexer.remove_participant(self.id);
     }
 }

@@ -2,21 +2,23 @@
 
 use std::{
     ops::Range,
-    sync::{Mutex, MutexGuard},
+    sync::{Arc, Mutex, MutexGuard},
 };
 
 use foldhash::HashMap;
 use gavel_proto::{Code, Problem, Reply, Request, reply, request};
-use tokio::sync::{Notify, mpsc, oneshot, watch};
+use tokio::sync::{Notify, watch};
 
 use super::{
+    Mailbox,
+    outbox::{Outbox, Unsent},
     planner::{Need, Planner},
     unanswered::Unanswered,
 };
-use crate::participant::Event;
+use crate::{client::CallRequest, participant::Event};
 
 /// The most calls in flight on one connection.
-pub(super) const MAX_CALLS: usize = 1 << 17;
+const MAX_CALLS: usize = 1 << 17;
 const MAX_UNREAD_EVENTS: usize = 1 << 16;
 
 pub(super) struct Multiplexer {
@@ -31,17 +33,47 @@ pub(super) struct Multiplexer {
 
 #[derive(Default)]
 struct Users {
-    stream: Option<mpsc::Sender<Request>>,
+    stream: Option<Outbox>,
     last_id: u64,
     /// Calls up to this id were sent on earlier streams.
     last_earlier_id: u64,
-    calls: HashMap<u64, oneshot::Sender<reply::Body>>,
-    participants: HashMap<u64, mpsc::Sender<Event>>,
+    calls: HashMap<u64, Caller>,
+    participants: HashMap<u64, Participant>,
     /// The driver wants to hear of the next call.
     wakes_on_call: bool,
     /// That of the latest `Welcome`.
     lineage: u64,
     unanswered: Unanswered,
+}
+
+/// Where a call's response goes.
+pub(crate) struct Caller {
+    pub(crate) mailbox: Arc<Mailbox<Response>>,
+    /// Comes back in the response.
+    pub(crate) slot: usize,
+}
+
+pub(crate) struct Response {
+    pub(crate) id: u64,
+    pub(crate) slot: usize,
+    /// `None` if the stream was lost first.
+    pub(crate) reply: Option<reply::Body>,
+}
+
+impl Caller {
+    fn respond(self, id: u64, reply: Option<reply::Body>) {
+        // It gets only one response for each call that it has made.
+        self.mailbox.try_push(Response { id, slot: self.slot, reply }, usize::MAX);
+    }
+}
+
+struct Participant(Arc<Mailbox<Event>>);
+
+impl Participant {
+    /// Returns whether it had room.
+    fn tell(&self, event: Event) -> bool {
+        self.0.try_push(event, MAX_UNREAD_EVENTS)
+    }
 }
 
 /// The problem of a call that comes just as its stream is lost.
@@ -60,64 +92,74 @@ impl Multiplexer {
         self.users.lock().expect("nothing panics under this lock")
     }
 
-    /// The only lineage that may take this key for new.
-    pub(super) fn lineage_for(&self, key: &str) -> u64 {
-        let users = self.users();
-        users.unanswered.lineage_of(key).unwrap_or(users.lineage)
-    }
-
-    pub(super) fn note_unanswered(&self, key: &str, lineage: u64) {
-        self.users().unanswered.note(key, lineage);
-    }
-
     pub(super) fn place_call(
         &self,
-        lineage: u64,
-        is_key_new: bool,
-        body: request::Body,
-    ) -> Result<(u64, oneshot::Receiver<reply::Body>), Problem> {
+        call: &mut CallRequest,
+        keeps_lineage: bool,
+        caller: Caller,
+    ) -> Result<(), Problem> {
+        let overloaded = || Problem::new(Code::Overloaded, "this connection has too many calls in flight; send fewer");
         let users = &mut *self.users();
-        let stream = users.stream.as_ref().filter(|stream| !stream.is_closed()).ok_or_else(moving)?;
-        let id = users.last_id + 1;
-        let request = Request { id, lineage, is_key_new, body: Some(body) };
-        if users.calls.len() >= MAX_CALLS || stream.try_send(request).is_err() {
-            return Err(Problem::new(Code::Overloaded, "this connection has too many calls in flight; send fewer"));
+        let stream = users.stream.as_ref().ok_or_else(moving)?;
+        if users.calls.len() >= MAX_CALLS {
+            return Err(overloaded());
         }
-        let (reply, answer) = oneshot::channel();
-        users.last_id = id;
-        users.calls.insert(id, reply);
+
+        if !keeps_lineage {
+            // The only one that may take this key for new.
+            call.0.lineage = users.unanswered.lineage_of(call.key()).unwrap_or(users.lineage);
+        }
+        users.last_id += 1;
+        call.0.id = users.last_id;
+        stream.send(&call.0).map_err(|why| match why {
+            Unsent::Stopped => moving(),
+            Unsent::Full => overloaded(),
+        })?;
+        users.calls.insert(users.last_id, caller);
         if std::mem::take(&mut users.wakes_on_call) {
             self.changed.notify_one();
         }
-        Ok((id, answer))
+        Ok(())
     }
 
-    pub(super) fn add_participant(&self) -> (u64, mpsc::Receiver<Event>) {
+    pub(super) fn abandon_call(&self, call: &CallRequest) {
+        let mut users = self.users();
+        users.calls.remove(&call.0.id);
+        if !call.is_read() {
+            users.unanswered.note(call.key(), call.0.lineage);
+        }
+    }
+
+    pub(super) fn add_participant(&self) -> (u64, Arc<Mailbox<Event>>) {
         let users = &mut *self.users();
-        let (sender, events) = mpsc::channel(MAX_UNREAD_EVENTS);
+        let events = Arc::<Mailbox<Event>>::default();
+        let participant = Participant(events.clone());
         if self.service.borrow().is_ok() {
-            sender.try_send(Event::Connected).expect("the channel is new");
+            participant.tell(Event::Connected);
         }
         users.last_id += 1;
-        users.participants.insert(users.last_id, sender);
+        users.participants.insert(users.last_id, participant);
         self.changed.notify_one();
         (users.last_id, events)
     }
 
-    pub(super) fn forget(&self, id: u64) {
-        let mut users = self.users();
-        users.calls.remove(&id);
-        users.participants.remove(&id);
+    pub(super) fn remove_participant(&self, id: u64) {
+        self.users().participants.remove(&id);
     }
 
     /// A participant's message is either sent or followed by a `Welcome`, never silently dropped.
-    pub(super) fn send(&self, id: u64, body: Option<request::Body>) {
-        let failed = self
-            .users()
-            .stream
-            .as_ref()
-            .is_some_and(|to| to.try_send(Request { id, lineage: 0, is_key_new: false, body }).is_err());
-        if failed {
+    pub(super) fn send(&self, id: u64, body: request::Body) {
+        let request = Request { id, body: Some(body), ..Request::default() };
+        self.send_or_give_up(|stream| stream.send(&request));
+    }
+
+    pub(super) fn ping(&self) {
+        self.send_or_give_up(Outbox::ping);
+    }
+
+    fn send_or_give_up(&self, send: impl FnOnce(&Outbox) -> Result<(), Unsent>) {
+        let has_failed = self.users().stream.as_ref().is_some_and(|stream| send(stream).is_err());
+        if has_failed {
             self.give_up_stream();
         }
     }
@@ -142,7 +184,7 @@ impl Multiplexer {
     }
 
     /// Without a stream, `problem` says why there is none. Returns the ids of the calls that were sent on the old one.
-    pub(super) fn replace_stream(&self, stream: Option<mpsc::Sender<Request>>, problem: Option<Problem>) -> Range<u64> {
+    pub(super) fn replace_stream(&self, stream: Option<Outbox>, problem: Option<Problem>) -> Range<u64> {
         let mut users = self.users();
         // Callers wake when their calls are dropped, and must find the service down.
         if let Some(problem) = problem {
@@ -163,7 +205,10 @@ impl Multiplexer {
     }
 
     pub(super) fn fail_calls(&self, ids: &Range<u64>) {
-        self.users().calls.retain(|id, _| !ids.contains(id));
+        let mut lost = Vec::from_iter(self.users().calls.extract_if(|id, _| ids.contains(id)));
+        // So that a batch sends them again in their order.
+        lost.sort_unstable_by_key(|&(id, _)| id);
+        lost.into_iter().for_each(|(id, caller)| caller.respond(id, None));
     }
 
     /// Tells the users why calls cannot be sent, if they cannot. Only a `Welcome` brings the service up.
@@ -175,9 +220,9 @@ impl Multiplexer {
 
         let Some(problem) = problem else { return };
         if !problem.code().is_retryable() {
-            for events in self.users().participants.values() {
+            for participant in self.users().participants.values() {
                 // If it has no room now, it is told after the next attempt.
-                let _ = events.try_send(Event::Refused(problem.clone()));
+                participant.tell(Event::Refused(problem.clone()));
             }
         }
         self.service.send_if_modified(|service| std::mem::replace(service, Err(problem.clone())) != Err(problem));
@@ -189,7 +234,7 @@ impl Multiplexer {
         for Reply { id, body } in replies {
             match body {
                 Some(reply::Body::Welcome(welcome)) => {
-                    if users.participants.values().any(|events| events.try_send(Event::Connected).is_err()) {
+                    if users.participants.values().any(|participant| !participant.tell(Event::Connected)) {
                         users.stream = None;
                     }
                     users.lineage = welcome.lineage;
@@ -199,9 +244,8 @@ impl Multiplexer {
                     if id > users.last_earlier_id
                         && let Some(caller) = users.calls.remove(&id)
                     {
-                        // The caller may have stopped waiting.
-                        let _ = caller.send(body);
-                    } else if users.participants.get(&id).is_some_and(|to| to.try_send(Event::Message(body)).is_err()) {
+                        caller.respond(id, Some(body));
+                    } else if users.participants.get(&id).is_some_and(|to| !to.tell(Event::Message(body))) {
                         users.stream = None;
                     }
                 }
@@ -219,10 +263,10 @@ impl Multiplexer {
             if calls.contains(&id)
                 && let Some(caller) = users.calls.remove(&id)
             {
-                _ = caller.send(body);
-            } else if let Some((events, event)) = users.participants.get(&id).zip(Event::late(body)) {
+                caller.respond(id, Some(body));
+            } else if let Some((participant, event)) = users.participants.get(&id).zip(Event::late(body)) {
                 // The current stream brings all the same work, so nothing is lost if there is no room.
-                let _ = events.try_send(event);
+                participant.tell(event);
             }
         }
     }
@@ -230,15 +274,32 @@ impl Multiplexer {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
+    use std::{
+        task::{Context, Poll, Waker},
+        time::Duration,
+    };
 
-    use tokio::sync::oneshot::error::TryRecvError::{Closed, Empty};
+    use super::{super::outbox::Frames, *};
+    use Fate::{Answered, Lost, Unanswered};
 
-    use super::*;
+    #[derive(Debug, PartialEq)]
+    enum Fate {
+        Answered,
+        Lost,
+        Unanswered,
+    }
+
+    fn fate(call: &Mailbox<Response>) -> Fate {
+        match call.poll_take(&mut Context::from_waker(Waker::noop()), |responses| responses[0].reply.is_some()) {
+            Poll::Ready(true) => Answered,
+            Poll::Ready(false) => Lost,
+            Poll::Pending => Unanswered,
+        }
+    }
 
     struct Rig {
         multiplexer: Multiplexer,
-        streams: Vec<mpsc::Receiver<Request>>,
+        streams: Vec<Frames>,
     }
 
     impl Rig {
@@ -250,13 +311,16 @@ mod tests {
         }
 
         fn move_on(&mut self) -> Range<u64> {
-            let (stream, requests) = mpsc::channel(8);
+            let (stream, requests) = Outbox::new();
             self.streams.push(requests);
             self.multiplexer.replace_stream(Some(stream), None)
         }
 
-        fn call(&self) -> (u64, oneshot::Receiver<reply::Body>) {
-            self.multiplexer.place_call(0, false, request::Body::GetJob(Default::default())).unwrap()
+        fn call(&self) -> (u64, Arc<Mailbox<Response>>) {
+            let mailbox = Arc::<Mailbox<_>>::default();
+            let mut call = CallRequest::new(request::Body::GetJob(Default::default()));
+            self.multiplexer.place_call(&mut call, false, Caller { mailbox: mailbox.clone(), slot: 0 }).unwrap();
+            (call.0.id, mailbox)
         }
     }
 
@@ -267,29 +331,29 @@ mod tests {
     #[test]
     fn a_stream_answers_only_the_calls_that_were_sent_on_it() {
         let mut rig = Rig::connected();
-        let (earlier_id, mut earlier) = rig.call();
+        let (earlier_id, earlier) = rig.call();
         rig.move_on();
-        let (own_id, mut own) = rig.call();
+        let (own_id, own) = rig.call();
         let left = rig.move_on();
-        let (later_id, mut later) = rig.call();
+        let (later_id, later) = rig.call();
 
         rig.multiplexer.route(refusal(own_id));
-        assert_eq!(own.try_recv(), Err(Empty));
+        assert_eq!(fate(&own), Unanswered);
         for id in [earlier_id, own_id, later_id] {
             rig.multiplexer.route_late(refusal(id), &left);
         }
-        assert!(own.try_recv().is_ok());
-        assert_eq!((earlier.try_recv(), later.try_recv()), (Err(Empty), Err(Empty)));
+        assert_eq!(fate(&own), Answered);
+        assert_eq!((fate(&earlier), fate(&later)), (Unanswered, Unanswered));
     }
 
     #[test]
     fn the_end_of_a_stream_fails_only_its_own_calls() {
         let mut rig = Rig::connected();
-        let (_, mut finishing) = rig.call();
+        let (_, finishing) = rig.call();
         rig.move_on();
-        let (_, mut own) = rig.call();
+        let (_, own) = rig.call();
         let lost = rig.move_on();
         rig.multiplexer.fail_calls(&lost);
-        assert_eq!((finishing.try_recv(), own.try_recv()), (Err(Empty), Err(Closed)));
+        assert_eq!((fate(&finishing), fate(&own)), (Unanswered, Lost));
     }
 }

@@ -83,7 +83,7 @@ impl Feed {
     /// Nothing is lost if the future is dropped.
     pub async fn next(&mut self) -> Result<Arrival, Stopped> {
         loop {
-            match self.line.events.recv().await.expect("a line keeps its connection open") {
+            match self.line.events.next().await {
                 Event::Connected => return Ok(Arrival::MustClaim),
                 Event::Refused(problem) | Event::Message(reply::Body::Problem(problem)) => return Err(problem.into()),
                 Event::Message(reply::Body::SessionOpened(opened)) => {

@@ -42,9 +42,7 @@ impl Session {
 
     /// Waits for messages. Nothing is lost if the future is dropped.
     pub async fn receive(&mut self) -> Incoming {
-        let mut events = Vec::new();
-        self.line.events.recv_many(&mut events, EVENTS_PER_BATCH).await;
-        Incoming(events)
+        Incoming(self.line.events.next_many(EVENTS_PER_BATCH).await)
     }
 
     /// Acts on messages, saves the result, and only then answers. Blocks on the disk.

@@ -99,15 +99,15 @@ where
     /// If the goodbye is lost, the lease ends the session instead.
     async fn say_goodbye(&mut self) {
         self.line.send(request::Body::WorkerReport(WorkerReport { endings: Vec::new(), goodbye: true }));
-        let is_farewell = |event| matches!(event, Some(Event::Message(reply::Body::SessionRefused(_))));
-        let _ = timeout(FAREWELL_WAIT, async { while !is_farewell(self.line.events.recv().await) {} }).await;
+        let is_farewell = |event| matches!(event, Event::Message(reply::Body::SessionRefused(_)));
+        let _ = timeout(FAREWELL_WAIT, async { while !is_farewell(self.line.events.next().await) {} }).await;
     }
 
     /// Waits for one thing to happen, and deals with it. Nothing is lost if the future is dropped.
     async fn step(&mut self) -> Result<(), Stopped> {
         self.heartbeat.as_mut().reset(self.last_report + self.desk.heartbeat_every());
         tokio::select! {
-            Some(event) = self.line.events.recv() => {
+            event = self.line.events.next() => {
                 let orders = self.desk.take_event(event)?;
                 self.obey(orders);
             }

@@ -1,0 +1,409 @@
+//! Any number of independent calls, with one mailbox and one timer among them. A lone call is a batch of one.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BinaryHeap, VecDeque},
+    future::poll_fn,
+    mem,
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll, ready},
+};
+
+use gavel_proto::{Code, Problem, reply};
+use slab::Slab;
+use tokio::time::{Instant, Sleep, sleep_until};
+use tokio_stream::Stream;
+
+use super::{
+    Answer, Call, CallRequest, Client, Error,
+    retries::{Next, Retries, after},
+};
+use crate::{
+    connection::{Caller, Mailbox, Response},
+    worker,
+};
+
+/// Enough to keep a cluster busy, and too few for a gateway to take one batch for an overload.
+const DEFAULT_WINDOW: usize = 4096;
+/// A large call takes a place in the window for each so many of its bytes.
+const BYTES_PER_PLACE: usize = 1024;
+
+type Readiness = Pin<Box<dyn Future<Output = Result<(), Problem>> + Send + Sync>>;
+
+/// Many calls at once, for much less than a task for each would cost. They are independent: each has its own key,
+/// retries and result, as if it had been made alone. For all or nothing, use one transaction.
+///
+/// Results come as they are ready, each with the tag that its call was pushed with. More calls may be pushed at any time.
+///
+/// ```no_run
+/// # use gavel_sdk::{Client, JobSpec};
+/// # async fn send(client: Client) {
+/// let mut batch = client.batch();
+/// for order in 1..=10_000 {
+///     batch.push(order, JobSpec::new("invoices", order.to_string()).key(format!("invoice-{order}")));
+/// }
+/// while let Some((order, result)) = batch.next().await {
+///     if let Err(error) = result {
+///         eprintln!("order {order}: {error}");
+///     }
+/// }
+/// # }
+/// ```
+///
+/// Calls are retried, and leave the queue, only while the batch is polled. If it is dropped, those that have been sent
+/// may still take effect.
+#[must_use = "calls are retried, and leave the queue, only while the batch is polled"]
+pub struct Batch<T> {
+    client: Client,
+    until: Option<Instant>,
+    window: usize,
+    places_taken: usize,
+    queued: VecDeque<Queued<T>>,
+    calls: Slab<Started<T>>,
+    last_serial: u64,
+    finished: VecDeque<(T, Result<Answer, Error>)>,
+
+    mailbox: Arc<Mailbox<Response>>,
+    /// Changes places with the mailbox's queue, so that neither is allocated again.
+    spare: VecDeque<Response>,
+    /// The slots of the calls that wait for a gateway, by serial, and that wait.
+    unsent: BTreeMap<u64, usize>,
+    readiness: Option<Readiness>,
+    /// Each call's `due` and slot, among others that are out of date. The timer is set for no later than the first.
+    alarms: BinaryHeap<Reverse<(Instant, usize)>>,
+    timer: Option<Pin<Box<Sleep>>>,
+}
+
+/// A call that waits for room in the window.
+struct Queued<T> {
+    tag: T,
+    request: CallRequest,
+    places: usize,
+    deadline: Instant,
+}
+
+struct Started<T> {
+    tag: T,
+    request: CallRequest,
+    /// Those that it holds in the window.
+    places: usize,
+    serial: u64,
+    retries: Retries,
+    stage: Stage,
+    /// When the stage ends, unless something happens first.
+    due: Instant,
+}
+
+enum Stage {
+    /// It waits for a gateway that serves.
+    Unsent,
+    Sent,
+    BackingOff(Box<Problem>),
+}
+
+impl<T> Batch<T> {
+    pub(super) fn new(client: Client) -> Self {
+        Self {
+            client,
+            until: None,
+            window: DEFAULT_WINDOW,
+            places_taken: 0,
+            queued: VecDeque::new(),
+            calls: Slab::with_capacity(1),
+            last_serial: 0,
+            finished: VecDeque::new(),
+            mailbox: Arc::default(),
+            spare: VecDeque::new(),
+            unsent: BTreeMap::new(),
+            readiness: None,
+            alarms: BinaryHeap::new(),
+            timer: None,
+        }
+    }
+
+    /// How many calls may be unanswered before the rest queue. The default is 4,096.
+    ///
+    /// A large call counts once for each KiB. One that waits for a worker, or has had to back off, does not count.
+    pub fn window(mut self, calls: usize) -> Self {
+        self.window = calls.max(1);
+        self
+    }
+
+    /// Ends every call by then, if that is before its own deadline.
+    pub fn until(mut self, deadline: Instant) -> Self {
+        self.until = Some(deadline);
+        self
+    }
+
+    /// Adds a call. The client's deadline for it counts from now, even if it has to queue.
+    pub fn push(&mut self, tag: T, call: impl Into<Call>) {
+        self.push_request(tag, call.into().into(), Instant::now());
+    }
+
+    /// How many results are still to come.
+    pub fn len(&self) -> usize {
+        self.queued.len() + self.calls.len() + self.finished.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// The next result, or `None` if the batch is empty. Nothing is lost if the future is dropped.
+    pub async fn next(&mut self) -> Option<(T, Result<Answer, Error>)> {
+        poll_fn(|cx| Pin::new(&mut *self).poll_next(cx)).await
+    }
+
+    /// Another of the results that arrived with the last, if there is one.
+    pub fn try_next(&mut self) -> Option<(T, Result<Answer, Error>)> {
+        self.finished.pop_front()
+    }
+
+    pub(super) fn push_request(&mut self, tag: T, mut request: CallRequest, now: Instant) {
+        let bytes = match request.complete() {
+            Ok(bytes) => bytes,
+            Err(problem) => return self.report(tag, &request, Err(problem)),
+        };
+        let places = if request.waits_for_a_worker() { 0 } else { bytes.div_ceil(BYTES_PER_PLACE) };
+        let deadline = after(now, self.client.deadline);
+        let call = Queued { tag, request, places, deadline: self.until.map_or(deadline, |until| until.min(deadline)) };
+        if self.queued.is_empty() && self.places_taken < self.window {
+            self.start(call, now);
+        } else {
+            self.queued.push_back(call);
+        }
+    }
+
+    fn start_queued(&mut self, now: Instant) {
+        while self.places_taken < self.window
+            && let Some(call) = self.queued.pop_front()
+        {
+            if now < call.deadline {
+                self.start(call, now);
+                continue;
+            }
+            let problem = if self.client.connection.is_up() {
+                Problem::new(Code::Overloaded, "the deadline passed before this call's turn came; allow more time")
+            } else {
+                self.client.connection.trouble()
+            };
+            self.report(call.tag, &call.request, Err(problem));
+        }
+    }
+
+    fn start(&mut self, Queued { tag, request, places, deadline }: Queued<T>, now: Instant) {
+        self.places_taken += places;
+        self.last_serial += 1;
+        let retries = Retries::new(&self.client, now, deadline);
+        let call = Started { tag, request, places, serial: self.last_serial, retries, stage: Stage::Unsent, due: now };
+        let slot = self.calls.insert(call);
+        self.begin_try(slot, now);
+    }
+
+    fn begin_try(&mut self, slot: usize, now: Instant) {
+        if self.client.connection.is_up() {
+            // Those have waited longer, and jobs start in the order in which they are saved.
+            self.end_wait_for_gateway(Ok(()), now);
+            return self.send(slot, now);
+        }
+        self.unsent.insert(self.calls[slot].serial, slot);
+        self.enter(slot, Stage::Unsent, self.calls[slot].retries.give_up_at);
+    }
+
+    fn end_wait_for_gateway(&mut self, outcome: Result<(), Problem>, now: Instant) {
+        self.readiness = None;
+        for slot in mem::take(&mut self.unsent).into_values() {
+            match &outcome {
+                Ok(()) => self.send(slot, now),
+                Err(problem) => self.take_problem(slot, problem.clone(), now),
+            }
+        }
+    }
+
+    fn send(&mut self, slot: usize, now: Instant) {
+        let Started { request, retries, .. } = &mut self.calls[slot];
+        request.set_wait_ms(retries.wait_ms(now));
+        let deadline = retries.deadline;
+        let caller = Caller { mailbox: self.mailbox.clone(), slot };
+        // The connection's own notes of unanswered keys can be crowded out.
+        let keeps_lineage = retries.is_in_doubt() && !request.is_read();
+        match self.client.connection.call(request, keeps_lineage, caller) {
+            Ok(()) => self.enter(slot, Stage::Sent, deadline),
+            Err(problem) => self.take_problem(slot, problem, now),
+        }
+    }
+
+    fn enter(&mut self, slot: usize, stage: Stage, due: Instant) {
+        let call = &mut self.calls[slot];
+        call.stage = stage;
+        call.due = due;
+        // Sweeping only when most are out of date costs each call a constant time.
+        if self.alarms.len() > 2 * self.calls.capacity() {
+            self.alarms.clear();
+            self.alarms.extend(self.calls.iter().map(|(slot, call)| Reverse((call.due, slot))));
+        } else {
+            self.alarms.push(Reverse((due, slot)));
+        }
+    }
+
+    fn take_response(&mut self, Response { id, slot, reply }: Response, now: Instant) {
+        // Its call may have run out of time while this was in the mailbox.
+        let is_awaited = |call: &&Started<T>| matches!(call.stage, Stage::Sent) && call.request.0.id == id;
+        let Some(call) = self.calls.get(slot).filter(is_awaited) else { return };
+        match reply {
+            None => self.take_problem(slot, unknown("the gateway was lost before it answered"), now),
+            Some(reply::Body::Problem(problem)) => self.take_problem(slot, problem, now),
+            Some(reply) => {
+                let answer = call.request.answer_in(reply).inspect(|_| self.client.retry_budget.record_success());
+                self.finish(slot, answer.ok_or_else(|| unknown("the replica's answer was of the wrong kind")));
+            }
+        }
+    }
+
+    fn take_problem(&mut self, slot: usize, problem: Problem, now: Instant) {
+        let call = &mut self.calls[slot];
+        let was_sent = matches!(mem::replace(&mut call.stage, Stage::Unsent), Stage::Sent);
+        if was_sent && problem.code() == Code::OutcomeUnknown {
+            self.client.connection.abandon(&call.request);
+        }
+        let next = call.retries.after_problem(&problem, &self.client, now);
+        self.follow(slot, next, problem, now);
+    }
+
+    fn follow(&mut self, slot: usize, next: Next, problem: Problem, now: Instant) {
+        let call = &mut self.calls[slot];
+        match next {
+            Next::Send => self.begin_try(slot, now),
+            Next::BackOffUntil(due) => {
+                // Or calls for one full queue, or one dead shard, would hold up all the others.
+                self.places_taken -= mem::take(&mut call.places);
+                self.enter(slot, Stage::BackingOff(Box::new(problem)), due);
+            }
+            Next::Fail => {
+                let verdict = call.retries.verdict(problem, call.request.is_read());
+                self.finish(slot, Err(verdict));
+            }
+        }
+    }
+
+    fn end_stages(&mut self, now: Instant) {
+        while let Some(&Reverse((_, slot))) = self.alarms.peek().filter(|Reverse((due, _))| *due <= now) {
+            self.alarms.pop();
+            let Some(call) = self.calls.get_mut(slot).filter(|call| call.due <= now) else { continue };
+            match &mut call.stage {
+                Stage::Unsent => {
+                    self.unsent.remove(&call.serial);
+                    self.take_problem(slot, self.client.connection.trouble(), now);
+                }
+                Stage::Sent => self.take_problem(slot, unknown("the deadline passed with no answer"), now),
+                Stage::BackingOff(problem) => {
+                    let problem = mem::take(&mut **problem);
+                    let next = call.retries.after_backoff(&problem, &self.client, now);
+                    self.follow(slot, next, problem, now);
+                }
+            }
+        }
+    }
+
+    fn finish(&mut self, slot: usize, result: Result<Answer, Problem>) {
+        let call = self.calls.remove(slot);
+        self.places_taken -= call.places;
+        self.report(call.tag, &call.request, result);
+    }
+
+    fn report(&mut self, tag: T, request: &CallRequest, result: Result<Answer, Problem>) {
+        match (request.completes(), &result) {
+            (Some(attempt), Ok(Answer::Transaction(transaction))) => worker::note_completion(attempt, Ok(transaction)),
+            (Some(attempt), Err(problem)) => worker::note_completion(attempt, Err(problem.code())),
+            _ => {}
+        }
+        self.finished.push_back((tag, result.map_err(|problem| Error { key: request.key().into(), problem })));
+    }
+
+    fn poll_gateway(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Problem>> {
+        if self.unsent.is_empty() {
+            return Poll::Pending;
+        }
+        let readiness = self.readiness.get_or_insert_with(|| {
+            let connection = self.client.connection.clone();
+            Box::pin(async move { connection.ready().await })
+        });
+        readiness.as_mut().poll(cx)
+    }
+
+    fn poll_timer(&mut self, cx: &mut Context<'_>) -> Poll<()> {
+        let &Reverse((due, _)) = self.alarms.peek().expect("each call has an alarm");
+        let timer = self.timer.get_or_insert_with(|| Box::pin(sleep_until(due)));
+        // A timer that fires early costs less than setting it again for each call.
+        if due < timer.deadline() || (timer.is_elapsed() && due > timer.deadline()) {
+            timer.as_mut().reset(due);
+        }
+        timer.as_mut().poll(cx)
+    }
+
+    /// Deals with whatever has happened, if anything has.
+    fn poll_events(&mut self, cx: &mut Context<'_>) -> Poll<()> {
+        let mail = self.mailbox.poll_take(cx, |responses| mem::swap(responses, &mut self.spare));
+        let gateway = self.poll_gateway(cx);
+        // A batch that is busy reads the clock anyway, and so needs no timer.
+        if mail.is_pending() && gateway.is_pending() {
+            ready!(self.poll_timer(cx));
+        }
+
+        let now = Instant::now();
+        if let Poll::Ready(outcome) = gateway {
+            self.end_wait_for_gateway(outcome, now);
+        }
+        let mut responses = mem::take(&mut self.spare);
+        responses.drain(..).for_each(|response| self.take_response(response, now));
+        self.spare = responses;
+        self.end_stages(now);
+        self.start_queued(now);
+        if self.unsent.is_empty() {
+            // The connection looks for a gateway for as long as anybody waits for one.
+            self.readiness = None;
+        }
+        Poll::Ready(())
+    }
+}
+
+impl<T, C: Into<Call>> Extend<(T, C)> for Batch<T> {
+    /// Pushes each, with one deadline for all.
+    fn extend<I: IntoIterator<Item = (T, C)>>(&mut self, calls: I) {
+        let now = Instant::now();
+        calls.into_iter().for_each(|(tag, call)| self.push_request(tag, call.into().into(), now));
+    }
+}
+
+impl<T> Unpin for Batch<T> {}
+
+impl<T> Stream for Batch<T> {
+    type Item = (T, Result<Answer, Error>);
+
+    fn poll_next(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        while self.finished.is_empty() && !self.calls.is_empty() {
+            ready!(self.poll_events(cx));
+        }
+        assert!(self.queued.is_empty() || !self.calls.is_empty(), "calls queue only behind others");
+        Poll::Ready(self.finished.pop_front())
+    }
+}
+
+impl<T> Drop for Batch<T> {
+    fn drop(&mut self) {
+        for (_, Started { request, stage, retries, .. }) in &self.calls {
+            let is_sent = matches!(stage, Stage::Sent);
+            if is_sent {
+                self.client.connection.abandon(request);
+            }
+            if let Some(attempt) = request.completes().filter(|_| is_sent || retries.is_in_doubt()) {
+                worker::note_completion(attempt, Err(Code::OutcomeUnknown));
+            }
+        }
+    }
+}
+
+fn unknown(why: &str) -> Problem {
+    Problem::new(Code::OutcomeUnknown, format!("{why}; try again with the same key"))
+}

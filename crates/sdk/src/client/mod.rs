@@ -1,0 +1,158 @@
+//! Submits transactions and jobs, and retries them with the same key until there is a definite answer.
+
+mod batch;
+mod call;
+mod retries;
+
+use std::time::Duration;
+
+use gavel_proto::{
+    CancelJobRequest, Code, Job, JobSpec, JobWait, Problem, Transaction, TransactionSpec, TransactionWait, request,
+};
+use tokio::time::Instant;
+
+pub use batch::Batch;
+pub(crate) use call::CallRequest;
+pub use call::{Answer, Call};
+
+use crate::{Connection, RetryBudget};
+
+/// Makes an idempotency key that carries its time (a UUIDv7), so that the cluster can forget it safely one day.
+pub fn new_key() -> String {
+    uuid::Uuid::now_v7().to_string()
+}
+
+/// Why a call failed.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{problem} (key {key:?})")]
+pub struct Error {
+    /// The request's key, which the client may have made. Use it to try again.
+    pub key: String,
+    pub problem: Problem,
+}
+
+impl Error {
+    pub fn code(&self) -> Code {
+        self.problem.code()
+    }
+
+    /// Whether the request may yet take effect. After any other error but `key_expired`, which says that it may
+    /// have run long ago, a submission had no effect and never will.
+    pub fn is_outcome_unknown(&self) -> bool {
+        self.code() == Code::OutcomeUnknown
+    }
+}
+
+/// A client of the cluster. It is cheap to clone, and any number of calls may be in flight.
+#[derive(Clone, Debug)]
+pub struct Client {
+    connection: Connection,
+    deadline: Duration,
+    retry_for: Duration,
+    retry_budget: RetryBudget,
+}
+
+impl Client {
+    /// A client whose calls take at most 40 s: long enough to hear that a transaction's shard never voted.
+    pub fn new(connection: Connection) -> Self {
+        Self {
+            connection,
+            deadline: Duration::from_secs(40),
+            retry_for: Duration::MAX,
+            retry_budget: RetryBudget::of_process(),
+        }
+    }
+
+    /// Bounds each call, retries and waiting included. A call whose work is saved by then returns the state so far.
+    pub fn deadline(self, deadline: Duration) -> Self {
+        Self { deadline, ..self }
+    }
+
+    /// Stops retrying once the cluster has been refusing or unreachable for this long, if that is before the deadline.
+    /// With zero, a request is sent at most once, and only if the connection is up.
+    pub fn retry_for(self, retry_for: Duration) -> Self {
+        Self { retry_for, ..self }
+    }
+
+    /// Uses this budget instead of the process's. It is for a program that stands in for many, or calls several clusters.
+    pub fn retry_budget(self, retry_budget: RetryBudget) -> Self {
+        Self { retry_budget, ..self }
+    }
+
+    pub fn connection(&self) -> &Connection {
+        &self.connection
+    }
+
+    /// Starts an empty batch of independent calls, whose tags are of type `T`.
+    pub fn batch<T>(&self) -> Batch<T> {
+        Batch::new(self.clone())
+    }
+
+    /// Submits a transaction and waits for its decision. An abort is an outcome, not an error.
+    pub fn transact(&self, transaction: TransactionSpec) -> impl Future<Output = Result<Transaction, Error>> {
+        self.submit_transaction(transaction, TransactionWait::Decided)
+    }
+
+    /// Submits a transaction and waits until it is saved, decided or applied.
+    pub async fn submit_transaction(
+        &self,
+        transaction: TransactionSpec,
+        wait: TransactionWait,
+    ) -> Result<Transaction, Error> {
+        self.call(Call::SubmitTransaction(transaction, wait).into(), Answer::into_transaction).await
+    }
+
+    /// Reads a transaction. The answer reflects everything acknowledged before the call.
+    pub async fn get_transaction(&self, key: &str) -> Result<Transaction, Error> {
+        self.wait_for_transaction(key, TransactionWait::Saved).await
+    }
+
+    /// Reads a transaction once it is decided or applied.
+    pub async fn wait_for_transaction(&self, key: &str, wait: TransactionWait) -> Result<Transaction, Error> {
+        self.call(Call::GetTransaction(key.into(), wait).into(), Answer::into_transaction).await
+    }
+
+    /// Submits a job and waits until it is saved.
+    pub fn enqueue(&self, job: JobSpec) -> impl Future<Output = Result<Job, Error>> {
+        self.submit_job(job, JobWait::Saved)
+    }
+
+    /// Submits a job and waits until it is saved, started or finished.
+    pub async fn submit_job(&self, job: JobSpec, wait: JobWait) -> Result<Job, Error> {
+        self.call(Call::SubmitJob(job, wait).into(), Answer::into_job).await
+    }
+
+    /// Reads a job. The answer reflects everything acknowledged before the call.
+    pub async fn get_job(&self, key: &str) -> Result<Job, Error> {
+        self.wait_for_job(key, JobWait::Saved).await
+    }
+
+    /// Reads a job once it has started or finished.
+    pub async fn wait_for_job(&self, key: &str, wait: JobWait) -> Result<Job, Error> {
+        self.call(Call::GetJob(key.into(), wait).into(), Answer::into_job).await
+    }
+
+    /// Cancels a job, and returns its final state: not cancelled, if it had already finished.
+    /// After `not_found`, no cancellation is left on its way to a job that is submitted later.
+    pub async fn cancel_job(&self, key: &str) -> Result<Job, Error> {
+        // A copy of a request can arrive after its answer. A late read is harmless, and a late cancellation is not.
+        let began = Instant::now();
+        let job = self.get_job(key).await?;
+        if job.state().is_final() {
+            return Ok(job);
+        }
+        let rest = self.clone().deadline(self.deadline.saturating_sub(began.elapsed()));
+        let request = CallRequest::new(request::Body::CancelJob(CancelJobRequest { key: key.into() }));
+        rest.call(request, Answer::into_job).await
+    }
+
+    /// Sends the request at once, so that the future need not be large enough to hold it.
+    fn call<T>(&self, request: CallRequest, kind: fn(Answer) -> Option<T>) -> impl Future<Output = Result<T, Error>> {
+        let mut batch = self.batch();
+        batch.push_request((), request, Instant::now());
+        async move {
+            let ((), result) = batch.next().await.expect("each call has a result");
+            result.map(|answer| kind(answer).expect("a batch checks each answer's kind"))
+        }
+    }
+}
