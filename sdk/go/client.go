@@ -6,10 +6,7 @@ package gavel
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"log/slog"
-	"reflect"
 	"time"
 
 	"github.com/google/uuid"
@@ -66,27 +63,6 @@ func (c *Client) Close() { c.link.Close() }
 // NewKey makes an idempotency key that carries its time (a UUIDv7), so that the cluster can safely forget it one day.
 func NewKey() string { return uuid.Must(uuid.NewV7()).String() }
 
-// givenKey returns "" only for a key that was left out. That is why a spec's Key is not of type string: an empty one
-// would pass for none, and a caller's own retry would run the work twice.
-func givenKey(key any) (string, error) {
-	switch value := reflect.ValueOf(key); {
-	case key == nil:
-		return "", nil
-	case value.Kind() != reflect.String:
-		return "", fmt.Errorf("a key must be a string, not %T", key)
-	case value.Len() == 0:
-		return "", errors.New("a key was given but is empty, so a repeat could not be noticed; give one, or leave it out")
-	default:
-		return value.String(), nil
-	}
-}
-
-// unsendable is the error of a spec that cannot be made into a request.
-func unsendable(key any, why error) *Error {
-	text, _ := givenKey(key)
-	return &Error{Code: Invalid, Detail: why.Error(), Key: text}
-}
-
 // A TransactionWait is how far a transaction must have got before a call returns.
 type TransactionWait int32
 
@@ -110,18 +86,7 @@ func (c *Client) Transact(ctx context.Context, spec TransactionSpec) (*Transacti
 
 // SubmitTransaction submits a transaction and waits until it is saved, decided or applied.
 func (c *Client) SubmitTransaction(ctx context.Context, spec TransactionSpec, until TransactionWait) (*Transaction, error) {
-	isKeyNew := spec.Key == nil
-	if isKeyNew {
-		spec.Key = NewKey()
-	}
-	message, err := spec.message()
-	if err != nil {
-		return nil, unsendable(spec.Key, err)
-	}
-	return call(ctx, c, message.Key, transactionIn, func(waitMs *uint64) *pb.Request {
-		submit := &pb.SubmitTransactionRequest{Transaction: message, Wait: pb.TransactionWait(until), WaitMs: waitMs}
-		return &pb.Request{IsKeyNew: isKeyNew, Body: &pb.Request_SubmitTransaction{SubmitTransaction: submit}}
-	})
+	return callOne(ctx, c, transactionIn, submitTransaction(spec, until))
 }
 
 // Transaction reads a transaction. The answer reflects everything that was acknowledged before the call.
@@ -131,10 +96,7 @@ func (c *Client) Transaction(ctx context.Context, key string) (*Transaction, err
 
 // WaitForTransaction reads a transaction once it is decided or applied.
 func (c *Client) WaitForTransaction(ctx context.Context, key string, until TransactionWait) (*Transaction, error) {
-	return call(ctx, c, key, transactionIn, func(waitMs *uint64) *pb.Request {
-		get := &pb.GetTransactionRequest{Key: key, Wait: pb.TransactionWait(until), WaitMs: waitMs}
-		return &pb.Request{Body: &pb.Request_GetTransaction{GetTransaction: get}}
-	})
+	return callOne(ctx, c, transactionIn, getTransaction(key, until))
 }
 
 // Enqueue submits a job and waits until it is saved.
@@ -144,18 +106,7 @@ func (c *Client) Enqueue(ctx context.Context, spec JobSpec) (*Job, error) {
 
 // SubmitJob submits a job and waits until it is saved, started or finished.
 func (c *Client) SubmitJob(ctx context.Context, spec JobSpec, until JobWait) (*Job, error) {
-	isKeyNew := spec.Key == nil
-	if isKeyNew {
-		spec.Key = NewKey()
-	}
-	message, err := spec.message()
-	if err != nil {
-		return nil, unsendable(spec.Key, err)
-	}
-	return call(ctx, c, message.Key, jobIn, func(waitMs *uint64) *pb.Request {
-		submit := &pb.SubmitJobRequest{Job: message, Wait: pb.JobWait(until), WaitMs: waitMs}
-		return &pb.Request{IsKeyNew: isKeyNew, Body: &pb.Request_SubmitJob{SubmitJob: submit}}
-	})
+	return callOne(ctx, c, jobIn, submitJob(spec, until))
 }
 
 // Job reads a job. The answer reflects everything that was acknowledged before the call.
@@ -165,10 +116,7 @@ func (c *Client) Job(ctx context.Context, key string) (*Job, error) {
 
 // WaitForJob reads a job once it has started or finished.
 func (c *Client) WaitForJob(ctx context.Context, key string, until JobWait) (*Job, error) {
-	return call(ctx, c, key, jobIn, func(waitMs *uint64) *pb.Request {
-		get := &pb.GetJobRequest{Key: key, Wait: pb.JobWait(until), WaitMs: waitMs}
-		return &pb.Request{Body: &pb.Request_GetJob{GetJob: get}}
-	})
+	return callOne(ctx, c, jobIn, getJob(key, until))
 }
 
 // CancelJob cancels a job and returns its final state, which is another if it had already finished.
@@ -180,7 +128,5 @@ func (c *Client) CancelJob(ctx context.Context, key string) (*Job, error) {
 	if job, err := c.Job(ctx, key); err != nil || (job.State != Waiting && job.State != Running) {
 		return job, err
 	}
-	return call(ctx, c, key, jobIn, func(*uint64) *pb.Request {
-		return &pb.Request{Body: &pb.Request_CancelJob{CancelJob: &pb.CancelJobRequest{Key: key}}}
-	})
+	return callOne(ctx, c, jobIn, cancelJob(key))
 }

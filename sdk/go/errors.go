@@ -64,6 +64,14 @@ func (e *Error) Error() string {
 
 func (e *Error) Unwrap() error { return e.cause }
 
+// orNil keeps a nil *Error from becoming an error that is not nil.
+func (e *Error) orNil() error {
+	if e == nil {
+		return nil
+	}
+	return e
+}
+
 // Is matches the error's code and, if that is a refusal, [ErrRefused].
 func (e *Error) Is(target error) bool {
 	switch e.Code {

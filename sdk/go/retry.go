@@ -7,9 +7,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
-	"gavel/internal/link"
 	"gavel/internal/pb"
 )
 
@@ -22,49 +19,64 @@ const (
 	longestBackoff = time.Second
 )
 
-// call sends a request until there is an answer, a refusal for good, or no more time.
-func call[T any](ctx context.Context, c *Client, key string, answerIn func(*pb.Reply) *T, build func(waitMs *uint64) *pb.Request) (*T, error) {
+// callOne makes a call as a batch would, but on the caller's goroutine.
+func callOne[T any](ctx context.Context, client *Client, answerIn reader[T], c *call) (*T, error) {
 	ctx, cancel := withDeadline(ctx)
 	defer cancel()
-	sample := build(nil)
-	isRead := sample.GetGetJob() != nil || sample.GetGetTransaction() != nil
-	if problem := checkSendable(sample); problem != nil {
-		return nil, failure(ctx, key, problem, false)
-	}
-	deadline, _ := ctx.Deadline()
-	// The call keeps to the lineage of its first try that may have taken effect, even if the client's notes are crowded out.
-	var lineage, doubtedIn uint64
-	request := func(latestLineage uint64) *pb.Request {
-		left := max(time.Until(deadline), 0)
-		built := build(new(uint64((left - min(answerMargin, left/2)).Milliseconds())))
-		lineage = cmp.Or(doubtedIn, c.unanswered.lineageOf(key), latestLineage)
-		built.Lineage = lineage
-		return built
-	}
+	c.start(ctx, client)
+	answer, err := finish(ctx, c, answerIn)
+	return answer, err.orNil()
+}
 
+// start makes the first try, unless the call cannot be sent.
+func (c *call) start(ctx context.Context, client *Client) {
+	if c.client = client; c.problem == nil {
+		c.send(ctx)
+	}
+}
+
+func (c *call) send(ctx context.Context) {
+	deadline, _ := ctx.Deadline()
+	c.sent, c.problem = c.client.link.Call(ctx, func(latestLineage uint64) *pb.Request {
+		left := max(time.Until(deadline), 0)
+		request := c.build(new(uint64((left - min(answerMargin, left/2)).Milliseconds())))
+		c.lineage = cmp.Or(c.doubtedIn, c.client.unanswered.lineageOf(c.key), latestLineage)
+		request.Lineage = c.lineage
+		return request
+	})
+}
+
+// finish sends a started call again until there is an answer, a refusal for good, or no more time.
+func finish[T any](ctx context.Context, c *call, answerIn reader[T]) (*T, *Error) {
 	inDoubt := false
 	hasFreeRetry := true
 	backoff := firstBackoff
-	for {
-		reply, problem := c.link.Call(ctx, request)
+	for ; ; c.send(ctx) {
+		problem := c.problem
 		if problem == nil {
+			reply := c.sent.Await(ctx)
 			if answer := answerIn(reply); answer != nil {
 				processBudget.recordSuccess()
 				return answer, nil
+			} else if problem = reply.GetProblem(); problem == nil {
+				return nil, &Error{Code: OutcomeUnknown, Detail: "the replica's answer was of the wrong kind", Key: c.key}
 			}
-			return nil, &Error{Code: OutcomeUnknown, Detail: "the replica's answer was of the wrong kind", Key: key}
 		}
 		isUnknown := problem.Code == pb.Code_CODE_OUTCOME_UNKNOWN
 		inDoubt = inDoubt || isUnknown
-		if isUnknown && !isRead {
-			doubtedIn = lineage
-			c.unanswered.note(key, lineage)
+		if isUnknown && !c.isRead {
+			c.doubtedIn = c.lineage
+			c.client.unanswered.note(c.key, c.lineage)
 		}
 		if hasFreeRetry && isUnknown && problem.RetryAfterMs == 0 && ctx.Err() == nil {
 			// The first time that a stream is lost, the wait for the next one is backoff enough.
 			hasFreeRetry = false
-		} else if !problem.IsRetryable() || !backOff(ctx, problem, &backoff) {
-			return nil, failure(ctx, key, problem, inDoubt && !holdsForEveryCopy(problem, isRead))
+			continue
+		}
+		// Or calls for one full queue, or one dead shard, would hold up the rest of their batch.
+		c.leavePlaces()
+		if !problem.IsRetryable() || !backOff(ctx, problem, &backoff) {
+			return nil, failure(ctx, c.key, problem, inDoubt && !holdsForEveryCopy(problem, c.isRead))
 		}
 	}
 }
@@ -100,17 +112,6 @@ func backOff(ctx context.Context, problem *pb.Problem, backoff *time.Duration) b
 
 func retryAfter(problem *pb.Problem) time.Duration {
 	return time.Duration(problem.RetryAfterMs) * time.Millisecond
-}
-
-// checkSendable keeps one bad request from breaking the stream that it shares with others.
-func checkSendable(request *pb.Request) *pb.Problem {
-	encoded, err := proto.Marshal(request)
-	if err != nil {
-		return pb.Problemf(pb.Code_CODE_INVALID, "keys and names must be UTF-8: %v", err)
-	} else if len(encoded) > link.LargestRequest {
-		return pb.Problemf(pb.Code_CODE_TOO_LARGE, "a request's payloads may total %d bytes; send less", pb.PayloadBytes)
-	}
-	return nil
 }
 
 // holdsForEveryCopy reports whether a problem also speaks for the earlier tries that went unanswered.

@@ -79,7 +79,8 @@ type order struct {
 	Traceparent                 string
 	Payload                     any
 	Parts                       []gavel.Part
-	Jobs                        []order
+	Jobs, Calls                 []order
+	Each                        string
 	Priority                    int32
 	Deadline                    millis `json:"deadline_ms"`
 	VoteTimeout                 millis `json:"vote_timeout_ms"`
@@ -136,6 +137,8 @@ func makeCall(client *gavel.Client, call order) object {
 		"saved": gavel.JobSaved, "started": gavel.JobStarted, "finished": gavel.JobFinished,
 	}[call.Wait]
 	switch call.Do {
+	case "batch":
+		return makeBatch(ctx, client, call, transactionWait, jobWait)
 	case "transact":
 		return transaction(client.SubmitTransaction(ctx, call.transaction(), transactionWait))
 	case "get_transaction":
@@ -146,6 +149,43 @@ func makeCall(client *gavel.Client, call order) object {
 		return job(client.WaitForJob(ctx, call.Key.(string), jobWait))
 	}
 	return job(client.CancelJob(ctx, call.Key.(string)))
+}
+
+func makeBatch(ctx context.Context, client *gavel.Client, batch order, transactionWait gavel.TransactionWait, jobWait gavel.JobWait) object {
+	var transactions []gavel.TransactionSpec
+	var jobs []gavel.JobSpec
+	var keys []string
+	for _, call := range batch.Calls {
+		transactions, jobs, keys = append(transactions, call.transaction()), append(jobs, call.job()), append(keys, fmt.Sprint(call.Key))
+	}
+	ofTransactions, ofJobs := describer[gavel.Transaction](transaction), describer[gavel.Job](job)
+	switch batch.Each {
+	case "transact":
+		return ofTransactions.all(client.SubmitTransactions(ctx, transactions, transactionWait, ofTransactions.came))
+	case "get_transaction":
+		return ofTransactions.all(client.WaitForTransactions(ctx, keys, transactionWait, ofTransactions.came))
+	case "enqueue":
+		return ofJobs.all(client.SubmitJobs(ctx, jobs, jobWait, ofJobs.came))
+	}
+	return ofJobs.all(client.WaitForJobs(ctx, keys, jobWait, ofJobs.came))
+}
+
+type describer[T any] func(*T, error) object
+
+func (describe describer[T]) came(_ int, answer *T, err error) {
+	say(object{"came": describe(answer, err)["key"]})
+}
+
+func (describe describer[T]) all(answers []*T, err error) object {
+	results := make([]object, len(answers))
+	for i, answer := range answers {
+		if answer != nil {
+			results[i] = describe(answer, nil)
+		} else {
+			results[i] = failure(err.(*gavel.BatchError).Failed[i])
+		}
+	}
+	return object{"results": results}
 }
 
 func transaction(t *gavel.Transaction, err error) object {

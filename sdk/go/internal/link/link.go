@@ -99,28 +99,31 @@ func (l *Link) Send(request *pb.Request) {
 	l.stream.sendOrClose(request)
 }
 
-// Call waits for a gateway that serves, sends one request and waits for its reply.
-// Once the request is on its way, the only problem that the link itself reports is outcome_unknown.
-func (l *Link) Call(ctx context.Context, build func(lineage uint64) *pb.Request) (*pb.Reply, *pb.Problem) {
-	answer := make(chan *pb.Reply, 1)
-	s, id, problem := l.place(ctx, build, answer)
-	if problem != nil {
-		return nil, problem
-	}
-	failWhenDone := func(ctx context.Context, why string) (stop func() bool) {
-		return context.AfterFunc(ctx, func() {
-			unknown := pb.Problemf(pb.Code_CODE_OUTCOME_UNKNOWN, "%s; try again with the same key", why)
-			l.answer(s, &pb.Reply{Id: id, Body: &pb.Reply_Problem{Problem: unknown}})
-		})
-	}
-	defer failWhenDone(s.ctx, "the gateway was lost before it answered")()
-	defer failWhenDone(ctx, "the wait ended with no answer")()
-	reply := <-answer
-	return reply, reply.GetProblem()
+// Sent is a request that is on its way. It must be awaited.
+type Sent struct {
+	callID
+	link   *Link
+	answer chan *pb.Reply
 }
 
-// place returns the stream on which it has sent the request, and the id that it gave it.
-func (l *Link) place(ctx context.Context, build func(lineage uint64) *pb.Request, answer chan *pb.Reply) (*stream, uint64, *pb.Problem) {
+// Await waits for the reply. If there is none in time, it gives one with the problem outcome_unknown.
+func (s Sent) Await(ctx context.Context) *pb.Reply {
+	var why string
+	select {
+	case reply := <-s.answer:
+		return reply
+	case <-s.stream.ctx.Done():
+		why = "the gateway was lost before it answered"
+	case <-ctx.Done():
+		why = "the wait ended with no answer"
+	}
+	unknown := pb.Problemf(pb.Code_CODE_OUTCOME_UNKNOWN, "%s; try again with the same key", why)
+	s.link.answer(s.stream, &pb.Reply{Id: s.id, Body: &pb.Reply_Problem{Problem: unknown}})
+	return <-s.answer
+}
+
+// Call waits for a gateway that serves, and sends one request. A problem means that it was not sent.
+func (l *Link) Call(ctx context.Context, build func(lineage uint64) *pb.Request) (Sent, *pb.Problem) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	trySend(l.wanted, struct{}{})
@@ -136,18 +139,19 @@ func (l *Link) place(ctx context.Context, build func(lineage uint64) *pb.Request
 		l.held--
 	}
 	if l.trouble != nil {
-		return nil, 0, l.trouble
+		return Sent{}, l.trouble
 	} else if ctx.Err() != nil {
-		return nil, 0, pb.Problemf(pb.Code_CODE_NO_QUORUM, "the context ended before the request was sent")
+		return Sent{}, pb.Problemf(pb.Code_CODE_NO_QUORUM, "the context ended before the request was sent")
 	}
 	l.lastID++
 	request := build(l.lineage.Load())
 	request.Id = l.lastID
 	if len(l.calls) >= maxCalls || !trySend(l.stream.requests, request) {
-		return nil, 0, pb.Problemf(pb.Code_CODE_OVERLOADED, "this client has too many calls in flight; send fewer")
+		return Sent{}, pb.Problemf(pb.Code_CODE_OVERLOADED, "this client has too many calls in flight; send fewer")
 	}
-	l.calls[callID{l.stream, request.Id}] = answer
-	return l.stream, request.Id, nil
+	sent := Sent{callID{l.stream, request.Id}, l, make(chan *pb.Reply, 1)}
+	l.calls[sent.callID] = sent.answer
+	return sent, nil
 }
 
 // answer ends a call with the first reply that it is given.
