@@ -9,6 +9,7 @@ import sys
 import threading
 import time
 from collections import defaultdict
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -35,23 +36,47 @@ def parts(order: Json) -> list[gavel.Part]:
     return [gavel.Part(**part) for part in order.pop("parts", [])]
 
 
+def options(call: Json) -> Json:
+    jobs = {"jobs": [gavel.JobSpec(**in_seconds(job)) for job in call["jobs"]]} if "jobs" in call else {}
+    return in_seconds(call) | jobs
+
+
+def describe(outcome: gavel.Job | gavel.Transaction | gavel.Error | list[Any]) -> Json:
+    match outcome:
+        case gavel.BatchError():
+            return describe(outcome.results)
+        case list():
+            return {"results": [describe(result) for result in outcome]}
+        case gavel.Job():
+            return dataclasses.asdict(outcome) | {"result": outcome.result.decode()}
+        case gavel.Transaction():
+            return dataclasses.asdict(outcome) | {"votes": None, "reason": outcome.reason or ""}
+    kinds = {"refused": gavel.Refused, "unknown": gavel.OutcomeUnknown, "other": gavel.Error}
+    return {"key": outcome.key, "code": outcome.code, "kind": next(k for k in kinds if isinstance(outcome, kinds[k]))}
+
+
+BATCHES: dict[str, tuple[str, Callable[[Json], object]]] = {
+    "transact": ("transact_many", lambda call: gavel.TransactionSpec(parts(call), **options(call))),
+    "get_transaction": ("get_transactions", lambda call: call["key"]),
+    "enqueue": ("enqueue_many", lambda call: gavel.JobSpec(**options(call))),
+    "get_job": ("get_jobs", lambda call: call["key"]),
+}
+
+
 async def answer(client: gavel.Client | gavel.AsyncClient, call: Json) -> None:
-    number, method, arguments = call.pop("id"), getattr(client, call.pop("do")), parts(call)
-    if "jobs" in call:
-        call["jobs"] = [gavel.JobSpec(**in_seconds(job)) for job in call["jobs"]]
+    number, name, arguments = call.pop("id"), call.pop("do"), list[object](parts(call))
+    if name == "batch":
+        name, subject = BATCHES[call.pop("each")]
+        arguments = [map(subject, call.pop("calls"))]
+        call["on_result"] = lambda _, result: say(came=result.key)
     try:
         if isinstance(client, gavel.AsyncClient):
-            outcome = await method(*arguments, **in_seconds(call))
+            outcome = await getattr(client, name)(*arguments, **options(call))
         else:
-            outcome = await asyncio.to_thread(method, *arguments, **in_seconds(call))
+            outcome = await asyncio.to_thread(getattr(client, name), *arguments, **options(call))
     except gavel.Error as error:
-        kinds = {"refused": gavel.Refused, "unknown": gavel.OutcomeUnknown, "other": gavel.Error}
-        say(id=number, key=error.key, code=error.code, kind=next(k for k in kinds if isinstance(error, kinds[k])))
-    else:
-        if isinstance(outcome, gavel.Job):
-            say(id=number, **dataclasses.asdict(outcome) | {"result": outcome.result.decode()})
-        else:
-            say(id=number, **dataclasses.asdict(outcome) | {"votes": None, "reason": outcome.reason or ""})
+        outcome = error
+    say(id=number, **describe(outcome))
 
 
 async def answer_calls(new_client: type[gavel.Client | gavel.AsyncClient]) -> None:

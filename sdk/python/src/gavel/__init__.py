@@ -11,6 +11,7 @@ os.environ.setdefault("GRPC_ENABLE_FORK_SUPPORT", "0")
 from .client import AsyncClient, Client
 from .credentials import Credentials
 from .errors import (
+    BatchError,
     Denied,
     Error,
     Invalid,
@@ -22,12 +23,13 @@ from .errors import (
     Replaced,
     Unavailable,
 )
-from .model import Completion, Job, JobSpec, Part, Transaction, Vote, new_key
+from .model import Completion, Job, JobSpec, Part, Transaction, TransactionSpec, Vote, new_key
 from .worker import Attempt, Finish, PermanentFailure, Snooze, Worker
 
 __all__ = [
     "AsyncClient",
     "Attempt",
+    "BatchError",
     "Client",
     "Completion",
     "Credentials",
@@ -47,6 +49,7 @@ __all__ = [
     "Replaced",
     "Snooze",
     "Transaction",
+    "TransactionSpec",
     "Unavailable",
     "Vote",
     "Worker",

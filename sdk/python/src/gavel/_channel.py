@@ -1,6 +1,7 @@
 """Child processes of the SDK, and messages to them, over a socket that only the two hold."""
 
 import asyncio
+import contextlib
 import io
 import os
 import pickle
@@ -8,6 +9,7 @@ import socket
 import subprocess
 import sys
 import time
+from collections.abc import Generator
 from pathlib import Path
 from typing import Any
 
@@ -47,15 +49,13 @@ def _pack(message: object) -> bytes:
     return buffer.tell().to_bytes(_LENGTH_BYTES, "big") + buffer.getvalue()
 
 
-def exchange(connected: socket.socket, *message: object) -> Any:
-    """Blocks while it sends a message and reads one answer. None if the other side goes, or the socket times out."""
-    try:
+def exchange(connected: socket.socket, *message: object) -> Generator[Any, None, None]:
+    """Blocks while it sends a message, and reads each answer until the other side goes or the socket times out."""
+    with contextlib.suppress(OSError, EOFError, pickle.UnpicklingError):
         connected.sendall(_pack(message))
         with connected.makefile("rb") as reader:
-            reader.read(_LENGTH_BYTES)
-            return pickle.load(reader)
-    except (OSError, EOFError, pickle.UnpicklingError):
-        return None
+            while length := int.from_bytes(reader.read(_LENGTH_BYTES), "big"):
+                yield pickle.loads(reader.read(length))
 
 
 class Channel:

@@ -1,7 +1,7 @@
 """The process that makes a program's calls when gRPC cannot run in the program's own: after a fork, or under gevent.
 
-Each call has a socket of its own, whose other end is passed to that process. So the caller needs no thread, waits as it
-would for any socket, and cancels a call by closing it.
+Each call or batch has a socket of its own, whose other end is passed to that process. So the caller needs no thread,
+waits as it would for any socket, and cancels by closing it.
 """
 
 import asyncio
@@ -14,12 +14,14 @@ import subprocess
 import threading
 import time
 import weakref
-from typing import Any, Literal, cast
+from collections.abc import Callable
+from typing import Any
 
+from ._batch import Batch
+from ._calls import Call, Results, TakeResults
 from ._channel import Channel, exchange, spawn
-from ._link import Options
-from ._retry import Caller
-from .errors import OutcomeUnknown, Unavailable
+from ._link import Link, Options
+from .errors import Error, OutcomeUnknown, Unavailable
 from .v1 import exchange_pb2 as pb
 
 _LATE_AFTER = 5.0
@@ -59,40 +61,63 @@ def _note_dropped(client: int) -> None:
 
 
 class RemoteCaller:
-    """Stands for a `Caller` in the process. If it `blocks`, its coroutines never yield."""
+    """Stands for a client's link in the process. If it `blocks`, its coroutines never yield."""
 
     def __init__(self, options: Options, *, blocks: bool) -> None:
         self._options, self._blocks, self._id = options, blocks, next(_ids)
         weakref.finalize(self, _note_dropped, self._id).atexit = False
 
-    async def call(self, key: str, request: pb.Request, kind: Literal["transaction", "job"], within: float) -> pb.Reply:
-        match await self._ask(key, within, (key, request.SerializeToString(), kind, time.monotonic() + within)):
-            case (Exception() as error,):
-                raise error
-            case (reply,):
-                return pb.Reply.FromString(cast(bytes, reply))
+    async def call(self, calls: dict[int, Call], deadline: float, take: TakeResults) -> None:
+        unanswered = dict(calls)
+
+        def take_encoded(results: list[tuple[int, bytes | Error]] | Exception) -> bool:
+            if isinstance(results, Exception):
+                raise results
+            for index, _ in results:
+                del unanswered[index]
+            take([(index, it if isinstance(it, Error) else pb.Reply.FromString(it)) for index, it in results])
+            return not unanswered
+
+        try:
+            connected = _own_process().open_call()
+        except OSError as error:
+            detail = f"cannot use a child process for this call: {error}"
+            take([(index, Unavailable("no_quorum", detail, call.key)) for index, call in calls.items()])
+            return
+        await self._ask(connected, max(deadline - time.monotonic(), 0), (calls, deadline), take_encoded)
         detail = "the process that made this call was lost before it answered; try again with the same key"
-        raise OutcomeUnknown("outcome_unknown", detail, key)
+        take([(index, OutcomeUnknown("outcome_unknown", detail, call.key)) for index, call in unanswered.items()])
 
     async def close(self) -> None:
-        await self._ask("", 0, None)
+        with contextlib.suppress(OSError):  # With no process, there is nothing to close.
+            await self._ask(_own_process().open_call(), 0, None, lambda _: True)
 
-    async def _ask(self, key: str, within: float, call: object) -> Any:
-        process = _processes.get(os.getpid()) or _processes.setdefault(os.getpid(), _Process())
-        try:
-            connected = process.open_call()
-        except OSError as error:
-            raise Unavailable("no_quorum", f"cannot use a child process for this call: {error}", key) from error
+    async def _ask(self, connected: socket.socket, within: float, batch: object, take: Callable[[Any], bool]) -> None:
+        """Passes each answer to `take`, until that says that it was the last."""
+        process = _own_process()
         dropped, process.dropped = process.dropped, []
-        message = self._id, self._options, call, dropped
+        message = self._id, self._options, batch, dropped
         if self._blocks:
-            with connected:
-                connected.settimeout(min(within + _LATE_AFTER, threading.TIMEOUT_MAX))
-                return exchange(connected, *message)
-        with contextlib.closing(await Channel.over(connected)) as channel, contextlib.suppress(asyncio.TimeoutError):
+            connected.settimeout(min(within + _LATE_AFTER, threading.TIMEOUT_MAX))
+            with connected, contextlib.closing(exchange(connected, *message)) as answers:
+                for answer in answers:
+                    if take(*answer):
+                        break
+            return
+        with contextlib.closing(await Channel.over(connected)) as channel:
             channel.send(*message)
-            return await asyncio.wait_for(channel.receive(), within + _LATE_AFTER)
-        return None
+            while answer := await _receive_within(channel, within + _LATE_AFTER):
+                if take(*answer):
+                    break
+
+
+def _own_process() -> _Process:
+    return _processes.get(os.getpid()) or _processes.setdefault(os.getpid(), _Process())
+
+
+async def _receive_within(channel: Channel, seconds: float) -> Any:
+    with contextlib.suppress(asyncio.TimeoutError):
+        return await asyncio.wait_for(channel.receive(), seconds)
 
 
 def main(_program: int) -> None:
@@ -102,35 +127,40 @@ def main(_program: int) -> None:
         signal.signal(number, signal.SIG_IGN)
     loop = asyncio.new_event_loop()
     threading.Thread(target=loop.run_forever, daemon=True).start()
-    control, callers = socket.socket(fileno=0), dict[int, Caller]()
+    control, links = socket.socket(fileno=0), dict[int, Link]()
     control.setblocking(True)
     answering = set()
     while (received := socket.recv_fds(control, 1, 1))[0]:
         for descriptor in received[1]:
-            answer = asyncio.run_coroutine_threadsafe(_answer(socket.socket(fileno=descriptor), callers), loop)
+            answer = asyncio.run_coroutine_threadsafe(_answer(socket.socket(fileno=descriptor), links), loop)
             answering.add(answer)
             answer.add_done_callback(answering.discard)
     os._exit(0)
 
 
-async def _answer(connected: socket.socket, callers: dict[int, Caller]) -> None:
+async def _answer(connected: socket.socket, links: dict[int, Link]) -> None:
     with contextlib.closing(await Channel.over(connected)) as channel:
         if not (message := await channel.receive()):
             return
-        client, options, call, dropped = message
+        client, options, asked, dropped = message
         for gone in dropped:
-            if caller := callers.pop(gone, None):
-                await caller.close()
-        caller = callers.get(client) or callers.setdefault(client, Caller(options))
-        if call is None:
-            await caller.close()
+            if link := links.pop(gone, None):
+                link.close()
+        link = links.get(client) or links.setdefault(client, Link(options))
+        if asked is None:
+            link.close()
             return
-        key, request, kind, deadline = call
-        calling = asyncio.create_task(
-            caller.call(key, pb.Request.FromString(request), kind, max(deadline - time.monotonic(), 0))
-        )
-        hang_up = asyncio.create_task(channel.receive())
-        await asyncio.wait([calling, hang_up], return_when=asyncio.FIRST_COMPLETED)
-        hang_up.cancel()
-        if not calling.cancel():
-            channel.send(calling.exception() or calling.result().SerializeToString())
+
+        def deliver(results: Results | Exception) -> None:
+            if isinstance(results, Exception):
+                channel.send(results)
+            else:
+                channel.send(
+                    [(index, it if isinstance(it, Error) else it.SerializeToString()) for index, it in results]
+                )
+
+        calls, deadline = asked
+        with contextlib.closing(Batch(link, calls.items(), deadline, deliver)) as batch:
+            batch.step()
+            # The program hangs up once it has every result, or to cancel.
+            await channel.receive()

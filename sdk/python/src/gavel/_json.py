@@ -9,6 +9,8 @@ import os
 import uuid
 from collections.abc import Mapping, Set
 
+_ENCODER = json.JSONEncoder(sort_keys=True, separators=(",", ":"), ensure_ascii=False, allow_nan=False)
+
 
 def encode(value: object) -> bytes:
     """Equal values give equal bytes, spelled as a payload that is sent over HTTP. Raises TypeError or ValueError."""
@@ -16,7 +18,7 @@ def encode(value: object) -> bytes:
 
 
 def _dumps(value: object) -> str:
-    return json.dumps(_plain(value), sort_keys=True, separators=(",", ":"), ensure_ascii=False, allow_nan=False)
+    return _ENCODER.encode(_plain(value))
 
 
 def _plain(value: object) -> object:
@@ -24,7 +26,7 @@ def _plain(value: object) -> object:
     match value:
         case None | str() | int() | float():
             return value
-        case Mapping():
+        case dict() | Mapping():  # The first is much quicker to test for.
             members = {_name(key): _plain(member) for key, member in value.items()}
             if len(members) < len(value):
                 raise ValueError("two keys of a mapping are the same in JSON")

@@ -1,15 +1,12 @@
-"""Sends a request again, with the same key, until there is a definite answer."""
+"""When one call is sent again, and what its failure may be said to mean. Nothing here does I/O."""
 
-import asyncio
+import math
 import random
 import time
-import weakref
-from typing import Literal
 
-from . import _thread, _wire
-from ._link import LARGEST_REQUEST, Link, Options
-from .errors import Error, Invalid, OutcomeUnknown
-from .v1 import exchange_pb2 as pb
+from . import _wire
+from ._calls import Call
+from .errors import Error, OutcomeUnknown
 
 _FIRST_BACKOFF = 0.02
 _LONGEST_BACKOFF = 1.0
@@ -18,91 +15,50 @@ _ANSWER_MARGIN = 0.25
 _HOLD_FOR_EVERY_COPY = {"outcome_unknown", "key_reused", "key_expired", "too_large"}
 
 
-class Caller:
-    def __init__(self, options: Options) -> None:
-        self._link = Link(options)
-        # The link's own tasks keep it alive, so a client that is dropped unclosed would leak its connection.
-        weakref.finalize(self, _thread.tidy, self._link.close).atexit = False
-
-    async def close(self) -> None:
-        self._link.close()
-
-    async def call(self, key: str, request: pb.Request, kind: Literal["transaction", "job"], within: float) -> pb.Reply:
-        if request.ByteSize() > LARGEST_REQUEST:
-            raise Invalid("too_large", f"a request's payloads may total {_wire.PAYLOAD_BYTES} bytes; send less", key)
-        now = asyncio.get_running_loop().time
-        deadline = now() + within
-        backoff = _Backoff(deadline)
-        in_doubt = False
-        has_free_retry = True
-        latest_try = request
-
-        def next_try() -> pb.Request:
-            nonlocal latest_try
-            latest_try = _waiting(request, deadline - now())
-            return latest_try
-
-        while True:
-            try:
-                reply = await self._link.call(key, next_try, deadline)
-            except Error as error:
-                last = error
-            else:
-                if not reply.HasField(kind):
-                    raise OutcomeUnknown("outcome_unknown", "the replica's answer was of the wrong kind", key)
-                _PROCESS_BUDGET.record_success()
-                return reply
-            if isinstance(last, OutcomeUnknown):
-                in_doubt = True
-                # The call keeps to this lineage, even if the link's own notes are crowded out.
-                request.lineage = latest_try.lineage
-            if has_free_retry and isinstance(last, OutcomeUnknown) and not last.retry_after and now() < deadline:
-                # The first time that a stream is lost, the wait for the next one is backoff enough.
-                has_free_retry = False
-            elif not _wire.is_retryable(last) or not await backoff.wait(last):
-                raise _failure(key, request, last, in_doubt)
+def wait_ms(left: float) -> int:
+    """How long the replica may wait before it answers with the state so far, with so many seconds left."""
+    return math.ceil(1000 * (left - min(_ANSWER_MARGIN, left / 2)))
 
 
-class _Backoff:
-    """The pauses between the tries of one call."""
+class Retries:
+    """Those of one call. Its methods return how long to pause, 0 to send the call now, or None if it has failed."""
 
     def __init__(self, deadline: float) -> None:
         self._deadline = deadline
-        self._next = _FIRST_BACKOFF
+        self._backoff = _FIRST_BACKOFF
+        self._has_free_retry = True
+        self._is_in_doubt = False
 
-    async def wait(self, error: Error) -> bool:
-        """Waits until a request that met this error may be sent again. Returns False if that would be too late."""
-        now = asyncio.get_running_loop().time
-        while True:
-            jitter = random.random()
-            pause = max(self._next * (0.5 + jitter), error.retry_after * (1 + jitter / 2))
-            # A try so close to the deadline would only turn a clear refusal into doubt.
-            if self._deadline - now() < pause + self._next / 2:
-                return False
-            await asyncio.sleep(pause)
-            self._next = min(2 * self._next, _LONGEST_BACKOFF)
-            if error.code != "overloaded" or _PROCESS_BUDGET.try_take(has_waited_long=self._next == _LONGEST_BACKOFF):
-                return now() < self._deadline
+    def after_error(self, error: Error) -> float | None:
+        is_unknown = isinstance(error, OutcomeUnknown)
+        self._is_in_doubt |= is_unknown
+        if self._has_free_retry and is_unknown and not error.retry_after and time.monotonic() < self._deadline:
+            # The first time that a stream is lost, the wait for the next one is backoff enough.
+            self._has_free_retry = False
+            return 0
+        return self._pause(error) if _wire.is_retryable(error) else None
 
+    def after_backoff(self, error: Error) -> float | None:
+        self._backoff = min(2 * self._backoff, _LONGEST_BACKOFF)
+        has_waited_long = self._backoff == _LONGEST_BACKOFF
+        if error.code == "overloaded" and not PROCESS_BUDGET.try_take(has_waited_long=has_waited_long):
+            return self._pause(error)
+        return 0 if time.monotonic() < self._deadline else None
 
-def _waiting(request: pb.Request, left: float) -> pb.Request:
-    """A copy of the request, which tells the replica how long it may wait."""
-    copy = pb.Request()
-    copy.CopyFrom(request)
-    body = getattr(copy, copy.WhichOneof("body"))
-    if hasattr(body, "wait_ms"):
-        body.wait_ms = _wire.millis(left - min(_ANSWER_MARGIN, left / 2))
-    return copy
+    def _pause(self, error: Error) -> float | None:
+        jitter = random.random()
+        pause = max(self._backoff * (0.5 + jitter), error.retry_after * (1 + jitter / 2))
+        # A try so close to the deadline would only turn a clear refusal into doubt.
+        return pause if self._deadline - time.monotonic() >= pause + self._backoff / 2 else None
 
-
-def _failure(key: str, request: pb.Request, last: Error, in_doubt: bool) -> Error:
-    """If an earlier try is in doubt, a refusal settles nothing unless it holds for every copy of the request."""
-    is_read = request.WhichOneof("body") in ("get_job", "get_transaction")
-    holds_for_every_copy = last.code in _HOLD_FOR_EVERY_COPY or (is_read and last.code == "not_found")
-    if in_doubt and (not holds_for_every_copy or (last._ends_at_reopen and not is_read)):
-        detail = f"an earlier try went unanswered, and the last got {last}; try again with the same key"
-        return OutcomeUnknown("outcome_unknown", detail, key)
-    return type(last)(last.code, last.detail, key, last.retry_after)
+    def verdict(self, call: Call, last: Error) -> Error:
+        """If an earlier try is in doubt, a refusal settles nothing unless it holds for every copy of the request."""
+        is_read = call.body.startswith("get_")
+        holds_for_every_copy = last.code in _HOLD_FOR_EVERY_COPY or (is_read and last.code == "not_found")
+        if self._is_in_doubt and (not holds_for_every_copy or (last._ends_at_reopen and not is_read)):
+            detail = f"an earlier try went unanswered, and the last got {last}; try again with the same key"
+            return OutcomeUnknown("outcome_unknown", detail, call.key)
+        return type(last)(last.code, last.detail, call.key, last.retry_after)
 
 
 class _RetryBudget:
@@ -140,4 +96,4 @@ class _RetryBudget:
         return True
 
 
-_PROCESS_BUDGET = _RetryBudget()
+PROCESS_BUDGET = _RetryBudget()

@@ -4,11 +4,13 @@ So blocking and asyncio programs share one implementation, and a handler that bl
 """
 
 import asyncio
+import contextlib
 import os
+import queue
 import sys
 import threading
 from collections.abc import Callable, Coroutine
-from typing import Any, TypeVar
+from typing import Any, Generic, TypeVar
 
 T = TypeVar("T")
 
@@ -48,16 +50,34 @@ async def run(work: Coroutine[Any, Any, T]) -> T:
     return await asyncio.wrap_future(asyncio.run_coroutine_threadsafe(work, loop()))
 
 
-def block_on(work: Coroutine[Any, Any, T]) -> T:
-    """Waits for work on the thread, from any other. If the wait is interrupted, the work is cancelled."""
-    if threading.current_thread() is _thread:
-        work.close()
-        raise RuntimeError("a blocking call on the SDK's own thread, as from a log handler, would wait for itself")
-    future = asyncio.run_coroutine_threadsafe(work, loop())
-    try:
-        return future.result()
-    finally:
-        future.cancel()
+class Inbox(Generic[T]):
+    """Carries values from the thread to the event loop that makes it."""
+
+    def __init__(self) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._values: asyncio.Queue[T] = asyncio.Queue()
+
+    def put(self, value: T) -> None:
+        with contextlib.suppress(RuntimeError):  # The loop has closed, and its tasks with it.
+            self._loop.call_soon_threadsafe(self._values.put_nowait, value)
+
+    async def get(self) -> T:
+        return await self._values.get()
+
+
+class BlockingInbox(Generic[T]):
+    """Carries values from the thread to any other. Its coroutine never yields."""
+
+    def __init__(self) -> None:
+        if threading.current_thread() is _thread:
+            raise RuntimeError("a blocking call on the SDK's own thread, as from a log handler, would wait for itself")
+        self._values: queue.SimpleQueue[T] = queue.SimpleQueue()
+
+    def put(self, value: T) -> None:
+        self._values.put(value)
+
+    async def get(self) -> T:
+        return self._values.get()
 
 
 def tidy(action: Callable[[], None]) -> None:

@@ -1,12 +1,12 @@
 """Translates between the SDK's types and the protocol's messages."""
 
+import functools
 import math
-from collections.abc import Iterable
 from datetime import timedelta
 from typing import Any
 
 from . import _json, errors
-from .model import Completion, Job, JobSpec, Part, Seconds, Transaction, Vote
+from .model import Completion, Job, JobSpec, Seconds, Transaction, TransactionSpec, Vote
 from .v1 import types_pb2 as pb
 
 VERSION = 2
@@ -29,10 +29,11 @@ _ERRORS: dict[str, type[errors.Error]] = {
     "key_expired": errors.KeyExpired,
     "not_found": errors.NotFound,
 }
+_BINARY = bytes, bytearray, memoryview
 
 
 def payload(value: object) -> bytes:
-    if isinstance(value, bytes | bytearray | memoryview):
+    if isinstance(value, _BINARY):
         return bytes(value)
     return _json.encode(value)
 
@@ -58,6 +59,17 @@ def given_key(key: object) -> str | None:
     raise TypeError(f"a key must be a str, not {type(key).__name__}")
 
 
+@functools.cache
+def transaction_wait(name: str) -> Any:
+    return pb.TransactionWait.Value(f"TRANSACTION_WAIT_{name.upper()}")
+
+
+@functools.cache
+def job_wait(name: str) -> Any:
+    return pb.JobWait.Value(f"JOB_WAIT_{name.upper()}")
+
+
+@functools.lru_cache
 def _name(enum: Any, number: int, prefix: str) -> Any:
     """Spells an enum's value as HTTP and the command line do. Zero has no name."""
     if number == 0:
@@ -85,21 +97,14 @@ def job_spec(job: JobSpec) -> pb.JobSpec:
     )
 
 
-def transaction_spec(
-    key: str,
-    parts: Iterable[Part],
-    jobs: Iterable[JobSpec],
-    completes: Completion | None,
-    vote_timeout: Seconds | None,
-    traceparent: str | None,
-) -> pb.TransactionSpec:
+def transaction_spec(spec: TransactionSpec) -> pb.TransactionSpec:
     return pb.TransactionSpec(
-        key=key,
-        parts=[pb.Part(shard=part.shard, payload=payload(part.payload)) for part in parts],
-        jobs=[job_spec(job) for job in jobs],
-        completes=None if completes is None else _completion(completes),
-        vote_timeout_ms=millis(vote_timeout),
-        traceparent=_sendable(traceparent),
+        key=given_key(spec.key),
+        parts=[pb.Part(shard=part.shard, payload=payload(part.payload)) for part in spec.parts],
+        jobs=[job_spec(job) for job in spec.jobs],
+        completes=None if spec.completes is None else _completion(spec.completes),
+        vote_timeout_ms=millis(spec.vote_timeout),
+        traceparent=_sendable(spec.traceparent),
     )
 
 

@@ -1,21 +1,25 @@
 """Submits and reads transactions and jobs."""
 
 import functools
+import inspect
 import time
+import weakref
 from collections.abc import Callable, Coroutine, Iterable
-from typing import Any, Concatenate, Literal, ParamSpec, TypeVar, cast
+from typing import Any, Concatenate, ParamSpec, TypeVar, cast
 
-from . import _thread, _wire
+from . import _calls, _thread, _wire
+from ._batch import Batch
+from ._calls import Call, Results, TakeResults
 from ._client_process import RemoteCaller
-from ._link import Options
-from ._retry import Caller
+from ._link import Link, Options
 from .credentials import Credentials
-from .model import Completion, Job, JobSpec, JobWait, Part, Seconds, Transaction, TransactionWait, new_key
-from .v1 import exchange_pb2, types_pb2
+from .errors import BatchError, Error
+from .model import Completion, Job, JobSpec, JobWait, Part, Seconds, Transaction, TransactionSpec, TransactionWait
+from .v1.exchange_pb2 import Reply
 
 P = ParamSpec("P")
+S = TypeVar("S")
 T = TypeVar("T")
-Request = exchange_pb2.Request
 
 
 class AsyncClient:
@@ -46,7 +50,9 @@ class AsyncClient:
         deadline: Seconds = 40,
     ) -> None:
         options = Options(endpoints, cluster, credentials, keepalive_timeout, fixed_endpoints)
-        self._caller = Caller(options)
+        self._link = Link(options)
+        # The link's own tasks keep it alive, so a client that is dropped unclosed would leak its connection.
+        weakref.finalize(self, _thread.tidy, self._link.close).atexit = False
         self._remote = RemoteCaller(options, blocks=isinstance(self, _BlockingCalls))
         self._deadline = deadline
 
@@ -70,18 +76,16 @@ class AsyncClient:
             vote_timeout: How long the shards have to vote. 30 s by default.
             traceparent: A W3C traceparent for its shards and jobs. A retry may have another; an invalid one is ignored.
         """
-        is_key_new = key is None
-        key = _wire.given_key(key) or new_key()
-        spec = _wire.transaction_spec(key, parts, jobs, completes, vote_timeout, traceparent)
-        submit = types_pb2.SubmitTransactionRequest(transaction=spec, wait=f"TRANSACTION_WAIT_{wait.upper()}")
-        return await self._transaction(spec.key, Request(submit_transaction=submit, is_key_new=is_key_new), deadline)
+        spec = TransactionSpec(
+            parts, key=key, jobs=jobs, completes=completes, vote_timeout=vote_timeout, traceparent=traceparent
+        )
+        return _transaction(await self._call(_calls.submit_transaction(spec, wait), deadline))
 
     async def get_transaction(
         self, key: str, *, wait: TransactionWait = "saved", deadline: Seconds | None = None
     ) -> Transaction:
         """Reads a transaction. The answer reflects everything that was acknowledged before the call."""
-        get = types_pb2.GetTransactionRequest(key=key, wait=f"TRANSACTION_WAIT_{wait.upper()}")
-        return await self._transaction(key, Request(get_transaction=get), deadline)
+        return _transaction(await self._call(_calls.get_transaction(key, wait), deadline))
 
     async def enqueue(
         self,
@@ -100,8 +104,6 @@ class AsyncClient:
         deadline: Seconds | None = None,
     ) -> Job:
         """Submits a job. `JobSpec` describes the options. Without a key, the client makes one for this call."""
-        is_key_new = key is None
-        key = _wire.given_key(key) or new_key()
         job = JobSpec(
             queue,
             payload,
@@ -114,13 +116,11 @@ class AsyncClient:
             at_most_once=at_most_once,
             traceparent=traceparent,
         )
-        submit = types_pb2.SubmitJobRequest(job=_wire.job_spec(job), wait=f"JOB_WAIT_{wait.upper()}")
-        return await self._job(key, Request(submit_job=submit, is_key_new=is_key_new), deadline)
+        return _job(await self._call(_calls.submit_job(job, wait), deadline))
 
     async def get_job(self, key: str, *, wait: JobWait = "saved", deadline: Seconds | None = None) -> Job:
         """Reads a job. The answer reflects everything that was acknowledged before the call."""
-        get = types_pb2.GetJobRequest(key=key, wait=f"JOB_WAIT_{wait.upper()}")
-        return await self._job(key, Request(get_job=get), deadline)
+        return _job(await self._call(_calls.get_job(key, wait), deadline))
 
     async def cancel_job(self, key: str, *, deadline: Seconds | None = None) -> Job:
         """Cancels a job and returns its final state, which is another if it had already finished.
@@ -132,12 +132,73 @@ class AsyncClient:
         job = await self.get_job(key, deadline=deadline)
         if job.state not in ("waiting", "running"):
             return job
-        cancel = Request(cancel_job=types_pb2.CancelJobRequest(key=key))
-        return await self._job(key, cancel, max(ends_at - time.monotonic(), 0))
+        return _job(await self._call(_calls.cancel_job(key), max(ends_at - time.monotonic(), 0)))
+
+    async def enqueue_many(
+        self,
+        jobs: Iterable[JobSpec],
+        *,
+        wait: JobWait = "saved",
+        deadline: Seconds | None = None,
+        on_result: Callable[[int, Job | Error], None] | None = None,
+    ) -> list[Job]:
+        """Submits many jobs at once, with one deadline, and returns them in order.
+
+        They are independent: each has its own key, retries and result, as with `enqueue`. For all or nothing, put them
+        in one transaction. If any fails, `BatchError` is raised once all have ended. After a `TypeError` or a
+        `ValueError` from a value that cannot be encoded, nothing has been sent.
+
+        Args:
+            on_result: A plain function, called with each job's place in the batch and its result as that comes.
+        """
+        return await self._call_many(jobs, lambda it: _calls.submit_job(it, wait), _job, deadline, on_result)
+
+    async def transact_many(
+        self,
+        transactions: Iterable[TransactionSpec],
+        *,
+        wait: TransactionWait = "decided",
+        deadline: Seconds | None = None,
+        on_result: Callable[[int, Transaction | Error], None] | None = None,
+    ) -> list[Transaction]:
+        """Submits many independent transactions at once, in the manner of `enqueue_many`."""
+        return await self._call_many(
+            transactions, lambda it: _calls.submit_transaction(it, wait), _transaction, deadline, on_result
+        )
+
+    async def get_jobs(
+        self,
+        keys: Iterable[str],
+        *,
+        wait: JobWait = "saved",
+        deadline: Seconds | None = None,
+        on_result: Callable[[int, Job | Error], None] | None = None,
+    ) -> list[Job]:
+        """Reads many jobs at once, in the manner of `enqueue_many`."""
+        return await self._call_many(keys, lambda it: _calls.get_job(it, wait), _job, deadline, on_result)
+
+    async def get_transactions(
+        self,
+        keys: Iterable[str],
+        *,
+        wait: TransactionWait = "saved",
+        deadline: Seconds | None = None,
+        on_result: Callable[[int, Transaction | Error], None] | None = None,
+    ) -> list[Transaction]:
+        """Reads many transactions at once, in the manner of `enqueue_many`."""
+        return await self._call_many(
+            keys, lambda it: _calls.get_transaction(it, wait), _transaction, deadline, on_result
+        )
 
     async def close(self) -> None:
         """Fails the calls in flight, and any later ones."""
-        await (self._remote.close() if _thread.obstacle() else self._run(self._caller.close()))
+        if _thread.obstacle():
+            await self._remote.close()
+            return
+        closed = self._new_inbox()
+        _thread.loop().call_soon_threadsafe(self._link.close)
+        _thread.loop().call_soon_threadsafe(closed.put, None)
+        await closed.get()
 
     async def __aenter__(self) -> "AsyncClient":
         return self
@@ -145,27 +206,71 @@ class AsyncClient:
     async def __aexit__(self, *_: object) -> None:
         await self.close()
 
-    async def _transaction(self, key: str, request: Request, deadline: Seconds | None) -> Transaction:
-        reply = await self._call(key, request, "transaction", self._within(deadline))
-        return _wire.transaction(reply.transaction)
+    async def _call(self, call: Call, deadline: Seconds | None) -> Reply:
+        results: Results = []
+        await self._run({0: call}, deadline, results.extend)
+        _, result = results.pop()
+        if isinstance(result, Error):
+            raise result
+        return result
 
-    async def _job(self, key: str, request: Request, deadline: Seconds | None) -> Job:
-        reply = await self._call(key, request, "job", self._within(deadline))
-        return _wire.job(reply.job)
+    async def _call_many(
+        self,
+        subjects: Iterable[S],
+        encode: Callable[[S], Call],
+        decode: Callable[[Reply], T],
+        deadline: Seconds | None,
+        on_result: Callable[[int, T | Error], None] | None,
+    ) -> list[T]:
+        if isinstance(subjects, str) or inspect.iscoroutinefunction(on_result):
+            raise TypeError("a batch takes a list, and a plain function as on_result")
+        calls: dict[int, Call] = {}
+        refused: Results = []
+        for index, subject in enumerate(subjects):
+            try:
+                calls[index] = encode(subject)
+            except Error as error:
+                refused.append((index, error))
+        answers: list[Any] = [None] * (len(calls) + len(refused))
 
-    async def _call(
-        self, key: str, request: Request, kind: Literal["transaction", "job"], within: float
-    ) -> exchange_pb2.Reply:
+        def take(results: Results) -> None:
+            for index, result in results:
+                answers[index] = result if isinstance(result, Error) else decode(result)
+                if on_result:
+                    on_result(index, answers[index])
+
+        take(refused)
+        if calls:
+            await self._run(calls, deadline, take)
+        if any(isinstance(answer, Error) for answer in answers):
+            raise BatchError(answers)
+        return answers
+
+    async def _run(self, calls: dict[int, Call], deadline: Seconds | None, take: TakeResults) -> None:
+        """Returns once `take` has had every call's result."""
+        ends_at = time.monotonic() + self._within(deadline)
         if _thread.obstacle():
-            return await self._remote.call(key, request, kind, within)
-        return await self._run(self._caller.call(key, request, kind, within))
+            await self._remote.call(calls, ends_at, take)
+            return
+        inbox, unfinished = self._new_inbox(), len(calls)
+        batch = Batch(self._link, calls.items(), ends_at, inbox.put)
+        try:
+            _thread.loop().call_soon_threadsafe(batch.step)
+            while unfinished:
+                if isinstance(results := await inbox.get(), Exception):
+                    raise results
+                unfinished -= len(results)
+                take(results)
+        finally:
+            if unfinished:
+                _thread.tidy(batch.close)
 
     def _within(self, deadline: Seconds | None) -> float:
         return _wire.in_seconds(self._deadline if deadline is None else deadline)
 
-    async def _run(self, work: Coroutine[Any, Any, T]) -> T:
-        """All waiting for this process's own connection goes through here."""
-        return await _thread.run(work)
+    def _new_inbox(self) -> _thread.Inbox[Any] | _thread.BlockingInbox[Any]:
+        """All waiting for this process's own connection is on one of these."""
+        return _thread.Inbox()
 
 
 class _BlockingCalls(AsyncClient):
@@ -174,8 +279,16 @@ class _BlockingCalls(AsyncClient):
     That keeps the caller's own code, such as a generator of jobs, off the SDK's thread, which it could stall.
     """
 
-    async def _run(self, work: Coroutine[Any, Any, T]) -> T:
-        return _thread.block_on(work)
+    def _new_inbox(self) -> _thread.BlockingInbox[Any]:
+        return _thread.BlockingInbox()
+
+
+def _transaction(reply: Reply) -> Transaction:
+    return _wire.transaction(reply.transaction)
+
+
+def _job(reply: Reply) -> Job:
+    return _wire.job(reply.job)
 
 
 def _blocking(
@@ -187,7 +300,7 @@ def _blocking(
             method(self._client, *args, **kwargs).send(None)
         except StopIteration as returned:
             return cast(T, returned.value)
-        raise AssertionError("a client's method waited for something other than _run")
+        raise AssertionError("a client's method waited for something other than its inbox")
 
     return blocking
 
@@ -219,6 +332,10 @@ class Client:
     enqueue = _blocking(AsyncClient.enqueue)
     get_job = _blocking(AsyncClient.get_job)
     cancel_job = _blocking(AsyncClient.cancel_job)
+    enqueue_many = _blocking(AsyncClient.enqueue_many)
+    transact_many = _blocking(AsyncClient.transact_many)
+    get_jobs = _blocking(AsyncClient.get_jobs)
+    get_transactions = _blocking(AsyncClient.get_transactions)
     close = _blocking(AsyncClient.close)
 
     def __enter__(self) -> "Client":

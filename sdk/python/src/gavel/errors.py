@@ -1,5 +1,7 @@
 """Why a call failed, or a worker stopped."""
 
+from typing import Any
+
 
 class Error(Exception):
     """The base of Gavel's errors.
@@ -52,6 +54,22 @@ class Invalid(Refused):
 
 class Denied(Refused):
     """The token is missing or bad (`unauthenticated`), or does not allow this (`forbidden`)."""
+
+
+class BatchError(Error):
+    """Some calls of a batch have failed. The others have succeeded, so this is neither `Refused` nor in doubt.
+
+    `results` has each call's answer or `Error`, in order, and `failed` has those errors, by their places in the batch.
+    """
+
+    def __init__(self, results: list[Any]) -> None:
+        self.results = results
+        self.failed = {index: result for index, result in enumerate(results) if isinstance(result, Error)}
+        index, first = next(iter(self.failed.items()))
+        super().__init__("batch", f"{len(self.failed)} of {len(results)} calls failed; call {index} got {first}")
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return BatchError, (self.results,)
 
 
 class Replaced(Error):

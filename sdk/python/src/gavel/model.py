@@ -1,9 +1,9 @@
 """What a client submits, and what the cluster answers."""
 
 import json
-import secrets
+import os
 import time
-import uuid
+from collections.abc import Iterable
 from dataclasses import KW_ONLY, dataclass
 from datetime import timedelta
 from typing import Any, Literal
@@ -15,10 +15,9 @@ JobWait = Literal["saved", "started", "finished"]
 
 def new_key() -> str:
     """Makes an idempotency key that carries its time (a UUIDv7), so that the cluster can safely forget it one day."""
-    millis = time.time_ns() // 1_000_000
-    version, variant = 7, 0b10
-    bits = millis << 80 | version << 76 | secrets.randbits(12) << 64 | variant << 62 | secrets.randbits(62)
-    return str(uuid.UUID(int=bits))
+    stamp, random = f"{time.time_ns() // 1_000_000:012x}", os.urandom(10).hex()
+    variant = "89ab"[int(random[3], 16) % 4]
+    return f"{stamp[:8]}-{stamp[8:]}-7{random[:3]}-{variant}{random[4:7]}-{random[8:]}"
 
 
 @dataclass(frozen=True)
@@ -61,6 +60,19 @@ class Completion:
     job_key: str
     token: int
     result: object = None
+
+
+@dataclass(frozen=True)
+class TransactionSpec:
+    """One transaction of a batch. Its fields are the arguments of `Client.transact`."""
+
+    parts: Iterable[Part] = ()
+    _: KW_ONLY
+    key: str | None = None
+    jobs: Iterable[JobSpec] = ()
+    completes: Completion | None = None
+    vote_timeout: Seconds | None = None
+    traceparent: str | None = None
 
 
 @dataclass(frozen=True)

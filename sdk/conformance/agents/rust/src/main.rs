@@ -9,7 +9,7 @@ use std::{
 };
 
 use gavel_sdk::{
-    Client, Code, Connection, Credentials, Error, Job, JobSpec, JobWait, Options, Transaction, TransactionSpec,
+    Answer, Call, Client, Code, Connection, Credentials, Error, JobSpec, JobWait, Options, TransactionSpec,
     TransactionWait, Vote,
     participant::Stopped,
     shard::{self, Disk, Durability, Ledger, Part, Shard, Store},
@@ -93,39 +93,73 @@ async fn answer_calls(new_client: impl Fn() -> Client) {
         let client = clients.entry(call["client"].as_u64().unwrap_or(0)).or_insert_with(&new_client);
         let client = client.clone().deadline(Duration::from_millis(call["deadline_ms"].as_u64().unwrap()));
         tokio::spawn(async move {
-            let mut answer = make_call(client, &call).await.unwrap_or_else(|error| {
-                let kind = match error.code() {
-                    _ if error.is_outcome_unknown() => "unknown",
-                    Code::KeyExpired | Code::NotFound => "other",
-                    _ => "refused",
-                };
-                json!({"key": error.key, "code": error.code().name(), "kind": kind})
-            });
+            let mut answer = if call["do"] == "batch" {
+                make_batch(client, &call).await
+            } else {
+                describe(make_call(client, &call).await)
+            };
             answer["id"] = call["id"].clone();
             println!("{answer}");
         });
     }
 }
 
-async fn make_call(client: Client, call: &Value) -> Result<Value, Error> {
-    let (key, wait) = (text(&call["key"]), text(&call["wait"]).to_uppercase());
-    let transaction_wait = TransactionWait::from_str_name(&format!("TRANSACTION_WAIT_{wait}")).unwrap_or_default();
-    let job_wait = JobWait::from_str_name(&format!("JOB_WAIT_{wait}")).unwrap_or_default();
-    let transaction = |t: Transaction| {
-        json!({"key": t.key, "state": t.state().name(), "duplicate": t.duplicate, "applied": t.applied,
-               "jobs": t.jobs, "retryable": t.retryable, "reason": t.reason().unwrap_or_default()})
-    };
-    let job = |j: Job| {
-        json!({"key": j.key, "state": j.state().name(), "duplicate": j.duplicate, "attempts": j.attempts,
-               "result": String::from_utf8_lossy(&j.result), "error": j.error})
-    };
-    match call["do"].as_str().unwrap() {
-        "transact" => client.submit_transaction(transaction_spec(call), transaction_wait).await.map(transaction),
-        "get_transaction" => client.wait_for_transaction(&key, transaction_wait).await.map(transaction),
-        "enqueue" => client.submit_job(job_spec(call), job_wait).await.map(job),
-        "get_job" => client.wait_for_job(&key, job_wait).await.map(job),
-        "cancel_job" => client.cancel_job(&key).await.map(job),
+fn waits(call: &Value) -> (TransactionWait, JobWait) {
+    let wait = text(&call["wait"]).to_uppercase();
+    let of_transaction = TransactionWait::from_str_name(&format!("TRANSACTION_WAIT_{wait}")).unwrap_or_default();
+    (of_transaction, JobWait::from_str_name(&format!("JOB_WAIT_{wait}")).unwrap_or_default())
+}
+
+async fn make_call(client: Client, call: &Value) -> Result<Answer, Error> {
+    let (key, (transaction_wait, job_wait)) = (text(&call["key"]), waits(call));
+    Ok(match call["do"].as_str().unwrap() {
+        "transact" => Answer::Transaction(client.submit_transaction(transaction_spec(call), transaction_wait).await?),
+        "get_transaction" => Answer::Transaction(client.wait_for_transaction(&key, transaction_wait).await?),
+        "enqueue" => Answer::Job(client.submit_job(job_spec(call), job_wait).await?),
+        "get_job" => Answer::Job(client.wait_for_job(&key, job_wait).await?),
+        "cancel_job" => Answer::Job(client.cancel_job(&key).await?),
         other => panic!("unknown call {other}"),
+    })
+}
+
+async fn make_batch(client: Client, order: &Value) -> Value {
+    let (transaction_wait, job_wait) = waits(order);
+    let calls = list(&order["calls"]).map(|call| match order["each"].as_str().unwrap() {
+        "transact" => Call::SubmitTransaction(transaction_spec(call), transaction_wait),
+        "get_transaction" => Call::GetTransaction(text(&call["key"]), transaction_wait),
+        "enqueue" => Call::SubmitJob(job_spec(call), job_wait),
+        "get_job" => Call::GetJob(text(&call["key"]), job_wait),
+        other => panic!("unknown call {other}"),
+    });
+    let mut batch = client.batch();
+    batch.extend(calls.enumerate());
+
+    let mut results = vec![Value::Null; batch.len()];
+    while let Some((index, result)) = batch.next().await {
+        results[index] = describe(result);
+        println!("{}", json!({"came": results[index]["key"]}));
+    }
+    json!({"results": results})
+}
+
+fn describe(result: Result<Answer, Error>) -> Value {
+    match result {
+        Ok(Answer::Transaction(t)) => {
+            json!({"key": t.key, "state": t.state().name(), "duplicate": t.duplicate, "applied": t.applied,
+                   "jobs": t.jobs, "retryable": t.retryable, "reason": t.reason().unwrap_or_default()})
+        }
+        Ok(Answer::Job(j)) => {
+            json!({"key": j.key, "state": j.state().name(), "duplicate": j.duplicate, "attempts": j.attempts,
+                   "result": String::from_utf8_lossy(&j.result), "error": j.error})
+        }
+        Err(error) => {
+            let kind = match error.code() {
+                _ if error.is_outcome_unknown() => "unknown",
+                Code::KeyExpired | Code::NotFound => "other",
+                _ => "refused",
+            };
+            json!({"key": error.key, "code": error.code().name(), "kind": kind})
+        }
     }
 }
 

@@ -1,7 +1,6 @@
 """Opens and reads streams as the planner directs, and routes messages over whichever is current."""
 
 import asyncio
-import contextlib
 import copy
 import itertools
 import logging
@@ -10,11 +9,11 @@ from collections.abc import Callable
 from typing import Protocol
 
 from .. import _log, _wire
-from ..errors import Error, Invalid, OutcomeUnknown, Unavailable
+from ..errors import Error, Invalid
 from ..v1 import exchange_pb2 as pb
 from .options import Options
 from .planner import Action, Attempt, Cancel, Need, Planner, unreachable
-from .stream import Stream
+from .stream import Respond, Stream
 from .unanswered import Unanswered
 
 _PARTICIPANT_ID = 1
@@ -48,19 +47,19 @@ class Link:
         self._planner = Planner(options)
         self._participant = participant
         self._ids = itertools.count(_PARTICIPANT_ID + 1)
-        self._held = 0
-        """How many calls have yet to be sent."""
+        self._held: dict[Callable[[], None], None] = {}
+        """Wakes each batch that is waiting for a gateway, in order."""
         self._stream: Stream | None = None
         self._attempts: dict[Stream, Attempt] = {}
         self._finishing: set[Stream] = set()
         """The streams that it has just left, and still reads for the answers to their calls."""
         self._timer: asyncio.TimerHandle | None = None
-        self._is_settled = asyncio.Event()
+        self._is_settled = False
         """Calls can be sent now, or never will be."""
         self._is_closed = False
         self._lineage = 0
         """That of the latest `Welcome`."""
-        self._unanswered = Unanswered()
+        self.unanswered = Unanswered()
 
     def poll(self) -> None:
         """Does whatever is due. The first time, that is to connect."""
@@ -72,9 +71,9 @@ class Link:
 
         problem = self._planner.problem()
         if problem and _wire.is_retryable(problem):
-            self._is_settled.clear()
+            self._is_settled = False
         else:
-            self._is_settled.set()
+            self._settle()
             if problem and self._participant:
                 self._participant.refused(problem)
 
@@ -86,7 +85,7 @@ class Link:
 
     def close(self) -> None:
         self._is_closed = True
-        self._is_settled.set()
+        self._settle()
         self._cancel_timer()
         self._planner.close()
         while self._attempts:
@@ -100,54 +99,49 @@ class Link:
         request.id = _PARTICIPANT_ID
         self._send_or_leave(request)
 
-    async def call(self, key: str, build: Callable[[], pb.Request], deadline: float) -> pb.Reply:
-        """Waits for a gateway that serves, sends one request about a key and waits for its reply."""
-        self._held += 1
-        try:
-            if self._planner.is_relaxed():
-                self._planner.note_call()
-                self.poll()
-            stream = await self._serving_stream(deadline)
-        finally:
-            self._held -= 1
-        request = build()
-        request.id = next(self._ids)
-        request.lineage = request.lineage or self._unanswered.lineage_of(key) or self._lineage
-        try:
-            return await self._exchange(stream, request, deadline)
-        except (OutcomeUnknown, asyncio.CancelledError):
-            if request.WhichOneof("body") not in ("get_job", "get_transaction"):
-                self._unanswered.note(key, request.lineage)
-            raise
-        finally:
-            stream.calls.pop(request.id, None)
+    def wait_for_gateway(self, wake: Callable[[], None]) -> bool:
+        """Returns whether calls can be sent now, or never will be. If neither, it calls `wake` once that changes."""
+        self._held[wake] = None
+        if self._planner.is_relaxed():
+            self._planner.note_call()
+            self.poll()
+        if self._is_settled:
+            del self._held[wake]
+        return self._is_settled
 
-    async def _serving_stream(self, deadline: float) -> Stream:
-        now = asyncio.get_running_loop().time
-        while not self._is_settled.is_set() and now() < deadline:
-            with contextlib.suppress(asyncio.TimeoutError):
-                await asyncio.wait_for(self._is_settled.wait(), deadline - now())
+    def stop_waiting(self, wake: Callable[[], None]) -> None:
+        self._held.pop(wake, None)
+
+    def problem(self) -> Error | None:
+        """Why calls cannot be sent now, if they cannot."""
         if self._is_closed:
-            raise Invalid("invalid", "the client has been closed; make a new one")
-        if problem := self._planner.problem():
-            raise problem.with_traceback(None)
-        assert self._stream
-        return self._stream
+            return Invalid("invalid", "the client has been closed; make a new one")
+        return self._planner.problem()
 
-    async def _exchange(self, stream: Stream, request: pb.Request, deadline: float) -> pb.Reply:
-        if len(stream.calls) >= _MAX_CALLS or not stream.send(request):
-            raise Unavailable("overloaded", "this client has too many calls in flight; send fewer")
-        loop = asyncio.get_running_loop()
-        answer: asyncio.Future[pb.Reply | None] = loop.create_future()
-        stream.calls[request.id] = answer
-        await asyncio.wait([answer], timeout=deadline - loop.time())
-        if not answer.done():
-            raise OutcomeUnknown("outcome_unknown", "the deadline passed with no answer; try again with the same key")
-        if (reply := answer.result()) is None:
-            raise OutcomeUnknown("outcome_unknown", "the gateway was lost first; try again with the same key")
-        if reply.HasField("problem"):
-            raise _wire.error(reply.problem)
-        return reply
+    def lineage_for(self, key: str) -> int:
+        """The only lineage that may take this key for new."""
+        return self.unanswered.lineage_of(key) or self._lineage
+
+    def call(self, request: pb.Request, respond: Respond) -> int | None:
+        """Sends a request while there is no `problem`. Returns its new id, or None if there is no room."""
+        assert self._stream
+        request.id = request_id = next(self._ids)
+        if len(self._stream.calls) >= _MAX_CALLS or not self._stream.send(request):
+            return None
+        self._stream.calls[request_id] = respond
+        return request_id
+
+    def forget(self, request_id: int) -> None:
+        """Stops waiting for a call's reply."""
+        for stream in self._stream, *self._finishing:
+            if stream:
+                stream.calls.pop(request_id, None)
+
+    def _settle(self) -> None:
+        if not self._is_settled:
+            self._is_settled = True
+            for wake in self._held:
+                wake()
 
     def _advance(self) -> None:
         has_calls_in_flight = bool(self._stream and self._stream.calls)

@@ -16,11 +16,14 @@ from .planner import unreachable
 _FRAME_TARGET_BYTES = 256 << 10
 _LARGEST_FRAME_BYTES = 2 * _wire.FRAME_BYTES
 _WINDOW_BYTES = 4 << 20
-_MAX_UNSENT = 1 << 14
+_MAX_UNSENT = 1 << 18
 _LONGEST_FRAME_SPACING = 1.0
 _CHECK_CAS_EVERY = 1.0
 LARGEST_REQUEST = _wire.FRAME_BYTES - 2 * _FRAME_TARGET_BYTES
 """Leaves room in a frame for the items before it."""
+
+Respond = Callable[[int, pb.Reply | None], None]
+"""Takes a request's id and its reply, or None if the stream is closed first."""
 
 
 def _connect(endpoint: str, ca: bytes | None) -> grpc.aio.Channel:
@@ -57,8 +60,8 @@ class Stream:
         on_news: Callable[["Stream", pb.Replies | Error], None],
     ) -> None:
         self.address = address
-        self.calls: dict[int, asyncio.Future[pb.Reply | None]] = {}
-        """Those in flight. Each gets None if the stream is closed first."""
+        self.calls: dict[int, Respond] = {}
+        """Those in flight."""
         self._on_news = on_news
         self._frame_spacing = 0.0
         """How long a congested gateway wants between two frames of requests."""
@@ -95,13 +98,13 @@ class Stream:
             task.cancel()
         self._call.cancel()
         _thread.spawn(self._channel.close())
-        for answer in self.calls.values():
-            answer.set_result(None)
+        for request_id, respond in self.calls.items():
+            respond(request_id, None)
         self.calls.clear()
 
     def answer(self, reply: pb.Reply) -> None:
-        if answer := self.calls.pop(reply.id, None):
-            answer.set_result(reply)
+        if respond := self.calls.pop(request_id := reply.id, None):
+            respond(request_id, reply)
 
     async def _end_when_distrusted(self, credentials: Credentials, ca: bytes) -> None:
         """A CA that leaves the file may be the one that vouched for the other end, and a thief would never hang up."""

@@ -1,0 +1,201 @@
+"""Any number of independent calls, with one timer among them and no task. A lone call is a batch of one."""
+
+import asyncio
+import time
+from collections import deque
+from collections.abc import Callable, Iterable
+
+from . import _wire
+from ._calls import Call, Results
+from ._link import Link
+from ._retry import PROCESS_BUDGET, Retries, wait_ms
+from .errors import Error, OutcomeUnknown, Unavailable
+from .v1 import exchange_pb2 as pb
+
+_WINDOW = 4096
+"""Enough calls to keep a cluster busy, and too few for a gateway to take one batch for an overload."""
+
+
+class _Started:
+    """A call that has left the queue."""
+
+    __slots__ = ("call", "index", "kept_lineage", "lineage", "places", "retries")
+
+    def __init__(self, index: int, call: Call) -> None:
+        self.index = index
+        self.call = call
+        self.places = call.places
+        self.lineage = 0
+        """That of its latest try."""
+        self.kept_lineage = 0
+        """That of its first unanswered try. It keeps to this, even if the link's own notes are crowded out."""
+        self.retries: Retries | None = None
+
+
+class Batch:
+    """Runs on the link's event loop. It gives `deliver` each call's result once, or else an exception that ends it."""
+
+    def __init__(
+        self,
+        link: Link,
+        calls: Iterable[tuple[int, Call]],
+        deadline: float,
+        deliver: Callable[[Results | Exception], object],
+    ) -> None:
+        self._link = link
+        self._deadline = deadline
+        self._deliver = deliver
+        self._queued = deque(calls)
+        self._unfinished = len(self._queued)
+        self._places_taken = 0
+        self._unsent: deque[_Started] = deque()
+        """Those that are to be sent again, as soon as a gateway serves."""
+        self._sent: dict[int, _Started] = {}
+        self._responses: list[tuple[int, pb.Reply | None]] = []
+        self._results: Results = []
+        self._timer: asyncio.TimerHandle | None = None
+        self._is_woken = False
+        self._is_due = False
+        self._is_closed = False
+
+    def step(self) -> None:
+        """Deals with whatever has happened. The first time, that starts the batch."""
+        if self._is_closed:
+            return
+        self._is_woken = False
+        try:
+            self._advance()
+        except Exception as error:  # Whatever it is, the caller must not be left waiting.
+            self.close()
+            self._deliver(error)
+            return
+
+        results, self._results = self._results, []
+        self._unfinished -= len(results)
+        if not self._unfinished:
+            self.close()
+        elif not self._timer:
+            self._timer = asyncio.get_running_loop().call_later(self._deadline - time.monotonic(), self._on_deadline)
+        if results:
+            self._deliver(results)
+
+    def close(self) -> None:
+        """Makes no more tries. Those in flight may still take effect."""
+        self._is_closed = True
+        self._link.stop_waiting(self._wake)
+        if self._timer:
+            self._timer.cancel()
+        while self._sent:
+            self._abandon(*self._sent.popitem())
+
+    def _wake(self) -> None:
+        if not self._is_woken:
+            self._is_woken = True
+            asyncio.get_running_loop().call_soon(self.step)
+
+    def _on_response(self, request_id: int, reply: pb.Reply | None) -> None:
+        self._responses.append((request_id, reply))
+        self._wake()
+
+    def _on_deadline(self) -> None:
+        self._is_due = True
+        self.step()
+
+    def _on_backoff(self, started: _Started, retries: Retries, error: Error) -> None:
+        if not self._is_closed:
+            self._follow(started, retries, error, retries.after_backoff(error))
+            self._wake()
+
+    def _advance(self) -> None:
+        responses, self._responses = self._responses, []
+        for request_id, reply in responses:
+            self._take_response(request_id, reply)
+
+        left = self._deadline - time.monotonic()
+        if self._is_due or left <= 0:
+            self._expire()
+        elif (self._unsent or self._queued) and self._link.wait_for_gateway(self._wake):
+            self._send_all(wait_ms(left))
+
+    def _take_response(self, request_id: int, reply: pb.Reply | None) -> None:
+        started = self._sent.pop(request_id)
+        if reply is None:
+            self._take_error(request_id, started, _unknown("the gateway was lost first"))
+        elif reply.HasField("job" if started.call.body.endswith("job") else "transaction"):
+            PROCESS_BUDGET.record_success()
+            self._finish(started, reply)
+        elif reply.HasField("problem"):
+            self._take_error(request_id, started, _wire.error(reply.problem))
+        else:
+            detail = "the replica's answer was of the wrong kind"
+            self._finish(started, OutcomeUnknown("outcome_unknown", detail, started.call.key))
+
+    def _send_all(self, may_wait_ms: int) -> None:
+        refusal = self._link.problem()
+        while self._unsent or (self._queued and self._places_taken < _WINDOW):
+            started = self._unsent.popleft() if self._unsent else self._start_next()
+            if error := refusal or self._send(started, may_wait_ms):
+                self._retry_or_fail(started, error)
+
+    def _start_next(self) -> _Started:
+        started = _Started(*self._queued.popleft())
+        self._places_taken += started.places
+        return started
+
+    def _send(self, started: _Started, may_wait_ms: int) -> Error | None:
+        key, body, encoded, _ = started.call
+        request = pb.Request.FromString(encoded)
+        if body != "cancel_job":
+            getattr(request, body).wait_ms = may_wait_ms
+        request.lineage = started.lineage = started.kept_lineage or self._link.lineage_for(key)
+        if not (request_id := self._link.call(request, self._on_response)):
+            return Unavailable("overloaded", "this client has too many calls in flight; send fewer")
+        self._sent[request_id] = started
+        return None
+
+    def _expire(self) -> None:
+        while self._sent:
+            request_id, started = self._sent.popitem()
+            self._abandon(request_id, started)
+            self._fail(started, _unknown("the deadline passed with no answer"))
+        too_late = Unavailable("overloaded", "the deadline passed before this call's turn came; allow more time")
+        refusal = self._link.problem() or too_late
+        while self._unsent or self._queued:
+            self._fail(self._unsent.popleft() if self._unsent else self._start_next(), refusal)
+
+    def _take_error(self, request_id: int, started: _Started, error: Error) -> None:
+        if isinstance(error, OutcomeUnknown):
+            self._abandon(request_id, started)
+        self._retry_or_fail(started, error)
+
+    def _abandon(self, request_id: int, started: _Started) -> None:
+        self._link.forget(request_id)
+        started.kept_lineage = started.lineage
+        if not started.call.body.startswith("get_"):
+            self._link.unanswered.note(started.call.key, started.lineage)
+
+    def _retry_or_fail(self, started: _Started, error: Error) -> None:
+        retries = started.retries = started.retries or Retries(self._deadline)
+        self._follow(started, retries, error, retries.after_error(error))
+
+    def _follow(self, started: _Started, retries: Retries, error: Error, pause: float | None) -> None:
+        if pause is None:
+            self._fail(started, error)
+        elif not pause:
+            self._unsent.append(started)
+        else:
+            # Or calls for one full queue, or one dead shard, would hold up all the others.
+            self._places_taken -= started.places
+            started.places = 0
+            asyncio.get_running_loop().call_later(pause, self._on_backoff, started, retries, error)
+
+    def _fail(self, started: _Started, last: Error) -> None:
+        self._finish(started, (started.retries or Retries(self._deadline)).verdict(started.call, last))
+
+    def _finish(self, started: _Started, result: pb.Reply | Error) -> None:
+        self._places_taken -= started.places
+        self._results.append((started.index, result))
+
+
+def _unknown(why: str) -> Error:
+    return OutcomeUnknown("outcome_unknown", f"{why}; try again with the same key")

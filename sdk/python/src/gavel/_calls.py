@@ -1,0 +1,67 @@
+"""Calls, encoded on the caller's thread. That keeps the caller's own code, such as a generator, off the SDK's."""
+
+from collections.abc import Callable
+from typing import Any, Literal, NamedTuple
+
+from . import _wire
+from ._link import LARGEST_REQUEST
+from .errors import Error, Invalid
+from .model import JobSpec, JobWait, TransactionSpec, TransactionWait, new_key
+from .v1 import exchange_pb2 as pb
+
+Body = Literal["submit_transaction", "get_transaction", "submit_job", "get_job", "cancel_job"]
+Results = list[tuple[int, pb.Reply | Error]]
+"""Those of some calls of a batch, each with its place in the batch."""
+TakeResults = Callable[[Results], None]
+
+_BYTES_PER_PLACE = 1024
+"""A large call takes a place in its batch's window for each so many of its bytes."""
+
+
+class Call(NamedTuple):
+    key: str
+    body: Body
+    encoded: bytes
+    """A `Request`, without what each try adds: its id, its lineage and how long it may wait."""
+    places: int
+    """How many it takes in its batch's window."""
+
+
+def submit_transaction(spec: TransactionSpec, wait: TransactionWait) -> Call:
+    request = pb.Request(is_key_new=spec.key is None)
+    message = request.submit_transaction.transaction
+    message.CopyFrom(_wire.transaction_spec(spec))
+    message.key = key = message.key or new_key()
+    request.submit_transaction.wait = _wire.transaction_wait(wait)
+    return _encode(key, "submit_transaction", request)
+
+
+def get_transaction(key: str, wait: TransactionWait) -> Call:
+    get: Any = {"key": key, "wait": _wire.transaction_wait(wait)}
+    return _encode(key, "get_transaction", pb.Request(get_transaction=get))
+
+
+def submit_job(spec: JobSpec, wait: JobWait) -> Call:
+    request = pb.Request(is_key_new=spec.key is None)
+    submit = request.submit_job
+    message = submit.job
+    message.CopyFrom(_wire.job_spec(spec))
+    message.key = key = message.key or new_key()
+    submit.wait = _wire.job_wait(wait)
+    return _encode(key, "submit_job", request, waits_for_a_worker=wait != "saved")
+
+
+def get_job(key: str, wait: JobWait) -> Call:
+    get: Any = {"key": key, "wait": _wire.job_wait(wait)}
+    return _encode(key, "get_job", pb.Request(get_job=get), waits_for_a_worker=wait != "saved")
+
+
+def cancel_job(key: str) -> Call:
+    return _encode(key, "cancel_job", pb.Request(cancel_job={"key": key}))
+
+
+def _encode(key: str, body: Body, request: pb.Request, *, waits_for_a_worker: bool = False) -> Call:
+    encoded = request.SerializeToString()
+    if len(encoded) > LARGEST_REQUEST:
+        raise Invalid("too_large", f"a request's payloads may total {_wire.PAYLOAD_BYTES} bytes; send less", key)
+    return Call(key, body, encoded, 0 if waits_for_a_worker else 1 + len(encoded) // _BYTES_PER_PLACE)
