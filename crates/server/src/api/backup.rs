@@ -55,10 +55,10 @@ impl Service {
     /// A stream that ends early is noticed by its reader, since the file then lacks its end.
     pub(super) async fn backup(self: Arc<Self>, reader: Caller, request: proto::BackupRequest) -> Result<Chunks> {
         let proto::BackupRequest { even_if_behind, now_ms } = request;
-        let asked_at = self.inspect(Replica::cluster_time).await?;
         let detail = "this replica is giving a backup already; wait, or ask another";
         let busy = |_| wire::problem(Refusal::new(gavel_core::Code::Overloaded, detail));
         let turn = self.backups.clone().try_acquire_owned().map_err(busy)?;
+        let asked_at = self.inspect(Replica::cluster_time).await?;
         let is_complete = match self.catch_up().await {
             Err(problem) if !even_if_behind => return Err(problem),
             caught_up => caught_up.is_ok(),
