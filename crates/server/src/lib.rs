@@ -37,6 +37,7 @@ use gavel_core::{
 };
 use gavel_storage::{DataDirectory, Error, Opened, Owner, WitnessPlace};
 
+pub use api::decode::relayed as decode_request;
 pub use config::{Config, Peer, Tuning, check_name};
 use group::Group;
 pub use machine::hurry;

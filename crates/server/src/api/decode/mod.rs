@@ -37,7 +37,7 @@ impl<T: Message + Name + Default + 'static> Incoming for T {
 }
 
 /// Decodes a request that a gateway has relayed. A bad one is refused alone, because a link has many users.
-pub(super) fn relayed(bytes: Bytes) -> Result<Request, Problem> {
+pub fn relayed(bytes: Bytes) -> Result<Request, Problem> {
     let unparsable = |why| Problem::new(Code::Invalid, format!("this request does not parse: {why}"));
     match scan::check::<Request>(&bytes, limits::ITEM_ENTRIES).map_err(unparsable)? {
         Some(refusal) => Err(refusal),
