@@ -6,7 +6,7 @@
 mod frame;
 mod scan;
 
-use std::marker::PhantomData;
+use std::{marker::PhantomData, sync::LazyLock};
 
 use bytes::{Buf, Bytes};
 use gavel_proto::{Code, Problem, Request, limits};
@@ -18,6 +18,7 @@ use tonic::{
 use tonic_prost::ProstEncoder;
 
 pub(super) use frame::Frame;
+use scan::Shape;
 
 use crate::meters::METERS;
 
@@ -28,7 +29,7 @@ pub(super) trait Incoming: Sized + Send + 'static {
 
 impl<T: Message + Name + Default + 'static> Incoming for T {
     fn read(bytes: Bytes) -> Result<Self, Status> {
-        if let Some(problem) = scan::check::<T>(&bytes, limits::CALL_ENTRIES).map_err(garbled)? {
+        if let Some(problem) = scan::check(Shape::of::<T>(), &bytes, limits::CALL_ENTRIES).map_err(garbled)? {
             METERS.note_refusal(&problem);
             return Err(problem.into());
         }
@@ -39,7 +40,8 @@ impl<T: Message + Name + Default + 'static> Incoming for T {
 /// Decodes a request that a gateway has relayed. A bad one is refused alone, because a link has many users.
 pub fn relayed(bytes: Bytes) -> Result<Request, Problem> {
     let unparsable = |why| Problem::new(Code::Invalid, format!("this request does not parse: {why}"));
-    match scan::check::<Request>(&bytes, limits::ITEM_ENTRIES).map_err(unparsable)? {
+    static SHAPE: LazyLock<Shape> = LazyLock::new(Shape::of::<Request>);
+    match scan::check(*SHAPE, &bytes, limits::ITEM_ENTRIES).map_err(unparsable)? {
         Some(refusal) => Err(refusal),
         None => Request::decode(bytes).map_err(unparsable),
     }

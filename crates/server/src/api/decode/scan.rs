@@ -5,31 +5,32 @@
 
 use std::sync::LazyLock;
 
-use foldhash::HashMap;
 use gavel_proto::{Code, Problem, limits};
 use prost::{
     DecodeError, Message, Name,
     encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field},
 };
 use prost_types::{
-    DescriptorProto, EnumDescriptorProto, FileDescriptorSet,
+    DescriptorProto, EnumDescriptorProto, FieldDescriptorProto, FileDescriptorSet,
     field_descriptor_proto::{Label, Type},
 };
 
-static SCHEMA: LazyLock<Schema> = LazyLock::new(|| {
-    let mut schema = Schema::default();
-    for file in FileDescriptorSet::decode(gavel_proto::DESCRIPTORS).expect("the build wrote them").file {
-        schema.describe(file.package(), &file.message_type, &file.enum_type);
-    }
-    schema
-});
+static SCHEMA: LazyLock<Schema> = LazyLock::new(Schema::of_protocol);
 
-/// By full name.
-#[derive(Default)]
+/// Fields name messages and enums by their places here, so that a scan hashes no names.
 struct Schema {
-    messages: HashMap<String, Vec<Field>>,
-    enums: HashMap<String, Vec<i32>>,
+    messages: Vec<Described>,
+    enums: Vec<Vec<i32>>,
 }
+
+struct Described {
+    full_name: String,
+    fields: Vec<Field>,
+}
+
+/// One of the protocol's messages.
+#[derive(Clone, Copy)]
+pub(super) struct Shape(usize);
 
 struct Field {
     number: u32,
@@ -40,8 +41,8 @@ struct Field {
 }
 
 enum Holds {
-    Message(String),
-    Enum(String),
+    Message(Shape),
+    Enum(usize),
     Text,
     Number,
 }
@@ -55,35 +56,67 @@ struct Findings {
     unknown: Option<String>,
 }
 
-impl Schema {
-    fn describe(&mut self, scope: &str, messages: &[DescriptorProto], enums: &[EnumDescriptorProto]) {
-        for listed in enums {
-            let values = listed.value.iter().map(|value| value.number());
-            self.enums.insert(format!("{scope}.{}", listed.name()), values.collect());
-        }
+/// Every message and enum, with its full name.
+#[derive(Default)]
+struct Listed<'a> {
+    messages: Vec<(String, &'a DescriptorProto)>,
+    enums: Vec<(String, &'a EnumDescriptorProto)>,
+}
+
+impl<'a> Listed<'a> {
+    fn add(&mut self, scope: &str, messages: &'a [DescriptorProto], enums: &'a [EnumDescriptorProto]) {
+        self.enums.extend(enums.iter().map(|listed| (format!("{scope}.{}", listed.name()), listed)));
         for message in messages {
             let name = format!("{scope}.{}", message.name());
-            self.describe(&name, &message.nested_type, &message.enum_type);
-            let fields = message.field.iter().map(|field| Field {
-                number: field.number() as u32,
-                name: field.name().into(),
-                is_list: field.label() == Label::Repeated,
-                holds: match field.r#type() {
-                    Type::Message => Holds::Message(field.type_name().trim_start_matches('.').into()),
-                    Type::Enum => Holds::Enum(field.type_name().trim_start_matches('.').into()),
-                    Type::String | Type::Bytes => Holds::Text,
-                    _ => Holds::Number,
-                },
-            });
-            self.messages.insert(name, fields.collect());
+            self.add(&name, &message.nested_type, &message.enum_type);
+            self.messages.push((name, message));
+        }
+    }
+
+    fn describe(&self, field: &FieldDescriptorProto) -> Field {
+        fn place<T>(among: &[(String, T)], field: &FieldDescriptorProto) -> usize {
+            let wanted = field.type_name().trim_start_matches('.');
+            among.iter().position(|(name, _)| name == wanted).expect("the protocol imports nothing")
+        }
+        Field {
+            number: field.number() as u32,
+            name: field.name().into(),
+            is_list: field.label() == Label::Repeated,
+            holds: match field.r#type() {
+                Type::Message => Holds::Message(Shape(place(&self.messages, field))),
+                Type::Enum => Holds::Enum(place(&self.enums, field)),
+                Type::String | Type::Bytes => Holds::Text,
+                _ => Holds::Number,
+            },
         }
     }
 }
 
-/// Why this `T` must not be decoded, if it lists too much, or says something that decoding would lose.
-pub(super) fn check<T: Name>(bytes: &[u8], most_entries: usize) -> Result<Option<Problem>, DecodeError> {
+impl Schema {
+    fn of_protocol() -> Self {
+        let files = FileDescriptorSet::decode(gavel_proto::DESCRIPTORS).expect("the build wrote them").file;
+        let mut listed = Listed::default();
+        files.iter().for_each(|file| listed.add(file.package(), &file.message_type, &file.enum_type));
+        let messages = listed.messages.iter().map(|(name, message)| Described {
+            full_name: name.clone(),
+            fields: message.field.iter().map(|field| listed.describe(field)).collect(),
+        });
+        let enums = listed.enums.iter().map(|(_, values)| values.value.iter().map(|value| value.number()).collect());
+        Self { messages: messages.collect(), enums: enums.collect() }
+    }
+}
+
+impl Shape {
+    pub(super) fn of<T: Name>() -> Self {
+        let name = T::full_name();
+        Self(SCHEMA.messages.iter().position(|message| message.full_name == name).expect("it is in the protocol"))
+    }
+}
+
+/// Why this message must not be decoded, if it lists too much, or says something that decoding would lose.
+pub(super) fn check(shape: Shape, bytes: &[u8], most_entries: usize) -> Result<Option<Problem>, DecodeError> {
     let mut findings = Findings::default();
-    findings.add(&T::full_name(), bytes)?;
+    findings.add(shape, bytes)?;
     let Findings { entries, numbers, unknown } = findings;
     if entries > most_entries || numbers > limits::LISTED_NUMBERS {
         let (parts, queues, most_numbers) = (limits::PARTS, limits::WORKER_QUEUES, limits::LISTED_NUMBERS);
@@ -100,8 +133,8 @@ pub(super) fn check<T: Name>(bytes: &[u8], most_entries: usize) -> Result<Option
 
 impl Findings {
     /// It goes only as deep as the protocol's messages do, and none of them contains itself.
-    fn add(&mut self, message: &str, mut bytes: &[u8]) -> Result<(), DecodeError> {
-        let fields = &SCHEMA.messages[message];
+    fn add(&mut self, shape: Shape, mut bytes: &[u8]) -> Result<(), DecodeError> {
+        let Described { full_name: message, fields } = &SCHEMA.messages[shape.0];
         while !bytes.is_empty() {
             let (number, value) = take_field(&mut bytes)?;
             let Some(Field { name, is_list, holds, .. }) = fields.iter().find(|field| field.number == number) else {
@@ -116,11 +149,11 @@ impl Findings {
                 (true, ..) => self.numbers += 1,
             }
             match (holds, value) {
-                (Holds::Message(inner), Value::Delimited(contents)) => self.add(inner, contents)?,
+                (Holds::Message(inner), Value::Delimited(contents)) => self.add(*inner, contents)?,
                 (Holds::Enum(values), Value::Varint(mut numbers) | Value::Delimited(mut numbers)) => {
                     while !numbers.is_empty() {
                         let value = decode_varint(&mut numbers)? as i32;
-                        if !SCHEMA.enums[values].contains(&value) {
+                        if !SCHEMA.enums[*values].contains(&value) {
                             self.unknown.get_or_insert_with(|| format!("the value {value} for {name} in {message}"));
                         }
                     }
@@ -142,6 +175,7 @@ pub(super) enum Value<'a> {
 }
 
 /// The next field's number and value.
+#[inline]
 pub(super) fn take_field<'a>(bytes: &mut &'a [u8]) -> Result<(u32, Value<'a>), DecodeError> {
     let (number, kind) = decode_key(bytes)?;
     let start = *bytes;
@@ -165,7 +199,7 @@ mod tests {
 
     fn count(bytes: &[u8]) -> Result<(usize, usize), DecodeError> {
         let mut count = Findings::default();
-        count.add("gavel.v1.Request", bytes).map(|()| (count.entries, count.numbers))
+        count.add(Shape::of::<Request>(), bytes).map(|()| (count.entries, count.numbers))
     }
 
     fn held(request: Request) -> (usize, usize) {
@@ -226,14 +260,15 @@ mod tests {
 
     #[test]
     fn no_message_contains_itself() {
-        fn visit(message: &str, depth: usize) {
+        fn visit(shape: Shape, depth: usize) {
+            let Described { full_name: message, fields } = &SCHEMA.messages[shape.0];
             assert!(depth < 16, "{message} could be nested until the stack overflows");
-            for field in &SCHEMA.messages[message] {
+            for field in fields {
                 if let Holds::Message(inner) = &field.holds {
-                    visit(inner, depth + 1);
+                    visit(*inner, depth + 1);
                 }
             }
         }
-        SCHEMA.messages.keys().for_each(|message| visit(message, 0));
+        (0..SCHEMA.messages.len()).for_each(|place| visit(Shape(place), 0));
     }
 }
