@@ -12,13 +12,15 @@ use std::{borrow::Cow, ops::Range};
 
 use serde::de::Error;
 use serde_json::{Result, value::RawValue};
+use smallvec::SmallVec;
 
 /// How deeply arrays and objects may nest. It bounds the stack, and the copying.
 pub const MAX_DEPTH: usize = 64;
 
 /// Fails if `value` nests too deeply, or if a string in it escapes half of a surrogate pair.
 pub fn canonical(value: &RawValue) -> Result<String> {
-    let mut writer = Writer { input: value.get(), output: String::with_capacity(value.get().len()) };
+    let mut writer =
+        Writer { input: value.get(), output: String::with_capacity(2 * value.get().len()), members: SmallVec::new() };
     writer.value(MAX_DEPTH)?;
     Ok(writer.output)
 }
@@ -27,6 +29,8 @@ pub fn canonical(value: &RawValue) -> Result<String> {
 struct Writer<'a> {
     input: &'a str,
     output: String,
+    /// Those of every object that is open, the innermost's last.
+    members: SmallVec<[Member<'a>; 8]>,
 }
 
 /// An object's member: its unescaped name, and where its text is in the output.
@@ -61,25 +65,28 @@ impl<'a> Writer<'a> {
     fn object(&mut self, depth_left: usize) -> Result<()> {
         self.punctuation(b'{');
         let first = self.output.len();
-        let mut members = Vec::new();
+        let outer = self.members.len();
         while self.peek() != b'}' {
             let start = self.output.len();
             let name = self.string()?;
             self.punctuation(b':');
             self.value(depth_left)?;
-            members.push(Member { name, span: start..self.output.len() });
+            self.members.push(Member { name, span: start..self.output.len() });
             self.punctuation(b',');
         }
 
+        let members = &mut self.members[outer..];
         if !members.is_sorted_by(|a, b| a.name <= b.name) {
             members.sort_by(|a, b| a.name.cmp(&b.name));
-            let unsorted = self.output.split_off(first);
+            let unsorted = first..self.output.len();
             for Member { span, .. } in members {
-                self.output.push_str(&unsorted[span.start - first..span.end - first]);
+                self.output.extend_from_within(span.clone());
                 self.output.push(',');
             }
             self.output.pop();
+            self.output.drain(unsorted);
         }
+        self.members.truncate(outer);
         self.punctuation(b'}');
         Ok(())
     }
@@ -87,12 +94,14 @@ impl<'a> Writer<'a> {
     /// Returns the string's unescaped content.
     fn string(&mut self) -> Result<Cow<'a, str>> {
         let bytes = self.input.as_bytes();
-        let mut closing_quote = 1;
+        let next_mark = |from| from + memchr::memchr2(b'"', b'\\', &bytes[from..]).expect("the string is closed");
+        let first_mark = next_mark(1);
+        let mut closing_quote = first_mark;
         while bytes[closing_quote] != b'"' {
-            closing_quote += if bytes[closing_quote] == b'\\' { 2 } else { 1 };
+            closing_quote = next_mark(closing_quote + 2);
         }
         let quoted = self.take(closing_quote + 1);
-        if !quoted.contains('\\') {
+        if first_mark == closing_quote {
             self.output.push_str(quoted);
             return Ok(Cow::Borrowed(&quoted[1..closing_quote]));
         }
@@ -102,7 +111,7 @@ impl<'a> Writer<'a> {
     }
 
     fn number_or_literal(&mut self) {
-        let end = self.input.bytes().position(|byte| byte.is_ascii_whitespace() || b",]}".contains(&byte));
+        let end = self.input.bytes().position(|byte| byte.is_ascii_whitespace() || matches!(byte, b',' | b']' | b'}'));
         let text = self.take(end.unwrap_or(self.input.len()));
         self.output.push_str(text);
     }
