@@ -111,9 +111,9 @@ impl Spelling {
             return Cow::Borrowed(key);
         }
         let wants_lower = self == Self::Lower || (self == Self::Standard && is_uuid);
-        if wants_lower && stem.bytes().any(|byte| byte.is_ascii_uppercase()) {
+        if wants_lower && count(stem.as_bytes(), u8::is_ascii_uppercase) > 0 {
             Cow::Owned(stem.to_ascii_lowercase() + suffix)
-        } else if !wants_lower && stem.bytes().any(|byte| byte.is_ascii_lowercase()) {
+        } else if !wants_lower && count(stem.as_bytes(), u8::is_ascii_lowercase) > 0 {
             Cow::Owned(stem.to_ascii_uppercase() + suffix)
         } else {
             Cow::Borrowed(key)
@@ -141,6 +141,10 @@ fn is_number(text: &str) -> bool {
 
 /// The key without the suffix of a derived job's.
 fn stem_of(key: &str) -> &str {
+    // Searching for a string costs more than hashing the key.
+    if !key.as_bytes().contains(&b'.') {
+        return key;
+    }
     key.split_once(JOB_SUFFIX).filter(|(_, position)| is_number(position)).map_or(key, |(stem, _)| stem)
 }
 
@@ -149,17 +153,19 @@ fn time_in(key: &str) -> Option<u64> {
     uuid7_time(stem).or_else(|| ulid_time(stem))
 }
 
+/// For a short key. It looks at every byte, since a branch on each would be mispredicted for random digits.
+fn count(key: &[u8], is_wanted: impl Fn(&u8) -> bool) -> u8 {
+    key.iter().map(|byte| u8::from(is_wanted(byte))).sum()
+}
+
 fn is_uuid(key: &[u8]) -> bool {
-    let fits = |(at, byte): (usize, &u8)| match at {
-        8 | 13 | 18 | 23 => *byte == b'-',
-        _ => byte.is_ascii_hexdigit(),
-    };
-    key.len() == 36 && key.iter().enumerate().all(fits)
+    key.len() == 36 && [8, 13, 18, 23].map(|at| key[at]) == *b"----" && count(key, u8::is_ascii_hexdigit) == 32
 }
 
 fn uuid7_time(key: &[u8]) -> Option<u64> {
     let digits = (is_uuid(key) && key[14] == b'7' && b"89abAB".contains(&key[19])).then(|| &key[..13])?;
-    Some(digits.iter().filter_map(|&byte| char::from(byte).to_digit(16)).fold(0, |time, d| time << 4 | u64::from(d)))
+    let value = |digit: &u8| u64::from((digit & 15) + 9 * (digit >> 6));
+    Some(digits[..8].iter().chain(&digits[9..]).fold(0, |time, digit| time << 4 | value(digit)))
 }
 
 fn ulid_digit(byte: &u8) -> Option<usize> {

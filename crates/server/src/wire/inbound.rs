@@ -41,8 +41,13 @@ fn at_most(what: &str, found: usize, limit: usize) -> Result<()> {
     if found <= limit { Ok(()) } else { Err(Problem::new(Code::TooLarge, detail())) }
 }
 
+fn has_control_character(text: &str) -> bool {
+    let is_plain = text.bytes().fold(true, |is_plain, byte| is_plain & (b' '..=b'~').contains(&byte));
+    !is_plain && text.chars().any(char::is_control)
+}
+
 pub(super) fn text<T: for<'a> From<&'a str>>(field: &str, value: &str, limit: usize) -> Result<T> {
-    if value.is_empty() || value.len() > limit || value.chars().any(char::is_control) {
+    if value.is_empty() || value.len() > limit || has_control_character(value) {
         return Err(invalid(format!("{field} must be 1 to {limit} bytes of text, without control characters")));
     }
     Ok(value.into())
