@@ -12,6 +12,7 @@ pub mod handler;
 mod io;
 mod replica;
 mod sequencer;
+mod spacing;
 mod steward;
 mod tuning;
 

@@ -16,6 +16,10 @@ pub(crate) const ADMIT_SLOWNESS_FOR: Duration = Duration::from_secs(30);
 /// Otherwise, on slow disks, they would miss the next sync. Metric: `gavel_log_sync_duration_seconds_bucket`.
 pub(crate) const LONGEST_GATHERING: Duration = Duration::from_millis(100);
 
+/// The time between two entries that are not full, under load. Each round of consensus waits half of it on average, and
+/// a shorter one costs every replica more syncs. Metric: `gavel_log_sync_duration_seconds_count`.
+pub(crate) const ENTRY_SPACING: Duration = Duration::from_millis(1);
+
 /// The time between two entries while a crowd keeps the leader's own gateway congested. The log would otherwise take
 /// every packet that the streams give up, and a replica that is behind hardly gains through a queue that never empties.
 /// Metric: `gavel_gateway_frame_spacing_seconds`.

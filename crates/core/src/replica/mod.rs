@@ -27,7 +27,7 @@ use crate::{
     handler::{Handler, Leadership},
     sequencer::Sequencer,
     state::{Applied, Batch, Image, State},
-    tuning::HEARTBEAT_EVERY,
+    tuning::{ENTRY_SPACING, HEARTBEAT_EVERY},
 };
 
 /// A longer gap between two steps means that this process was not running, which says nothing about anybody else.
@@ -137,9 +137,10 @@ impl Replica {
         self.has_more
     }
 
-    /// Whether a frame is waiting for its time, which is a fraction of a millisecond away.
+    /// Whether a frame or an entry is waiting for its time, which is a fraction of a millisecond away.
     pub fn holds_frames(&self) -> bool {
-        self.handler.holds_frames()
+        let entry_due_in = self.sequencer.as_ref().and_then(|sequencer| sequencer.due_in(self.now));
+        self.handler.holds_frames() || entry_due_in.is_some_and(|wait| wait <= ENTRY_SPACING)
     }
 
     pub fn advance(&mut self, now: Now) {
