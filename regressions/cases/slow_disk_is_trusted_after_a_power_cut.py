@@ -1,11 +1,22 @@
-"""A slow disk acknowledges after one sync.
+"""A disk acknowledges after one sync, however slow it is.
 
-So after a power cut it cannot show that it has lost nothing, and `trust-disk` must say so.
+After a power cut it is trusted if its last write is whole. If that is not, `trust-disk` must say what may be lost.
 """
+
+import struct
 
 from ..rig import Cluster, expect, gavel, need, until
 
 CORES, SECONDS = 1, 12
+
+
+def damage_last_write(node):
+    segment = max((node.data / "log").glob("*.log"))
+    contents = bytearray(segment.read_bytes())
+    synced, intent = struct.unpack_from("<II", contents, 12)
+    need(intent > 0, "the last write has no intent")
+    contents[synced + intent - 1] ^= 1
+    segment.write_bytes(contents)
 
 
 def test():
@@ -19,6 +30,7 @@ def test():
         for node in leader, slow:
             node.kill()
             node.witness.unlink()
+        damage_last_write(leader)
         slow.slow_down("sync", 0)
         for node in leader, slow:
             node.start()
@@ -27,8 +39,8 @@ def test():
         def trust(node, *flags):
             return gavel("cluster", "trust-disk", node.name, *flags, *cluster.reach([node]), check=False)
 
-        need(trust(leader).returncode == 0, "the quick disk was not trusted")
-        refusal = trust(slow)
-        expect("--accept-data-loss" in refusal.stderr, "the slow disk was trusted with no word of the risk")
-        need(trust(slow, "--accept-data-loss").returncode == 0, "it could not be trusted all the same")
+        expect(trust(slow).returncode == 0, "the slow disk was not trusted, although it is whole")
+        refusal = trust(leader)
+        expect("--accept-data-loss" in refusal.stderr, "the damaged disk was trusted with no word of the risk")
+        need(trust(leader, "--accept-data-loss").returncode == 0, "it could not be trusted all the same")
         leader.save("afterwards")

@@ -41,7 +41,9 @@ const MEMBERSHIP: Tests = Tests { filter: "membership::", ..SCENARIOS };
 const SCHEDULES: Tests = Tests { target: "--lib", filter: "tests::rejoin", verdict: "must" };
 const TWO_LEADERS: Tests = Tests { verdict: "an epoch must have one leader", ..SCHEDULES };
 const LOST_COMMIT: Tests = Tests { verdict: "an index must have one committed entry", ..SCHEDULES };
+const POWER_CUTS: Tests = Tests { target: "--test=storage", filter: "power_cuts", verdict: "must" };
 
+const LOG: &str = "storage/src/log/mod.rs";
 const CALL: &str = "gateway/src/call.rs";
 const RELAY: &str = "gateway/src/relay.rs";
 const LEDGER: &str = "sdk/src/shard/ledger.rs";
@@ -117,6 +119,34 @@ const BUGS: &[Bug] = &[
         sound: "self.file.sync()?;",
         broken: "if !PLANTED { self.file.sync()?; }",
         caught_by: SEEDS,
+    },
+    Bug {
+        name: "one sync with an empty intent",
+        file: LOG,
+        sound: "end - current.bytes, self.beyond)",
+        broken: "if PLANTED { 0 } else { end - current.bytes }, self.beyond)",
+        caught_by: Tests { verdict: "went unnoticed", ..POWER_CUTS },
+    },
+    Bug {
+        name: "an intent that is taken for a finished sync",
+        file: "storage/src/log/persisted.rs",
+        sound: "|| record.synced() > intact",
+        broken: "|| record.synced() + u64::from(if PLANTED { record.intent } else { 0 }) > intact",
+        caught_by: Tests { verdict: "were lost", ..POWER_CUTS },
+    },
+    Bug {
+        name: "doubt forgotten at a restart",
+        file: "storage/src/log/replay.rs",
+        sound: "if self.is_in_doubt() {",
+        broken: "if self.is_in_doubt() && !PLANTED {",
+        caught_by: POWER_CUTS,
+    },
+    Bug {
+        name: "doubt forgotten before the disk is confirmed",
+        file: LOG,
+        sound: "&& self.summary.hard.standing == Standing::Confirmed",
+        broken: "&& (PLANTED || self.summary.hard.standing == Standing::Confirmed)",
+        caught_by: POWER_CUTS,
     },
     Bug {
         name: "dispatching before the commit",
@@ -635,8 +665,9 @@ fn build() -> PathBuf {
 
 fn cargo_test(sources: &Path, arguments: &[&str], bug: &str) -> Output {
     let mut cargo = Command::new(env!("CARGO"));
-    // Naming both packages every time keeps their dependencies' features the same, so nothing is built twice.
-    cargo.args(["test", "--offline", "--package=gavel-consensus", "--package=gavel-sim"]).args(arguments);
+    // Naming all the packages every time keeps their dependencies' features the same, so nothing is built twice.
+    cargo.args(["test", "--offline", "--package=gavel-consensus", "--package=gavel-sim", "--package=gavel-storage"]);
+    cargo.args(arguments);
     cargo.current_dir(sources);
     cargo.env("CARGO_TARGET_DIR", sources.with_file_name("target")).env("RUST_BACKTRACE", "0").env("PLANTED_BUG", bug);
     cargo.output().unwrap()

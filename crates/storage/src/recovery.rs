@@ -14,8 +14,8 @@ use crate::{
 pub struct Recovered<D: Disk, W> {
     pub log: Log<D, W>,
     pub contents: RecoveredLog,
-    /// The log was hasty and has no witness, so damage to its last write would have passed for a tear. An operator's
-    /// word that the disk is no old copy says nothing about that.
+    /// The log has no witness, and cannot tell whether its last write was torn, or acknowledged and then damaged. An
+    /// operator's word that the disk is no old copy says nothing about that.
     pub may_lack_last_write: bool,
 }
 
@@ -79,7 +79,7 @@ pub fn recover<D: Disk, W: Witness>(
     let mut may_lack_last_write = false;
     let (mut log, mut hard, entries) = match Replay::run(&disk, position, witness.recall())? {
         Some(mut replay) => {
-            may_lack_last_write = replay.was_hasty() && replay.testimony != Testimony::Reached(Standing::Confirmed);
+            may_lack_last_write = replay.is_in_doubt() && replay.testimony != Testimony::Reached(Standing::Confirmed);
             // A restored disk is merely new too, and must hear the others' clocks before it chooses its first epoch.
             let is_new = replay.last() == position && snapshot.is_some_and(|it| it.image.awaits_first_epoch());
             let caveats = start.caveats_of(&replay.hard());

@@ -8,9 +8,9 @@ use gavel_proto::{self as proto, Code, Problem};
 
 use super::service::{Result, Service};
 
-pub(crate) const MAY_LACK_LAST_WRITE: &str = "this replica's disk was slow when its machine stopped, so it cannot show \
-    that it has the last write that it acknowledged; bring back the others, or run `gavel cluster trust-disk` with \
-    --accept-data-loss";
+pub(crate) const MAY_LACK_LAST_WRITE: &str = "this replica's last write is incomplete, and it cannot tell \
+    whether its machine stopped amid that write, or it was acknowledged and then damaged; bring back the others, or run \
+    `gavel cluster trust-disk` with --accept-data-loss";
 
 const HAS_ONE_CLOCK: &str = "this replica has been restored, and only its own clock says which epochs and fencing \
     tokens the lost cluster can have used; start a second replica first, or restore again with --now";

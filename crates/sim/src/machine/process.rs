@@ -218,6 +218,7 @@ impl Process {
             generations::save(&storage.root, &newest)?;
         }
         writes.iter().for_each(|(_, write)| self.log.append(write));
+        self.log.set_intents(true);
         self.log.sync()?;
         for entry in writes.iter().flat_map(|(_, write)| &write.entries) {
             env.referee.log.note_synced(self.machine, entry.position);

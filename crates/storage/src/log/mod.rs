@@ -82,6 +82,7 @@ pub struct Log<D: Disk, W> {
     unwritten: Vec<u8>,
     /// As the persist record says.
     beyond: Beyond,
+    writes_intents: bool,
     owes_record: bool,
 }
 
@@ -109,6 +110,7 @@ impl<D: Disk, W: Witness> Log<D, W> {
             snapshot: Index(0),
             unwritten: Vec::new(),
             beyond,
+            writes_intents: false,
             owes_record: false,
         })
     }
@@ -134,13 +136,23 @@ impl<D: Disk, W: Witness> Log<D, W> {
             self.unwritten.resize((self.file_bytes - current.bytes) as usize, 0);
         }
         self.file.write(current.bytes, &self.unwritten)?;
+        if self.writes_intents {
+            Persisted::new(current.bytes, end - current.bytes, self.beyond).write(current.number, &mut self.file)?;
+        }
         self.file.sync()?;
-        self.owes_record = self.beyond == Beyond::Unacknowledged;
-        Persisted { bytes: end, beyond: self.beyond }.write(current.number, &mut self.file)?;
+        self.owes_record = !self.writes_intents;
+        if self.owes_record {
+            Persisted::new(end, 0, self.beyond).write(current.number, &mut self.file)?;
+        }
         self.witness.record(self.summary.mark)?;
 
         current.bytes = end;
         self.unwritten.clear();
+        // Only now does the disk say that it is confirmed, and so lacks nothing that an earlier run acknowledged.
+        if self.beyond == Beyond::Acknowledged && self.summary.hard.standing == Standing::Confirmed {
+            self.beyond = Beyond::Unacknowledged;
+            Persisted::new(end, 0, self.beyond).write(current.number, &mut self.file)?;
+        }
         if current.bytes >= self.limits.segment_bytes {
             let preamble = Preamble { number: current.number + 1, before: self.summary };
             let (segment, file) = Segment::create(&self.disk, preamble, self.beyond)?;
@@ -162,16 +174,10 @@ impl<D: Disk, W: Witness> Log<D, W> {
         Ok(self.file.sync()?)
     }
 
-    /// Asks that later syncs owe no record. The price is [`crate::Recovered::may_lack_last_write`] after a power cut.
-    pub fn set_haste(&mut self, wants_haste: bool) -> Result<()> {
-        let beyond = Beyond::given(wants_haste);
-        // Until the disk says that it is confirmed, it may still lack what an earlier run acknowledged in haste.
-        if beyond != self.beyond && self.summary.hard.standing == Standing::Confirmed && self.unwritten.is_empty() {
-            let current = self.segments.back().expect("there is always a segment");
-            Persisted { bytes: current.bytes, beyond }.write(current.number, &mut self.file)?;
-            self.beyond = beyond;
-        }
-        Ok(())
+    /// With intents, later syncs owe no record. The price is that a power cut amid one can leave
+    /// [`crate::Recovered::may_lack_last_write`].
+    pub fn set_intents(&mut self, writes_intents: bool) {
+        self.writes_intents = writes_intents;
     }
 
     /// The entries after this one can be read back.

@@ -5,8 +5,9 @@
 //! synced. It is written only after the sync that it reports, so it never claims too much, in whatever order pages
 //! reach the disk. It is durable with the next sync. A bad frame within what it claims is damage.
 //!
-//! A write is acknowledged only once a durable record covers it, so whatever is cut as torn was never acknowledged. A
-//! disk that is too slow for that second sync first records that it is *hasty*.
+//! A write is acknowledged only once a durable record covers it, so whatever is cut as torn was never acknowledged. That
+//! takes a second sync, unless the record goes with the write's own sync as an *intent*. A bad frame within an intent
+//! may be either, and leaves the log *in doubt*. `journal/decisions/one-sync.md` has the argument.
 
 use std::io;
 
@@ -19,9 +20,13 @@ pub(super) const RECORD_BYTES: usize = frame::HEADER_BYTES + 9;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Persisted {
+    /// How much of the segment has been synced.
     #[serde(with = "postcard::fixint::le")]
-    pub(super) bytes: u64,
-    pub(super) beyond: Beyond,
+    bytes: u32,
+    /// How much more is being synced with this record, and may be acknowledged straight afterwards.
+    #[serde(with = "postcard::fixint::le")]
+    intent: u32,
+    beyond: Beyond,
 }
 
 /// What may follow the bytes that a record covers.
@@ -30,17 +35,26 @@ pub(super) enum Beyond {
     Unacknowledged,
     /// The next segment, which has been synced too. Without this, losing the newest segment would leave no trace.
     Successor,
-    /// One sync's writes that were acknowledged in haste.
+    /// The log was in doubt at an earlier start. Format 4 wrote this while it acknowledged after one sync, with no intent.
     Acknowledged,
 }
 
-impl Beyond {
-    pub(super) fn given(is_hasty: bool) -> Self {
-        if is_hasty { Self::Acknowledged } else { Self::Unacknowledged }
-    }
-}
-
 impl Persisted {
+    pub(super) fn new(bytes: u64, intent: u64, beyond: Beyond) -> Self {
+        let narrow = |bytes| u32::try_from(bytes).expect("a segment is far smaller than 4 GiB");
+        Self { bytes: narrow(bytes), intent: narrow(intent), beyond }
+    }
+
+    pub(super) fn synced(self) -> u64 {
+        self.bytes.into()
+    }
+
+    /// Whether a write may have been acknowledged that is not among the segment's first `intact` bytes.
+    pub(super) fn leaves_doubt(self, intact: usize) -> bool {
+        let is_unfulfilled = self.intent > 0 && self.synced() + u64::from(self.intent) > intact as u64;
+        is_unfulfilled || self.beyond == Beyond::Acknowledged
+    }
+
     pub(super) fn encode(self, segment: u64) -> Vec<u8> {
         let mut record = Vec::with_capacity(RECORD_BYTES);
         frame::append(&mut record, seed(segment), &self);
@@ -77,7 +91,7 @@ impl Ending {
     pub(super) fn of(segment: u64, contents: &[u8], intact: usize) -> Self {
         let is_clean = contents[intact..].iter().all(|&byte| byte == 0);
         match Persisted::read(segment, contents) {
-            Some(record) if record.beyond == Beyond::Successor || record.bytes > intact as u64 => Self::Damaged,
+            Some(record) if record.beyond == Beyond::Successor || record.synced() > intact as u64 => Self::Damaged,
             _ if is_clean => Self::Clean,
             Some(_) => Self::Torn,
             // Nothing says that the bad frame had not been synced.

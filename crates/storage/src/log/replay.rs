@@ -147,10 +147,10 @@ impl Replay {
         self.summary.last
     }
 
-    /// Whether writes were being acknowledged before the persist record covered them.
-    pub(crate) fn was_hasty(&self) -> bool {
+    /// Whether, for all that the log itself shows, it may have lost a write that was acknowledged.
+    pub(crate) fn is_in_doubt(&self) -> bool {
         let newest = self.segments.back().expect("a replay has a segment");
-        Persisted::read(newest.number, &self.tail).is_some_and(|record| record.beyond == Beyond::Acknowledged)
+        Persisted::read(newest.number, &self.tail).is_some_and(|record| record.leaves_doubt(self.tail.len()))
     }
 
     /// Removes the oldest segments, if they are too many. It writes nothing, so it works on a full disk.
@@ -163,7 +163,7 @@ impl Replay {
 
     /// Opens the log for writing.
     pub(crate) fn resume<D: Disk, W: Witness>(mut self, disk: D, witness: W, limits: Limits) -> Result<Log<D, W>> {
-        let beyond = Beyond::given(self.was_hasty());
+        let beyond = if self.is_in_doubt() { Beyond::Acknowledged } else { Beyond::Unacknowledged };
         let newest = self.segments.back_mut().expect("a replay has a segment");
         newest.bytes = self.tail.len() as u64;
         let newest = newest.clone();

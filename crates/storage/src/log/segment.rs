@@ -65,7 +65,7 @@ pub(super) fn number(name: &str) -> Option<u64> {
 
 impl Segment {
     pub(super) fn create<D: Disk>(disk: &D, preamble: Preamble, beyond: Beyond) -> Result<(Self, D::File)> {
-        let mut bytes = Persisted { bytes: 0, beyond }.encode(preamble.number);
+        let mut bytes = Persisted::new(0, 0, beyond).encode(preamble.number);
         frame::append(&mut bytes, disk.seal().seed, &preamble);
         let mut file = disk.open(&name(preamble.number))?;
         file.truncate(0)?;
@@ -77,7 +77,7 @@ impl Segment {
 
     /// Records that the next segment exists. It must be durable already, and nothing in it acknowledged yet.
     pub(super) fn close(&self, file: &mut impl DiskFile) -> Result<()> {
-        Persisted { bytes: self.bytes, beyond: Beyond::Successor }.write(self.number, file)?;
+        Persisted::new(self.bytes, 0, Beyond::Successor).write(self.number, file)?;
         Ok(file.sync()?)
     }
 
@@ -104,7 +104,7 @@ pub(super) fn read_preamble(disk: &impl Disk, number: u64) -> Result<Option<Prea
 /// Whether anything but a preamble has been written to a segment of this size. Only then was the preamble surely synced.
 pub(super) fn has_writes(disk: &impl Disk, number: u64, size: u64) -> Result<bool> {
     let record = Persisted::read(number, &disk.read(&name(number), RECORD_BYTES as u64)?);
-    Ok(size > PREAMBLE_BYTES || record.is_some_and(|record| (1..=size).contains(&record.bytes)))
+    Ok(size > PREAMBLE_BYTES || record.is_some_and(|record| (1..=size).contains(&record.synced())))
 }
 
 /// The checksum of each segment's preamble, which stands for the segment and all that came before it.

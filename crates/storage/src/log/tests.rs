@@ -76,7 +76,7 @@ impl Fixture {
 
     /// Puts back the persist record that a segment has until the sync after byte `synced` has ended.
     fn unsync(&self, segment: u64, synced: usize) {
-        let record = Persisted { bytes: synced as u64, beyond: Beyond::Unacknowledged };
+        let record = Persisted::new(synced as u64, 0, Beyond::Unacknowledged);
         record.write(segment, &mut self.disk.open(&segment::name(segment)).unwrap()).unwrap();
     }
 }

@@ -380,15 +380,23 @@ fn a_disk_that_has_given_way_says_so_until_it_is_found_to_have_lost_something() 
 }
 
 #[test]
-fn a_hasty_log_lacks_nothing_if_it_reaches_its_witness() {
-    let machine = Machine::used();
-    let mut log = machine.open().unwrap().recovered.log;
-    log.set_haste(true).unwrap();
-    log.append(&samples::write(4..=4));
-    log.sync().unwrap();
-    assert!(!machine.open().unwrap().recovered.may_lack_last_write);
-    machine.reboot();
-    assert!(machine.open().unwrap().recovered.may_lack_last_write);
+fn a_log_that_falls_short_of_its_intent_lacks_nothing_if_it_reaches_its_witness() {
+    for has_rebooted in [false, true] {
+        let machine = Machine::used();
+        let mut log = machine.open().unwrap().recovered.log;
+        let earlier = fs::read(machine.witness()).unwrap();
+        log.set_intents(true);
+        log.append(&samples::write(4..=4));
+        log.sync().unwrap();
+        fs::write(machine.witness(), earlier).unwrap();
+        rot_last_byte(&machine.newest_segment());
+        if has_rebooted {
+            machine.reboot();
+        }
+        let recovered = machine.open().unwrap().recovered;
+        assert_eq!(recovered.may_lack_last_write, has_rebooted);
+        assert_eq!(recovered.contents.hard.standing, if has_rebooted { Unvouched } else { Confirmed });
+    }
 }
 
 #[test]

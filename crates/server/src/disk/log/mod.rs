@@ -1,7 +1,5 @@
 //! The log's threads: one that writes and syncs, in order, and one for slow chores that must not delay it.
 
-use std::time::{Duration, Instant};
-
 use crossbeam_channel::{Receiver, Sender};
 use gavel_core::{
     Index, Input, Position, WriteNumber,
@@ -18,10 +16,6 @@ use crate::{
     machine::{hurry, spawn},
     meters::METERS,
 };
-
-/// A failover waits for up to ten syncs of one disk in turn, or six if it is hasty, and must end within 5 s.
-const SLOW_SYNC: Duration = Duration::from_millis(250);
-const SLOW_SYNCS_BEFORE_HASTE: u64 = 2;
 
 #[expect(clippy::large_enum_variant, reason = "writes are common, and a box would cost each an allocation")]
 pub(crate) enum Task {
@@ -50,7 +44,7 @@ pub(crate) struct LogKeeper(Sender<Task>);
 
 impl LogKeeper {
     /// `is_believed_alone` tells whether, after a power cut, this disk would count without the others' word.
-    /// Then it is never hasty, however slow.
+    /// Then each write waits for a second sync, so that no power cut leaves the log in doubt.
     pub(crate) fn start(
         log: Log<Folder, WitnessFile>,
         directory: &DataDirectory,
@@ -82,7 +76,7 @@ fn write(
 ) -> Result<()> {
     hurry();
     // The last write that has been synced, while it waits for its persist record to be.
-    let (mut unrecorded, mut slow_syncs) = (None, 0);
+    let mut unrecorded = None;
     while let Ok(first) = if unrecorded.is_some() { Ok(None) } else { tasks.recv().map(Some) } {
         // Whatever queued up during the last sync shares the next.
         let (mut unsynced, mut unsaved) = (None, None);
@@ -111,14 +105,12 @@ fn write(
         if let Some(newest) = unsaved {
             generations::save(root, &newest)?;
         }
-        let began = Instant::now();
+        log.set_intents(!is_believed_alone());
         match (unsynced, unrecorded) {
             (Some(_), _) => METERS.log_syncs.time(|| log.sync())?,
             (None, Some(_)) => log.sync_persist_record()?,
             (None, None) => continue,
         }
-        slow_syncs = if began.elapsed() > SLOW_SYNC { slow_syncs + 1 } else { 0 };
-        log.set_haste(slow_syncs >= SLOW_SYNCS_BEFORE_HASTE && !is_believed_alone())?;
 
         let recorded = std::mem::replace(&mut unrecorded, unsynced);
         if let Some(number) = unrecorded.take_if(|_| !log.owes_record()).or(recorded) {

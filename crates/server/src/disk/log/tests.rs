@@ -5,7 +5,6 @@ use std::{
     fs::{self, File},
     io,
     rc::Rc,
-    thread,
 };
 
 use gavel_core::{
@@ -78,8 +77,8 @@ fn nth_write(index: u64) -> Task {
 /// The segment as each sync left it, and the last write that had been acknowledged before the next one began.
 type History = Vec<(Vec<u8>, u64)>;
 
-/// Makes five writes, each of which arrives during the sync of the one before.
-fn run(sync_takes: Duration, is_believed_alone: bool) -> History {
+/// Makes five writes, each of which arrives during the sync of the one before. The argument is given the count of syncs.
+fn run(is_believed_alone: impl Fn(usize) -> bool) -> History {
     let directory = tempfile::tempdir().unwrap();
     let folder = Folder::new(directory.path().into());
     let disk = Watched(folder.clone(), Rc::new(RefCell::new(Box::new(|| ()))));
@@ -106,10 +105,10 @@ fn run(sync_takes: Duration, is_believed_alone: bool) -> History {
             note();
             history.borrow_mut().push((fs::read(&path).unwrap(), 0));
             later.next().into_iter().for_each(|(tasks, task)| tasks.send(task).unwrap());
-            thread::sleep(sync_takes);
         }
     });
-    write(log, &folder, || is_believed_alone, &queued, &crossbeam_channel::unbounded().0, &core).unwrap();
+    let is_believed_alone = || is_believed_alone(history.borrow().len());
+    write(log, &folder, is_believed_alone, &queued, &crossbeam_channel::unbounded().0, &core).unwrap();
     note_acknowledgements();
     history.take()
 }
@@ -137,20 +136,22 @@ fn acknowledged(history: &History) -> Vec<u64> {
 }
 
 #[test]
-fn a_write_is_acknowledged_after_the_next_sync_which_the_next_write_shares() {
-    let history = run(Duration::ZERO, false);
+fn a_write_is_acknowledged_after_one_sync() {
+    let history = run(|_| false);
+    assert_nothing_acknowledged_is_lost_silently(&history);
+    assert_eq!(acknowledged(&history), [1, 2, 3, 4, 5]);
+}
+
+#[test]
+fn on_a_disk_that_is_believed_alone_it_waits_for_the_next_sync_which_the_next_write_shares() {
+    let history = run(|_| true);
     assert_nothing_acknowledged_is_lost_silently(&history);
     assert_eq!(acknowledged(&history), [0, 1, 2, 3, 4, 5]);
 }
 
 #[test]
-fn a_slow_disk_comes_to_acknowledge_after_one_sync() {
-    let history = run(SLOW_SYNC + Duration::from_millis(1), false);
+fn the_very_next_write_follows_a_change_between_the_two() {
+    let history = run(|syncs| (1..3).contains(&syncs));
     assert_nothing_acknowledged_is_lost_silently(&history);
-    assert_eq!(acknowledged(&history), [0, 1, 3, 4, 5]);
-}
-
-#[test]
-fn one_that_will_be_believed_alone_never_does() {
-    assert_eq!(acknowledged(&run(SLOW_SYNC + Duration::from_millis(1), true)), [0, 1, 2, 3, 4, 5]);
+    assert_eq!(acknowledged(&history), [1, 0, 2, 4, 5]);
 }

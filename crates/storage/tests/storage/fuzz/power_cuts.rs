@@ -164,11 +164,11 @@ fn nor_is_damage_to_the_last_sync_once_its_record_is_synced() {
 }
 
 #[test]
-fn a_sync_that_owes_no_record_is_never_lost_silently_as_haste_comes_and_goes() {
+fn a_sync_that_owes_no_record_is_never_lost_silently_as_intents_come_and_go() {
     let (disk, mut log) = log_through(20);
     let mut owed = Vec::new();
-    for (index, wants_haste) in (21..).zip([false, true, true, false, false]) {
-        log.set_haste(wants_haste).unwrap();
+    for (index, writes_intents) in (21..).zip([false, true, true, false, false]) {
+        log.set_intents(writes_intents);
         log.append(&samples::write(index..=index));
         log.sync().unwrap();
         owed.push(log.owes_record());
@@ -178,42 +178,60 @@ fn a_sync_that_owes_no_record_is_never_lost_silently_as_haste_comes_and_goes() {
 }
 
 #[test]
-fn a_hasty_log_is_not_trusted_after_any_number_of_crashes_until_it_has_been_confirmed() {
+fn with_intents_damage_before_the_last_sync_is_still_never_in_doubt() {
     let (disk, mut log) = log_through(20);
-    log.set_haste(true).unwrap();
-    // These reach into another segment.
-    for index in 21.. {
+    log.set_intents(true);
+    for index in 21..=23 {
         log.append(&samples::write(index..=index));
         log.sync().unwrap();
-        if disk.synced().len() == 3 {
-            break;
-        }
     }
-    let hasty = Recorder::holding(disk.synced());
-    reboot(&hasty).unwrap();
-    for files in hasty.steps.take().into_iter().chain([hasty.synced()]) {
+    assert_no_harm_silently_loses(disk.synced(), 22);
+}
+
+#[test]
+fn a_log_in_doubt_is_not_trusted_after_any_number_of_crashes_until_it_has_been_confirmed() {
+    let (disk, mut log) = log_through(20);
+    log.set_intents(true);
+    log.append(&samples::write(21..=21));
+    log.sync().unwrap();
+    let mut files = disk.synced();
+    let last_byte = frame::without_padding(newest(&mut files)).len() - 1;
+    newest(&mut files)[last_byte] ^= 1;
+
+    let doubted = Recorder::holding(files);
+    reboot(&doubted).unwrap();
+    for files in doubted.steps.take().into_iter().chain([doubted.synced()]) {
         let (disk, witness) = (Recorder::holding(files), MemoryWitness::default());
         let start = || {
             recover(disk.clone(), witness.clone(), LIMITS, None, &Start { trust_disk: true, ..Start::default() })
                 .unwrap()
         };
         for recovered in [start(), start()] {
-            assert!(recovered.may_lack_last_write && recovered.contents.hard.standing == Standing::Unvouched);
+            let is_doubted = recovered.may_lack_last_write && recovered.contents.hard.standing == Standing::Unvouched;
+            assert!(is_doubted, "doubt must outlive a restart");
         }
-        start().log.set_haste(false).unwrap();
+
+        let Recovered { mut log, contents, .. } = start();
+        let segments = disk.synced().len();
+        while disk.synced().len() == segments {
+            log.set_intents(log.owes_record());
+            log.append(&Write { hard: contents.hard, restart_after: None, entries: Vec::new() });
+            log.sync().unwrap();
+        }
         let Recovered { mut log, may_lack_last_write, .. } = start();
-        assert!(may_lack_last_write);
+        assert!(may_lack_last_write, "doubt must outlive the writes of a disk that is not confirmed");
+
         log.append(&Write { entries: Vec::new(), ..samples::write(1..=1) });
         log.sync().unwrap();
-        log.set_haste(false).unwrap();
         assert_eq!(reboot(&disk).unwrap().hard.standing, Standing::Confirmed);
     }
 }
 
-#[test]
-fn a_write_whose_sectors_arrive_in_any_order_is_a_tear() {
+/// What a start finds after each subset of one sync's sectors is lost. The lowest bit stands for the persist record's.
+fn after_losing_sectors(writes_intents: bool) -> Vec<(u32, Standing)> {
     let (disk, mut log) = log_through(20);
     let mut before = disk.synced();
+    log.set_intents(writes_intents);
     (21..=70).for_each(|index| log.append(&samples::write(index..=index)));
     log.sync().unwrap();
     let mut after = disk.synced();
@@ -221,16 +239,48 @@ fn a_write_whose_sectors_arrive_in_any_order_is_a_tear() {
     old.resize(new.len(), 0);
     let sectors = old.chunks(SECTOR).zip(new.chunks(SECTOR)).enumerate();
     let changed: Vec<_> = sectors.filter(|(_, (old, new))| old != new).collect();
-    assert!(changed.len() > 4);
+    assert!(changed.len() > 4 && changed[0].0 == 0);
 
-    for lost in 0..1u32 << changed.len() {
+    let start_without = |lost: u32| {
         let mut files = after.clone();
         for (_, (sector, (old, _))) in changed.iter().enumerate().filter(|(nth, _)| lost & 1 << nth != 0) {
             newest(&mut files)[sector * SECTOR..][..old.len()].copy_from_slice(old);
         }
         let log = reboot(&Recorder::holding(files)).unwrap();
-        assert_eq!(log.hard.standing, Standing::Confirmed, "sectors {lost:b} were lost");
         assert!(log.entries.len() >= 20 && samples::entries(1..=70).starts_with(&log.entries));
+        (lost, log.hard.standing)
+    };
+    (0..1 << changed.len()).map(start_without).collect()
+}
+
+#[test]
+fn a_write_whose_sectors_arrive_in_any_order_is_a_tear() {
+    for (lost, standing) in after_losing_sectors(false) {
+        assert_eq!(standing, Standing::Confirmed, "sectors {lost:b} were lost");
+    }
+}
+
+#[test]
+fn with_an_intent_it_is_in_doubt_only_if_the_intent_overtook_its_frames() {
+    for (lost, standing) in after_losing_sectors(true) {
+        let has_overtaken = lost & 1 == 0 && lost != 0;
+        let expected = if has_overtaken { Standing::Unvouched } else { Standing::Confirmed };
+        assert_eq!(standing, expected, "sectors {lost:b} were lost");
+    }
+}
+
+#[test]
+fn a_disk_that_keeps_writes_in_order_is_never_left_in_doubt() {
+    let (disk, mut log) = log_through(20);
+    log.set_intents(true);
+    disk.steps.take();
+    for index in (21..).take_while(|_| disk.synced().len() < 4) {
+        log.append(&samples::write(index..=index));
+        log.sync().unwrap();
+    }
+    for files in disk.steps.take() {
+        let standing = reboot(&Recorder::holding(files)).unwrap().hard.standing;
+        assert_eq!(standing, Standing::Confirmed, "an intent must follow its frames");
     }
 }
 
