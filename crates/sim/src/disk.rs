@@ -154,6 +154,7 @@ impl SimDisk {
 
 impl Disk for SimDisk {
     type File = SimFile;
+    const BLOCK_BYTES: usize = 2 * SECTOR;
 
     fn seal(&self) -> Seal {
         self.seal.clone()

@@ -3,15 +3,23 @@
 use std::{
     fs::{self, File, OpenOptions},
     io::{self, Read},
+    ops::Deref,
     os::unix::fs::FileExt,
     path::PathBuf,
 };
 
-use crate::Seal;
+use rustix::{fs::OFlags, io::Errno};
+
+use crate::{Seal, aligned::Aligned};
+
+/// Bulk reads and writes go in pieces of this size, so that the log's syncs wait behind little.
+pub(crate) const PIECE_BYTES: usize = 256 << 10;
 
 /// A flat directory. A file's contents are durable once it is synced, and its name once the directory is.
 pub trait Disk {
     type File: DiskFile;
+    /// See [`Disk::open_direct`].
+    const BLOCK_BYTES: usize = 1;
 
     /// Each file's name and size.
     fn list(&self) -> io::Result<Vec<(String, u64)>>;
@@ -19,6 +27,14 @@ pub trait Disk {
     fn read(&self, name: &str, limit: u64) -> io::Result<Vec<u8>>;
     /// Opens a file for writing, and creates it if need be. What it holds stays until overwritten.
     fn open(&self, name: &str) -> io::Result<Self::File>;
+    /// Like [`Disk::open`], but past the page cache. Each write's offset, length and address must be whole blocks.
+    fn open_direct(&self, name: &str) -> io::Result<Self::File> {
+        self.open(name)
+    }
+    /// Like [`Disk::read`], but past the page cache, which must not be filled from a file that is being written so.
+    fn read_direct(&self, name: &str, limit: u64) -> io::Result<impl Deref<Target = [u8]> + use<Self>> {
+        self.read(name, limit)
+    }
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
     fn remove(&self, name: &str) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
@@ -54,6 +70,7 @@ impl Folder {
 
 impl Disk for Folder {
     type File = File;
+    const BLOCK_BYTES: usize = 4096;
 
     fn seal(&self) -> Seal {
         self.seal.clone()
@@ -84,6 +101,27 @@ impl Disk for Folder {
         OpenOptions::new().write(true).create(true).truncate(false).open(self.path.join(name))
     }
 
+    fn open_direct(&self, name: &str) -> io::Result<File> {
+        bypass_cache(self.open(name)?)
+    }
+
+    fn read_direct(&self, name: &str, limit: u64) -> io::Result<impl Deref<Target = [u8]> + use<>> {
+        let file = bypass_cache(File::open(self.path.join(name))?)?;
+        let length = file.metadata()?.len().min(limit) as usize;
+        let mut bytes = Aligned::default();
+        bytes.resize(length.next_multiple_of(Self::BLOCK_BYTES), Self::BLOCK_BYTES);
+        let mut filled = 0;
+        while filled < length {
+            let piece = filled..bytes.len().min(filled + 4 * PIECE_BYTES);
+            match file.read_at(&mut bytes[piece], filled as u64)? {
+                0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+                read => filled += read,
+            }
+        }
+        bytes.resize(length, Self::BLOCK_BYTES);
+        Ok(bytes)
+    }
+
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         fs::rename(self.path.join(from), self.path.join(to))
     }
@@ -99,6 +137,14 @@ impl Disk for Folder {
     fn free_bytes(&self) -> Option<u64> {
         let volume = rustix::fs::statvfs(&self.path).ok().filter(|volume| volume.f_blocks > 0)?;
         Some(volume.f_bavail.saturating_mul(volume.f_frsize))
+    }
+}
+
+/// A file system that has no direct I/O, such as an older tmpfs, takes the same reads and writes through its cache.
+fn bypass_cache(file: File) -> io::Result<File> {
+    match rustix::fs::fcntl_setfl(&file, OFlags::DIRECT) {
+        Ok(()) | Err(Errno::INVAL) => Ok(file),
+        Err(error) => Err(error.into()),
     }
 }
 

@@ -4,6 +4,7 @@
 //! writes. [`recover`] puts them together with the [`Witness`], and decides how far the disk can be trusted.
 //! [`DataDirectory`] is all of that on a real file system, with the finished keys beside it.
 
+mod aligned;
 pub mod backup;
 mod directory;
 mod disk;

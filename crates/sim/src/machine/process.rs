@@ -225,6 +225,9 @@ impl Process {
         }
         self.post(Input::Written(last), env);
         self.begin_sync(env.now);
+        if self.log.asks_for_zeros() {
+            self.log.take_zeros(Some(log::Segment::of_zeros(&storage.log, self.log.limits(), || ())?));
+        }
         Ok(())
     }
 
@@ -247,6 +250,7 @@ impl Process {
                 self.post(Input::LogRead(entries), env);
             } else if let Output::Trim { snapshot, wanted_after } = chore {
                 let segments = self.log.trim(snapshot, wanted_after);
+                let segments = self.log.reuse(segments);
                 self.remove(segments, storage, env)?;
             }
         }

@@ -7,6 +7,8 @@ mod format4;
 mod persisted;
 mod replay;
 mod segment;
+mod spares;
+mod writer;
 
 #[cfg(test)]
 mod tests;
@@ -24,8 +26,10 @@ pub(crate) use replay::{Replay, Testimony, is_cut};
 pub use segment::Segment;
 pub(crate) use segment::preamble_checksums;
 use segment::{Preamble, Summary};
+use spares::Spares;
+use writer::Writer;
 
-use crate::{Disk, DiskFile, Result, Witness, damaged, frame};
+use crate::{Disk, Result, Witness, damaged};
 
 /// While a follower still wants the oldest entries, the log may grow to this many times its budget.
 const GRACE: u64 = 2;
@@ -73,13 +77,11 @@ pub struct Log<D: Disk, W> {
     limits: Limits,
     /// Oldest first. The last is the one being written.
     segments: VecDeque<Segment>,
-    file: D::File,
-    /// How much of the file has been written at all, if only with zeros.
-    file_bytes: u64,
+    file: Writer<D::File>,
+    spares: Spares,
     summary: Summary,
     /// The last entry of the newest snapshot that is known to be on the disk.
     snapshot: Index,
-    unwritten: Vec<u8>,
     /// As the persist record says.
     beyond: Beyond,
     writes_intents: bool,
@@ -97,7 +99,7 @@ impl<D: Disk, W: Witness> Log<D, W> {
         beyond: Beyond,
     ) -> Result<Self> {
         let number = segments.back().map_or(1, |last| last.number + 1);
-        let (segment, file) = Segment::create(&disk, Preamble { number, before: summary }, beyond)?;
+        let (segment, file) = Segment::create(&disk, Preamble { number, before: summary }, beyond, None)?;
         segments.push_back(segment);
         Ok(Self {
             disk,
@@ -105,10 +107,9 @@ impl<D: Disk, W: Witness> Log<D, W> {
             limits,
             segments,
             file,
-            file_bytes: 0,
+            spares: Spares::default(),
             summary,
             snapshot: Index(0),
-            unwritten: Vec::new(),
             beyond,
             writes_intents: false,
             owes_record: false,
@@ -121,46 +122,53 @@ impl<D: Disk, W: Witness> Log<D, W> {
 
     /// Queues a write. Nothing is durable until [`Log::sync`].
     pub fn append(&mut self, write: &Write) {
-        let checksum = frame::append(&mut self.unwritten, self.summary.mark.checksum, write);
+        let checksum = self.file.append(self.summary.mark.checksum, write);
         self.summary.take(write, checksum);
     }
 
     /// Makes every write so far durable, and then tells the witness. See [`Log::owes_record`] before acknowledging any.
     pub fn sync(&mut self) -> Result<()> {
         let current = self.segments.back_mut().expect("there is always a segment");
-        let end = current.bytes + self.unwritten.len() as u64;
-        // Syncing is about three times as fast when the file does not grow, so small writes make room for those to come.
-        let room = self.limits.segment_bytes.min(ROOM_BYTES);
-        if end > self.file_bytes {
-            self.file_bytes = if (self.unwritten.len() as u64) < room / 64 { end + room } else { end };
-            self.unwritten.resize((self.file_bytes - current.bytes) as usize, 0);
-        }
-        self.file.write(current.bytes, &self.unwritten)?;
+        let end = self.file.write_frames(self.limits.segment_bytes.min(ROOM_BYTES))?;
         if self.writes_intents {
-            Persisted::new(current.bytes, end - current.bytes, self.beyond).write(current.number, &mut self.file)?;
+            let intent = Persisted::new(current.bytes, end - current.bytes, self.beyond);
+            self.file.write_record(&intent.encode(current.number))?;
         }
         self.file.sync()?;
+        current.bytes = end;
+        self.spares.syncs += 1;
         self.owes_record = !self.writes_intents;
-        if self.owes_record {
-            Persisted::new(end, 0, self.beyond).write(current.number, &mut self.file)?;
+
+        // Only now does the disk say that it is confirmed, and so lacks nothing that an earlier run acknowledged.
+        let ends_doubt = self.beyond == Beyond::Acknowledged && self.summary.hard.standing == Standing::Confirmed;
+        if ends_doubt {
+            self.beyond = Beyond::Unacknowledged;
+        }
+        if self.owes_record || ends_doubt {
+            self.file.write_record(&Persisted::new(end, 0, self.beyond).encode(current.number))?;
         }
         self.witness.record(self.summary.mark)?;
-
-        current.bytes = end;
-        self.unwritten.clear();
-        // Only now does the disk say that it is confirmed, and so lacks nothing that an earlier run acknowledged.
-        if self.beyond == Beyond::Acknowledged && self.summary.hard.standing == Standing::Confirmed {
-            self.beyond = Beyond::Unacknowledged;
-            Persisted::new(end, 0, self.beyond).write(current.number, &mut self.file)?;
-        }
-        if current.bytes >= self.limits.segment_bytes {
-            let preamble = Preamble { number: current.number + 1, before: self.summary };
-            let (segment, file) = Segment::create(&self.disk, preamble, self.beyond)?;
-            current.close(&mut self.file)?;
-            self.segments.push_back(segment);
-            (self.file, self.file_bytes) = (file, 0);
+        if end >= self.limits.segment_bytes {
+            self.start_next_segment()?;
         }
         Ok(())
+    }
+
+    fn start_next_segment(&mut self) -> Result<()> {
+        let current = self.segments.back_mut().expect("there is always a segment");
+        let preamble = Preamble { number: current.number + 1, before: self.summary };
+        let (segment, file) = Segment::create(&self.disk, preamble, self.beyond, self.spares.ready.pop_front())?;
+        let mut full = std::mem::replace(&mut self.file, file);
+        full.write_record(&current.closing_record())?;
+        full.sync()?;
+        current.bytes = full.file_bytes();
+        self.segments.push_back(segment);
+        self.spares.syncs = 0;
+        Ok(())
+    }
+
+    pub fn limits(&self) -> Limits {
+        self.limits
     }
 
     /// Whether the writes of the last [`Log::sync`] must wait for the next, or for [`Log::sync_persist_record`], before
@@ -188,7 +196,7 @@ impl<D: Disk, W: Witness> Log<D, W> {
     }
 
     /// Gives up the oldest segments beyond the budget, if `snapshot` covers them. The caller must then
-    /// [`Segment::remove`] each, in order, which can be slow and need not hold up writes.
+    /// [`Log::reuse`] them or [`Segment::remove`] each, which can be slow and need not hold up writes.
     pub fn trim(&mut self, snapshot: Index, wanted_after: Index) -> Vec<Segment> {
         self.snapshot = snapshot;
         let excess = self.limits.excess(&self.segments, &self.disk, snapshot, wanted_after);
@@ -217,7 +225,7 @@ impl<D: Disk, W: Witness> Log<D, W> {
 pub fn read(disk: &impl Disk, segments: &[Segment], from: Position, through: Index) -> Result<Vec<Entry>> {
     let mut run: Vec<Entry> = Vec::new();
     for segment in segments {
-        let bytes = match disk.read(&segment.name(), segment.bytes) {
+        let bytes = match disk.read_direct(&segment.name(), segment.bytes) {
             // The next read will start there, and report it.
             Err(_) if !run.is_empty() => break,
             read => read?,

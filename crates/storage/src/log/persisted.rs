@@ -9,11 +9,9 @@
 //! takes a second sync, unless the record goes with the write's own sync as an *intent*. A bad frame within an intent
 //! may be either, and leaves the log *in doubt*. `journal/decisions/one-sync.md` has the argument.
 
-use std::io;
-
 use serde::{Deserialize, Serialize};
 
-use crate::{DiskFile, frame};
+use crate::frame;
 
 /// The record has one size, since it is overwritten in place.
 pub(super) const RECORD_BYTES: usize = frame::HEADER_BYTES + 9;
@@ -51,8 +49,11 @@ impl Persisted {
 
     /// Whether a write may have been acknowledged that is not among the segment's first `intact` bytes.
     pub(super) fn leaves_doubt(self, intact: usize) -> bool {
-        let is_unfulfilled = self.intent > 0 && self.synced() + u64::from(self.intent) > intact as u64;
-        is_unfulfilled || self.beyond == Beyond::Acknowledged
+        self.reaches_beyond(intact) || self.beyond == Beyond::Acknowledged
+    }
+
+    fn reaches_beyond(self, intact: usize) -> bool {
+        self.intent > 0 && self.synced() + u64::from(self.intent) > intact as u64
     }
 
     pub(super) fn encode(self, segment: u64) -> Vec<u8> {
@@ -60,10 +61,6 @@ impl Persisted {
         frame::append(&mut record, seed(segment), &self);
         assert_eq!(record.len(), RECORD_BYTES);
         record
-    }
-
-    pub(super) fn write(self, segment: u64, file: &mut impl DiskFile) -> io::Result<()> {
-        file.write(0, &self.encode(segment))
     }
 
     /// The record at the start of a segment's contents, if it is intact.
@@ -89,11 +86,13 @@ pub(super) enum Ending {
 impl Ending {
     /// Judges a segment whose first `intact` bytes are whole frames.
     pub(super) fn of(segment: u64, contents: &[u8], intact: usize) -> Self {
-        let is_clean = contents[intact..].iter().all(|&byte| byte == 0);
+        let are_zeros = |count| contents[intact..].iter().take(count).all(|&byte| byte == 0);
         match Persisted::read(segment, contents) {
             Some(record) if record.beyond == Beyond::Successor || record.synced() > intact as u64 => Self::Damaged,
-            _ if is_clean => Self::Clean,
+            // In a file that is being reused, old frames follow.
+            Some(record) if are_zeros(frame::HEADER_BYTES) && !record.reaches_beyond(intact) => Self::Clean,
             Some(_) => Self::Torn,
+            None if are_zeros(usize::MAX) => Self::Clean,
             // Nothing says that the bad frame had not been synced.
             None => Self::Damaged,
         }

@@ -35,7 +35,7 @@ pub(crate) struct Replay {
     segments: VecDeque<Segment>,
     /// How many of them were too old to need reading.
     skipped: usize,
-    /// Files that are no part of the chain: a torn newest segment, or old ones whose removal was lost.
+    /// Files that are no part of the chain: a torn newest segment, spares, or old ones whose removal was lost.
     strays: Vec<u64>,
     /// The intact part of the newest segment.
     tail: Vec<u8>,
@@ -169,7 +169,7 @@ impl Replay {
         let newest = newest.clone();
         let (segment, at) = (newest.name(), newest.bytes);
         match self.ending {
-            Ending::Clean => {}
+            Ending::Clean => self.rest.clear(),
             Ending::Torn => tracing::warn!(segment, at, "cutting a write that a crash left unfinished from the log"),
             Ending::Damaged => {
                 tracing::error!(segment, at, "the log is damaged, and has lost writes that were synced")

@@ -7,10 +7,11 @@ use gavel_core::{
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Mark, format4,
+    Limits, Mark, format4,
     persisted::{Beyond, Persisted, RECORD_BYTES},
+    writer::Writer,
 };
-use crate::{Disk, DiskFile, Result, Seal, frame};
+use crate::{Disk, DiskFile, Result, Seal, aligned::Aligned, disk::PIECE_BYTES, frame};
 
 const EXTENSION: &str = ".log";
 /// The most that a persist record and a preamble take together.
@@ -64,20 +65,54 @@ pub(super) fn number(name: &str) -> Option<u64> {
 }
 
 impl Segment {
-    pub(super) fn create<D: Disk>(disk: &D, preamble: Preamble, beyond: Beyond) -> Result<(Self, D::File)> {
+    /// Writes over `spare`, if there is one. Its frames are chained from other checksums, so none of them can pass.
+    pub(super) fn create<D: Disk>(
+        disk: &D,
+        preamble: Preamble,
+        beyond: Beyond,
+        spare: Option<Self>,
+    ) -> Result<(Self, Writer<D::File>)> {
         let mut bytes = Persisted::new(0, 0, beyond).encode(preamble.number);
         frame::append(&mut bytes, disk.seal().seed, &preamble);
-        let mut file = disk.open(&name(preamble.number))?;
-        file.truncate(0)?;
-        file.write(0, &bytes)?;
-        file.sync()?;
+        let segment = Self::described(preamble, bytes.len() as u64);
+        let mut file_bytes = segment.bytes;
+        if let Some(spare) = spare {
+            let mut file = disk.open(&spare.name())?;
+            file.write(0, &[&bytes[..], &[0; frame::HEADER_BYTES]].concat())?;
+            file.sync()?;
+            disk.rename(&spare.name(), &segment.name())?;
+            file_bytes = file_bytes.max(spare.bytes);
+        } else {
+            let mut file = disk.open(&segment.name())?;
+            file.truncate(0)?;
+            file.write(0, &bytes)?;
+            file.sync()?;
+        }
         disk.sync()?;
-        Ok((Self::described(preamble, bytes.len() as u64), file))
+        let writer = Writer::new(disk.open_direct(&segment.name())?, D::BLOCK_BYTES, bytes, file_bytes);
+        Ok((segment, writer))
     }
 
-    /// Records that the next segment exists. It must be durable already, and nothing in it acknowledged yet.
+    /// Makes a spare, under a number that no segment has. It calls `pause` after each piece.
+    pub fn of_zeros<D: Disk>(disk: &D, limits: Limits, pause: impl Fn()) -> Result<Self> {
+        let piece = limits.segment_bytes.min(PIECE_BYTES as u64).next_multiple_of(D::BLOCK_BYTES as u64);
+        let spare = Self { number: 0, after: Index(0), bytes: limits.segment_bytes.next_multiple_of(piece) };
+        let mut zeros = Aligned::default();
+        zeros.resize(piece as usize, D::BLOCK_BYTES);
+        let mut file = disk.open_direct(&spare.name())?;
+        let mut offsets = (0..spare.bytes).step_by(piece as usize);
+        let filled = offsets.try_for_each(|offset| file.write(offset, &zeros).map(|()| pause()));
+        filled.and_then(|()| file.sync()).inspect_err(|_| _ = disk.remove(&spare.name()))?;
+        Ok(spare)
+    }
+
+    /// Says that the next segment exists. It must be durable already, and nothing in it acknowledged yet.
+    pub(super) fn closing_record(&self) -> Vec<u8> {
+        Persisted::new(self.bytes, 0, Beyond::Successor).encode(self.number)
+    }
+
     pub(super) fn close(&self, file: &mut impl DiskFile) -> Result<()> {
-        Persisted::new(self.bytes, 0, Beyond::Successor).write(self.number, file)?;
+        file.write(0, &self.closing_record())?;
         Ok(file.sync()?)
     }
 

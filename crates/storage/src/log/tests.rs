@@ -4,7 +4,7 @@ use gavel_core::{Epoch, consensus::Standing};
 use tempfile::TempDir;
 
 use super::*;
-use crate::{Error, Folder, witness::NoWitness};
+use crate::{DiskFile, Error, Folder, frame, witness::NoWitness};
 
 const ONE_SEGMENT: Limits = Limits { segment_bytes: u64::MAX, budget_bytes: u64::MAX };
 /// Starts a segment after every sync, and keeps none that it need not.
@@ -77,7 +77,7 @@ impl Fixture {
     /// Puts back the persist record that a segment has until the sync after byte `synced` has ended.
     fn unsync(&self, segment: u64, synced: usize) {
         let record = Persisted::new(synced as u64, 0, Beyond::Unacknowledged);
-        record.write(segment, &mut self.disk.open(&segment::name(segment)).unwrap()).unwrap();
+        self.disk.open(&segment::name(segment)).unwrap().write(0, &record.encode(segment)).unwrap();
     }
 }
 
@@ -219,7 +219,7 @@ fn trimming_gives_up_only_what_the_snapshot_covers() {
 fn a_lagging_follower_stretches_the_budget_but_only_so_far() {
     let mut fixture = Fixture::new(TINY, &(1..=20).map(|index| (1, index..=index)).collect::<Vec<_>>());
     let on_disk = |fixture: &Fixture| fixture.disk.list().unwrap().iter().map(|(_, bytes)| bytes).sum::<u64>();
-    let (budget, segment) = (on_disk(&fixture) / 10, fixture.bytes(20).len() as u64);
+    let (budget, segment) = (on_disk(&fixture) / 10, fs::metadata(fixture.path(20)).unwrap().len());
     fixture.log.limits.budget_bytes = budget;
 
     for (wanted_after, allowed) in [(0, GRACE * budget), (20, budget)] {
@@ -271,4 +271,58 @@ fn a_rotten_segment_can_be_given_up_only_once_the_snapshot_covers_it() {
     assert_eq!(fixture.log.base(), Index(6));
     assert_eq!(fixture.read(at(1, 4), 9).unwrap(), []);
     assert_eq!(fixture.replay(at(1, 6)).unwrap(), Some(entries(1, 7..=9)));
+}
+
+/// Every frame has the same length, so each old one starts just where the next new one would.
+#[test]
+fn a_reused_file_never_gives_back_its_old_frames() {
+    let mut fixture = Fixture::new(Limits { segment_bytes: 8 << 10, budget_bytes: 32 << 10 }, &[]);
+    fixture.write(Some(at(1, 999)), Vec::new());
+    let mut reused = 0;
+    for index in 1000..2500 {
+        let spares = fixture.log.spares.ready.len();
+        fixture.write(None, entries(1, index..=index));
+        if fixture.log.spares.ready.len() < spares {
+            reused += 1;
+            assert_eq!(fixture.replay(at(1, index - 5)).unwrap(), Some(entries(1, index - 4..=index)));
+        }
+        let trimmed = fixture.log.trim(Index(index - 10), Index(index));
+        fixture.log.reuse(trimmed).into_iter().for_each(|segment| segment.remove(&fixture.disk).unwrap());
+    }
+    assert!(reused > 3);
+
+    // The zeros after the frames are lost, as when a write is torn, and an old frame shows in their place.
+    let newest = fixture.log.segments.back().unwrap().clone();
+    let (new, old) =
+        (fs::read(fixture.path(newest.number)).unwrap(), fs::read(fixture.path(newest.number - 1)).unwrap());
+    for (_, _, end) in segment::frames(&fixture.disk.seal(), &old) {
+        fs::write(fixture.path(newest.number), [&new[..newest.bytes as usize], &old[end..]].concat()).unwrap();
+        assert_eq!(fixture.replay(at(1, 2490)).unwrap(), Some(entries(1, 2491..=2499)));
+    }
+
+    fs::write(fixture.path(newest.number), new).unwrap();
+    fixture.restart(at(1, 2490));
+    assert_eq!(fixture.log.summary.hard.standing, Standing::Confirmed);
+    assert!(!fixture.disk.list().unwrap().iter().any(|(name, _)| is_cut(name)), "old frames are no torn write");
+}
+
+#[test]
+fn zeros_are_asked_for_once_small_writes_are_well_into_a_segment_and_not_for_large_ones() {
+    let limits = Limits { segment_bytes: 1 << 20, budget_bytes: u64::MAX };
+    for (entry_bytes, expected) in [(20_000, vec![7, 60]), (100_000, vec![])] {
+        let mut fixture = Fixture::new(limits, &[]);
+        let entry = |index| Entry { position: at(1, index), data: vec![7; entry_bytes].into() };
+        let mut asked_at = Vec::new();
+        for index in 1..=70 {
+            fixture.write(None, vec![entry(index)]);
+            if fixture.log.asks_for_zeros() {
+                asked_at.push(index);
+                fixture.log.take_zeros(Some(Segment::of_zeros(&fixture.disk, limits, || ()).unwrap()));
+            }
+        }
+        assert_eq!(asked_at, expected);
+        fixture.restart(NO_SNAPSHOT);
+        assert_eq!(fixture.replay(NO_SNAPSHOT).unwrap(), Some((1..=70).map(entry).collect()));
+        assert!(!fixture.path(0).exists());
+    }
 }

@@ -1,5 +1,7 @@
 //! The log's threads: one that writes and syncs, in order, and one for slow chores that must not delay it.
 
+use std::{thread, time::Duration};
+
 use crossbeam_channel::{Receiver, Sender};
 use gavel_core::{
     Index, Input, Position, WriteNumber,
@@ -7,7 +9,7 @@ use gavel_core::{
 };
 use gavel_storage::{
     DataDirectory, Disk, Error, Folder, Result, WitnessFile, generations,
-    log::{self, Log, Segment},
+    log::{self, Limits, Log, Segment},
     note_indispensable,
 };
 
@@ -16,6 +18,9 @@ use crate::{
     machine::{hurry, spawn},
     meters::METERS,
 };
+
+/// After each piece of a spare segment. Zeros then come at some 70 MB a second, and the log's syncs hardly meet them.
+const FILLING_PAUSE: Duration = Duration::from_millis(3);
 
 #[expect(clippy::large_enum_variant, reason = "writes are common, and a box would cost each an allocation")]
 pub(crate) enum Task {
@@ -32,12 +37,17 @@ pub(crate) enum Task {
     },
     /// A read of this entry has failed, and the core has yet to be answered.
     Unreadable(Index, Error),
+    /// These have been trimmed, and every read of them has ended.
+    Reuse(Vec<Segment>),
+    Zeros(Option<Segment>),
 }
 
-/// In one queue, so that a segment is never removed before an earlier read of it.
+/// In one queue, so that a segment is never removed or reused before an earlier read of it.
 enum Chore {
     Read(Vec<Segment>, Position, Index),
+    Release(Vec<Segment>),
     Remove(Vec<Segment>),
+    WriteZeros(Limits),
 }
 
 pub(crate) struct LogKeeper(Sender<Task>);
@@ -54,9 +64,9 @@ impl LogKeeper {
         let (root, folder) = (directory.root(), directory.log());
         let (tasks, queued_tasks) = crossbeam_channel::unbounded();
         let (chores, queued_chores) = crossbeam_channel::unbounded();
-        let (writer, reader, failures) = (core.clone(), core.clone(), tasks.clone());
+        let (writer, reader, to_writer) = (core.clone(), core.clone(), tasks.clone());
         spawn("log", move || _ = writer.check(write(log, &root, is_believed_alone, &queued_tasks, &chores, &writer)));
-        spawn("log-chores", move || _ = reader.check(do_chores(&folder, queued_chores, &failures, &reader)));
+        spawn("log-chores", move || _ = reader.check(do_chores(&folder, queued_chores, &to_writer, &reader)));
         Self(tasks)
     }
 
@@ -90,9 +100,11 @@ fn write(
                 Task::NoteIndispensable(is_so) => note_indispensable(root, is_so)?,
                 Task::Read { from, through } => _ = chores.send(Chore::Read(log.locate(from.index), from, through)),
                 Task::Trim { snapshot, wanted_after } => {
-                    let _ = chores.send(Chore::Remove(log.trim(snapshot, wanted_after)));
+                    let _ = chores.send(Chore::Release(log.trim(snapshot, wanted_after)));
                     core.send(Input::Trimmed(log.base()));
                 }
+                Task::Reuse(segments) => _ = chores.send(Chore::Remove(log.reuse(segments))),
+                Task::Zeros(zeros) => log.take_zeros(zeros),
                 Task::Unreadable(index, error) => {
                     let Some(segments) = log.trim_through(index) else { return Err(error) };
                     tracing::error!(%error, "dropping old log that cannot be read; the snapshot covers it, but check the disk");
@@ -116,18 +128,30 @@ fn write(
         if let Some(number) = unrecorded.take_if(|_| !log.owes_record()).or(recorded) {
             core.send(Input::Written(number));
         }
+        if log.asks_for_zeros() {
+            let _ = chores.send(Chore::WriteZeros(log.limits()));
+        }
     }
     Ok(())
 }
 
-fn do_chores(folder: &Folder, chores: Receiver<Chore>, failures: &Sender<Task>, core: &Handle) -> Result<()> {
+fn do_chores(folder: &Folder, chores: Receiver<Chore>, writer: &Sender<Task>, core: &Handle) -> Result<()> {
     for chore in chores {
         match chore {
             Chore::Read(segments, from, through) => match log::read(folder, &segments, from, through) {
                 Ok(entries) => core.send(Input::LogRead(entries)),
-                Err(error) => _ = failures.send(Task::Unreadable(from.index, error)),
+                Err(error) => _ = writer.send(Task::Unreadable(from.index, error)),
             },
             Chore::Remove(segments) => segments.into_iter().try_for_each(|segment| segment.remove(folder))?,
+            Chore::Release(segments) => _ = writer.send(Task::Reuse(segments)),
+            Chore::WriteZeros(limits) => {
+                let (folder, writer) = (folder.clone(), writer.clone());
+                spawn("log-zeros", move || {
+                    let zeros = Segment::of_zeros(&folder, limits, || thread::sleep(FILLING_PAUSE))
+                        .inspect_err(|error| tracing::warn!(%error, "could not prepare the log's next file"));
+                    let _ = writer.send(Task::Zeros(zeros.ok()));
+                });
+            }
         }
     }
     Ok(())

@@ -3,8 +3,12 @@
 
 use std::{cell::RefCell, collections::BTreeMap, io, rc::Rc};
 
-use gavel_core::consensus::Standing;
-use gavel_storage::{Disk, DiskFile, Result, Start, log::Limits, recover};
+use gavel_core::{Index, consensus::Standing};
+use gavel_storage::{
+    Disk, DiskFile, Result, Start,
+    log::{Limits, Segment},
+    recover,
+};
 
 use super::memory::{MemoryDisk, MemoryWitness};
 use crate::samples;
@@ -229,6 +233,35 @@ fn no_power_cut_harms_a_log_that_was_recovered_after_a_kill_or_a_failed_sync() {
             disk.0.take().power_cuts.into_iter().for_each(|files| assert_survives(files, acknowledged, &story));
         }
     }
+}
+
+#[test]
+fn no_power_cut_harms_a_log_that_writes_over_zeros_and_old_segments() {
+    let limits = Limits { budget_bytes: 4 * LIMITS.segment_bytes, ..LIMITS };
+    let (disk, trusting) = (CachedDisk::default(), Start { trust_disk: true, ..Start::default() });
+    let mut log = recover(disk.clone(), MemoryWitness::default(), limits, None, &Start::default()).unwrap().log;
+    log.set_intents(true);
+    for index in 1..=100 {
+        log.append(&samples::write(index..=index));
+        log.sync().unwrap();
+        if log.asks_for_zeros() {
+            log.take_zeros(Some(Segment::of_zeros(&disk, limits, || ()).unwrap()));
+        }
+        let snapshot = index.saturating_sub(3);
+        let trimmed = log.trim(Index(snapshot), Index(index));
+        log.reuse(trimmed).into_iter().for_each(|segment| segment.remove(&disk).unwrap());
+
+        for files in std::mem::take(&mut disk.0.borrow_mut().power_cuts).into_iter().filter(|_| snapshot > 0) {
+            let (disk, saved) = (MemoryDisk(Rc::new(RefCell::new(files))), samples::snapshot(snapshot));
+            let log = recover(disk, MemoryWitness::default(), limits, Some(&saved), &trusting).unwrap().contents;
+            assert_eq!(log.hard.standing, Standing::Confirmed);
+            assert!(log.entries.starts_with(&samples::entries(snapshot + 1..=index - 1)));
+            assert!(samples::entries(snapshot + 1..=index).starts_with(&log.entries));
+        }
+    }
+    let system = disk.0.borrow();
+    let segments: usize = system.names.keys().last().unwrap().trim_end_matches(".log").parse().unwrap();
+    assert!(system.inodes.len() + 3 < segments, "files must have been reused");
 }
 
 #[test]
