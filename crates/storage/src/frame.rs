@@ -18,6 +18,11 @@ pub fn append(out: &mut Vec<u8>, seed: u32, value: &impl Serialize) -> u32 {
     checksum
 }
 
+/// How long a frame of this value would be, without its header.
+pub fn body_bytes(value: &impl Serialize) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default()).expect("our types always encode")
+}
+
 /// The length of the whole frame that starts with `header`, if the header is to be believed.
 pub fn length(header: &[u8; HEADER_BYTES]) -> Option<usize> {
     usize::try_from(u64::from_le_bytes(*header.first_chunk()?)).ok()?.checked_add(HEADER_BYTES)

@@ -28,8 +28,9 @@ use crate::{
 /// The versions of the replicas' protocol that this build speaks.
 const VERSIONS: RangeInclusive<u32> = 10..=10;
 const FRAME_BYTES: usize = 32 << 20;
-/// A frame is read in parts, so that a long one on a thin link is not taken for silence.
-const PART_BYTES: usize = 4 << 10;
+/// The room for a frame starts at this, and doubles as it is filled. So a length alone takes no memory.
+const FIRST_ROOM_BYTES: usize = 4 << 10;
+/// So that a long frame on a thin link is not taken for silence.
 const PROGRESS_EVERY: Duration = Duration::from_millis(5);
 /// A full network can take most of this over a round trip, and that is no time to be without a link.
 const CONNECT_WITHIN: Duration = Duration::from_millis(900);
@@ -64,7 +65,7 @@ pub(super) struct Link {
 
 impl Link {
     pub(super) fn new(pipe: Pipe) -> Self {
-        Self { pipe, incoming: Vec::new(), outgoing: Vec::new() }
+        Self { pipe, incoming: vec![0; FIRST_ROOM_BYTES], outgoing: Vec::new() }
     }
 
     /// Fails with [`io::ErrorKind::InvalidInput`] if the two replicas are not set up to work together.
@@ -152,6 +153,14 @@ impl Link {
         Ok(())
     }
 
+    /// Sends what it can without waiting. Unless that was all, [`Link::flush`] must follow.
+    pub(super) fn try_flush(&mut self) -> io::Result<bool> {
+        match self.pipe.write_at_once(&mut self.outgoing) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(false),
+            written => written.map(|()| true),
+        }
+    }
+
     pub(super) fn send(&mut self, value: &impl Serialize) -> io::Result<()> {
         self.queue(value);
         self.flush()
@@ -171,23 +180,29 @@ impl Link {
         let mut header = [0; frame::HEADER_BYTES];
         self.pipe.read_exact(&mut header)?;
         let length = frame::length(&header).filter(|&length| length <= FRAME_BYTES).ok_or_else(garbled)?;
-        self.incoming.clear();
-        self.incoming.extend(header);
+        let mut filled = header.len();
+        self.incoming[..filled].copy_from_slice(&header);
         // The rest may be a long way behind, since its copies to the other replicas begin at the same moment.
         if length > OVERSIZED_BYTES {
             on_progress(length);
         }
         let mut reported_at = Instant::now();
-        while self.incoming.len() < length {
-            let part = (length - self.incoming.len()).min(PART_BYTES);
-            if self.pipe.by_ref().take(part as u64).read_to_end(&mut self.incoming)? < part {
-                return Err(io::ErrorKind::UnexpectedEof.into());
-            } else if self.incoming.len() < length && reported_at.elapsed() >= PROGRESS_EVERY {
+        while filled < length {
+            if filled == self.incoming.len() {
+                self.incoming.resize(2 * filled, 0);
+            }
+            let room = filled..length.min(self.incoming.len());
+            match self.pipe.read(&mut self.incoming[room]) {
+                Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
+                read => filled += read?,
+            }
+            if filled < length && reported_at.elapsed() >= PROGRESS_EVERY {
                 reported_at = Instant::now();
                 on_progress(length);
             }
         }
-        decode(&self.incoming)
+        decode(&self.incoming[..length])
     }
 }
 

@@ -1,6 +1,7 @@
 //! Traffic between replicas. Each sends on a connection of its own making, and fetches snapshots on another.
 
 mod link;
+mod outbound;
 mod pipe;
 mod porch;
 mod transfer;
@@ -10,7 +11,7 @@ use std::{
     io,
     net::{Shutdown, SocketAddr, TcpListener, TcpStream},
     sync::{
-        Arc, Mutex,
+        Arc, Mutex, Weak,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     thread,
@@ -18,7 +19,6 @@ use std::{
 };
 
 use anyhow::Context;
-use crossbeam_channel::{Receiver, Sender, TrySendError};
 use gavel_core::{Envelope, Input, Message, ReplicaId, consensus::Member};
 use tokio::sync::Semaphore;
 
@@ -30,12 +30,10 @@ use crate::{
     tcp,
 };
 use link::{Link, Purpose};
+use outbound::Outbound;
 use porch::{Place, Porch};
 pub(crate) use transfer::Wanted;
 
-/// Beyond this many waiting batches, further ones are dropped. The core sends again whatever matters.
-const QUEUED_BATCHES: usize = 4096;
-const WRITE_BYTES: usize = 256 << 10;
 const RECONNECT_AFTER: Duration = Duration::from_millis(25);
 /// It doubles to this, since the dials to several dead replicas add up on a network that is full.
 const SLOWEST_RECONNECT: Duration = Duration::from_millis(100);
@@ -69,7 +67,8 @@ struct Shared {
 
 pub(crate) struct Peers {
     shared: Arc<Shared>,
-    queues: BTreeMap<ReplicaId, Sender<Vec<Envelope>>>,
+    /// Each lasts as long as its thread.
+    outbound: BTreeMap<ReplicaId, Weak<Outbound<Envelope>>>,
 }
 
 impl Peers {
@@ -78,7 +77,7 @@ impl Peers {
         let shared = Arc::new(Shared { group, core, keys, inbound: Mutex::default(), is_crowded: false.into() });
         let acceptor = shared.clone();
         spawn("peer-accept", move || acceptor.accept(&listener));
-        Ok(Self { shared, queues: BTreeMap::new() })
+        Ok(Self { shared, outbound: BTreeMap::new() })
     }
 
     pub(crate) fn send(&mut self, to: ReplicaId, envelopes: Vec<Envelope>) {
@@ -87,14 +86,15 @@ impl Peers {
                 self.shared.is_crowded.store(report.is_crowded, Relaxed);
             }
         }
-        let queue = self.queues.entry(to).or_insert_with(|| {
-            let (shared, (queue, queued)) = (self.shared.clone(), crossbeam_channel::bounded(QUEUED_BATCHES));
-            spawn("peer-out", move || shared.keep_sending(to, &queued));
-            queue
+        let outbound = self.outbound.entry(to).or_default();
+        let live = outbound.upgrade().unwrap_or_else(|| {
+            let (shared, new) = (self.shared.clone(), Arc::new(Outbound::new()));
+            *outbound = Arc::downgrade(&new);
+            let served = new.clone();
+            spawn("peer-out", move || shared.keep_sending(to, &served));
+            new
         });
-        if let Err(TrySendError::Disconnected(_)) = queue.try_send(envelopes) {
-            self.queues.remove(&to);
-        }
+        live.send(envelopes, self.shared.group.lineage());
     }
 
     pub(crate) fn fetch_snapshot(&self, from: ReplicaId, wanted: Wanted) {
@@ -114,7 +114,7 @@ impl Peers {
 }
 
 impl Shared {
-    fn keep_sending(&self, peer: ReplicaId, queued: &Receiver<Vec<Envelope>>) {
+    fn keep_sending(&self, peer: ReplicaId, outbound: &Outbound<Envelope>) {
         hurry();
         let name = &*self.group.name(peer);
         let (mut wanted_at, mut pause) = (Instant::now(), Duration::ZERO);
@@ -122,12 +122,12 @@ impl Shared {
             let lineage = self.group.lineage();
             let dialled = Link::dial(&self.group, peer, Purpose::Messages);
             // What waited for a connection is out of date.
-            if queued.try_iter().take(queued.len()).count() > 0 {
+            if outbound.discard() {
                 wanted_at = Instant::now();
             }
             pause = match dialled {
                 Ok(link) => {
-                    let Err(error) = send_all(link, queued, || self.group.lineage() == lineage) else { return };
+                    let Err(error) = outbound.serve(link, lineage, || self.group.lineage(), IDLE_FOR) else { return };
                     tracing::debug!(peer = name, %error, "lost the connection to a replica");
                     wanted_at = Instant::now();
                     Duration::ZERO
@@ -199,22 +199,6 @@ impl Shared {
         }
         Err(error)
     }
-}
-
-fn send_all(mut link: Link, queued: &Receiver<Vec<Envelope>>, greeting_holds: impl Fn() -> bool) -> io::Result<()> {
-    while let Ok(first) = queued.recv_timeout(IDLE_FOR) {
-        first.iter().for_each(|envelope| link.queue(envelope));
-        while link.queued_bytes() < WRITE_BYTES
-            && let Ok(next) = queued.try_recv()
-        {
-            next.iter().for_each(|envelope| link.queue(envelope));
-        }
-        if !greeting_holds() {
-            return Err(io::Error::other("this replica has learned its lineage, and greets the others again"));
-        }
-        link.flush()?;
-    }
-    Ok(())
 }
 
 #[cfg(test)]

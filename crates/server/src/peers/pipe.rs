@@ -1,7 +1,7 @@
 //! The bytes under a link: a socket and, in a secured cluster, mutual TLS over it.
 
 use std::{
-    io::{self, BufRead, BufReader, Read, Write},
+    io::{self, BufRead, BufReader, IoSlice, Read, Write},
     net::TcpStream,
     sync::Arc,
     thread,
@@ -10,6 +10,7 @@ use std::{
 
 use gavel_trust::Identity;
 use rustls::{ClientConnection, Connection, ServerConnection, pki_types::CertificateDer};
+use socket2::SockRef;
 
 use crate::{machine::spawn, trust::Trust};
 
@@ -84,18 +85,40 @@ impl Pipe {
     pub(super) fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
         let mut socket = &self.socket.get_ref().socket;
         let Some(tls) = &mut self.tls else { return socket.write_all(bytes) };
-        if matches!(tls.session, Connection::Client(_)) && !Arc::ptr_eq(&tls.identity, &tls.trust.current()) {
-            // Were it closed before the next one is up, the peer would take this replica for dead.
-            let old = socket.try_clone()?;
-            spawn("peer-linger", move || {
-                thread::sleep(GREET_WITHIN);
-                drop(old);
-            });
-            return Err(io::Error::other("the files in --certs have changed, so it is being made again"));
-        }
-        tls.judge_again()?;
-        tls.session.writer().write_all(bytes)?;
+        tls.encrypt(bytes, socket)?;
         tls.flush(socket)
+    }
+
+    /// Fails with [`io::ErrorKind::WouldBlock`] rather than wait. What is left of `bytes` must then be given to
+    /// [`Pipe::write_all`], even if that is nothing.
+    pub(super) fn write_at_once(&mut self, bytes: &mut Vec<u8>) -> io::Result<()> {
+        let socket = &self.socket.get_ref().socket;
+        if let Some(tls) = &mut self.tls {
+            tls.encrypt(bytes, socket)?;
+            bytes.clear();
+            return tls.flush(NonBlocking(socket.into()));
+        }
+        while !bytes.is_empty() {
+            let sent = NonBlocking(socket.into()).write(bytes)?;
+            bytes.drain(..sent);
+        }
+        Ok(())
+    }
+}
+
+struct NonBlocking<'a>(SockRef<'a>);
+
+impl Write for NonBlocking<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_vectored(&[IoSlice::new(bytes)])
+    }
+
+    fn write_vectored(&mut self, parts: &[IoSlice]) -> io::Result<usize> {
+        self.0.send_vectored_with_flags(parts, libc::MSG_DONTWAIT | libc::MSG_NOSIGNAL)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 
@@ -129,6 +152,20 @@ impl Tls {
         self.session.peer_certificates()?.first()
     }
 
+    fn encrypt(&mut self, bytes: &[u8], socket: &TcpStream) -> io::Result<()> {
+        if matches!(self.session, Connection::Client(_)) && !Arc::ptr_eq(&self.identity, &self.trust.current()) {
+            // Were it closed before the next one is up, the peer would take this replica for dead.
+            let old = socket.try_clone()?;
+            spawn("peer-linger", move || {
+                thread::sleep(GREET_WITHIN);
+                drop(old);
+            });
+            return Err(io::Error::other("the files in --certs have changed, so it is being made again"));
+        }
+        self.judge_again()?;
+        self.session.writer().write_all(bytes)
+    }
+
     /// Retiring a CA must also end the links that were made under it.
     fn judge_again(&mut self) -> io::Result<()> {
         let current = self.trust.current();
@@ -154,7 +191,7 @@ impl Tls {
         })
     }
 
-    fn flush(&mut self, mut socket: &TcpStream) -> io::Result<()> {
+    fn flush(&mut self, mut socket: impl Write) -> io::Result<()> {
         while self.session.wants_write() {
             match self.session.write_tls(&mut socket) {
                 Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
