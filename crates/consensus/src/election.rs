@@ -94,6 +94,7 @@ impl Consensus {
             self.timers.pulse_at = self.now + HEARTBEAT_EVERY;
             self.measure_delays();
             self.note_level_followers();
+            self.review_flow();
             self.node.ping();
             self.free_read_back();
             self.tend_strangers();

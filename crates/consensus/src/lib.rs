@@ -12,6 +12,7 @@
 //! - `disks` knows whose disk is slow or has hung;
 //! - `slow_leader` moves the leadership away from a replica that is alive but slow;
 //! - `thin_leader` does so if its link is too thin for a large payload, and another's is not;
+//! - `flow` sizes the send windows and the cache by the rate of the log;
 //! - `log` serves entries from memory, or has them read back from the disk;
 //! - `ready` turns the library's output into [`Action`]s.
 //!
@@ -20,6 +21,7 @@
 mod disks;
 mod durable;
 mod election;
+mod flow;
 mod generation;
 mod log;
 mod membership;
@@ -59,9 +61,6 @@ use peers::Peer;
 use ready::Unwritten;
 use rollback::Past;
 
-/// Together these limit what a laggard's catching up can put in the network's queues, ahead of everybody else.
-const APPEND_BYTES: u64 = 128 << 10;
-const APPENDS_IN_FLIGHT: usize = 32;
 /// A follower with this much committed work unapplied, or this much unwritten, takes no more for now.
 const BACKLOG_BYTES: usize = 64 << 20;
 
@@ -130,6 +129,7 @@ pub struct Consensus {
     syncs: disks::Syncs,
     now: Duration,
     cache_bytes: usize,
+    committed_lately: flow::Recent,
 
     actions: Vec<Action>,
     unwritten: VecDeque<Unwritten>,
@@ -173,8 +173,8 @@ impl Consensus {
             check_quorum: true,
             // The library would send an empty append, which every follower answers.
             skip_bcast_commit: true,
-            max_size_per_msg: APPEND_BYTES,
-            max_inflight_msgs: APPENDS_IN_FLIGHT,
+            max_size_per_msg: flow::APPEND_BYTES,
+            max_inflight_msgs: flow::LEAST_WINDOW,
             max_committed_size_per_ready: u64::MAX,
             ..Default::default()
         };
@@ -206,6 +206,7 @@ impl Consensus {
             syncs: Default::default(),
             now: Duration::ZERO,
             cache_bytes: settings.log_cache_bytes,
+            committed_lately: Default::default(),
             actions: Vec::new(),
             unwritten: VecDeque::new(),
             last_write: WriteNumber(0),
@@ -263,6 +264,9 @@ impl Consensus {
             RaftBody::TakeOver if message.term == self.term() => self.note_request_to_take_over(header.from),
             RaftBody::Append { .. } if self.is_backlogged() => return,
             _ if self.unwritten.back().is_some_and(|write| write.held.len() > HELD_REPLIES) => return,
+            RaftBody::Appended { through } if message.term == self.term() => {
+                self.note_acknowledged(header.from, through)
+            }
             _ => {}
         }
         let before = (self.term(), self.node.raft.vote, self.leader());
@@ -323,7 +327,8 @@ impl Consensus {
 
     fn free_read_back(&mut self) {
         let followers = if self.is_leader() { self.followers_reading_back() } else { Vec::new() };
-        let needed: Vec<_> = followers.into_iter().map(|follower| self.next_for(follower)).collect();
+        let next = followers.into_iter().map(|follower| self.next_for(follower));
+        let needed: Vec<_> = next.flat_map(|next| [Some(next), self.node.store().read_ahead(next)]).flatten().collect();
         self.node.mut_store().retain_read_back(&needed);
     }
 

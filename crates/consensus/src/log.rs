@@ -17,7 +17,7 @@ pub(super) struct Log {
     /// The entries up to `last`, from at least the first that has not been handed over to be applied.
     newest: VecDeque<Entry>,
     newest_bytes: usize,
-    /// Runs of older entries that were read back for lagging followers, one for each at most.
+    /// Runs of older entries that were read back for lagging followers, two for each at most.
     read_back: VecDeque<Vec<Entry>>,
     wanted: Cell<Option<Index>>,
 }
@@ -98,10 +98,20 @@ impl Log {
     ///
     /// That may overlap what is in memory. It must, since memory will have moved on by the time the read is done.
     pub(super) fn take_wanted(&mut self, settled: Index) -> Option<(Position, Index)> {
-        let index = self.wanted.take().filter(|&index| index > self.base)?;
+        let index = self.wanted.take().filter(|&index| index > self.base && self.read_back_from(index).is_none())?;
         let next_epoch = self.epochs.iter().map(|opening| opening.index).find(|&opening| opening > index);
         let through = next_epoch.map_or(settled, |opening| settled.min(Index(opening.0 - 1)));
         Some((Position { epoch: self.epoch_at(index), index }, through))
+    }
+
+    fn read_back_from(&self, index: Index) -> Option<&[Entry]> {
+        self.read_back.iter().find_map(|run| tail_from(run, index))
+    }
+
+    /// The entry after the run that holds `index`, if that too must come from the disk. It is read while the run is sent.
+    pub(super) fn read_ahead(&self, index: Index) -> Option<Index> {
+        let next = self.read_back_from(index)?.last()?.position.index.next();
+        (next < self.first_in_memory()).then_some(next)
     }
 
     pub(super) fn keep_read_back(&mut self, entries: Vec<Entry>) {
@@ -158,7 +168,8 @@ impl raft::Storage for Log {
             Err(StorageError::Compacted.into())
         } else if let Some(skip) = low.checked_sub(self.first_in_memory().0) {
             Ok(for_library(self.newest.range(skip as usize..), high, max_bytes))
-        } else if let Some(tail) = self.read_back.iter().find_map(|run| tail_from(run, Index(low))) {
+        } else if let Some(tail) = self.read_back_from(Index(low)) {
+            self.wanted.set(self.wanted.get().or(self.read_ahead(Index(low))));
             Ok(for_library(tail.iter(), high, max_bytes))
         } else {
             assert!(context.can_async(), "entries stay in memory until they are handed over");

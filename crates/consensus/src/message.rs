@@ -66,6 +66,8 @@ pub struct Pulse {
     pub finds_you_slow: bool,
     /// Most of its peers say that of the sender.
     pub is_found_slow: bool,
+    /// It has much committed log still to apply, and should be sent more only slowly.
+    pub has_backlog: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

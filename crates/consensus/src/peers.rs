@@ -4,7 +4,7 @@ use std::{collections::btree_map::Entry, time::Duration};
 
 use gavel_types::{BootId, Index, ReplicaId};
 
-use super::{Action, Consensus, Generation, Header, Pulse, Standing, slow_leader::AverageDelay};
+use super::{Action, Consensus, Generation, Header, Pulse, Standing, flow, slow_leader::AverageDelay};
 use crate::{
     tuning::HEARTBEAT_EVERY,
     tuning::{COMMIT_STALL, HOLD, LONGEST_FAILURE_TIMEOUT, OUT_OF_TOUCH_AFTER, TIMEOUT_DECAY_DIVISOR},
@@ -52,6 +52,8 @@ pub(super) struct Peer {
     pub(super) delay: AverageDelay,
     /// On the leader, when it last acknowledged more, or had nothing to acknowledge.
     pub(super) kept_up_at: Duration,
+    /// On the leader, how many appends it has lately acknowledged.
+    pub(super) acknowledged: flow::Recent,
     /// The commit index that it was last sent.
     pub(super) told_commit: Index,
 }
@@ -130,7 +132,7 @@ impl Consensus {
     pub(super) fn forget_progress(&mut self, id: ReplicaId) {
         let next = self.last().index.0;
         if let Some(progress) = self.node.raft.mut_prs().get_mut(id.0) {
-            *progress = raft::Progress::new(next.max(1), super::APPENDS_IN_FLIGHT);
+            *progress = raft::Progress::new(next.max(1), flow::LEAST_WINDOW);
         }
     }
 
@@ -208,6 +210,7 @@ impl Consensus {
             majority_disk_delay: self.majority_disk_delay(),
             finds_you_slow: self.finds_slow(to),
             is_found_slow: self.is_found_slow(),
+            has_backlog: self.has_backlog(),
         }
     }
 

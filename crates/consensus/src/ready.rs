@@ -179,9 +179,11 @@ impl Consensus {
             self.node.raft.raft_log.applied = entry.index;
             let entry = super::log::from_library(entry);
             self.committed_bytes += entry.bytes();
+            self.committed_lately.add(entry.bytes());
             self.committed.push_back(entry);
         }
         let handed_over = Index(self.node.raft.raft_log.applied);
-        self.node.mut_store().evict(handed_over, self.cache_bytes);
+        let budget = self.cache_budget();
+        self.node.mut_store().evict(handed_over, budget);
     }
 }

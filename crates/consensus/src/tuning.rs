@@ -56,6 +56,13 @@ pub const HOLD: Duration = Duration::from_millis(1200);
 /// Metric: `gavel_serving`.
 pub const SYNC_OVERDUE: Duration = Duration::from_millis(1450);
 
+/// A follower may have as many appends on their way as it has acknowledged in this time and one round trip. It covers a
+/// slow sync, and is the most that a laggard adds to a queue in the network. Metric: `gavel_peer_delay_seconds`.
+pub const SEND_WINDOW_SPAN: Duration = Duration::from_millis(80);
+
+/// How much of the log stays in memory, so that a failover or a short pause costs no read. Metric: `gavel_lag_seconds`.
+pub const LOG_CACHE_SPAN: Duration = Duration::from_secs(2);
+
 /// A replica must give its error, and a gateway pass it on, within the 2 s that are promised without a majority.
 const _: () = assert!(HOLD.as_millis() + 500 < 2000 && SYNC_OVERDUE.as_millis() + 500 < 2000);
 const _: () = assert!(LONGEST_FAILURE_TIMEOUT.as_millis() < HOLD.as_millis());

@@ -31,7 +31,7 @@ pub struct Settings {
     pub snapshot_every_bytes: usize,
     /// A laggard copies a snapshot, although the log would do, if that spares it this many operations.
     pub shortcut_operations: u64,
-    /// How much applied log stays in memory for followers that are slightly behind.
+    /// The most applied log that stays in memory for followers that are slightly behind.
     pub log_cache_bytes: usize,
     /// The most unfinished parts that one shard may have.
     pub shard_backlog: usize,
@@ -107,7 +107,7 @@ impl Default for Settings {
             steps_per_entry: 4096,
             snapshot_every_bytes: 128 << 20,
             shortcut_operations: 50_000,
-            log_cache_bytes: 32 << 20,
+            log_cache_bytes: 256 << 20,
             shard_backlog: 50_000,
             backlog_bytes: 512 << 20,
             max_calls: 100_000,

@@ -103,3 +103,18 @@ fn a_snapshot_cuts_only_the_entries_that_its_history_contradicts() {
     log.restart(Index(5), &[position(1, 1), position(2, 3)], &mut cut);
     assert_eq!(cut, entries(&[1, 1, 1])[2..]);
 }
+
+#[test]
+fn the_next_run_is_read_while_one_is_being_sent_and_only_once() {
+    let (mut log, all) = (log(&[1; 6]), entries(&[1; 6]));
+    log.evict(Index(4), 0);
+    log.keep_read_back(all[..2].to_vec());
+    assert_eq!(read(&log, 1, 2), Ok(vec![1]));
+    assert_eq!(log.take_wanted(Index(6)), Some((position(1, 3), Index(6))));
+
+    assert_eq!(read(&log, 2, 3), Ok(vec![2]));
+    log.keep_read_back(all[2..4].to_vec());
+    assert_eq!(log.take_wanted(Index(6)), None);
+    assert_eq!(read(&log, 3, 5), Ok(vec![3, 4]));
+    assert_eq!(log.take_wanted(Index(6)), None, "the rest is in memory");
+}

@@ -364,11 +364,11 @@ fn what_is_in_flight_to_a_follower_that_does_not_answer_is_bounded() {
     let mut cluster = Cluster::new(3);
     cluster.partition(&[C]);
     cluster.sent.clear();
-    let data = Bytes::from(vec![0; APPEND_BYTES as usize / 2]);
-    for _ in 0..2 * APPENDS_IN_FLIGHT {
+    let data = Bytes::from(vec![0; flow::APPEND_BYTES as usize / 2]);
+    for _ in 0..2 * flow::LEAST_WINDOW {
         cluster.commit(A, data.clone());
     }
-    assert_eq!(cluster.sent_between(A, C).filter(is_append).count(), APPENDS_IN_FLIGHT);
+    assert_eq!(cluster.sent_between(A, C).filter(is_append).count(), flow::LEAST_WINDOW);
 
     cluster.partition(&[]);
     cluster.run_until(|cluster| cluster.is_level(C));
@@ -377,4 +377,55 @@ fn what_is_in_flight_to_a_follower_that_does_not_answer_is_bounded() {
         _ => None,
     });
     assert_eq!(sizes.max(), Some(2));
+}
+
+/// How many appends go to C while it acknowledges none.
+fn window_of_c(cluster: &mut Cluster) -> usize {
+    cluster.sent.clear();
+    cluster.node(C).is_disk_stalled = true;
+    (0..300).for_each(|_| cluster[A].propose("x".into()));
+    cluster.run(2);
+    let appends = cluster.sent_between(A, C).filter(is_append).count();
+    cluster.node(C).is_disk_stalled = false;
+    appends
+}
+
+#[test]
+fn a_followers_window_grows_with_the_rate_at_which_it_answers_and_shrinks_again() {
+    let mut cluster = Cluster::new(3);
+    for _ in 0..300 {
+        (0..2).for_each(|_| cluster[A].propose("x".into()));
+        cluster.run(1);
+    }
+    assert!((140..200).contains(&window_of_c(&mut cluster)));
+    cluster.run(1000);
+    assert!(window_of_c(&mut cluster) <= flow::LEAST_WINDOW + 1);
+}
+
+#[test]
+fn a_follower_with_much_to_apply_is_sent_little_until_it_has_done_so() {
+    let mut cluster = Cluster::new(3);
+    cluster.node(C).is_applying_stalled = true;
+    cluster.commit(A, vec![0; BACKLOG_BYTES * 3 / 4]);
+    cluster.run(50);
+    assert!(window_of_c(&mut cluster) <= 3);
+    cluster.node(C).is_applying_stalled = false;
+    cluster.run(50);
+    assert!(window_of_c(&mut cluster) >= flow::LEAST_WINDOW);
+}
+
+#[test]
+fn a_short_absence_costs_no_read_however_fast_the_log_and_the_memory_is_then_given_back() {
+    let mut cluster = Cluster::with_settings(3, Settings { log_cache_bytes: 8 << 20, ..Settings::default() });
+    let data = Bytes::from(vec![0; 64 << 10]);
+    (0..50).for_each(|_| cluster.commit(A, data.clone()));
+    cluster.partition(&[C]);
+    (0..50).for_each(|_| cluster.commit(A, data.clone()));
+    cluster.partition(&[]);
+    cluster.run_until(|cluster| cluster.is_level(C));
+    assert!(!cluster.node(A).actions.iter().any(|action| matches!(action, Action::ReadLog(..))));
+
+    cluster.run(5000);
+    cluster.commit(A, "x");
+    assert!(cluster[A].node.store().after(Index(0)).map(Entry::bytes).sum::<usize>() <= 1 << 20);
 }
