@@ -95,11 +95,21 @@ impl Consensus {
             self.measure_delays();
             self.note_level_followers();
             self.review_flow();
-            self.node.ping();
+            if self.followers().any(|id| self.needs_heartbeat(id)) {
+                self.node.ping();
+            }
             self.free_read_back();
             self.tend_strangers();
         }
         pulse_due
+    }
+
+    /// Pulses show that the leader lives. The library's heartbeat costs an answer, and is only for what has been missed.
+    fn needs_heartbeat(&self, follower: ReplicaId) -> bool {
+        let expected = (self.term(), Some(self.id), self.last().index);
+        let is_level =
+            self.pulse_of(follower).is_some_and(|pulse| (pulse.term, pulse.leader, pulse.applied) == expected);
+        !is_level || self.matched(follower) < self.last().index || self.has_failed(follower)
     }
 
     /// Keeps this replica's turn a wait away while disks hold an election up. A quick disk's turn then comes first,

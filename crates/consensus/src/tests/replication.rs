@@ -429,3 +429,14 @@ fn a_short_absence_costs_no_read_however_fast_the_log_and_the_memory_is_then_giv
     cluster.commit(A, "x");
     assert!(cluster[A].node.store().after(Index(0)).map(Entry::bytes).sum::<usize>() <= 1 << 20);
 }
+
+#[test]
+fn replicas_that_are_level_send_only_pulses() {
+    let mut cluster = Cluster::new(3);
+    cluster.commit(A, "x");
+    cluster.run(100);
+    cluster.sent.clear();
+    cluster.run(1000);
+    assert!(cluster.sent.iter().all(|packet| packet.raft().is_none()));
+    assert_eq!(cluster.leader(), Some(A));
+}
