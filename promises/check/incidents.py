@@ -154,10 +154,13 @@ def each_call_ends_by_its_deadline(history, expect):
 
 
 SAFETY_TRIALS = {
+    "aborts": "an_abort_says_whether_its_cause_will_pass",
     "backups": "the_last_good_backup_stays_good",
+    "batches": "a_transaction_enqueues_all_its_jobs_or_none",
     "chains": "a_chain_of_retries_has_one_key_and_one_open_job",
     "deployments": "a_deployment_costs_no_attempt",
     "durability": "no_save_outruns_its_sync",
+    "endings": "an_attempt_counts_as_its_ending_says",
     "failures": "a_failed_job_stays_until_it_is_dealt_with",
     "follow-ups": "a_job_whose_rows_are_missing_never_starts",
     "forms": "a_key_of_any_form_runs_once",
@@ -168,18 +171,23 @@ SAFETY_TRIALS = {
     "reminders": "a_job_that_is_not_yet_due_survives_a_restore",
     "repair": "a_damaged_replica_is_rebuilt",
     "restores": "a_restore_works_and_repeats_nothing",
+    "results": "a_result_is_kept_whole_or_marked",
     "retention": "keys_are_kept_as_long_as_promised",
     "revocation": "a_revoked_token_can_do_nothing",
     "retries": "a_retry_by_hand_makes_one_job",
     "sameness": "another_request_is_not_a_repeat",
     "shards": "a_shard_counts_each_commit_once",
+    "surroundings": "no_node_stops_for_its_log_or_a_hangup",
+    "unknowns": "what_is_not_understood_is_invalid",
     "upgrades": "an_upgrade_keeps_what_was_stored",
 }
 TIMING_TRIALS = {
     "commands": "a_command_leaves_a_stalled_replica",
     "deadlines": "deadlines_end_while_work_is_saved",
     "gone": "a_shard_that_is_gone_locks_nothing",
+    "names": "a_name_with_several_addresses_gives_failover",
     "payloads": "the_largest_payload_gets_through",
+    "slots": "slow_jobs_leave_slots_to_other_queues",
     "stops": "a_node_stops_cleanly_when_asked",
 }
 TRIALS = {promise: effects.trials_of(promise, name) for promise, name in (SAFETY_TRIALS | TIMING_TRIALS).items()}

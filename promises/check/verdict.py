@@ -241,7 +241,7 @@ def judge(folders):
         for breaches in (each for group in found.values() for each in group.values()):
             for breach in breaches[:SHOWN]:
                 print(BREACH, f"{breach['what']}: {json.dumps(breach['evidence'])[:300]}")
-        print(CONDITIONS, _describe_load(history.events["load"], history))
+        print(CONDITIONS, _describe_incident(history) if incident else _describe_load(history.events["load"], history))
         (folders[0] / "breaches.json").write_text(json.dumps(found, indent=1))
         print(f"every breach is in {folders[0]}/breaches.json")
     return 1 if "safety" in found else 2 if "record" in found or missed else 3 if found else 0

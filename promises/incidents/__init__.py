@@ -4,14 +4,17 @@ An incident is a function of a `Cluster` and a `Load`. It only acts and records:
 """
 
 from . import (
+    aborts,
     clocks,
     combined,
     disks,
+    endings,
     follow_ups,
     jobs,
     keys,
     leases,
     links,
+    newer_requests,
     operators,
     participants,
     power,
@@ -20,6 +23,7 @@ from . import (
     restores,
     retries,
     reverts,
+    surroundings,
     upgrades,
     workers,
 )
@@ -27,4 +31,5 @@ from . import (
 # The longest come first, so that the others run beside them.
 SUBJECTS = [combined, power, reopening, upgrades, restores, reverts, workers, retries, follow_ups, keys]
 SUBJECTS += [leases, clocks, disks, links, requests, jobs, participants, operators]
+SUBJECTS += [aborts, endings, surroundings, newer_requests]
 INCIDENTS = {incident.__name__: incident for subject in SUBJECTS for incident in subject.INCIDENTS}

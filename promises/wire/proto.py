@@ -57,7 +57,8 @@ def _read_varint(data, at):
 def encode(message, values):
     out = bytearray()
     for name, given in values.items():
-        field = BY_NAME[message][name]
+        # A number stands for a field that proto/ does not have.
+        field = Field(name, name, "uint64", False, False) if isinstance(name, int) else BY_NAME[message][name]
         for value in given if field.repeated else [given]:
             if field.type in ENUMS:
                 value = next(number for number, word in ENUMS[field.type].items() if word == value)

@@ -11,6 +11,8 @@ from ...record.site import API_PORT, GATEWAY_PORT, PEER_PORT, SHARD_PORT, Site
 from . import network
 
 DAY_S = 86400
+# A host name, which an incident may give an address for each endpoint.
+EVERY_ENDPOINT = "gavel.test"
 
 
 class NotAsPlanned(Exception):
@@ -51,6 +53,8 @@ class Scene(Site):
         self.note("run", scenario="incidents", incident=self.options.name, seed=self.options.seed, **facts)
 
     def address(self, node):
+        if node == EVERY_ENDPOINT:
+            return node, self.address(self.endpoints[0])[1]
         if node in REPLICAS or node in self.gateways:
             return network.address(node), API_PORT if node in REPLICAS else GATEWAY_PORT
         return network.address(self.machines.get(node, network.PROGRAMS)), SHARD_PORT + number(node)
