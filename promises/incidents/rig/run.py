@@ -45,7 +45,8 @@ async def _read_everything(site, cluster, load):
             await asyncio.sleep(0.2)
 
     async def read_stock(work, shard):
-        await cluster.client.read_stock(shard, work.key, final=True)
+        while time.time() < deadline and not await cluster.client.read_stock(shard, work.key, final=True):
+            await asyncio.sleep(0.2)
 
     await asyncio.gather(
         *(ending.each([(work, name) for work in load.works], read_key, 24) for name in cluster.members),
