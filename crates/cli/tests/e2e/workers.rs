@@ -291,6 +291,46 @@ async fn a_process_that_outlives_its_attempt_cannot_complete_the_job_or_change_a
     assert_eq!(cluster.stock(0).await, (0, 0));
 }
 
+/// Waits until the worker has let its idle supervisors go, and reaped them.
+async fn until_childless(worker: &Process) {
+    let has_none = |thread: fs::DirEntry| fs::read(thread.path().join("children")).is_ok_and(|list| list.is_empty());
+    let threads = || fs::read_dir(format!("/proc/{}/task", worker.pid())).unwrap().flatten();
+    until("it has no supervisor", async || threads().all(has_none)).await;
+}
+
+#[tokio::test]
+async fn a_supervisor_takes_another_attempt_only_if_the_last_left_nothing_and_passes_nothing_on() {
+    let cluster = Cluster::start(NO_WORKERS).await;
+    let scripts = [":", ":", "sleep 600 >/dev/null 2>&1 &", ":", "trap '' USR1; kill -s USR1 0; sleep 1", ":"];
+    for (number, script) in scripts.into_iter().enumerate() {
+        let trace = if number == 0 { traceparent(1) } else { String::new() };
+        let spec = JobSpec::new("default", script).key(number.to_string()).traceparent(trace);
+        cluster.client().enqueue(spec).await.unwrap();
+    }
+    let _worker = worker(&cluster, r#"eval "$(cat)"; echo "$PPID $TRACEPARENT""#);
+    let mut supervisors = Vec::new();
+    for number in 0..scripts.len() {
+        let job = cluster.client().wait_for_job(&number.to_string(), JobWait::Finished).await.unwrap();
+        let (supervisor, trace) = str::from_utf8(&job.result).unwrap().split_once(' ').unwrap();
+        assert_eq!((job.attempts, trace == "\n"), (1, number != 0));
+        supervisors.push(supervisor.to_owned());
+    }
+    let is_kept = supervisors.windows(2).map(|pair| pair[0] == pair[1]);
+    assert_eq!(Vec::from_iter(is_kept), [true, true, false, true, false]);
+}
+
+#[tokio::test]
+async fn a_supervisor_that_is_killed_while_idle_costs_the_next_job_nothing() {
+    let cluster = Cluster::start(NO_WORKERS).await;
+    let _worker = worker(&cluster, "printf $PPID");
+    for _ in 0..5 {
+        let job = cluster.client().submit_job(job("").at_most_once(), JobWait::Finished).await.unwrap();
+        assert_eq!((job.state(), job.attempts), (JobState::Succeeded, 1), "{}", job.error);
+        let supervisor = str::from_utf8(&job.result).unwrap().parse().unwrap();
+        let _ = kill(Pid::from_raw(supervisor), SIGKILL);
+    }
+}
+
 /// A broken library ends it in the loader, as a machine with no file to spare does.
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 #[tokio::test]
@@ -300,6 +340,7 @@ async fn a_job_waits_while_its_supervisor_cannot_start() {
     command.env("LD_LIBRARY_PATH", cluster.site.path(""));
     let worker = Process::start(command, cluster.site.path("worker.log"));
     run_once(&cluster, job("first")).await;
+    until_childless(&worker).await;
     let library = cluster.site.path("libc.so.6");
     fs::write(&library, "").unwrap();
     let relieve = async {
@@ -346,6 +387,7 @@ async fn a_job_waits_while_the_worker_has_no_file_to_spare() {
     let cluster = Cluster::start(NO_WORKERS).await;
     let worker = worker(&cluster, "echo ran");
     run_once(&cluster, job("first")).await;
+    until_childless(&worker).await;
     let limit_files = async |soft: u32| {
         let mut prlimit = Command::new("prlimit");
         prlimit.args([format!("--pid={}", worker.pid()), format!("--nofile={soft}:")]);

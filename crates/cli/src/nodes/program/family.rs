@@ -26,18 +26,34 @@ pub const KILL_WITHIN: Duration = Duration::from_secs(5);
 pub const KILL_AGAIN_AFTER: Duration = Duration::from_millis(20);
 
 pub struct Family {
-    program: Pid,
+    program: Option<Pid>,
     status: Option<ExitStatus>,
     exits: unix::Signal,
-    _guards: Guards,
+    guards: Guards,
 }
 
 impl Family {
-    pub fn start(program: &mut Command) -> io::Result<Self> {
+    /// One that has no program yet.
+    pub fn new() -> io::Result<Self> {
         set_child_subreaper(Some(getpid()))?;
         let exits = unix::signal(SignalKind::child())?;
-        let guards = Guards::start(program)?;
-        Ok(Self { program: Pid::from_child(&program.spawn()?), status: None, exits, _guards: guards })
+        Ok(Self { program: None, status: None, exits, guards: Guards::start()? })
+    }
+
+    pub fn start(&mut self, program: &mut Command) -> io::Result<()> {
+        self.guards.cover(program);
+        self.program = Some(Pid::from_child(&program.spawn()?));
+        self.status = None;
+        Ok(())
+    }
+
+    /// Whether both guards are alive, and nothing else is. A child that exits while the list is read stays in it, so
+    /// no process can pass unseen from one parent to another.
+    pub fn is_as_new(&mut self) -> bool {
+        self.reap();
+        let children = children_of_thread(Path::new("/proc/thread-self")).unwrap_or_default();
+        let guards = self.guards.pids();
+        children.len() == guards.len() && guards.iter().all(|guard| children.contains(guard))
     }
 
     /// Waits for the program itself.
@@ -55,7 +71,7 @@ impl Family {
     fn reap(&mut self) -> bool {
         loop {
             match wait(WaitOptions::NOHANG) {
-                Ok(Some((pid, status))) if pid == self.program => {
+                Ok(Some((pid, status))) if Some(pid) == self.program => {
                     self.status.get_or_insert(ExitStatus::from_raw(status.as_raw()));
                 }
                 Ok(Some(_)) => {}

@@ -13,7 +13,7 @@ use std::{
     process::{Child, Command, Stdio},
 };
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::process::{Pid, Resource, Rlimit, getrlimit, setrlimit};
 
 const MARK_VARIABLE: &str = "GAVEL_SUPERVISOR";
 const AWAIT_END: &str = "trap '' HUP INT TERM; read -r _";
@@ -26,20 +26,29 @@ const KILL_MARKED: &str = r#"for _ in $(seq 100); do
 done"#;
 
 pub struct Guards {
-    _shells: [Child; 2],
+    of_group: Child,
+    of_marked: Child,
+    mark: u64,
 }
 
 impl Guards {
-    /// Also puts the program, which has yet to be started, in their care.
-    pub fn start(program: &mut Command) -> io::Result<Self> {
+    pub fn start() -> io::Result<Self> {
         // Random, and always of 19 digits, so that none begins with another.
         let mark = RandomState::new().hash_one(()) >> 2 | 1 << 62;
         let of_group = shell(KILL_GROUP).spawn()?;
         let of_marked = shell(KILL_MARKED).arg(format!("({MARK_VARIABLE}=|^Max file locks +){mark}")).spawn()?;
         // After the shells have started, so that they lack it. Under a lower hard limit, the environment must do.
         let _ = setrlimit(Resource::Locks, Rlimit { current: Some(mark), ..getrlimit(Resource::Locks) });
-        program.process_group(of_group.id().cast_signed()).env(MARK_VARIABLE, mark.to_string());
-        Ok(Self { _shells: [of_group, of_marked] })
+        Ok(Self { of_group, of_marked, mark })
+    }
+
+    /// Puts a program, which has yet to be started, in their care.
+    pub fn cover(&self, program: &mut Command) {
+        program.process_group(self.of_group.id().cast_signed()).env(MARK_VARIABLE, self.mark.to_string());
+    }
+
+    pub fn pids(&self) -> [Pid; 2] {
+        [&self.of_group, &self.of_marked].map(Pid::from_child)
     }
 }
 

@@ -1,22 +1,22 @@
 //! Runs a user's program for one attempt at a job, and leaves nothing of it running.
 //!
 //! Each attempt has a `supervisor`: a process that starts the program, and ends it even if the worker has been killed.
-//! This file is the worker's side of that. `family` is how a supervisor finds all that the program has started, and
-//! `output` how it collects what they print. `orphans` and `guards` are for a supervisor that is killed.
+//! This file is the worker's side of that, with its `pool` of them and the `messages` between the two. `family` is how a
+//! supervisor finds all that the program has started, and `output` how it collects what they print. `orphans` and
+//! `guards` are for a supervisor that is killed.
 
 mod family;
 mod guards;
+mod messages;
 mod orphans;
 mod output;
+mod pool;
 pub mod supervisor;
 
 use std::{
     ffi::{OsStr, OsString},
-    io,
     path::PathBuf,
-    process::{Output, Stdio},
-    sync::mpsc,
-    thread,
+    process::Stdio,
 };
 
 use anyhow::{anyhow, ensure};
@@ -27,17 +27,17 @@ use gavel_sdk::{
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
-    process::{Child, Command},
-    runtime::Handle,
-    sync::{oneshot, watch},
+    process::Command,
+    sync::watch,
 };
 
 use crate::{
     endpoints::Endpoints,
     process::{PARENT_VARIABLE, TRACE_VARIABLE},
 };
+use messages::{Ending, Order, Report, TAKEN};
 use orphans::Orphans;
-use supervisor::Ending;
+use pool::{Pool, Supervisor};
 
 /// Two pipes, and the handles of its supervisor and of a cancelled one that is still ending.
 const FILES_PER_SLOT: u64 = 4;
@@ -66,7 +66,7 @@ pub struct Program {
     credentials: Vec<(&'static str, PathBuf)>,
     /// The soft limit that the worker was started with. A higher one breaks programs that use `select`.
     file_limit: u64,
-    spawner: Spawner,
+    pool: Pool,
     orphans: Orphans,
 }
 
@@ -83,7 +83,7 @@ impl Program {
             fixed_endpoints: endpoints.fixed_endpoints,
             credentials: files.into_iter().filter_map(absolute).collect(),
             file_limit: raise_file_limit(slots)?,
-            spawner: Spawner::start()?,
+            pool: Pool::new()?,
             orphans: Orphans::adopt()?,
         })
     }
@@ -95,13 +95,9 @@ impl Program {
         endpoints: &[String],
         phase: watch::Receiver<Phase>,
     ) -> Result<Bytes, Failure> {
-        let ending = match self.start_supervisor(&attempt, endpoints).await {
-            Ok(_) if *phase.borrow() == Phase::HandingBack => Ending::NotStarted("the worker was stopping".into()),
-            Ok(supervisor) => self.supervise(supervisor, &attempt.payload, phase.clone()).await,
-            Err(error) => Ending::NotStarted(format!("its supervisor did not start: {error}")),
-        };
+        let ending = self.carry_out(&messages::encode(&order(&attempt, endpoints)), &phase).await;
         let (what, why, failure): (_, _, fn(String) -> Failure) = match ending {
-            Ending::Succeeded(result) => return Ok(result.into()),
+            Ending::Succeeded(result) => return Ok(result),
             Ending::Snoozed(delay) => return Err(Failure::snooze(delay)),
             Ending::Failed(why) => ("failed", why, Failure::from),
             Ending::FailedForGood(why) => ("failed for good", why, Failure::permanent),
@@ -114,73 +110,88 @@ impl Program {
         Err(failure(why))
     }
 
-    /// Returns one that is ready. Until it is sent `START`, it runs nothing.
-    async fn start_supervisor(&self, attempt: &Attempt, endpoints: &[String]) -> io::Result<Child> {
-        let mut supervisor = self.spawner.spawn(self.command(attempt, endpoints)).await?;
-        // It can die before it is able to say why, as in the loader.
-        let first = supervisor.stdout.as_mut().expect("a pipe was asked for").read_u8().await.ok();
-        if first == Some(supervisor::READY) {
-            return Ok(supervisor);
+    /// Finds a supervisor that takes the order.
+    async fn carry_out(&self, order: &[u8], phase: &watch::Receiver<Phase>) -> Ending {
+        loop {
+            let (mut supervisor, is_new) = match self.pool.take_idle() {
+                Some(idle) => (idle, false),
+                None => match self.pool.start(self.command()).await {
+                    Ok(new) => (new, true),
+                    Err(error) => return Ending::NotStarted(format!("its supervisor did not start: {error}")),
+                },
+            };
+            if *phase.borrow() == Phase::HandingBack {
+                return Ending::NotStarted("the worker was stopping".into());
+            }
+
+            // If it has gone, its output says so too.
+            let _ = supervisor.lifeline.write_all(order).await;
+            if supervisor.output.read_u8().await.is_ok_and(|byte| byte == TAKEN) {
+                return self.supervise(supervisor, phase.clone()).await;
+            }
+            if is_new {
+                return Ending::NotStarted("its supervisor ended first".into());
+            }
         }
-        let Output { status, stdout, .. } = supervisor.wait_with_output().await?;
-        let why = String::from_utf8_lossy(&Vec::from_iter(first.into_iter().chain(stdout))).into_owned();
-        Err(io::Error::other(format!("{status} {why}")))
     }
 
     /// Returns once the program is gone, so that a job which is handed back does not overlap its next attempt.
-    async fn supervise(&self, mut supervisor: Child, payload: &[u8], mut phase: watch::Receiver<Phase>) -> Ending {
-        let mut lifeline = supervisor.stdin.take().expect("a pipe was asked for");
-        // If it has gone already, its exit says why.
-        let _ = lifeline.write_all(payload).await;
-        let _ = lifeline.write_u8(supervisor::START).await;
+    async fn supervise(&self, supervisor: Supervisor, mut phase: watch::Receiver<Phase>) -> Ending {
+        let Supervisor { mut process, lifeline, mut output } = supervisor;
+        let mut lifeline = Some(lifeline);
         let cut_lifeline = async {
             let _ = phase.wait_for(|&phase| phase == Phase::HandingBack).await;
-            drop(lifeline);
+            lifeline = None;
             std::future::pending().await
         };
-        let exit = tokio::select! {
-            exit = supervisor.wait_with_output() => exit,
+        let report = tokio::select! {
+            report = messages::receive(&mut output) => report,
             never = cut_lifeline => never,
         };
-        let decode = |Output { status, stdout, .. }| {
-            Ending::decode(status, stdout).ok_or_else(|| io::Error::other(status.to_string()))
+
+        let Ok(Report { ending, takes_another }) = report else {
+            drop(lifeline);
+            // What it has left becomes the worker's only with its exit.
+            let why = process.wait().await.map_or_else(|error| error.to_string(), |status| status.to_string());
+            self.orphans.kill().await;
+            return Ending::Killed(format!("its supervisor failed: {why}"));
         };
-        match exit.and_then(decode) {
-            Ok(ending) => {
-                self.orphans.reap();
-                ending
-            }
-            Err(error) => {
-                self.orphans.kill().await;
-                Ending::Killed(format!("its supervisor failed: {error}"))
-            }
+        self.orphans.reap();
+        if let Some(lifeline) = lifeline.filter(|_| takes_another) {
+            self.pool.keep(Supervisor { process, lifeline, output });
         }
+        ending
     }
 
     /// The program inherits the supervisor's environment.
-    fn command(&self, attempt: &Attempt, endpoints: &[String]) -> Command {
-        let mut command = supervisor::command(self.file_limit, attempt.payload.len(), &self.path, &self.arguments);
+    fn command(&self) -> Command {
+        let mut command = supervisor::command(self.file_limit, &self.path, &self.arguments);
         command
-            .env("GAVEL_JOB_KEY", &attempt.key)
-            .env("GAVEL_QUEUE", &attempt.queue)
-            .env("GAVEL_ATTEMPT", attempt.number.to_string())
-            .env("GAVEL_FENCING_TOKEN", attempt.token.to_string())
-            .env("GAVEL_EPOCH", attempt.epoch.to_string())
-            .env("GAVEL_ENDPOINTS", endpoints.join(","))
             .env("GAVEL_FIXED_ENDPOINTS", self.fixed_endpoints.to_string())
             .envs(self.credentials.iter().cloned())
             .env_remove(PARENT_VARIABLE)
+            // The worker's own has nothing to do with any job.
+            .env_remove(TRACE_VARIABLE)
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
             // Out of the reach of Ctrl-C.
             .process_group(0);
-        match attempt.traceparent.as_str() {
-            // The worker's own has nothing to do with this job.
-            "" => command.env_remove(TRACE_VARIABLE),
-            traceparent => command.env(TRACE_VARIABLE, traceparent),
-        };
         command
     }
+}
+
+fn order(attempt: &Attempt, endpoints: &[String]) -> Order {
+    let variables = [
+        ("GAVEL_JOB_KEY", attempt.key.clone()),
+        ("GAVEL_QUEUE", attempt.queue.clone()),
+        ("GAVEL_ATTEMPT", attempt.number.to_string()),
+        ("GAVEL_FENCING_TOKEN", attempt.token.to_string()),
+        ("GAVEL_EPOCH", attempt.epoch.to_string()),
+        ("GAVEL_ENDPOINTS", endpoints.join(",")),
+    ];
+    let trace = (!attempt.traceparent.is_empty()).then(|| (TRACE_VARIABLE, attempt.traceparent.clone()));
+    let variables = variables.into_iter().chain(trace).map(|(name, value)| (name.into(), value));
+    Order { variables: variables.collect(), payload: attempt.payload.clone() }
 }
 
 /// Returns the soft limit on open files as it was.
@@ -193,28 +204,4 @@ fn raise_file_limit(slots: u32) -> anyhow::Result<u64> {
     );
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
     Ok(current.unwrap_or(u64::MAX))
-}
-
-/// A thread that starts processes. Each start waits until the child has had a core, which heartbeats must not.
-struct Spawner(mpsc::Sender<(Command, oneshot::Sender<io::Result<Child>>)>);
-
-impl Spawner {
-    fn start() -> io::Result<Self> {
-        let (sender, requests) = mpsc::channel();
-        let (spawner, runtime) = (Self(sender), Handle::current());
-        thread::Builder::new().name("spawner".into()).spawn(move || {
-            let _entered = runtime.enter();
-            for (mut command, reply) in requests.iter().filter(|(_, reply)| !reply.is_closed()) {
-                let _ = reply.send(command.spawn());
-            }
-        })?;
-        Ok(spawner)
-    }
-
-    async fn spawn(&self, command: Command) -> io::Result<Child> {
-        const RUNS: &str = "the thread runs until the spawner is dropped";
-        let (reply, child) = oneshot::channel();
-        self.0.send((command, reply)).expect(RUNS);
-        child.await.expect(RUNS)
-    }
 }

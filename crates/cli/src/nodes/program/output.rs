@@ -18,7 +18,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{GIVE_UP, SNOOZE, family::Family, supervisor::Ending};
+use super::{GIVE_UP, SNOOZE, family::Family, messages::Ending};
 
 /// Leaves room in a job's error for the exit status.
 const STDERR_TAIL_BYTES: usize = limits::DETAIL_BYTES / 2;
@@ -94,9 +94,9 @@ impl Pipes {
                 GRACE + FILTER_GRACE
             ))
         } else if stdout.overflowed {
-            Ending::Succeeded(dropped_result(&format!("the program printed over {} bytes", stdout.limit)).into())
+            Ending::Succeeded(dropped_result(&format!("the program printed over {} bytes", stdout.limit)))
         } else {
-            Ending::Succeeded(stdout.bytes.clone())
+            Ending::Succeeded(stdout.bytes.clone().into())
         }
     }
 }
