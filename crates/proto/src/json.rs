@@ -2,6 +2,7 @@
 //!
 //! Payloads pass through as text, never as parsed numbers, so that no digit is lost.
 
+pub mod body;
 mod messages;
 
 use bytes::Bytes;

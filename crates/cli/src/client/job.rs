@@ -3,11 +3,11 @@
 use std::{cell::Cell, time::Duration};
 
 use gavel_sdk::{
-    Admin, Job, JobSpec, JobState, JobWait, Problem,
-    proto::{ListJobsRequest, ListJobsResponse},
+    Admin, Call, Job, JobSpec, JobState, JobWait, Problem,
+    proto::{ListJobsRequest, ListJobsResponse, json::body},
 };
 
-use super::{Common, history, millis, payload::Encoding};
+use super::{Common, batch, history, millis, payload::Encoding};
 use crate::{
     exit::Exit,
     output::{cell, table},
@@ -20,6 +20,17 @@ pub enum Command {
     Submit {
         #[command(flatten)]
         draft: Draft,
+        /// What to wait for
+        #[arg(long, value_enum, default_value_t = Wait::Saved)]
+        wait: Wait,
+        #[command(flatten)]
+        common: Common,
+    },
+    /// Submit a job for each line of JSON
+    #[command(after_help = batch::HELP)]
+    Batch {
+        #[command(flatten)]
+        input: batch::Input,
         /// What to wait for
         #[arg(long, value_enum, default_value_t = Wait::Saved)]
         wait: Wait,
@@ -167,6 +178,7 @@ impl Command {
         match self {
             Self::Submit { draft, wait, common } => common.conclude(submit(draft, wait, &common).await),
             Self::Get { key, wait, common } => common.conclude(get(&key, wait, &common).await),
+            Self::Batch { input, wait, common } => common.conclude(submit_batch(input, wait, &common).await),
             Self::History { key, common } => common.conclude(history::of_job(&key, &common).await),
             Self::Cancel { key, common } => common.conclude(cancel(&key, &common).await),
             Self::Retry { key, new_key, common } => common.conclude(retry(&key, new_key.as_deref(), &common).await),
@@ -181,6 +193,15 @@ async fn submit(draft: Draft, wait: Wait, common: &Common) -> anyhow::Result<Exi
     let job = common.client()?.submit_job(spec, wait.into()).await?;
     common.format.print(&job, describe);
     Ok(verdict(&job, wait))
+}
+
+async fn submit_batch(input: batch::Input, wait: Wait, common: &Common) -> anyhow::Result<Exit> {
+    let traceparent = process::traceparent();
+    let call_on = move |line: &[u8]| {
+        let spec = batch::parse::<body::Job>(line)?.spec_on_line()?;
+        Ok(Call::SubmitJob(spec.traceparent(&traceparent), wait.into()))
+    };
+    batch::run(input, common, call_on, |answer| Some(verdict(&answer.into_job()?, wait))).await
 }
 
 async fn get(key: &str, wait: Option<Wait>, common: &Common) -> anyhow::Result<Exit> {

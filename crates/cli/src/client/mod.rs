@@ -1,6 +1,7 @@
 //! The commands that ask a cluster something, print the answer and exit.
 
 mod backup;
+mod batch;
 pub mod cluster;
 mod disaster;
 mod hedge;

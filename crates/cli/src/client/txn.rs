@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use gavel_sdk::{
-    Code, JobSpec, Problem, Transaction, TransactionSpec, TransactionState, TransactionWait,
-    proto::{Completion, ListTransactionsRequest, OpenTransaction, PartStatus, limits::STUCK_AFTER_MS},
+    Call, Code, JobSpec, Problem, Transaction, TransactionSpec, TransactionState, TransactionWait,
+    proto::{Completion, ListTransactionsRequest, OpenTransaction, PartStatus, json::body, limits::STUCK_AFTER_MS},
     worker::{fit_result, is_hopeless},
 };
 
 use super::{
-    Common, history, millis,
+    Common, batch, history, millis,
     payload::{Addressed, Encoding},
 };
 use crate::{
@@ -31,6 +31,17 @@ pub enum Command {
     Submit {
         #[command(flatten)]
         draft: Draft,
+        /// What to wait for
+        #[arg(long, value_enum, default_value_t = Wait::Decided)]
+        wait: Wait,
+        #[command(flatten)]
+        common: Common,
+    },
+    /// Submit a transaction for each line of JSON
+    #[command(after_help = batch::HELP)]
+    Batch {
+        #[command(flatten)]
+        input: batch::Input,
         /// What to wait for
         #[arg(long, value_enum, default_value_t = Wait::Decided)]
         wait: Wait,
@@ -150,6 +161,7 @@ impl Command {
                 exit
             }
             Self::List { filter, common } => common.conclude(list(filter, &common).await),
+            Self::Batch { input, wait, common } => common.conclude(submit_batch(input, wait, &common).await),
             Self::History { key, common } => common.conclude(history::of_transaction(&key, &common).await),
             Self::Get { key, wait, common } => common.conclude(get(&key, wait, &common).await),
         }
@@ -165,6 +177,15 @@ async fn submit(draft: Draft, wait: Wait, common: &Common) -> anyhow::Result<Exi
     let transaction = common.client()?.submit_transaction(spec, wait.into()).await?;
     common.format.print(&transaction, describe);
     Ok(verdict(&transaction, wait))
+}
+
+async fn submit_batch(input: batch::Input, wait: Wait, common: &Common) -> anyhow::Result<Exit> {
+    let traceparent = process::traceparent();
+    let call_on = move |line: &[u8]| {
+        let spec = batch::parse::<body::Transaction>(line)?.spec_on_line()?;
+        Ok(Call::SubmitTransaction(spec.traceparent(&traceparent), wait.into()))
+    };
+    batch::run(input, common, call_on, |answer| Some(verdict(&answer.into_transaction()?, wait))).await
 }
 
 async fn get(key: &str, wait: Option<Wait>, common: &Common) -> anyhow::Result<Exit> {

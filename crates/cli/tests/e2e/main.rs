@@ -5,6 +5,7 @@
 mod backups;
 mod bad_requests;
 mod bad_setup;
+mod batches;
 mod cli;
 mod connections;
 mod console;

@@ -28,6 +28,8 @@ use crate::{
 const DEFAULT_WINDOW: usize = 4096;
 /// A large call takes a place in the window for each so many of its bytes.
 const BYTES_PER_PLACE: usize = 1024;
+/// Bounds the calls that hold no place too, so that a default batch stays within what a connection carries.
+const OPEN_CALLS_PER_PLACE: usize = 16;
 
 type Readiness = Pin<Box<dyn Future<Output = Result<(), Problem>> + Send + Sync>>;
 
@@ -124,7 +126,8 @@ impl<T> Batch<T> {
 
     /// How many calls may be unanswered before the rest queue. The default is 4,096.
     ///
-    /// A large call counts once for each KiB. One that waits for a worker, or has had to back off, does not count.
+    /// A large call counts once for each KiB. One that waits for a worker, or has had to back off, does not count,
+    /// but no more than 16 times as many are open in all.
     pub fn window(mut self, calls: usize) -> Self {
         self.window = calls.max(1);
         self
@@ -139,6 +142,11 @@ impl<T> Batch<T> {
     /// Adds a call. The client's deadline for it counts from now, even if it has to queue.
     pub fn push(&mut self, tag: T, call: impl Into<Call>) {
         self.push_request(tag, call.into().into(), Instant::now());
+    }
+
+    /// Whether another call would be sent at once. To bound memory, push from a long input only while this holds.
+    pub fn has_room(&self) -> bool {
+        self.places_taken < self.window && self.calls.len() < self.window.saturating_mul(OPEN_CALLS_PER_PLACE)
     }
 
     /// How many results are still to come.
@@ -168,7 +176,7 @@ impl<T> Batch<T> {
         let places = if request.waits_for_a_worker() { 0 } else { bytes.div_ceil(BYTES_PER_PLACE) };
         let deadline = after(now, self.client.deadline);
         let call = Queued { tag, request, places, deadline: self.until.map_or(deadline, |until| until.min(deadline)) };
-        if self.queued.is_empty() && self.places_taken < self.window {
+        if self.queued.is_empty() && self.has_room() {
             self.start(call, now);
         } else {
             self.queued.push_back(call);
@@ -176,7 +184,7 @@ impl<T> Batch<T> {
     }
 
     fn start_queued(&mut self, now: Instant) {
-        while self.places_taken < self.window
+        while self.has_room()
             && let Some(call) = self.queued.pop_front()
         {
             if now < call.deadline {

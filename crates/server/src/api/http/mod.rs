@@ -1,6 +1,5 @@
 //! The HTTP/JSON API. `openapi.json` describes it.
 
-mod body;
 mod console;
 mod extract;
 mod monitor;
@@ -16,7 +15,8 @@ use axum::{
 };
 use gavel_proto::{
     CancelJobRequest, GetJobRequest, GetTransactionRequest, Job, JobState, JobWait, ListJobsRequest, RetryJobRequest,
-    SubmitJobRequest, SubmitTransactionRequest, Transaction, TransactionState, TransactionWait, request::Body,
+    SubmitJobRequest, SubmitTransactionRequest, Transaction, TransactionState, TransactionWait, json::body,
+    request::Body,
 };
 use serde::{Deserialize, Serialize};
 

@@ -3,16 +3,19 @@
 use std::fmt;
 
 use bytes::Bytes;
-use gavel_proto::{self as proto, Code, Problem, json, limits};
 use serde::{
     Deserialize, Deserializer,
     de::{Error, SeqAccess, Visitor},
 };
 use serde_json::value::RawValue;
 
+use crate::{self as proto, Code, Problem, json, limits};
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(super) struct Transaction {
+pub struct Transaction {
+    #[serde(default, deserialize_with = "even_if_null")]
+    key: Option<Option<String>>,
     parts: Option<Few<Part>>,
     jobs: Option<Few<Job>>,
     completes: Option<Completion>,
@@ -35,15 +38,16 @@ struct Completion {
     result: Option<Box<RawValue>>,
 }
 
-/// `null` is a result like any other, and not the absence of one.
-fn even_if_null<'de, D: Deserializer<'de>>(value: D) -> Result<Option<Box<RawValue>>, D::Error> {
+/// Tells `null` from a field that is left out.
+fn even_if_null<'de, D: Deserializer<'de>, T: Deserialize<'de>>(value: D) -> Result<Option<T>, D::Error> {
     Deserialize::deserialize(value).map(Some)
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(super) struct Job {
-    key: Option<String>,
+pub struct Job {
+    #[serde(default, deserialize_with = "even_if_null")]
+    key: Option<Option<String>>,
     queue: String,
     payload: Box<RawValue>,
     priority: Option<i32>,
@@ -81,8 +85,22 @@ impl<'de, T: Deserialize<'de>> Visitor<'de> for Few<T> {
     }
 }
 
+/// The key on a line of a batch, or an empty one if that is left out. `null` is what `jq` makes of a missing id.
+fn key_on_line(key: Option<Option<String>>) -> Result<String, Problem> {
+    key.map_or(Ok(String::new()), |given| given.filter(|key| !key.is_empty()).ok_or_else(Problem::empty_key))
+}
+
 impl Transaction {
-    pub(super) fn spec(self, key: String) -> Result<proto::TransactionSpec, Problem> {
+    /// For a line of a batch, which has its own key.
+    pub fn spec_on_line(mut self) -> Result<proto::TransactionSpec, Problem> {
+        let key = key_on_line(self.key.take())?;
+        self.spec(key)
+    }
+
+    pub fn spec(self, key: String) -> Result<proto::TransactionSpec, Problem> {
+        if self.key.is_some() {
+            return Err(Problem::new(Code::Invalid, "the key belongs in the path; leave it out of the body"));
+        }
         let part = |part: Part| Ok(proto::Part { shard: part.shard, payload: json::payload(&part.payload)? });
         Ok(proto::TransactionSpec {
             key,
@@ -103,20 +121,27 @@ impl Completion {
 }
 
 impl Job {
+    /// For a line of a batch, which has its own key.
+    pub fn spec_on_line(mut self) -> Result<proto::JobSpec, Problem> {
+        let key = key_on_line(self.key.take())?;
+        Ok(proto::JobSpec { key, ..self.spec()? })
+    }
+
     /// For a job whose key is in the path.
-    pub(super) fn spec_at(self, key: String) -> Result<proto::JobSpec, Problem> {
-        if self.key.as_ref().is_some_and(|own| *own != key) {
+    pub fn spec_at(self, key: String) -> Result<proto::JobSpec, Problem> {
+        if self.key.iter().flatten().any(|own| *own != key) {
             return Err(Problem::new(Code::Invalid, "key differs from the key in the path; leave it out"));
         }
         Ok(self.spec()?.key(key))
     }
 
     fn spec(self) -> Result<proto::JobSpec, Problem> {
-        if self.key.as_deref() == Some("") {
+        let key = self.key.flatten();
+        if key.as_deref() == Some("") {
             return Err(Problem::empty_key());
         }
         Ok(proto::JobSpec {
-            key: self.key.unwrap_or_default(),
+            key: key.unwrap_or_default(),
             queue: self.queue,
             payload: json::payload(&self.payload)?,
             priority: self.priority.unwrap_or_default(),
