@@ -96,7 +96,7 @@ async fn a_program_can_snooze_or_give_up() {
     assert_eq!(finished(&cluster, one_attempt(snoozes)).await.state(), JobState::Succeeded);
     assert!(began.elapsed() >= Duration::from_millis(800));
 
-    let hopeless = r#""$GAVEL" txn submit --part nowhere=1 --completes "$GAVEL_JOB_KEY" --token $GAVEL_FENCING_TOKEN"#;
+    let hopeless = r#""$GAVEL" txn submit --job =1 --completes "$GAVEL_JOB_KEY" --token $GAVEL_FENCING_TOKEN"#;
     for script in ["echo gavel: give up >&2; exit 1", hopeless] {
         let job = finished(&cluster, job(script).retries(5, Duration::ZERO)).await;
         assert_eq!((job.state(), job.attempts), (JobState::Failed, 1), "{}", job.error);
