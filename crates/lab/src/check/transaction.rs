@@ -10,7 +10,6 @@ use crate::{
     clock::{self, Micros, SECOND},
     history::{Act, Answer, Step},
     script::{PartPlan, TransactionPlan},
-    workload::{Kind, Node},
 };
 
 /// The default deadline for votes. A shard's restart, which no fault's times include, may take up the last of it.
@@ -139,7 +138,7 @@ fn check_abort(trail: &mut Trail, plan: &TransactionPlan, known_at: Micros) {
 /// How much of `span` the shard spent faulted, or being slow on purpose.
 fn time_out_of_action(trail: &Trail, shard: u32, span: &std::ops::Range<Micros>) -> Micros {
     let workload = &trail.court.script.workload;
-    let process = Node { kind: Kind::Shard, index: shard / workload.cluster.shards_per_process };
+    let process = workload.process_of_shard(shard);
     let faults = trail.court.observations.faults.iter().filter(|fault| fault.hits(process));
     let faulted: Micros = faults.map(|fault| (fault.lifted.min(span.end) - fault.began.max(span.start)).max(0)).sum();
     faulted + workload.slowness_ms(shard) as Micros * clock::MILLISECOND

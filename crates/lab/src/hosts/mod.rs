@@ -9,7 +9,6 @@ pub mod workers;
 
 use std::{
     net::IpAddr,
-    ops::Range,
     path::PathBuf,
     sync::{Arc, RwLock},
     time::Duration,
@@ -77,8 +76,8 @@ struct Host {
     args: HostArgs,
     script: Script,
     history: Recorder,
-    /// The numbers of its clients, shards or workers.
-    hosted: Range<u32>,
+    /// The numbers of its clients, shards or workers, in order.
+    hosted: Vec<u32>,
     keyring: Keyring,
     role: Role,
 }

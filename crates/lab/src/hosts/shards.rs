@@ -52,7 +52,7 @@ pub fn run(args: Args) -> Result<()> {
     let host = Host::start(args.host, Kind::Shard)?;
     let workload = &host.script.workload;
     host.serve(threads(&host), |stop| {
-        let ledgers = host.hosted.clone().map(|shard| Ok((shard, open(&host, shard, &args.data)?)));
+        let ledgers = host.hosted.iter().map(|&shard| Ok((shard, open(&host, shard, &args.data)?)));
         let ledgers = ledgers.collect::<Result<Vec<_>>>()?;
         let (connection, roster) = host.tapped_connection()?;
         let mut shards = JoinSet::new();
@@ -79,7 +79,7 @@ fn threads(host: &Host) -> usize {
     if host.script.workload.cluster.shard_sync {
         return host.hosted.len().div_ceil(SHARDS_PER_THREAD_SYNCED);
     }
-    let needed = (host.script.peak_parts_per_s(&host.hosted) / PARTS_PER_THREAD_PER_S).ceil();
+    let needed = (host.script.peak_parts_per_s(host.args.process) / PARTS_PER_THREAD_PER_S).ceil();
     host.hosted.len().min(needed as usize)
 }
 

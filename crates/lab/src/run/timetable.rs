@@ -82,7 +82,7 @@ impl<'a> Timetable<'a> {
             // In proportion to the clients, so that a burst of one for each reaches every one.
             let up_to = |client| u64::from(client) * u64::from(fault.burst) / u64::from(self.workload.cluster.clients);
             let share = |process| {
-                let clients = self.workload.hosted(Kind::Client, process);
+                let clients = self.workload.clients_of(process);
                 (up_to(clients.end) - up_to(clients.start)) as u32
             };
             rig.clients.tell(|process| Command::Burst {
@@ -111,7 +111,7 @@ impl<'a> Timetable<'a> {
             Target::VictimsOf(earlier) => return Ok(Some(victims_of(earlier).into())),
         };
         let excepted = self.workload.excepted(index).map(victims_of).unwrap_or_default();
-        let last_process = self.workload.hosted(Kind::Client, self.workload.processes(Kind::Client) - 1);
+        let last_process = self.workload.clients_of(self.workload.processes(Kind::Client) - 1);
         let clients = if fault.spare_a_process { last_process.start } else { last_process.end };
         let clients = (0..clients).map(|index| Node { kind, index });
         let mut others = if kind == Kind::Client { clients.collect() } else { rig.nodes(kind) };

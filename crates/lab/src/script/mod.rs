@@ -4,7 +4,7 @@
 mod arrivals;
 pub mod key;
 
-use std::{io::Write, ops::Range, time::Duration};
+use std::{io::Write, time::Duration};
 
 use gavel_sdk::{JobSpec, TransactionSpec};
 use rand::{Rng, RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
@@ -97,11 +97,18 @@ impl Script {
         TransactionPlan { parts, has_job: op.origin() == Origin::Load && rng.random_bool(settings.with_job) }
     }
 
-    /// Roughly how many parts these shards get each second, in the busiest phase.
-    pub fn peak_parts_per_s(&self, shards: &Range<u32>) -> f64 {
+    /// Roughly how many parts a process of shards gets each second, in the busiest phase.
+    pub fn peak_parts_per_s(&self, process: u32) -> f64 {
         const SAMPLES: u32 = 500;
+        // Without transactions, `shards_each` may exceed the number of shards, and no plan could be drawn.
+        if self.workload.transactions.rate == 0.0 {
+            return 0.0;
+        }
         let plans = (0..SAMPLES).map(|serial| self.transaction(Op::new(Origin::Load, 0, serial.into(), false)));
-        let parts = plans.flat_map(|plan| plan.parts).filter(|part| shards.contains(&part.shard)).count();
+        let parts = plans
+            .flat_map(|plan| plan.parts)
+            .filter(|part| self.workload.process_of_shard(part.shard).index == process)
+            .count();
         self.workload.transactions.rate * self.workload.peak_factor() * parts as f64 / f64::from(SAMPLES)
     }
 
@@ -188,6 +195,12 @@ impl JobPlan {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_lone_shard_without_transactions_expects_no_parts() {
+        let script = Script::new(Workload::parse("jobs.rate = 1\ncluster.shards = 1", &[], 1.0).unwrap());
+        assert_eq!(script.peak_parts_per_s(0), 0.0);
+    }
 
     #[test]
     fn transactions_conserve_stock_on_distinct_shards_and_follow_the_mixes() {

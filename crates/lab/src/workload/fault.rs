@@ -231,10 +231,10 @@ impl Node {
     /// The names of everything that a fault on this node hits.
     pub fn victims(self, workload: &Workload) -> impl Iterator<Item = String> {
         let numbers = match self.kind {
-            Kind::Client => self.index..self.index + 1,
+            Kind::Client => vec![self.index],
             kind => workload.hosted(kind, self.index),
         };
-        numbers.map(move |number| self.kind.name(number))
+        numbers.into_iter().map(move |number| self.kind.name(number))
     }
 }
 

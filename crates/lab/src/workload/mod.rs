@@ -228,19 +228,25 @@ impl Workload {
     }
 
     /// The numbers of the shards, workers or clients that live in one process.
-    pub fn hosted(&self, kind: Kind, process: u32) -> Range<u32> {
-        let cluster = &self.cluster;
-        let chunk = |size: u32, all: u32| process * size..((process + 1) * size).min(all);
+    pub fn hosted(&self, kind: Kind, process: u32) -> Vec<u32> {
+        let Cluster { shards, workers, workers_per_process, .. } = self.cluster;
         match kind {
-            Kind::Replica | Kind::Gateway => process..process + 1,
-            Kind::Shard => chunk(cluster.shards_per_process, cluster.shards),
-            Kind::Worker => chunk(cluster.workers_per_process, cluster.workers),
-            Kind::Client => {
-                let edge =
-                    |n: u32| (u64::from(n) * u64::from(cluster.clients) / u64::from(self.processes(kind))) as u32;
-                edge(process)..edge(process + 1)
-            }
+            Kind::Replica | Kind::Gateway => vec![process],
+            // Dealt out in turn, because skew makes the first shards the busiest.
+            Kind::Shard => (process..shards).step_by(self.processes(kind) as usize).collect(),
+            Kind::Worker => (process * workers_per_process..workers).take(workers_per_process as usize).collect(),
+            Kind::Client => self.clients_of(process).collect(),
         }
+    }
+
+    pub fn clients_of(&self, process: u32) -> Range<u32> {
+        let (clients, processes) = (u64::from(self.cluster.clients), u64::from(self.processes(Kind::Client)));
+        let edge = |process: u32| (u64::from(process) * clients / processes) as u32;
+        edge(process)..edge(process + 1)
+    }
+
+    pub fn process_of_shard(&self, shard: u32) -> Node {
+        Node { kind: Kind::Shard, index: shard % self.processes(Kind::Shard) }
     }
 
     /// How late a shard answers. Skew makes the first shards the busiest, so the slow ones are taken from the other end.

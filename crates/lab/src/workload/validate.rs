@@ -182,6 +182,16 @@ mod tests {
     }
 
     #[test]
+    fn shards_are_dealt_out_in_turn() {
+        let workload = parse("", &["cluster.shards=7", "cluster.shards_per_process=3"], 1.0).unwrap();
+        let hosted = [0, 1, 2].map(|process| workload.hosted(Kind::Shard, process));
+        assert_eq!(hosted, [vec![0, 3, 6], vec![1, 4], vec![2, 5]]);
+        for (process, shards) in (0..).zip(hosted) {
+            assert!(shards.iter().all(|&shard| workload.process_of_shard(shard).index == process));
+        }
+    }
+
+    #[test]
     fn a_rolling_fault_hits_each_node_once() {
         let workload = parse("[[fault]]\ntarget = 'gateway'\none_every_s = 2", &["cluster.gateways=2"], 1.0).unwrap();
         let faults = Vec::from_iter(workload.fault.iter().map(|fault| (fault.at_s, fault.target.as_str())));

@@ -106,7 +106,7 @@ impl Load {
         let deadline = clock::now() + CONNECT_WITHIN;
         let mut callers = Vec::new();
         // One at a time, so that starting up is not itself a storm.
-        for _ in host.hosted.clone() {
+        for _ in &host.hosted {
             let connection = Connection::with_options(host.options()?)?;
             let ready = tokio::time::timeout(clock::until(deadline), connection.ready()).await;
             ready.context("the clients could not all connect; check --endpoints and the limit on open files")??;
@@ -231,8 +231,9 @@ impl Load {
                     .await;
                 }
                 Some(Command::Disconnect(clients)) => {
-                    for client in clients.into_iter().filter(|client| self.host.hosted.contains(client)) {
-                        let caller = &self.callers[(client - self.host.hosted.start) as usize];
+                    for client in clients {
+                        let Ok(index) = self.host.hosted.binary_search(&client) else { continue };
+                        let caller = &self.callers[index];
                         if caller.waiting.load(Relaxed) > 0 {
                             self.host.history.record(Record::Interrupted { client });
                         }
