@@ -4,8 +4,9 @@
 mod arrivals;
 pub mod key;
 
-use std::{io::Write, time::Duration};
+use std::{cell::RefCell, fmt::Write, time::Duration};
 
+use bytes::{Bytes, BytesMut};
 use gavel_sdk::{JobSpec, TransactionSpec};
 use rand::{Rng, RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use rand_distr::Zipf;
@@ -21,6 +22,10 @@ pub const INITIAL_STOCK: u64 = 1 << 40;
 const TOO_MUCH: i64 = 1 << 60;
 /// The payload of a small operation. A part is longer, since its JSON is never cut short.
 const SMALL_PAYLOAD_BYTES: u32 = 16;
+/// The longest JSON of a part, without its padding.
+const UNPADDED_PART_BYTES: usize = 64;
+/// Payloads are cut from buffers of this size. One that waits long keeps its whole buffer, so they are small.
+const BUFFER_BYTES: usize = 8 << 10;
 pub const ITEM_PREFIX: &str = "sku-";
 
 pub type Random = Xoshiro256PlusPlus;
@@ -32,6 +37,7 @@ pub struct Script {
     items: Zipf<f64>,
     queues: Zipf<f64>,
     shard_names: Vec<String>,
+    queue_names: Vec<String>,
 }
 
 #[derive(Debug)]
@@ -69,6 +75,7 @@ impl Script {
             items: zipf(workload.transactions.keys_per_shard, workload.transactions.key_skew),
             queues: zipf(workload.jobs.queues, workload.jobs.queue_skew),
             shard_names: (0..workload.cluster.shards).map(|shard| Kind::Shard.name(shard)).collect(),
+            queue_names: (0..workload.jobs.queues).map(queue_name).collect(),
             workload,
         }
     }
@@ -145,7 +152,7 @@ impl Script {
     pub fn job_spec(&self, op: Op, key: &str, changed: bool) -> JobSpec {
         let mut plan = self.job(op);
         plan.bytes += u32::from(changed);
-        let spec = JobSpec::new(queue_name(plan.queue), plan.payload());
+        let spec = JobSpec::new(&self.queue_names[plan.queue as usize], plan.payload());
         // A transaction's job has no key of its own, and an empty one would be refused.
         let spec = if key.is_empty() { spec } else { spec.key(key) };
         let spec = spec.delay(Duration::from_millis(plan.delay_ms.into()));
@@ -165,30 +172,43 @@ fn rank(rng: &mut Random, zipf: &Zipf<f64>) -> u32 {
     rng.sample(zipf) as u32 - 1
 }
 
+/// Has `write` make a payload of at most `most_bytes`, in a buffer that it shares with its neighbours.
+fn cut_payload(most_bytes: usize, write: impl FnOnce(&mut BytesMut)) -> Bytes {
+    thread_local!(static BUFFER: RefCell<BytesMut> = RefCell::default());
+    BUFFER.with_borrow_mut(|buffer| {
+        if !buffer.try_reclaim(most_bytes) {
+            *buffer = BytesMut::with_capacity(most_bytes.max(BUFFER_BYTES));
+        }
+        write(buffer);
+        buffer.split().freeze()
+    })
+}
+
 impl PartPlan {
     pub fn must_be_refused(&self) -> bool {
         self.add == -TOO_MUCH
     }
 
     /// The stock shard's JSON, padded with random characters.
-    pub fn payload(&self) -> Vec<u8> {
+    pub fn payload(&self) -> Bytes {
         const ALPHABET: &[u8; 64] = b"ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
-        let mut json = Vec::with_capacity((self.bytes as usize).max(64));
-        write!(json, r#"{{"item":"{ITEM_PREFIX}{}","add":{},"pad":""#, self.item, self.add).expect("it is memory");
-        let start = json.len();
-        json.resize(start.max((self.bytes as usize).saturating_sub(2)), 0);
-        Random::seed_from_u64(self.padding_seed).fill_bytes(&mut json[start..]);
-        json[start..].iter_mut().for_each(|byte| *byte = ALPHABET[usize::from(*byte & 63)]);
-        json.extend(br#""}"#);
-        json
+        cut_payload((self.bytes as usize).max(UNPADDED_PART_BYTES), |json| {
+            write!(json, r#"{{"item":"{ITEM_PREFIX}{}","add":{},"pad":""#, self.item, self.add).expect("it is memory");
+            let start = json.len();
+            json.resize(start.max((self.bytes as usize).saturating_sub(2)), 0);
+            Random::seed_from_u64(self.padding_seed).fill_bytes(&mut json[start..]);
+            json[start..].iter_mut().for_each(|byte| *byte = ALPHABET[usize::from(*byte & 63)]);
+            json.extend_from_slice(br#""}"#);
+        })
     }
 }
 
 impl JobPlan {
-    pub fn payload(&self) -> Vec<u8> {
-        let mut payload = vec![0; self.bytes as usize];
-        Random::seed_from_u64(self.padding_seed).fill_bytes(&mut payload);
-        payload
+    pub fn payload(&self) -> Bytes {
+        cut_payload(self.bytes as usize, |payload| {
+            payload.resize(self.bytes as usize, 0);
+            Random::seed_from_u64(self.padding_seed).fill_bytes(payload);
+        })
     }
 }
 
