@@ -45,6 +45,7 @@ impl<'a> Hosts<'a> {
             command.args(plan.gateways.iter().map(|address| format!("--gateways={address}")));
             command.args(["--clock-offset-us", &clock::offset().to_string()]);
             command.args(self.local_address.map(|address| format!("--local-address={address}")));
+            command.args(plan.workload.host_flags(kind));
             if let Some(authority) = authority {
                 command.arg("--authority").arg(authority);
             }

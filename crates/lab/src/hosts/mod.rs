@@ -69,6 +69,9 @@ pub struct HostArgs {
     /// How far that time may be from the other machines'; the checker allows for it
     #[arg(long, default_value_t = 0)]
     pub clock_error_us: Micros,
+    /// Promise that no fault will hit this process. It then writes its history late, and shards that do not sync use no disk
+    #[arg(long)]
+    pub no_faults: bool,
 }
 
 /// What every kind of process starts from.

@@ -1,6 +1,6 @@
 //! A process of workers whose jobs do nothing but take time, and sometimes fail.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use anyhow::Result;
 use gavel_sdk::{
@@ -18,17 +18,17 @@ use crate::{
 
 /// Serves until SIGTERM, and then finishes the jobs that it has.
 pub fn run(args: HostArgs) -> Result<()> {
-    let host = Arc::new(Host::start(args, Kind::Worker)?);
+    // It lives as long as the process, and every job needs it.
+    let host: &'static Host = Box::leak(Box::new(Host::start(args, Kind::Worker)?));
     let workload = &host.script.workload;
     host.serve(1, |stop| {
         let (connection, roster) = host.tapped_connection()?;
         let mut workers = JoinSet::new();
-        for number in host.hosted.clone() {
+        for &number in &host.hosted {
             let worker = Worker::new(&connection, (0..workload.jobs.queues).map(queue_name));
             let worker = worker.name(Kind::Worker.name(number)).slots(workload.cluster.worker_slots);
             roster.enrol(worker.id(), number);
-            let host = host.clone();
-            let handler = move |attempt| start(host.clone(), number, attempt);
+            let handler = move |attempt| start(host, number, attempt);
             let run = worker.run_until(stop.clone().cancelled_owned(), handler);
             workers.spawn(async move { Ok(run.await?) });
         }
@@ -36,7 +36,7 @@ pub fn run(args: HostArgs) -> Result<()> {
     })
 }
 
-fn start(host: Arc<Host>, worker: u32, attempt: Attempt) -> impl Future<Output = Result<Bytes, Failure>> {
+fn start(host: &'static Host, worker: u32, attempt: Attempt) -> impl Future<Output = Result<Bytes, Failure>> {
     let Attempt { key, number, token, epoch, .. } = attempt;
     let op = host.script.keys.op(&key);
     let act = Act::Start { attempt: number as u16, token };
@@ -44,7 +44,9 @@ fn start(host: Arc<Host>, worker: u32, attempt: Attempt) -> impl Future<Output =
     let plan = host.script.job(op);
     async move {
         // Here and not above, so that one write covers all the jobs that arrived together.
-        host.history.flush();
+        if !host.args.no_faults {
+            host.history.flush();
+        }
         if plan.run_ms > 0 {
             tokio::time::sleep(Duration::from_millis(plan.run_ms.into())).await;
         }

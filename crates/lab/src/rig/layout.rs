@@ -174,6 +174,7 @@ impl Layout {
             command.args(["--local-address", &self.address(node).to_string()]);
         }
         command.args(["--clock-offset-us", &clock::offset().to_string()]);
+        command.args(self.workload.host_flags(node.kind));
         command.arg("--history").arg(self.out.join(HISTORY_FOLDER));
         if let Some(authority) = self.authority() {
             command.arg("--authority").arg(authority);

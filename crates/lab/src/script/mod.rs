@@ -201,6 +201,14 @@ impl PartPlan {
             json.extend_from_slice(br#""}"#);
         })
     }
+
+    /// The `item` and `add` of the plan that made this payload.
+    pub fn movement_in(payload: &[u8]) -> Option<(u32, i64)> {
+        let json = str::from_utf8(&payload[..payload.len().min(UNPADDED_PART_BYTES)]).ok()?;
+        let (item, rest) = json.strip_prefix(r#"{"item":""#)?.strip_prefix(ITEM_PREFIX)?.split_once('"')?;
+        let (add, _) = rest.strip_prefix(r#","add":"#)?.split_once(',')?;
+        Some((item.parse().ok()?, add.parse().ok()?))
+    }
 }
 
 impl JobPlan {

@@ -1,4 +1,4 @@
-//! The flags that a workload gives to `gavel server` and `gavel gateway`.
+//! The flags that a workload gives to `gavel server` and `gavel gateway`, and to the lab's own processes.
 
 use super::{GatewayHome, Kind, Workload};
 
@@ -17,6 +17,10 @@ impl Workload {
             flags.push(format!("--max-connections={needed}"));
         }
         flags
+    }
+
+    pub fn host_flags(&self, kind: Kind) -> &'static [&'static str] {
+        if self.has_fault(kind, |_| true) { &[] } else { &["--no-faults"] }
     }
 
     pub fn gateway_flags(&self) -> [&'static str; 2] {
