@@ -163,7 +163,8 @@ impl Load {
             probe::start(self, start, deadlines.load)?;
         }
         let scheduled = tokio::spawn(async move {
-            let pacer = pacer::Pacer::new()?.for_connections_at(workload.rate() / f64::from(workload.cluster.clients));
+            let mut pacer =
+                pacer::Pacer::new()?.for_connections_at(workload.rate() / f64::from(workload.cluster.clients));
             for due in Arrivals::new(workload, self.host.args.process) {
                 let due = start + clock::from_seconds(due);
                 pacer.wait_until(due).await?;

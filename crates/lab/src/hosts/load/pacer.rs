@@ -3,19 +3,18 @@
 use std::{
     io,
     os::fd::{AsFd, AsRawFd, RawFd},
-    time::Duration,
 };
 
 use nix::sys::timerfd::{ClockId, Expiration, TimerFd, TimerFlags, TimerSetTimeFlags};
 use tokio::io::unix::AsyncFd;
 
-use crate::clock::{self, Micros};
+use crate::clock::{self, MILLISECOND, Micros};
 
-/// At high rates, operations that fall due within this span are sent together.
-const SHORTEST_SLEEP: Duration = Duration::from_micros(200);
-/// On a connection this busy, a longer span saves most of the writes. The wait counts in every latency.
+/// The least time between two wake-ups. Operations that fall due meanwhile are sent together.
+const SPACING: Micros = 200;
+/// On a connection this busy, a longer spacing saves most of the writes. The wait counts in every latency.
 const BUSY_CONNECTION_PER_S: f64 = 1000.0;
-const SHORTEST_SLEEP_WHEN_BUSY: Duration = Duration::from_millis(1);
+const SPACING_WHEN_BUSY: Micros = MILLISECOND;
 
 struct Timer(TimerFd);
 
@@ -27,7 +26,9 @@ impl AsRawFd for Timer {
 
 pub struct Pacer {
     timer: AsyncFd<Timer>,
-    shortest_sleep: Duration,
+    spacing: Micros,
+    /// When the last sleep was meant to end.
+    woken_for: Micros,
 }
 
 impl Pacer {
@@ -36,21 +37,42 @@ impl Pacer {
         let timer = Timer(TimerFd::new(ClockId::CLOCK_MONOTONIC, TimerFlags::TFD_NONBLOCK)?);
         // SAFETY: the timer owns its descriptor, which stays open and the same until it is dropped.
         let timer = unsafe { AsyncFd::register(timer) }?;
-        Ok(Self { timer, shortest_sleep: SHORTEST_SLEEP })
+        Ok(Self { timer, spacing: SPACING, woken_for: 0 })
     }
 
     pub fn for_connections_at(self, rate_each: f64) -> Self {
-        if rate_each < BUSY_CONNECTION_PER_S { self } else { Self { shortest_sleep: SHORTEST_SLEEP_WHEN_BUSY, ..self } }
+        if rate_each < BUSY_CONNECTION_PER_S { self } else { Self { spacing: SPACING_WHEN_BUSY, ..self } }
     }
 
-    pub async fn wait_until(&self, moment: Micros) -> io::Result<()> {
+    pub async fn wait_until(&mut self, moment: Micros) -> io::Result<()> {
         // A generator that has fallen behind must still let its calls run.
         tokio::task::coop::consume_budget().await;
-        while clock::now() < moment {
-            let sleep = clock::until(moment).max(self.shortest_sleep);
+        if moment <= self.woken_for {
+            return Ok(());
+        }
+        // The spacing counts from the last deadline, so that the time spent sending is not added to it.
+        self.woken_for = moment.max(self.woken_for + self.spacing);
+        while let sleep = clock::until(self.woken_for)
+            && !sleep.is_zero()
+        {
             self.timer.get_ref().0.set(Expiration::OneShot(sleep.into()), TimerSetTimeFlags::empty())?;
             self.timer.readable().await?.clear_ready();
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn nothing_is_sent_before_it_is_due() {
+        let (mut pacer, start) = (Pacer::new().unwrap().for_connections_at(f64::MAX), clock::now());
+        for due in (start..start + 20 * MILLISECOND).step_by(70) {
+            pacer.wait_until(due).await.unwrap();
+            assert!(clock::now() >= due);
+            assert!(pacer.woken_for < due + SPACING_WHEN_BUSY);
+        }
     }
 }

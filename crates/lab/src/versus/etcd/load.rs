@@ -95,7 +95,7 @@ impl Load {
         }
         schedule.sort();
         let deadline = start + clock::from_seconds(workload.load_s() + workload.drain_s);
-        let (pacer, mut tasks) = (Pacer::new()?, Vec::with_capacity(schedule.len()));
+        let (mut pacer, mut tasks) = (Pacer::new()?, Vec::with_capacity(schedule.len()));
         for (due, op) in schedule {
             pacer.wait_until(due).await?;
             let load = self.clone();
