@@ -13,6 +13,7 @@ use rand::{
     RngExt,
     seq::{IteratorRandom, SliceRandom},
 };
+use rayon::prelude::*;
 
 use super::sys::tool;
 use crate::script::{
@@ -44,6 +45,16 @@ pub fn remove(path: &Path) -> Result<()> {
 pub fn empty(folder: &Path) -> Result<()> {
     remove(folder)?;
     Ok(fs::create_dir(folder)?)
+}
+
+/// Moves the files of a flat folder to another file system.
+pub fn move_files(from: &Path, to: &Path) -> Result<()> {
+    fs::create_dir_all(to)?;
+    list(from).into_par_iter().try_for_each(|file| {
+        let copy = to.join(file.strip_prefix(from)?);
+        fs::copy(&file, &copy).with_context(|| format!("cannot write {}", copy.display()))?;
+        remove(&file)
+    })
 }
 
 /// Makes `to` a copy of `from`.

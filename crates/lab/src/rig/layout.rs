@@ -9,8 +9,9 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use gavel_trust::token::Role;
+use nix::sys::statvfs::statvfs;
 
-use super::slow::OutgoingPackets;
+use super::{files, slow::OutgoingPackets};
 use crate::{
     clock,
     history::{HISTORY_FOLDER, WORKLOAD_FILE},
@@ -20,16 +21,35 @@ use crate::{
 
 pub const DATA_FOLDER: &str = "data";
 pub const LOGS_FOLDER: &str = "logs";
+const SHARED_MEMORY: &str = "/dev/shm";
+/// Generous sizes in a history: of a key's calls and final read, and of all that concerns one part or one attempt.
+const HISTORY_BYTES_PER_KEY: f64 = 100.0;
+const HISTORY_BYTES_PER_PART: f64 = 150.0;
 
 /// The server's binary: the one that `--gavel` names, or else the one beside this program.
 pub fn gavel_program(chosen: Option<PathBuf>) -> Result<PathBuf> {
     Ok(chosen.unwrap_or(env::current_exe()?.with_file_name("gavel")))
 }
 
+/// On the replicas' disk, writing the histories back would delay their syncs.
+fn history_fits_in_memory(workload: &Workload) -> Result<bool> {
+    let memory = statvfs(SHARED_MEMORY).with_context(|| format!("cannot use {SHARED_MEMORY}"))?;
+    let Workload { cluster, transactions, keys, .. } = workload;
+    let operations = workload.expected_operations() + cluster.preloaded_keys as f64;
+    let calls_each = 1.0 + transactions.with_job + keys.repeat + keys.status_reads;
+    let parts_each = transactions.shards_each.mean() + transactions.with_job;
+    let bytes = operations * (calls_each * HISTORY_BYTES_PER_KEY + parts_each * HISTORY_BYTES_PER_PART);
+    // Half is left, since the witnesses must never run out of room.
+    Ok(2.0 * bytes < memory.blocks_available() as f64 * memory.fragment_size() as f64)
+}
+
 pub struct Layout {
     pub workload: Workload,
     pub out: PathBuf,
-    pub witnesses: PathBuf,
+    /// A folder in memory, for the witnesses and perhaps the histories.
+    pub scratch: PathBuf,
+    /// Where the histories are until the run ends.
+    pub history: PathBuf,
     gavel: PathBuf,
     lab: PathBuf,
     cluster: String,
@@ -49,8 +69,15 @@ impl Layout {
             .find(|&(network, port)| is_free(network, port) && is_free(network, port + 1))
             .context("cannot listen on any loopback address")?;
         let cluster = format!("lab-{:016x}", rand::random::<u64>());
-        let witnesses = Path::new("/dev/shm").join(format!("gavel-{cluster}"));
-        Ok(Self { workload, out: fs::canonicalize(out)?, witnesses, gavel, lab, cluster, network, port })
+        let (out, scratch) = (fs::canonicalize(out)?, Path::new(SHARED_MEMORY).join(format!("gavel-{cluster}")));
+        let history = if history_fits_in_memory(&workload)? { &scratch } else { &out }.join(HISTORY_FOLDER);
+        Ok(Self { workload, out, scratch, history, gavel, lab, cluster, network, port })
+    }
+
+    /// Brings the histories into the run's directory.
+    pub fn keep_history(&self) -> Result<()> {
+        let kept = self.out.join(HISTORY_FOLDER);
+        if self.history == kept { Ok(()) } else { files::move_files(&self.history, &kept) }
     }
 
     pub fn nodes(&self, kind: Kind) -> impl Iterator<Item = Node> + use<> {
@@ -97,7 +124,7 @@ impl Layout {
     }
 
     pub fn witness(&self, replica: Node) -> PathBuf {
-        self.witnesses.join(replica.to_string())
+        self.scratch.join(replica.to_string())
     }
 
     pub fn log(&self, node: Node) -> PathBuf {
@@ -175,7 +202,7 @@ impl Layout {
         }
         command.args(["--clock-offset-us", &clock::offset().to_string()]);
         command.args(self.workload.host_flags(node.kind));
-        command.arg("--history").arg(self.out.join(HISTORY_FOLDER));
+        command.arg("--history").arg(&self.history);
         if let Some(authority) = self.authority() {
             command.arg("--authority").arg(authority);
         }

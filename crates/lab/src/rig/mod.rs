@@ -72,8 +72,8 @@ impl Rig {
     pub fn new(layout: Layout) -> Result<Self> {
         let with_disks = || layout.nodes(Kind::Replica).chain(layout.nodes(Kind::Shard));
         let freezable = with_disks().filter(|node| layout.workload.has_fault(node.kind, |a| a == Action::StallDisk));
-        let janitor = Janitor::hire(&layout.witnesses, &Vec::from_iter(freezable.map(|node| layout.disk(node))))?;
-        fs::create_dir(&layout.witnesses).context("cannot make a folder for the witnesses in /dev/shm")?;
+        let janitor = Janitor::hire(&layout.scratch, &Vec::from_iter(freezable.map(|node| layout.disk(node))))?;
+        fs::create_dir(&layout.scratch).context("cannot make a folder for the witnesses in /dev/shm")?;
         if let Some(limit) = layout.workload.cluster.replica_packets_per_s {
             let addresses = |kind| Vec::from_iter(layout.nodes(kind).map(|node| layout.address(node)));
             throttle::install(&addresses(Kind::Replica), &addresses(Kind::Gateway), limit)?;

@@ -1,7 +1,7 @@
 //! Makes sure that nothing outlives a run, even one that is killed.
 //!
 //! Rules and mounts live in private namespaces, which the kernel destroys with their last process, and every process
-//! dies with the lab. That leaves the witnesses, and any frozen file system, whose waiters cannot even be killed.
+//! dies with the lab. That leaves its folder in memory, and any frozen file system, whose waiters cannot even be killed.
 //! A janitor process sees to those.
 
 use std::{
@@ -56,18 +56,18 @@ fn private_network() -> Result<()> {
 /// dying replica has just made its witness again.
 const JANITOR: &str = r#"
 trap '' INT TERM HUP
-witnesses=$1; shift
+scratch=$1; shift
 read -r _
 for volume; do mountpoint -q "$volume" && PATH=$PATH:/usr/sbin:/sbin fsfreeze --unfreeze "$volume"; done
-for _ in 1 2; do rm -rf "$witnesses"; sleep 0.1; done
+for _ in 1 2; do rm -rf "$scratch"; sleep 0.1; done
 "#;
 
 pub struct Janitor(Child);
 
 impl Janitor {
-    pub fn hire(witnesses: &Path, freezable: &[PathBuf]) -> Result<Self> {
+    pub fn hire(scratch: &Path, freezable: &[PathBuf]) -> Result<Self> {
         let mut command = Command::new("sh");
-        command.args(["-c", JANITOR, "gavel-lab-janitor"]).arg(witnesses).args(freezable).process_group(0);
+        command.args(["-c", JANITOR, "gavel-lab-janitor"]).arg(scratch).args(freezable).process_group(0);
         Ok(Self(command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?))
     }
 }

@@ -6,7 +6,7 @@ use nix::sys::signal::Signal::{SIGCONT, SIGKILL, SIGSTOP, SIGTERM};
 use super::{order::Order, partition};
 use crate::{
     clock::{self, SECOND},
-    history::{HISTORY_FOLDER, Header, Injected, Record, Recorder},
+    history::{Header, Injected, Record, Recorder},
     hosts::load::control::{Command, Notice},
     rig::{Rig, files, firewall::Rules},
     script::{KeyCodec, Random},
@@ -225,7 +225,7 @@ fn alter_disk(rig: &mut Rig, index: usize, node: Node, rng: &mut Random) -> Resu
         Action::Kill if fault.search_disk => {
             let found = files::search_for_keys(&data, KeyCodec::new(&rig.layout.workload))?;
             let header = Header { node, started: clock::now(), clock_error: 0 };
-            let history = Recorder::create(&rig.layout.out.join(HISTORY_FOLDER), header)?;
+            let history = Recorder::create(&rig.layout.history, header)?;
             history.record_at(header.started, found.iter().map(|&op| Record::Found { op, fault: index as u32 }));
             history.close();
             format!("its files held {} keys", found.len())

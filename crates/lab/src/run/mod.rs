@@ -43,6 +43,7 @@ pub fn run(workload: Workload, out: &Path, gavel: Option<PathBuf>) -> Result<()>
     observations.gateway_samples = rig.gateway_samples();
     observations.exits = rig.exits.clone();
     observations.write(&out.join(OBSERVATIONS_FILE))?;
+    rig.layout.keep_history()?;
     outcome.with_context(|| format!("the run was cut short; the logs are in {}", out.join(LOGS_FOLDER).display()))
 }
 

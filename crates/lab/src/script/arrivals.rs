@@ -16,11 +16,8 @@ pub struct Arrivals {
 
 impl Arrivals {
     pub fn new(workload: &Workload, process: u32) -> Self {
-        let rate = workload.rate() / f64::from(workload.processes(Kind::Client));
-        let ends = workload.phase.iter().map(|phase| workload.warmup_s + phase.at_s).chain([f64::MAX]);
-        let factors = [1.0].into_iter().chain(workload.phase.iter().map(|phase| phase.rate_factor));
-        let mut stretches: Vec<_> =
-            ends.zip(factors).map(|(end, factor)| (end.clamp(0.0, workload.load_s()), rate * factor)).collect();
+        let processes = f64::from(workload.processes(Kind::Client));
+        let mut stretches = Vec::from_iter(workload.stretches().map(|(end, rate)| (end, rate / processes)));
         stretches.reverse();
         Self { rng: Random::seed_from_u64(workload.seed ^ u64::from(process) << 32), now: 0.0, stretches }
     }

@@ -25,8 +25,16 @@ impl Mix {
         self.values().max().expect("a mix is never empty")
     }
 
+    pub fn mean(&self) -> f64 {
+        self.0.iter().map(|&(value, share)| f64::from(value) * share).sum::<f64>() / self.total_share()
+    }
+
+    fn total_share(&self) -> f64 {
+        self.0.iter().map(|(_, share)| share).sum()
+    }
+
     pub fn draw(&self, rng: &mut impl Rng) -> u32 {
-        let mut left = rng.random::<f64>() * self.0.iter().map(|(_, share)| share).sum::<f64>();
+        let mut left = rng.random::<f64>() * self.total_share();
         let drawn = self.0.iter().find(|(_, share)| {
             left -= share;
             left < 0.0

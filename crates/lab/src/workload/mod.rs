@@ -188,6 +188,19 @@ impl Workload {
         self.warmup_s + self.duration_s
     }
 
+    /// Each stretch of steady traffic, in order: when it ends, counted from the warm-up's start, and its rate.
+    pub fn stretches(&self) -> impl Iterator<Item = (f64, f64)> {
+        let ends = self.phase.iter().map(|phase| self.warmup_s + phase.at_s).chain([f64::MAX]);
+        let factors = [1.0].into_iter().chain(self.phase.iter().map(|phase| phase.rate_factor));
+        ends.zip(factors).map(|(end, factor)| (end.clamp(0.0, self.load_s()), self.rate() * factor))
+    }
+
+    /// About how many operations the schedule holds.
+    pub fn expected_operations(&self) -> f64 {
+        let starts = [0.0].into_iter().chain(self.stretches().map(|(end, _)| end));
+        starts.zip(self.stretches()).map(|(start, (end, rate))| (end - start) * rate).sum()
+    }
+
     /// How many processes there are of a kind. Clients share load processes, and replicas include those yet to join.
     pub fn processes(&self, kind: Kind) -> u32 {
         let cluster = &self.cluster;
