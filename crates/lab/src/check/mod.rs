@@ -2,12 +2,13 @@
 //!
 //! The evidence is what clients sent and got back, and what shards and workers received and did. `survey` reads it
 //! once for what concerns whole processes. `replay` then turns it into events, which are sorted by key, so that each
-//! key's whole trail is judged in one place: by `submission`, and by `transaction` or `job`. A history too large for
-//! memory is replayed several times, each time for a different share of the keys.
+//! key's whole trail is judged in one place: by `submission`, and by `transaction` or `job`. `piles` does the sorting,
+//! in bounded memory.
 
 mod group;
 mod job;
 mod majority;
+mod piles;
 mod replay;
 mod replicas;
 mod service;
@@ -18,7 +19,11 @@ mod tally;
 mod trail;
 mod transaction;
 
-use std::{collections::BTreeMap, fs, path::Path};
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result};
 use rayon::prelude::*;
@@ -26,6 +31,7 @@ use rayon::prelude::*;
 use self::{
     group::Group,
     majority::Majorities,
+    piles::{Piles, Sizes},
     stock::Stock,
     trail::{Event, Trail},
 };
@@ -40,13 +46,9 @@ use crate::{
     workload::{Node, Workload},
 };
 
-/// About 5 GiB, while they are being sorted.
-const EVENTS_PER_PASS: u64 = 48_000_000;
-/// Each pass sorts its events in this many independent piles.
-const PILES: usize = 256;
-
 /// A run's directory.
 pub struct Evidence {
+    directory: PathBuf,
     pub script: Script,
     pub observations: Observations,
     /// Each process's files, one for each of its lives, oldest first.
@@ -73,7 +75,8 @@ impl Evidence {
             }
         }
         processes.values_mut().for_each(|lives| lives.sort_by_key(|life| life.header.started));
-        Ok(Self { script, observations: Observations::read(&directory.join(OBSERVATIONS_FILE))?, processes })
+        let observations = Observations::read(&directory.join(OBSERVATIONS_FILE))?;
+        Ok(Self { directory: directory.into(), script, observations, processes })
     }
 }
 
@@ -91,11 +94,11 @@ struct Court<'a> {
 }
 
 pub fn check(evidence: &Evidence) -> Result<Findings> {
-    check_in_passes(evidence, EVENTS_PER_PASS)
+    check_in_piles(evidence, Sizes::default())
 }
 
-fn check_in_passes(evidence: &Evidence, events_per_pass: u64) -> Result<Findings> {
-    let Evidence { script, observations, processes } = evidence;
+fn check_in_piles(evidence: &Evidence, sizes: Sizes) -> Result<Findings> {
+    let Evidence { script, observations, processes, .. } = evidence;
     let workload = &script.workload;
     let (stock, mut tally) = (Stock::new(workload.cluster.shards), Tally::default());
     let survey = Survey::take(evidence, &stock, &mut tally)?;
@@ -110,11 +113,9 @@ fn check_in_passes(evidence: &Evidence, events_per_pass: u64) -> Result<Findings
         drained_by: survey.began + clock::from_seconds(workload.load_s() + workload.drain_s),
         slack: 2 * processes.values().flatten().map(|life| life.header.clock_error).max().unwrap_or(0),
     };
-    let passes = survey.events.div_ceil(events_per_pass);
-    for pass in 0..passes {
-        let piles = gather(evidence, &survey, pass, passes)?;
-        tally.absorb_all(piles.into_par_iter().map(|pile| judge_pile(&court, pile)).collect());
-    }
+    let piles = Piles::deal(evidence, &survey, sizes)?;
+    let judge = |events: &mut Vec<Event>, pile| piles.read(pile, events).map(|()| judge_pile(&court, events));
+    tally.absorb_all((0..piles.count).into_par_iter().map_init(Vec::new, judge).collect::<Result<_>>()?);
     tally.sort();
     court.stock.check(&mut tally);
     service::check(&court, &mut tally);
@@ -122,29 +123,7 @@ fn check_in_passes(evidence: &Evidence, events_per_pass: u64) -> Result<Findings
     Ok(Findings { survey, tally })
 }
 
-/// One pass's events: for each pile, the pieces that different threads collected.
-fn gather(evidence: &Evidence, survey: &Survey, pass: u64, passes: u64) -> Result<Vec<Vec<Vec<Event>>>> {
-    let replay = |mut piles: Vec<Vec<Event>>, (node, lives): (&Node, &Vec<Reader>)| {
-        replay::replay(lives, &survey.rollbacks[node], |event| {
-            let hash = event.op.submitted().hash(0);
-            if hash / PILES as u64 % passes == pass {
-                piles[hash as usize % PILES].push(event);
-            }
-        })?;
-        Ok(piles)
-    };
-    let collected = evidence.processes.par_iter().try_fold(|| vec![Vec::new(); PILES], replay);
-    let mut piles = vec![Vec::new(); PILES];
-    for pieces in collected.collect::<Result<Vec<_>>>()? {
-        piles.iter_mut().zip(pieces).for_each(|(pile, piece)| pile.push(piece));
-    }
-    Ok(piles)
-}
-
-fn judge_pile(court: &Court, pieces: Vec<Vec<Event>>) -> Tally {
-    let mut events = pieces.concat();
-    drop(pieces);
-    events.sort_unstable_by_key(|event| (event.op, event.at));
+fn judge_pile(court: &Court, events: &[Event]) -> Tally {
     let mut tally = Tally::default();
     for family in events.chunk_by(|a, b| a.op.submitted() == b.op.submitted()) {
         let op = family[0].op.submitted();

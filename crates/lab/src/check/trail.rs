@@ -1,5 +1,7 @@
 //! Everything that happened to one key.
 
+use serde::{Deserialize, Serialize};
+
 use super::{Court, Promise, Tally, Timing};
 use crate::{
     clock::{MILLISECOND, Micros},
@@ -8,14 +10,14 @@ use crate::{
     workload::{Kind, Node},
 };
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Event {
     pub op: Op,
     pub at: Micros,
     pub what: What,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum What {
     Call(Call),
     Arrived(Arrived),
@@ -23,7 +25,7 @@ pub enum What {
     Found { fault: u32 },
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Arrived {
     pub to: u32,
     pub epoch: u32,
@@ -31,7 +33,7 @@ pub struct Arrived {
     pub step: Step,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Acted {
     pub by: u32,
     pub epoch: u32,

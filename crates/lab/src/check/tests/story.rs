@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fs};
 use gavel_sdk::{Code, JobState};
 
 use crate::{
-    check::{Evidence, Findings, Promise, check_in_passes},
+    check::{Evidence, Findings, Promise, Sizes, check_in_piles},
     clock::{MILLISECOND, Micros},
     history::*,
     script::{Op, Origin, Script},
@@ -202,7 +202,7 @@ impl Story {
         self.observations.faults.push(Injected { lifting: lifted, lifted, ..fault });
     }
 
-    /// Goes through real files, and in several passes.
+    /// Goes through real files, and through several piles, most of which are written out.
     pub fn check(mut self) -> Findings {
         let directory = tempfile::tempdir().unwrap();
         let directory = directory.path();
@@ -216,7 +216,7 @@ impl Story {
             files.entry((node, life)).or_insert_with(create).record_at(ZERO + ms * MILLISECOND, [record]);
         }
         files.values().for_each(Recorder::flush);
-        check_in_passes(&Evidence::open(directory).unwrap(), 30).unwrap()
+        check_in_piles(&Evidence::open(directory).unwrap(), Sizes { events_per_pile: 10, buffer_bytes: 256 }).unwrap()
     }
 
     pub fn broken(self) -> Vec<Promise> {
