@@ -27,13 +27,11 @@ pub struct Hosts<'a> {
     local_address: Option<Ipv4Addr>,
     processes: BTreeMap<Node, Process>,
     clients: Clients,
-    cpu_s: BTreeMap<Kind, f64>,
 }
 
 impl<'a> Hosts<'a> {
     pub fn new(share: &'a Share, part: u32, local_address: Option<Ipv4Addr>) -> Self {
-        let (processes, cpu_s) = Default::default();
-        Self { share, part, local_address, processes, clients: Clients::default(), cpu_s }
+        Self { share, part, local_address, processes: BTreeMap::new(), clients: Clients::default() }
     }
 
     fn start_all(&mut self, kind: Kind, subcommand: &str) -> Result<()> {
@@ -57,23 +55,14 @@ impl<'a> Hosts<'a> {
             if kind == Kind::Client {
                 self.clients.attach(&mut process);
             }
+            self.share.threads.started(node, process.id());
             self.processes.insert(node, process);
         }
         Ok(())
     }
 
-    fn cpu_seconds(&self, kind: Kind) -> f64 {
-        let processes = self.processes.iter().filter(|(node, _)| node.kind == kind);
-        processes.filter_map(|(_, process)| process::cpu_seconds(process.id())).sum()
-    }
-
     fn send_load(&mut self) -> Result<()> {
-        let (kinds, [from, to]) = ([Kind::Client, Kind::Shard, Kind::Worker], self.share.measured());
         self.clients.tell(|_| control::Command::Start(self.share.start()))?;
-        self.wait_until(from)?;
-        let before = kinds.map(|kind| (kind, self.cpu_seconds(kind)));
-        self.wait_until(to)?;
-        self.cpu_s = before.map(|(kind, before)| (kind, self.cpu_seconds(kind) - before)).into();
         self.wait(UNBOUNDED, |hosts| hosts.clients.all_said(Notice::Answered)).map(drop)
     }
 
@@ -123,7 +112,5 @@ impl Duty for Hosts<'_> {
         Ok(())
     }
 
-    fn testify(&self, account: &mut Account) {
-        account.observations.lab_cpu_s = self.cpu_s.clone();
-    }
+    fn testify(&self, _: &mut Account) {}
 }

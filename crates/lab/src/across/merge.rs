@@ -161,7 +161,8 @@ fn combine(accounts: impl Iterator<Item = Account>) -> (Observations, BTreeMap<u
         all.disk_mib.extend(observations.disk_mib);
         all.samples.extend(observations.samples);
         all.gateway_samples.extend(observations.gateway_samples);
-        observations.lab_cpu_s.into_iter().for_each(|(kind, cpu_s)| *all.lab_cpu_s.entry(kind).or_default() += cpu_s);
+        all.threads.extend(observations.threads);
+        all.stages.extend(observations.stages);
         for (index, part) in own {
             let fault = faults.entry(index).or_insert(Injected { nodes: vec![], evidence: vec![], ..part.clone() });
             (fault.began, fault.lifted) = (fault.began.min(part.began), fault.lifted.max(part.lifted));

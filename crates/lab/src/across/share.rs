@@ -19,7 +19,7 @@ use super::{
 use crate::{
     clock::{self, Micros, SECOND},
     history::{HISTORY_FOLDER, Header, Machine, Reader, Recorder},
-    rig::{files, layout::LOGS_FOLDER},
+    rig::{files, layout::LOGS_FOLDER, threads::ThreadMeter},
 };
 
 /// From the last share being ready until the warm-up, so that all have heard.
@@ -33,6 +33,7 @@ pub struct Share {
     pub out: PathBuf,
     pub data: PathBuf,
     pub authority: Option<PathBuf>,
+    pub threads: ThreadMeter,
 }
 
 /// What a machine runs.

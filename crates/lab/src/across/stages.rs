@@ -23,6 +23,7 @@ use crate::{
     rig::{
         UNBOUNDED,
         layout::{LOGS_FOLDER, gavel_program},
+        threads::ThreadMeter,
     },
 };
 
@@ -84,6 +85,7 @@ pub fn run(args: Args) -> Result<()> {
         out: args.out.join(&folder),
         data: args.data.join(folder + "-data"),
         authority: args.authority,
+        threads: ThreadMeter::default(),
     };
     for folder in [&share.out.join(LOGS_FOLDER), &share.out.join(HISTORY_FOLDER), &share.data] {
         fs::create_dir_all(folder).with_context(|| format!("cannot create {}", folder.display()))?;
@@ -101,13 +103,15 @@ pub fn run(args: Args) -> Result<()> {
 /// Its processes have ended when this returns.
 fn perform(mut duty: impl Duty) -> (Account, Result<()>) {
     use Stage::*;
-    let (link, mut usage) = (duty.share().link.clone(), None);
+    let (link, mut usage, mut threads) = (duty.share().link.clone(), None, Vec::new());
     let mut go_through = |stage| {
         if stage == Answered {
             let measured = duty.share().measured();
             let meter = thread::spawn(move || usage_during(measured));
+            let thread_meter = duty.share().threads.measure(measured);
             duty.work_towards(stage)?;
             usage = meter.join().ok().flatten();
+            threads = thread_meter.join().expect("measuring does not panic");
         } else if stage != Started {
             duty.work_towards(stage)?;
         }
@@ -119,6 +123,7 @@ fn perform(mut duty: impl Duty) -> (Account, Result<()>) {
     link.settle();
     let mut account = duty.share().account(&duty);
     [account.machine.busy_percent, account.machine.stolen_percent] = usage.unwrap_or_default();
+    account.observations.threads = threads;
     (account, outcome)
 }
 

@@ -30,6 +30,7 @@ pub struct Survey {
     /// How many messages the shards' fences say that they turned away, in their last lives.
     pub fenced_at_shards: u64,
     pub quarantines: u64,
+    pub refusals: u64,
     /// When each client that was waiting for an answer had its connection dropped.
     pub interruptions: Vec<Micros>,
     /// When a connection began to open a stream, and when one changed to a new stream.
@@ -67,6 +68,7 @@ impl Survey {
             all.stale_items += survey.stale_items;
             all.fenced_at_shards += survey.fenced_at_shards;
             all.quarantines += survey.quarantines;
+            all.refusals += survey.refusals;
             all.interruptions.extend(survey.interruptions);
             all.streams_attempted.extend(survey.streams_attempted);
             all.streams_adopted.extend(survey.streams_adopted);
@@ -119,6 +121,7 @@ fn read_process(lives: &[Reader], stock: &Stock) -> Result<Process> {
                     process.undecided.extend((prepared > 0).then_some((shard, prepared)));
                     survey.fenced_at_shards += fenced;
                 }
+                Record::Refusals(count) => survey.refusals += count,
                 Record::Closed => process.is_closed = is_last,
                 _ => {}
             }

@@ -8,7 +8,10 @@ mod observations;
 mod record;
 
 pub use file::{EXTENSION, Reader, Recorder};
-pub use observations::{Audit, Commit, Exit, GatewaySample, Injected, Machine, ON_TIME_WITHIN, Observations, Sample};
+pub use observations::{
+    Audit, Commit, Exit, GatewaySample, Injected, Machine, ON_TIME_WITHIN, Observations, Sample, StageWaits, Stages,
+    ThreadTime,
+};
 #[cfg(test)]
 pub use record::TransactionStatus;
 pub use record::{Act, Answer, Call, Header, JobStatus, Purpose, Record, Step};

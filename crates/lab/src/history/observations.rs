@@ -23,14 +23,36 @@ pub struct Observations {
     pub audits: Option<Vec<Audit>>,
     /// The size of each replica's directory at the end.
     pub disk_mib: Vec<f64>,
-    /// What the lab's own processes used after the warm-up.
-    pub lab_cpu_s: BTreeMap<Kind, f64>,
+    /// These two cover the measured period. There are stages for each server that answered.
+    pub threads: Vec<ThreadTime>,
+    pub stages: Vec<Stages>,
     pub samples: Vec<Sample>,
     /// In order of time. Empty if the run was on several machines.
     pub commits: Vec<Commit>,
     pub gateway_samples: Vec<GatewaySample>,
     /// Empty if the run was on one machine.
     pub machines: Vec<Machine>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ThreadTime {
+    pub node: Node,
+    pub name: String,
+    pub cpu_s: f64,
+    /// How long it was ready to run, and had no core.
+    pub queued_s: f64,
+}
+
+/// By the stage's name.
+pub type Stages = BTreeMap<String, StageWaits>;
+
+/// How long requests waited at one stage inside a server.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StageWaits {
+    pub count: u64,
+    pub sum_s: f64,
+    /// How many took no longer than each bound.
+    pub within_us: BTreeMap<u32, u64>,
 }
 
 /// One machine of a run that had several. `docs/lab.md` defines each figure.

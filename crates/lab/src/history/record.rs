@@ -77,6 +77,8 @@ pub enum Record {
     StreamAttempted,
     /// A connection has changed to a new stream.
     StreamAdopted,
+    /// As a load process ends: how many tries the cluster refused for the moment, whether or not they were retried.
+    Refusals(u64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -29,6 +29,8 @@ pub fn render(report: &Report) -> String {
         ("What each replica said it was", plot::roles(report)),
         ("Faults", faults(report)),
         ("Waits in ms, over the whole run", percentiles(report)),
+        ("Waits in ms, by stage inside the servers", stages(report)),
+        ("Processor time, by thread", threads(report)),
         ("Counts", counts(report)),
         ("Resident memory in MiB", memory(report)),
         ("Replicas and gateways", servers(report)),
@@ -144,6 +146,23 @@ fn percentiles(report: &Report) -> String {
     table(["", "p50", "p99", "p99.9", "max"], rows)
 }
 
+fn stages(report: &Report) -> String {
+    let rows = report
+        .stages
+        .iter()
+        .map(|it| [it.name.clone(), it.count.to_string(), format!("{:.2}", it.mean_ms), it.p99_within_ms.to_string()]);
+    table(["", "count", "mean", "p99, at most"], rows)
+}
+
+fn threads(report: &Report) -> String {
+    let rows = report.processor.threads.iter().map(|it| {
+        let [each, busy, queued] =
+            [it.us_per_operation, it.busiest_percent, it.busiest_queued_percent].map(|it| it.to_string());
+        [format!("{}s' {}", it.kind, it.name), it.count.to_string(), each, busy, queued]
+    });
+    table(["", "threads", "µs an operation", "the busiest ran, %", "and waited for a core, %"], rows)
+}
+
 fn counts(report: &Report) -> String {
     let counts = &report.counts;
     let tiles = [
@@ -155,6 +174,7 @@ fn counts(report: &Report) -> String {
         ("status reads", counts.status_reads),
         ("leader changes", report.leader_changes as u64),
         ("reconnects", report.reconnects as u64),
+        ("tries refused", report.refusals),
         ("errors to callers", report.errors.count as u64),
         ("messages fenced", report.fenced as u64),
         ("operations truncated", report.truncated_operations),

@@ -2,6 +2,7 @@
 //!
 //! Every time in a report counts from the end of the warm-up.
 
+mod costs;
 mod expect;
 mod faults;
 mod html;
@@ -15,7 +16,12 @@ use anyhow::Result;
 use rayon::prelude::*;
 use serde::Serialize;
 
-use self::{expect::Verdict, faults::FaultReport, latency::due_in};
+use self::{
+    costs::{Processor, Stage},
+    expect::Verdict,
+    faults::FaultReport,
+    latency::due_in,
+};
 pub use self::{faults::longest_gap, latency::Latency};
 use crate::{
     check::{Counts, Evidence, Findings, Promise, Survey, Tally, Timing, Violation},
@@ -42,15 +48,19 @@ pub struct Report {
     truncated_operations: u64,
     quarantines: u64,
     provoked_exits: usize,
+    refusals: u64,
     generator_late_ms: Latency,
     transactions: Transactions,
     jobs: Jobs,
+    worst_second_p99: WorstSecond,
     errors: Errors,
     faults: Vec<FaultReport>,
     epochs: Vec<Epoch>,
     replicas: Vec<Server>,
     gateways: Vec<Server>,
-    lab_cpu_s: BTreeMap<Kind, f64>,
+    #[serde(flatten)]
+    processor: Processor,
+    stages: Vec<Stage>,
     machines: Vec<Machine>,
     workload: Workload,
     seconds: Vec<Second>,
@@ -74,6 +84,15 @@ struct Jobs {
     started_ms: Latency,
 }
 
+/// Of each wait, the highest p99 among the operations that were due in one second.
+#[derive(Serialize)]
+struct WorstSecond {
+    decided: f64,
+    applied: f64,
+    saved: f64,
+    started: f64,
+}
+
 /// Submissions whose caller was given an error.
 #[derive(Serialize)]
 struct Errors {
@@ -85,6 +104,8 @@ struct Errors {
 struct Second {
     at_s: u32,
     reconnects: usize,
+    /// Of the replica that had most.
+    replica_rss_mib: f64,
     generator_late_ms: Latency,
     transactions: Transactions,
     jobs: Jobs,
@@ -129,6 +150,8 @@ impl Report {
         let replicas: Vec<_> = (0..workload.processes(Kind::Replica)).map(|replica| figures.replica(replica)).collect();
         let starts = Vec::from_iter(measured.clone().step_by(1000));
         let faults = observations.faults.par_iter().enumerate();
+        let seconds: Vec<_> = starts.into_par_iter().map(|start| figures.second(start)).collect();
+        let (transactions, jobs) = rayon::join(|| figures.transactions(measured), || figures.jobs(measured));
         let mut report = Self {
             passed: false,
             violations: tally.violations.clone(),
@@ -145,8 +168,12 @@ impl Report {
             quarantines: survey.quarantines,
             provoked_exits: observations.exits.iter().filter(|exit| exit.provoked).count(),
             generator_late_ms: Latency::of(&tally.late, measured),
-            transactions: figures.transactions(measured),
-            jobs: figures.jobs(measured),
+            refusals: survey.refusals,
+            processor: Processor::new(&observations.threads, workload.duration_s, transactions.per_s + jobs.per_s),
+            stages: costs::stages(&observations.stages),
+            transactions,
+            jobs,
+            worst_second_p99: WorstSecond::among(&seconds),
             errors: Errors {
                 count: due_in(&tally.errors, measured).len(),
                 waited_ms: Latency::of(&tally.errors, measured),
@@ -155,10 +182,9 @@ impl Report {
             epochs,
             replicas,
             gateways: (0..workload.processes(Kind::Gateway)).map(|gateway| figures.gateway(gateway)).collect(),
-            lab_cpu_s: observations.lab_cpu_s.iter().map(|(&kind, &cpu_s)| (kind, hundredths(cpu_s))).collect(),
             machines: observations.machines.clone(),
             workload: workload.clone(),
-            seconds: starts.into_par_iter().map(|start| figures.second(start)).collect(),
+            seconds,
             samples: observations.samples.iter().map(|sample| (figures.seconds(sample.at), sample.clone())).collect(),
         };
         let json = serde_json::to_value(&report)?;
@@ -171,6 +197,18 @@ impl Report {
     pub fn write(&self, directory: &Path) -> Result<()> {
         fs::write(directory.join("report.json"), serde_json::to_string_pretty(self)? + "\n")?;
         Ok(fs::write(directory.join("report.html"), html::render(self))?)
+    }
+}
+
+impl WorstSecond {
+    fn among(seconds: &[Second]) -> Self {
+        let worst = |wait: fn(&Second) -> Latency| seconds.iter().map(|second| wait(second).p99).fold(0.0, f64::max);
+        Self {
+            decided: worst(|second| second.transactions.decided_ms),
+            applied: worst(|second| second.transactions.applied_ms),
+            saved: worst(|second| second.jobs.saved_ms),
+            started: worst(|second| second.jobs.started_ms),
+        }
     }
 }
 
@@ -235,7 +273,9 @@ impl<'a> Figures<'a> {
 
     fn second(&self, start: u32) -> Second {
         let span = start..(start + 1000).min(self.measured.end);
+        let samples = self.observations.samples.iter().filter(|sample| span.contains(&self.ms(sample.at)));
         Second {
+            replica_rss_mib: samples.map(|sample| sample.rss_mib).fold(0.0, f64::max),
             at_s: (start - self.measured.start) / 1000,
             reconnects: self.count_within(&self.survey.streams_adopted, &span),
             generator_late_ms: Latency::of(&self.tally.late, &span),

@@ -6,9 +6,10 @@ use super::{
     faults::{FaultReport, LastingEffect},
     latency::Latency,
 };
-use crate::check::Promise;
+use crate::{check::Promise, workload::Kind};
 
 const VIOLATIONS_SHOWN_EACH: usize = 3;
+const THREADS_SHOWN: usize = 6;
 const NODES_SHOWN: usize = 5;
 
 pub(super) fn promise_name(promise: Promise) -> String {
@@ -49,18 +50,38 @@ impl Report {
         }
     }
 
+    fn costs(&self) -> Vec<String> {
+        let kinds = self.processor.us_per_operation.iter().filter(|(_, us)| **us > 0.0);
+        let kinds = kinds.map(|(kind, us)| format!("{kind}s {us:.1}"));
+        let threads = self.processor.threads.iter().filter(|it| matches!(it.kind, Kind::Replica | Kind::Gateway));
+        let threads = threads.map(|it| format!("{}s' {} {:.1}", it.kind, it.name, it.us_per_operation));
+        let stages = self.stages.iter().map(|stage| format!("{} {:.2}", stage.name, stage.mean_ms));
+        let lists = [
+            ("processor µs an operation", Vec::from_iter(kinds)),
+            ("  the servers' costliest threads", Vec::from_iter(threads.take(THREADS_SHOWN))),
+            ("mean ms at each stage", Vec::from_iter(stages)),
+        ];
+        let lists = lists.into_iter().filter(|(_, items)| !items.is_empty());
+        lists.map(|(title, items)| format!("{title}: {}", items.join(", "))).collect()
+    }
+
     pub fn summary(&self) -> String {
         let waits = |name, it: Latency| format!("{name} p50 {:.1}, p99 {:.1} ms", it.p50, it.p99);
         let (transactions, jobs, counts) = (&self.transactions, &self.jobs, &self.counts);
+        let worst = &self.worst_second_p99;
         let mut lines = Vec::new();
         if transactions.count > 0 {
             let (decided, applied) =
                 (waits("decided", transactions.decided_ms), waits("applied", transactions.applied_ms));
-            lines.push(format!("transactions: {:.0}/s; {decided}; {applied}", transactions.per_s));
+            lines.push(format!(
+                "transactions: {:.0}/s; {decided}, {:.1} in the worst second; {applied}",
+                transactions.per_s, worst.decided
+            ));
         }
         if jobs.count > 0 {
             let (saved, started) = (waits("saved", jobs.saved_ms), waits("started", jobs.started_ms));
-            lines.push(format!("jobs: {:.0}/s; {saved}; {started}", jobs.per_s));
+            lines
+                .push(format!("jobs: {:.0}/s; {saved}, {:.1} in the worst second; {started}", jobs.per_s, worst.saved));
         }
         lines.push(format!(
             "{} unanswered, {} unforced aborts, {} leader changes, {} reconnects in {} attempts, {} messages fenced; {}",
@@ -72,6 +93,7 @@ self.connection_attempts,
             self.fenced,
             waits("generator late", self.generator_late_ms)
         ));
+        lines.extend(self.costs());
         if let Some(busiest) = self.machines.iter().max_by(|a, b| a.busy_percent.total_cmp(&b.busy_percent)) {
             let error = self.machines.iter().map(|machine| machine.clock_error_ms).fold(0.0, f64::max);
             let (count, name, busy) = (self.machines.len(), &busiest.name, busiest.busy_percent);

@@ -8,7 +8,9 @@ pub mod monitor;
 pub mod process;
 pub mod sandbox;
 pub mod slow;
+mod stages;
 pub mod sys;
+pub mod threads;
 mod throttle;
 pub mod usage;
 mod volume;
@@ -21,7 +23,7 @@ use nix::sys::signal::Signal;
 
 use self::{
     clients::Clients, layout::Layout, monitor::Monitor, process::Process, sandbox::Janitor, slow::Slowdowns,
-    usage::Usage, volume::Volume,
+    threads::ThreadMeter, usage::Usage, volume::Volume,
 };
 use crate::{
     clock::{self, MILLISECOND, Micros, SECOND},
@@ -57,6 +59,7 @@ pub struct Member {
 pub struct Rig {
     pub layout: Layout,
     pub monitor: Monitor,
+    pub threads: ThreadMeter,
     pub clients: Clients,
     pub exits: Vec<Exit>,
     /// The replicas that have been started and not replaced, oldest first.
@@ -78,7 +81,7 @@ impl Rig {
             let addresses = |kind| Vec::from_iter(layout.nodes(kind).map(|node| layout.address(node)));
             throttle::install(&addresses(Kind::Replica), &addresses(Kind::Gateway), limit)?;
         }
-        let monitor = Monitor::start(layout.endpoints(), &layout.create_keyring()?, None)?;
+        let monitor = Monitor::start(layout.endpoints(), &layout.create_keyring()?, &layout.workload, None)?;
         let mut members = BTreeMap::new();
         for node in with_disks() {
             fs::create_dir_all(layout.disk(node))?;
@@ -95,6 +98,7 @@ impl Rig {
             group: layout.founders().collect(),
             layout,
             monitor,
+            threads: ThreadMeter::default(),
             clients: Clients::default(),
             exits: Vec::new(),
             members,
@@ -126,6 +130,7 @@ impl Rig {
         command.args(flags);
         let log = self.layout.log(node);
         let mut process = self.member(node).slowdowns.spawn(command, &log, node.kind == Kind::Client)?;
+        self.threads.started(node, process.id());
         match node.kind {
             Kind::Replica => self.monitor.started(node.index, process.id()),
             Kind::Client => self.clients.attach(&mut process),
@@ -171,11 +176,6 @@ impl Rig {
         let status = self.monitor.statuses().swap_remove(replica.index as usize);
         let is_awake = self.is_running(replica) && self.member(replica).pauses == 0;
         is_awake && status.is_none_or(|status| status.role() == Role::Leader)
-    }
-
-    pub fn cpu_seconds(&self, kind: Kind) -> f64 {
-        let members = self.members.iter().filter(|(node, _)| node.kind == kind);
-        members.filter_map(|(_, member)| process::cpu_seconds(member.process.as_ref()?.id())).sum()
     }
 
     pub fn gateway_samples(&self) -> Vec<GatewaySample> {

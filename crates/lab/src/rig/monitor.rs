@@ -17,17 +17,17 @@ use gavel_trust::token;
 use tokio::{
     runtime::{Builder, Runtime},
     signal::unix::{SignalKind, signal},
+    task::JoinHandle,
 };
 
-use super::process;
+use super::{process, stages};
 use crate::{
     clock::{self, MILLISECOND, Micros, SECOND},
-    history::{Audit, Commit, Sample},
+    history::{Audit, Commit, Sample, Stages},
     keyring::Keyring,
-    workload::Node,
+    workload::{Node, Workload},
 };
 
-const ASK_EVERY: Duration = Duration::from_millis(25);
 const ANSWER_WITHIN: Duration = Duration::from_millis(500);
 /// A change of role or epoch is kept whenever it comes.
 const KEEP_EVERY: Micros = 500 * MILLISECOND;
@@ -58,13 +58,19 @@ pub struct Monitor {
     runtime: Runtime,
     endpoints: Vec<String>,
     credentials: Credentials,
+    stages: Vec<JoinHandle<Stages>>,
     replicas: Vec<Shared>,
     interrupted: Arc<AtomicBool>,
 }
 
 impl Monitor {
     /// It watches from `local_address`, if that is given.
-    pub fn start(endpoints: Vec<String>, keyring: &Keyring, local_address: Option<IpAddr>) -> Result<Self> {
+    pub fn start(
+        endpoints: Vec<String>,
+        keyring: &Keyring,
+        workload: &Workload,
+        local_address: Option<IpAddr>,
+    ) -> Result<Self> {
         let credentials = keyring.credentials(token::Role::Admin)?;
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         let entered = runtime.enter();
@@ -76,10 +82,16 @@ impl Monitor {
         let options = Options { credentials: credentials.clone(), local_address, ..Options::new(&endpoints) };
         let replicas: Vec<_> = endpoints.iter().map(|_| Shared::default()).collect();
         for (replica, (endpoint, shared)) in (0..).zip(endpoints.iter().zip(&replicas)) {
-            runtime.spawn(watch(replica, Admin::with_options(endpoint, ANSWER_WITHIN, &options)?, shared.clone()));
+            let admin = Admin::with_options(endpoint, ANSWER_WITHIN, &options)?;
+            runtime.spawn(watch(
+                replica,
+                admin,
+                Duration::from_millis(workload.cluster.watch_every_ms.into()),
+                shared.clone(),
+            ));
         }
         drop(entered);
-        Ok(Self { runtime, endpoints, credentials, replicas, interrupted })
+        Ok(Self { runtime, endpoints, credentials, stages: Vec::new(), replicas, interrupted })
     }
 
     pub fn is_interrupted(&self) -> bool {
@@ -123,6 +135,17 @@ impl Monitor {
         commits
     }
 
+    /// Starts measuring the waits inside a replica or gateway over a period.
+    pub fn measure_stages(&mut self, server: String, period: [Micros; 2]) {
+        let options = Options { credentials: self.credentials.clone(), ..Options::new([&server]) };
+        self.stages.push(self.runtime.spawn(stages::measure(server, options, period)));
+    }
+
+    /// Waits for those periods to end.
+    pub fn take_stages(&mut self) -> Vec<Stages> {
+        self.stages.drain(..).map(|stages| self.runtime.block_on(stages).expect("measuring does not panic")).collect()
+    }
+
     /// Asks all the replicas at once.
     pub fn audit(&self) -> Vec<Audit> {
         let ask = |endpoint: &String| self.runtime.spawn(audit(endpoint.clone(), self.credentials.clone()));
@@ -156,7 +179,7 @@ async fn audit(endpoint: String, credentials: Credentials) -> Audit {
     }
 }
 
-async fn watch(replica: u32, admin: Admin, shared: Shared) {
+async fn watch(replica: u32, admin: Admin, every: Duration, shared: Shared) {
     let mut sample = Sample { replica, ..Sample::default() };
     // The process being watched, and the totals of those before it.
     let (mut life, mut earlier) = (0, sample.clone());
@@ -198,6 +221,6 @@ async fn watch(replica: u32, admin: Admin, shared: Shared) {
             }
             watched.status = status;
         }
-        tokio::time::sleep(ASK_EVERY).await;
+        tokio::time::sleep(every).await;
     }
 }

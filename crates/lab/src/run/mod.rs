@@ -95,6 +95,11 @@ fn exercise(rig: &mut Rig, progress: &Progress, observations: &mut Observations)
 
     progress.stage("warming up");
     let measured_from = start + clock::from_seconds(workload.warmup_s);
+    let end = start + clock::from_seconds(workload.load_s());
+    let threads = rig.threads.measure([measured_from, end]);
+    for server in [rig.layout.endpoints(), rig.layout.gateway_endpoints()].concat() {
+        rig.monitor.measure_stages(server, [measured_from, end]);
+    }
     while clock::now() < measured_from {
         progress.advance(start);
         rig.tick()?;
@@ -102,21 +107,17 @@ fn exercise(rig: &mut Rig, progress: &Progress, observations: &mut Observations)
     inject::copy_old_disks(rig)?;
 
     progress.stage("under load");
-    let hosts = [Kind::Client, Kind::Shard, Kind::Worker];
-    let cpu_before = hosts.map(|kind| rig.cpu_seconds(kind));
-    let end = start + clock::from_seconds(workload.load_s());
     let mut timetable = Timetable::start(&workload, measured_from);
     while clock::now() < end {
         progress.advance(start);
         timetable.act(rig, progress)?;
         rig.tick()?;
     }
-    let used =
-        hosts.into_iter().zip(cpu_before).map(|(kind, before)| (kind, (rig.cpu_seconds(kind) - before).max(0.0)));
-    observations.lab_cpu_s = used.collect();
     observations.faults = timetable.finish(rig, end)?;
 
     drain(rig, progress, end + clock::from_seconds(workload.drain_s))?;
+    observations.threads = threads.join().expect("measuring does not panic");
+    observations.stages = rig.monitor.take_stages();
     for replica in rig.layout.nodes(Kind::Replica) {
         ensure!(rig.group.contains(&replica) || !rig.is_running(replica), "{replica} was replaced, and still runs");
     }

@@ -1,9 +1,11 @@
-//! What is done to a workload as it is read: `--set`, `--scale`, and spelling out rolling faults.
+//! What is done to a workload as it is read: `--set`, `--scale`, and spelling out rolling faults and repeated phases.
 
 use anyhow::{Context, Result, ensure};
 use toml::Value;
 
-use super::{Fault, Workload};
+use super::{Fault, Phase, Workload};
+
+const MOST_REPEATS: f64 = 100_000.0;
 
 pub(super) fn with_settings(workload: &Workload, settings: &[String]) -> Result<Workload> {
     let mut document = Value::try_from(workload)?;
@@ -67,6 +69,23 @@ pub(super) fn unroll(workload: &mut Workload) -> Result<()> {
         for node in workload.servers().filter(|node| node.kind.to_string() == fault.target) {
             let at_s = fault.at_s + f64::from(node.index) * every_s;
             workload.fault.push(Fault { at_s, target: node.to_string(), one_every_s: None, ..fault.clone() });
+        }
+    }
+    Ok(())
+}
+
+/// Replaces each phase that has `every_s` by one for each time that it begins.
+pub(super) fn unroll_phases(workload: &mut Workload) -> Result<()> {
+    for phase in std::mem::take(&mut workload.phase) {
+        let Some(every_s) = phase.every_s else {
+            workload.phase.push(phase);
+            continue;
+        };
+        let repeats = ((workload.duration_s - phase.at_s) / every_s).ceil();
+        let fits = every_s.is_finite() && every_s > 0.0 && repeats <= MOST_REPEATS;
+        ensure!(fits, "phase.every_s must be above 0, and repeat the phase at most {MOST_REPEATS} times");
+        for repeat in 0..repeats as u32 {
+            workload.phase.push(Phase { at_s: phase.at_s + f64::from(repeat) * every_s, every_s: None, ..phase });
         }
     }
     Ok(())

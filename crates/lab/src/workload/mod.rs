@@ -65,6 +65,7 @@ pub struct Cluster {
     pub patience_ms: Option<u64>,
     pub replica_packets_per_s: Option<u32>,
     pub window_mib: Option<u32>,
+    pub watch_every_ms: u32,
     pub server_flags: Vec<String>,
 }
 
@@ -135,6 +136,8 @@ pub enum KeyStyle {
 pub struct Phase {
     pub at_s: f64,
     pub rate_factor: f64,
+    /// It begins again this often, until the load ends.
+    pub every_s: Option<f64>,
 }
 
 /// A bound on one figure of the report. The run fails if it does not hold.
@@ -162,6 +165,7 @@ impl Workload {
         let mut workload = edit::with_settings(&written, settings)?;
         edit::scale(&mut workload, scale)?;
         edit::unroll(&mut workload)?;
+        edit::unroll_phases(&mut workload)?;
         // A stable sort, because faults that are due together fire in the file's order.
         workload.fault.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
         workload.phase.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
@@ -307,6 +311,7 @@ impl Default for Cluster {
             patience_ms: None,
             replica_packets_per_s: None,
             window_mib: None,
+            watch_every_ms: 25,
             server_flags: Vec::new(),
         }
     }
@@ -360,6 +365,6 @@ impl Default for Keys {
 
 impl Default for Phase {
     fn default() -> Self {
-        Self { at_s: 0.0, rate_factor: 1.0 }
+        Self { at_s: 0.0, rate_factor: 1.0, every_s: None }
     }
 }

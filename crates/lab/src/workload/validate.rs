@@ -39,6 +39,7 @@ pub(super) fn validate(workload: &Workload) -> Result<()> {
     }
     for (name, count) in [
         ("cluster.clients", cluster.clients),
+        ("cluster.watch_every_ms", cluster.watch_every_ms),
         ("cluster.worker_slots", cluster.worker_slots),
         ("cluster.shards_per_process", cluster.shards_per_process),
         ("cluster.workers_per_process", cluster.workers_per_process),
@@ -145,6 +146,8 @@ mod tests {
             ("[[fault]]\ntarget = 'nobody'", &[], "target must be"),
             ("[[fault]]\ndo = 'full_disk'\ntarget = 'worker'", &[], "nothing to a worker"),
             ("[[fault]]\ndo = 'wipe'\ntarget = 'gateway'", &["cluster.gateways=2"], "nothing to a gateway"),
+            ("[[phase]]\nevery_s = 0", &[], "every_s"),
+            ("[[phase]]\nevery_s = 1e-9", &[], "every_s"),
             ("[[fault]]\none_every_s = 1", &[], "one_every_s"),
             ("[[fault]]\ndo = 'slow_cpu'\nrunning_ms = 100", &[], "running_ms"),
         ] {
@@ -189,6 +192,15 @@ mod tests {
         for (process, shards) in (0..).zip(hosted) {
             assert!(shards.iter().all(|&shard| workload.process_of_shard(shard).index == process));
         }
+    }
+
+    #[test]
+    fn a_phase_that_repeats_does_so_until_the_load_ends() {
+        let text = "[[phase]]\nat_s = 1\nrate_factor = 3\nevery_s = 2\n[[phase]]\nat_s = 1.5\nevery_s = 2";
+        let workload = parse(text, &["duration_s=5", "warmup_s=0"], 1.0).unwrap();
+        let phases = Vec::from_iter(workload.phase.iter().map(|phase| (phase.at_s, phase.rate_factor)));
+        assert_eq!(phases, [(1.0, 3.0), (1.5, 1.0), (3.0, 3.0), (3.5, 1.0)]);
+        assert_eq!(workload.expected_operations(), 700.0);
     }
 
     #[test]

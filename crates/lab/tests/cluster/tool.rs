@@ -37,6 +37,12 @@ fn a_run_is_reported_and_can_be_checked_again() {
         assert!(figure(path) > 0.0, "{path}");
     }
 
+    for path in ["/us_per_operation/replica", "/us_per_operation/shard", "/threads/0/us_per_operation"] {
+        assert!(figure(path) > 0.0, "{path}");
+    }
+    let worst = (0..3).map(|second| figure(&format!("/seconds/{second}/transactions/decided_ms/p99")));
+    assert_eq!(figure("/worst_second_p99/decided"), worst.fold(0.0, f64::max));
+
     let check = || command().arg("check").arg(&lab.out).output().unwrap();
     assert!(check().status.success());
     assert_eq!(lab.report(), report);

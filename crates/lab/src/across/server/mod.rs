@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     clock::{self, Micros, SECOND},
-    history::{Audit, Exit, Injected, Sample},
+    history::{Audit, Exit, Injected, Sample, Stages},
     keyring::Keyring,
     rig::{
         START_WITHIN, files,
@@ -52,6 +52,7 @@ pub struct Server<'a> {
     faults: Vec<(usize, Injected)>,
     exits: Vec<Exit>,
     audits: Option<Vec<Audit>>,
+    stages: Vec<Stages>,
     /// What this share had seen when its machine lost power, if it has.
     earlier: Option<faults::Vigil>,
 }
@@ -61,7 +62,12 @@ impl<'a> Server<'a> {
         let keyring = Keyring::open(share.authority.as_deref())?;
         let node = share.plan.server(share.number).expect("this share is not a part");
         let watched = (node.kind == Kind::Replica).then(|| share.plan.address(node).to_string());
-        let monitor = Monitor::start(Vec::from_iter(watched), &keyring, Some(firewall::WATCHED_FROM.into()))?;
+        let monitor = Monitor::start(
+            Vec::from_iter(watched),
+            &keyring,
+            &share.plan.workload,
+            Some(firewall::WATCHED_FROM.into()),
+        )?;
         let earlier = faults::Vigil::read(share)?;
         let packets = firewall::outgoing_packets(&share.plan, node);
         let slowdowns = Slowdowns::prepare(&share.plan.workload, node.kind, packets)?;
@@ -80,6 +86,7 @@ impl<'a> Server<'a> {
             faults,
             exits,
             audits,
+            stages: Vec::new(),
             earlier,
         })
     }
@@ -158,7 +165,7 @@ impl<'a> Server<'a> {
     }
 
     fn audit_all(&mut self) -> Result<()> {
-        let all = Monitor::start(self.share.plan.endpoints(), &self.keyring, None)?;
+        let all = Monitor::start(self.share.plan.endpoints(), &self.keyring, &self.share.plan.workload, None)?;
         let group = Vec::from_iter((0..self.share.plan.workload.cluster.replicas).map(Node::replica));
         let audits = audit_until_agreed(&group, |pause| self.wait(pause, |_| false).map(|_| all.audit()))?;
         self.audits = Some(audits);
@@ -211,6 +218,13 @@ impl Duty for Server<'_> {
     }
 
     fn work_towards(&mut self, stage: Stage) -> Result<()> {
+        match stage {
+            Stage::Answered => {
+                self.monitor.measure_stages(self.share.plan.address(self.node).to_string(), self.share.measured())
+            }
+            Stage::Stopped => self.stages = self.monitor.take_stages(),
+            _ => {}
+        }
         if self.node.kind == Kind::Gateway { self.work_as_gateway(stage) } else { self.work_as_replica(stage) }
     }
 
@@ -244,6 +258,7 @@ impl Duty for Server<'_> {
         observations.samples = before.observations.samples;
         observations.samples.extend(self.monitor.samples().into_iter().map(carry_on));
         observations.exits = [before.observations.exits, self.exits.clone()].concat();
+        observations.stages = self.stages.clone();
         observations.audits = self.audits.clone();
         observations.gateway_samples = self.usage.samples.clone();
         if self.node.kind == Kind::Replica {

@@ -9,12 +9,15 @@ mod probe;
 mod sweep;
 
 use std::sync::{
-    Mutex, MutexGuard,
+    Arc, Mutex, MutexGuard,
     atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
 };
 
 use anyhow::{Context, Result, bail};
-use gavel_sdk::{Client, Connection, Options, RetryBudget};
+use gavel_sdk::{
+    Client, Code, Connection, Options, RetryBudget,
+    proto::{Reply, reply::Body},
+};
 use rand::{RngExt, SeedableRng};
 use tokio::{sync::mpsc, task::JoinSet};
 use tokio_util::task::TaskTracker;
@@ -32,6 +35,9 @@ const CONNECT_WITHIN: Micros = 60 * SECOND;
 const PRELOADS_IN_FLIGHT: usize = 1024;
 /// Past this the process waits, and the report shows the generator as late.
 const MOST_IN_FLIGHT: usize = 1 << 20;
+
+/// The SDK retries these out of sight, so they are counted as they arrive.
+static REFUSALS: AtomicU64 = AtomicU64::new(0);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -96,9 +102,20 @@ pub fn run(args: Args) -> Result<()> {
         let Some(Command::Start(start)) = commands.recv().await else { bail!("the first command must be to start") };
         let deadlines = load.send(start, commands).await?;
         sweep::read_every_key(load, deadlines.drain).await;
+        load.host.history.record(Record::Refusals(REFUSALS.load(Relaxed)));
         load.host.history.close();
         Ok(())
     })
+}
+
+fn count_refusal(reply: &Reply) {
+    if let Some(Body::Problem(problem)) = &reply.body
+        && problem.code().is_retryable()
+        && problem.code() != Code::OutcomeUnknown
+        && reply.id != 0
+    {
+        REFUSALS.fetch_add(1, Relaxed);
+    }
 }
 
 impl Load {
@@ -107,7 +124,8 @@ impl Load {
         let mut callers = Vec::new();
         // One at a time, so that starting up is not itself a storm.
         for _ in &host.hosted {
-            let connection = Connection::with_options(host.options()?)?;
+            let connection =
+                Connection::with_options(Options { tap: Some(Arc::new(count_refusal)), ..host.options()? })?;
             let ready = tokio::time::timeout(clock::until(deadline), connection.ready()).await;
             ready.context("the clients could not all connect; check --endpoints and the limit on open files")??;
             // Each stands for a process of its own.
