@@ -137,24 +137,22 @@ impl Script {
         }
     }
 
-    /// With `changed`, the body differs from the true one, as in a misuse of the key.
-    pub fn transaction_spec(&self, op: Op, key: &str, changed: bool) -> TransactionSpec {
+    /// It has no key yet. With `changed`, the body differs from the true one, as in a misuse of the key.
+    pub fn transaction_spec(&self, op: Op, changed: bool) -> TransactionSpec {
         let mut plan = self.transaction(op);
         plan.parts[0].add -= i64::from(changed);
-        let mut spec = TransactionSpec::default().key(key);
+        let mut spec = TransactionSpec::default();
         spec.parts.reserve_exact(plan.parts.len());
         for part in &plan.parts {
             spec = spec.part(&self.shard_names[part.shard as usize], part.payload());
         }
-        if plan.has_job { spec.job(self.job_spec(op.enqueued(), "", false)) } else { spec }
+        if plan.has_job { spec.job(self.job_spec(op.enqueued(), false)) } else { spec }
     }
 
-    pub fn job_spec(&self, op: Op, key: &str, changed: bool) -> JobSpec {
+    pub fn job_spec(&self, op: Op, changed: bool) -> JobSpec {
         let mut plan = self.job(op);
         plan.bytes += u32::from(changed);
         let spec = JobSpec::new(&self.queue_names[plan.queue as usize], plan.payload());
-        // A transaction's job has no key of its own, and an empty one would be refused.
-        let spec = if key.is_empty() { spec } else { spec.key(key) };
         let spec = spec.delay(Duration::from_millis(plan.delay_ms.into()));
         if plan.at_most_once { spec.at_most_once() } else { spec }
     }

@@ -1,10 +1,9 @@
-//! The calls that a client makes, each written to the history when it returns.
+//! The calls that a client makes, and how each is written to the history when it returns.
 
-use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{future, time::Duration};
 
-use anyhow::{Result, ensure};
-use gavel_sdk::{Client, Error, JobWait, TransactionWait};
-use tokio::time::sleep;
+use gavel_sdk::{self as sdk, Batch, Client, JobWait, TransactionWait};
+use tokio::time::{Instant, sleep};
 
 use super::{Caller, Load, Sent};
 use crate::{
@@ -15,19 +14,54 @@ use crate::{
 };
 
 const READ_WITHIN: Micros = 3 * SECOND;
-const PRELOAD_WITHIN: Micros = 60 * SECOND;
 
-fn refusal(error: Error) -> Answer {
-    Answer::problem(error.code())
+pub(super) type Outcome = Result<sdk::Answer, sdk::Error>;
+
+/// A batch that sends each call at once, however many are unanswered, and ends them all by `deadline`.
+pub(super) fn batch_until<T>(client: &Client, deadline: Micros) -> Batch<T> {
+    client.clone().deadline(Duration::MAX).batch().window(usize::MAX).until(Instant::now() + clock::until(deadline))
 }
 
-fn until(client: &Client, deadline: Micros) -> Client {
-    client.clone().deadline(clock::until(deadline))
+/// The next result of either batch. It waits for ever if both are empty, and nothing is lost if it is dropped.
+pub(super) async fn next_of<T>(first: &mut Batch<T>, second: &mut Batch<T>) -> (T, Outcome) {
+    tokio::select! {
+        Some(result) = first.next() => result,
+        Some(result) = second.next() => result,
+        else => future::pending().await,
+    }
 }
 
 impl Load {
     pub(super) fn key(&self, sent: Sent) -> String {
         self.host.script.keys.key(sent.op, sent.due)
+    }
+
+    /// It waits for a transaction's decision, or for a job to be saved.
+    pub(super) fn submission(&self, sent: Sent, purpose: Purpose) -> sdk::Call {
+        let (script, key, changed) = (&self.host.script, self.key(sent), purpose == Purpose::Misuse);
+        if sent.op.is_job() {
+            script.job_spec(sent.op, changed).key(key).into()
+        } else {
+            script.transaction_spec(sent.op, changed).key(key).into()
+        }
+    }
+
+    /// With `finished`, the replica holds its answer until the work has finished or the deadline is near.
+    pub(super) fn reading(&self, sent: Sent, finished: bool) -> sdk::Call {
+        if sent.op.is_job() {
+            sdk::Call::GetJob(self.key(sent), if finished { JobWait::Finished } else { JobWait::Saved })
+        } else {
+            let wait = if finished { TransactionWait::Applied } else { TransactionWait::Saved };
+            sdk::Call::GetTransaction(self.key(sent), wait)
+        }
+    }
+
+    pub(super) fn answer(&self, sent: Sent, outcome: Outcome) -> Answer {
+        match outcome {
+            Ok(sdk::Answer::Transaction(transaction)) => Answer::of_transaction(&self.key(sent), &transaction),
+            Ok(sdk::Answer::Job(job)) => Answer::of_job(&self.key(sent), &job),
+            Err(error) => Answer::problem(error.code()),
+        }
     }
 
     /// Writes down a call that has just returned.
@@ -46,62 +80,17 @@ impl Load {
         self.host.history.record_at(now, [Record::Call(op, call)]);
     }
 
-    /// Waits for a transaction's decision, or for a job to be saved. The SDK does the retrying.
-    pub(super) async fn submit(
-        &self,
-        caller: &Caller,
-        sent: Sent,
-        purpose: Purpose,
-        due: Micros,
-        deadline: Micros,
-    ) -> Answer {
-        let (script, key, changed) = (&self.host.script, self.key(sent), purpose == Purpose::Misuse);
-        let once = purpose == Purpose::SubmitOnce;
-        caller.waiting.fetch_add(1, Relaxed);
-        loop {
-            let client = until(&caller.client, deadline).retry_for(if once { Duration::ZERO } else { Duration::MAX });
-            let sent_at = clock::now();
-            let answer = if sent.op.is_job() {
-                let job = client.enqueue(script.job_spec(sent.op, &key, changed)).await;
-                job.map_or_else(refusal, |job| Answer::of_job(&key, &job))
-            } else {
-                let transaction = client.transact(script.transaction_spec(sent.op, &key, changed)).await;
-                transaction.map_or_else(refusal, |transaction| Answer::of_transaction(&key, &transaction))
-            };
-            self.note(sent.op, purpose, None, [due, sent_at], answer);
-            if once || !answer.is_pending_transaction() || clock::now() + SECOND >= deadline {
-                caller.waiting.fetch_sub(1, Relaxed);
-                return answer;
-            }
-        }
-    }
-
-    /// With `finished`, the replica holds its answer until the work has finished or the deadline is near.
-    pub(super) async fn read(&self, client: &Client, sent: Sent, finished: bool, deadline: Micros) -> Answer {
-        let (client, key) = (until(client, deadline), self.key(sent));
-        if sent.op.is_job() {
-            let job = client.wait_for_job(&key, if finished { JobWait::Finished } else { JobWait::Saved }).await;
-            job.map_or_else(refusal, |job| Answer::of_job(&key, &job))
-        } else {
-            let wait = if finished { TransactionWait::Applied } else { TransactionWait::Saved };
-            let transaction = client.wait_for_transaction(&key, wait).await;
-            transaction.map_or_else(refusal, |transaction| Answer::of_transaction(&key, &transaction))
-        }
-    }
-
-    pub(super) async fn submit_and_finish(&self, caller: &Caller, sent: Sent) -> Result<()> {
-        let deadline = clock::now() + PRELOAD_WITHIN;
-        self.submit(caller, sent, Purpose::Submit, sent.due, deadline).await;
-        let answer = self.read(&caller.client, sent, true, deadline).await;
-        ensure!(answer.is_finished(), "the preloaded key {} did not finish: {answer:?}", self.key(sent));
-        self.register().preloaded.push(sent);
-        Ok(())
+    async fn read(&self, client: &Client, sent: Sent, deadline: Micros) -> Answer {
+        let mut batch = batch_until(client, deadline);
+        batch.push((), self.reading(sent, false));
+        self.answer(sent, batch.next().await.expect("it has a call").1)
     }
 
     pub(super) async fn read_later(&self, sent: Sent, replica: usize, due: Micros) {
         sleep(clock::until(due)).await;
         let sent_at = clock::now();
-        let answer = self.read(&self.pinned[replica], sent, false, sent_at + READ_WITHIN).await;
+        // Boxed, since most of these tasks are asleep, and should be small meanwhile.
+        let answer = Box::pin(self.read(&self.pinned[replica], sent, sent_at + READ_WITHIN)).await;
         self.note(sent.op, Purpose::Read, Some(Node::replica(replica as u32)), [due, sent_at], answer);
     }
 
@@ -110,14 +99,12 @@ impl Load {
             sleep(clock::until(due)).await;
         }
         if !changed {
-            self.submit(caller, sent, Purpose::Repeat, due, deadline).await;
-            return;
+            return self.submit(caller, sent, Purpose::Repeat, due);
         }
         // A changed body that overtook the true one would rightly be accepted, so it waits until that is on record.
         while clock::now() < deadline {
-            if self.read(&caller.client, sent, false, deadline).await.is_saved() {
-                self.submit(caller, sent, Purpose::Misuse, due, deadline).await;
-                return;
+            if Box::pin(self.read(&caller.client, sent, deadline)).await.is_saved() {
+                return self.submit(caller, sent, Purpose::Misuse, due);
             }
             sleep(Duration::from_millis(20)).await;
         }

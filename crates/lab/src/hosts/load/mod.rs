@@ -5,7 +5,9 @@ mod burst;
 mod calls;
 pub mod control;
 pub mod pacer;
+mod preload;
 mod probe;
+mod submissions;
 mod sweep;
 
 use std::sync::{
@@ -19,10 +21,13 @@ use gavel_sdk::{
     proto::{Reply, reply::Body},
 };
 use rand::{RngExt, SeedableRng};
-use tokio::{sync::mpsc, task::JoinSet};
+use tokio::sync::mpsc;
 use tokio_util::task::TaskTracker;
 
-use self::control::{Command, Notice};
+use self::{
+    control::{Command, Notice},
+    submissions::Submission,
+};
 use super::{Host, HostArgs};
 use crate::{
     clock::{self, Micros, SECOND},
@@ -32,9 +37,9 @@ use crate::{
 };
 
 const CONNECT_WITHIN: Micros = 60 * SECOND;
-const PRELOADS_IN_FLIGHT: usize = 1024;
 /// Past this the process waits, and the report shows the generator as late.
 const MOST_IN_FLIGHT: usize = 1 << 20;
+const MOST_KEYS_RESERVED: usize = 1 << 26;
 
 /// The SDK retries these out of sight, so they are counted as they arrive.
 static REFUSALS: AtomicU64 = AtomicU64::new(0);
@@ -66,8 +71,12 @@ struct Register {
 
 struct Caller {
     client: Client,
+    submissions: mpsc::UnboundedSender<Submission>,
     waiting: AtomicU32,
 }
+
+/// The other end of each caller's `submissions`.
+type Queues = Vec<mpsc::UnboundedReceiver<Submission>>;
 
 struct Load {
     host: Host,
@@ -91,16 +100,17 @@ struct Deadlines {
 pub fn run(args: Args) -> Result<()> {
     let host = Host::start(args.host, Kind::Client)?;
     host.runtime(1)?.block_on(async {
+        let (load, queues) = Load::connect(host).await?;
         // It lives as long as the process, and every task needs it.
-        let load: &'static Load = Box::leak(Box::new(Load::connect(host).await?));
-        load.preload().await?;
+        let load: &'static Load = Box::leak(Box::new(load));
+        preload::preload(load).await?;
         let mut commands = match args.start_at_us {
             Some(start) => control::unattended(start),
             None => control::from_standard_input(),
         };
         Notice::Ready.print();
         let Some(Command::Start(start)) = commands.recv().await else { bail!("the first command must be to start") };
-        let deadlines = load.send(start, commands).await?;
+        let deadlines = load.send(start, queues, commands).await?;
         sweep::read_every_key(load, deadlines.drain).await;
         load.host.history.record(Record::Refusals(REFUSALS.load(Relaxed)));
         load.host.history.close();
@@ -119,9 +129,9 @@ fn count_refusal(reply: &Reply) {
 }
 
 impl Load {
-    async fn connect(host: Host) -> Result<Self> {
+    async fn connect(host: Host) -> Result<(Self, Queues)> {
         let deadline = clock::now() + CONNECT_WITHIN;
-        let mut callers = Vec::new();
+        let (mut callers, mut queues) = (Vec::new(), Vec::new());
         // One at a time, so that starting up is not itself a storm.
         for _ in &host.hosted {
             let connection =
@@ -130,7 +140,9 @@ impl Load {
             ready.context("the clients could not all connect; check --endpoints and the limit on open files")??;
             // Each stands for a process of its own.
             let client = Client::new(connection).retry_budget(RetryBudget::default());
-            callers.push(Caller { client, waiting: AtomicU32::new(0) });
+            let (submissions, queue) = mpsc::unbounded_channel();
+            callers.push(Caller { client, submissions, waiting: AtomicU32::new(0) });
+            queues.push(queue);
         }
         let pin = |endpoint: &String| {
             let endpoints = vec![endpoint.clone()];
@@ -140,7 +152,13 @@ impl Load {
         };
         let pinned = host.args.endpoints.iter().map(pin).collect::<Result<_>>()?;
         let (serial, replaced) = Default::default();
-        Ok(Self { host, callers, pinned, replaced, serial, register: Mutex::default(), tasks: TaskTracker::new() })
+        // Room to spare, because copying millions of keys to a larger list would make the load late.
+        let workload = &host.script.workload;
+        let room = 1.1 * workload.expected_operations() / f64::from(workload.processes(Kind::Client));
+        let register =
+            Register { saved: Vec::with_capacity((room as usize).min(MOST_KEYS_RESERVED)), ..Register::default() }
+                .into();
+        Ok((Self { host, callers, pinned, replaced, serial, register, tasks: TaskTracker::new() }, queues))
     }
 
     fn register(&self) -> MutexGuard<'_, Register> {
@@ -156,27 +174,21 @@ impl Load {
         (Sent { op: Op::new(origin, process, serial, is_job), due }, rng)
     }
 
-    async fn preload(&'static self) -> Result<()> {
-        let workload = &self.host.script.workload;
-        let processes = u64::from(workload.processes(Kind::Client));
-        let share = (workload.cluster.preloaded_keys + u64::from(self.host.args.process)) / processes;
-        let mut in_flight = JoinSet::new();
-        for caller in self.callers.iter().cycle().take(share as usize) {
-            if in_flight.len() >= PRELOADS_IN_FLIGHT {
-                in_flight.join_next().await.expect("it is not empty")??;
-            }
-            in_flight.spawn(self.submit_and_finish(caller, self.draw(Origin::Preload, clock::now()).0));
-        }
-        in_flight.join_all().await.into_iter().collect()
-    }
-
     /// Returns once every call has, and the final reads have been asked for.
-    async fn send(&'static self, start: Micros, commands: mpsc::Receiver<Command>) -> Result<Deadlines> {
+    async fn send(
+        &'static self,
+        start: Micros,
+        queues: Queues,
+        commands: mpsc::Receiver<Command>,
+    ) -> Result<Deadlines> {
         let workload = &self.host.script.workload;
         let end = start + clock::from_seconds(workload.load_s());
         let deadlines = Deadlines { load: end, drain: end + clock::from_seconds(workload.drain_s) };
         self.host.history.record(Record::Began(start));
-        let obeying = tokio::spawn(self.obey(commands, deadlines));
+        for (caller, queue) in self.callers.iter().zip(queues) {
+            tokio::spawn(self.send_submissions(caller, queue, deadlines.drain));
+        }
+        let obeying = tokio::spawn(self.obey(commands));
         if self.host.args.process == 0 && !workload.fault.is_empty() {
             probe::start(self, start, deadlines.load)?;
         }
@@ -192,7 +204,7 @@ impl Load {
                 let (sent, mut rng) = self.draw(Origin::Load, due);
                 let (caller, abandon) =
                     (rng.random_range(0..self.callers.len()), rng.random_bool(workload.keys.abandon));
-                self.launch(sent, caller, abandon, deadlines);
+                self.launch(sent, caller, abandon);
                 self.follow_up(sent, caller, abandon, &mut rng, deadlines);
             }
             pacer.wait_until(end).await
@@ -206,13 +218,8 @@ impl Load {
         Ok(deadlines)
     }
 
-    fn launch(&'static self, sent: Sent, caller: usize, abandon: bool, deadlines: Deadlines) {
-        let purpose = if abandon { Purpose::SubmitOnce } else { Purpose::Submit };
-        self.tasks.spawn(async move {
-            let saved = self.submit(&self.callers[caller], sent, purpose, sent.due, deadlines.drain).await.is_saved();
-            let mut register = self.register();
-            if saved { register.saved.push(sent) } else { register.doubtful.push(sent) }
-        });
+    fn launch(&self, sent: Sent, caller: usize, abandon: bool) {
+        self.submit(&self.callers[caller], sent, if abandon { Purpose::SubmitOnce } else { Purpose::Submit }, sent.due);
     }
 
     /// Schedules the status read and the repeat that some operations get.
@@ -237,7 +244,7 @@ impl Load {
     }
 
     /// Returns when told to start the final reads.
-    async fn obey(&'static self, mut commands: mpsc::Receiver<Command>, deadlines: Deadlines) {
+    async fn obey(&'static self, mut commands: mpsc::Receiver<Command>) {
         loop {
             match commands.recv().await {
                 Some(Command::Burst { operations, abandon, small }) => {
@@ -245,7 +252,7 @@ impl Load {
                     burst::send(operations as usize, self.callers.len(), |caller| {
                         let op = self.draw(Origin::Load, due).0.op;
                         let op = if small { op.small() } else { op };
-                        self.launch(Sent { op, due }, caller, abandon, deadlines);
+                        self.launch(Sent { op, due }, caller, abandon);
                     })
                     .await;
                 }

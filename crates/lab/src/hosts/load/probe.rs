@@ -52,11 +52,11 @@ async fn probe(load: &Load, server: Node, client: Grpc) {
 async fn write(load: &Load, sent: Sent, mut client: Grpc) -> Option<Answer> {
     let (script, key) = (&load.host.script, load.key(sent));
     let answer = if sent.op.is_job() {
-        let job = Some(script.job_spec(sent.op, &key, false));
+        let job = Some(script.job_spec(sent.op, false).key(&key));
         let job = client.submit_job(SubmitJobRequest { job, wait: JobWait::Saved.into(), wait_ms: None }).await;
         job.map(|job| Answer::of_job(&key, job.get_ref()))
     } else {
-        let transaction = Some(script.transaction_spec(sent.op, &key, false));
+        let transaction = Some(script.transaction_spec(sent.op, false).key(&key));
         let request = SubmitTransactionRequest { transaction, wait: TransactionWait::Saved.into(), wait_ms: None };
         client.submit_transaction(request).await.map(|transaction| Answer::of_transaction(&key, transaction.get_ref()))
     };
