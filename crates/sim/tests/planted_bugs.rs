@@ -116,8 +116,8 @@ const BUGS: &[Bug] = &[
     Bug {
         name: "never syncing the log",
         file: "storage/src/log/mod.rs",
-        sound: "self.file.sync()?;",
-        broken: "if !PLANTED { self.file.sync()?; }",
+        sound: "self.file.sync()?;\n        current.bytes = end;",
+        broken: "if !PLANTED { self.file.sync()?; } current.bytes = end;",
         caught_by: SEEDS,
     },
     Bug {
@@ -658,7 +658,11 @@ fn build() -> PathBuf {
         }
     }
     stale.keys().for_each(|path| fs::remove_file(sources.join(path)).unwrap());
-    let built = cargo_test(&sources, &["--no-run", SEEDS.target, SCENARIOS.target, SCHEDULES.target], "none");
+    let built = cargo_test(
+        &sources,
+        &["--no-run", SEEDS.target, SCENARIOS.target, SCHEDULES.target, POWER_CUTS.target],
+        "none",
+    );
     assert!(built.status.success(), "the planted bugs must compile: {}", String::from_utf8_lossy(&built.stderr));
     sources
 }
@@ -707,7 +711,7 @@ fn every_bug_compiles() {
 #[test]
 fn with_no_bug_on_the_tests_pass() {
     let sources = build();
-    for tests in [Tests { filter: "seeds_that_once_failed", ..SEEDS }, SCENARIOS, SCHEDULES] {
+    for tests in [Tests { filter: "seeds_that_once_failed", ..SEEDS }, SCENARIOS, SCHEDULES, POWER_CUTS] {
         if let Some(printed) = failure(&sources, &tests, "none") {
             panic!("with no bug on, it must pass: {printed}");
         }

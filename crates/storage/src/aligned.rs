@@ -1,41 +1,48 @@
 //! A buffer that can be given to a file which bypasses the page cache.
+//!
+//! The device is handed the buffer's own pages. A virtual disk took two to three times as much from huge pages as from
+//! scattered small ones: see `journal/decisions/writing-the-log.md`.
 
-use std::ops::{Deref, DerefMut};
+use std::ops::{Deref, DerefMut, Range};
 
-/// Bytes that start some way into their allocation, so that their address can be a multiple of a block.
-#[derive(Default)]
+use memmap2::{Advice, MmapMut};
+
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// A buffer of up to this size is not worth a huge page.
+const SMALL_BYTES: usize = 64 << 10;
+
+/// Bytes that start at the beginning of a page.
 pub(crate) struct Aligned {
-    allocation: Vec<u8>,
-    start: usize,
+    pages: MmapMut,
+    length: usize,
 }
 
 impl Aligned {
-    /// Lets `append` add to the end. What is there already must stay as it is.
-    pub(crate) fn extend_with<T>(&mut self, append: impl FnOnce(&mut Vec<u8>) -> T) -> T {
-        append(&mut self.allocation)
+    pub(crate) fn zeros(length: usize) -> Self {
+        let capacity = if length <= SMALL_BYTES { SMALL_BYTES } else { length.next_multiple_of(HUGE_PAGE_BYTES) };
+        let pages = MmapMut::map_anon(capacity).expect("memory can be allocated");
+        // Small pages work too.
+        let _ = pages.advise(Advice::HugePage);
+        Self { pages, length }
     }
 
-    /// Cuts the bytes to `length` or pads them with zeros, and aligns them. They move only if the allocation has.
-    pub(crate) fn resize(&mut self, length: usize, block: usize) {
-        self.allocation.reserve((length + block).saturating_sub(self.allocation.len()));
-        let start = self.allocation.as_ptr().addr().wrapping_neg() % block;
-        if start != self.start {
-            self.allocation.truncate(self.start + length);
-            self.allocation.splice(..self.start, std::iter::repeat_n(0, start));
-            self.start = start;
+    /// Adds bytes of no particular value, for the caller to fill.
+    pub(crate) fn grow(&mut self, added: usize) -> &mut [u8] {
+        let start = self.length;
+        if start + added > self.pages.len() {
+            let mut larger = Self::zeros(2 * (start + added));
+            larger[..start].copy_from_slice(self);
+            *self = larger;
         }
-        self.allocation.resize(start + length, 0);
+        self.length = start + added;
+        &mut self[start..]
     }
 
-    pub(crate) fn keep(&mut self, range: std::ops::Range<usize>) {
-        self.copy_within(range.clone(), 0);
-        self.allocation.truncate(self.start + range.len());
-    }
-}
-
-impl From<Vec<u8>> for Aligned {
-    fn from(allocation: Vec<u8>) -> Self {
-        Self { allocation, start: 0 }
+    pub(crate) fn keep(&mut self, range: Range<usize>) {
+        if range.start > 0 {
+            self.copy_within(range.clone(), 0);
+        }
+        self.length = self[range].len();
     }
 }
 
@@ -43,13 +50,13 @@ impl Deref for Aligned {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
-        &self.allocation[self.start..]
+        &self.pages[..self.length]
     }
 }
 
 impl DerefMut for Aligned {
     fn deref_mut(&mut self) -> &mut [u8] {
-        &mut self.allocation[self.start..]
+        &mut self.pages[..self.length]
     }
 }
 
@@ -59,20 +66,17 @@ mod tests {
 
     #[test]
     fn the_bytes_stay_the_same_and_aligned_as_they_grow_and_shrink() {
-        let (mut aligned, mut model) = (Aligned::default(), Vec::new());
+        let (mut aligned, mut model) = (Aligned::zeros(0), Vec::new());
         let mut random = fastrand::Rng::with_seed(1);
-        for round in 1..300 {
-            let added = Vec::from_iter((0..random.usize(..100 * round)).map(|_| random.u8(..)));
-            aligned.extend_with(|bytes| bytes.extend(&added));
-            model.extend(added);
-
-            let length = random.usize(..=2 * model.len());
-            aligned.resize(length, 4096);
-            model.resize(length, 0);
+        for round in 1..24 {
+            let added = aligned.grow(random.usize(1 << (round - 1)..1 << round));
+            random.fill(added);
+            model.extend_from_slice(added);
             assert!(*aligned == *model && aligned.as_ptr().addr().is_multiple_of(4096));
 
-            aligned.keep(length / 3..length / 2);
-            model = model[length / 3..length / 2].to_vec();
+            let kept = model.len() / 3..model.len() / 2;
+            aligned.keep(kept.clone());
+            model = model[kept].to_vec();
         }
     }
 }

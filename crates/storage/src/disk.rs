@@ -108,8 +108,7 @@ impl Disk for Folder {
     fn read_direct(&self, name: &str, limit: u64) -> io::Result<impl Deref<Target = [u8]> + use<>> {
         let file = bypass_cache(File::open(self.path.join(name))?)?;
         let length = file.metadata()?.len().min(limit) as usize;
-        let mut bytes = Aligned::default();
-        bytes.resize(length.next_multiple_of(Self::BLOCK_BYTES), Self::BLOCK_BYTES);
+        let mut bytes = Aligned::zeros(length.next_multiple_of(Self::BLOCK_BYTES));
         let mut filled = 0;
         while filled < length {
             let piece = filled..bytes.len().min(filled + 4 * PIECE_BYTES);
@@ -118,7 +117,7 @@ impl Disk for Folder {
                 read => filled += read,
             }
         }
-        bytes.resize(length, Self::BLOCK_BYTES);
+        bytes.keep(0..length);
         Ok(bytes)
     }
 

@@ -11,7 +11,18 @@ pub fn append(out: &mut Vec<u8>, seed: u32, value: &impl Serialize) -> u32 {
     let start = out.len();
     out.resize(start + HEADER_BYTES, 0);
     *out = postcard::to_extend(value, std::mem::take(out)).expect("our types always encode");
-    let (header, body) = out[start..].split_at_mut(HEADER_BYTES);
+    fill_header(&mut out[start..], seed)
+}
+
+/// The same into bytes that `room` gives, when it is told how many.
+pub(crate) fn place<'a>(room: impl FnOnce(usize) -> &'a mut [u8], seed: u32, value: &impl Serialize) -> u32 {
+    let frame = room(HEADER_BYTES + body_bytes(value));
+    postcard::to_slice(value, &mut frame[HEADER_BYTES..]).expect("it has been measured");
+    fill_header(frame, seed)
+}
+
+fn fill_header(frame: &mut [u8], seed: u32) -> u32 {
+    let (header, body) = frame.split_at_mut(HEADER_BYTES);
     let checksum = checksum(seed, body);
     header[..8].copy_from_slice(&(body.len() as u64).to_le_bytes());
     header[8..].copy_from_slice(&checksum.to_le_bytes());

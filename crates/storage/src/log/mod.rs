@@ -106,7 +106,7 @@ impl<D: Disk, W: Witness> Log<D, W> {
             witness,
             limits,
             segments,
-            file,
+            file: Writer::new(file, D::BLOCK_BYTES),
             spares: Spares::default(),
             summary,
             snapshot: Index(0),
@@ -158,10 +158,10 @@ impl<D: Disk, W: Witness> Log<D, W> {
         let current = self.segments.back_mut().expect("there is always a segment");
         let preamble = Preamble { number: current.number + 1, before: self.summary };
         let (segment, file) = Segment::create(&self.disk, preamble, self.beyond, self.spares.ready.pop_front())?;
-        let mut full = std::mem::replace(&mut self.file, file);
-        full.write_record(&current.closing_record())?;
-        full.sync()?;
-        current.bytes = full.file_bytes();
+        self.file.write_record(&current.closing_record())?;
+        self.file.sync()?;
+        current.bytes = self.file.file_bytes();
+        self.file.switch_to(file);
         self.segments.push_back(segment);
         self.spares.syncs = 0;
         Ok(())

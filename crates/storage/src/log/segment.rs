@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     Limits, Mark, format4,
     persisted::{Beyond, Persisted, RECORD_BYTES},
-    writer::Writer,
+    writer::NewFile,
 };
 use crate::{Disk, DiskFile, Result, Seal, aligned::Aligned, disk::PIECE_BYTES, frame};
 
@@ -71,7 +71,7 @@ impl Segment {
         preamble: Preamble,
         beyond: Beyond,
         spare: Option<Self>,
-    ) -> Result<(Self, Writer<D::File>)> {
+    ) -> Result<(Self, NewFile<D::File>)> {
         let mut bytes = Persisted::new(0, 0, beyond).encode(preamble.number);
         frame::append(&mut bytes, disk.seal().seed, &preamble);
         let segment = Self::described(preamble, bytes.len() as u64);
@@ -89,16 +89,15 @@ impl Segment {
             file.sync()?;
         }
         disk.sync()?;
-        let writer = Writer::new(disk.open_direct(&segment.name())?, D::BLOCK_BYTES, bytes, file_bytes);
-        Ok((segment, writer))
+        let file = disk.open_direct(&segment.name())?;
+        Ok((segment, NewFile { file, contents: bytes, file_bytes }))
     }
 
     /// Makes a spare, under a number that no segment has. It calls `pause` after each piece.
     pub fn of_zeros<D: Disk>(disk: &D, limits: Limits, pause: impl Fn()) -> Result<Self> {
         let piece = limits.segment_bytes.min(PIECE_BYTES as u64).next_multiple_of(D::BLOCK_BYTES as u64);
         let spare = Self { number: 0, after: Index(0), bytes: limits.segment_bytes.next_multiple_of(piece) };
-        let mut zeros = Aligned::default();
-        zeros.resize(piece as usize, D::BLOCK_BYTES);
+        let zeros = Aligned::zeros(piece as usize);
         let mut file = disk.open_direct(&spare.name())?;
         let mut offsets = (0..spare.bytes).step_by(piece as usize);
         let filled = offsets.try_for_each(|offset| file.write(offset, &zeros).map(|()| pause()));

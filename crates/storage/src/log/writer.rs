@@ -10,6 +10,13 @@ use gavel_core::consensus::Write;
 use super::persisted::RECORD_BYTES;
 use crate::{DiskFile, aligned::Aligned, frame};
 
+/// A segment's file, with what has been written at its start.
+pub(super) struct NewFile<F> {
+    pub(super) file: F,
+    pub(super) contents: Vec<u8>,
+    pub(super) file_bytes: u64,
+}
+
 pub(super) struct Writer<F> {
     file: F,
     block: usize,
@@ -23,19 +30,35 @@ pub(super) struct Writer<F> {
 }
 
 impl<F: DiskFile> Writer<F> {
-    /// Continues a file that starts with `contents`.
-    pub(super) fn new(file: F, block: usize, contents: Vec<u8>, file_bytes: u64) -> Self {
-        let written = contents.len() as u64;
-        let tail_at = contents.len() / block * block;
-        let tail = Aligned::from(contents[tail_at..].to_vec());
-        let mut head = Aligned::from(contents);
-        head.resize(RECORD_BYTES.next_multiple_of(block), block);
-        Self { file, block, head, tail, tail_at: tail_at as u64, written, file_bytes }
+    pub(super) fn new(NewFile { file, contents, file_bytes }: NewFile<F>, block: usize) -> Self {
+        let head = Aligned::zeros(RECORD_BYTES.next_multiple_of(block));
+        let mut writer = Self { file, block, head, tail: Aligned::zeros(0), tail_at: 0, written: 0, file_bytes };
+        writer.follow(&contents);
+        writer
+    }
+
+    /// Goes on to the next segment with the same buffers, whose pages are dear to touch for the first time.
+    pub(super) fn switch_to(&mut self, next: NewFile<F>) {
+        self.file = next.file;
+        self.file_bytes = next.file_bytes;
+        self.follow(&next.contents);
+    }
+
+    fn follow(&mut self, contents: &[u8]) {
+        let in_head = contents.len().min(self.head.len());
+        self.head.fill(0);
+        self.head[..in_head].copy_from_slice(&contents[..in_head]);
+
+        let (full_blocks, rest) = contents.split_at(contents.len() / self.block * self.block);
+        self.tail.keep(0..0);
+        self.tail.grow(rest.len()).copy_from_slice(rest);
+        self.tail_at = full_blocks.len() as u64;
+        self.written = contents.len() as u64;
     }
 
     /// Queues a frame, and returns its checksum.
     pub(super) fn append(&mut self, seed: u32, write: &Write) -> u32 {
-        self.tail.extend_with(|bytes| frame::append(bytes, seed, write))
+        frame::place(|length| self.tail.grow(length), seed, write)
     }
 
     /// Writes the queued frames, and returns where they end. If the file must grow, a small write adds `room` for more.
@@ -50,7 +73,7 @@ impl<F: DiskFile> Writer<F> {
         } else {
             0
         };
-        self.tail.resize((length + zeros as usize).next_multiple_of(self.block), self.block);
+        self.tail.grow((length + zeros as usize).next_multiple_of(self.block) - length).fill(0);
         if self.tail_at == 0 {
             self.tail[..RECORD_BYTES].copy_from_slice(&self.head[..RECORD_BYTES]);
             self.head.copy_from_slice(&self.tail[..self.block]);
