@@ -40,3 +40,8 @@ The planted bugs are one job, which runs every scenario eleven times, so that is
 
 New files are found by asking git for every file, less a list of older ones. Comparing with the first release's commit would need no list, but fails in a shallow clone.
 `cargo deny` leaves out advisories, which need the internet, and could turn an unchanged commit red.
+
+## Dividing the planted bugs
+
+They became the longest job, at 14 minutes. Their copy is now built beside the main build, on every core, and the bugs are dealt over the lanes, which share that build.
+Ten of them ran every scenario, which takes 1:21 on four cores. Each now runs only the module or test that catches it, and the ten took 57 s together, unpinned on a busy machine. The whole stage has not been timed since.
