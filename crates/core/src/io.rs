@@ -42,8 +42,8 @@ pub enum Input {
     /// Answers one [`Output::StoreKeys`], which had this many records.
     KeysStored(usize),
     Found(Vec<Found>),
-    /// Look-ups that were not done, because their callers have had their share of the key store.
-    Declined(Vec<Ticket>),
+    /// Look-ups that were not done, each with the reason that its caller is to be given.
+    Declined(Vec<(Ticket, &'static str)>),
     SnapshotSaved(Index),
     /// Answers [`Output::FetchSnapshot`]. The snapshot, and the keys that it leaves out, are on this replica's disk.
     SnapshotFetched(ReplicaId, Option<Box<Snapshot>>),

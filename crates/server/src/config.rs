@@ -207,7 +207,8 @@ impl Config {
             (None, Some((host, _))) if self.listen.ip().is_unspecified() => format!("{host}:{}", self.listen.port()),
             (None, _) => self.listen.to_string(),
         };
-        Settings { name: self.name.as_str().into(), address: address.into(), ..self.tuning.settings() }
+        let secret = gavel_core::Secret(crate::machine::random());
+        Settings { name: self.name.as_str().into(), address: address.into(), secret, ..self.tuning.settings() }
     }
 
     pub(crate) fn witness(&self) -> PathBuf {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use gavel_types::{
     ClusterSettings, Few, Generation, Index, JobSpec, Key, KeyId, Keyed, LogTime, Member, Name, Names, ReplicaId,
-    Resolution, Sequence, SessionId, TransactionSpec, UnixMillis, Vote,
+    Resolution, Secret, Sequence, SessionId, TransactionSpec, UnixMillis, Vote,
 };
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
@@ -63,6 +63,8 @@ pub enum Directive {
     MissWorker(SessionId, Duration),
     /// A worker that was missed has been heard from.
     HearWorker(SessionId),
+    /// Offers the archive's secret and version, in the leader's first batch. The first offer stands.
+    FormatArchive(Secret, u8),
 }
 
 pub type Command = CommandOf<Keyed<TransactionSpec>, Keyed<JobSpec>>;

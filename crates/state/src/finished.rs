@@ -1,6 +1,6 @@
 //! What leaves the state for the store of keys.
 
-use gavel_types::{Index, KeyId, Record};
+use gavel_types::{ArchiveFormat, Index, KeyId, Record};
 
 /// Transactions and jobs that have finished, in that order. Their records are made by whoever asks for them.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -8,6 +8,7 @@ pub struct Finished {
     rows: Vec<(KeyId, Record)>,
     bytes: usize,
     pub(super) through: Index,
+    pub(super) format: Option<ArchiveFormat>,
 }
 
 impl Finished {
@@ -18,13 +19,18 @@ impl Finished {
 
     /// Leaves an empty batch, with room for as many again.
     pub fn take(&mut self) -> Self {
-        let next = Self { rows: Vec::with_capacity(self.len() * 3 / 2), bytes: 0, through: self.through };
+        let next = Self { rows: Vec::with_capacity(self.len() * 3 / 2), bytes: 0, ..*self };
         std::mem::replace(self, next)
     }
 
     /// Every key that had finished by this entry is in this batch or an earlier one.
     pub fn through(&self) -> Index {
         self.through
+    }
+
+    /// The archive's format as of that entry.
+    pub fn format(&self) -> Option<ArchiveFormat> {
+        self.format
     }
 
     pub fn len(&self) -> usize {

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use gavel_types::{Epoch, Name, Outline, Position, Record, Roster, Token, UnixMillis};
+use gavel_types::{ArchiveFormat, Epoch, Name, Outline, Position, Record, Roster, Token, UnixMillis};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -61,6 +61,10 @@ impl Image {
 
     pub fn horizon(&self) -> UnixMillis {
         self.head.retention.horizon()
+    }
+
+    pub fn archive_format(&self) -> Option<ArchiveFormat> {
+        self.head.archive_format
     }
 
     /// See [`State::has_forgotten`].

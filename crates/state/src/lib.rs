@@ -48,8 +48,9 @@ use std::{
 };
 
 use gavel_types::{
-    BootId, ClusterSettings, Entry, Epoch, Fingerprint, Generation, Generations, Index, Key, KeyId, Kind, LogTime,
-    Milestone, Position, Record, ReplicaId, Roster, Sequence, SessionId, Status, Times, Token, UnixMillis,
+    ArchiveFormat, BootId, ClusterSettings, Entry, Epoch, Fingerprint, Generation, Generations, Index, Key, KeyId,
+    Kind, LogTime, Milestone, Position, Record, ReplicaId, Roster, Sequence, SessionId, Status, Times, Token,
+    UnixMillis,
 };
 use serde::{Deserialize, Serialize};
 
@@ -107,6 +108,8 @@ struct Head {
     /// The transactions whose held jobs have yet to be released or lost, in order.
     #[serde(default)]
     job_releases: VecDeque<jobs::Release>,
+    #[serde(default)]
+    archive_format: Option<ArchiveFormat>,
     counters: Counters,
     annals: annals::Annals,
 }
@@ -153,6 +156,7 @@ impl State {
             None => self.apply_entry(entry, listener),
         }
         self.out.finished.through = entry.position.index;
+        self.out.finished.format = self.archive_format();
         std::mem::swap(&mut self.out, out);
     }
 
@@ -218,6 +222,10 @@ impl State {
             Directive::MissWorker(session, overdue) => self.miss_worker(session, overdue),
             Directive::HearWorker(session) => self.hear_worker(session),
             Directive::Introduce(leader) => self.head.annals.crown(self.epoch(), leader, self.head.wall),
+            Directive::FormatArchive(secret, version) => {
+                let (since, import_horizon) = (self.applied(), self.head.failed_jobs_kept_from);
+                self.head.archive_format.get_or_insert(ArchiveFormat { since, secret, version, import_horizon });
+            }
         }
     }
 
@@ -278,6 +286,10 @@ impl State {
 
     pub fn settings(&self) -> ClusterSettings {
         self.head.settings
+    }
+
+    pub fn archive_format(&self) -> Option<ArchiveFormat> {
+        self.head.archive_format
     }
 
     pub fn operations(&self) -> u64 {

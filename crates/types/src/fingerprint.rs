@@ -14,7 +14,7 @@ use std::borrow::Cow;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Completion, JobSpec, KeyId, Keyed, Kind, PartSpec, Spelling, TransactionSpec, derived_job_key, key::digest,
+    Completion, JobSpec, KeyId, Keyed, Kind, PartSpec, Secret, Spelling, TransactionSpec, derived_job_key, key::digest,
 };
 
 /// A digest of the fields that identify a request.
@@ -24,6 +24,22 @@ pub struct Fingerprint([u8; 16]);
 impl Fingerprint {
     /// For a row that no client submitted. It matches no request.
     pub const NONE: Self = Self([0; 16]);
+
+    /// Whether the request is the one on record. Use this and never `==`, since the archive keeps only a tag.
+    pub fn matches(self, on_record: Self) -> bool {
+        let secret = Secret(u64::from_le_bytes(*on_record.0.last_chunk().expect("it has 16 bytes")));
+        self == on_record || Self::of_tag(self.tag(secret), secret) == on_record
+    }
+
+    /// The eight bytes that the archive keeps. Without a secret, 2^32 tries would find two requests that share them.
+    pub fn tag(self, secret: Secret) -> u64 {
+        siphasher::sip::SipHasher24::new_with_keys(secret.0, 0).hash(&self.0)
+    }
+
+    /// Stands for the fingerprint that has this tag. It holds the secret, so no client may see it.
+    pub fn of_tag(tag: u64, secret: Secret) -> Self {
+        Self((u128::from(secret.0) << 64 | u128::from(tag)).to_le_bytes())
+    }
 
     /// Covers one more field, which must match although the request has no use for it and does not keep it.
     #[must_use]
@@ -102,7 +118,7 @@ impl Keyed<TransactionSpec> {
             Spelling::IN_FORMAT4.into_iter().any(|given| {
                 let spelling = |position| if self.has_derived_job_key(position) { own } else { given };
                 let completed = completed_job.map(|key| KeyId::as_written(Kind::Job, &given.of(key)));
-                self.spec.finish_fingerprint(parts.clone(), spelling, completed) == fingerprint
+                self.spec.finish_fingerprint(parts.clone(), spelling, completed).matches(fingerprint)
             })
         })
     }

@@ -1,5 +1,6 @@
 //! The plain data that consensus, the state machine and the replica share.
 
+mod archive;
 mod detail;
 mod fingerprint;
 mod ids;
@@ -11,6 +12,7 @@ mod roster;
 mod settings;
 mod times;
 
+pub use archive::{ArchiveFormat, Secret};
 pub use detail::Detail;
 pub use fingerprint::{Fingerprint, Fingerprinted};
 pub use ids::*;

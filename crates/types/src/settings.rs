@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Name;
+use crate::{Name, Secret};
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -13,6 +13,8 @@ pub struct Settings {
     pub name: Name,
     /// Where clients reach this replica, for the others to send them here.
     pub address: Name,
+    /// Becomes the cluster's secret if this replica is the first to lead.
+    pub secret: Secret,
     /// How long a leader may be silent before the others replace it, at least. It grows while heartbeats come late.
     pub failure_timeout: Duration,
     /// How long a worker may be silent before its jobs are taken away.
@@ -98,6 +100,7 @@ impl Default for Settings {
         Self {
             name: Name::default(),
             address: Name::default(),
+            secret: Secret::default(),
             failure_timeout: Duration::from_millis(80),
             worker_lease: Duration::from_secs(4),
             failover_lease: Duration::from_secs(4),

@@ -256,12 +256,12 @@ impl Handler {
         self.outbox.push(command, Waiter::Call(ticket));
     }
 
-    pub(crate) fn take_declined(&mut self, ticket: Ticket) {
+    pub(crate) fn take_declined(&mut self, ticket: Ticket, why: &str) {
         self.calls.end_look_up(ticket, self.now);
         let Some(Pending { call, stage, .. }) = self.calls.pending.get(&ticket) else { return };
         let may_have_effect = matches!(stage, Stage::Fetching(_)) && !matches!(call.action, Action::Read);
         let code = if may_have_effect { Code::OutcomeUnknown } else { Code::Overloaded };
-        let detail = "this token has asked for too many large records at once; try again with the same key";
+        let detail = format!("{why}; try again with the same key");
         self.answer(ticket, Reply::Refused(Refusal::new(code, detail)));
     }
 
@@ -437,7 +437,7 @@ impl Handler {
     ) {
         let Pending { from, call, fingerprint, took_effect, .. } = self.remove_call(ticket);
         let reply = match fingerprint {
-            Some(own) if own != on_record => Reply::Refused(Refusal::key_reused(&call.key)),
+            Some(own) if !own.matches(on_record) => Reply::Refused(Refusal::key_reused(&call.key)),
             _ if !self.links.make_room(from.stream, copied) => Reply::withheld(),
             own => Reply::Status {
                 key: call.key,

@@ -612,7 +612,7 @@ fn a_call_whose_look_up_is_declined_is_refused_only_if_it_has_had_no_effect() {
     fixture.apply(Batch { time: LogTime(0), wall: UnixMillis(0), directives: vec![], parcels }.encode());
     let submission = fixture.enqueue("new", 0, Milestone::Saved);
     for LookUp { ticket, .. } in fixture.handler.calls.take_look_ups(Duration::ZERO).unwrap() {
-        fixture.handler.take_declined(ticket);
+        fixture.handler.take_declined(ticket, "it is busy");
     }
     fixture.settle();
     for (call, code) in [(read, Code::Overloaded), (submission, Code::Overloaded), (cancellation, Code::OutcomeUnknown)]

@@ -172,7 +172,7 @@ impl Replica {
                 self.unstored_bytes -= self.unstored_batches.pop_front().expect("each batch is stored once");
             }
             Input::Found(found) => found.into_iter().for_each(|found| self.handler.take_found(found, &self.state)),
-            Input::Declined(tickets) => tickets.into_iter().for_each(|ticket| self.handler.take_declined(ticket)),
+            Input::Declined(tickets) => tickets.into_iter().for_each(|(it, why)| self.handler.take_declined(it, why)),
             Input::SnapshotSaved(index) => self.snapshot_saved(index),
             Input::SnapshotFetched(from, snapshot) => self.snapshot_fetched(from, snapshot),
             Input::Announce(contents) => self.announce(&contents),

@@ -21,6 +21,7 @@ const ANSWER_BYTES: usize = 4 << 20;
 /// How much each caller may have read in one round of tasks. A small request can name a large record, and all others
 /// wait while that is read.
 const SHARE_BYTES: usize = 32 << 20;
+const OVER_SHARE: &str = "this token has asked for too many large records at once";
 
 /// How much each caller has had read in this round. Its reads count apart, so that they get none of its writes refused.
 type Shares = HashMap<(CallerId, bool), usize>;
@@ -111,7 +112,7 @@ impl KeyKeeper {
         for look_up in look_ups {
             let bytes_read = shares.entry((look_up.caller, look_up.is_for_read)).or_default();
             if *bytes_read > SHARE_BYTES {
-                declined.push(look_up.ticket);
+                declined.push((look_up.ticket, OVER_SHARE));
                 continue;
             }
             let found = self.store.look_up(look_up, bytes_read)?;
@@ -186,6 +187,6 @@ mod tests {
         let look_ups = Vec::from_iter((0..=40).map(look_up));
         thread::spawn(move || keeper.answer(&look_ups, &mut Shares::default(), &core));
         let declined = |event| if let Event::Input(Input::Declined(tickets), _) = event { Some(tickets) } else { None };
-        assert_eq!(events.iter().find_map(declined), Some(Vec::from_iter((32..40).map(Ticket))));
+        assert_eq!(events.iter().find_map(declined), Some(Vec::from_iter((32..40).map(|n| (Ticket(n), OVER_SHARE)))));
     }
 }

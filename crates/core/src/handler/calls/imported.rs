@@ -94,7 +94,7 @@ impl Handler {
     pub(super) fn match_imported(&mut self, ticket: Ticket, on_record: Fingerprint, state: &State) {
         let pending = self.calls.pending.get_mut(&ticket).expect("the call is pending");
         if let Action::Begin(transaction) = &pending.call.action
-            && transaction.fingerprint != on_record
+            && !transaction.fingerprint.matches(on_record)
             && state.has_imported_keys()
             && transaction.had_fingerprint_in_format4(on_record, pending.call.completed_job.as_deref())
         {
