@@ -122,3 +122,16 @@ tests:
           - {labels: '{alertname="GavelGatewaySlow", job="gavel", instance="g1"}', value: 1}
           - {labels: '{alertname="GavelConnectionsRunningOut", job="gavel", instance="g2"}', value: 1}
           - {labels: '{alertname="GavelReplicasHoldTooManyStreams", job="gavel-2"}', value: 1}
+
+  - name: filters warn before they are full, and a repaired page warns of its disk
+    interval: 1m
+    input_series:
+      - {series: 'gavel_key_filter_bytes{job="gavel", instance="a"}', values: 90x15}
+      - {series: 'gavel_key_filter_limit_bytes{job="gavel", instance="a"}', values: 100x15}
+      - {series: 'gavel_key_pages_repaired_total{job="gavel", instance="a"}', values: 0 1x14}
+    promql_expr_test:
+      - eval_time: 12m
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname=~"GavelKey.*"})
+        exp_samples:
+          - {labels: '{alertname="GavelKeyFiltersFull"}', value: 1}
+          - {labels: '{alertname="GavelKeysDamaged"}', value: 1}

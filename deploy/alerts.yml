@@ -231,6 +231,24 @@ groups:
           description: "A replica stops when its disk is full, and all of them fill at the same rate."
           runbook_url: docs/operations.md#a-full-disk
 
+      - alert: GavelKeyFiltersFull
+        expr: gavel_key_filter_bytes / gavel_key_filter_limit_bytes > 0.8 or gavel_keys_unfiltered > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The keys that {{ $labels.instance }} keeps for good are outgrowing --key-filter-mib"
+          description: "Beyond it, each new key that carries no time costs disk reads. Raise it, or use UUIDv7 keys."
+          runbook_url: docs/keys.md#memory
+
+      - alert: GavelKeysDamaged
+        expr: gavel_key_pages_damaged > 0 or increase(gavel_key_pages_repaired_total[1h]) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} has damaged some finished keys"
+          description: "They are fetched from another replica, if one that has them is up. Check the disk."
+          runbook_url: docs/keys.md#damage
+
       - alert: GavelSlowDisk
         expr: histogram_quantile(0.99, rate(gavel_log_sync_duration_seconds_bucket[5m])) > 0.1
         for: 10m

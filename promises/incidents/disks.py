@@ -121,13 +121,13 @@ async def flipped_bit_in_the_log(cluster, load):
 
 
 async def flipped_bit_in_the_key_store(cluster, load):
-    """The replica is restarted whenever it stops, as its unit would. It must end up rebuilt."""
+    """The replica is restarted whenever it stops, as its unit would. It must never need to be."""
     *_, name = await cluster.found(3, "--snapshot-every-mib", 1)
     victim = cluster[name]
     await load.start(pinned=True)
 
     def tables():
-        return [path for path in victim.files("keys") if path.parent.name == "tables" and path.stat().st_size > 50_000]
+        return [path for path in victim.files("keys") if path.suffix == ".pages" and path.stat().st_size > 50_000]
 
     for _ in range(20):
         await load.fill(30 if len(tables()) < 2 else 0, 8000)
@@ -145,7 +145,7 @@ async def flipped_bit_in_the_key_store(cluster, load):
         if not victim.running:
             stops, calm = stops + 1, 0
             await victim.start()
-    cluster.site.trial("repair", "times that a replica with a rotten table stopped", stops, 0, 1, 2)
+    cluster.site.trial("repair", "times that a replica with a rotten page of keys stopped", stops, 0)
     # The final reads may be the first to meet the damage.
     await load.stop()
     for work in load.works:

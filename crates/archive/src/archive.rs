@@ -37,6 +37,33 @@ pub(crate) struct View {
     pub saved: Range<u64>,
     /// Where the pages start again, if catching up has skipped some that had expired.
     pub first_held: u64,
+    /// The first page of each [`Hold`].
+    holds: Vec<u64>,
+}
+
+impl View {
+    /// Segments before this page may be deleted.
+    pub fn first_needed(&self) -> u64 {
+        self.holds.iter().copied().fold(self.saved.start, u64::min)
+    }
+
+    pub fn unwritten_tables(&self) -> usize {
+        self.parts.iter().filter(|part| matches!(part.entries, Entries::Table(_))).count()
+    }
+}
+
+/// Keeps expired segments on the disk while it lives, so that a long copy or scan can finish.
+pub struct Hold {
+    shared: Arc<Shared>,
+    first: u64,
+}
+
+impl Drop for Hold {
+    fn drop(&mut self) {
+        let holds = &mut self.shared.view_mut().holds;
+        let at = holds.iter().position(|&first| first == self.first).expect("each hold is listed");
+        holds.swap_remove(at);
+    }
 }
 
 impl Shared {
@@ -54,6 +81,7 @@ impl Shared {
             parts,
             saved: mark.pages(),
             first_held: 0,
+            holds: Vec::new(),
         };
         Ok(Self { pages, settings, view: RwLock::new(view) })
     }
@@ -69,14 +97,14 @@ impl Shared {
 
 pub(crate) fn table_of_tail(mark: &Mark, settings: &Settings) -> Table {
     let entry = |digest| (index::hash(digest, mark.layout.secret), mark.pages.end);
-    let mut table = Table::new(mark.pages.end, settings);
+    let mut table = Table::small(mark.pages.end, settings);
     table.insert(&mark.tail.digests.iter().map(entry).collect::<Vec<_>>(), mark.tail.times);
     table
 }
 
 /// Somewhere that a key may be.
 enum Place {
-    Tail(Arc<Block>),
+    Tail(u64, Arc<Block>),
     Block(u64),
     Run(Arc<Run>),
     Gap,
@@ -98,6 +126,7 @@ pub struct Stats {
     pub index_disk_bytes: u64,
     pub table_bytes: u64,
     pub filter_bytes: u64,
+    pub filter_limit_bytes: u64,
     /// About how many keys have no filter in memory.
     pub unfiltered_keys: u64,
     /// Full tables that wait for the maintainer.
@@ -127,16 +156,30 @@ impl<C: Codec> Archive<C> {
     pub fn probe(&self, keys: &[Key]) -> Vec<Option<Probe>> {
         let mut probes: Vec<_> = keys.iter().map(|_| None).collect();
         for (keys, probes) in keys.chunks(PROBE_BATCH).zip(probes.chunks_mut(PROBE_BATCH)) {
-            probe_batch(&self.shared, keys, probes);
+            probe_batch(&self.shared, keys, |nth, place| {
+                let probe = probes[nth].get_or_insert_with(|| Probe { digest: keys[nth].digest, places: Vec::new() });
+                probe.places.push(place);
+            });
         }
         probes
     }
 
+    /// Gives `found` the position of each key that may be here, at least once. It uses memory only.
+    pub fn may_hold(&self, keys: &[Key], mut found: impl FnMut(usize)) {
+        for (first, keys) in (0..).step_by(PROBE_BATCH).zip(keys.chunks(PROBE_BATCH)) {
+            probe_batch(&self.shared, keys, |nth, _| found(first + nth));
+        }
+    }
+
     /// The newest record that the key had when it was probed. It may wait for the disk, and holds up nothing else.
     pub fn read(&self, probe: &Probe) -> Result<Option<C::Record>> {
+        Ok(self.read_with_page(probe)?.map(|(record, _)| record))
+    }
+
+    fn read_with_page(&self, probe: &Probe) -> Result<Option<(C::Record, u64)>> {
         for place in probe.places.iter().rev() {
             let record = match place {
-                Place::Tail(block) => block.find::<C>(&probe.digest)?,
+                Place::Tail(page, block) => block.find::<C>(&probe.digest)?.map(|record| (record, *page)),
                 Place::Block(page) => self.read_newest(&[*page], &probe.digest)?,
                 Place::Run(run) => {
                     let pages = run.find(index::hash(&probe.digest, self.shared.pages.layout.secret))?;
@@ -151,7 +194,7 @@ impl<C: Codec> Archive<C> {
         Ok(None)
     }
 
-    fn read_newest(&self, pages: &[u64], digest: &Digest) -> Result<Option<C::Record>> {
+    fn read_newest(&self, pages: &[u64], digest: &Digest) -> Result<Option<(C::Record, u64)>> {
         for &page in pages.iter().rev() {
             let mut found = None;
             let result = self.shared.pages.scan(page..page + 1, |_, block| found = Some(block));
@@ -162,7 +205,7 @@ impl<C: Codec> Archive<C> {
             result?;
             let block = found.ok_or(Error::Invalid("the index names a page where no block starts"))?;
             if let Some(record) = block.find::<C>(digest)? {
-                return Ok(Some(record));
+                return Ok(Some((record, page)));
             }
         }
         Ok(None)
@@ -170,7 +213,12 @@ impl<C: Codec> Archive<C> {
 
     /// Probes and reads one key.
     pub fn get(&self, key: Key) -> Result<Option<C::Record>> {
-        self.probe(&[key]).pop().flatten().map_or(Ok(None), |probe| self.read(&probe))
+        Ok(self.locate(key)?.map(|(record, _)| record))
+    }
+
+    /// The same, with the page at which the record's block starts.
+    pub fn locate(&self, key: Key) -> Result<Option<(C::Record, u64)>> {
+        self.probe(&[key]).pop().flatten().map_or(Ok(None), |probe| self.read_with_page(&probe))
     }
 
     /// Makes durable every page that was written before the call, and so every mark that was taken before it.
@@ -189,9 +237,56 @@ impl<C: Codec> Archive<C> {
         assert!(is_past, "a saved mark is one that the writer has taken or adopted");
     }
 
+    /// Keeps the pages of the newest saved mark, and all later ones.
+    pub fn hold(&self) -> Hold {
+        let mut view = self.shared.view_mut();
+        let first = view.saved.start;
+        view.holds.push(first);
+        Hold { shared: self.shared.clone(), first }
+    }
+
+    /// The records of the blocks that start in these pages, and the first page after those blocks.
+    pub fn records(&self, pages: Range<u64>) -> Result<(Vec<C::Record>, u64)> {
+        self.check_held(&pages)?;
+        let (mut blocks, mut records) = (Vec::new(), Vec::new());
+        let next = self.shared.pages.scan(pages, |_, block| blocks.push(block))?;
+        blocks.iter().try_for_each(|block| block.decode::<C>(&mut records))?;
+        Ok((records, next))
+    }
+
+    /// The records of the unfinished block, and the page at which that will start.
+    pub fn tail(&self) -> Result<(Vec<C::Record>, u64)> {
+        let view = self.shared.view();
+        let (tail, page) = (view.tail.clone(), view.pages.end);
+        drop(view);
+        let mut records = Vec::new();
+        tail.decode::<C>(&mut records)?;
+        Ok((records, page))
+    }
+
+    /// The unbroken run of damaged pages from `first`, up to `most` of them. Expired pages do not count.
+    pub fn damaged_from(&self, first: u64, most: u64) -> Result<Range<u64>> {
+        let live = self.shared.view().pages.clone();
+        let mut end = first;
+        while end - first < most && live.contains(&end) && self.shared.pages.read_if_intact(end)?.is_none() {
+            end += 1;
+        }
+        Ok(first..end)
+    }
+
+    /// How much has ever been written as pages.
+    pub fn written_bytes(&self) -> u64 {
+        self.shared.view().pages.end * self.shared.pages.layout.page_bytes as u64
+    }
+
+    /// Full tables that wait for the maintainer.
+    pub fn unwritten_tables(&self) -> usize {
+        self.shared.view().unwritten_tables()
+    }
+
     fn check_held(&self, wanted: &Range<u64>) -> Result<Range<u64>> {
         let view = self.shared.view();
-        let held = view.saved.start.max(view.first_held)..view.pages.end;
+        let held = view.first_needed().max(view.first_held)..view.pages.end;
         if wanted.start < held.start || wanted.end > held.end || wanted.start > wanted.end {
             return Err(Error::OutOfRange { wanted: wanted.clone(), held });
         }
@@ -204,6 +299,11 @@ impl<C: Codec> Archive<C> {
         let result = self.shared.pages.read(pages.clone());
         self.check_held(&pages)?;
         result
+    }
+
+    /// What [`Mark::checksum`] was while this page was the last.
+    pub fn checksum_of(&self, page: u64) -> Result<u64> {
+        Ok(checksum(&self.pages(page..page + 1)?))
     }
 
     /// Overwrites whichever of these pages are damaged with a peer's copies, durably. Returns how many there were.
@@ -241,6 +341,7 @@ impl<C: Codec> Archive<C> {
     pub fn stats(&self) -> Stats {
         let view = self.shared.view();
         let mut stats = Stats { pages: view.pages.clone(), table_bytes: view.table.bytes(), ..Stats::default() };
+        stats.filter_limit_bytes = self.shared.settings.filter_bytes;
         for part in &view.parts {
             stats.filter_bytes += part.filter.bytes();
             match &part.entries {
@@ -261,18 +362,20 @@ impl<C: Codec> Archive<C> {
     }
 }
 
-fn probe_batch(shared: &Shared, keys: &[Key], probes: &mut [Option<Probe>]) {
-    let hashes: Vec<_> = keys.iter().map(|key| index::hash(&key.digest, shared.pages.layout.secret)).collect();
-    let bits: Vec<_> = hashes.iter().map(|&hash| Line::of(hash)).collect();
+fn probe_batch(shared: &Shared, keys: &[Key], mut add: impl FnMut(usize, Place)) {
     let times = keys.iter().map(Times::of).fold(Times::NONE, Times::union);
     let within = |times: Times| (0..keys.len()).filter(move |&nth| times.overlaps(Times::of(&keys[nth])));
-    let mut add = |nth: usize, place: Place| {
-        probes[nth].get_or_insert_with(|| Probe { digest: keys[nth].digest, places: Vec::new() }).places.push(place);
-    };
 
     let view = shared.view();
+    let parts = view.parts.iter().filter(|part| part.pages.end > view.pages.start && part.times.overlaps(times));
+    if parts.clone().next().is_none() && !view.table.times.overlaps(times) {
+        return;
+    }
+
+    let hashes: Vec<_> = keys.iter().map(|key| index::hash(&key.digest, shared.pages.layout.secret)).collect();
+    let bits: Vec<_> = hashes.iter().map(|&hash| Line::of(hash)).collect();
     let mut lines = Vec::with_capacity(keys.len());
-    for part in view.parts.iter().filter(|part| part.pages.end > view.pages.start && part.times.overlaps(times)) {
+    for part in parts {
         if let Entries::Table(table) = &part.entries {
             table.prefetch(hashes.iter().copied());
             within(part.times).for_each(|nth| table.find(hashes[nth]).for_each(|page| add(nth, Place::Block(page))));
@@ -292,7 +395,7 @@ fn probe_batch(shared: &Shared, keys: &[Key], probes: &mut [Option<Probe>]) {
     view.table.prefetch(hashes.iter().copied());
     for nth in within(view.table.times) {
         for page in view.table.find(hashes[nth]) {
-            add(nth, if page == view.pages.end { Place::Tail(view.tail.clone()) } else { Place::Block(page) });
+            add(nth, if page == view.pages.end { Place::Tail(page, view.tail.clone()) } else { Place::Block(page) });
         }
     }
 }

@@ -95,6 +95,15 @@ impl Block {
         codec.decode(&mut bytes).ok_or(UNREADABLE).map(Some)
     }
 
+    /// Adds every record to `out`.
+    pub fn decode<C: Codec>(&self, out: &mut Vec<C::Record>) -> Result<()> {
+        let (mut codec, mut bytes) = self.skip::<C>(0)?;
+        for _ in &self.digests {
+            out.push(codec.decode(&mut bytes).ok_or(UNREADABLE)?);
+        }
+        Ok(())
+    }
+
     /// The codec as it was after encoding every record here.
     pub fn resume<C: Codec>(&self) -> Result<C> {
         Ok(self.skip(self.digests.len())?.0)

@@ -19,6 +19,10 @@ pub trait Disk: Send + Sync {
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
     fn remove(&self, name: &str) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
+    /// How much more may be written, if that is known.
+    fn free_bytes(&self) -> Option<u64> {
+        None
+    }
 }
 
 pub trait DiskFile: Send + Sync {
@@ -70,6 +74,11 @@ impl Disk for Folder {
 
     fn sync(&self) -> io::Result<()> {
         File::open(&self.0)?.sync_all()
+    }
+
+    fn free_bytes(&self) -> Option<u64> {
+        let volume = rustix::fs::statvfs(&self.0).ok().filter(|volume| volume.f_blocks > 0)?;
+        Some(volume.f_bavail.saturating_mul(volume.f_frsize))
     }
 }
 

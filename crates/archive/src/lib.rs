@@ -35,7 +35,7 @@
 //! | handle | thread | |
 //! | --- | --- | --- |
 //! | [`Writer`] | one, in the log's order | writes without syncing, and never waits for a merge or a read |
-//! | [`Archive::probe`] | any | memory only. Rules out nearly every new key, and a fresh timed key at almost no cost |
+//! | [`Archive::may_hold`], [`Archive::probe`] | any | memory only. Rules out nearly every new key, and a fresh timed key at almost no cost |
 //! | [`Archive::read`] | a pool | does the reads that a probe left, and holds no lock meanwhile |
 //! | [`Maintainer`] | one in the background | call [`Maintainer::step`] until it is idle, and again after appending, [`Archive::saved`], a repair or [`Error::Indexing`]. Call [`Maintainer::scrub`] at a slow pace |
 //!
@@ -51,7 +51,7 @@
 //!   key to the same one. An expired record is found until its segment goes, so the caller checks its time.
 //! - **Catching up.** Given a peer's mark, pass its [`Archive::pages`] to [`Writer::receive`] until
 //!   [`Writer::missing`] is empty. Then [`Writer::adopt`] the mark, and save the peer's snapshot as above. The sender
-//!   must put off [`Archive::saved`] meanwhile, or the receiver may meet [`Error::OutOfRange`] and need a newer mark;
+//!   keeps an [`Archive::hold`] meanwhile, or the receiver may meet [`Error::OutOfRange`] and need a newer mark;
 //!   what it has received still counts. A restart before the snapshot is saved discards what was received.
 //! - **Backup.** The same, into an archive that is opened at the last backup's mark and whose maintainer never runs;
 //!   or keep the bytes of each range, and receive them in order to restore.
@@ -59,13 +59,13 @@
 //!   damaged index file needs no peer: look-ups that depend on it get [`Error::Indexing`] until the maintainer has
 //!   rebuilt it. No error ever means "absent".
 //! - **Full disk.** A failed append or sync stops the writer until the archive is opened again; look-ups go on. A
-//!   failed [`Maintainer::step`] loses nothing and can be repeated. A merge needs up to 8 free bytes for each key in it.
-//! - **A new record format.** See [`Codec`]. For format 4's keys, see [`Importer`].
+//!   failed [`Maintainer::step`] loses nothing and can be repeated. A merge waits until 16 bytes are free for each key in it.
+//! - **A new record format.** See [`Codec`].
 //!
 //! # What to watch
 //!
 //! [`Stats::unfiltered_keys`] rises once an archive of untimed keys outgrows [`Settings::filter_bytes`], and each new
-//! untimed key then costs reads. [`Stats::unwritten_tables`] rises if the maintainer falls behind; each takes 16 bytes
+//! untimed key then costs reads. [`Archive::unwritten_tables`] rises if the maintainer falls behind; each takes 16 bytes
 //! of memory for each of [`Settings::table_keys`], so slow the writer down above a few.
 //!
 //! # Limits
@@ -77,7 +77,6 @@ mod archive;
 mod block;
 mod codec;
 mod disk;
-mod import;
 mod index;
 mod maintainer;
 mod mark;
@@ -87,10 +86,9 @@ mod writer;
 
 use std::{io, ops::Range, sync::Arc};
 
-pub use archive::{Archive, Probe, Stats};
+pub use archive::{Archive, Hold, Probe, Stats};
 pub use codec::{Codec, Raw};
 pub use disk::{Disk, DiskFile, Folder};
-pub use import::Importer;
 pub use maintainer::Maintainer;
 pub use mark::{Layout, Mark};
 pub use writer::Writer;
@@ -167,6 +165,13 @@ pub enum Error {
 }
 
 pub type Result<T> = std::result::Result<T, Error>;
+
+/// Whether every segment that the mark needs has a file. It reads none, and changes nothing.
+pub fn has_segments(disk: &dyn Disk, mark: &Mark) -> Result<bool> {
+    let (names, size) = (std::collections::BTreeSet::from_iter(disk.list()?), mark.layout.segment_pages);
+    let mut segments = mark.pages.start / size..mark.pages.end.div_ceil(size);
+    Ok(segments.all(|segment| names.contains(&pages::segment_name(segment))))
+}
 
 /// Opens the archive as it was at `mark`, and deletes whatever came later. No other handle may be using the directory.
 ///

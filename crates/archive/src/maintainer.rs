@@ -18,6 +18,8 @@ use crate::{
 
 /// Indexing a gap pauses while this many tables wait to be written, which bounds its memory.
 const MAX_UNWRITTEN_TABLES: usize = 4;
+/// Twice what a run takes for each key.
+const MERGE_ROOM_PER_KEY: u64 = 16;
 
 /// One kind of work. It returns whether it found any to do.
 type Task = fn(&mut Maintainer) -> Result<bool>;
@@ -112,7 +114,7 @@ impl Maintainer {
 
     /// Deletes an expired segment, a run that has been merged, or an abandoned draft.
     fn delete(&mut self) -> Result<bool> {
-        let expired = self.shared.view().saved.start;
+        let expired = self.shared.view().first_needed();
         if self.released < expired {
             let segments = self.shared.pages.segments()?.into_iter();
             self.garbage.extend(segments.filter(|(_, pages)| pages.end <= expired).map(|(name, _)| name));
@@ -160,7 +162,7 @@ impl Maintainer {
     fn rebuild(&mut self) -> Result<bool> {
         let Shared { pages: store, settings, .. } = &*self.shared;
         let view = self.shared.view();
-        let tables = view.parts.iter().filter(|part| matches!(part.entries, Entries::Table(_))).count();
+        let tables = view.unwritten_tables();
         let is_gap = |part: &Part| matches!(part.entries, Entries::Gap);
         let Some(at) = view.parts.iter().rposition(is_gap).filter(|_| tables < MAX_UNWRITTEN_TABLES) else {
             return Ok(false);
@@ -219,7 +221,7 @@ impl Maintainer {
     }
 
     fn merge(&mut self) -> Result<bool> {
-        if let Some(parts) = self.choose_merge() {
+        if let Some(parts) = self.choose_merge().filter(|parts| self.has_room_for(parts.clone())) {
             let merge = self.start(parts)?;
             self.merges.push(merge);
             self.merges.sort_by_key(|merge| std::cmp::Reverse(merge.shape().keys));
@@ -229,6 +231,12 @@ impl Maintainer {
         let unfinished = self.advance(merge)?;
         self.merges.extend(unfinished);
         Ok(true)
+    }
+
+    /// A merge that filled the disk would stop the log, and putting one off only makes look-ups a little slower.
+    fn has_room_for(&self, parts: Range<usize>) -> bool {
+        let keys: u64 = self.shared.view().parts[parts].iter().map(|part| part.entries.keys()).sum();
+        self.shared.pages.disk.free_bytes().is_none_or(|free| free > keys * MERGE_ROOM_PER_KEY)
     }
 
     /// The smallest four neighbours of one tier. A run's tier is the logarithm of its keys or, if that is more, a newer

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    Error, FORMAT, Result,
+    Codec, Error, FORMAT, Result,
     block::{Block, Times},
 };
 
@@ -38,7 +38,7 @@ impl Layout {
 
 /// An archive at one point in the log. Equal marks mean equal archives, so replicas can audit each other by them.
 ///
-/// It holds the unfinished block, so taking one changes no file. It takes up to a page, and about 12 bytes for each
+/// It holds the unfinished block, so taking one changes no file. It takes up to a page, and about 16 bytes for each
 /// segment that will expire.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mark {
@@ -52,8 +52,10 @@ pub struct Mark {
     pub(crate) times: Times,
     /// The latest expiry of any record so far.
     pub(crate) expires: u64,
-    /// Segment boundaries, each with the latest expiry in the blocks that start before it.
-    pub(crate) expiries: VecDeque<(u64, u64)>,
+    /// Segment boundaries, each with the latest expiry in the blocks that start before it, and their number of records.
+    pub(crate) expiries: VecDeque<(u64, u64, u64)>,
+    /// The records that have not expired, numbered in the order of appending.
+    pub(crate) records: Range<u64>,
 }
 
 impl Mark {
@@ -61,7 +63,7 @@ impl Mark {
     pub fn empty(layout: Layout, version: u8) -> Result<Self> {
         layout.check()?;
         let (tail, expiries) = (Block::new(version), VecDeque::new());
-        Ok(Self { layout, pages: 0..0, checksum: 0, tail, times: Times::NONE, expires: 0, expiries })
+        Ok(Self { layout, pages: 0..0, checksum: 0, tail, times: Times::NONE, expires: 0, expiries, records: 0..0 })
     }
 
     pub fn layout(&self) -> Layout {
@@ -71,6 +73,27 @@ impl Mark {
     /// The pages that have been written and have not expired.
     pub fn pages(&self) -> Range<u64> {
         self.pages.clone()
+    }
+
+    /// How many records it holds, with those whose segments have yet to expire.
+    pub fn record_count(&self) -> u64 {
+        self.records.end - self.records.start
+    }
+
+    /// It depends on every page that was ever written.
+    pub fn checksum(&self) -> u64 {
+        self.checksum
+    }
+
+    /// The records that are in no page yet.
+    pub fn tail<C: Codec>(&self) -> Result<Vec<C::Record>> {
+        let mut records = Vec::new();
+        self.tail.decode::<C>(&mut records).map(|()| records)
+    }
+
+    /// A hash of everything that was ever appended. Expiry does not change it.
+    pub fn digest(&self) -> u64 {
+        xxh3_64(&[&self.checksum.to_le_bytes()[..], &self.tail.to_bytes()].concat())
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {

@@ -52,7 +52,7 @@ fn starts_block(page: &[u8]) -> bool {
     page[17] == 1
 }
 
-fn segment_name(segment: u64) -> String {
+pub fn segment_name(segment: u64) -> String {
     format!("{segment:012}{SUFFIX}")
 }
 

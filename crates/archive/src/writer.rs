@@ -84,6 +84,7 @@ impl<C: Codec> Writer<C> {
         }
 
         let mark = &mut self.mark;
+        mark.records.end += 1;
         mark.tail.digests.push(entry.key.digest);
         mark.tail.times = mark.tail.times.union(Times::of(&entry.key));
         mark.expires = mark.expires.max(entry.expires.unwrap_or(NEVER));
@@ -107,7 +108,7 @@ impl<C: Codec> Writer<C> {
         self.codec = new_codec(mark.tail.version)?;
         let boundary = mark.pages.end - mark.pages.end % mark.layout.segment_pages;
         if boundary > first && mark.expires != NEVER {
-            mark.expiries.push_back((boundary, mark.expires));
+            mark.expiries.push_back((boundary, mark.expires, mark.records.end));
         }
 
         let end = mark.pages.end;
@@ -132,7 +133,11 @@ impl<C: Codec> Writer<C> {
         self.unwritten.clear();
 
         let tail = Arc::new(self.mark.tail.clone());
+        let larger = self.shared.view().table.make_room(self.table_keys, &self.shared.settings);
         let mut view = self.shared.view_mut();
+        if let Some(larger) = larger {
+            view.table = larger;
+        }
         view.table.insert(&self.unpublished, mem::replace(&mut self.unpublished_times, Times::NONE));
         view.pages = self.mark.pages();
         view.checksum = self.mark.checksum;
@@ -160,8 +165,10 @@ impl<C: Codec> Writer<C> {
     /// deleted once a later mark is saved.
     pub fn expire(&mut self, horizon: u64) -> Result<()> {
         self.change(|writer| {
-            while let Some((boundary, _)) = writer.mark.expiries.pop_front_if(|(_, expires)| *expires < horizon) {
-                writer.mark.pages.start = boundary;
+            let mark = &mut writer.mark;
+            while let Some((boundary, _, records)) = mark.expiries.pop_front_if(|(_, expires, _)| *expires < horizon) {
+                mark.pages.start = boundary;
+                mark.records.start = records;
             }
             Ok(())
         })
@@ -182,15 +189,20 @@ impl<C: Codec> Writer<C> {
         next.min(target.pages.end)..target.pages.end
     }
 
-    /// Stores a peer's pages, which start where [`Self::missing`] says. Look-ups do not see them yet, and appending
-    /// can go on. After an error, the same pages can be offered again.
-    pub fn receive(&mut self, target: &Mark, bytes: &[u8]) -> Result<()> {
+    /// Stores a peer's pages from `first`, which is no later than [`Self::missing`] said. Look-ups do not see them yet,
+    /// and appending can go on, and overtake them. After an error, the same pages can be offered again.
+    pub fn receive(&mut self, target: &Mark, first: u64, bytes: &[u8]) -> Result<()> {
         self.check_target(target)?;
         let missing = self.missing(target);
-        let pages = self.shared.pages.check_copy(missing.start, bytes)?;
-        if pages.end > missing.end {
-            return Err(Error::OutOfRange { wanted: pages, held: target.pages() });
+        let offered = self.shared.pages.check_copy(first, bytes)?;
+        if offered.start > missing.start || offered.end > missing.end {
+            return Err(Error::OutOfRange { wanted: offered, held: missing });
         }
+        let pages = missing.start..offered.end;
+        if pages.is_empty() {
+            return Ok(());
+        }
+        let bytes = &bytes[(pages.start - first) as usize * self.mark.layout.page_bytes..];
 
         // There is nothing to chain to only if the peer has expired everything that is here.
         let (start, previous) = match &self.received {

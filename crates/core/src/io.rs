@@ -80,13 +80,13 @@ pub enum Output {
         snapshot: Index,
         wanted_after: Index,
     },
+    /// One follows every step that applies entries. It is answered unless it is empty.
     StoreKeys(Finished),
     LookUp(Vec<LookUp>),
     SaveSnapshot(Box<Snapshot>),
-    /// Copy a peer's snapshot, and the keys that finished after `since`.
+    /// Copy a peer's snapshot, and the finished keys that go with it.
     FetchSnapshot {
         from: ReplicaId,
-        since: Index,
         need: Need,
     },
 }
@@ -95,8 +95,7 @@ pub enum Output {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Need {
     LogIsGone,
-    /// The log would do too, but finished work leaves far less in a snapshot, and need not be applied. It is not worth
-    /// a scan of the key store.
+    /// The log would do too, but finished work leaves far less in a snapshot, and need not be applied.
     Shortcut,
 }
 

@@ -138,8 +138,15 @@ impl Admin {
 
     /// Starts a backup. A replica without a majority refuses, unless `even_if_behind`.
     pub async fn backup(&self, even_if_behind: bool) -> Result<Backup, Problem> {
+        self.backup_since(Vec::new(), even_if_behind).await
+    }
+
+    /// The same, without the finished keys of the earlier backup that `since` was read from.
+    pub async fn backup_since(&self, since: Vec<u8>, even_if_behind: bool) -> Result<Backup, Problem> {
         let now_ms = std::time::SystemTime::UNIX_EPOCH.elapsed().ok().map(|now| now.as_millis() as u64);
-        Ok(Backup(self.0.clone().backup(BackupRequest { even_if_behind, now_ms }).await?.into_inner()))
+        Ok(Backup(
+            self.0.clone().backup(BackupRequest { even_if_behind, now_ms, since: since.into() }).await?.into_inner(),
+        ))
     }
 
     /// What a restore has lost, and what it has left for a person to settle.

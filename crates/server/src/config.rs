@@ -14,7 +14,7 @@ use gavel_core::{
     Settings,
     consensus::{Member, Roster},
 };
-use gavel_storage::log::Limits;
+use gavel_storage::{KeySizes, log::Limits};
 use gavel_trust::Holder;
 
 use crate::{
@@ -84,6 +84,10 @@ pub struct Tuning {
     /// How long a key that carries its time (a UUIDv7 or ULID, alone or followed by .job-N) is remembered. Any other is kept for good
     #[arg(long, default_value_t = Settings::default().key_retention.into(), value_parser = at_least("1s"))]
     pub key_retention: humantime::Duration,
+
+    /// The memory for ruling out new keys that carry no time, at 1.75 bytes for each that is kept. Beyond it, each new one costs disk reads
+    #[arg(long, default_value_t = KeySizes::default().settings.filter_bytes / MIB, value_parser = value_parser!(u64).range(1..=1 << 24))]
+    pub key_filter_mib: u64,
 
     /// How long a worker may be silent before its jobs are taken away. Just after a gateway or a replica has failed, it is 4s at least
     #[arg(long, default_value_t = Settings::default().worker_lease.into(), value_parser = at_least("1s"))]

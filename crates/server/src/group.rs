@@ -79,6 +79,11 @@ impl Group {
         self.read().members.iter().filter(|member| member.votes).count() == 1
     }
 
+    /// The other members.
+    pub(crate) fn others(&self) -> Vec<ReplicaId> {
+        self.read().members.iter().map(|member| member.id).filter(|&id| id != self.own.id).collect()
+    }
+
     pub(crate) fn note_stranger(&self, stranger: Member) {
         let strangers = &mut self.write().strangers;
         if strangers.len() >= MOST_STRANGERS {

@@ -13,7 +13,10 @@ use gavel_core::{Input, Name, Replica, StreamId, handler::Request};
 use gavel_storage::{Error, Result};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 
-use crate::unread::{Totals, Unread};
+use crate::{
+    disk::Answers,
+    unread::{Totals, Unread},
+};
 
 /// How many bytes of requests may be waiting for the core. Small, because heartbeats wait in the same queue.
 const ALLOWANCE_BYTES: u32 = 8 << 20;
@@ -25,7 +28,6 @@ pub(crate) enum Event {
     Input(Input, Option<OwnedSemaphorePermit>),
     StreamOpened(StreamId, Arc<Unread>),
     Inspect(Box<dyn FnOnce(&Replica) + Send>),
-    AfterKeys(oneshot::Sender<()>),
     Failed(Error),
 }
 
@@ -86,11 +88,11 @@ impl Handle {
         answer.await.ok()
     }
 
-    /// Returns once the key store has every record that the core has handed over so far, or has failed.
-    pub(crate) async fn wait_for_keys(&self) -> Option<()> {
-        let (reached, wait) = oneshot::channel();
-        self.post(Event::AfterKeys(reached));
-        wait.await.ok()
+    pub(crate) fn send_answers(&self, Answers { found, declined, room }: Answers) {
+        self.post(Event::Input(Input::Found(found), room));
+        if !declined.is_empty() {
+            self.send(Input::Declined(declined));
+        }
     }
 
     pub(crate) fn revoked(&self) -> watch::Receiver<BTreeSet<Name>> {
@@ -100,13 +102,6 @@ impl Handle {
     /// How many events the core has yet to take.
     pub(crate) fn waiting(&self) -> usize {
         self.events.len()
-    }
-
-    /// Blocks until the core has taken everything sent before.
-    pub(crate) fn wait_for_core(&self) {
-        let (reached, wait) = oneshot::channel::<()>();
-        self.post(Event::Inspect(Box::new(|_| drop(reached))));
-        let _ = wait.blocking_recv();
     }
 
     pub(crate) fn open_stream(&self) -> (Stream, Arc<Unread>) {

@@ -41,7 +41,7 @@ pub use api::decode::relayed as decode_request;
 pub use config::{Config, Peer, Tuning, check_name};
 use group::Group;
 pub use machine::hurry;
-pub use restore::{Contents, Restore, verify_backup};
+pub use restore::{Contents, Restore, backup_base, verify_backup};
 pub use standalone::{GatewayConfig, check_gateway, run_gateway};
 pub use trust::Security;
 
@@ -81,7 +81,8 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> anyhow::
     let group = Arc::new(config.group()?);
     config.security.check_exposure(config.listen)?;
     let owner = Owner { cluster: config.cluster.clone(), replica: config.name.clone() };
-    let directory = DataDirectory::lock(&config.data, owner).with_context(|| cannot_use(&config.data))?;
+    let mut directory = DataDirectory::lock(&config.data, owner).with_context(|| cannot_use(&config.data))?;
+    directory.key_sizes.settings.filter_bytes = config.tuning.key_filter_mib << 20;
     let api_socket = api::bind(config.listen)?;
     let peer_listener = peers::bind(config.peer_listen, &group)?;
     config.security.check_exposure(peer_listener.local_addr()?)?;
@@ -97,7 +98,7 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> anyhow::
              a new cluster needs `gavel cluster init`, and a new id"
         );
     }
-    let (keys, may_lack_last_write) = (opened.keys.clone(), opened.recovered.may_lack_last_write);
+    let may_lack_last_write = opened.recovered.may_lack_last_write;
     if may_lack_last_write && config.trust_disk {
         tracing::warn!("--trust-disk is not followed: {}", api::MAY_LACK_LAST_WRITE);
     }
@@ -109,7 +110,7 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> anyhow::
     }
     let settings = config.settings(&group);
     let address = settings.address.to_string();
-    let (replica, mut ended) =
+    let (replica, keys, mut ended) =
         host::start(&directory, opened, settings, group.clone(), peer_listener, config.trust_disk)?;
     let stop = async {
         shutdown.await;

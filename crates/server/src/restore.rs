@@ -9,14 +9,14 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use gavel_core::{
     Epoch, Snapshot, UnixMillis,
     consensus::Member,
     state::{Restoration, RestorePlan, State},
 };
 use gavel_storage::{
-    DataDirectory, Owner,
+    DataDirectory, KeyStore, Owner,
     backup::{self, Backup},
 };
 use serde::Serialize;
@@ -34,8 +34,9 @@ const EXIT_WITHIN: Duration = Duration::from_secs(1);
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Restore {
-    /// A file made by `gavel cluster backup`
-    backup: PathBuf,
+    /// A file made by `gavel cluster backup`, and then any that were made with --since, oldest first
+    #[arg(required = true)]
+    backup: Vec<PathBuf>,
 
     /// An empty directory for the new group's first replica
     #[arg(long, value_name = "DIR")]
@@ -86,6 +87,8 @@ pub struct Contents {
     pub time_ms: u64,
     /// It holds all that was acknowledged before it was taken.
     pub complete: bool,
+    /// It can be restored only after the earlier backups that it continues.
+    pub incremental: bool,
     pub keys: u64,
     pub open_transactions: usize,
     pub open_jobs: usize,
@@ -99,12 +102,13 @@ pub struct Contents {
 }
 
 impl Contents {
-    fn of(Backup { label, snapshot, keys }: Backup) -> Self {
+    fn of(Backup { header, label, snapshot, keys }: Backup) -> Self {
         let state = State::restore(snapshot.image);
         Self {
             cluster: label.cluster,
             time_ms: state.wall().0,
             complete: label.is_complete,
+            incremental: header.is_some_and(|header| header.base.is_some()),
             keys,
             open_transactions: state.open_transactions(),
             open_jobs: state.open_jobs(),
@@ -121,10 +125,48 @@ fn open(path: &Path) -> io::Result<BufReader<File>> {
     File::open(path).map(BufReader::new)
 }
 
-/// Reads all of a backup, and rebuilds its state.
-pub fn verify_backup(path: &Path) -> anyhow::Result<Contents> {
-    let read = || backup::read(open(path)?, |_| Ok(()));
-    read().map(Contents::of).with_context(|| format!("cannot use the backup {}", path.display()))
+fn cannot_use(path: &Path) -> String {
+    format!("cannot use the backup {}", path.display())
+}
+
+/// Reads backups of which each continues the last, as if they were one.
+fn read_chain(paths: &[PathBuf], into: Option<&KeyStore>) -> anyhow::Result<Backup> {
+    let read = |path: &Path| (|| backup::read(open(path)?, into))().with_context(|| cannot_use(path));
+    let mut chain = read(&paths[0])?;
+    for (earlier, path) in paths.iter().zip(&paths[1..]) {
+        let mut next = read(path)?;
+        match (&chain.header, &mut next.header) {
+            (Some(before), Some(after)) if after.base == Some(before.marks.extent()) => after.base = before.base,
+            _ => bail!(
+                "{} was not made with --since {}; give every backup of one chain, oldest first",
+                path.display(),
+                earlier.display()
+            ),
+        }
+        ensure!(
+            next.snapshot.image.position() >= chain.snapshot.image.position(),
+            "{} is older than {}; give the oldest first",
+            path.display(),
+            earlier.display()
+        );
+        chain = next;
+    }
+    Ok(chain)
+}
+
+/// Reads all of a backup, or of a chain of them, and rebuilds its state.
+pub fn verify_backup(paths: &[PathBuf]) -> anyhow::Result<Contents> {
+    read_chain(paths, None).map(Contents::of)
+}
+
+/// What a replica must be told for a backup that continues this one.
+pub fn backup_base(path: &Path) -> anyhow::Result<Vec<u8>> {
+    let read = || {
+        let header = backup::read_header(open(path)?)?;
+        let header = header.context("it is in format 4, which no backup can continue; take a whole one")?;
+        anyhow::Ok(postcard::to_stdvec(&header.marks.extent())?)
+    };
+    read().with_context(|| cannot_use(path))
 }
 
 fn parse_time(text: &str) -> Result<UnixMillis, String> {
@@ -187,6 +229,11 @@ impl Restore {
         ensure!(listed.members.len() <= 7, "--peers lists {} replicas; list 7 at most", listed.members.len());
         let slow_by = self.check_time(listed.members.len())?;
         let verified = verify_backup(&self.backup)?;
+        ensure!(
+            !verified.incremental,
+            "{} was made with --since; give the whole backup first, and then each that followed",
+            self.backup[0].display()
+        );
         let now = machine::wall_clock() + slow_by;
         ensure!(
             now.0 >= verified.time_ms || self.trust_clock,
@@ -212,8 +259,11 @@ impl Restore {
         let directory =
             DataDirectory::lock(&self.data, Owner { cluster: verified.cluster.clone(), replica: self.name })?;
         let keys = directory.create_keys()?;
-        let Backup { label, snapshot: Snapshot { image, .. }, keys: count } =
-            backup::read(open(&self.backup)?, |records| keys.store(records))?;
+        let Backup { header, label, snapshot: Snapshot { image, .. }, keys: count } =
+            read_chain(&self.backup, Some(&keys))?;
+        if let Some(header) = header {
+            keys.adopt(keys.expect(header.marks)?, &image)?;
+        }
 
         let others = listed.members.into_iter().filter(|member| member.id != first.id).collect();
         let (rerun_jobs, epoch_above) = (self.rerun_jobs, self.epoch_above.map(Epoch));
@@ -228,12 +278,13 @@ impl Restore {
             epoch_above,
         };
         let (snapshot, lost) = image.restore_from_backup(plan);
-        keys.store(&lost)?;
+        let lost_jobs = lost.len() as u64;
+        keys.append(lost, snapshot.image.archive_format())?;
         if witness.exists() {
             fs::remove_file(&witness).with_context(|| format!("cannot delete the witness {}", witness.display()))?;
         }
         directory.format_from(&snapshot, &keys)?;
-        let restored = Contents::of(Backup { label, snapshot, keys: count });
-        Ok(Contents { time_ms: verified.time_ms, lost_jobs: lost.len() as u64, ..restored })
+        let restored = Contents::of(Backup { header: None, label, snapshot, keys: count });
+        Ok(Contents { time_ms: verified.time_ms, lost_jobs, ..restored })
     }
 }

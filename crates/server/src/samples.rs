@@ -1,6 +1,22 @@
 //! Values that several tests need.
 
 use gavel_core::{Fingerprint, Index, JobState, JobStatus, KeyId, Kind, Record, Status};
+use gavel_storage::{DataDirectory, Folder, KeyStore, Owner};
+use tempfile::TempDir;
+
+use crate::{disk::KeyKeeper, handle::Handle};
+
+pub(crate) fn key_store() -> (TempDir, KeyStore) {
+    let (directory, owner) = (tempfile::tempdir().unwrap(), Owner { cluster: "c".into(), replica: "a".into() });
+    let store = DataDirectory::lock(directory.path(), owner).unwrap().create_keys().unwrap();
+    (directory, store)
+}
+
+pub(crate) fn key_keeper(core: &Handle) -> (TempDir, KeyKeeper) {
+    let (directory, store) = key_store();
+    let keeper = KeyKeeper::start(store, Folder::new(directory.path().into()), core);
+    (directory, keeper)
+}
 
 pub(crate) fn finished_job(nth: u64, result_bytes: usize) -> (KeyId, Record) {
     let state = JobState::Succeeded(vec![0; result_bytes].into());

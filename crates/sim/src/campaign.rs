@@ -298,10 +298,13 @@ impl World {
         }
         let shards = self.parties.iter_mut().take(self.env.profile.shards);
         let diaries = shards.flat_map(|party| party.shard().diary().collect::<Vec<_>>()).collect();
+        self.compare_archives().expect("every archive must be readable");
         for index in Vec::from_iter(self.env.referee.log.roster().ids().map(group::machine)) {
             let machine = &self.machines[index];
             let replica = machine.replica().expect("every replica is running");
-            self.env.referee.check_replica(index, replica, |id| machine.storage.record(id));
+            self.env.referee.check_replica(index, replica, |id| {
+                machine.storage.key_store().get(id).expect("every key must be readable")
+            });
         }
         self.env.referee.close(diaries);
     }

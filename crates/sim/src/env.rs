@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use gavel_core::{Envelope, Index, StreamId};
+use gavel_core::{Envelope, StreamId};
 
 use crate::{
     clock::ms,
@@ -30,7 +30,6 @@ pub(crate) enum Event {
         to: usize,
         run: u64,
         from: usize,
-        since: Index,
         give_up_at: Duration,
     },
     FetchLost {
@@ -38,6 +37,8 @@ pub(crate) enum Event {
         run: u64,
         from: usize,
     },
+    /// A replica asks the others for its damaged pages.
+    Repair(usize),
     Fault(Fault),
     /// The operator looks at what a restore has left in doubt.
     ReviewDoubts,

@@ -22,7 +22,7 @@ pub enum Loss {
     WithWitness,
     /// The same, and its process goes back too, so it starts again under the same boot id.
     WithMemory,
-    /// One bit of one file.
+    /// One bit of one file, or several of the archive's.
     Bit,
     /// One file is replaced, and the rest stay as they are.
     File(File, Substitute),

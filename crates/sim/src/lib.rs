@@ -30,6 +30,7 @@ mod referee;
 mod restore;
 mod saboteur;
 mod scripting;
+mod transfers;
 mod work;
 mod world;
 

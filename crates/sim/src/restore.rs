@@ -2,8 +2,11 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use gavel_core::{Index, KeyId, Record, Snapshot, UnixMillis, state::RestorePlan};
-use gavel_storage::snapshot;
+use gavel_core::{KeyId, Record, Snapshot, UnixMillis, state::RestorePlan};
+use gavel_storage::{
+    Span,
+    backup::{self, Header, Label, Writer},
+};
 
 use crate::{
     clock::{ms, true_wall},
@@ -21,9 +24,8 @@ const BACKUP_WITHIN: Duration = ms(2000);
 const LEAST_OUTAGE: Duration = ms(10);
 
 struct Backup {
-    encoded_snapshot: Vec<u8>,
-    /// The finished keys on the replica's disk.
-    records: Vec<(KeyId, Record)>,
+    /// A whole one, and any that continue it.
+    files: Vec<Vec<u8>>,
     /// The keys that the referee knows to have finished by the snapshot's entry.
     expected: BTreeMap<KeyId, Record>,
 }
@@ -36,7 +38,11 @@ impl World {
         for _ in 0..self.env.profile.restores {
             if latest.is_none() || self.env.random.bool() {
                 self.run_up_to_a_moment();
-                latest = self.await_backup().or(latest);
+                latest = self.await_backup(latest.as_ref()).or(latest);
+                if self.env.random.bool() {
+                    self.run_with_faults_for_up_to(ms(300));
+                    latest = self.await_backup(latest.as_ref()).or(latest);
+                }
             }
             let Some(backup) = &latest else { return };
             self.run_up_to_a_moment();
@@ -51,7 +57,7 @@ impl World {
 
     /// Loses the cluster, and what happens `meanwhile`. It is restored on a machine whose clock may be slow.
     pub fn back_up_and_restore(&mut self, meanwhile: impl FnOnce(&mut Self), slow_by: Duration) {
-        let backup = self.back_up(0).expect("a calm replica gives a backup");
+        let backup = self.back_up(0, None).expect("a calm replica gives a backup");
         meanwhile(self);
         self.lose_cluster();
         self.run(LEAST_OUTAGE);
@@ -60,7 +66,7 @@ impl World {
 
     /// Restores one backup twice, the second time on a machine whose clock is slow.
     pub fn restore_twice(&mut self, slow_by: Duration) {
-        let backup = self.back_up(0).expect("a calm replica gives a backup");
+        let backup = self.back_up(0, None).expect("a calm replica gives a backup");
         for slow_by in [Duration::ZERO, slow_by] {
             self.lose_cluster();
             self.run(LEAST_OUTAGE);
@@ -83,11 +89,11 @@ impl World {
         }
     }
 
-    fn await_backup(&mut self) -> Option<Backup> {
+    fn await_backup(&mut self, earlier: Option<&Backup>) -> Option<Backup> {
         let deadline = self.env.now + BACKUP_WITHIN;
         while self.env.now < deadline {
             let machine = self.env.random.usize(..self.machines.len());
-            if let Some(backup) = self.back_up(machine) {
+            if let Some(backup) = self.back_up(machine, earlier) {
                 return Some(backup);
             }
             self.run_with_faults(ms(10));
@@ -96,7 +102,7 @@ impl World {
     }
 
     /// The replica may be behind the others, as a survivor without a majority is.
-    fn back_up(&self, machine: usize) -> Option<Backup> {
+    fn back_up(&self, machine: usize, earlier: Option<&Backup>) -> Option<Backup> {
         let state = self.machines[machine].replica_with_keys_stored()?.state();
         // A backup that holds nothing is refused.
         if state.roster().is_none() || state.wall().0 == 0 {
@@ -105,11 +111,25 @@ impl World {
         tracing::info!(machine, index = state.applied().0, "taking a backup");
         let mut expected = self.env.referee.log.finished.clone();
         expected.retain(|_, record| record.finished_at <= state.applied());
-        Some(Backup {
-            encoded_snapshot: snapshot::encode(&Snapshot { term: state.epoch(), image: state.image() }),
-            records: self.machines[machine].storage.finished_between(Index(0), state.applied()),
-            expected,
-        })
+
+        // It continues the earlier one if it can.
+        let (store, image) = (self.machines[machine].storage.key_store(), state.image());
+        let keys = store.mark(&image).ok()??;
+        let mut files = earlier.map(|earlier| earlier.files.clone()).unwrap_or_default();
+        let base = files.last().and_then(|file| Some(backup::read_header(&file[..]).ok()??.marks.extent()));
+        let base = base.filter(|&base| keys.spans_after(Some(base)).is_ok_and(|spans| spans.is_some()));
+        files.retain(|_| base.is_some());
+
+        let mut file = Vec::new();
+        let mut writer = Writer::new(&mut file, &Header { marks: keys.marks.clone(), base }).ok()?;
+        for piece in keys.spans_after(base).ok()??.iter().flat_map(Span::pieces) {
+            writer.add(piece.clone(), store.pages(&piece).ok()?).ok()?;
+        }
+        let label =
+            Label { cluster: String::new(), is_complete: false, horizon: image.horizon(), time_by_caller: None };
+        writer.finish(&Snapshot { term: state.epoch(), image }, label).ok()?;
+        files.push(file);
+        Some(Backup { files, expected })
     }
 
     /// What the replicas have sent to clients, shards and workers is still on its way.
@@ -135,7 +155,11 @@ impl World {
         // The command demands the operator's time for a group of one, and goes by the later.
         let is_time_checked = self.env.profile.replicas == 1 || self.env.chance(0.3);
         let now = UnixMillis(if is_time_checked { right_clock } else { machines_clock });
-        let Snapshot { image, .. } = snapshot::decode(&backup.encoded_snapshot).expect("a backup is readable");
+        let last = backup::read(&backup.files[backup.files.len() - 1][..], None);
+        let Snapshot { image, .. } = last.expect("a backup is readable").snapshot;
+        if backup.files.len() > 1 {
+            self.env.referee.count("chains of backups restored");
+        }
         let replicas = self.env.profile.replicas;
         let first = self.env.random.usize(..replicas);
         let others: Vec<_> = (0..replicas).filter(|&machine| machine != first).collect();
@@ -158,7 +182,7 @@ impl World {
         self.operator = Operator::default();
         self.drop_lost_requests();
 
-        self.machines[first] = Machine::restored(first, &snapshot, [&backup.records[..], &lost_jobs].concat());
+        self.machines[first] = Machine::restored(first, &backup.files, &snapshot, lost_jobs, &mut self.env);
         self.machines[first].lists_only_itself = self.env.random.bool();
         self.machines[first].wall_error_ms = -(right_clock - machines_clock).cast_signed();
         self.restored_first = Some(first);

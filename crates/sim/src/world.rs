@@ -7,12 +7,11 @@ use std::{
 };
 
 use gavel_core::{
-    Index, Input, Replica,
+    Input, Replica,
     consensus::{Assurance, Standing},
     handler::Request,
     state,
 };
-use gavel_storage::snapshot;
 
 use crate::{
     clock::ms,
@@ -163,7 +162,7 @@ impl World {
         self.post(machine, Input::StreamClosed(stream));
     }
 
-    fn post(&mut self, machine: usize, input: Input) {
+    pub(crate) fn post(&mut self, machine: usize, input: Input) {
         if let Some(process) = &mut self.machines[machine].process {
             process.post(input, &mut self.env);
         }
@@ -176,17 +175,18 @@ impl World {
             Event::PeerLost { to, lost } => self.post(to, Input::PeerLost(id(lost))),
             Event::Arrive(packet) => self.take_arrival(packet),
             Event::Retransmit(packet) => env.transmit(packet),
-            Event::Fetch { to, run, from, since, give_up_at } if env.runs[to] == run => {
+            Event::Fetch { to, run, from, give_up_at } if env.runs[to] == run => {
                 if env.now < give_up_at && (env.now < self.transfers_hang_until || self.is_silent(from, to)) {
                     self.env.schedule(self.env.now + ms(100), event);
                 } else {
-                    self.fetch(to, from, since);
+                    self.fetch(to, from);
                 }
             }
             Event::FetchLost { to, run, from } if env.runs[to] == run => {
                 self.post(to, Input::SnapshotFetched(id(from), None));
             }
             Event::Fetch { .. } | Event::FetchLost { .. } => {}
+            Event::Repair(machine) => self.repair(machine),
             Event::Fault(fault) => self.inject(fault),
             Event::ReviewDoubts => self.review_doubts(),
         }
@@ -259,31 +259,10 @@ impl World {
     }
 
     /// Whether a connection between them would hang, rather than fail.
-    fn is_silent(&self, from: usize, to: usize) -> bool {
+    pub(crate) fn is_silent(&self, from: usize, to: usize) -> bool {
         let (source, env) = (&self.machines[from], &self.env);
         let is_paused = source.process.is_some() && source.paused_until > env.now;
         is_paused || env.cut.contains(&(from, to)) || env.cut.contains(&(to, from))
-    }
-
-    fn fetch(&mut self, to: usize, from: usize, since: Index) {
-        let is_reachable = self.machines[from].process.is_some() && !self.is_silent(from, to);
-        let (source, env) = (&mut self.machines[from], &mut self.env);
-        let loaded =
-            is_reachable.then(|| snapshot::load(&source.storage.root).inspect_err(|error| source.fail(error, env)));
-        let Some(Ok(Some(snapshot))) = loaded else { return self.post(to, Input::SnapshotFetched(id(from), None)) };
-        // A transfer may bring keys that finished after its snapshot, and may break when only some have come.
-        let through = if env.random.bool() { snapshot.image.position().index } else { Index(u64::MAX) };
-        let mut records = source.storage.finished_between(since, through);
-        let breaks = env.profile.loss > 0.0 && env.chance(0.3);
-        records.retain(|_| !breaks || env.random.bool());
-        let Machine { process: Some(process), storage, .. } = &mut self.machines[to] else { return };
-        storage.store(records);
-        if breaks {
-            env.referee.count("transfers broken");
-            process.post(Input::SnapshotFetched(id(from), None), env);
-        } else {
-            process.take_fetched(id(from), snapshot, env);
-        }
     }
 
     /// Losing more than a minority of disks at once is outside the promises, so such a crash loses nothing. A restored

@@ -46,6 +46,7 @@ const POWER_CUTS: Tests = Tests { target: "--test=storage", filter: "power_cuts"
 const LOG: &str = "storage/src/log/mod.rs";
 const CALL: &str = "gateway/src/call.rs";
 const RELAY: &str = "gateway/src/relay.rs";
+const KEY_STORE: &str = "storage/src/keys/mod.rs";
 const LEDGER: &str = "sdk/src/shard/ledger.rs";
 const QUARANTINE: &str = "state/src/shards/quarantine.rs";
 const CONSENSUS: &str = "consensus/src/lib.rs";
@@ -165,11 +166,17 @@ const BUGS: &[Bug] = &[
     },
     Bug {
         name: "finished keys left out of fetched snapshots",
-        file: "core/src/replica/snapshots.rs",
-        sound: "since: self.state.applied()",
-        broken: "since: if PLANTED { Index(u64::MAX - 1) } else { self.state.applied() }",
+        file: "archive/src/writer.rs",
+        sound: "if self.table_start < end {",
+        broken: "if !PLANTED && self.table_start < end {",
         caught_by: SEEDS,
     },
+    Bug { name: "a snapshot saved before its keys are durable", file: KEY_STORE, sound: "set.sync()?;", broken: "if !PLANTED { set.sync()?; }", caught_by: SEEDS },
+    Bug { name: "keys stored again after a fetched snapshot", file: KEY_STORE, sound: "let through = self.through();", broken: "let through = if PLANTED { Index(0) } else { self.through() };", caught_by: SEEDS },
+    Bug { name: "files of keys that expire early", file: KEY_STORE, sound: ".expire(image.horizon().0)", broken: ".expire(if PLANTED { image.wall() } else { image.horizon() }.0)", caught_by: SEEDS },
+    Bug { name: "a restart that changes the archive's bytes", file: "archive/src/lib.rs", sound: "mark.tail.resume::<C>()?", broken: "if PLANTED { block::new_codec(mark.tail.version)? } else { mark.tail.resume::<C>()? }", caught_by: SEEDS },
+    Bug { name: "an unindexed page taken for an empty one", file: "archive/src/index/mod.rs", sound: "if covered < mark.pages.end {", broken: "if !PLANTED && covered < mark.pages.end {", caught_by: SEEDS },
+    Bug { name: "pages of keys that are not checked", file: "archive/src/pages.rs", sound: "if !is_intact(page, self.seed(number)) {", broken: "if !PLANTED && !is_intact(page, self.seed(number)) {", caught_by: SEEDS },
     Bug {
         name: "recent keys left out of snapshots",
         file: "state/src/keys.rs",

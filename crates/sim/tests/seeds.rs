@@ -23,6 +23,7 @@ fn random_faults_break_no_promise() {
         "duplicates recognised",
         "entries that left work undone",
         "fetches begun",
+        "files of keys expired",
         "frames of work from an old home",
         "gateways stopped gracefully",
         "groups grown",
@@ -39,6 +40,7 @@ fn random_faults_break_no_promise() {
         "nodes slowed",
         "old keys finished under a slow clock",
         "outcomes unknown",
+        "pages repaired",
         "reads of old log",
         "shards quarantined",
         "shortcuts begun",
@@ -87,6 +89,7 @@ fn restoring_a_backup_breaks_none() {
         run_seeds(RESTORING_SEEDS..RESTORING_SEEDS + 1200, || {}).unwrap_or_else(|failure| panic!("{failure:?}"));
     for what in [
         "acts for lost clusters",
+        "chains of backups restored",
         "clusters reopened",
         "delayed jobs kept by restores",
         "delayed jobs started after restores",

@@ -59,6 +59,10 @@ impl Image {
         }
     }
 
+    pub fn wall(&self) -> UnixMillis {
+        self.head.wall
+    }
+
     pub fn horizon(&self) -> UnixMillis {
         self.head.retention.horizon()
     }

@@ -1,25 +1,41 @@
-//! A backup: one file with a snapshot and every finished key that goes with it.
+//! A backup: one file with a snapshot, and the pages of the finished keys that go with it.
 //!
-//! It is a run of frames whose checksums are chained, so any damage, gap or early end is noticed.
+//! An *incremental* one leaves out the pages that an earlier one has. The file is a run of frames whose checksums are
+//! chained, so any damage, gap or early end is noticed.
 
 use std::io::{self, Read, Write};
 
-use gavel_core::{KeyId, Record, Snapshot, UnixMillis, state::convert_record};
-use serde::{Deserialize, Serialize};
+use bytes::Bytes;
+use gavel_core::{KeyId, Snapshot, UnixMillis, state::convert_record};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Error, FORMAT, Result, damaged, frame, snapshot};
+use crate::{Error, Extent, FORMAT, KeyStore, Marks, Result, Span, damaged, frame, snapshot};
 
 const MAGIC: &[u8] = b"gavel backup\n";
 const PIECE_BYTES: usize = 1 << 20;
 const LARGEST_FRAME: usize = 16 << 20;
-/// Roughly what a record takes besides its results.
-const RECORD_BYTES: usize = 128;
+const BAD_CHECKSUM: &str = "the backup is cut short, or fails a checksum";
+
+/// The first frame.
+#[derive(Serialize, Deserialize)]
+pub struct Header {
+    pub marks: Marks,
+    /// What it leaves out, if it is incremental.
+    pub base: Option<Extent>,
+}
 
 #[derive(Serialize, Deserialize)]
-enum Piece<R = Record, L = Label> {
-    Keys(Vec<(KeyId, R)>),
-    Snapshot(Vec<u8>),
-    End(L),
+enum Piece {
+    Pages(Span, Bytes),
+    Snapshot(Bytes),
+    End(Label),
+}
+
+#[derive(Deserialize)]
+enum Format4Piece {
+    Keys(Vec<(KeyId, gavel_format4::Record)>),
+    Snapshot(Bytes),
+    End { cluster: String, is_complete: bool, horizon: UnixMillis },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -34,6 +50,8 @@ pub struct Label {
 }
 
 pub struct Backup {
+    /// Absent in format 4.
+    pub header: Option<Header>,
     pub label: Label,
     pub snapshot: Snapshot,
     pub keys: u64,
@@ -42,95 +60,118 @@ pub struct Backup {
 pub struct Writer<W> {
     out: W,
     checksum: u32,
-    records: Vec<(KeyId, Record)>,
-    record_bytes: usize,
+    marks: Marks,
 }
 
 impl<W: Write> Writer<W> {
-    pub fn new(mut out: W) -> io::Result<Self> {
+    pub fn new(mut out: W, header: &Header) -> io::Result<Self> {
         out.write_all(&[MAGIC, &FORMAT.to_le_bytes()].concat())?;
-        Ok(Self { out, checksum: FORMAT, records: Vec::new(), record_bytes: 0 })
+        let mut writer = Self { out, checksum: FORMAT, marks: header.marks.clone() };
+        writer.put(header)?;
+        Ok(writer)
     }
 
-    fn put(&mut self, piece: &Piece) -> io::Result<()> {
+    fn put(&mut self, value: &impl Serialize) -> io::Result<()> {
         let mut bytes = Vec::new();
-        self.checksum = frame::append(&mut bytes, self.checksum, piece);
+        self.checksum = frame::append(&mut bytes, self.checksum, value);
         self.out.write_all(&bytes)
     }
 
-    fn put_records(&mut self) -> io::Result<()> {
-        self.record_bytes = 0;
-        let records = std::mem::take(&mut self.records);
-        self.put(&Piece::Keys(records))
-    }
-
-    pub fn add(&mut self, id: KeyId, record: Record) -> io::Result<()> {
-        self.record_bytes += RECORD_BYTES + record.status.bytes();
-        self.records.push((id, record));
-        if self.record_bytes >= PIECE_BYTES || self.records.len() >= 256 { self.put_records() } else { Ok(()) }
-    }
-
-    /// Writes at least a few bytes, which shows a reader that the backup is going on.
-    pub fn flush(&mut self) -> io::Result<()> {
-        self.put_records()?;
-        self.out.flush()
+    pub fn add(&mut self, span: Span, pages: Vec<u8>) -> io::Result<()> {
+        self.put(&Piece::Pages(span, pages.into()))
     }
 
     pub fn finish(mut self, snapshot: &Snapshot, label: Label) -> io::Result<()> {
-        self.put_records()?;
-        snapshot::encode(snapshot)
-            .chunks(PIECE_BYTES)
-            .try_for_each(|bytes| self.put(&Piece::Snapshot(bytes.into())))?;
+        for bytes in snapshot::encode(snapshot, &self.marks).chunks(PIECE_BYTES) {
+            self.put(&Piece::Snapshot(Bytes::copy_from_slice(bytes)))?;
+        }
         self.put(&Piece::End(label))?;
         self.out.flush()
     }
 }
 
-/// Takes one piece off a backup's bytes, given the checksum of the one before.
-type TakePiece = fn(&mut &[u8], u32) -> Option<(Piece, u32)>;
-
-fn take_format4_piece(bytes: &mut &[u8], seed: u32) -> Option<(Piece, u32)> {
-    let (piece, checksum) = frame::take::<Piece<gavel_format4::Record, _>>(bytes, seed)?;
-    let piece = match piece {
-        Piece::Keys(records) => Piece::Keys(records.iter().map(|(id, old)| (*id, convert_record(old))).collect()),
-        Piece::Snapshot(bytes) => Piece::Snapshot(bytes),
-        Piece::End((cluster, is_complete, horizon)) => {
-            Piece::End(Label { cluster, is_complete, horizon, time_by_caller: None })
-        }
-    };
-    Some((piece, checksum))
+struct Reader<R> {
+    from: R,
+    checksum: u32,
+    bytes: Vec<u8>,
 }
 
-/// Reads and checks a whole backup, and passes its keys to `take` on the way.
-pub fn read(mut from: impl Read, mut take: impl FnMut(&[(KeyId, Record)]) -> Result<()>) -> Result<Backup> {
-    let mut read_up_to = |length: usize, into: &mut Vec<u8>| from.by_ref().take(length as u64).read_to_end(into);
-    let mut bytes = Vec::new();
-    read_up_to(MAGIC.len() + size_of_val(&FORMAT), &mut bytes)?;
-    let (mut checksum, take_piece): (u32, TakePiece) = match bytes.strip_prefix(MAGIC) {
-        Some(format) if format == FORMAT.to_le_bytes() => (FORMAT, frame::take),
-        Some(format) if format == gavel_format4::FORMAT.to_le_bytes() => (gavel_format4::FORMAT, take_format4_piece),
-        Some(_) => {
-            return Err(Error::Unusable("it is in another format; use the version of gavel that took it".into()));
-        }
-        None => return Err(Error::Unusable("it is not a Gavel backup".into())),
-    };
-    let (mut encoded, mut keys) = (Vec::new(), 0);
-    loop {
-        bytes.clear();
-        read_up_to(frame::HEADER_BYTES, &mut bytes)?;
-        let length = bytes.first_chunk().and_then(frame::length).filter(|&length| length <= LARGEST_FRAME);
-        read_up_to(length.map_or(0, |length| length - frame::HEADER_BYTES), &mut bytes)?;
-        let Some((piece, next)) = take_piece(&mut &bytes[..], checksum) else {
-            return damaged("the backup is cut short, or fails a checksum");
+impl<R: Read> Reader<R> {
+    fn start(from: R) -> Result<(Self, Option<Header>)> {
+        let mut reader = Self { from, checksum: 0, bytes: Vec::new() };
+        reader.read_up_to(MAGIC.len() + size_of_val(&FORMAT))?;
+        let format = reader.bytes.strip_prefix(MAGIC).ok_or(Error::Unusable("it is not a Gavel backup".into()))?;
+        reader.checksum = format.try_into().map_or(0, u32::from_le_bytes);
+        let header = match reader.checksum {
+            FORMAT => Some(reader.take()?),
+            gavel_format4::FORMAT => None,
+            _ => return Err(Error::Unusable("it is in another format; use the version of gavel that took it".into())),
         };
-        checksum = next;
-        match piece {
-            Piece::Keys(records) => keys += take(&records).map(|()| records.len() as u64)?,
-            Piece::Snapshot(more) => encoded.extend(more),
+        Ok((reader, header))
+    }
+
+    fn read_up_to(&mut self, length: usize) -> io::Result<usize> {
+        self.from.by_ref().take(length as u64).read_to_end(&mut self.bytes)
+    }
+
+    fn take<T: DeserializeOwned>(&mut self) -> Result<T> {
+        self.bytes.clear();
+        self.read_up_to(frame::HEADER_BYTES)?;
+        let length = self.bytes.first_chunk().and_then(frame::length).filter(|&length| length <= LARGEST_FRAME);
+        self.read_up_to(length.map_or(0, |length| length - frame::HEADER_BYTES))?;
+        let Some((value, checksum)) = frame::take(&mut &self.bytes[..], self.checksum) else {
+            return damaged(BAD_CHECKSUM);
+        };
+        self.checksum = checksum;
+        Ok(value)
+    }
+}
+
+/// Reads only the start of a backup.
+pub fn read_header(from: impl Read) -> Result<Option<Header>> {
+    Ok(Reader::start(from)?.1)
+}
+
+/// Reads and checks a whole backup. A store receives its pages, and can then adopt its marks or a later backup's.
+pub fn read(from: impl Read, into: Option<&KeyStore>) -> Result<Backup> {
+    let (mut reader, header) = Reader::start(from)?;
+    let Some(header) = header else { return read_format4(reader, into) };
+    let incoming = into.map(|store| store.expect(header.marks.clone())).transpose()?;
+    let mut encoded = Vec::new();
+    loop {
+        match reader.take()? {
+            Piece::Pages(span, bytes) => incoming.iter().try_for_each(|incoming| incoming.receive(&span, &bytes))?,
+            Piece::Snapshot(more) => encoded.extend_from_slice(&more),
             Piece::End(label) => {
-                let Snapshot { term, image } = snapshot::decode(&encoded)?;
-                return Ok(Backup { label, snapshot: Snapshot { term, image: image.upgraded() }, keys });
+                let (marks, snapshot) = snapshot::decode(&encoded)?;
+                return Ok(Backup { header: Some(header), label, snapshot: upgraded(snapshot), keys: marks.keys() });
             }
         }
     }
+}
+
+/// Its keys are staged, and imported once the restored cluster runs.
+fn read_format4(mut reader: Reader<impl Read>, into: Option<&KeyStore>) -> Result<Backup> {
+    let (mut encoded, mut keys) = (Vec::new(), 0);
+    loop {
+        match reader.take()? {
+            Format4Piece::Keys(records) => {
+                keys += records.len() as u64;
+                if let Some(store) = into {
+                    store.append(records.iter().map(|(id, old)| (*id, convert_record(old))), None)?;
+                }
+            }
+            Format4Piece::Snapshot(more) => encoded.extend_from_slice(&more),
+            Format4Piece::End { cluster, is_complete, horizon } => {
+                let old = frame::take::<gavel_format4::Snapshot>(&mut &encoded[..], gavel_format4::FORMAT);
+                let Some((old, _)) = old else { return damaged(BAD_CHECKSUM) };
+                let label = Label { cluster, is_complete, horizon, time_by_caller: None };
+                return Ok(Backup { header: None, label, snapshot: upgraded(old.into()), keys });
+            }
+        }
+    }
+}
+
+fn upgraded(Snapshot { term, image }: Snapshot) -> Snapshot {
+    Snapshot { term, image: image.upgraded() }
 }

@@ -15,16 +15,20 @@
 use std::{
     cell::Cell,
     fs::{self, File, TryLockError},
+    hash::{BuildHasher, RandomState},
     io,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
-use gavel_core::{Index, Snapshot, UnixMillis, consensus::Generations};
+use gavel_core::{Snapshot, UnixMillis, consensus::Generations};
 
 use crate::{
-    Disk, Error, Folder, KeyStore, Owner, Recovered, Result, Seal, Start, WitnessFile, WitnessPlace, damaged, disk,
-    frame, generations,
+    Disk, Error, Folder, KeyFolder, KeySizes, KeyStore, Marks, Owner, Recovered, Result, Seal, Start, WitnessFile,
+    WitnessPlace, damaged, disk, frame, generations,
     identity::{self, with_checksum},
+    keys::format4,
     log::{self, Limits},
     place, recover, snapshot,
 };
@@ -34,12 +38,10 @@ const NOT_ALONE: &str = "not-alone";
 const INDISPENSABLE: &str = "indispensable";
 const LOG: &str = "log";
 const KEYS: &str = "keys";
-/// In the folder of keys, whose files the storage engine writes.
-const KEYS_SEAL: &str = "seal";
 const SET_ASIDE: &str = "damaged";
 /// Left by a replica that found damage while running, for its next start.
 const DAMAGE_NOTE: &str = "damage-found";
-/// The room that an upgrade needs besides its snapshots: for a new segment, and the keys that the old log finishes.
+/// The room that an upgrade needs besides its snapshots and keys: for a new segment, and the keys that the old log finishes.
 const UPGRADE_BYTES: u64 = 64 << 20;
 
 /// A directory that this process has to itself for as long as the value lives.
@@ -48,6 +50,7 @@ pub struct DataDirectory {
     owner: Owner,
     seal: Seal,
     is_format4: Cell<bool>,
+    pub key_sizes: KeySizes,
     _lock: File,
 }
 
@@ -70,7 +73,8 @@ impl DataDirectory {
             TryLockError::Error(error) => error.into(),
         })?;
         let (seal, is_format4) = (Seal::new(fastrand::u32(..)), Cell::new(false));
-        let mut directory = Self { path: path.to_owned(), owner, seal, is_format4, _lock: lock };
+        let mut directory =
+            Self { path: path.to_owned(), owner, seal, is_format4, key_sizes: KeySizes::default(), _lock: lock };
         directory.check_identity()?;
         Ok(directory)
     }
@@ -100,11 +104,11 @@ impl DataDirectory {
         Ok(checksums)
     }
 
-    /// Claims a directory of format 4 for this format, so that the older release refuses it. Nothing else changes:
-    /// its files are read as they are, and replaced in the ordinary course.
+    /// Claims a directory of format 4 for this format, so that the older release refuses it. Its log is read as
+    /// it is, and replaced in the ordinary course.
     fn leave_format4(&self) -> Result<()> {
         let snapshot_bytes = fs::metadata(self.path.join(snapshot::NAME)).map_or(0, |file| file.len());
-        let needed = 2 * snapshot_bytes + UPGRADE_BYTES;
+        let needed = 2 * (snapshot_bytes + bytes_under(&self.path.join(KEYS))) + UPGRADE_BYTES;
         if let Some(free) = self.root().free_bytes().filter(|&free| free < needed) {
             return Err(Error::Unusable(format!(
                 "upgrading it from format 4 needs {} MiB free on its disk, which has {}. Nothing has been changed; make \
@@ -114,9 +118,6 @@ impl DataDirectory {
             )));
         }
         tracing::info!("upgrading the data directory from format 4; earlier versions of gavel will refuse it");
-        if self.path.join(KEYS).exists() {
-            self.seal_keys()?;
-        }
         disk::replace(&self.root(), identity::NAME, self.owner.identity(&self.seal).as_bytes())?;
         self.is_format4.set(false);
         Ok(())
@@ -198,33 +199,34 @@ impl DataDirectory {
     /// The first step of a restore. Until the last, these keys must not pass for part of a later restore's history.
     pub fn create_keys(&self) -> Result<KeyStore> {
         self.note_damage("a restore into it did not finish; empty it, and restore again")?;
-        self.open_keys(Index(0))
+        self.open_keys(None, None)
     }
 
-    /// Opens the key store, which must be this directory's, and hold every key that finished by `snapshot`.
-    fn open_keys(&self, snapshot: Index) -> Result<KeyStore> {
-        let folder = Folder::new(self.path.join(KEYS));
-        match disk::read_if_present(&folder, KEYS_SEAL)? {
-            Some(seal) if seal == self.seal.seed.to_le_bytes() => return KeyStore::open(&folder.path, snapshot),
-            Some(_) => return damaged("the key store is another directory's"),
-            None if snapshot > Index(0) => return damaged("the key store is missing, or is not this directory's"),
-            // A crash may have come before the seal. With no snapshot, the log will finish every key again.
-            None if folder.path.exists() => fs::remove_dir_all(&folder.path)?,
-            None => {}
+    fn key_folder(&self) -> KeyFolder {
+        let disk = Arc::new(gavel_archive::Folder(self.path.join(KEYS)));
+        KeyFolder { disk, seal: self.seal.clone(), sizes: self.key_sizes }
+    }
+
+    /// Opens the keys as of the snapshot. Those of format 4 are copied first, and deleted once the snapshot says so.
+    fn open_keys(&self, snapshot: Option<&Snapshot>, marks: Option<&Marks>) -> Result<KeyStore> {
+        let path = self.path.join(KEYS);
+        gavel_folders::create(&path)?;
+        let saved = snapshot.map(|snapshot| &snapshot.image).zip(marks);
+        // The standard library seeds its hashers from the system's source of randomness.
+        let keys = KeyStore::open(self.key_folder(), saved, RandomState::new().hash_one(()))?;
+        if let Some(snapshot) = snapshot.filter(|_| marks.is_none()) {
+            tracing::info!("copying the keys of format 4");
+            format4::stage(&path, snapshot.image.position().index, &keys)?;
+            keys.save_first(&self.root(), snapshot)?;
         }
-        let keys = KeyStore::open(&folder.path, snapshot)?;
-        self.seal_keys()?;
+        format4::remove(&path)?;
         Ok(keys)
-    }
-
-    fn seal_keys(&self) -> Result<()> {
-        Ok(disk::replace(&Folder::new(self.path.join(KEYS)), KEYS_SEAL, &self.seal.seed.to_le_bytes())?)
     }
 
     /// The last.
     pub fn format_from(&self, snapshot: &Snapshot, keys: &KeyStore) -> Result<()> {
-        keys.checkpoint(snapshot.image.position().index)?;
-        snapshot::save(&self.root(), snapshot)?;
+        keys.save_first(&self.root(), snapshot)?;
+        while keys.tidy()? {}
         self.format()?;
         note_indispensable(&self.root(), true)?;
         self.root().remove(DAMAGE_NOTE)?;
@@ -240,10 +242,12 @@ impl DataDirectory {
             return Err(Error::Damaged(String::from_utf8_lossy(&note).into_owned()));
         }
         self.create_log_folder()?;
-        let snapshot = snapshot::load(&self.root())?;
+        let (snapshot, marks) = snapshot::load(&self.root())?;
         let generations = generations::load(&self.root())?;
-        let index = snapshot.as_ref().map(|snapshot| snapshot.image.position().index);
-        let keys = self.open_keys(index.unwrap_or_default())?;
+        if snapshot.is_some() && marks.is_none() && !format4::is_in(&self.path.join(KEYS)) {
+            return damaged("the keys of format 4 are missing");
+        }
+        marks.iter().try_for_each(|marks| self.key_folder().check(marks))?;
         // It names format 4 for good, so that a witness goes on vouching for its disk through an upgrade.
         let witness = witness.open(&self.owner.identity_in_format4()).map_err(|error| {
             Error::Unusable(format!(
@@ -254,6 +258,8 @@ impl DataDirectory {
         let start = Start { trust_disk, wall, place: Some(place::of(&self.log().path)?), generations };
         let recovered = recover(self.log(), witness, limits, snapshot.as_ref(), &start)?;
         self.set_cuts_aside()?;
+        // This deletes the keys after the snapshot, so it waits until the log has proved able to finish them again.
+        let keys = self.open_keys(snapshot.as_ref(), marks.as_ref())?;
         Ok(Opened { recovered, snapshot, keys, generations: start.generations.newest })
     }
 
@@ -293,6 +299,15 @@ impl DataDirectory {
         }
         Ok(())
     }
+}
+
+/// The disk that a file or a folder takes. Files that vanish meanwhile count for nothing.
+pub fn bytes_under(path: &Path) -> u64 {
+    let Ok(metadata) = path.symlink_metadata() else { return 0 };
+    if !metadata.is_dir() {
+        return metadata.blocks() * 512;
+    }
+    fs::read_dir(path).into_iter().flatten().flatten().map(|entry| bytes_under(&entry.path())).sum()
 }
 
 /// Records whether the other replicas are too few to rebuild this one. The log knows too, but may be what is damaged.

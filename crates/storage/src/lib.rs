@@ -21,10 +21,11 @@ mod witness;
 
 use std::io;
 
-pub use directory::{DataDirectory, Opened, note_indispensable};
+pub use directory::{DataDirectory, Opened, bytes_under, note_indispensable};
 pub use disk::{Disk, DiskFile, Folder};
+pub use gavel_archive::Stats;
 pub use identity::Owner;
-pub use keys::{Attention, Batch, KeyStore, Page, Watch};
+pub use keys::{Attention, Damage, Extent, KeyFolder, KeySizes, KeyStore, Marks, Page, Part, Pinned, SetId, Span};
 pub use recovery::{Recovered, Start, format, recover};
 pub use seal::Seal;
 pub use witness::{Witness, WitnessFile, WitnessPlace};
@@ -44,6 +45,9 @@ pub enum Error {
     /// The directory is intact, and not for this replica to use.
     #[error("{0}")]
     Unusable(String),
+    /// Some keys cannot be read until a repair or an index is done. Nothing is lost, and the replica goes on.
+    #[error("{0}")]
+    Unavailable(&'static str),
     /// The directory is fit for another start, which will catch up from the other replicas.
     #[error("its process has gone back in time, as when a virtual machine's snapshot is restored; start it again")]
     SetBack,

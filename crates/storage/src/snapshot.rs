@@ -1,45 +1,49 @@
-//! The snapshot file: the open work as of one entry. Finished keys are not in it; they are in the key store.
+//! The snapshot file: the open work as of one entry, and the marks of the archives that hold what had finished by then.
 
 use std::{fs::File, io::Read};
 
 use gavel_core::Snapshot;
 
-use crate::{Disk, FORMAT, Folder, Result, Seal, damaged, disk, frame};
+use crate::{Disk, FORMAT, Folder, Marks, Result, damaged, disk, frame};
 
 pub(crate) const NAME: &str = "snapshot";
 const BAD_CHECKSUM: &str = "the snapshot fails its checksum, or is another directory's";
 
 /// For another replica, or a backup.
-pub fn encode(snapshot: &Snapshot) -> Vec<u8> {
-    encode_with(FORMAT, snapshot)
+pub fn encode(snapshot: &Snapshot, marks: &Marks) -> Vec<u8> {
+    encode_with(FORMAT, snapshot, marks)
 }
 
-fn encode_with(seed: u32, snapshot: &Snapshot) -> Vec<u8> {
+fn encode_with(seed: u32, snapshot: &Snapshot, marks: &Marks) -> Vec<u8> {
     let mut bytes = Vec::new();
-    frame::append(&mut bytes, seed, snapshot);
+    frame::append(&mut bytes, seed, &(marks, snapshot));
     bytes
 }
 
-pub fn decode(bytes: &[u8]) -> Result<Snapshot> {
-    let any_of_format4 = Vec::from_iter(frame::stated_checksum(bytes));
-    decode_with(&Seal { seed: FORMAT, inherited: any_of_format4.into() }, bytes)
+pub fn decode(bytes: &[u8]) -> Result<(Marks, Snapshot)> {
+    frame::take(&mut &*bytes, FORMAT).map_or_else(|| damaged(BAD_CHECKSUM), |(decoded, _)| Ok(decoded))
 }
 
-fn decode_with(seal: &Seal, bytes: &[u8]) -> Result<Snapshot> {
-    let snapshot = frame::take(&mut &*bytes, seal.seed).map(|(snapshot, _)| snapshot);
-    let old = || seal.take_inherited::<gavel_format4::Snapshot>(&mut &*bytes).map(Into::into);
-    snapshot.or_else(old).map_or_else(|| damaged(BAD_CHECKSUM), Ok)
+/// The same without the open work, which may take seconds to decode.
+pub fn decode_marks(bytes: &[u8]) -> Result<Marks> {
+    frame::take(&mut &*bytes, FORMAT).map_or_else(|| damaged(BAD_CHECKSUM), |(marks, _)| Ok(marks))
 }
 
-/// Replaces the snapshot. Every key that finished by its entry must be durable first.
-pub fn save(disk: &impl Disk, snapshot: &Snapshot) -> Result<()> {
-    Ok(disk::replace(disk, NAME, &encode_with(disk.seal().seed, snapshot))?)
+/// Replaces the snapshot. The pages that the marks cover must be durable first.
+pub(crate) fn save(disk: &impl Disk, snapshot: &Snapshot, marks: &Marks) -> Result<()> {
+    Ok(disk::replace(disk, NAME, &encode_with(disk.seal().seed, snapshot, marks))?)
 }
 
-pub fn load(disk: &impl Disk) -> Result<Option<Snapshot>> {
+/// A snapshot of format 4 has no marks.
+pub fn load(disk: &impl Disk) -> Result<(Option<Snapshot>, Option<Marks>)> {
     // A killed process may have renamed it into place without making that durable.
     disk.sync()?;
-    disk::read_if_present(disk, NAME)?.map(|bytes| decode_with(&disk.seal(), &bytes)).transpose()
+    let Some(bytes) = disk::read_if_present(disk, NAME)? else { return Ok((None, None)) };
+    if let Some(((marks, snapshot), _)) = frame::take(&mut &bytes[..], disk.seal().seed) {
+        return Ok((Some(snapshot), Some(marks)));
+    }
+    let old = disk.seal().take_inherited::<gavel_format4::Snapshot>(&mut &bytes[..]);
+    old.map_or_else(|| damaged(BAD_CHECKSUM), |old| Ok((Some(old.into()), None)))
 }
 
 /// The snapshot as [`encode`] gives it, checked but not decoded. A large one takes long, so it reports its progress.
@@ -52,10 +56,9 @@ pub fn read_encoded(folder: &Folder, mut on_progress: impl FnMut()) -> Result<Op
     while (&file).take(1 << 20).read_to_end(&mut bytes)? > 0 {
         on_progress();
     }
-    if frame::take::<()>(&mut &bytes[..], folder.seal.seed).is_some() {
-        frame::reseed(&mut bytes, FORMAT);
-    } else if folder.seal.take_inherited::<()>(&mut &bytes[..]).is_none() {
+    if frame::take::<()>(&mut &bytes[..], folder.seal.seed).is_none() {
         return damaged(BAD_CHECKSUM);
     }
+    frame::reseed(&mut bytes, FORMAT);
     Ok(Some(bytes))
 }

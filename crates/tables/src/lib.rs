@@ -1,9 +1,6 @@
 //! What fjall needs when it is given only whole tables, and its own journal stays empty.
 //!
-//! The replicas' key store and the SDK's shard store both use it that way. This relies on fjall 3's file layout.
-
-mod tree;
-mod view;
+//! The SDK's shard store uses it that way, as format 4's key store did. This relies on fjall 3's file layout.
 
 use std::{
     fs::{self, File},
@@ -11,11 +8,8 @@ use std::{
     path::Path,
 };
 
-use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode, config::PartitioningPolicy};
+use fjall::{AbstractTree, Database, Keyspace, KeyspaceCreateOptions, PersistMode, config::PartitioningPolicy};
 use xxhash_rust::xxh3::xxh3_128;
-
-pub use tree::{Expiry, Tree};
-pub use view::View;
 
 /// The engine's folder, with a tree for each keyspace and one for its own settings.
 const TREES: &str = "keyspaces";
@@ -49,6 +43,17 @@ pub fn prepare(folder: &Path, create: impl FnOnce(&Path) -> fjall::Result<()>) -
         return Err(damaged(&folder.join("0.jnl"), "is missing").into());
     }
     Ok(fs::read_dir(folder.join(TREES))?.try_for_each(|tree| check_manifest(&tree?.path()))?)
+}
+
+/// Reads every table, and checks it against the engine's list. The engine checks only blocks, so it would take another
+/// store's table of the same number for its own.
+pub fn check_tables(keyspace: &Keyspace) -> fjall::Result<()> {
+    for table in keyspace.tree.current_version().iter_tables() {
+        if xxh3_128(&fs::read(&*table.path)?) != table.checksum().into_u128() {
+            return Err(damaged(&table.path, "is not the table that was written").into());
+        }
+    }
+    Ok(())
 }
 
 /// Adds one table, atomically and durably. The keys must be in order, and `None` deletes.

@@ -17,11 +17,32 @@ pub struct Table {
 impl Table {
     /// Room for the last probes, so that the slots seldom have to move.
     const SPARE_SLOTS: usize = 64;
+    const SMALL_KEYS: usize = 1 << 14;
 
     pub fn new(first_page: u64, settings: &Settings) -> Self {
         let homes = settings.table_keys * 2;
+        Self::with_homes(first_page, homes)
+    }
+
+    /// A table for an archive that may stay idle. [`Self::make_room`] gives it its full size when that is needed.
+    pub fn small(first_page: u64, settings: &Settings) -> Self {
+        Self::with_homes(first_page, settings.table_keys.min(Self::SMALL_KEYS) * 2)
+    }
+
+    fn with_homes(first_page: u64, homes: usize) -> Self {
         let slots = vec![NO_ENTRY; homes + Self::SPARE_SLOTS];
         Self { first_page, times: Times::NONE, keys: 0, homes: homes as u64, slots }
+    }
+
+    /// A copy of full size, if this table is too small for so many keys.
+    pub fn make_room(&self, keys: usize, settings: &Settings) -> Option<Self> {
+        if keys.min(settings.table_keys) as u64 * 2 <= self.homes {
+            return None;
+        }
+        let entries = self.sorted().into_iter().map(|it| (it & !PAGE_MASK, self.first_page + (it & PAGE_MASK)));
+        let mut larger = Self::new(self.first_page, settings);
+        larger.insert(&Vec::from_iter(entries), self.times);
+        Some(larger)
     }
 
     /// Whether a table of this size should be closed. The limit on pages bounds what a start has to index again.

@@ -1,9 +1,9 @@
-//! Catching up, backups, restores and imports.
+//! Catching up, backups and restores.
 
 use std::sync::Arc;
 
 use fastrand::Rng;
-use gavel_archive::{Error, Importer, Key, Layout};
+use gavel_archive::{Error, Layout};
 
 use crate::replica::*;
 
@@ -35,7 +35,7 @@ fn a_copy_that_expiry_overtakes_goes_on_to_a_newer_mark() {
     replica.apply(30).unwrap();
     peer.apply(300).unwrap();
     let (old, next) = (peer.mark(), replica.mark().pages().end);
-    replica.writer.receive(&old, &peer.archive.pages(next..next + 9).unwrap()).unwrap();
+    replica.writer.receive(&old, next, &peer.archive.pages(next..next + 9).unwrap()).unwrap();
     assert!(matches!(replica.writer.adopt(&old), Err(Error::Invalid(_))));
     replica.check();
 
@@ -52,7 +52,10 @@ fn a_copy_that_expiry_overtakes_goes_on_to_a_newer_mark() {
 fn pages_that_catching_up_skipped_are_not_reported_as_damage() {
     let log = Log::random(&mut Rng::with_seed(1), TINY, 600, true);
     let (peer, mut replica) = (Replica::finished(&log, SMALL), Replica::new(&log, SMALL));
-    replica.writer.receive(&peer.mark(), &peer.archive.pages(peer.mark().pages()).unwrap()).unwrap();
+    replica
+        .writer
+        .receive(&peer.mark(), peer.mark().pages().start, &peer.archive.pages(peer.mark().pages()).unwrap())
+        .unwrap();
     replica.writer.adopt(&peer.mark()).unwrap();
     assert!(matches!(replica.archive.pages(0..1), Err(Error::OutOfRange { .. })));
 }
@@ -110,48 +113,33 @@ fn pages_and_marks_of_another_history_are_refused() {
 }
 
 #[test]
-fn imports_give_equal_bytes_whatever_had_expired_and_wherever_they_restarted() {
-    let mut dice = Rng::with_seed(1);
-    let mut rows: Vec<_> = (0..900)
-        .map(|n| {
-            let mut id = [0; 24];
-            dice.fill(&mut id);
-            id[0] &= 0x7f;
-            let time = dice.u16(..1000);
-            if n % 3 > 0 {
-                id[..7].copy_from_slice(&[0x80, 0, 0, 0, 0, (time >> 8) as u8, time as u8]);
-            }
-            assert_eq!(Key::from_id(&id).time, (n % 3 > 0).then_some(time.into()));
-            (id, Key::from_id(&id).time, (n, Vec::new()))
-        })
-        .collect();
-    rows.sort();
-
-    let log = Log::random(&mut dice, TINY, 0, false);
-    let mut import = |dropped_before: u64, batch: usize| {
-        let mut importer = Importer { horizon: 200, keep_after: 900, last: None };
-        let mut both = [Replica::new(&log, SMALL), Replica::new(&log, SMALL)];
-        let held: Vec<_> = rows.iter().filter(|row| row.1.is_none_or(|time| time >= dropped_before)).cloned().collect();
-        for batch in held.chunks(batch) {
-            let [expiring, kept] = &mut both;
-            importer.import(batch.to_vec(), &mut expiring.writer, &mut kept.writer).unwrap();
-            let again = importer.import(batch.to_vec(), &mut expiring.writer, &mut kept.writer);
-            assert!(matches!(again, Err(Error::Invalid(_))));
-            for replica in &mut both {
-                replica.save().unwrap();
-                *replica = replica.restart_on(replica.disk.after_power_cut(&mut dice));
-                replica.settle().unwrap();
-            }
+fn a_copy_that_the_replicas_own_log_overtakes_goes_on() {
+    let log = Log::random(&mut Rng::with_seed(1), TINY, 600, false);
+    let (peer, mut replica) = (Replica::finished(&log, SMALL), Replica::new(&log, SMALL));
+    let target = peer.mark();
+    for first in target.pages().step_by(5) {
+        if first % 50 == 0 && first < target.pages().end / 4 {
+            replica.apply(40).unwrap();
         }
-        both
-    };
-    let ([expiring, kept], others) = (import(0, 1000), import(150, 37));
-    expiring.check_equals(&others[0]);
-    kept.check_equals(&others[1]);
-    for (id, expires, record) in &rows {
-        let find = |replica: &Replica| replica.archive.get(Key::from_id(id)).unwrap();
-        let only_if = |is_here: bool| is_here.then(|| record.clone());
-        assert_eq!(find(&expiring), only_if(expires.is_some_and(|time| (200..=900).contains(&time))));
-        assert_eq!(find(&kept), only_if(expires.is_none_or(|time| time > 900)));
+        let bytes = peer.archive.pages(first..target.pages().end.min(first + 5)).unwrap();
+        replica.writer.receive(&target, first, &bytes).unwrap();
     }
+    assert_eq!(replica.catch_up(&peer, 1).unwrap(), 0);
+    replica.check_equals(&peer);
+}
+
+#[test]
+fn a_hold_keeps_expired_segments_until_it_is_dropped() {
+    let log = Log::random(&mut Rng::with_seed(1), TINY, 1500, true);
+    let mut peer = Replica::new(&log, SMALL);
+    peer.apply(300).unwrap();
+    let (hold, pages) = (peer.archive.hold(), peer.mark().pages());
+    let before = peer.archive.pages(pages.clone()).unwrap();
+    peer.finish();
+    assert!(peer.archive.pages(pages.clone()).unwrap() == before);
+
+    drop(hold);
+    peer.settle().unwrap();
+    assert!(matches!(peer.archive.pages(pages), Err(Error::OutOfRange { .. })));
+    peer.check_equals(&Replica::finished(&log, SMALL));
 }

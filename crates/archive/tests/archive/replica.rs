@@ -243,7 +243,7 @@ impl Replica {
             && !missing.is_empty()
         {
             let bytes = peer.archive.pages(missing.start..missing.end.min(missing.start + step))?;
-            self.writer.receive(&target, &bytes)?;
+            self.writer.receive(&target, missing.start, &bytes)?;
             copied += bytes.len();
         }
         self.writer.adopt(&target)?;

@@ -10,9 +10,9 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, ensure};
 use gavel_sdk::{Code, Problem};
-use gavel_server::{Contents, verify_backup};
+use gavel_server::{Contents, backup_base, verify_backup};
 use nix::fcntl::OFlag;
 use tokio::{task::spawn_blocking, time::timeout};
 
@@ -21,12 +21,18 @@ use super::Common;
 /// How long a backup that has failed waits for its draft to be removed. The next backup removes one that is left.
 const TIDY_WITHIN: Duration = Duration::from_secs(1);
 
-pub(super) async fn take(path: &Path, replica: Option<String>, common: &Common) -> anyhow::Result<Contents> {
+pub(super) async fn take(
+    path: &Path,
+    since: Option<PathBuf>,
+    replica: Option<String>,
+    common: &Common,
+) -> anyhow::Result<Contents> {
     let (mut draft, mut is_whole) = (None, false);
     let backing_up = async {
-        let (path, claimed) = (path.to_owned(), path.to_owned());
+        let [path, claimed, replaced] = [path; 3].map(Path::to_owned);
+        let base = spawn_blocking(move || since.map(|since| read_base(&since, &replaced)).transpose()).await??;
         let draft_path = draft.insert(spawn_blocking(move || Draft::claim(&claimed)).await??).path.clone();
-        let contents = copy(&draft_path, replica, common).await?;
+        let contents = copy(&draft_path, base.unwrap_or_default(), replica, common).await?;
         is_whole = true;
         let whole = draft.take().expect("it has been claimed");
         spawn_blocking(move || whole.publish(&path)).await??;
@@ -44,9 +50,19 @@ pub(super) async fn take(path: &Path, replica: Option<String>, common: &Common) 
     }
 }
 
-async fn copy(to: &Path, replica: Option<String>, common: &Common) -> anyhow::Result<Contents> {
+fn read_base(since: &Path, replaced: &Path) -> anyhow::Result<Vec<u8>> {
+    let base = backup_base(since)?;
+    ensure!(
+        !replaced.try_exists()?,
+        "{} exists, and may be a backup that this one needs; with --since, choose a new file",
+        replaced.display()
+    );
+    Ok(base)
+}
+
+async fn copy(to: &Path, base: Vec<u8>, replica: Option<String>, common: &Common) -> anyhow::Result<Contents> {
     let admin = if let Some(name) = &replica { common.admin_of(name).await? } else { common.admin().await? };
-    let mut chunks = admin.backup(replica.is_some()).await?;
+    let mut chunks = admin.backup_since(base, replica.is_some()).await?;
     let path = to.to_owned();
     let creating = spawn_blocking(move || File::options().write(true).create_new(true).mode(0o600).open(path));
     let mut file = creating.await?.with_context(|| cannot_write(to))?;
@@ -58,7 +74,7 @@ async fn copy(to: &Path, replica: Option<String>, common: &Common) -> anyhow::Re
     let to = to.to_owned();
     spawn_blocking(move || {
         file.sync_all().with_context(|| cannot_write(&to))?;
-        verify_backup(&to)
+        verify_backup(&[to])
     })
     .await?
 }

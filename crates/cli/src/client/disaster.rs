@@ -30,6 +30,9 @@ pub enum Command {
     /// Copy everything that the cluster holds to one file, while it serves, and check the copy
     Backup {
         file: PathBuf,
+        /// Leave out the finished keys that this earlier backup has. A restore then needs that one too
+        #[arg(long, value_name = "FILE")]
+        since: Option<PathBuf>,
         /// Take it from this replica, even if that has no majority and may be behind
         #[arg(long, value_name = "NAME")]
         replica: Option<String>,
@@ -38,7 +41,9 @@ pub enum Command {
     },
     /// Check that a backup is whole, and say what it holds
     Verify {
-        file: PathBuf,
+        /// One backup, or several of which each was made with --since the one before
+        #[arg(required = true)]
+        file: Vec<PathBuf>,
         #[command(flatten)]
         format: Format,
     },
@@ -94,7 +99,9 @@ enum Outcome {
 impl Command {
     pub async fn run(self) -> anyhow::Result<Exit> {
         match self {
-            Self::Backup { file, replica, common } => return common.conclude(back_up(&file, replica, &common).await),
+            Self::Backup { file, since, replica, common } => {
+                return common.conclude(back_up(&file, since, replica, &common).await);
+            }
             Self::Doubts(common) => return common.conclude(doubts(&common).await),
             Self::Settle(settle) => return settle.common.conclude(settle.run().await),
             Self::Reopen { trust_clock, common } => return common.conclude(reopen(trust_clock, &common).await),
@@ -105,8 +112,13 @@ impl Command {
     }
 }
 
-async fn back_up(path: &Path, replica: Option<String>, common: &Common) -> anyhow::Result<Exit> {
-    common.format.print(&backup::take(path, replica, common).await?, describe_backup);
+async fn back_up(
+    path: &Path,
+    since: Option<PathBuf>,
+    replica: Option<String>,
+    common: &Common,
+) -> anyhow::Result<Exit> {
+    common.format.print(&backup::take(path, since, replica, common).await?, describe_backup);
     Ok(Exit::Success)
 }
 
@@ -117,9 +129,10 @@ fn describe_backup(contents: &Contents) -> String {
     } else {
         "\nits replica had no majority, so work from after that time may have been acknowledged"
     };
+    let needs = if contents.incremental { "\nit is incremental, so a restore needs the backups before it" } else { "" };
     format!(
         "a sound backup of cluster {cluster} as of {}\n\
-         finished keys {keys}, open transactions {open_transactions}, open jobs {open_jobs}, shards {shards}{caveat}",
+         finished keys {keys}, open transactions {open_transactions}, open jobs {open_jobs}, shards {shards}{caveat}{needs}",
         moment(contents.time_ms)
     )
 }

@@ -66,7 +66,7 @@ fn now() -> String {
 }
 
 /// Empties every replica's disk, and starts them again from the backup.
-async fn restore_closed(cluster: &mut Cluster, backup: &str) -> Run {
+pub async fn restore_closed(cluster: &mut Cluster, backup: &str) -> Run {
     let options = place_of_first(cluster);
     cluster.replicas().iter().for_each(|name| cluster.wipe(name));
     let restored = cluster.cli(&format!("cluster restore {backup} {options} --now {}", now())).await.exits(0);

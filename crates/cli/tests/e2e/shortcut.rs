@@ -26,8 +26,8 @@ async fn finish(cluster: &Cluster, keys: Range<u64>) {
 }
 
 /// Brings a replica back when only one follower is left, so that no log can race the shortcut. That follower was
-/// restarted after so many of the missed keys. Returns whether the replica continued from its snapshot.
-async fn comes_back_by_shortcut(source_restarts_after: u64) -> bool {
+/// restarted after so many of the missed keys.
+async fn comes_back_by_shortcut(source_restarts_after: u64) {
     let mut cluster = Cluster::start("--replicas 5 --shards 1 --workers 0 -- --snapshot-every-mib 1").await;
     let (_, followers) = cluster.roles().await;
     let (absent, source) = (&followers[0], &followers[1]);
@@ -50,27 +50,22 @@ async fn comes_back_by_shortcut(source_restarts_after: u64) -> bool {
     cluster.until_status(source, "is alone", |it| it.unavailable.is_some() && it.role() != Role::Leader).await;
     cluster.restart(absent);
     let log = cluster.site.path(&format!("dev/logs/{absent}.log"));
-    let has_fetched = until_some("the shortcut is taken or refused", async || {
-        let log = fs::read_to_string(&log).unwrap();
-        let has_fetched = log.contains("continuing from a fetched snapshot");
-        (has_fetched || log.contains("it would have to scan every key")).then_some(has_fetched)
-    })
-    .await;
+    let has_fetched = async || fs::read_to_string(&log).unwrap().contains("continuing from a fetched snapshot");
+    until("the shortcut is taken", has_fetched).await;
 
     // What it fetched must be on its disk.
     cluster.kill(absent).await;
     others.iter().chain([absent]).for_each(|name| cluster.restart(name));
     cluster.until_converged().await;
     assert_eq!(cluster.admin(absent).audit().await.unwrap().keys, MISSED + 1);
-    has_fetched
 }
 
 #[tokio::test]
 async fn it_brings_every_key_even_those_that_its_source_had_to_replay() {
-    assert!(comes_back_by_shortcut(10).await);
+    comes_back_by_shortcut(10).await;
 }
 
 #[tokio::test]
-async fn it_is_refused_by_a_source_that_has_restarted_from_a_later_snapshot() {
-    assert!(!comes_back_by_shortcut(MISSED / 2).await);
+async fn it_is_given_by_a_source_that_has_restarted_from_a_later_snapshot() {
+    comes_back_by_shortcut(MISSED / 2).await;
 }

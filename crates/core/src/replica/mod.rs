@@ -302,7 +302,7 @@ impl Replica {
     }
 
     fn apply(&mut self, out: &mut impl FnMut(Output)) {
-        let mut bytes = 0;
+        let (mut bytes, mut reported) = (0, self.state.applied());
         while bytes < APPLY_BYTES_PER_STEP
             && self.unstored_keys < UNSTORED_KEYS
             && self.unstored_bytes < UNSTORED_BYTES
@@ -316,11 +316,15 @@ impl Replica {
                 self.unstored_keys += self.applied.finished.len();
                 self.unstored_bytes += held;
                 self.unstored_batches.push_back(held);
+                reported = self.state.applied();
                 out(Output::StoreKeys(self.applied.finished.take()));
             }
         }
         self.has_more = bytes >= APPLY_BYTES_PER_STEP;
         if bytes > 0 {
+            if reported < self.state.applied() {
+                out(Output::StoreKeys(self.applied.finished.take()));
+            }
             self.snapshots.note_applied(bytes);
             self.note_progress();
             // A snapshot does not count: it is no sign that the log is reaching this replica.

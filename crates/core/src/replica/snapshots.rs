@@ -59,8 +59,11 @@ impl Replica {
         let snapshots = &mut self.snapshots;
         // With a large backlog, snapshots come less often, so that they never write much more than the log does.
         let backlog = self.state.transaction_bytes() + self.state.job_bytes();
-        if snapshots.saving.is_none() && snapshots.applied_bytes >= self.settings.snapshot_every_bytes.max(backlog / 2)
-        {
+        let is_due = snapshots.applied_bytes >= self.settings.snapshot_every_bytes.max(backlog / 2);
+        // Until a snapshot follows the import, the keys are on the disk twice, and a start would import them again.
+        let has_just_imported = self.state.has_imported_keys()
+            && self.state.archive_format().is_some_and(|format| format.since > snapshots.saved);
+        if snapshots.saving.is_none() && (is_due || has_just_imported) {
             // Open work must be copied whole, so it spares nothing.
             let open = (self.state.open_transactions() + self.state.open_jobs()) as u64;
             let shortcut_below = self.state.operations().saturating_sub(open + self.settings.shortcut_operations);
@@ -115,7 +118,7 @@ impl Replica {
         if !is_fetching && self.uptime >= due_at {
             tracing::info!(?need, "far behind; fetching a snapshot");
             self.snapshots.sources.push(from);
-            out(Output::FetchSnapshot { from, since: self.state.applied(), need });
+            out(Output::FetchSnapshot { from, need });
         }
     }
 

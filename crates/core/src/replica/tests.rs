@@ -41,7 +41,7 @@ impl Alone {
             self.replica.drain(&mut |output| match output {
                 Output::Write(number, _) => inputs.push(Input::Written(number)),
                 Output::LookUp(asked) => inputs.push(Input::Found(asked.into_iter().map(absent).collect())),
-                Output::StoreKeys(records) => self.unstored.push(records.len()),
+                Output::StoreKeys(records) if !records.is_empty() => self.unstored.push(records.len()),
                 _ => {}
             });
             inputs.into_iter().for_each(|input| self.replica.handle(input));

@@ -3,29 +3,35 @@
 use std::{
     io::{self, BufWriter, Write},
     sync::Arc,
+    thread,
     time::{Duration, Instant},
 };
 
 use gavel_core::{
-    Key, KeyId, Record, Refusal, Replica, Snapshot, UnixMillis,
+    Key, Refusal, Replica, Snapshot, UnixMillis,
     state::{Doubt, Evidence, Order},
 };
 use gavel_proto::{self as proto, BackupChunk, Code, Problem, list_doubts_response as listed};
-use gavel_storage::backup::{Label, Writer};
+use gavel_storage::{
+    Error, Span,
+    backup::{Header, Label, Writer},
+};
 use tokio::{runtime, sync::mpsc};
 use tokio_stream::wrappers::ReceiverStream;
 
 use super::{
     access::Caller,
-    service::{Result, Service, stopped},
+    service::{Result, Service},
 };
 use crate::wire;
 
 const CHUNK_BYTES: usize = 256 << 10;
-/// A reader that is slower than this would keep old tables on the disk for good.
+/// A reader that is slower than this would keep expired keys on the disk for good.
 const READ_WITHIN: Duration = Duration::from_secs(30);
-/// Skipping keys must not look like silence.
-const SEND_EVERY: Duration = Duration::from_secs(1);
+/// How long a backup waits for a damaged page to be fetched from another replica.
+const REPAIR_WITHIN: Duration = Duration::from_secs(2);
+const NOT_A_BASE: &str = "this replica's keys do not continue from the earlier backup: it is another cluster's, is \
+                          from work that a restore has lost, or is ahead of this replica; take a whole backup";
 /// A page of doubts is closed at this many parts, which keeps it well within a frame.
 const PAGE_PARTS: usize = 2000;
 
@@ -54,7 +60,9 @@ impl Write for Pipe {
 impl Service {
     /// A stream that ends early is noticed by its reader, since the file then lacks its end.
     pub(super) async fn backup(self: Arc<Self>, reader: Caller, request: proto::BackupRequest) -> Result<Chunks> {
-        let proto::BackupRequest { even_if_behind, now_ms } = request;
+        let proto::BackupRequest { even_if_behind, now_ms, since } = request;
+        let base = Some(since).filter(|bytes| !bytes.is_empty()).map(|bytes| postcard::from_bytes(&bytes));
+        let base = base.transpose().map_err(|_| Problem::new(Code::Invalid, NOT_A_BASE))?;
         let detail = "this replica is giving a backup already; wait, or ask another";
         let busy = |_| wire::problem(Refusal::new(gavel_core::Code::Overloaded, detail));
         let turn = self.backups.clone().try_acquire_owned().map_err(busy)?;
@@ -63,18 +71,32 @@ impl Service {
             Err(problem) if !even_if_behind => return Err(problem),
             caught_up => caught_up.is_ok(),
         };
-        let (term, wall, image) =
-            self.inspect(|replica| (replica.state().epoch(), replica.state().wall(), replica.state().image())).await?;
+        let (image, keys) = self.image_with_keys().await?;
         if image.roster().is_none() {
             return Err(Problem::new(Code::Recovering, "this replica holds nothing yet; ask another"));
         }
-        let time_by_caller = now_ms.map(|now| UnixMillis(now.saturating_add(wall.0).saturating_sub(asked_at.0)));
-        self.core.wait_for_keys().await.ok_or_else(stopped)?;
+        let (spans, keys) = self.read_keys(move |_| Ok((keys.spans_after(base)?, keys))).await?;
+        let spans = spans.ok_or_else(|| Problem::new(Code::Invalid, NOT_A_BASE))?;
+
+        let time_by_caller =
+            now_ms.map(|now| UnixMillis(now.saturating_add(image.wall().0).saturating_sub(asked_at.0)));
+        let label =
+            Label { cluster: self.sender.cluster.clone(), is_complete, horizon: image.horizon(), time_by_caller };
+        let snapshot = Snapshot { term: image.position().epoch, image };
         let (sender, chunks) = mpsc::channel(4);
+        let write = move || {
+            let out = BufWriter::with_capacity(CHUNK_BYTES, Pipe { chunks: sender, reader });
+            let mut writer = Writer::new(out, &Header { marks: keys.marks.clone(), base })?;
+            for piece in spans.iter().flat_map(Span::pieces) {
+                let pages = self.read_pages(&piece)?;
+                writer.add(piece, pages)?;
+            }
+            drop(keys);
+            writer.finish(&snapshot, label)
+        };
         tokio::task::spawn_blocking(move || {
             let _turn = turn;
-            let out = BufWriter::with_capacity(CHUNK_BYTES, Pipe { chunks: sender, reader });
-            match self.write_backup(out, &Snapshot { term, image }, is_complete, time_by_caller) {
+            match write() {
                 Ok(()) => tracing::info!(is_complete, "gave a backup"),
                 Err(error) => tracing::warn!(%error, "a backup was broken off"),
             }
@@ -82,23 +104,15 @@ impl Service {
         Ok(chunks.into())
     }
 
-    fn write_backup(
-        &self,
-        out: impl Write,
-        snapshot: &Snapshot,
-        is_complete: bool,
-        time_by_caller: Option<UnixMillis>,
-    ) -> io::Result<()> {
-        let stopped = || io::Error::other("this replica has stopped");
-        let mut writer = Writer::new(out)?;
-        self.core.check(self.keys.flush()).ok_or_else(stopped)?;
-        let (through, swept) = (snapshot.image.position().index, self.keys.horizon());
-        let records = self.keys.records().map(|entry| self.core.check(entry).ok_or_else(stopped));
-        add_keys(&mut writer, records, |record| record.finished_at <= through && !record.has_expired(swept))?;
-        let horizon = runtime::Handle::current().block_on(self.core.inspect(|replica| replica.state().horizon()));
-        // The store is ahead of the state while a fetched snapshot is being installed.
-        let horizon = horizon.ok_or_else(stopped)?.max(self.keys.horizon());
-        writer.finish(snapshot, Label { cluster: self.sender.cluster.clone(), is_complete, horizon, time_by_caller })
+    fn read_pages(&self, piece: &Span) -> io::Result<Vec<u8>> {
+        let began = Instant::now();
+        loop {
+            match self.keys.store.pages(piece) {
+                Err(Error::Unavailable(_)) if began.elapsed() < REPAIR_WITHIN => thread::sleep(REPAIR_WITHIN / 50),
+                Err(error @ (Error::Unavailable(_) | Error::Unusable(_))) => return Err(io::Error::other(error)),
+                pages => return self.core.check(pages).ok_or_else(|| io::Error::other("this replica has stopped")),
+            }
+        }
     }
 
     pub(super) async fn doubts(&self, after: String) -> Result<proto::ListDoubtsResponse> {
@@ -117,25 +131,6 @@ impl Service {
         self.inspect(|replica| proto::ListDoubtsResponse { doubts: Vec::new(), ..list_doubts(replica, Key::new()) })
             .await
     }
-}
-
-fn add_keys(
-    writer: &mut Writer<impl Write>,
-    records: impl Iterator<Item = io::Result<(KeyId, Record)>>,
-    is_wanted: impl Fn(&Record) -> bool,
-) -> io::Result<()> {
-    let mut flushed_at = Instant::now();
-    for entry in records {
-        let (id, record) = entry?;
-        if is_wanted(&record) {
-            writer.add(id, record)?;
-        }
-        if flushed_at.elapsed() > SEND_EVERY {
-            writer.flush()?;
-            flushed_at = Instant::now();
-        }
-    }
-    Ok(())
 }
 
 fn list_doubts(replica: &Replica, after: Key) -> proto::ListDoubtsResponse {
@@ -171,89 +166,4 @@ fn describe(Doubt { key, is_in_backup, parts }: Doubt) -> listed::Doubt {
         listed::Part { shard: shard.into(), evidence: evidence.into() }
     });
     listed::Doubt { key: key.into_string(), in_backup: is_in_backup, parts: parts.collect() }
-}
-
-#[cfg(test)]
-mod tests {
-    use gavel_core::{
-        BootId, Epoch, Index, Now, UnixMillis,
-        consensus::{HardState, Identity, RecoveredLog, Standing},
-    };
-
-    use super::*;
-    use crate::{api::tests::service, group, handle::Event, samples::finished_job};
-
-    fn new_replica() -> Replica {
-        let own = group::member("a", "a:1");
-        let (id, founders) = (own.id, group::founders(vec![own]));
-        let identity = Identity { id, boot: BootId(1), founders, generations: Default::default() };
-        let hard = HardState::blank(Standing::Confirmed);
-        let log = RecoveredLog { hard, base: Index(0), entries: Vec::new() };
-        Replica::new(&identity, Default::default(), log, None, Now { monotonic: Duration::ZERO, wall: UnixMillis(0) })
-    }
-
-    /// Has the key store sweep further at each write.
-    struct Sweeping<'a>(&'a Service, Vec<u8>);
-
-    impl Write for Sweeping<'_> {
-        fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-            self.0.keys.raise_horizon(UnixMillis((self.0.keys.horizon().0 + 100).min(1500)));
-            while self.0.keys.tidy().unwrap() {}
-            self.1.write(bytes)
-        }
-
-        fn flush(&mut self) -> io::Result<()> {
-            Ok(())
-        }
-    }
-
-    /// While a fetched snapshot is being installed, the store has later records than the state, and a later horizon.
-    #[tokio::test]
-    async fn a_backup_from_a_store_that_is_ahead_and_sweeping_has_no_later_key_and_refuses_all_that_it_lacks() {
-        let (service, events, _directory) = service();
-        let records = Vec::from_iter((0..2000).map(|nth| {
-            let (id, record) = finished_job(nth, 4096);
-            (id, Record { expires: Some(UnixMillis(nth)), finished_at: Index(nth % 2), ..record })
-        }));
-        service.keys.store(&records).unwrap();
-        let snapshot = Snapshot { term: Epoch(0), image: new_replica().state().image() };
-        std::thread::spawn(move || {
-            if let Ok(Event::Inspect(look)) = events.recv() {
-                look(&new_replica());
-            }
-        });
-        let file = tokio::task::spawn_blocking(move || {
-            let mut out = Sweeping(&service, Vec::new());
-            service.write_backup(&mut out, &snapshot, true, None).map(|()| out.1)
-        });
-
-        let mut saved = Vec::new();
-        let take = |records: &[(KeyId, Record)]| {
-            saved.extend(records.iter().map(|&(id, _)| id));
-            Ok(())
-        };
-        let horizon = gavel_storage::backup::read(&file.await.unwrap().unwrap()[..], take).unwrap().label.horizon;
-        for (id, record) in records {
-            if record.finished_at == Index(0) {
-                assert!(saved.contains(&id) || record.has_expired(horizon), "a key has been forgotten");
-            } else {
-                assert!(!saved.contains(&id), "a key is from beyond the snapshot");
-            }
-        }
-        assert!((1..1000).contains(&saved.len()) && horizon < UnixMillis(2000), "some must be swept, and not all");
-    }
-
-    #[test]
-    fn a_backup_that_is_only_skipping_keys_is_not_silent() {
-        let file = tempfile::tempfile().unwrap();
-        let mut writer = Writer::new(BufWriter::new(&file)).unwrap();
-        let mut sizes = Vec::new();
-        let slowly = (0..3).map(|nth| {
-            sizes.push(file.metadata()?.len());
-            std::thread::sleep(SEND_EVERY + Duration::from_millis(1));
-            Ok(finished_job(nth, 0))
-        });
-        add_keys(&mut writer, slowly, |_| false).unwrap();
-        assert!(sizes.is_sorted_by(|earlier, later| earlier < later), "{sizes:?}");
-    }
 }

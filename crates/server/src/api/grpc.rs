@@ -122,7 +122,7 @@ impl gavel_server::Gavel for Grpc {
     }
 
     async fn backup(&self, request: Request<BackupRequest>) -> Answer<backup::Chunks> {
-        answer(self.replica()?.service.clone().backup(caller(&request), *request.get_ref()).await)
+        answer(self.replica()?.service.clone().backup(caller(&request), request.into_inner()).await)
     }
 
     async fn list_doubts(&self, request: Request<ListDoubtsRequest>) -> Answer<ListDoubtsResponse> {

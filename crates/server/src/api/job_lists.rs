@@ -1,6 +1,6 @@
 //! Lists of failed and lost jobs, which come from the key store.
 
-use gavel_core::{Index, KeyId, Record, Status, UnixMillis};
+use gavel_core::{Index, KeyId, Record, Status};
 use gavel_proto::{self as proto, Code, Problem, limits};
 use gavel_storage::{Attention, KeyStore, Page};
 use prost::Message;
@@ -20,7 +20,6 @@ struct Search {
     /// Empty for any.
     queue: String,
     limit: usize,
-    kept_from: UnixMillis,
     /// The last record that it has dealt with.
     after: Option<Page>,
     listed: proto::ListJobsResponse,
@@ -30,9 +29,8 @@ struct Search {
 impl Service {
     /// How many failed jobs this replica would list, and how many lost ones.
     pub(super) async fn count_listed_jobs(&self) -> Result<[usize; 2]> {
-        let kept_from = self.inspect(|replica| replica.state().failed_jobs_kept_from()).await?;
         self.read_keys(move |keys| {
-            let listed = |kind| keys.needing_attention(kind, None, kept_from).take(MOST_COUNTED);
+            let listed = |kind| keys.needing_attention(kind, None).take(MOST_COUNTED);
             let count = |kind| listed(kind).try_fold(0, |count, id| id.map(|_| count + 1));
             Ok([count(Attention::Failed)?, count(Attention::Lost)?])
         })
@@ -54,9 +52,7 @@ impl Service {
         // It keeps what it has found between its turns.
         let _place = self.searches.acquire().await.expect("it is never closed");
         self.catch_up().await?;
-        let kept_from = self.inspect(|replica| replica.state().failed_jobs_kept_from()).await?;
-        let mut search =
-            Search { kind, queue: list.queue, limit, kept_from, after, listed: Default::default(), listed_bytes: 0 };
+        let mut search = Search { kind, queue: list.queue, limit, after, listed: Default::default(), listed_bytes: 0 };
         loop {
             let is_over;
             (is_over, search) = self.read_keys(move |keys| Ok((search.take_turn(keys)?, search))).await?;
@@ -71,7 +67,7 @@ impl Search {
     /// Returns whether the page is complete.
     fn take_turn(&mut self, keys: &KeyStore) -> gavel_storage::Result<bool> {
         let mut bytes_read = 0;
-        for entry in keys.needing_attention(self.kind, self.after, self.kept_from) {
+        for entry in keys.needing_attention(self.kind, self.after) {
             let id = entry?;
             let Some(record) = keys.get(id)? else { continue };
             let at = (record.finished_at, id);
@@ -135,15 +131,13 @@ mod tests {
 
     #[test]
     fn a_search_through_many_records_takes_many_turns_and_misses_none() {
-        let directory = tempfile::tempdir().unwrap();
-        let keys = KeyStore::open(&directory.path().join("keys"), Index(0)).unwrap();
+        let (_directory, keys) = crate::samples::key_store();
         let records = (1..=30).map(|nth| failed_job(nth, if [8, 17, 30].contains(&nth) { "rare" } else { "common" }));
-        keys.store(&Vec::from_iter(records)).unwrap();
+        keys.append(records, None).unwrap();
         let mut after = None;
         for (found, turns) in [("8", 3), ("17", 2), ("30", 1)] {
-            let (kind, queue, kept_from) = (Attention::Failed, "rare".into(), UnixMillis(0));
-            let mut search =
-                Search { kind, queue, limit: 1, kept_from, after, listed: Default::default(), listed_bytes: 0 };
+            let (kind, queue) = (Attention::Failed, "rare".into());
+            let mut search = Search { kind, queue, limit: 1, after, listed: Default::default(), listed_bytes: 0 };
             assert_eq!((1..10).find(|_| search.take_turn(&keys).unwrap()), Some(turns));
             assert_eq!(Vec::from_iter(search.listed.jobs.iter().map(|job| &job.key)), [found]);
             after = parse_page(&search.listed.next_page);

@@ -5,14 +5,14 @@ use std::{future::poll_fn, sync::Arc};
 use gavel_core::{
     CallerId, Replica, Role,
     handler::{Reply, Request},
-    state::{Order, Wish},
+    state::{Image, Order, Wish},
 };
 use gavel_proto::{self as proto, Code, Membership, Problem, reply, request::Body};
-use gavel_storage::KeyStore;
+use gavel_storage::{Error, KeyStore, Pinned};
 use tokio::sync::Semaphore;
 
 use super::{access::Caller, link_places::LinkPlaces, monitor::gateways};
-use crate::{group::Group, handle::Handle, machine::random, wire};
+use crate::{disk::KeyKeeper, group::Group, handle::Handle, machine::random, wire};
 
 const DEFAULT_PAGE: u32 = 100;
 const LARGEST_PAGE: u32 = 1000;
@@ -26,7 +26,7 @@ pub(super) type Result<T> = std::result::Result<T, Problem>;
 pub(super) struct Service {
     pub(super) core: Handle,
     pub(super) sender: wire::Sender,
-    pub(super) keys: KeyStore,
+    pub(super) keys: KeyKeeper,
     /// As of the start.
     pub(super) may_lack_last_write: bool,
     pub(super) backups: Arc<Semaphore>,
@@ -49,7 +49,7 @@ pub(super) fn page_size(limit: Option<u32>) -> Result<usize> {
 }
 
 impl Service {
-    pub(super) fn new(core: Handle, keys: KeyStore, may_lack_last_write: bool, group: Arc<Group>) -> Self {
+    pub(super) fn new(core: Handle, keys: KeyKeeper, may_lack_last_write: bool, group: Arc<Group>) -> Self {
         let sender = wire::Sender { cluster: group.cluster.clone(), replica: group.own.name.to_string() };
         let [backups, probes, disk_reads] = [1, 1, DISK_READS_AT_ONCE].map(|turns| Arc::new(Semaphore::new(turns)));
         let [retries, histories, searches] = [HOLDERS_AT_ONCE; 3].map(Semaphore::new);
@@ -126,8 +126,19 @@ impl Service {
         &self,
         read: impl FnOnce(&KeyStore) -> gavel_storage::Result<T> + Send + 'static,
     ) -> Result<T> {
-        let (keys, core) = (self.keys.clone(), self.core.clone());
-        self.read_disk(move || core.check(read(&keys))).await?.ok_or_else(stopped)
+        let (keys, core) = (self.keys.store.clone(), self.core.clone());
+        self.read_disk(move || match read(&keys) {
+            Err(Error::Unavailable(why)) => Err(Problem::new(Code::Recovering, format!("{why}; try again shortly"))),
+            read => core.check(read).ok_or_else(stopped),
+        })
+        .await?
+    }
+
+    /// The state, and the finished keys as of the same entry.
+    pub(super) async fn image_with_keys(&self) -> Result<(Image, Pinned)> {
+        let keys = self.keys.clone();
+        let marked = self.inspect(move |replica| keys.mark(replica.state().image())).await?;
+        marked.await.map_err(|_| Problem::new(Code::Recovering, "this replica is catching up; try another"))
     }
 
     pub(super) async fn read_disk<T: Send + 'static>(&self, read: impl FnOnce() -> T + Send + 'static) -> Result<T> {
@@ -154,19 +165,11 @@ impl Service {
     }
 
     pub(super) async fn audit(&self) -> Result<proto::AuditResponse> {
-        let image = self.inspect(|replica| replica.state().image()).await?;
-        self.read_keys(move |store| {
-            let (mut hasher, mut keys) = (blake3::Hasher::new(), 0);
-            store.flush()?;
-            for entry in store.records() {
-                let entry = entry?;
-                if !image.has_forgotten(&entry.1) {
-                    hasher.update(&postcard::to_stdvec(&entry).expect("records always encode"));
-                    keys += 1;
-                }
-            }
+        let (image, pinned) = self.image_with_keys().await?;
+        self.read_keys(move |_| {
+            let keys = pinned.count(|record| !image.has_forgotten(record))?;
             let state_digest = blake3::Hash::from(image.digest()).to_string();
-            Ok(proto::AuditResponse { state_digest, keys_digest: hasher.finalize().to_string(), keys })
+            Ok(proto::AuditResponse { state_digest, keys_digest: pinned.marks.digest(), keys })
         })
         .await
     }

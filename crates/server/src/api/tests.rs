@@ -6,7 +6,7 @@ use std::{
 };
 
 use crossbeam_channel::Receiver;
-use gavel_core::{Index, Kind};
+use gavel_core::Kind;
 use gavel_proto::{Code, JobState, ListJobsRequest, RetryJobRequest};
 use tempfile::TempDir;
 
@@ -14,8 +14,8 @@ use super::{access::Caller, *};
 use crate::{group, handle::Event};
 
 pub(super) fn service() -> (Arc<Service>, Receiver<Event>, TempDir) {
-    let (directory, (core, events)) = (tempfile::tempdir().unwrap(), Handle::new());
-    let keys = KeyStore::open(&directory.path().join("keys"), Index(0)).unwrap();
+    let (core, events) = Handle::new();
+    let (directory, keys) = crate::samples::key_keeper(&core);
     let own = group::member("a", "a:1");
     let group = Group::new("c".into(), own.clone(), group::founders(vec![own]), None);
     (Arc::new(Service::new(core, keys, false, Arc::new(group))), events, directory)

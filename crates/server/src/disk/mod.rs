@@ -2,5 +2,7 @@
 
 mod keys;
 pub(crate) mod log;
+mod look_ups;
 
 pub(crate) use keys::KeyKeeper;
+pub(crate) use look_ups::{Answers, Later};

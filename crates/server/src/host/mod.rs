@@ -18,11 +18,11 @@ use gavel_storage::{DataDirectory, Error, Opened, Result};
 use tokio::sync::{oneshot, watch};
 
 use crate::{
-    disk::{KeyKeeper, log},
+    disk::{Answers, KeyKeeper, Later, log},
     group::Group,
     handle::{Event, Handle},
     machine::{hurry, random, spawn, wall_clock},
-    peers::{Peers, Wanted},
+    peers::Peers,
 };
 
 /// How often the core's timers are looked at when nothing arrives.
@@ -46,6 +46,7 @@ struct Outputs {
     peers: Peers,
     log: log::LogKeeper,
     keys: KeyKeeper,
+    take_answers: Later,
 }
 
 /// Starts the replica. The receiver tells how it ended.
@@ -56,10 +57,11 @@ pub(crate) fn start(
     group: Arc<Group>,
     peer_listener: TcpListener,
     trust_disk: bool,
-) -> anyhow::Result<(Handle, oneshot::Receiver<Result<()>>)> {
+) -> anyhow::Result<(Handle, KeyKeeper, oneshot::Receiver<Result<()>>)> {
     let (handle, events) = Handle::new();
     let identity = Identity { id: group.own.id, boot: BootId(random()), founders: group.listed.clone(), generations };
-    let keys = KeyKeeper::start(store, directory.root(), snapshot.as_ref(), &handle);
+    let keys = KeyKeeper::start(store, directory.root(), &handle);
+    let asker = handle.clone();
     let is_believed_alone = {
         let group = group.clone();
         move || trust_disk || group.has_one_voter()
@@ -69,7 +71,8 @@ pub(crate) fn start(
         peers: Peers::start(peer_listener, group.clone(), handle.clone(), keys.clone())?,
         group,
         log: log::LogKeeper::start(recovered.log, directory, is_believed_alone, &handle),
-        keys,
+        keys: keys.clone(),
+        take_answers: Arc::new(move |answers| asker.send_answers(answers)),
     };
     let started = Instant::now();
     let replica = Replica::new(&identity, settings, recovered.contents, snapshot, now(started));
@@ -77,7 +80,7 @@ pub(crate) fn start(
     let host = Host { replica, started, events, outputs, revoked: handle.revoked.clone() };
     host.publish_revocations();
     spawn("core", move || _ = report.send(host.run()));
-    Ok((handle, ended))
+    Ok((handle, keys, ended))
 }
 
 fn now(started: Instant) -> Now {
@@ -103,7 +106,6 @@ impl Host {
                     }
                     Event::StreamOpened(stream, replies) => self.outputs.replies.open(stream, replies),
                     Event::Inspect(inspect) => inspect(&self.replica),
-                    Event::AfterKeys(reached) => self.outputs.keys.mark(reached),
                     Event::Failed(error) => return Err(error),
                 }
             }
@@ -158,9 +160,12 @@ impl Outputs {
             Output::ReadLog { from, through } => self.log.send(log::Task::Read { from, through }),
             Output::Trim { snapshot, wanted_after } => self.log.send(log::Task::Trim { snapshot, wanted_after }),
             Output::StoreKeys(records) => self.keys.store(records),
-            Output::LookUp(look_ups) => self.keys.look_up(look_ups),
-            Output::SaveSnapshot(snapshot) => self.keys.save(snapshot, None),
-            Output::FetchSnapshot { from, since, need } => self.peers.fetch_snapshot(from, Wanted { since, need }),
+            Output::LookUp(look_ups) => {
+                let found = self.keys.look_up(look_ups, &self.take_answers);
+                (self.take_answers)(Answers { found, ..Answers::default() });
+            }
+            Output::SaveSnapshot(snapshot) => self.keys.save(snapshot),
+            Output::FetchSnapshot { from, .. } => self.peers.fetch_snapshot(from),
         }
     }
 }

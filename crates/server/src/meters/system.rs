@@ -46,17 +46,7 @@ pub(crate) fn usage() -> Usage {
 
 /// By the part of the data directory.
 pub(crate) fn data_bytes(data: &Path) -> [(&'static str, u64); 4] {
-    ["log", "snapshot", "keys", "damaged"].map(|part| (part, bytes_under(&data.join(part))))
-}
-
-/// Files that vanish meanwhile count for nothing.
-fn bytes_under(path: &Path) -> u64 {
-    use std::os::unix::fs::MetadataExt;
-    let Ok(metadata) = path.symlink_metadata() else { return 0 };
-    if !metadata.is_dir() {
-        return metadata.blocks() * 512;
-    }
-    fs::read_dir(path).into_iter().flatten().flatten().map(|entry| bytes_under(&entry.path())).sum()
+    ["log", "snapshot", "keys", "damaged"].map(|part| (part, gavel_storage::bytes_under(&data.join(part))))
 }
 
 struct Stat(String);

@@ -19,7 +19,7 @@ use gavel_storage::frame;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 
-use super::{Wanted, pipe::Pipe};
+use super::pipe::Pipe;
 use crate::{
     group::{self, Group},
     tcp,
@@ -41,7 +41,8 @@ const TRANSFER_STALL: Duration = Duration::from_secs(10);
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) enum Purpose {
     Messages,
-    Snapshot(Wanted),
+    /// A snapshot, or pages of the archive.
+    Transfer,
     /// Only the greeting.
     Probe,
 }

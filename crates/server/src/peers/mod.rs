@@ -4,6 +4,7 @@ mod link;
 mod outbound;
 mod pipe;
 mod porch;
+mod repair;
 mod transfer;
 
 use std::{
@@ -32,7 +33,6 @@ use crate::{
 use link::{Link, Purpose};
 use outbound::Outbound;
 use porch::{Place, Porch};
-pub(crate) use transfer::Wanted;
 
 const RECONNECT_AFTER: Duration = Duration::from_millis(25);
 /// It doubles to this, since the dials to several dead replicas add up on a network that is full.
@@ -77,6 +77,8 @@ impl Peers {
         let shared = Arc::new(Shared { group, core, keys, inbound: Mutex::default(), is_crowded: false.into() });
         let acceptor = shared.clone();
         spawn("peer-accept", move || acceptor.accept(&listener));
+        let mender = shared.clone();
+        spawn("archive-scrub", move || _ = mender.core.check(repair::run(&mender.keys.store, &mender.group)));
         Ok(Self { shared, outbound: BTreeMap::new() })
     }
 
@@ -97,13 +99,13 @@ impl Peers {
         live.send(envelopes, self.shared.group.lineage());
     }
 
-    pub(crate) fn fetch_snapshot(&self, from: ReplicaId, wanted: Wanted) {
+    pub(crate) fn fetch_snapshot(&self, from: ReplicaId) {
         let shared = self.shared.clone();
         spawn("snapshot-fetch", move || {
             let Shared { group, core, keys, .. } = &*shared;
-            let link = Link::dial(group, from, Purpose::Snapshot(wanted));
+            let link = Link::dial(group, from, Purpose::Transfer);
             match link.and_then(|link| transfer::receive(link, keys, core)) {
-                Ok(snapshot) => keys.save(snapshot, Some(from)),
+                Ok((snapshot, received)) => keys.adopt(snapshot, received, from),
                 Err(error) => {
                     tracing::warn!(from = %group.name(from), %error, "could not fetch a snapshot");
                     core.send(Input::SnapshotFetched(from, None));
@@ -166,7 +168,7 @@ impl Shared {
         drop(place);
         match answered {
             (link, peer, Purpose::Messages) => self.receive_all(link, peer),
-            (link, _, Purpose::Snapshot(wanted)) => transfer::send(link, wanted, &self.keys, &self.core),
+            (link, _, Purpose::Transfer) => transfer::send(link, &self.keys, &self.core),
             (_, _, Purpose::Probe) => Ok(()),
         }
     }
@@ -205,9 +207,6 @@ impl Shared {
 mod tests {
     use std::io::{Read, Write};
 
-    use gavel_core::Index;
-    use gavel_storage::{Folder, KeyStore};
-
     use super::*;
     use crate::group::{founders, member};
 
@@ -215,9 +214,8 @@ mod tests {
 
     /// A replica's peer port, and a way to greet it under any name.
     fn listen() -> (impl Sized, impl Fn(&str) -> Link) {
-        let (directory, (core, events)) = (tempfile::tempdir().unwrap(), Handle::new());
-        let store = KeyStore::open(&directory.path().join("keys"), Index(0)).unwrap();
-        let keys = KeyKeeper::start(store, Folder::new(directory.path().into()), None, &core);
+        let (core, events) = Handle::new();
+        let (directory, keys) = crate::samples::key_keeper(&core);
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap();
         let listening = member("a", &address.to_string());

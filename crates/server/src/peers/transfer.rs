@@ -1,147 +1,155 @@
-//! Copies a snapshot, and the finished keys that go with it, to a replica that is too far behind for the log.
+//! Copies the archive's pages between replicas: with a snapshot to one that is far behind, and alone to mend damage.
+//!
+//! The receiver asks, and the sender answers. A long copy outlasts the log, so the receiver follows the sender's newest
+//! marks until little is missing, and takes the snapshot last, when it is fresh.
 
 use std::{
     io,
-    sync::Arc,
     time::{Duration, Instant},
 };
 
 use bytes::Bytes;
-use crossbeam_channel::{Receiver, TryRecvError};
-use gavel_core::{Index, KeyId, Need, Record, Snapshot, UnixMillis};
-use gavel_storage::{Batch, Watch, snapshot};
+use gavel_core::Snapshot;
+use gavel_storage::{Error, Marks, Pinned, Span, snapshot};
 use serde::{Deserialize, Serialize};
 
 use super::link::Link;
 use crate::{disk::KeyKeeper, handle::Handle};
 
 const CHUNK_BYTES: usize = 1 << 20;
-/// Even if each is a failed job with the largest payload, they fit in a frame.
-const RECORDS_PER_CHUNK: usize = 16;
-const RECORDS_PER_WRITE: usize = 1024;
-const BYTES_PER_WRITE: usize = 4 << 20;
+/// Syncing as it goes keeps a long copy from holding up the log's syncs behind one huge flush.
+const SYNC_EVERY_BYTES: usize = 16 << 20;
+/// The snapshot is taken after a round of pages that was smaller than this.
+const LAST_ROUND_BYTES: usize = 64 << 20;
 /// Reading must not look like silence. Only progress is reported, so that a fetch from a hung disk does time out.
 const SEND_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
-enum Chunk {
-    Keys(Vec<(KeyId, Record)>),
-    Snapshot(Bytes),
-    End,
-    NoShortcut,
+pub(super) enum Request {
+    Marks,
+    Pages(Span),
+    Snapshot,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Wanted {
-    /// The receiver has every key that finished by this entry.
-    pub(crate) since: Index,
-    pub(crate) need: Need,
+#[derive(Serialize, Deserialize)]
+pub(super) enum Reply {
+    Marks(Box<Marks>),
+    /// One of a span's pieces, or some of the snapshot.
+    Bytes(Bytes),
+    EndOfSnapshot,
+    /// It has expired, or was never here.
+    NotHeld,
+    /// The sender's own copy is damaged.
+    Unavailable,
 }
 
-fn disk_failed() -> io::Error {
-    io::Error::other("this replica's disk has failed")
-}
-
-/// A scan of the tables can take far longer than the log is kept. So keys that finish meanwhile are sent along as they
-/// are written, and the snapshot is chosen last, when it is fresh. After a short absence, there is no scan at all.
-pub(super) fn send(link: Link, Wanted { since, need }: Wanted, keys: &KeyKeeper, core: &Handle) -> io::Result<()> {
-    let Watch { is_complete, written } = keys.store.watch(since);
-    let horizon = keys.store.horizon();
-    let mut sender = Sender { link, since, horizon, core, written, records: Vec::new(), sent_at: Instant::now() };
-    if !is_complete {
-        if need == Need::Shortcut {
-            return sender.link.send(&Chunk::NoShortcut);
-        }
-        for entry in keys.store.records_since(since) {
-            sender.offer(entry)?;
-            sender.offer_newly_written()?;
-        }
+/// Stops the replica if its disk has failed. Any other error ends only the transfer.
+fn checked<T>(result: gavel_storage::Result<T>, core: &Handle) -> io::Result<T> {
+    match result {
+        Err(error @ (Error::Unusable(_) | Error::Unavailable(_))) => Err(io::Error::other(error)),
+        result => core.check(result).ok_or_else(|| io::Error::other("this replica's disk has failed")),
     }
-    sender.offer_newly_written()?;
-    let mut kept_alive = Ok(());
-    let snapshot = snapshot::read_encoded(&keys.folder, || {
-        if kept_alive.is_ok() {
-            kept_alive = sender.send_what_is_due();
-        }
-    });
-    let snapshot = core.check(snapshot).ok_or_else(disk_failed)?;
-    kept_alive?;
-    let snapshot = snapshot.ok_or_else(|| io::Error::other("there is no snapshot yet"))?;
-    sender.offer_newly_written()?;
-
-    let Sender { mut link, records, .. } = sender;
-    link.send(&Chunk::Keys(records))?;
-    for chunk in snapshot.chunks(CHUNK_BYTES) {
-        link.send(&Chunk::Snapshot(Bytes::copy_from_slice(chunk)))?;
-    }
-    link.send(&Chunk::End)
 }
 
-struct Sender<'a> {
-    link: Link,
-    since: Index,
-    /// The snapshot that follows refuses the keys that had expired by now.
-    horizon: UnixMillis,
-    core: &'a Handle,
-    written: Receiver<Arc<Batch>>,
-    records: Vec<(KeyId, Record)>,
-    sent_at: Instant,
-}
-
-impl Sender<'_> {
-    fn offer(&mut self, entry: gavel_storage::Result<(KeyId, Record)>) -> io::Result<()> {
-        let (id, record) = self.core.check(entry).ok_or_else(disk_failed)?;
-        if record.finished_at > self.since && !record.has_expired(self.horizon) {
-            self.records.push((id, record));
-        }
-        self.send_what_is_due()
-    }
-
-    fn send_what_is_due(&mut self) -> io::Result<()> {
-        let is_due = self.sent_at.elapsed() > SEND_EVERY;
-        if self.records.len() == RECORDS_PER_CHUNK || is_due {
-            self.link.queue(&Chunk::Keys(std::mem::take(&mut self.records)));
-        }
-        if self.link.queued_bytes() >= CHUNK_BYTES || is_due {
-            self.link.flush()?;
-            self.sent_at = Instant::now();
-        }
-        Ok(())
-    }
-
-    fn offer_newly_written(&mut self) -> io::Result<()> {
-        loop {
-            match self.written.try_recv() {
-                Ok(batch) => batch.records().try_for_each(|entry| self.offer(entry))?,
-                Err(TryRecvError::Empty) => return Ok(()),
-                Err(TryRecvError::Disconnected) => {
-                    return Err(io::Error::other("keys finish faster than they can be sent"));
+/// Answers requests until the receiver hangs up.
+pub(super) fn send(mut link: Link, keys: &KeyKeeper, core: &Handle) -> io::Result<()> {
+    // It keeps the pages of the marks that were offered last, and of any later ones.
+    let mut offered;
+    loop {
+        match link.receive()? {
+            Request::Marks => {
+                offered = keys.store.pin_saved();
+                link.send(&offered.as_ref().map_or(Reply::NotHeld, |it| Reply::Marks(Box::new(it.marks.clone()))))?;
+            }
+            Request::Pages(span) => {
+                for piece in span.pieces() {
+                    match keys.store.pages(&piece) {
+                        Err(Error::Unusable(_)) => return link.send(&Reply::NotHeld),
+                        Err(Error::Unavailable(_)) => return link.send(&Reply::Unavailable),
+                        pages => link.send(&Reply::Bytes(checked(pages, core)?.into()))?,
+                    }
                 }
             }
+            Request::Snapshot => send_snapshot(&mut link, keys, core)?,
         }
     }
 }
 
-/// Stores the keys as they come. They are committed and final, so it does no harm if the rest never does.
-pub(super) fn receive(mut link: Link, keys: &KeyKeeper, core: &Handle) -> io::Result<Box<Snapshot>> {
-    let (mut records, mut record_bytes) = (Vec::new(), 0);
-    let mut encoded = Vec::new();
-    loop {
-        let chunk = link.receive()?;
-        if records.len() >= RECORDS_PER_WRITE || record_bytes >= BYTES_PER_WRITE || !matches!(chunk, Chunk::Keys(_)) {
-            record_bytes = 0;
-            core.check(keys.store.store(&std::mem::take(&mut records))).ok_or_else(disk_failed)?;
+fn send_snapshot(link: &mut Link, keys: &KeyKeeper, core: &Handle) -> io::Result<()> {
+    let (mut kept_alive, mut sent_at) = (Ok(()), Instant::now());
+    let encoded = snapshot::read_encoded(&keys.folder, || {
+        if kept_alive.is_ok() && sent_at.elapsed() > SEND_EVERY {
+            kept_alive = link.send(&Reply::Bytes(Bytes::new()));
+            sent_at = Instant::now();
         }
-        match chunk {
-            Chunk::Keys(more) => {
-                record_bytes += more.iter().map(|(_, record)| record.status.bytes()).sum::<usize>();
-                records.extend(more);
-            }
-            Chunk::Snapshot(bytes) => encoded.extend_from_slice(&bytes),
-            Chunk::NoShortcut => return Err(io::Error::other("it would have to scan every key; the log is quicker")),
-            Chunk::End => return snapshot::decode(&encoded).map(Box::new).map_err(io::Error::other),
+    });
+    let Some(encoded) = checked(encoded, core)? else { return link.send(&Reply::NotHeld) };
+    kept_alive?;
+    for chunk in encoded.chunks(CHUNK_BYTES) {
+        link.send(&Reply::Bytes(Bytes::copy_from_slice(chunk)))?;
+    }
+    link.send(&Reply::EndOfSnapshot)
+}
+
+fn refused(reply: &Reply) -> io::Error {
+    io::Error::other(match reply {
+        Reply::NotHeld => "it has no snapshot yet, or no longer has those keys",
+        Reply::Unavailable => "its own keys are damaged, and are being repaired",
+        _ => "its answer makes no sense",
+    })
+}
+
+/// Stores the pages as they come. If the link breaks, the next attempt goes on from there.
+pub(super) fn receive(mut link: Link, keys: &KeyKeeper, core: &Handle) -> io::Result<(Box<Snapshot>, Pinned)> {
+    let (mut incoming, mut key_bytes) = (None, 0);
+    loop {
+        link.send(&Request::Marks)?;
+        let marks = match link.receive()? {
+            Reply::Marks(marks) => *marks,
+            other => return Err(refused(&other)),
+        };
+        let bytes = receive_pages(&mut link, incoming.insert(checked(keys.store.expect(marks), core)?), core)?;
+        key_bytes += bytes;
+        if bytes < LAST_ROUND_BYTES {
+            break;
         }
     }
+
+    link.send(&Request::Snapshot)?;
+    let mut encoded = Vec::new();
+    loop {
+        match link.receive()? {
+            Reply::Bytes(bytes) => encoded.extend_from_slice(&bytes),
+            Reply::EndOfSnapshot => break,
+            other => return Err(refused(&other)),
+        }
+    }
+    let last = checked(keys.store.expect(snapshot::decode_marks(&encoded).map_err(io::Error::other)?), core)?;
+    key_bytes += receive_pages(&mut link, &last, core)?;
+    tracing::info!(key_bytes, snapshot_bytes = encoded.len(), "fetched a snapshot");
+    let (_, snapshot) = snapshot::decode(&encoded).map_err(io::Error::other)?;
+    Ok((Box::new(snapshot), last))
+}
+
+/// Returns how many bytes were missing.
+fn receive_pages(link: &mut Link, incoming: &Pinned, core: &Handle) -> io::Result<usize> {
+    let (mut received, mut synced) = (0, 0);
+    for span in incoming.missing() {
+        link.send(&Request::Pages(span.clone()))?;
+        for piece in span.pieces() {
+            let bytes = match link.receive()? {
+                Reply::Bytes(bytes) => bytes,
+                other => return Err(refused(&other)),
+            };
+            checked(incoming.receive(&piece, &bytes), core)?;
+            received += bytes.len();
+            if received >= synced + SYNC_EVERY_BYTES {
+                checked(incoming.sync(span.part), core)?;
+                synced = received;
+            }
+        }
+    }
+    Ok(received)
 }
 
 #[cfg(test)]
@@ -154,46 +162,51 @@ mod tests {
         thread,
     };
 
-    use gavel_storage::{Folder, KeyStore};
-    use tempfile::TempDir;
+    use gavel_core::state::Image;
+    use gavel_storage::Part;
 
     use super::{super::pipe::Pipe, *};
-    use crate::samples::finished_job;
+    use crate::samples::{finished_job, key_keeper};
 
-    fn set_up() -> (TempDir, KeyKeeper, Handle, [Link; 2]) {
-        let (directory, (core, _)) = (tempfile::tempdir().unwrap(), Handle::new());
-        let store = KeyStore::open(&directory.path().join("keys"), Index(0)).unwrap();
-        let keys = KeyKeeper::start(store, Folder::new(directory.path().into()), None, &core);
+    fn links() -> [Link; 2] {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let links = [TcpStream::connect(listener.local_addr().unwrap()).unwrap(), listener.accept().unwrap().0];
-        let link = |socket| {
+        [TcpStream::connect(listener.local_addr().unwrap()).unwrap(), listener.accept().unwrap().0].map(|socket| {
             let mut pipe = Pipe::answer(socket, None).unwrap();
             pipe.end_greeting(Duration::from_secs(30)).unwrap();
             Link::new(pipe)
-        };
-        (directory, keys, core, links.map(link))
+        })
     }
 
     #[test]
     fn a_sender_is_heard_while_it_reads_its_snapshot() {
-        let (directory, keys, core, [sending, mut receiving]) = set_up();
+        let ([sending, mut receiving], (core, ..)) = (links(), Handle::new());
+        let (directory, keys) = key_keeper(&core);
         let path = directory.path().join("snapshot");
         assert!(Command::new("mkfifo").arg(&path).status().unwrap().success());
-        thread::spawn(move || send(sending, Wanted { since: Index(0), need: Need::Shortcut }, &keys, &core));
+        thread::spawn(move || send(sending, &keys, &core));
+        receiving.send(&Request::Snapshot).unwrap();
         let mut slow_disk = File::options().write(true).open(path).unwrap();
         thread::sleep(SEND_EVERY + Duration::from_millis(1));
         slow_disk.write_all(&vec![0; 1 << 20]).unwrap();
-        assert!(matches!(receiving.receive(), Ok(Chunk::Keys(_))));
+        assert!(matches!(receiving.receive(), Ok(Reply::Bytes(_))));
     }
 
     #[test]
-    fn a_receiver_gathers_only_a_few_large_records_before_it_stores_them() {
-        let (_directory, keys, core, [mut sending, receiving]) = set_up();
-        let records = Vec::from_iter((0..20).map(|nth| finished_job(nth, BYTES_PER_WRITE / 4)));
-        let ids = Vec::from_iter(records.iter().map(|&(id, _)| id));
-        thread::spawn(move || records.into_iter().try_for_each(|record| sending.send(&Chunk::Keys(vec![record]))));
+    fn a_receiver_stores_pages_as_they_come_and_does_not_ask_for_them_again() {
+        let ([mut sending, receiving], (core, ..)) = (links(), Handle::new());
+        let [(_one, source), (_other, keys)] = [(); 2].map(|()| key_keeper(&core));
+        source.store.append((0..20).map(|nth| finished_job(nth, 1 << 20)), None).unwrap();
+        let offered = source.store.mark(&Image::default()).unwrap().unwrap();
+        let incoming = keys.store.expect(offered.marks.clone()).unwrap();
+        let pieces = Vec::from_iter(offered.span(Part::Kept).pieces());
+        let unsent = pieces[10].pages.start;
+        thread::spawn(move || {
+            sending.receive::<Request>().unwrap();
+            sending.send(&Reply::Marks(Box::new(offered.marks.clone()))).unwrap();
+            sending.receive::<Request>().unwrap();
+            pieces[..10].iter().try_for_each(|it| sending.send(&Reply::Bytes(source.store.pages(it).unwrap().into())))
+        });
         assert!(receive(receiving, &keys, &core).is_err(), "the link ends early");
-        let unstored = ids.into_iter().filter(|&id| keys.store.get(id).unwrap().is_none()).count();
-        assert!(unstored <= 4, "{unstored} were only in the receiver's memory");
+        assert_eq!(incoming.missing()[0].pages.start, unsent);
     }
 }

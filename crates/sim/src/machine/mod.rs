@@ -1,5 +1,6 @@
 //! One replica's machine: its disk, its clock, and its process if that is running.
 
+mod keys;
 mod links;
 mod process;
 mod storage;
@@ -7,7 +8,7 @@ mod storage;
 use std::time::Duration;
 
 use gavel_core::{
-    BootId, Input, KeyId, Now, Position, Record, Replica, ReplicaId, Settings, Snapshot, UnixMillis,
+    BootId, Input, KeyId, Now, Position, Record, Replica, ReplicaId, Secret, Settings, Snapshot, UnixMillis,
     consensus::{Assurance, Generation, Identity, Place, Roster, Standing},
 };
 use gavel_storage::{Error, Result, Start, generations, recover, snapshot};
@@ -103,10 +104,15 @@ impl Machine {
     }
 
     /// The first replica of a restored cluster, as `gavel cluster restore` leaves its disk.
-    pub(crate) fn restored(index: usize, snapshot: &Snapshot, records: Vec<(KeyId, Record)>) -> Self {
+    pub(crate) fn restored(
+        index: usize,
+        backups: &[Vec<u8>],
+        snapshot: &Snapshot,
+        lost_jobs: Vec<(KeyId, Record)>,
+        env: &mut Env,
+    ) -> Self {
         let mut machine = Self::new(index, true);
-        machine.storage.store(records);
-        machine.storage.save(snapshot).expect("no fuse is set");
+        machine.storage.restore(backups, snapshot, lost_jobs, &mut env.random).expect("a backup must be restorable");
         machine.keep_first_disk();
         machine
     }
@@ -227,15 +233,15 @@ impl Machine {
     }
 
     fn try_start(&mut self, env: &mut Env) -> Result<()> {
-        let snapshot = snapshot::load(&self.storage.root)?;
+        let (snapshot, marks) = snapshot::load(&self.storage.root)?;
         let generations = generations::load(&self.storage.root)?;
-        self.storage.check_keys(snapshot.as_ref())?;
         // An operator who says that a disk is current is right.
         let moved = self.moved.take().filter(|_| !self.has_lost_data());
         let trust_disk = moved == Some(Move::ByTrustedCopy);
         let start = Start { trust_disk, wall: self.now(env).wall, place: Some(self.storage.place), generations };
         let recovered =
             recover(self.storage.log.clone(), self.witness.clone(), env.profile.log, snapshot.as_ref(), &start)?;
+        self.storage.open_keys(snapshot.as_ref().zip(marks.as_ref()), &mut env.random)?;
         let standing = recovered.contents.hard.standing;
         tracing::info!(replica = self.index, ?standing, "starting");
         assert!(standing != Standing::Stale || self.may_be_damaged, "a sound disk was taken for stale");
@@ -257,7 +263,8 @@ impl Machine {
         // Recovery syncs whatever it finds.
         entries.iter().for_each(|entry| env.referee.log.note_synced(self.index, entry.position));
         let address = address(self.index).into();
-        let settings = Settings { address, ..env.profile.draw_replica_settings(&mut env.random) };
+        let settings =
+            Settings { address, secret: Secret(self.boot.0), ..env.profile.draw_replica_settings(&mut env.random) };
         tracing::info!(replica = self.index, ?settings);
         env.referee.note_settings(self.index, &settings);
         let replica = Replica::new(&identity, settings, recovered.contents, snapshot, self.now(env));
@@ -274,6 +281,7 @@ impl Machine {
     /// The process ends, as the server's does. Damage makes it start again from nothing.
     pub(crate) fn fail(&mut self, error: &Error, env: &mut Env) {
         tracing::info!(replica = self.index, %error, "failed");
+        assert!(!matches!(error, Error::Unusable(_)), "a replica must accept its own files and its peers': {error}");
         if let Error::Damaged(what) = error {
             assert!(self.may_be_damaged, "a sound disk was taken for damaged: {what}");
             env.referee.count("damage found");
@@ -294,13 +302,14 @@ impl Machine {
         if let Some(process) = self.process.take() {
             process.close_sockets(loss, env);
         }
-        self.storage.lose_buffered_keys(&mut env.random);
+        self.storage.key_store = None;
         let mut has_rot = false;
         match loss {
             Loss::Nothing => return,
             Loss::Power => {
                 self.storage.log.lose_power(&mut env.random);
                 self.storage.root.lose_power(&mut env.random);
+                self.storage.keys.lose_power(&mut env.random);
                 return self.witness.forget();
             }
             Loss::Disk => {
@@ -323,6 +332,7 @@ impl Machine {
             }
             // The file is replaced by `substitute`. A segment or a snapshot may do harm only when it is next read.
             Loss::File(file, _) => has_rot = self.has_rot || matches!(file, File::Segment | File::Snapshot),
+            Loss::Bit if env.chance(0.3) => (0..10).for_each(|_| self.storage.keys.flip_bit(&mut env.random)),
             Loss::Bit if env.chance(0.25) => self.storage.root.flip_bit(&mut env.random),
             Loss::Bit => self.storage.log.flip_bit(&mut env.random),
         }

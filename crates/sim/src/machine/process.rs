@@ -6,14 +6,13 @@ use std::{
 };
 
 use gavel_core::{
-    Envelope, Index, Input, KeyId, LookUp, Message, Need, Now, Output, Record, Relay, Replica, ReplicaId, Snapshot,
-    WriteNumber,
+    Envelope, Index, Input, LookUp, Message, Need, Now, Output, Relay, Replica, ReplicaId, Snapshot, WriteNumber,
     consensus::{Entry, SavedGenerations, Write},
     handler::Request,
-    state::{Intent, OpenWorker, State},
+    state::{Finished, Intent, OpenWorker, State},
 };
 use gavel_storage::{
-    Result, generations,
+    Pinned, Result, generations,
     log::{self, Log},
 };
 
@@ -66,13 +65,15 @@ impl<T> Queue<T> {
 }
 
 pub(super) enum KeyTask {
-    Store(Vec<(KeyId, Record)>),
+    Store(Finished),
     LookUp(Vec<LookUp>),
-    Save(Save),
+    Save(Box<Save>),
 }
 
 pub(super) struct Save {
     snapshot: Box<Snapshot>,
+    /// Absent until its marks are taken, or if it has been overtaken.
+    keys: Option<Pinned>,
     fetched_from: Option<ReplicaId>,
 }
 
@@ -185,9 +186,9 @@ impl Process {
         }
     }
 
-    pub(crate) fn take_fetched(&mut self, from: ReplicaId, snapshot: Snapshot, env: &mut Env) {
+    pub(crate) fn take_fetched(&mut self, from: ReplicaId, snapshot: Snapshot, keys: Pinned, env: &mut Env) {
         self.keys.push(
-            KeyTask::Save(Save { snapshot: Box::new(snapshot), fetched_from: Some(from) }),
+            KeyTask::Save(Box::new(Save { snapshot: Box::new(snapshot), keys: Some(keys), fetched_from: Some(from) })),
             env.profile.disk,
             env,
         );
@@ -264,29 +265,42 @@ impl Process {
     }
 
     fn keep_keys(&mut self, storage: &mut Storage, env: &mut Env) -> Result<()> {
-        for task in self.keys.take_due(env.now) {
+        let (store, tasks) = (storage.key_store(), self.keys.take_due(env.now));
+        if !tasks.is_empty() && storage.tend_keys(&mut env.random)? {
+            let at = env.now + env.latency(env.profile.network);
+            env.schedule(at, Event::Repair(self.machine));
+        }
+        for task in tasks {
             match task {
-                KeyTask::Store(records) => {
-                    self.post(Input::KeysStored(records.len()), env);
-                    storage.store(records);
+                KeyTask::Store(finished) => {
+                    store.store(&finished)?;
+                    if !finished.is_empty() {
+                        self.post(Input::KeysStored(finished.len()), env);
+                    }
                 }
-                KeyTask::LookUp(keys) => {
-                    self.post(Input::Found(keys.iter().map(|key| storage.look_up(key)).collect()), env)
+                KeyTask::LookUp(keys) => storage.look_up(keys)?.into_iter().for_each(|input| self.post(input, env)),
+                KeyTask::Save(mut save) => {
+                    save.keys = match save.keys {
+                        Some(received) => store.adopt(received, &save.snapshot.image)?,
+                        None => store.mark(&save.snapshot.image)?,
+                    };
+                    self.saves.push(*save, env.profile.disk * 4, env);
                 }
-                KeyTask::Save(save) => self.saves.push(save, env.profile.disk * 4, env),
             }
         }
-        for Save { snapshot, fetched_from } in self.saves.take_due(env.now) {
+        for Save { snapshot, keys, fetched_from } in self.saves.take_due(env.now) {
             let index = snapshot.image.position().index;
-            if index > self.saved {
-                storage.save(&snapshot)?;
+            if let Some(keys) = keys.filter(|_| index > self.saved) {
+                store.save(&storage.root, &snapshot, keys)?;
                 self.saved = index;
             }
             env.referee.count(if fetched_from.is_some() { "snapshots fetched" } else { "snapshots taken" });
-            self.post(
-                fetched_from.map_or(Input::SnapshotSaved(index), |from| Input::SnapshotFetched(from, Some(snapshot))),
-                env,
-            );
+            let Some(from) = fetched_from else {
+                self.post(Input::SnapshotSaved(index), env);
+                continue;
+            };
+            store.warm_up()?;
+            self.post(Input::SnapshotFetched(from, Some(snapshot).filter(|_| index <= self.saved)), env);
         }
         Ok(())
     }
@@ -386,16 +400,16 @@ impl Process {
             Output::Write(number, write) => self.writes.push((number, write), disk, env),
             Output::SaveGenerations(newest) => self.unsaved_generations = Some(newest),
             Output::ReadLog { .. } | Output::Trim { .. } => self.chores.push(output, disk + env.profile.chore, env),
-            Output::StoreKeys(records) => self.keys.push(KeyTask::Store(records.records().collect()), disk, env),
+            Output::StoreKeys(records) => self.keys.push(KeyTask::Store(records), disk, env),
             Output::LookUp(keys) => self.keys.push(KeyTask::LookUp(keys), disk, env),
             Output::SaveSnapshot(snapshot) => {
-                self.keys.push(KeyTask::Save(Save { snapshot, fetched_from: None }), disk, env)
+                self.keys.push(KeyTask::Save(Box::new(Save { snapshot, keys: None, fetched_from: None })), disk, env)
             }
-            Output::FetchSnapshot { from, since, need } => {
+            Output::FetchSnapshot { from, need } => {
                 env.referee.count(if need == Need::Shortcut { "shortcuts begun" } else { "fetches begun" });
                 let (to, run, delay) = (self.machine, env.runs[self.machine], env.latency(disk * 8));
                 let (at, from) = (env.now + delay, group::machine(from));
-                let event = Event::Fetch { to, run, from, since, give_up_at: at + TRANSFER_STALL };
+                let event = Event::Fetch { to, run, from, give_up_at: at + TRANSFER_STALL };
                 env.schedule(at, event);
             }
         }

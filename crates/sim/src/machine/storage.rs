@@ -1,12 +1,10 @@
 //! All that outlives a replica's process.
 
-use std::collections::BTreeMap;
-
 use gavel_core::{
-    Epoch, Found, Index, KeyId, LookUp, Position, Record, ReplicaId, Snapshot,
+    Epoch, Position, ReplicaId, Snapshot,
     consensus::{Caveats, Entry, Generation, HardState, Place, Standing, Stored, Write},
 };
-use gavel_storage::{Disk, Error, Recovered, Result, Seal, Start, generations, log::Limits, recover, snapshot};
+use gavel_storage::{Disk, KeyStore, Recovered, Result, Seal, Start, generations, log::Limits, recover, snapshot};
 
 use crate::{
     disk::{Fuse, SimDisk, SimWitness},
@@ -18,10 +16,9 @@ pub(crate) struct Storage {
     /// Where the snapshot is.
     pub(crate) root: SimDisk,
     pub(crate) place: Place,
-    /// Stands in for the key store, with whether each record has been through a checkpoint.
-    keys: BTreeMap<KeyId, (Record, bool)>,
-    /// The entry of the key store's last checkpoint.
-    keys_through: Index,
+    pub(super) keys: SimDisk,
+    /// Open while a process runs.
+    pub(super) key_store: Option<KeyStore>,
 }
 
 impl Storage {
@@ -32,8 +29,8 @@ impl Storage {
             log: SimDisk::new(&seal, fuse),
             root: SimDisk::new(&seal, fuse),
             place,
-            keys: BTreeMap::new(),
-            keys_through: Index(0),
+            keys: SimDisk::new(&seal, fuse),
+            key_store: None,
         }
     }
 
@@ -54,7 +51,7 @@ impl Storage {
 
     /// The last entry that a start would find, and what it would remember the replicas to have stored.
     pub(crate) fn peek(&self) -> Option<(Position, Stored)> {
-        let snapshot = snapshot::load(&self.root.copy_without_fuse()).ok()?;
+        let (snapshot, _) = snapshot::load(&self.root.copy_without_fuse()).ok()?;
         let log = Self::recover_alone(self.log.copy_without_fuse(), snapshot.as_ref()).ok()?.contents;
         let last = log.entries.last().map(|entry| entry.position).or(snapshot.map(|it| it.image.position()));
         Some((last.unwrap_or_default(), log.hard.stored))
@@ -82,55 +79,13 @@ impl Storage {
             log: self.log.copy(),
             root: self.root.copy(),
             place: self.place,
-            keys: self.keys.clone(),
-            keys_through: self.keys_through,
+            keys: self.keys.copy(),
+            key_store: None,
         }
-    }
-
-    /// As the real key store does when it is opened.
-    pub(crate) fn check_keys(&self, snapshot: Option<&Snapshot>) -> Result<()> {
-        if snapshot.is_some_and(|snapshot| snapshot.image.position().index > self.keys_through) {
-            return Err(Error::Damaged("the key store is older than the snapshot".into()));
-        }
-        Ok(())
-    }
-
-    /// The key store buffers its writes, so even a kill can lose those since the checkpoint.
-    pub(crate) fn lose_buffered_keys(&mut self, random: &mut fastrand::Rng) {
-        self.keys.retain(|_, (_, is_durable)| *is_durable || random.bool());
-    }
-
-    pub(crate) fn store(&mut self, records: Vec<(KeyId, Record)>) {
-        for (id, record) in records {
-            let (stored, _) = self.keys.entry(id).or_insert_with(|| (record.clone(), false));
-            assert_eq!(*stored, record, "a finished key's record never changes");
-        }
-    }
-
-    pub(crate) fn record(&self, id: KeyId) -> Option<&Record> {
-        self.keys.get(&id).map(|(record, _)| record)
     }
 
     pub(crate) fn saved_generation(&self, id: ReplicaId) -> Option<Generation> {
         // Reading syncs, which must not touch the disk itself, or its fuse.
         generations::load(&self.root.copy_without_fuse()).ok()?.newest.of(id)
-    }
-
-    pub(crate) fn look_up(&self, LookUp { ticket, key, job_keys, after, .. }: &LookUp) -> Found {
-        let taken_job = job_keys.iter().position(|id| self.keys.contains_key(id));
-        Found { ticket: *ticket, record: self.record(*key).cloned().map(Box::new), taken_job, through: *after }
-    }
-
-    pub(crate) fn save(&mut self, saved: &Snapshot) -> Result<()> {
-        self.keys.values_mut().for_each(|(_, is_durable)| *is_durable = true);
-        self.keys_through = saved.image.position().index;
-        snapshot::save(&self.root, saved)?;
-        self.keys.retain(|_, (record, _)| !record.has_expired(saved.image.horizon()));
-        Ok(())
-    }
-
-    pub(crate) fn finished_between(&self, since: Index, through: Index) -> Vec<(KeyId, Record)> {
-        let wanted = self.keys.iter().filter(|(_, (record, _))| (since.next()..=through).contains(&record.finished_at));
-        wanted.map(|(&id, (record, _))| (id, record.clone())).collect()
     }
 }

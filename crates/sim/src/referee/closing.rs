@@ -37,16 +37,13 @@ impl Referee {
     }
 
     /// `stored` looks a key up on the replica's disk.
-    pub(crate) fn check_replica<'a>(
-        &mut self,
-        index: usize,
-        replica: &Replica,
-        stored: impl Fn(KeyId) -> Option<&'a Record>,
-    ) {
+    pub(crate) fn check_replica(&mut self, index: usize, replica: &Replica, stored: impl Fn(KeyId) -> Option<Record>) {
         self.log.inspect(index, replica, true);
         let (applied, horizon) = (replica.state().applied(), self.log.model.horizon());
         for (&id, record) in self.log.finished.iter().filter(|(_, record)| !record.has_expired(horizon)) {
-            assert_eq!(stored(id), Some(record), "replica {index}, at {applied:?}, must have every key");
+            let matching = stored(id).filter(|stored| record.fingerprint.matches(stored.fingerprint));
+            let found = matching.map(|stored| Record { fingerprint: record.fingerprint, ..stored });
+            assert_eq!(found.as_ref(), Some(record), "replica {index}, at {applied:?}, must have every key");
         }
     }
 

@@ -1,16 +1,22 @@
-//! The index of failed and lost jobs, in the order of finishing.
+//! The lists of failed and lost jobs, in the order of finishing.
 //!
-//! A job's resolution overwrites its entry with one that is swept. Records can be stored in any order, though, so only
-//! the absence of a resolution shows that a job is still listed.
+//! An archive of their ids is read in order, and a job is listed unless it has a resolution. A resolution is for good,
+//! so memory notes which rows are left in each block that has been read, and a resolved job is looked at only once.
 
-use std::ops::Bound;
+use std::{collections::BTreeMap, sync::Arc, vec};
 
-use gavel_core::{Index, JobState, JobStatus, KeyId, Listing, Record, Status, UnixMillis};
+use gavel_core::{Index, JobState, JobStatus, KeyId, Record, Resolution, Status};
+use serde::{Deserialize, Serialize};
 
-const RESOLVED: &[u8] = &[0];
+use super::{
+    KeyStore, POISONED,
+    codec::Item,
+    set::{Part, Set, key_of},
+};
+use crate::Result;
 
 /// Jobs that wait for a person.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Attention {
     Failed,
     Lost,
@@ -19,37 +25,111 @@ pub enum Attention {
 /// Where a listing has got to.
 pub type Page = (Index, KeyId);
 
-fn key(kind: Attention, (finished_at, id): Page) -> Vec<u8> {
-    [&[kind as u8][..], &finished_at.0.to_be_bytes(), &id.0].concat()
+/// By a list and a finished block's page, the rows that are not known to be resolved.
+pub(super) type Unresolved = BTreeMap<(Attention, u64), Vec<u16>>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Listed {
+    kind: Attention,
+    pub(super) finished_at: Index,
+    pub(super) id: KeyId,
 }
 
-/// The key and the value that a record adds. A job's value is empty, or else the expiry that format 4 gave it.
-pub(super) fn entry_for(id: KeyId, record: &Record) -> Option<(Vec<u8>, Vec<u8>)> {
-    let kind = match &record.status {
-        Status::Job(JobStatus { state: JobState::Failed(_), .. }) => Attention::Failed,
-        Status::Job(JobStatus { state: JobState::Lost(_), .. }) => Attention::Lost,
-        Status::Resolution(resolution) => {
-            let Listing { is_lost, finished_at } = resolution.listing?;
-            let kind = if is_lost { Attention::Lost } else { Attention::Failed };
-            return Some((key(kind, (finished_at, resolution.job)), RESOLVED.into()));
+impl Listed {
+    pub(super) fn of(id: KeyId, record: &Record) -> Option<Self> {
+        let kind = match &record.status {
+            Status::Job(JobStatus { state: JobState::Failed(_), .. }) => Attention::Failed,
+            Status::Job(JobStatus { state: JobState::Lost(_), .. }) => Attention::Lost,
+            _ => return None,
+        };
+        Some(Self { kind, finished_at: record.finished_at, id })
+    }
+}
+
+struct Listing {
+    set: Arc<Set>,
+    kind: Attention,
+    after: Option<Page>,
+    /// The block that is being listed, and what is left of it.
+    page: u64,
+    rows: vec::IntoIter<(u16, Listed)>,
+    next: Next,
+}
+
+enum Next {
+    Start,
+    Page(u64),
+    End,
+}
+
+impl KeyStore {
+    /// The failed or lost jobs that have been neither retried nor dismissed, oldest first, from after `page`.
+    pub fn needing_attention(&self, kind: Attention, page: Option<Page>) -> impl Iterator<Item = Result<KeyId>> {
+        let rows = Vec::new().into_iter();
+        let mut listing = Listing { set: self.current(), kind, after: page, page: 0, rows, next: Next::Start };
+        std::iter::from_fn(move || listing.next().transpose())
+    }
+}
+
+impl Listing {
+    fn next(&mut self) -> Result<Option<KeyId>> {
+        loop {
+            for (row, Listed { id, .. }) in self.rows.by_ref() {
+                let resolution = self.set.get(Resolution::retry_id(id))?;
+                if resolution.is_none() && self.set.get(Resolution::dismissal_id(id))?.is_none() {
+                    return Ok(Some(id));
+                }
+                if let Some(rows) = self.set.unresolved.lock().expect(POISONED).get_mut(&(self.kind, self.page)) {
+                    rows.retain(|&other| other != row);
+                }
+            }
+            match self.next {
+                Next::Start => self.next = Next::Page(self.first_page()?),
+                Next::Page(page) => self.read(page)?,
+                Next::End => return Ok(None),
+            }
         }
-        _ => return None,
-    };
-    let value = record.expires.map(|expires| expires.0.to_be_bytes().into()).unwrap_or_default();
-    Some((key(kind, (record.finished_at, id)), value))
-}
+    }
 
-pub(super) fn expiry(_key: &[u8], value: &[u8]) -> Option<u64> {
-    (value == RESOLVED).then_some(0)
-}
+    fn first_page(&self) -> Result<u64> {
+        let Some((_, id)) = self.after else { return Ok(0) };
+        let found = self.set.checked(Part::Listed, self.set.of(Part::Listed).archive.locate(key_of(id)))?;
+        Ok(found.map_or(0, |(_, page)| page))
+    }
 
-/// Whether an entry stands for a job, and that had not expired before `kept_from`.
-pub(super) fn is_live(value: &[u8], kept_from: UnixMillis) -> bool {
-    value.try_into().map_or(value != RESOLVED, |expires| u64::from_be_bytes(expires) >= kept_from.0)
-}
+    fn read(&mut self, page: u64) -> Result<()> {
+        let (set, archive) = (&self.set, &self.set.of(Part::Listed).archive);
+        let left = set.unresolved.lock().expect(POISONED).get(&(self.kind, page)).cloned();
+        self.page = page;
+        self.next = Next::Page(page + 1);
+        if self.after.is_none() && left.as_ref().is_some_and(Vec::is_empty) {
+            return Ok(());
+        }
 
-pub(super) type Bounds = (Bound<Vec<u8>>, Bound<Vec<u8>>);
+        let (mut items, end) = archive.tail()?;
+        if page < end {
+            items = set.checked(Part::Listed, archive.records(page..page + 1))?.0;
+        } else {
+            self.next = Next::End;
+        }
+        let mut rows = Vec::from_iter((0..).zip(items).filter_map(|(row, item)| match item {
+            Item::Listed(listed) if listed.kind == self.kind => Some((row, listed)),
+            _ => None,
+        }));
+        if left.is_none() && page < end {
+            let all = rows.iter().map(|&(row, _)| row).collect();
+            set.unresolved.lock().expect(POISONED).insert((self.kind, page), all);
+        }
 
-pub(super) fn after(kind: Attention, page: Option<Page>) -> Bounds {
-    (Bound::Excluded(page.map_or(vec![kind as u8], |page| key(kind, page))), Bound::Excluded(vec![kind as u8 + 1]))
+        // A job that is not here, as after a restore, stands for the end of its entry.
+        if let Some((finished_at, id)) = self.after {
+            let own = rows.iter().position(|(_, listed)| listed.id == id).map(|at| at + 1);
+            let first = own.or_else(|| rows.iter().position(|(_, listed)| listed.finished_at > finished_at));
+            rows.drain(..first.unwrap_or(rows.len()));
+            self.after.take_if(|_| first.is_some());
+        }
+        rows.retain(|(row, _)| left.as_ref().is_none_or(|left| left.binary_search(row).is_ok()));
+        self.rows = rows.into_iter();
+        Ok(())
+    }
 }

@@ -132,43 +132,52 @@ fn any_file_from_another_directory_is_damage() {
 }
 
 #[test]
-fn another_directorys_keys_are_noticed_before_the_first_snapshot_too() {
+fn another_directorys_keys_are_not_used_before_the_first_snapshot_either() {
     let (machine, other) = (with_history(1), with_history(3));
     other.save_snapshot(2);
     remove(&machine.data().join("keys"));
     copy(&other.data().join("keys"), &machine.data().join("keys"));
-    assert!(matches!(machine.open(), Err(Error::Damaged(_))));
+    assert_eq!(machine.open().unwrap().keys.get(samples::record("done").0).unwrap(), None);
+    assert!(files(&machine.data().join("keys")).is_empty());
 }
 
-/// Whatever happens to one file of the engine's, the store either has every key or is damaged.
+/// Whatever happens to one of the archive's files, each key is found, or else is known to be damaged.
 #[test]
 fn no_single_file_of_the_key_store_can_hide_a_key() {
     let prepare = |keys: [&str; 3]| {
         let (machine, older) = (with_history(3), tempfile::tempdir().unwrap());
         for (index, key) in (1..).zip(keys) {
             copy(&machine.data().join("keys"), &older.path().join("keys"));
-            let store = machine.open().unwrap().keys;
-            store.store(&[samples::record(key)]).unwrap();
-            store.checkpoint(Index(index)).unwrap();
+            machine.save_with_key(&samples::snapshot(index), key);
         }
-        snapshot::save(&machine.lock().unwrap().root(), &samples::snapshot(3)).unwrap();
         (machine, older)
     };
     let (own_keys, (other, _)) = (["a", "b", "c"], prepare(["x", "y", "z"]));
-    let found = files(&other.data().join("keys"));
-    assert!(found.iter().any(|file| file.parent().unwrap().ends_with("tables")), "{found:?}");
-    let names = found.iter().map(|file| file.strip_prefix(other.data()).unwrap());
-    for (name, substitute) in names.flat_map(|name| ["nothing", "older", "another"].map(|it| (name, it))) {
+    let names = |machine: &Machine| {
+        let found = files(&machine.data().join("keys"));
+        let mut names = Vec::from_iter(found.iter().map(|file| file.strip_prefix(machine.data()).unwrap().to_owned()));
+        names.sort();
+        names
+    };
+    let others = names(&other);
+    assert!(["pages", "index"].iter().all(|kind| others.iter().any(|file| file.extension().unwrap() == *kind)));
+    for (nth, substitute) in (0..others.len()).flat_map(|nth| ["nothing", "older", "another"].map(|it| (nth, it))) {
         let (machine, older) = prepare(own_keys);
-        let source = if substitute == "older" { older.path().join(name) } else { other.data().join(name) };
+        let name = &names(&machine)[nth];
+        // Another directory's file has another name.
+        let (source, copy_name) = match substitute {
+            "older" => (older.path().join(name), name),
+            _ => (other.data().join(&others[nth]), &others[nth]),
+        };
         let _ = fs::remove_file(machine.data().join(name));
         if substitute != "nothing" && source.exists() {
-            copy(&source, &machine.data().join(name));
+            copy(&source, &machine.data().join(copy_name));
         }
-        let has_all =
-            |opened: Opened| own_keys.iter().all(|key| opened.keys.get(samples::record(key).0).unwrap().is_some());
-        let outcome = machine.open().map(has_all);
-        assert!(matches!(outcome, Ok(true) | Err(Error::Damaged(_))), "{name:?} replaced by {substitute}: {outcome:?}");
+        for key in own_keys {
+            let outcome = machine.open().and_then(|opened| opened.keys.get(samples::record(key).0));
+            let is_right = matches!(outcome, Ok(Some(_)) | Err(Error::Damaged(_) | Error::Unavailable(_)));
+            assert!(is_right, "{name:?} replaced by {substitute}: {outcome:?}");
+        }
     }
 }
 
@@ -181,10 +190,7 @@ fn no_mix_of_a_directorys_own_ages_starts_without_a_key_from_before_its_snapshot
     copy(&machine.data(), &at(0));
     for index in 1..=2 {
         run(&machine, index);
-        let store = machine.open().unwrap().keys;
-        store.store(&[record(index)]).unwrap();
-        store.checkpoint(Index(index)).unwrap();
-        snapshot::save(&machine.lock().unwrap().root(), &samples::snapshot(index)).unwrap();
+        machine.save_with_key(&samples::snapshot(index), &index.to_string());
         copy(&machine.data(), &at(index));
     }
     for (rest, snapshot, keys) in (0..27).map(|mix| (mix / 9, mix / 3 % 3, mix % 3)) {
@@ -199,9 +205,14 @@ fn no_mix_of_a_directorys_own_ages_starts_without_a_key_from_before_its_snapshot
                 copy(&source, &path);
             }
         }
-        let has_all = |opened: Opened| (1..=snapshot).all(|index| opened.keys.get(record(index).0).unwrap().is_some());
-        let outcome = machine.open().map(has_all);
-        let is_right = matches!((keys >= snapshot, &outcome), (true, Ok(true)) | (false, Err(Error::Damaged(_))));
+        let has_all = |opened: Opened| {
+            (1..=snapshot).try_fold(true, |all, nth| Ok(opened.keys.get(record(nth).0)?.is_some() && all))
+        };
+        let outcome = machine.open().and_then(has_all);
+        let is_right = matches!(
+            (keys >= snapshot, &outcome),
+            (true, Ok(true)) | (false, Err(Error::Damaged(_) | Error::Unavailable(_)))
+        );
         assert!(is_right, "snapshot {snapshot}, keys {keys}, the rest {rest}: {outcome:?}");
     }
 }
@@ -226,7 +237,7 @@ fn a_snapshot_is_sent_to_other_replicas_without_its_seal() {
     let machine = with_history(2);
     machine.save_snapshot(2);
     let sent = snapshot::read_encoded(&machine.lock().unwrap().root(), || {}).unwrap().unwrap();
-    assert_eq!(snapshot::decode(&sent).unwrap().image.position().index, Index(2));
+    assert_eq!(snapshot::decode(&sent).unwrap().1.image.position().index, Index(2));
 }
 
 #[test]

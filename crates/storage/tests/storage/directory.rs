@@ -72,7 +72,7 @@ fn an_older_format_is_refused_and_changes_nothing() {
 #[test]
 fn a_backup_in_an_older_format_is_refused_before_any_key_is_taken() {
     let backup = [&b"gavel backup\n"[..], &3u32.to_le_bytes()].concat();
-    assert_unusable(gavel_storage::backup::read(&backup[..], |_| unreachable!()), "the version of gavel that took it");
+    assert_unusable(gavel_storage::backup::read(&backup[..], None), "the version of gavel that took it");
 }
 
 #[test]
@@ -114,7 +114,9 @@ fn keys_that_finished_by_the_snapshot_survive_a_restart() {
     machine.save_snapshot(2);
     let (opened, (id, record)) = (machine.open().unwrap(), samples::record("done"));
     assert_eq!(opened.snapshot.unwrap().image.digest(), samples::snapshot(2).image.digest());
-    assert_eq!(opened.keys.get(id).unwrap(), Some(record));
+    let found = opened.keys.get(id).unwrap().unwrap();
+    assert!(record.fingerprint.matches(found.fingerprint));
+    assert_eq!(gavel_core::Record { fingerprint: record.fingerprint, ..found }, record);
 }
 
 #[test]
@@ -149,7 +151,7 @@ fn assert_rebuilt_after(harm: impl FnOnce(&Machine, &Path)) {
     machine.lock().unwrap().set_aside().unwrap();
     assert!(holds(&machine.data().join("damaged"), &evidence));
     let opened = machine.open().unwrap();
-    assert!(opened.snapshot.is_none() && opened.keys.records().next().is_none());
+    assert!(opened.snapshot.is_none() && opened.keys.pin_current().unwrap().marks.keys() == 0);
     let log = opened.recovered.contents;
     assert_eq!((log.hard.standing, log.entries), (Standing::Stale, Vec::new()));
 }
@@ -184,36 +186,15 @@ fn a_missing_key_store_is_damage() {
 }
 
 #[test]
-fn a_key_store_without_its_empty_journal_is_damage() {
-    assert_rebuilt_after(|_, data| fs::remove_file(data.join("keys/0.jnl")).unwrap());
-}
-
-#[test]
-fn a_missing_index_of_failed_jobs_is_damage() {
-    assert_rebuilt_after(|_, data| fs::remove_dir_all(data.join("keys/keyspaces/2")).unwrap());
-}
-
-#[test]
-fn an_emptied_table_of_keys_is_damage() {
-    assert_rebuilt_after(|_, data| {
-        let table = fs::read_dir(data.join("keys/keyspaces/1/tables")).unwrap().next().unwrap();
-        fs::write(table.unwrap().path(), []).unwrap();
-    });
-}
-
-#[test]
-fn any_rot_in_the_key_stores_list_of_tables_is_damage() {
-    let machine = Machine::used();
-    machine.save_snapshot(2);
-    let tree = machine.data().join("keys/keyspaces/1");
-    let version = u64::from_le_bytes(*fs::read(tree.join("current")).unwrap().first_chunk().unwrap());
-    let manifest = tree.join(format!("v{version}"));
-    for place in 0..fs::read(&manifest).unwrap().len() {
-        edit(&manifest, |bytes| bytes[place] ^= 1);
-        assert!(matches!(machine.open(), Err(Error::Damaged(_))), "byte {place}");
-        edit(&manifest, |bytes| bytes[place] ^= 1);
+fn any_missing_file_of_pages_is_damage() {
+    for part in ["-kept-", "-listed-"] {
+        assert_rebuilt_after(|machine, data| {
+            machine.save_with_key(&samples::snapshot(10), "another");
+            let mut paths = fs::read_dir(data.join("keys")).unwrap().map(|file| file.unwrap().path());
+            let is_wanted = |name: &str| name.contains(part) && name.ends_with(".pages");
+            fs::remove_file(paths.find(|path| is_wanted(path.to_str().unwrap())).unwrap()).unwrap();
+        });
     }
-    assert!(machine.open().is_ok());
 }
 
 #[test]

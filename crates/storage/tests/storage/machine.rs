@@ -7,10 +7,10 @@ use std::{
 };
 
 use gavel_core::{
-    Index, UnixMillis,
+    Snapshot, UnixMillis,
     consensus::{RecoveredLog, Standing},
 };
-use gavel_storage::{DataDirectory, Opened, Owner, Result, WitnessPlace, frame, log::Limits, snapshot};
+use gavel_storage::{DataDirectory, Opened, Owner, Result, WitnessPlace, frame, log::Limits};
 use tempfile::TempDir;
 
 use crate::samples;
@@ -58,7 +58,11 @@ impl Machine {
     }
 
     pub fn lock(&self) -> Result<DataDirectory> {
-        DataDirectory::lock(&self.data(), owner("tallow", "replica-1"))
+        let mut directory = DataDirectory::lock(&self.data(), owner("tallow", "replica-1"))?;
+        // So that a single key makes files.
+        directory.key_sizes.layout.page_bytes = 128;
+        directory.key_sizes.settings.table_keys = 1;
+        Ok(directory)
     }
 
     pub fn open(&self) -> Result<Opened> {
@@ -87,10 +91,14 @@ impl Machine {
 
     /// Saves a snapshot, along with the key "done".
     pub fn save_snapshot(&self, index: u64) {
+        self.save_with_key(&samples::snapshot(index), "done");
+    }
+
+    pub fn save_with_key(&self, snapshot: &Snapshot, key: &str) {
         let keys = self.open().unwrap().keys;
-        keys.store(&[samples::record("done")]).unwrap();
-        keys.checkpoint(Index(index)).unwrap();
-        snapshot::save(&self.lock().unwrap().root(), &samples::snapshot(index)).unwrap();
+        keys.append([samples::record(key)], Some(samples::ARCHIVE_FORMAT)).unwrap();
+        keys.save_first(&self.lock().unwrap().root(), snapshot).unwrap();
+        while keys.tidy().unwrap() {}
     }
 
     pub fn reboot(&self) {

@@ -4,6 +4,5 @@ mod copies;
 mod directory;
 mod fuzz;
 mod machine;
-mod recent_keys;
 mod samples;
 mod standing;

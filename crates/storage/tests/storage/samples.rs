@@ -10,6 +10,8 @@ use gavel_core::{
 };
 
 pub const EPOCH: Epoch = Epoch(3);
+pub const ARCHIVE_FORMAT: ArchiveFormat =
+    ArchiveFormat { since: Index(0), secret: Secret(7), version: 1, import_horizon: UnixMillis(0) };
 
 pub fn position(index: u64) -> Position {
     Position { epoch: EPOCH, index: Index(index) }

@@ -10,7 +10,7 @@ use gavel_core::{
     },
     state::RestorePlan,
 };
-use gavel_storage::{Recovered, Witness, WitnessFile, WitnessPlace, frame, log::Mark, snapshot};
+use gavel_storage::{Recovered, Witness, WitnessFile, WitnessPlace, frame, log::Mark};
 
 use crate::{
     machine::{LIMITS, Machine, edit, rot_last_byte},
@@ -333,7 +333,7 @@ fn a_snapshot_clears_the_vote_only_if_its_term_is_later() {
     for (term, vote) in [(EPOCH, voted), (Epoch(EPOCH.0 + 1), None)] {
         let machine = Machine::used();
         machine.save_snapshot(2);
-        snapshot::save(&machine.lock().unwrap().root(), &Snapshot { term, ..samples::snapshot(2) }).unwrap();
+        machine.save_with_key(&Snapshot { term, ..samples::snapshot(2) }, "done");
         let hard = machine.start().hard;
         assert_eq!((hard.term, hard.vote), (term, vote));
     }

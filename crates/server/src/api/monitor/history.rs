@@ -13,10 +13,7 @@ use gavel_proto::{self as proto, Code, Event, History, JobState, Problem, Transa
 
 use super::{Monitor, words::list};
 use crate::{
-    api::{
-        access::Caller,
-        service::{Result, stopped},
-    },
+    api::{access::Caller, service::Result},
     wire,
 };
 
@@ -95,8 +92,8 @@ impl Monitor {
         {
             return Ok(Known { status, saved, underway, end: End::Awaits(waits_for) });
         }
-        // It may have finished only since it was read.
-        self.service.core.wait_for_keys().await.ok_or_else(stopped)?;
+        // It may have finished only since it was read. Another read waits for its record to be stored.
+        self.read(kind, key).await?;
         let expired = || Problem::new(Code::KeyExpired, format!("key {key:?} has just passed the retention period"));
         let record = self.service.read_keys(move |keys| keys.get(id)).await?.ok_or_else(expired)?;
         let (times, Record { finished_at, status, .. }) = (record.times(), record);

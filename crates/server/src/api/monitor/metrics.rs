@@ -4,9 +4,14 @@ mod gateway;
 mod page;
 mod process;
 
-use std::{cmp::Reverse, fmt, sync::Arc};
+use std::{
+    cmp::Reverse,
+    fmt,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use gavel_proto::{Condition, ReplicaView, Role, list_queues_response::Queue};
+use gavel_storage::{Part, Stats};
 use prometheus_client::{collector::Collector, encoding::DescriptorEncoder, metrics::MetricType};
 
 use super::{
@@ -43,6 +48,7 @@ struct Scrape {
     process: Process,
     data_bytes: [(&'static str, u64); 4],
     space: Option<Space>,
+    archives: [Stats; Part::ALL.len()],
     core_inputs: usize,
 }
 
@@ -63,6 +69,7 @@ impl Monitor {
             listed_jobs: memory.listed_jobs,
             failing_workers: workers.iter().filter(|worker| !worker.failing_queues.is_empty()).count(),
             space: memory.space,
+            archives: Part::ALL.map(|part| self.service.keys.store.stats(part)),
             process: Process::new(usage, self.started_at_ms, self.service.group.trust.as_ref()),
             glance,
             shards,
@@ -112,6 +119,7 @@ impl Collector for Scrape {
         if self.glance.load.has_served {
             self.outcomes(&mut page)?;
         }
+        self.archive(&mut page)?;
         self.machine(&mut page)?;
         gateway::encode(&self.gateway, &mut page)?;
         self.process.encode(&mut page)
@@ -162,7 +170,7 @@ impl Scrape {
         page.gauge("gavel_snapshot_index", "The last entry in the snapshot.", status.snapshot_index)?;
         page.counter("gavel_truncated_operations", "Uncommitted operations cut from its log.", status.truncated_operations)?;
         page.histogram("gavel_log_sync_duration_seconds", "Writing and syncing a batch of entries.", &METERS.log_syncs)?;
-        page.histogram("gavel_key_look_up_duration_seconds", "Looking up a batch of keys.", &METERS.key_look_ups)?;
+        page.histogram("gavel_key_look_up_duration_seconds", "Reading a key that memory could not rule out.", &METERS.key_look_ups)?;
         page.histogram("gavel_snapshot_save_duration_seconds", "Saving a snapshot.", &METERS.snapshot_saves)
     }
 
@@ -225,6 +233,17 @@ impl Scrape {
         page.counter("gavel_job_retries", "Attempts after a job's first.", tally.retries)?;
         page.counter("gavel_workers_lost", "Workers whose leases ran out.", tally.workers_lost)?;
         page.counter("gavel_elections", "Elections that gave the cluster a working leader.", tally.reigns)
+    }
+
+    fn archive(&self, page: &mut Page) -> fmt::Result {
+        let kept = &self.archives[Part::Kept as usize];
+        page.gauge("gavel_key_filter_bytes", "Memory for ruling out new keys that carry no time.", kept.filter_bytes)?;
+        page.gauge("gavel_key_filter_limit_bytes", "The most that it may be.", kept.filter_limit_bytes)?;
+        page.gauge("gavel_keys_unfiltered", "Keys that are kept for good, and do not fit in it.", kept.unfiltered_keys)?;
+        let unindexed: u64 = self.archives.iter().map(|archive| archive.unindexed_pages).sum();
+        page.gauge("gavel_key_pages_unindexed", "Pages of finished keys whose index is being rebuilt.", unindexed)?;
+        page.gauge("gavel_key_pages_damaged", "Damaged pages of which no replica has given a copy.", METERS.damaged_pages.load(Relaxed))?;
+        page.counter("gavel_key_pages_repaired", "Damaged pages that were fetched from another replica.", METERS.repaired_pages.load(Relaxed))
     }
 
     fn machine(&self, page: &mut Page) -> fmt::Result {

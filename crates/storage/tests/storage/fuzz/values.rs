@@ -7,7 +7,7 @@ use gavel_core::{
     consensus::Write,
     state::{Batch, Parcel},
 };
-use gavel_storage::{Error, FORMAT, Witness, WitnessFile, frame, log::Mark, snapshot};
+use gavel_storage::{Error, FORMAT, Marks, Witness, WitnessFile, frame, log::Mark, snapshot};
 use proptest::prelude::*;
 use serde::Serialize;
 
@@ -18,6 +18,11 @@ use crate::{
 };
 
 static IDENTITY: LazyLock<Vec<u8>> = LazyLock::new(|| fs::read(Machine::formatted().data().join("identity")).unwrap());
+static MARKS: LazyLock<Marks> = LazyLock::new(|| {
+    let machine = Machine::used();
+    machine.save_snapshot(3);
+    machine.open().unwrap().keys.pin_current().unwrap().marks
+});
 
 fn encoded(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).unwrap()
@@ -34,7 +39,7 @@ fn framed_write() -> Vec<u8> {
 }
 
 fn snapshot_file() -> Vec<u8> {
-    snapshot::encode(&samples::snapshot(3))
+    snapshot::encode(&samples::snapshot(3), &MARKS)
 }
 
 fn open_parcel(parcel: &Parcel) {
@@ -61,7 +66,7 @@ proptest! {
     }
 
     #[test]
-    fn a_snapshot_with_a_good_checksum(body in garbled(vec![encoded(&samples::snapshot(3))])) {
+    fn a_snapshot_with_a_good_checksum(body in garbled(vec![encoded(&(&*MARKS, samples::snapshot(3)))])) {
         let bytes = sealed(FORMAT, &body);
         prop_assert!(matches!(within_memory(|| snapshot::decode(&bytes)), Ok(_) | Err(Error::Damaged(_))));
     }

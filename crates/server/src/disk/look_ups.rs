@@ -1,0 +1,203 @@
+//! Look-ups of finished keys. Memory answers for nearly every new key, on the asking thread, and a pool reads the rest.
+//!
+//! Callers take turns at the pool, one look-up each, so one token's flood of old keys delays another's by one read.
+
+use std::{
+    collections::VecDeque,
+    sync::{Arc, Condvar, Mutex},
+};
+
+use foldhash::HashMap;
+use gavel_core::{CallerId, Found, LookUp, Ticket};
+use gavel_storage::{Error, KeyStore, Result};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::meters::METERS;
+
+/// How many reads may wait for the disk at once.
+pub(super) const READERS: usize = 8;
+/// How much of what has been looked up may be waiting for whoever asked.
+const ANSWER_BYTES: usize = 4 << 20;
+/// A smaller record takes none of that room. The limit on calls bounds those.
+const SMALL_BYTES: usize = 1 << 10;
+/// How much each caller may have read in one round, which is all that it had waiting when the round began. A small
+/// request can name a large record.
+const SHARE_BYTES: usize = 32 << 20;
+const OVER_SHARE: &str = "this token has asked for too many large records at once";
+const POISONED: &str = "nothing panics under this lock";
+
+/// Takes the answers that could not be given at once. It must not block.
+pub(crate) type Later = Arc<dyn Fn(Answers) + Send + Sync>;
+
+#[derive(Default)]
+pub(crate) struct Answers {
+    pub(crate) found: Vec<Found>,
+    pub(crate) declined: Vec<(Ticket, &'static str)>,
+    /// To be dropped once the records have been dealt with.
+    pub(crate) room: Option<OwnedSemaphorePermit>,
+}
+
+/// A token, and whether these are its reads. They count apart, so that they get none of its writes refused.
+type Caller = (CallerId, bool);
+
+#[derive(Default)]
+struct Share {
+    waiting: VecDeque<(LookUp, Later)>,
+    left_in_round: usize,
+    bytes_read: usize,
+}
+
+#[derive(Default)]
+struct Queue {
+    /// Only those that have something waiting.
+    shares: HashMap<Caller, Share>,
+    turns: VecDeque<Caller>,
+}
+
+impl Queue {
+    fn push(&mut self, look_up: LookUp, later: &Later) {
+        let caller = (look_up.caller, look_up.is_for_read);
+        let share = self.shares.entry(caller).or_default();
+        if share.waiting.is_empty() {
+            self.turns.push_back(caller);
+        }
+        share.waiting.push_back((look_up, later.clone()));
+    }
+
+    /// The next look-up, and whether it is within its caller's share.
+    fn pop(&mut self) -> Option<(LookUp, Later, bool)> {
+        let caller = self.turns.pop_front()?;
+        let share = self.shares.get_mut(&caller)?;
+        if share.left_in_round == 0 {
+            share.left_in_round = share.waiting.len();
+            share.bytes_read = 0;
+        }
+        share.left_in_round -= 1;
+        let (look_up, later) = share.waiting.pop_front()?;
+        let is_within_share = share.bytes_read < SHARE_BYTES;
+        if share.waiting.is_empty() {
+            self.shares.remove(&caller);
+        } else {
+            self.turns.push_back(caller);
+        }
+        Some((look_up, later, is_within_share))
+    }
+}
+
+pub(super) struct Reads {
+    store: KeyStore,
+    /// The look-ups that wait for keys to be stored.
+    early: Mutex<Vec<(Vec<LookUp>, Later)>>,
+    queue: Mutex<Queue>,
+    has_work: Condvar,
+    room: Arc<Semaphore>,
+}
+
+impl Reads {
+    pub(super) fn new(store: KeyStore) -> Self {
+        let room = Arc::new(Semaphore::new(ANSWER_BYTES));
+        Self { store, early: Mutex::default(), queue: Mutex::default(), has_work: Condvar::new(), room }
+    }
+
+    pub(super) fn look_up(&self, mut look_ups: Vec<LookUp>, later: &Later) -> Vec<Found> {
+        if !look_ups.iter().all(|look_up| self.store.is_ready_for(look_up)) {
+            // They are tested again under the lock, or the store could pass them unnoticed.
+            let mut early = self.early.lock().expect(POISONED);
+            let waiting = look_ups.extract_if(.., |look_up| !self.store.is_ready_for(look_up));
+            early.push((waiting.collect(), later.clone()));
+        }
+        let absent = self.store.rule_out(&mut look_ups);
+        let readers = look_ups.len().min(READERS);
+        if readers > 0 {
+            let mut queue = self.queue.lock().expect(POISONED);
+            look_ups.into_iter().for_each(|look_up| queue.push(look_up, later));
+        }
+        (0..readers).for_each(|_| self.has_work.notify_one());
+        absent
+    }
+
+    /// Takes up the look-ups that were waiting for what has now been stored.
+    pub(super) fn resume(&self) {
+        let is_ready = |(look_ups, _): &mut (Vec<_>, _)| look_ups.iter().all(|it| self.store.is_ready_for(it));
+        let ready = Vec::from_iter(self.early.lock().expect(POISONED).extract_if(.., is_ready));
+        for (look_ups, later) in ready {
+            later(Answers { found: self.look_up(look_ups, &later), ..Answers::default() });
+        }
+    }
+
+    pub(super) fn serve(&self) -> Result<()> {
+        let waiter = tokio::runtime::Builder::new_current_thread().build()?;
+        loop {
+            let queue = self.has_work.wait_while(self.queue.lock().expect(POISONED), |queue| queue.turns.is_empty());
+            let (look_up, later, is_within_share) = queue.expect(POISONED).pop().expect("somebody has a turn");
+            let mut answers = Answers::default();
+            match if is_within_share { self.read(&look_up) } else { Err(Error::Unavailable(OVER_SHARE)) } {
+                Ok(found) => {
+                    let bytes = found.record.as_ref().map_or(0, |record| record.status.bytes()).min(ANSWER_BYTES);
+                    if bytes > SMALL_BYTES {
+                        answers.room = waiter.block_on(self.room.clone().acquire_many_owned(bytes as u32)).ok();
+                    }
+                    answers.found.push(found);
+                }
+                Err(Error::Unavailable(why)) => answers.declined.push((look_up.ticket, why)),
+                Err(error) => return Err(error),
+            }
+            later(answers);
+        }
+    }
+
+    fn read(&self, look_up: &LookUp) -> Result<Found> {
+        let mut bytes_read = 0;
+        let found = METERS.key_look_ups.time(|| self.store.look_up(look_up, &mut bytes_read));
+        if let Some(share) = self.queue.lock().expect(POISONED).shares.get_mut(&(look_up.caller, look_up.is_for_read)) {
+            share.bytes_read += bytes_read;
+        }
+        found
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crossbeam_channel::Receiver;
+    use gavel_core::Index;
+
+    use super::*;
+    use crate::samples::{finished_job, key_store};
+
+    /// A pool with no threads yet, whose store has job 1 with a result of a megabyte, and job 2 with none.
+    fn set_up() -> (impl Sized, Arc<Reads>, Later, Receiver<Answers>) {
+        let (directory, store) = key_store();
+        store.append([finished_job(1, 1 << 20), finished_job(2, 0)], None).unwrap();
+        let (sender, answers) = crossbeam_channel::unbounded();
+        (directory, Arc::new(Reads::new(store)), Arc::new(move |answers| _ = sender.send(answers)), answers)
+    }
+
+    fn look_up(ticket: u64, job: u64, is_for_read: bool) -> LookUp {
+        let (caller, key) = (CallerId::default(), finished_job(job, 0).0);
+        LookUp { ticket: Ticket(ticket), caller, is_for_read, key, job_keys: Vec::new(), after: Index(0) }
+    }
+
+    #[test]
+    fn reads_of_a_large_record_neither_delay_a_submission_of_the_same_caller_nor_get_it_refused() {
+        let (_directory, reads, later, answers) = set_up();
+        reads.look_up((0..40).map(|n| look_up(n, 1, true)).chain([look_up(40, 2, false)]).collect(), &later);
+        std::thread::spawn(move || reads.serve());
+        let (mut found, mut declined) = (Vec::new(), Vec::new());
+        for answer in answers.iter().take(41) {
+            found.extend(answer.found.iter().map(|found| found.ticket.0));
+            declined.extend(answer.declined);
+        }
+        assert_eq!(found[..3], [0, 40, 1]);
+        assert_eq!(declined, Vec::from_iter((32..40).map(|n| (Ticket(n), OVER_SHARE))));
+    }
+
+    #[test]
+    fn a_new_key_is_answered_at_once_although_no_reader_is_free() {
+        let (_directory, reads, later, answers) = set_up();
+        let too_early = LookUp { after: Index(1), ..look_up(2, 4, false) };
+        let found = reads.look_up(vec![look_up(0, 1, false), look_up(1, 3, false), too_early], &later);
+        assert!(matches!(found[..], [Found { ticket: Ticket(1), record: None, .. }]));
+        reads.resume();
+        assert!(answers.is_empty());
+    }
+}

@@ -1,0 +1,199 @@
+//! Copying pages between replicas and backups, and repairing them.
+
+use std::{ops::Range, sync::Arc};
+
+use gavel_archive::Hold;
+use gavel_core::Record;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    KeyStore, POISONED,
+    codec::Item,
+    set::{Marks, Part, Set, SetId},
+};
+use crate::{Error, Result};
+
+/// A megabyte, with pages of the usual size.
+const PAGES_AT_ONCE: u64 = 256;
+
+/// Some pages of one archive.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Span {
+    pub set: SetId,
+    pub part: Part,
+    pub pages: Range<u64>,
+}
+
+impl Span {
+    /// Splits it into pieces that are small enough to hold in memory.
+    pub fn pieces(&self) -> impl Iterator<Item = Self> + use<> {
+        let Self { set, part, pages: Range { start, end } } = *self;
+        let piece = move |first| Self { set, part, pages: first..end.min(first.saturating_add(PAGES_AT_ONCE)) };
+        (start..end).step_by(PAGES_AT_ONCE as usize).map(piece)
+    }
+}
+
+/// How far each archive had got, and a checksum of all its pages. It says what an incremental backup leaves out.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Extent {
+    set: u64,
+    ends: [(u64, u64); Part::ALL.len()],
+}
+
+impl Marks {
+    pub fn extent(&self) -> Extent {
+        let ends = self.parts.each_ref().map(|mark| (mark.pages().end, mark.checksum()));
+        Extent { set: self.set.derive("gavel archive extents", 0), ends }
+    }
+}
+
+/// Pages that fail their checksums.
+pub struct Damage {
+    pub span: Span,
+    /// A look-up, the index or a copy has needed them. Otherwise only the scrub has seen them.
+    pub is_needed: bool,
+}
+
+/// Marks whose pages stay on the disk for as long as this lives. They are the store's own, or a peer's to be received.
+pub struct Pinned {
+    pub(super) set: Arc<Set>,
+    pub marks: Marks,
+    _holds: [Hold; Part::ALL.len()],
+}
+
+impl Pinned {
+    pub(super) fn new(set: Arc<Set>, marks: Marks) -> Self {
+        Self { _holds: Part::ALL.map(|part| set.of(part).archive.hold()), set, marks }
+    }
+
+    /// The pages that must be received before the marks can be adopted.
+    pub fn missing(&self) -> Vec<Span> {
+        let span =
+            |part| Span { set: self.set.id, part, pages: self.set.of(part).writer().missing(self.marks.of(part)) };
+        Part::ALL.into_iter().map(span).filter(|span| !span.pages.is_empty()).collect()
+    }
+
+    /// Stores some missing pages. They count for later marks too, until the process ends.
+    pub fn receive(&self, span: &Span, bytes: &[u8]) -> Result<()> {
+        Ok(self.set.of(span.part).writer().receive(self.marks.of(span.part), span.pages.start, bytes)?)
+    }
+
+    pub fn sync(&self, part: Part) -> Result<()> {
+        Ok(self.set.of(part).archive.sync()?)
+    }
+
+    /// All of its pages.
+    pub fn span(&self, part: Part) -> Span {
+        Span { set: self.set.id, part, pages: self.marks.of(part).pages() }
+    }
+
+    /// Its pages from `base` on. `None` if they do not continue that: it is later, or from another history.
+    pub fn spans_after(&self, base: Option<Extent>) -> Result<Option<[Span; Part::ALL.len()]>> {
+        let mut spans = Part::ALL.map(|part| self.span(part));
+        let Some(base) = base else { return Ok(Some(spans)) };
+        let mut continues = base.set == self.marks.extent().set;
+        for (Span { part, pages, .. }, (end, checksum)) in spans.iter_mut().zip(base.ends) {
+            continues &= end <= pages.end;
+            if continues && end > pages.start {
+                continues = self.set.checked(*part, self.set.of(*part).archive.checksum_of(end - 1))? == checksum;
+                pages.start = end;
+            }
+        }
+        Ok(continues.then_some(spans))
+    }
+
+    pub(super) fn scan(&self, part: Part, mut visit: impl FnMut(Vec<Item>) -> Result<()>) -> Result<()> {
+        const PAGES: u64 = 16;
+        let Range { start: mut next, end } = self.marks.of(part).pages();
+        while next < end {
+            let items;
+            (items, next) = self.set.checked(part, self.set.of(part).archive.records(next..end.min(next + PAGES)))?;
+            visit(items)?;
+        }
+        visit(self.marks.of(part).tail::<super::codec::ItemCodec>()?)
+    }
+
+    /// Reads every record, and counts those that pass the test.
+    pub fn count(&self, is_wanted: impl Fn(&Record) -> bool) -> Result<u64> {
+        let mut count = 0;
+        for part in Part::WITH_RECORDS {
+            self.scan(part, |items| {
+                count += items.into_iter().map(|item| self.set.record_in(item)).filter(&is_wanted).count() as u64;
+                Ok(())
+            })?;
+        }
+        Ok(count)
+    }
+}
+
+impl KeyStore {
+    /// All that has been stored. Nothing may be stored meanwhile.
+    pub fn pin_current(&self) -> Result<Pinned> {
+        let set = self.current();
+        Ok(Pinned::new(set.clone(), set.marks()?))
+    }
+
+    /// The marks of the newest saved snapshot.
+    pub fn pin_saved(&self) -> Option<Pinned> {
+        self.0.saved.lock().expect(POISONED).as_ref().map(|(set, marks)| Pinned::new(set.clone(), marks.clone()))
+    }
+
+    /// Prepares to receive the pages of a peer's marks, or a backup's.
+    pub fn expect(&self, marks: Marks) -> Result<Pinned> {
+        let own = self.current().id;
+        if own != marks.set && !own.is_provisional {
+            return Err(Error::Unusable("those keys are older than this replica's, or are another cluster's".into()));
+        }
+        Ok(Pinned::new(self.open_set(marks.set)?, marks))
+    }
+
+    /// The bytes of one of a span's [pieces](Span::pieces). [`Error::Unusable`] means that they are not held.
+    pub fn pages(&self, Span { set, part, pages }: &Span) -> Result<Vec<u8>> {
+        let set = self.set_with(*set)?;
+        set.checked(*part, set.of(*part).archive.pages(pages.clone()))
+    }
+
+    fn set_with(&self, id: SetId) -> Result<Arc<Set>> {
+        let found = self.0.sets.lock().expect(POISONED).iter().find(|set| set.id == id).cloned();
+        found.ok_or_else(|| Error::Unusable("this replica does not have that archive".into()))
+    }
+
+    /// Checks some more of the pages or the index. Returns true at the end of each round.
+    pub fn scrub(&self, part: Part) -> Result<bool> {
+        let set = self.current();
+        let step = set.of(part).maintainer().scrub();
+        if let Err(gavel_archive::Error::Damaged { page }) = step {
+            set.damage.lock().expect(POISONED).entry((part, page)).or_insert(false);
+            return Ok(false);
+        }
+        Ok(step?)
+    }
+
+    /// The damage that has been met, and is still there.
+    pub fn damage(&self) -> Result<Vec<Damage>> {
+        let set = self.current();
+        let noted = set.damage.lock().expect(POISONED).clone();
+        let mut found: Vec<Damage> = Vec::new();
+        for ((part, page), is_needed) in noted {
+            if let Some(last) = found.last_mut().filter(|it| it.span.part == part && it.span.pages.contains(&page)) {
+                last.is_needed |= is_needed;
+                continue;
+            }
+            let pages = set.of(part).archive.damaged_from(page, PAGES_AT_ONCE)?;
+            if pages.is_empty() {
+                set.damage.lock().expect(POISONED).remove(&(part, page));
+            } else {
+                found.push(Damage { span: Span { set: set.id, part, pages }, is_needed });
+            }
+        }
+        Ok(found)
+    }
+
+    /// Overwrites damaged pages with a peer's copies, and returns how many there were.
+    pub fn repair(&self, Span { set, part, pages }: &Span, bytes: &[u8]) -> Result<u64> {
+        let set = self.set_with(*set)?;
+        let count = set.of(*part).archive.repair(pages.start, bytes)?;
+        set.damage.lock().expect(POISONED).retain(|(its_part, page), _| its_part != part || !pages.contains(page));
+        Ok(count)
+    }
+}
