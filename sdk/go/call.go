@@ -7,8 +7,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"gavel/internal/link"
-	"gavel/internal/pb"
+	"gavel.example/gavel.git/sdk/go/internal/link"
+	"gavel.example/gavel.git/sdk/go/internal/pb"
 )
 
 // A call is one request about a key, through all its tries.

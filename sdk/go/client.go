@@ -11,8 +11,8 @@ import (
 
 	"github.com/google/uuid"
 
-	"gavel/internal/link"
-	"gavel/internal/pb"
+	"gavel.example/gavel.git/sdk/go/internal/link"
+	"gavel.example/gavel.git/sdk/go/internal/pb"
 )
 
 // Options say how to reach a cluster. The zero value reaches that of `gavel dev`.

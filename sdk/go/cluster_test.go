@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"gavel"
+	gavel "gavel.example/gavel.git/sdk/go"
 )
 
 func connect(t *testing.T) *gavel.Client {

@@ -1,4 +1,4 @@
-module gavel
+module gavel.example/gavel.git/sdk/go
 
 go 1.26.0
 

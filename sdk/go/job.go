@@ -5,8 +5,8 @@ import (
 	"strings"
 	"time"
 
-	"gavel/internal/payload"
-	"gavel/internal/pb"
+	"gavel.example/gavel.git/sdk/go/internal/payload"
+	"gavel.example/gavel.git/sdk/go/internal/pb"
 )
 
 // A JobSpec is work for any worker that serves its queue.

@@ -7,7 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"gavel/internal/pb"
+	"gavel.example/gavel.git/sdk/go/internal/pb"
 )
 
 const (

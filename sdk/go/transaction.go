@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"gavel/internal/payload"
-	"gavel/internal/pb"
+	"gavel.example/gavel.git/sdk/go/internal/payload"
+	"gavel.example/gavel.git/sdk/go/internal/pb"
 )
 
 // A TransactionSpec is work for several shards, of which all happens or none does.

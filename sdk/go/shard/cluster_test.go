@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"gavel"
+	gavel "gavel.example/gavel.git/sdk/go"
 )
 
 func TestNothingIsReadFromABackendThatTheClusterHasNotAccepted(t *testing.T) {

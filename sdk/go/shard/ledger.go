@@ -11,10 +11,10 @@ import (
 	"math"
 	"slices"
 
-	"gavel"
-	"gavel/internal/logging"
-	"gavel/internal/pb"
-	"gavel/internal/session"
+	gavel "gavel.example/gavel.git/sdk/go"
+	"gavel.example/gavel.git/sdk/go/internal/logging"
+	"gavel.example/gavel.git/sdk/go/internal/pb"
+	"gavel.example/gavel.git/sdk/go/internal/session"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 	"strings"
 	"testing"
 
-	"gavel/internal/pb"
+	"gavel.example/gavel.git/sdk/go/internal/pb"
 )
 
 var errDisk = errors.New("the disk failed")

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"gavel"
-	"gavel/internal/pb"
+	gavel "gavel.example/gavel.git/sdk/go"
+	"gavel.example/gavel.git/sdk/go/internal/pb"
 )
 
 // An unreadLog takes a line, and does not return until the test is over.

@@ -5,9 +5,9 @@ import (
 	"strings"
 	"testing"
 
-	"gavel"
-	"gavel/internal/pb"
-	"gavel/internal/session"
+	gavel "gavel.example/gavel.git/sdk/go"
+	"gavel.example/gavel.git/sdk/go/internal/pb"
+	"gavel.example/gavel.git/sdk/go/internal/session"
 )
 
 func prepareOf(number uint64, key, payload string) *pb.Delivery {

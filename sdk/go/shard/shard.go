@@ -10,10 +10,10 @@ import (
 	"fmt"
 	"sync/atomic"
 
-	"gavel"
-	"gavel/internal/link"
-	"gavel/internal/pb"
-	"gavel/internal/session"
+	gavel "gavel.example/gavel.git/sdk/go"
+	"gavel.example/gavel.git/sdk/go/internal/link"
+	"gavel.example/gavel.git/sdk/go/internal/pb"
+	"gavel.example/gavel.git/sdk/go/internal/session"
 )
 
 const eventsPerBatch = 256

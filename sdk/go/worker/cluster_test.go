@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"gavel"
-	"gavel/worker"
+	gavel "gavel.example/gavel.git/sdk/go"
+	"gavel.example/gavel.git/sdk/go/worker"
 )
 
 // start runs a worker on a new queue. stop shuts it down, and returns what Run did.

@@ -3,8 +3,8 @@ package worker
 import (
 	"slices"
 
-	"gavel/internal/pb"
-	"gavel/internal/session"
+	"gavel.example/gavel.git/sdk/go/internal/pb"
+	"gavel.example/gavel.git/sdk/go/internal/session"
 )
 
 // A docket is a worker's record of its session. It starts each dispatch at most once, and keeps each ending until that

@@ -3,7 +3,7 @@ package worker
 import (
 	"testing"
 
-	"gavel/internal/pb"
+	"gavel.example/gavel.git/sdk/go/internal/pb"
 )
 
 func openSession(t *testing.T, d *docket, session uint64) {

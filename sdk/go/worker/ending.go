@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"gavel/internal/payload"
-	"gavel/internal/pb"
+	"gavel.example/gavel.git/sdk/go/internal/payload"
+	"gavel.example/gavel.git/sdk/go/internal/pb"
 )
 
 // Permanent marks an error as one that fails the job, however many attempts it has left. Permanent(nil) is nil.

@@ -12,11 +12,11 @@ import (
 	"slices"
 	"time"
 
-	"gavel"
-	"gavel/internal/link"
-	"gavel/internal/logging"
-	"gavel/internal/pb"
-	"gavel/internal/session"
+	gavel "gavel.example/gavel.git/sdk/go"
+	"gavel.example/gavel.git/sdk/go/internal/link"
+	"gavel.example/gavel.git/sdk/go/internal/logging"
+	"gavel.example/gavel.git/sdk/go/internal/pb"
+	"gavel.example/gavel.git/sdk/go/internal/session"
 )
 
 const (

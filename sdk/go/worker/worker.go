@@ -9,9 +9,9 @@ import (
 	"sync"
 	"time"
 
-	"gavel"
-	"gavel/internal/link"
-	"gavel/internal/payload"
+	gavel "gavel.example/gavel.git/sdk/go"
+	"gavel.example/gavel.git/sdk/go/internal/link"
+	"gavel.example/gavel.git/sdk/go/internal/payload"
 )
 
 // A Worker takes jobs from a cluster, and keeps its lease while it runs them. The zero value is ready for handlers.

@@ -2,7 +2,7 @@ module agent
 
 go 1.26.0
 
-require gavel v0.0.0
+require gavel.example/gavel.git/sdk/go v0.0.0
 
 require (
 	github.com/google/uuid v1.6.0 // indirect
@@ -15,4 +15,4 @@ require (
 	google.golang.org/protobuf v1.36.12 // indirect
 )
 
-replace gavel => ../../../go
+replace gavel.example/gavel.git/sdk/go => ../../../go

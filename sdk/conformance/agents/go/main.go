@@ -13,9 +13,9 @@ import (
 	"syscall"
 	"time"
 
-	"gavel"
-	"gavel/shard"
-	"gavel/worker"
+	gavel "gavel.example/gavel.git/sdk/go"
+	"gavel.example/gavel.git/sdk/go/shard"
+	"gavel.example/gavel.git/sdk/go/worker"
 )
 
 type object = map[string]any

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"gavel/internal/pb"
+	"gavel.example/gavel.git/sdk/go/internal/pb"
 )
 
 // How many attempts at one address must fail before a participant with no stream logs a warning.

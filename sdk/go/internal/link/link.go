@@ -9,7 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"gavel/internal/pb"
+	"gavel.example/gavel.git/sdk/go/internal/pb"
 )
 
 const (

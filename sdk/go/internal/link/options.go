@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"gavel/internal/logging"
+	"gavel.example/gavel.git/sdk/go/internal/logging"
 )
 
 const (

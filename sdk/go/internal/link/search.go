@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"gavel/internal/pb"
+	"gavel.example/gavel.git/sdk/go/internal/pb"
 )
 
 const (

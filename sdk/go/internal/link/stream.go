@@ -14,7 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"gavel/internal/pb"
+	"gavel.example/gavel.git/sdk/go/internal/pb"
 )
 
 const (

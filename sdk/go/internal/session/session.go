@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 
-	"gavel"
-	"gavel/internal/pb"
+	gavel "gavel.example/gavel.git/sdk/go"
+	"gavel.example/gavel.git/sdk/go/internal/pb"
 )
 
 // A Fence is the newest epoch that a participant has seen from its cluster.

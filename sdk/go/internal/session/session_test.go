@@ -3,7 +3,7 @@ package session
 import (
 	"testing"
 
-	"gavel/internal/pb"
+	"gavel.example/gavel.git/sdk/go/internal/pb"
 )
 
 func TestAFenceNeverFallsOrChangesItsCluster(t *testing.T) {
