@@ -113,9 +113,11 @@ pub struct Sample {
     pub epoch: u64,
     pub applied_operations: u64,
     pub uncommitted_operations: u64,
-    /// These two are totals over all its lives.
+    /// These three are totals over all its lives.
     pub truncated_operations: u64,
     pub cpu_s: f64,
+    #[serde(default)]
+    pub written_mib: f64,
     pub rss_mib: f64,
     pub peak_rss_mib: f64,
 }

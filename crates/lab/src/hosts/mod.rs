@@ -1,8 +1,9 @@
 //! The processes that stand in for the cluster's users: load, shards and workers.
 //!
 //! Each needs only a workload, its own number and the replicas' addresses, so they can be started by `run` or by hand
-//! on separate machines. They reach the cluster through the public SDK, and write down all that they see.
+//! on separate machines. They reach the cluster through the public SDK, or through `link`, and write down all that they see.
 
+mod link;
 pub mod load;
 pub mod shards;
 pub mod workers;
@@ -116,6 +117,10 @@ impl Host {
             role,
             args,
         })
+    }
+
+    fn uses_links(&self) -> bool {
+        self.script.workload.cluster.connect_to == ConnectTo::Links
     }
 
     /// With one thread, the process has no other: thousands of them may share a machine.

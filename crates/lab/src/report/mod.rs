@@ -125,6 +125,7 @@ struct Server {
     cpu_s: f64,
     peak_rss_mib: f64,
     disk_mib: f64,
+    written_mib: f64,
     truncated_operations: u64,
 }
 
@@ -314,19 +315,21 @@ impl<'a> Figures<'a> {
             cpu_s: hundredths(cpu_s_at(self.measured.end) - cpu_s_at(self.measured.start)),
             peak_rss_mib: samples().map(|sample| sample.peak_rss_mib).fold(0.0, f64::max),
             disk_mib: 0.0,
+            written_mib: 0.0,
             truncated_operations: 0,
         }
     }
 
     fn replica(&self, replica: u32) -> Server {
         let samples: Vec<_> = self.observations.samples.iter().filter(|sample| sample.replica == replica).collect();
-        let cpu_s_at = |ms: u32| {
-            let nearest = samples.iter().min_by_key(|sample| self.ms(sample.at).abs_diff(ms));
-            nearest.map_or(0.0, |sample| sample.cpu_s)
+        let measured = |total: fn(&Sample) -> f64| {
+            let nearest = |ms: u32| samples.iter().copied().min_by_key(|sample| self.ms(sample.at).abs_diff(ms));
+            hundredths(nearest(self.measured.end).map_or(0.0, total) - nearest(self.measured.start).map_or(0.0, total))
         };
         Server {
             name: Kind::Replica.name(replica),
-            cpu_s: hundredths(cpu_s_at(self.measured.end) - cpu_s_at(self.measured.start)),
+            cpu_s: measured(|sample| sample.cpu_s),
+            written_mib: measured(|sample| sample.written_mib),
             peak_rss_mib: samples.last().map_or(0.0, |sample| sample.peak_rss_mib),
             disk_mib: self.observations.disk_mib.get(replica as usize).copied().unwrap_or_default(),
             truncated_operations: samples.last().map_or(0, |sample| sample.truncated_operations),

@@ -195,6 +195,9 @@ async fn watch(replica: u32, admin: Admin, every: Duration, shared: Shared) {
         if let Some(cpu_s) = process::cpu_seconds(life) {
             sample.cpu_s = earlier.cpu_s + cpu_s;
         }
+        if let Some(written_mib) = process::written_mib(life) {
+            sample.written_mib = earlier.written_mib + written_mib;
+        }
         let (rss_mib, peak_rss_mib) = process::memory_mib(life).unwrap_or_default();
         (sample.rss_mib, sample.peak_rss_mib) = (rss_mib.round(), peak_rss_mib.round().max(sample.peak_rss_mib));
         {

@@ -110,6 +110,13 @@ pub fn cpu_seconds(process: u32) -> Option<f64> {
     Some(ticks? / TICKS_PER_SECOND)
 }
 
+/// What it has sent towards a disk. Files in memory do not count.
+pub fn written_mib(process: u32) -> Option<f64> {
+    let io = fs::read_to_string(format!("/proc/{process}/io")).ok()?;
+    let bytes: f64 = io.lines().find_map(|line| line.strip_prefix("write_bytes: "))?.parse().ok()?;
+    Some(bytes / f64::from(1 << 20))
+}
+
 /// Resident memory, now and at its peak.
 pub fn memory_mib(process: u32) -> Option<(f64, f64)> {
     let status = fs::read_to_string(format!("/proc/{process}/status")).ok()?;

@@ -74,6 +74,8 @@ pub struct Cluster {
 pub enum ConnectTo {
     Any,
     Leader,
+    /// Each connection is a gateway's link, straight to a follower.
+    Links,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -231,13 +233,13 @@ impl Workload {
     }
 
     /// Enough for the connections and for the packets, and a spare.
-    /// With `connect_to = "leader"`, all use the leader's embedded one.
+    /// With `connect_to = "leader"`, all use the leader's embedded one, and with `"links"` none is used.
     fn recommended_gateways(&self) -> u32 {
         let packets_per_s = PACKETS_PER_OPERATION * self.peak_factor() * self.rate();
         let machines_at = |limit| (packets_per_s / f64::from(limit)).ceil() as u32;
         let for_packets = self.cluster.replica_packets_per_s.map_or(0, machines_at);
         let embedded_suffice = self.connections() <= MOST_CONNECTIONS_WITHOUT_GATEWAYS && for_packets <= 1;
-        if self.cluster.connect_to == ConnectTo::Leader || embedded_suffice {
+        if self.cluster.connect_to != ConnectTo::Any || embedded_suffice {
             return 0;
         }
         let for_connections = self.connections().div_ceil(CONNECTIONS_PER_GATEWAY);

@@ -2,12 +2,14 @@
 
 use anyhow::{Context, Result, ensure};
 
-use super::{Action, KeyStyle, Kind, SLOW_CPU_PERIOD_MS, Target, Workload};
+use super::{Action, ConnectTo, KeyStyle, Kind, SLOW_CPU_PERIOD_MS, Target, Workload};
 
 /// An operation's number has ten bits for the process that made it.
 const MOST_LOAD_PROCESSES: u32 = 1024;
 /// Each has an address in one block.
 const MOST_GATEWAYS: u32 = 250;
+/// As many as a lone replica takes.
+const MOST_LINKS: u32 = 256;
 
 pub(super) fn validate(workload: &Workload) -> Result<()> {
     let Workload { cluster, transactions, jobs, keys, .. } = workload;
@@ -61,6 +63,14 @@ pub(super) fn validate(workload: &Workload) -> Result<()> {
     }
     let has_jobs = jobs.rate > 0.0 || transactions.rate * transactions.with_job > 0.0;
     ensure!(!has_jobs || cluster.workers > 0, "there are jobs, so cluster.workers must be at least 1");
+    if cluster.connect_to == ConnectTo::Links {
+        let is_plain = workload.fault.is_empty() && !cluster.tls && workload.processes(Kind::Gateway) == 0;
+        ensure!(is_plain, "with connect_to = \"links\", there can be no faults, gateways or TLS");
+        ensure!(
+            workload.connections() <= MOST_LINKS,
+            "each client and each process has a link, and there can be {MOST_LINKS} at most"
+        );
+    }
     for (index, fault) in workload.fault.iter().enumerate() {
         validate_fault(workload, index).with_context(|| format!("the {} at {} s", fault.action, fault.at_s))?;
     }
@@ -146,6 +156,7 @@ mod tests {
             ("[[fault]]\ntarget = 'nobody'", &[], "target must be"),
             ("[[fault]]\ndo = 'full_disk'\ntarget = 'worker'", &[], "nothing to a worker"),
             ("[[fault]]\ndo = 'wipe'\ntarget = 'gateway'", &["cluster.gateways=2"], "nothing to a gateway"),
+            ("[[fault]]", &["cluster.connect_to=links"], "no faults"),
             ("[[phase]]\nevery_s = 0", &[], "every_s"),
             ("[[phase]]\nevery_s = 1e-9", &[], "every_s"),
             ("[[fault]]\none_every_s = 1", &[], "one_every_s"),

@@ -58,6 +58,20 @@ fn a_run_is_reported_and_can_be_checked_again() {
 }
 
 #[test]
+fn replicas_that_are_fed_at_their_links_are_checked_like_any_others() {
+    let lab = Lab::new();
+    let settings = "cluster.connect_to=links cluster.shard_sync=false cluster.preloaded_keys=101 transactions.vote_no=0.1 \
+        transactions.with_job=0.2 jobs.fail_first=0.1 jobs.payload_bytes={100=50,400000=1} keys.repeat=0.2 keys.repeat_changed=0.3";
+    let flags = Vec::from_iter(settings.split_whitespace().flat_map(|setting| ["--set", setting]));
+    let output = lab.run(&lab.write_workload(TINY), &flags).output().unwrap();
+    assert!(output.status.success(), "{}", text(&output));
+    let report = lab.report();
+    for (count, least) in [("keys_checked", 2000), ("aborts", 50), ("repeats", 100), ("changed_repeats", 50)] {
+        assert!(report[count].as_u64() >= Some(least), "{count}");
+    }
+}
+
+#[test]
 fn a_situation_that_did_not_arise_fails_the_run() {
     let lab = Lab::new();
     let workload = lab.write_workload(&format!("{TINY}[[expect]]\nfigure = 'quarantines'\nat_least = 1"));

@@ -56,8 +56,14 @@ pub(crate) struct CallRequest(pub(crate) Request);
 
 impl From<Call> for CallRequest {
     fn from(call: Call) -> Self {
+        Self::new(call.into())
+    }
+}
+
+impl From<Call> for Body {
+    fn from(call: Call) -> Self {
         let wait_ms = None;
-        Self::new(match call {
+        match call {
             Call::SubmitTransaction(spec, wait) => Body::SubmitTransaction(SubmitTransactionRequest {
                 transaction: Some(spec),
                 wait: wait.into(),
@@ -70,7 +76,7 @@ impl From<Call> for CallRequest {
                 Body::SubmitJob(SubmitJobRequest { job: Some(spec), wait: wait.into(), wait_ms })
             }
             Call::GetJob(key, wait) => Body::GetJob(GetJobRequest { key, wait: wait.into(), wait_ms }),
-        })
+        }
     }
 }
 

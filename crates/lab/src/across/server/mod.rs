@@ -249,6 +249,7 @@ impl Duty for Server<'_> {
         let carry_on = |sample: Sample| Sample {
             replica: self.node.index,
             cpu_s: last.cpu_s + sample.cpu_s,
+            written_mib: last.written_mib + sample.written_mib,
             truncated_operations: last.truncated_operations + sample.truncated_operations,
             peak_rss_mib: last.peak_rss_mib.max(sample.peak_rss_mib),
             ..sample

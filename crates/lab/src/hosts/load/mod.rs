@@ -4,6 +4,7 @@
 mod burst;
 mod calls;
 pub mod control;
+mod linked;
 pub mod pacer;
 mod preload;
 mod probe;
@@ -185,8 +186,12 @@ impl Load {
         let end = start + clock::from_seconds(workload.load_s());
         let deadlines = Deadlines { load: end, drain: end + clock::from_seconds(workload.drain_s) };
         self.host.history.record(Record::Began(start));
-        for (caller, queue) in self.callers.iter().zip(queues) {
-            tokio::spawn(self.send_submissions(caller, queue, deadlines.drain));
+        for (place, queue) in queues.into_iter().enumerate() {
+            if self.host.uses_links() {
+                tokio::spawn(self.send_on_link(place, queue, deadlines.drain));
+            } else {
+                tokio::spawn(self.send_submissions(&self.callers[place], queue, deadlines.drain));
+            }
         }
         let obeying = tokio::spawn(self.obey(commands));
         if self.host.args.process == 0 && !workload.fault.is_empty() {

@@ -16,15 +16,15 @@ use crate::{
 };
 
 /// A client that has more than this to send reads its answers in between.
-const SUBMISSIONS_PER_TURN: usize = 1024;
+pub(super) const SUBMISSIONS_PER_TURN: usize = 1024;
 
 pub(super) struct Submission {
-    sent: Sent,
-    purpose: Purpose,
-    due: Micros,
-    sent_at: Micros,
+    pub(super) sent: Sent,
+    pub(super) purpose: Purpose,
+    pub(super) due: Micros,
+    pub(super) sent_at: Micros,
     /// Counts it as in flight.
-    _token: TaskTrackerToken,
+    pub(super) _token: TaskTrackerToken,
 }
 
 /// Those that are retried to the end, and those that are sent once.
@@ -85,7 +85,7 @@ impl Load {
     }
 
     /// Returns the submission if it must be sent again, because its transaction is still undecided.
-    fn conclude(
+    pub(super) fn conclude(
         &self,
         caller: &Caller,
         (submission, outcome): (Submission, Outcome),

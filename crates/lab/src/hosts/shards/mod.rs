@@ -14,7 +14,7 @@ use anyhow::{Context, Result};
 use gavel_sdk::{
     Vote,
     participant::Stopped,
-    shard::{Backend, Disk, Durability, Incoming, Ledger, Part, Session, Shard, Store},
+    shard::{Backend, Clerk, Disk, Durability, Incoming, Ledger, Part, Session, Shard, Store},
 };
 use gavel_shards::stock::{self, Stock};
 use tokio::{
@@ -24,7 +24,7 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use self::counters::{Counters, Discard};
-use super::{Host, HostArgs};
+use super::{Host, HostArgs, link::ParticipantLink};
 use crate::{
     clock,
     history::{Act, Record, Recorder},
@@ -101,7 +101,8 @@ fn serve_all<S: Audited, B: Backend + Send + 'static>(
     accept_data_loss: bool,
     open: impl Fn(&str) -> io::Result<(S, B)>,
 ) -> Result<()> {
-    host.serve(threads.min(host.hosted.len()), |stop| {
+    let tasks = if host.uses_links() { 1 } else { host.hosted.len() };
+    host.serve(threads.min(tasks), |stop| {
         let mut ledgers = Vec::new();
         for &shard in &host.hosted {
             let name = Kind::Shard.name(shard);
@@ -112,6 +113,9 @@ fn serve_all<S: Audited, B: Backend + Send + 'static>(
             ledgers.push(if accept_data_loss { ledger.accept_data_loss() } else { ledger });
         }
 
+        if host.uses_links() {
+            return Ok(JoinSet::from_iter([serve_on_link(host, ledgers, stop.clone())]));
+        }
         let (connection, roster) = host.tapped_connection()?;
         let mut shards = JoinSet::new();
         for ledger in ledgers {
@@ -150,8 +154,32 @@ async fn serve<S: Audited>(
         session.answer(&mut ledger).with_context(|| format!("{} has stopped", ledger.name()))?;
         history.record(Record::Saved { shard, position: ledger.position() });
     }
+    record_stock(history, &ledger)
+}
 
-    let levels = S::levels(&ledger)?.into_iter().map(|(item, Level { count, reserved })| Record::Level {
+async fn serve_on_link<S: Audited>(
+    host: &Host,
+    mut ledgers: Vec<Ledger<Recorded<S>, impl Backend>>,
+    stop: CancellationToken,
+) -> Result<()> {
+    let mut link = ParticipantLink::open(host, Kind::Shard).await?;
+    let mut clerks = Vec::from_iter(ledgers.iter().map(|ledger| Clerk::new(ledger.name(), rand::random())));
+    let mut events = Vec::new();
+    while let Some(exchanged) = stop.run_until_cancelled(link.exchange(&mut events)).await {
+        exchanged?;
+        for (place, event) in events.drain(..) {
+            let ledger = &mut ledgers[place];
+            let reports = clerks[place].process(vec![event], ledger);
+            link.send(place, reports.with_context(|| format!("{} has stopped", ledger.name()))?);
+            host.history.record(Record::Saved { shard: ledger.shard().shard, position: ledger.position() });
+        }
+    }
+    ledgers.iter().try_for_each(|ledger| record_stock(&host.history, ledger))
+}
+
+fn record_stock<S: Audited>(history: &Recorder, ledger: &Ledger<Recorded<S>, impl Backend>) -> Result<()> {
+    let shard = ledger.shard().shard;
+    let levels = S::levels(ledger)?.into_iter().map(|(item, Level { count, reserved })| Record::Level {
         shard,
         item,
         change: count.wrapping_sub(INITIAL_STOCK) as i64,
