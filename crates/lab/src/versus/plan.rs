@@ -6,11 +6,19 @@ use serde::Serialize;
 use crate::workload::{Action, ConnectTo, Fault, Workload};
 
 /// Two parts of 128 bytes make a transaction. The drain is long because the search ends in overload.
-const COMMON: &str = "
+pub const TRANSACTIONS: &str = "
 warmup_s = 1
 drain_s = 120
 cluster = { replicas = 5, clients = 20, shards = 8, workers = 0, shard_sync = true }
 transactions = { rate = 1, shards_each = { 2 = 1.0 }, payload_bytes = { 128 = 1.0 } }
+keys = { style = 'uuid7', status_reads = 0 }
+";
+/// Ten queues, because each of RabbitMQ's is served by one process on its leader.
+pub const JOBS: &str = "
+warmup_s = 1
+drain_s = 120
+cluster = { replicas = 5, clients = 20, shards = 0, workers = 20, worker_slots = 1000 }
+jobs = { rate = 1, queues = 10, payload_bytes = { 256 = 1.0 } }
 keys = { style = 'uuid7', status_reads = 0 }
 ";
 /// Slow enough that a transaction nearly always finds the cluster idle.
@@ -31,17 +39,21 @@ pub struct Plan {
 }
 
 impl Plan {
-    pub fn new(quick: bool, p99_bound_ms: f64, settings: Vec<String>) -> Result<Self> {
+    pub fn new(common: &str, quick: bool, p99_bound_ms: f64, settings: &[String]) -> Result<Self> {
         ensure!(p99_bound_ms > 0.0, "--p99-ms must be above 0");
         let (duration_s, first_rate, most_steps, fault_rounds) =
             if quick { (1, 100.0, 2, 1) } else { (5, 10_000.0, 14, 3) };
-        let workload = Workload::parse(&format!("duration_s = {duration_s}{COMMON}"), &settings, 1.0)?;
+        let workload = Workload::parse(&format!("duration_s = {duration_s}{common}"), settings, 1.0)?;
         Ok(Self { quick, p99_bound_ms, first_rate, most_steps, fault_rounds, workload })
     }
 
     fn at_rate(&self, rate: f64) -> Workload {
         let mut workload = self.workload.clone();
-        workload.transactions.rate = rate;
+        if workload.jobs.rate > 0.0 {
+            workload.jobs.rate = rate
+        } else {
+            workload.transactions.rate = rate
+        }
         workload
     }
 

@@ -34,7 +34,7 @@ impl Search {
     }
 
     pub fn best(&self) -> Result<&Trial> {
-        let held = self.steps.iter().filter(|step| step.decided_ms.p99 <= self.p99_bound_ms);
+        let held = self.steps.iter().filter(|step| step.wait_ms.p99 <= self.p99_bound_ms);
         held.max_by(|a, b| a.offered_per_s.total_cmp(&b.offered_per_s))
             .with_context(|| format!("no rate kept its p99 within {} ms; raise --p99-ms", self.p99_bound_ms))
     }
@@ -69,8 +69,8 @@ mod tests {
     fn search(first_rates: &[f64], limit: f64, hiccup: Option<usize>) -> Search {
         let step = |number, rate| {
             let holds = rate <= limit && Some(number) != hiccup;
-            let decided_ms = Latency { p99: if holds { 10.0 } else { 900.0 }, ..Latency::default() };
-            Ok(Trial { offered_per_s: rate, decided_ms, ..Trial::default() })
+            let wait_ms = Latency { p99: if holds { 10.0 } else { 900.0 }, ..Latency::default() };
+            Ok(Trial { offered_per_s: rate, wait_ms, ..Trial::default() })
         };
         Search::run(first_rates, 250.0, 14, step).unwrap()
     }

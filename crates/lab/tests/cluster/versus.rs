@@ -38,6 +38,29 @@ fn a_quick_comparison_measures_and_checks_both_systems() {
     assert_eq!(report["gavel"]["steps"][0]["offered_per_s"], report["etcd"]["steps"][1]["offered_per_s"]);
 }
 
+/// RabbitMQ is large, and only this test needs it, so it is not among what `GAVEL_TEST_ALL_FAULTS` demands.
+#[test]
+fn a_quick_comparison_with_rabbitmq_measures_and_checks_both_systems() {
+    let lab = Lab::alone();
+    let options = "versus rabbitmq --quick --p99-ms 10000 --set cluster.replicas=3 --out";
+    let output = command().args(options.split(' ')).arg(&lab.out).output().unwrap();
+    if env::var_os("GAVEL_RABBITMQ").is_none() && text(&output).contains("apt install rabbitmq-server") {
+        assert_eq!(output.status.code(), Some(2));
+        let why = "install rabbitmq-server, or set GAVEL_RABBITMQ";
+        return io::stderr().write_all(format!("\n*** NOT RUN: versus rabbitmq *** {why}\n").as_bytes()).unwrap();
+    }
+    assert!(output.status.success(), "{}", text(&output));
+
+    let report = lab.report();
+    for system in ["gavel", "rabbitmq"] {
+        let figure = |name: &str| report[system].pointer(name).and_then(|figure| figure.as_f64()).expect(name);
+        for name in ["/per_s", "/p99_ms", "/one_client_p50_ms", "/cpu_s_per_1000"] {
+            assert!(figure(name) > 0.0, "{system}{name}");
+        }
+    }
+    assert_eq!(report["gavel"]["steps"][0]["keys_checked"], report["rabbitmq"]["steps"][1]["keys_checked"]);
+}
+
 #[test]
 fn without_etcd_it_says_how_to_get_one() {
     let lab = Lab::new();

@@ -20,8 +20,9 @@ use super::api::Member;
 use crate::{
     clock::{self, Micros},
     hosts::load::pacer::Pacer,
-    script::{Arrivals, Op, Origin, Script},
-    workload::{ConnectTo, Kind, Workload},
+    script::{Op, Script},
+    versus::driver::schedule,
+    workload::{ConnectTo, Workload},
 };
 
 pub const DECISION: &[u8] = b"commit";
@@ -88,12 +89,7 @@ impl Load {
     /// Sends on schedule whatever comes back. Returns every transaction, in the order that they were due.
     pub async fn send(self: Arc<Self>, start: Micros) -> Result<Vec<Outcome>> {
         let workload = &self.script.workload;
-        let mut schedule = Vec::new();
-        for process in 0..workload.processes(Kind::Client) {
-            let arrivals = Arrivals::new(workload, process).map(|due| start + clock::from_seconds(due));
-            schedule.extend(arrivals.zip((0..).map(|serial| Op::new(Origin::Load, process, serial, false))));
-        }
-        schedule.sort();
+        let schedule = schedule(workload, start);
         let deadline = start + clock::from_seconds(workload.load_s() + workload.drain_s);
         let (mut pacer, mut tasks) = (Pacer::new()?, Vec::with_capacity(schedule.len()));
         for (due, op) in schedule {
