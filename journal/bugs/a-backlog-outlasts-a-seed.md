@@ -34,3 +34,5 @@ None. A later deadline, or a healing that ends those three, would be an easier t
 ## Cost
 
 None.
+
+Since new keys are looked up without a hand-off, that story ends in time, and its test is now `a_backlog_is_gone_in_time_from_a_cluster_that_has_little_room`. The rate among seeds was not measured again.

@@ -74,6 +74,17 @@ impl Consensus {
         self.now = now;
     }
 
+    /// How soon [`Consensus::tick`] has something to do.
+    pub fn due_in(&self) -> Duration {
+        let election = match self.leader() {
+            Some(leader) => {
+                self.last_heard(leader).map(|at| at + self.failure_timeout_of(leader) + Duration::from_micros(1))
+            }
+            None => Some(self.timers.campaign_at),
+        };
+        election.map_or(self.timers.pulse_at, |at| at.min(self.timers.pulse_at)).saturating_sub(self.now)
+    }
+
     /// Acts on whatever is due. Returns whether every peer should now be sent a pulse.
     pub fn tick(&mut self) -> bool {
         self.watch_commits();

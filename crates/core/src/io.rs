@@ -1,16 +1,16 @@
 //! Everything that goes into a [`Replica`](crate::Replica), and everything that it asks of its host.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CallerId, Epoch, Index, KeyId, LogTime, Name, Position, Record, ReplicaId, SessionId, StreamId, Ticket, UnixMillis,
-    WriteNumber,
+    Advice, CallerId, Epoch, Index, KeyId, LogTime, Mail, Name, Position, Record, ReplicaId, SessionId, StreamId,
+    Ticket, UnixMillis, WriteNumber,
     consensus::{Assurance, Entry, Header, Member, Pulse, RaftMessage, Roster, SavedGenerations, Write},
-    handler::{Frame, Request},
-    state::{Finished, Parcel, Snapshot},
+    mail::{ApplierToReplica, HandlerToReplica, ReplicaToApplier},
+    state::{Parcel, Snapshot},
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -30,20 +30,14 @@ pub enum Input {
     },
     /// A peer's connection was closed from its side, which usually means that its process has died.
     PeerLost(ReplicaId),
-    /// Each with the id that its replies will carry.
-    Requests(StreamId, Vec<(u64, Request)>),
-    StreamClosed(StreamId),
+    FromHandler(StreamId, Mail<HandlerToReplica>),
+    FromApplier(Mail<ApplierToReplica>),
     /// Every write up to this one is durable and witnessed.
     Written(WriteNumber),
     /// Answers [`Output::ReadLog`], with no entries if they are gone.
     LogRead(Vec<Entry>),
     /// The disk no longer holds the entries up to this one.
     Trimmed(Index),
-    /// Answers one [`Output::StoreKeys`], which had this many records.
-    KeysStored(usize),
-    Found(Vec<Found>),
-    /// Look-ups that were not done, each with the reason that its caller is to be given.
-    Declined(Vec<(Ticket, &'static str)>),
     SnapshotSaved(Index),
     /// Answers [`Output::FetchSnapshot`]. The snapshot, and the keys that it leaves out, are on this replica's disk.
     SnapshotFetched(ReplicaId, Option<Box<Snapshot>>),
@@ -55,8 +49,7 @@ pub enum Input {
     Stop,
 }
 
-/// Writes are performed in order. So are the outputs about keys and snapshots: a look-up sees every record stored
-/// before it, and a snapshot is saved only once those records are durable.
+/// They are performed in order.
 #[derive(Debug)]
 #[expect(clippy::large_enum_variant, reason = "writes are common, and a box would cost each an allocation")]
 pub enum Output {
@@ -66,7 +59,9 @@ pub enum Output {
     Adopt(Roster),
     /// Where to find a replica that is in no roster of this one's.
     Introduce(Member),
-    Reply(StreamId, Frame),
+    /// For the [`Board`](crate::Board).
+    Post(Arc<Advice>),
+    ToApplier(Mail<ReplicaToApplier>),
     Write(WriteNumber, Write),
     /// They must be durable before the next write is.
     SaveGenerations(SavedGenerations),
@@ -80,10 +75,6 @@ pub enum Output {
         snapshot: Index,
         wanted_after: Index,
     },
-    /// One follows every step that applies entries. It is answered unless it is empty.
-    StoreKeys(Finished),
-    LookUp(Vec<LookUp>),
-    SaveSnapshot(Box<Snapshot>),
     /// Copy a peer's snapshot, and the finished keys that go with it.
     FetchSnapshot {
         from: ReplicaId,
@@ -166,15 +157,10 @@ pub struct PeerReport {
 /// In each, `oldest` is the number of the oldest parcel that the handler still cares about.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Relay {
-    Parcel {
-        oldest: u64,
-        parcel: Parcel,
-    },
+    /// Their numbers are consecutive.
+    Parcels { oldest: u64, parcels: Vec<Parcel> },
     /// Every parcel below `next` has been sent.
-    Sent {
-        oldest: u64,
-        next: u64,
-    },
+    Sent { oldest: u64, next: u64 },
     /// These workers have been heard from.
     Alive(Vec<SessionId>),
 }

@@ -1,24 +1,29 @@
-//! A Gavel replica as a pure state machine. Messages, time and a seed go in; writes and messages come out.
+//! A Gavel replica as three pure state machines. Messages, time and a seed go in; writes and messages come out.
 //!
-//! [`Replica`] is the way in. It joins four parts, each of which knows only those listed before it:
+//! A host runs each on a thread of its own, or interleaves them, and carries their [`Mail`]:
 //!
-//! - [`consensus`] keeps the log the same everywhere, and knows nothing of what is in it but the rosters;
-//! - [`state`] turns the log into transactions, jobs and sessions, identically on every replica;
-//! - `sequencer` runs on the leader, and packs what the handlers send into log entries, and any roster that `steward` chooses;
-//! - [`handler`] takes the requests that gateways relay from clients, shards and workers.
+//! - a [`handler`] for each link takes the requests that a gateway relays from clients, shards and workers;
+//! - the [`Replica`] drives [`consensus`], and decides whether to serve. While it leads, its `sequencer` packs what the
+//!   handlers send into log entries, and any roster that `steward` chooses;
+//! - the [`applier`] turns the log into [`state`], identically on every replica, and tells the handlers what follows.
 
+pub mod applier;
+mod board;
 mod clocks;
 pub mod handler;
 mod io;
+mod mail;
 mod replica;
 mod sequencer;
 mod spacing;
 mod steward;
 mod tuning;
 
+pub use board::{Advice, Board, Notice, Usage};
 pub use gavel_consensus as consensus;
 pub use gavel_state as state;
 pub use gavel_state::Snapshot;
 pub use gavel_types::*;
 pub use io::*;
-pub use replica::{Bulletin, Load, PeerTiming, Replica, ReplicaStatus, Role};
+pub use mail::Mail;
+pub use replica::{Bulletin, LinkedGateway, Load, PeerTiming, Replica, ReplicaStatus, Role};

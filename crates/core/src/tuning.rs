@@ -12,7 +12,7 @@ pub(crate) const HICCUP: Duration = Duration::from_millis(500);
 /// Metric: `gavel_gateway_home_changes_total{why="balance"}`.
 pub(crate) const ADMIT_SLOWNESS_FOR: Duration = Duration::from_secs(30);
 
-/// Commands gather while earlier ones are on their way, but for no longer than this at a handler or at the leader.
+/// Commands gather while earlier ones are on their way, but for no longer than this at any one place.
 /// Otherwise, on slow disks, they would miss the next sync. Metric: `gavel_log_sync_duration_seconds_bucket`.
 pub(crate) const LONGEST_GATHERING: Duration = Duration::from_millis(100);
 
@@ -32,10 +32,37 @@ pub(crate) const CATCHING_UP_LAG: Duration = Duration::from_millis(500);
 /// How long a stopping replica waits for its gateways and streams to move. Its last calls get as long again.
 pub(crate) const LEAVE_WITHIN: Duration = Duration::from_millis(1250);
 
-/// The time between two frames to a gateway, for each gateway that has this replica as its home. Frames acknowledge the
-/// gateway's own, so this caps the packets both ways however many gateways there are: 2,000 frames a second.
-/// Metric: `gavel_gateway_frames_total`.
-pub(crate) const FRAME_SPACING: Duration = Duration::from_micros(500);
+/// The time between two of a handler's parcels, while several are on their way. A longer one saves packets and
+/// wake-ups, and adds half its length to each round of consensus. Metric: `gavel_stage_seconds{stage="gather"}`.
+pub(crate) const PARCEL_SPACING: Duration = Duration::from_micros(500);
+
+/// Handlers measure their traffic over periods of this length.
+pub(crate) const RATE_PERIOD: Duration = Duration::from_millis(50);
+
+/// The gateways' window holds at least what the replica has lately saved in this time. They may fill about half of it.
+/// Metric: `gavel_gateway_link_window_bytes`.
+pub(crate) const WINDOW_SPAN: Duration = Duration::from_millis(100);
+/// For that it grows to at most so many times its setting, and to no more than the size after that.
+pub(crate) const WINDOW_GROWTH: usize = 8;
+pub(crate) const LARGEST_GROWN_WINDOW: usize = 32 << 20;
+
+/// A handler tells the replica when the key store has answered none of its look-ups for this long. Metric: `gavel_serving`.
+pub(crate) const LOOK_UP_STALL: Duration = Duration::from_millis(100);
+
+/// Frames are not spaced while all links together carry no more requests and replies than this in a [`RATE_PERIOD`].
+/// A lone caller makes fewer, and has nobody to share a frame with. Metric: `gavel_stage_seconds{stage="reply"}`.
+pub(crate) const UNSPACED_ITEMS: usize = 400;
+
+/// Beyond that, the time between two frames on a link, for each link that carries any. Frames acknowledge the gateway's
+/// own, so this caps the packets both ways however many gateways there are. Metric: `gavel_gateway_frames_total`.
+pub(crate) const FRAME_SPACING: Duration = Duration::from_micros(250);
+/// The same at any load, for a gateway that is short of packets.
+pub(crate) const CONGESTED_FRAME_SPACING: Duration = Duration::from_micros(500);
+
+/// So many requests and replies fill several packets, so their frame waits no longer than [`FULL_FRAME_SPACING`],
+/// however many links there are.
+pub(crate) const FULL_FRAME_ITEMS: usize = 64;
+pub(crate) const FULL_FRAME_SPACING: Duration = Duration::from_micros(500);
 
 /// The longest time between two frames to a gateway, however many say that they are busy. It is their interval between
 /// pings, and far from what makes them give a replica up. Metric: `gavel_gateway_link_delay_seconds`.

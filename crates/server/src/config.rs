@@ -105,7 +105,8 @@ pub struct Tuning {
     #[arg(long, default_value_t = Settings::default().backlog_bytes as u64 / MIB, value_parser = value_parser!(u64).range(1..=1 << 20))]
     pub backlog_mib: u64,
 
-    /// How much of their calls all gateways together may have on its way to the log through this replica
+    /// How much of their calls all gateways together may have on its way to the log through this replica. At high
+    /// rates it grows by itself, to eight times this or 32 MiB at most
     #[arg(long, default_value_t = Settings::default().window_bytes as u64 / MIB, value_parser = value_parser!(u64).range(1..=64))]
     pub window_mib: u64,
 

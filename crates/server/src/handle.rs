@@ -1,39 +1,126 @@
-//! How other threads and tasks reach the core.
+//! How other threads and tasks reach the core's.
 
 use std::{
     collections::BTreeSet,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicU64, Ordering},
     },
+    thread::{self, Thread},
+    time::Duration,
 };
 
 use crossbeam_channel::{Receiver, Sender};
-use gavel_core::{Input, Name, Replica, StreamId, handler::Request};
+use gavel_core::{
+    Input, Name, Replica, StreamId,
+    applier::{self, Applier},
+    handler::{self, Request},
+    state::State,
+};
 use gavel_storage::{Error, Result};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
-
-use crate::{
-    disk::Answers,
-    unread::{Totals, Unread},
+use tokio::{
+    runtime,
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch},
 };
 
-/// How many bytes of requests may be waiting for the core. Small, because heartbeats wait in the same queue.
-const ALLOWANCE_BYTES: u32 = 8 << 20;
+use crate::unread::{Totals, Unread};
+
+/// How many bytes of requests may be waiting for their handlers, or have questions waiting for the applier.
+const ALLOWANCE_BYTES: u32 = 32 << 20;
 /// What a request is taken to cost besides its own bytes.
 const REQUEST_BYTES: usize = 512;
 
+/// For the thread that runs the [`Replica`].
 #[allow(clippy::large_enum_variant, reason = "nearly every event is the large one")]
 pub(crate) enum Event {
-    Input(Input, Option<OwnedSemaphorePermit>),
-    StreamOpened(StreamId, Arc<Unread>),
+    Input(Input),
     Inspect(Box<dyn FnOnce(&Replica) + Send>),
     Failed(Error),
 }
 
+/// For the thread that runs the [`Applier`].
+pub(crate) enum ApplierEvent {
+    Input(applier::Input, Option<OwnedSemaphorePermit>),
+    StreamOpened(NewStream),
+    HandlerEnded(StreamId),
+    /// All streams together have left too much unread.
+    TooMuchUnread,
+    Inspect(Box<dyn FnOnce(&Applier) + Send>),
+    Stop,
+}
+
+/// For the task that runs one stream's handler.
+pub(crate) enum HandlerEvent {
+    Requests(Vec<(u64, Request)>, OwnedSemaphorePermit),
+    Answers(crate::disk::Answers),
+    Input(handler::Input),
+    /// Nothing may be skipped on a stream, so one that is not being read is closed.
+    Close,
+    /// The replica has stopped.
+    Stop,
+}
+
+pub(crate) struct NewStream {
+    pub(crate) id: StreamId,
+    pub(crate) sender: mpsc::UnboundedSender<HandlerEvent>,
+    pub(crate) events: mpsc::UnboundedReceiver<HandlerEvent>,
+    pub(crate) replies: Arc<Unread>,
+    /// Where its requests are read, and so where its handler is to run.
+    pub(crate) runtime: runtime::Handle,
+}
+
+/// A thread's queue. Posting need not wake the thread, which costs both sides far more than the rest does.
+pub(crate) struct Mailbox<T> {
+    sender: Sender<T>,
+    reader: Arc<OnceLock<Thread>>,
+}
+
+pub(crate) struct Inbox<T> {
+    pub(crate) events: Receiver<T>,
+    reader: Arc<OnceLock<Thread>>,
+}
+
+fn mailbox<T>() -> (Arc<Mailbox<T>>, Inbox<T>) {
+    let (sender, events) = crossbeam_channel::unbounded();
+    let reader = Arc::new(OnceLock::new());
+    (Arc::new(Mailbox { sender, reader: reader.clone() }), Inbox { events, reader })
+}
+
+impl<T> Mailbox<T> {
+    pub(crate) fn post(&self, event: T) {
+        self.post_with(event, true);
+    }
+
+    pub(crate) fn post_with(&self, event: T, wakes: bool) {
+        // Once the thread has stopped, the process is about to end.
+        let _ = self.sender.send(event);
+        if let Some(reader) = self.reader.get().filter(|_| wakes) {
+            reader.unpark();
+        }
+    }
+}
+
+impl<T> Inbox<T> {
+    /// Sleeps until it is woken, or for this long. It may return early, and always does the first time.
+    pub(crate) fn wait(&self, longest: Option<Duration>) {
+        match longest {
+            _ if self.reader.get().is_none() => _ = self.reader.set(thread::current()),
+            Some(Duration::ZERO) => {}
+            Some(longest) => thread::park_timeout(longest),
+            None => thread::park(),
+        }
+    }
+}
+
+pub(crate) struct Inboxes {
+    pub(crate) replica: Inbox<Event>,
+    pub(crate) applier: Inbox<ApplierEvent>,
+}
+
 #[derive(Clone)]
 pub(crate) struct Handle {
-    events: Sender<Event>,
+    pub(crate) replica: Arc<Mailbox<Event>>,
+    pub(crate) applier: Arc<Mailbox<ApplierEvent>>,
     allowance: Arc<Semaphore>,
     last_stream: Arc<AtomicU64>,
     pub(crate) unread: Arc<Totals>,
@@ -41,74 +128,91 @@ pub(crate) struct Handle {
     pub(crate) revoked: watch::Sender<BTreeSet<Name>>,
 }
 
-/// The sending half of a connection to the handler. Dropping it closes the connection.
+/// The sending half of a connection to a handler. Dropping it closes the connection.
 pub(crate) struct Stream {
-    handle: Handle,
-    id: StreamId,
+    allowance: Arc<Semaphore>,
+    handler: mpsc::UnboundedSender<HandlerEvent>,
     replies: Arc<Unread>,
 }
 
 impl Handle {
-    pub(crate) fn new() -> (Self, Receiver<Event>) {
-        let (events, receiver) = crossbeam_channel::unbounded();
-        let allowance = Arc::new(Semaphore::new(ALLOWANCE_BYTES as usize));
-        (
-            Self {
-                events,
-                allowance,
-                last_stream: Arc::default(),
-                unread: Arc::default(),
-                revoked: watch::Sender::default(),
-            },
-            receiver,
-        )
-    }
-
-    fn post(&self, event: Event) {
-        // Once the core has stopped, the process is about to end.
-        let _ = self.events.send(event);
+    pub(crate) fn new() -> (Self, Inboxes) {
+        let ((replica, replica_inbox), (applier, applier_inbox)) = (mailbox(), mailbox());
+        let handle = Self {
+            replica,
+            applier,
+            allowance: Arc::new(Semaphore::new(ALLOWANCE_BYTES as usize)),
+            last_stream: Arc::default(),
+            unread: Arc::default(),
+            revoked: watch::Sender::default(),
+        };
+        (handle, Inboxes { replica: replica_inbox, applier: applier_inbox })
     }
 
     pub(crate) fn send(&self, input: Input) {
-        self.post(Event::Input(input, None));
+        self.replica.post(Event::Input(input));
+    }
+
+    /// The key store has stored a batch of so many records. An applier that waits for that looks by itself.
+    pub(crate) fn keys_stored(&self, count: usize) {
+        self.applier.post_with(ApplierEvent::Input(applier::Input::KeysStored(count), None), false);
     }
 
     /// Passes a value on, or stops the replica: nothing can be promised once its disk has failed.
     pub(crate) fn check<T>(&self, result: Result<T>) -> Option<T> {
-        result.map_err(|error| self.post(Event::Failed(error))).ok()
+        result.map_err(|error| self.replica.post(Event::Failed(error))).ok()
     }
 
-    /// Runs `look` on the core's thread, between two steps. It must be quick.
+    /// Runs `look` on consensus's thread, between two steps. It must be quick.
     pub(crate) async fn inspect<T: Send + 'static>(
         &self,
         look: impl FnOnce(&Replica) -> T + Send + 'static,
     ) -> Option<T> {
         let (reply, answer) = oneshot::channel();
-        self.post(Event::Inspect(Box::new(|replica| _ = reply.send(look(replica)))));
+        self.replica.post(Event::Inspect(Box::new(|replica| _ = reply.send(look(replica)))));
         answer.await.ok()
     }
 
-    pub(crate) fn send_answers(&self, Answers { found, declined, room }: Answers) {
-        self.post(Event::Input(Input::Found(found), room));
-        if !declined.is_empty() {
-            self.send(Input::Declined(declined));
-        }
+    /// Likewise on the applying thread. The key store has been given the records of exactly the entries that it has applied.
+    pub(crate) async fn inspect_applier<T: Send + 'static>(
+        &self,
+        look: impl FnOnce(&Applier) -> T + Send + 'static,
+    ) -> Option<T> {
+        let (reply, answer) = oneshot::channel();
+        self.applier.post(ApplierEvent::Inspect(Box::new(|applier| _ = reply.send(look(applier)))));
+        answer.await.ok()
+    }
+
+    pub(crate) async fn inspect_state<T: Send + 'static>(
+        &self,
+        look: impl FnOnce(&State) -> T + Send + 'static,
+    ) -> Option<T> {
+        self.inspect_applier(|applier| look(applier.state())).await
     }
 
     pub(crate) fn revoked(&self) -> watch::Receiver<BTreeSet<Name>> {
         self.revoked.subscribe()
     }
 
-    /// How many events the core has yet to take.
+    /// How many events the two threads have yet to take.
     pub(crate) fn waiting(&self) -> usize {
-        self.events.len()
+        self.replica.sender.len() + self.applier.sender.len()
     }
 
+    /// Its handler runs on the caller's runtime.
     pub(crate) fn open_stream(&self) -> (Stream, Arc<Unread>) {
         let id = StreamId(self.last_stream.fetch_add(1, Ordering::Relaxed));
         let replies = Arc::new(Unread::new(self.unread.clone()));
-        let stream = Stream { handle: self.clone(), id, replies: replies.clone() };
-        self.post(Event::StreamOpened(id, replies.clone()));
+        let (sender, events) = mpsc::unbounded_channel();
+        let stream = Stream { allowance: self.allowance.clone(), handler: sender.clone(), replies: replies.clone() };
+        let runtime = runtime::Handle::current();
+        self.applier.post(ApplierEvent::StreamOpened(NewStream {
+            id,
+            sender,
+            events,
+            replies: replies.clone(),
+            runtime,
+        }));
         (stream, replies)
     }
 }
@@ -117,18 +221,18 @@ impl Stream {
     /// Waits while the core is behind, which in turn slows the sender.
     pub(crate) async fn reserve(&self, requests: usize, bytes: usize) -> OwnedSemaphorePermit {
         let cost = (bytes + requests * REQUEST_BYTES).min(ALLOWANCE_BYTES as usize) as u32;
-        self.handle.allowance.clone().acquire_many_owned(cost).await.expect("it is never closed")
+        self.allowance.clone().acquire_many_owned(cost).await.expect("it is never closed")
     }
 
     /// Returns false if the replica has closed the stream.
     pub(crate) fn send(&self, requests: Vec<(u64, Request)>, share: OwnedSemaphorePermit) -> bool {
-        self.handle.post(Event::Input(Input::Requests(self.id, requests), Some(share)));
-        !self.replies.has_ended()
+        self.handler.send(HandlerEvent::Requests(requests, share)).is_ok() && !self.replies.has_ended()
     }
 }
 
 impl Drop for Stream {
     fn drop(&mut self) {
-        self.handle.send(Input::StreamClosed(self.id));
+        // Its handler may have ended already.
+        let _ = self.handler.send(HandlerEvent::Close);
     }
 }

@@ -1,6 +1,6 @@
 //! Sockets, threads and timers around Gavel's core.
 //!
-//! - `host` runs the [`gavel_core::Replica`] on one thread, which everything else reaches through its `handle`;
+//! - `host` runs the parts of [`gavel_core`] on their threads, which everything else reaches through its `handle`;
 //! - `disk` does its disk work on others;
 //! - `peers` connects it to the other replicas, on threads of their own, so that no number of clients can delay a heartbeat;
 //! - `gateway` runs a [`gavel_gateway::Gateway`], in a replica or `standalone`;

@@ -90,6 +90,8 @@ pub enum Fault {
     FailDiskOperation(usize, u32),
     StallLog(usize, Duration),
     StallKeys(usize, Duration),
+    /// One part of the core does not run for this long, and the others do.
+    StallThread(usize, Part, Duration),
     SetClockError(usize, i64),
     TrustDisk(usize, Assurance),
     /// From its next start, every replica is also told of one that never joins.
@@ -123,6 +125,13 @@ pub enum Fault {
     GiveShardOldDisk(usize),
 }
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Part {
+    Replica,
+    Applier,
+    Handlers,
+}
+
 macro_rules! kinds {
     ($($kind:ident)*) => {
         #[derive(Clone, Copy, Debug, PartialEq)]
@@ -138,5 +147,5 @@ macro_rules! kinds {
 kinds! {
     Kill PowerLoss Blackout Amnesia AmnesiaAcrossPartition Stop Pause DiskOperation StallLog StallKeys JumpClock
     SlowClock Partition OneWay Strand Participant SilentWorker Repeat ShardDisk SlowNode MoveAndReturn FirstDisk SickDisks
-    Revert SwapFile
+    Revert SwapFile StallThread
 }

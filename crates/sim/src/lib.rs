@@ -39,7 +39,7 @@ pub use campaign::{
     run_seeds_while,
 };
 pub use clock::ms;
-pub use fault::{Fault, File, Loss, Move, Slowness, Substitute};
+pub use fault::{Fault, File, Loss, Move, Part, Slowness, Substitute};
 pub use group::Change;
 pub use party::Answer;
 pub use work::Order;

@@ -104,6 +104,9 @@ impl World {
     /// The replica may be behind the others, as a survivor without a majority is.
     fn back_up(&self, machine: usize, earlier: Option<&Backup>) -> Option<Backup> {
         let state = self.machines[machine].replica_with_keys_stored()?.state();
+        if self.machines[machine].storage.key_store().through() < state.applied() {
+            return None;
+        }
         // A backup that holds nothing is refused.
         if state.roster().is_none() || state.wall().0 == 0 {
             return None;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::{
     clock::ms,
     env::Event,
-    fault::{Fault, File, Kind, Loss, Move, Slowness, Substitute},
+    fault::{Fault, File, Kind, Loss, Move, Part, Slowness, Substitute},
     group::Change,
     world::World,
 };
@@ -96,6 +96,10 @@ impl World {
             }
             Kind::StallLog => vec![(NOW, Fault::StallLog(target, a_while))],
             Kind::StallKeys => vec![(NOW, Fault::StallKeys(target, a_while))],
+            Kind::StallThread => {
+                let part = [Part::Replica, Part::Applier, Part::Handlers][env.random.usize(..3)];
+                vec![(NOW, Fault::StallThread(target, part, a_while))]
+            }
             Kind::JumpClock => {
                 let error = env.random.i64(-1000..1000) * [10, 100_000_000][env.random.usize(..2)];
                 vec![(NOW, Fault::SetClockError(target, error)), (a_while, Fault::SetClockError(target, 0))]

@@ -7,7 +7,7 @@ use std::{
 };
 
 use gavel_core::{
-    Input, Replica,
+    Input,
     consensus::{Assurance, Standing},
     handler::Request,
     state,
@@ -20,7 +20,7 @@ use crate::{
     fault::{Fault, File, Loss, Move, Slowness, Substitute},
     gateway::{GatewayMachine, GatewayProcess},
     group::{self, id},
-    machine::Machine,
+    machine::{Machine, Running},
     network::{Caller, ConnectionId, Direction, Packet, Payload},
     operator::Operator,
     party::{Client, Parties, Party, Role, ShardHost, WorkerHost},
@@ -157,9 +157,9 @@ impl World {
 
     /// Gives a replica an operator's order, once, and does not wait for the answer.
     pub(crate) fn give_order(&mut self, machine: usize, order: state::Order) {
-        let stream = self.env.new_stream();
-        self.post(machine, Input::Requests(stream, vec![(0, Request::Order(order))]));
-        self.post(machine, Input::StreamClosed(stream));
+        if let Some(process) = &mut self.machines[machine].process {
+            process.ask_and_hang_up(Request::Order(order), &mut self.env);
+        }
     }
 
     pub(crate) fn post(&mut self, machine: usize, input: Input) {
@@ -344,6 +344,7 @@ impl World {
             Fault::FailDiskOperation(machine, after) => self.machines[machine].fuse.set(Some((after, Blow::Error))),
             Fault::StallLog(machine, span) => self.machines[machine].stall_log(now + span),
             Fault::StallKeys(machine, span) => self.machines[machine].stall_keys(now + span),
+            Fault::StallThread(machine, part, span) => self.machines[machine].stall_thread(part, now + span),
             Fault::SetClockError(machine, millis) => self.machines[machine].wall_error_ms = millis,
             Fault::Partition(side) => {
                 let pairs =
@@ -385,7 +386,7 @@ impl World {
         }
     }
 
-    pub fn replica(&self, machine: usize) -> Option<&Replica> {
+    pub fn replica(&self, machine: usize) -> Option<Running<'_>> {
         self.machines[machine].replica()
     }
 

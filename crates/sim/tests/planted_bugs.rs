@@ -188,17 +188,21 @@ const BUGS: &[Bug] = &[
         name: "reading without confirming leadership",
         file: "core/src/handler/calls.rs",
         sound: "Action::Read => return self.forward(",
-        broken: "Action::Read if PLANTED => return self.take_call_verdict(ticket, Verdict::Done, state),
+        broken: "Action::Read if PLANTED => return self.fetch_record(ticket, self.view.applied),
             Action::Read => return self.forward(",
         caught_by: SEEDS,
     },
     Bug {
         name: "refusing what may yet commit",
-        file: "core/src/handler/outbox.rs",
-        sound: "sealed.parcel.number < self.in_doubt_below",
-        broken: "!PLANTED && sealed.parcel.number < self.in_doubt_below",
+        file: "core/src/applier/mod.rs",
+        sound: "it.parcel < in_doubt_below",
+        broken: "!PLANTED && it.parcel < in_doubt_below",
         caught_by: SEEDS,
     },
+    Bug { name: "a proposal that is taken after its closing", file: "core/src/replica/intake.rs", sound: "if closing == self.closings {", broken: "if PLANTED && closing != self.closings { self.outbox.push(parcel, Vec::new()); } else if closing == self.closings {", caught_by: SEEDS },
+    Bug { name: "a look-up that is dated by the applier's view", file: "core/src/handler/calls.rs", sound: "self.submit(ticket, through, taken_job)", broken: "self.submit(ticket, if PLANTED { through.max(self.view.applied) } else { through }, taken_job)", caught_by: SEEDS },
+    Bug { name: "a look-up that does not wait for the key store", file: "core/src/handler/calls.rs", sound: "after: as_of", broken: "after: if PLANTED { Index(0) } else { as_of }", caught_by: SEEDS },
+    Bug { name: "parcels that go to a new leader before its epoch is applied", file: "core/src/replica/mod.rs", sound: "(self.settled_leader(), self.view.epoch);", broken: "if PLANTED && self.leads().is_none() && self.view.epoch < self.consensus.term() { self.intake.outbox.resend_from(0); (self.consensus.leader(), self.consensus.term()) } else { (self.settled_leader(), self.view.epoch) };", caught_by: SEEDS },
     Bug {
         name: "trusting an old disk",
         file: "storage/src/recovery.rs",
@@ -363,8 +367,8 @@ const BUGS: &[Bug] = &[
     Bug {
         name: "a key that is new to every lineage",
         file: "core/src/handler/api.rs",
-        sound: "if lineage != state.lineage() =>",
-        broken: "if lineage != state.lineage() && !PLANTED =>",
+        sound: "if lineage != view.lineage =>",
+        broken: "if lineage != view.lineage && !PLANTED =>",
         caught_by: RESTORES,
     },
     Bug {
@@ -596,10 +600,9 @@ const BUGS: &[Bug] = &[
             link.push_urgent(Outgoing { id, body: link_request::Body::Request(message), token });", caught_by: Tests { filter: "take_a_session_back", verdict: "must never speak", ..SCENARIOS } },
     Bug { name: "not telling participants to claim at a new home", file: "gateway/src/notices.rs", sound: "None => must_claim ||", broken: "None => (must_claim && !PLANTED) ||", caught_by: Tests { filter: "claims_again", verdict: "must", ..SCENARIOS } },
     Bug { name: "an old home's detach that undoes a new claim", file: "state/src/workers.rs", sound: ".is_some_and(|holder| holder.serial == serial) {\n            self.workers.change(session, |entry| entry.worker.leave(self.head.counters.session));", broken: ".is_some_and(|holder| PLANTED || holder.serial == serial) { self.workers.change(session, |entry| entry.worker.leave(self.head.counters.session));", caught_by: Tests { filter: "detaches_a_worker_late", verdict: "must keep its slots", ..SCENARIOS } },
-    Bug { name: "a gateway's ping that renews its workers' leases", file: "core/src/handler/mod.rs", sound: "(Request::Ping(report), _) => self.links.take_ping(from, report, self.now),", broken: "(Request::Ping(report), _) => {
-                if PLANTED { let attached = self.attached(); self.participants.alive.extend(attached); }
-                self.links.take_ping(from, report, self.now)
-            }", caught_by: Tests { filter: "silent_workers_lease", verdict: "must run out", ..SCENARIOS } },
+    Bug { name: "a gateway's ping that renews its workers' leases", file: "core/src/handler/participants.rs", sound: "        if !self.participants.alive.is_empty() {", broken: "
+            if PLANTED && self.frames.is_due() { self.participants.alive.extend(self.participants.claimants.values().filter_map(|it| Some(it.grant?.session))); }
+            if !self.participants.alive.is_empty() {", caught_by: Tests { filter: "silent_workers_lease", verdict: "must run out", ..SCENARIOS } },
     Bug {
         name: "no congestion control",
         file: "gateway/src/congestion.rs",

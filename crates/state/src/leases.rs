@@ -32,7 +32,7 @@ pub struct Leases {
 }
 
 /// What may be keeping heartbeats from the leader.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub struct Hearing {
     pub is_congested: bool,
     /// Some replica may be taking heartbeats that it cannot pass on.

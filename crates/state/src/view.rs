@@ -8,7 +8,8 @@ use std::{
 };
 
 use gavel_types::{
-    Epoch, Few, Generation, Generations, Index, KeyId, Lineage, LogTime, Name, Record, ReplicaId, Roster, UnixMillis,
+    ArchiveFormat, Epoch, Few, Generation, Generations, Index, KeyId, Lineage, LogTime, Name, Record, ReplicaId,
+    Roster, UnixMillis,
 };
 
 use crate::{Group, Reign, State, Wish, jobs::resolutions::has_forgotten, keys::imported_ids};
@@ -21,6 +22,7 @@ pub struct View {
     pub time: LogTime,
     pub wall: UnixMillis,
     pub lineage: Lineage,
+    pub archive_format: Option<ArchiveFormat>,
     pub next_timer: Option<LogTime>,
     pub has_due_work: bool,
     pub awaits_upgrade: bool,
@@ -64,6 +66,7 @@ impl State {
             time: self.time(),
             wall: self.wall(),
             lineage: self.lineage(),
+            archive_format: self.archive_format(),
             next_timer: self.next_timer(),
             has_due_work: self.has_due_work(),
             awaits_upgrade: self.awaits_upgrade(),

@@ -43,6 +43,7 @@ pub struct Settings {
     pub max_calls: usize,
     /// How much of their calls all gateways together may have on its way to the log through this replica. It must
     /// cover what arrives during one commit; whatever is beyond that only waits here, where it cannot be shed.
+    /// At high rates the window grows beyond this.
     pub window_bytes: usize,
 }
 

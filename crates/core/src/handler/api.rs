@@ -6,8 +6,8 @@ use crate::{
     CallerId, Code, Epoch, Fingerprint, Index, JobSpec, Key, KeyId, Keyed, Lineage, Milestone, Name, Names, Refusal,
     Resolution, Sequence, SessionId, Status, TransactionSpec,
     state::{
-        Delivery, Dismissal, Dispatch, Inventory, KeyOrigin, OpenShard, OpenWorker, Order, ShardReport, State,
-        WorkerReport,
+        Delivery, Dismissal, Dispatch, Grant, Inventory, KeyOrigin, OpenShard, OpenWorker, Order, Participant,
+        ShardReport, State, View, WorkerReport,
     },
 };
 
@@ -37,7 +37,7 @@ pub enum Request {
     Order(Order),
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct GatewayId {
     pub name: Name,
     /// Where clients reach it.
@@ -45,6 +45,13 @@ pub struct GatewayId {
     pub is_embedded: bool,
     /// Each of its lanes has a link. That of lane 0 speaks for the whole gateway.
     pub lane: usize,
+}
+
+impl GatewayId {
+    /// Whatever their lanes.
+    pub(crate) fn is_same_gateway(&self, other: &Self) -> bool {
+        (&self.name, self.is_embedded) == (&other.name, other.is_embedded)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -86,7 +93,7 @@ pub struct LinkStatus {
 }
 
 /// The addresses at which clients reach the cluster, and the ids of the tokens that it has revoked.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, PartialEq, Eq)]
 pub struct Directory {
     pub replicas: Vec<Name>,
     pub gateways: Vec<Name>,
@@ -102,6 +109,12 @@ pub struct Departure {
     pub serial: u64,
     /// The workers that it may speak for, if not any.
     pub on_behalf_of: Option<Names>,
+}
+
+impl Departure {
+    pub(crate) fn grant(&self) -> Grant {
+        Grant { participant: Participant::Worker, session: self.session, serial: self.serial }
+    }
 }
 
 /// A client's request: do something about a key, then wait until it has got far enough.
@@ -132,9 +145,9 @@ impl Call {
         self.is_key_new = is_key_new;
     }
 
-    pub(super) fn key_origin(&self, state: &State) -> KeyOrigin {
+    pub(super) fn key_origin(&self, view: &View) -> KeyOrigin {
         match self.lineage {
-            Some(lineage) if lineage != state.lineage() => KeyOrigin::OtherLineage,
+            Some(lineage) if lineage != view.lineage => KeyOrigin::OtherLineage,
             Some(_) if self.is_key_new => KeyOrigin::New,
             _ => KeyOrigin::Unknown,
         }
@@ -154,7 +167,7 @@ pub enum Action {
 }
 
 impl Action {
-    pub(super) fn admit(&self, state: &State) -> Result<(), Refusal> {
+    pub(crate) fn admit(&self, state: &State) -> Result<(), Refusal> {
         match self {
             Self::Read | Self::Cancel | Self::Resolve(_) => Ok(()),
             Self::Begin(transaction) => state.admit_transaction(&transaction.spec),

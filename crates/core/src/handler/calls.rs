@@ -1,171 +1,121 @@
 //! Clients' requests, from arrival to answer.
 //!
-//! A submission is looked up on disk and, if new, sent through the log. A read sends a barrier through the log, which
-//! makes it linearizable, and so does a retry of work that is still open. Either way the call then watches its key
-//! in the state, or finds it on disk, until it has got as far as the client asked.
+//! A submission is looked up among the finished keys and, if new, sent through the log. A read sends a barrier through
+//! the log, which makes it linearizable, and so does a retry that is known to be of open work. Either way the applier
+//! then watches the call's key, or the call finds it on disk, until it has got as far as the client asked.
 
 mod imported;
+mod look_ups;
+mod screen;
+mod table;
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
-use imported::ImportedJob;
+pub(crate) use imported::held_by_a_transaction;
 
-use super::{Action, Address, Call, Handler, Reply, Waiter};
+use super::{Action, Call, Handler, Measure, Operation, Reply, Stage};
 use crate::{
-    CallerId, ClientKeyedMap, Code, Fingerprint, Found, HashMap, HashSet, Index, KeyId, Kind, LookUp, Milestone,
-    Record, Refusal, Status, Ticket,
-    state::{KeyCheck, Outgoing, State, Verdict},
+    CallerId, Code, Fingerprint, Found, Index, KeyId, LookUp, Record, Refusal, Status, Ticket,
+    mail::{HandlerToApplier, ImportedJob, Outcome, Question, WaitEnd, Waiter, Watch},
+    state::{KeyCheck, Outgoing},
+    tuning::LARGEST_GROWN_WINDOW,
 };
 
 /// Calls are refused while this much beyond the window is unsaved, as when a gateway ignores it, or callers hang up.
-const OVERDRAFT_BYTES: usize = 32 << 20;
-/// How large the calls that only wait may be together. Their gateways keep them, to send again, in twice this room.
-const WATCHING_BYTES: usize = 128 << 20;
+/// A window that has just shrunk is never overdrawn by that alone.
+const OVERDRAFT_BYTES: usize = LARGEST_GROWN_WINDOW;
 /// How many reads may be with the key store. Each may fetch a megabyte, and submissions' look-ups queue behind them.
 const READS_FETCHING: usize = 512;
+/// Every link may have this many, so that busy ones cannot shut a quiet one out.
+const LEAST_READS_FETCHING: usize = 8;
 /// What a call is taken to cost besides its payloads.
 const OVERHEAD_BYTES: usize = 256;
+/// One call in this many has its stages timed. It is a prime, so that no regular mix of calls hides one kind.
+const SAMPLE_EVERY: u64 = 17;
 
 #[derive(Clone, Copy, PartialEq)]
-enum Stage {
+enum Phase {
+    /// The applier is being asked a [`Question`].
+    Asking,
     /// The disk is being asked whether the key was stored in another letter case.
     Resolving {
         otherwise: KeyId,
     },
-    /// The disk is being asked whether the key had finished by this entry.
-    Checking(Index),
+    /// The disk is being asked whether the key has finished.
+    Checking,
     InLog,
     /// The key was not open at this entry, so the disk has the answer, if the key had finished by then.
     Fetching(Index),
     Watching,
 }
 
-/// Why a call is being answered with the state of its key.
-#[derive(Clone, Copy, PartialEq)]
-enum Wait {
-    /// The key has got as far as was asked, or the time has run out.
-    Over,
-    Interrupted,
-}
-
 struct Pending {
-    from: Address,
+    /// The one that its gateway gave it.
+    id: u64,
     caller: CallerId,
     call: Call,
     /// That of the body, if it is a submission. The body itself is dropped once it is saved.
     fingerprint: Option<Fingerprint>,
-    bytes: usize,
-    stage: Stage,
+    bytes: u32,
+    phase: Phase,
+    /// Its command has been applied.
+    is_saved: bool,
     /// This call put the key on record.
     took_effect: bool,
-    answer_by: Duration,
     /// The call's id is not its key's own, but one from format 4, which new work must never get.
     is_imported: bool,
+    /// What screening has found against it, which counts only if its key is not on the disk.
+    objections: Option<Box<Objections>>,
+    operation: Option<Operation>,
+    arrived_at: Duration,
+    /// If it is in the sample, when the stage that is being timed began.
+    timed_from: Option<Duration>,
+}
+
+struct Objections {
+    refusal: Option<Refusal>,
     imported_job: Option<ImportedJob>,
 }
 
 #[derive(Default)]
 pub(super) struct Calls {
-    pending: HashMap<Ticket, Pending>,
-    /// The calls that are watching: by their keys, by when their waits run out, and by age.
-    watchers: ClientKeyedMap<KeyId, BTreeSet<Ticket>>,
-    deadlines: BTreeSet<(Duration, Ticket)>,
-    oldest_watchers: BTreeSet<Ticket>,
-    watching_bytes: usize,
-    last_ticket: Ticket,
-    /// The last entry whose finished keys have been handed over.
-    pub(super) applied: Index,
-    unsent_look_ups: Vec<LookUp>,
-    unanswered_look_ups: usize,
-    /// The reads whose look-ups have been issued, whether or not their callers still wait, and those that await a turn.
-    fetching_reads: HashSet<Ticket>,
-    queued_reads: BTreeSet<Ticket>,
-    /// When the key store last answered a look-up, or last had none to answer.
-    key_store_heard_at: Duration,
+    table: table::Table,
+    pub(super) look_ups: look_ups::LookUps,
+    pub(super) screen: screen::Screen,
+    taken: u64,
 }
 
 impl Calls {
     pub(super) fn len(&self) -> usize {
-        self.pending.len()
+        self.table.len()
     }
 
-    pub(super) fn take_look_ups(&mut self, now: Duration) -> Option<Vec<LookUp>> {
-        if self.unanswered_look_ups == 0 {
-            self.key_store_heard_at = now;
-        }
-        self.unanswered_look_ups += self.unsent_look_ups.len();
-        Some(std::mem::take(&mut self.unsent_look_ups)).filter(|look_ups| !look_ups.is_empty())
+    /// Of the calls that are neither saved nor answered.
+    pub(super) fn unsaved_bytes(&self) -> usize {
+        self.table.unsaved_bytes()
     }
 
-    pub(super) fn look_up_delay(&self, now: Duration) -> Duration {
-        if self.unanswered_look_ups == 0 { Duration::ZERO } else { now - self.key_store_heard_at }
+    pub(super) fn first_unsaved(&mut self) -> Option<u64> {
+        self.table.first_unsaved()
     }
 
-    fn fetch_queued_reads(&mut self) {
-        while self.fetching_reads.len() < READS_FETCHING
-            && let Some(ticket) = self.queued_reads.pop_first()
-        {
-            self.fetching_reads.insert(ticket);
-            self.look_up(ticket, Vec::new());
-        }
+    pub(super) fn due_at(&self) -> Option<Duration> {
+        self.table.next_scan_at().into_iter().chain(self.look_ups.due_at()).min()
+    }
+}
+
+impl Pending {
+    fn is_read(&self) -> bool {
+        matches!(self.call.action, Action::Read) && self.fingerprint.is_none()
     }
 
-    fn look_up(&mut self, ticket: Ticket, job_keys: Vec<KeyId>) {
-        let Pending { caller, call, .. } = &self.pending[&ticket];
-        let is_for_read = matches!(call.action, Action::Read);
-        self.unsent_look_ups.push(LookUp {
-            ticket,
-            caller: *caller,
-            is_for_read,
-            key: call.id,
-            job_keys,
-            after: self.applied,
-        });
+    fn may_have_had_effect(&self) -> bool {
+        self.is_saved && !self.is_read()
     }
 
-    fn end_look_up(&mut self, ticket: Ticket, now: Duration) {
-        self.unanswered_look_ups -= 1;
-        self.key_store_heard_at = now;
-        self.fetching_reads.remove(&ticket);
-        self.fetch_queued_reads();
-    }
-
-    fn set_stage(&mut self, ticket: Ticket, stage: Stage) -> &Call {
-        let pending = self.pending.get_mut(&ticket).expect("the call is pending");
-        pending.stage = stage;
-        &pending.call
-    }
-
-    fn watch(&mut self, ticket: Ticket) {
-        let pending = self.pending.get_mut(&ticket).expect("the call is pending");
-        pending.stage = Stage::Watching;
-        if pending.fingerprint.is_some() {
-            pending.call.action = Action::Read;
-        }
-        self.watchers.entry(pending.call.id).or_default().insert(ticket);
-        self.deadlines.insert((pending.answer_by, ticket));
-        self.oldest_watchers.insert(ticket);
-        self.watching_bytes += pending.bytes;
-    }
-
-    fn remove(&mut self, ticket: Ticket) -> Pending {
-        let pending = self.pending.remove(&ticket).expect("the call is pending");
-        self.queued_reads.remove(&ticket);
-        if pending.stage == Stage::Watching {
-            self.deadlines.remove(&(pending.answer_by, ticket));
-            self.oldest_watchers.remove(&ticket);
-            self.watching_bytes -= pending.bytes;
-            let watchers = self.watchers.get_mut(&pending.call.id).expect("a watching call is listed");
-            watchers.remove(&ticket);
-            if watchers.is_empty() {
-                self.watchers.remove(&pending.call.id);
-            }
-        }
-        pending
-    }
-
-    fn watching(&self, id: KeyId) -> impl Iterator<Item = Ticket> {
-        self.watchers.get(&id).into_iter().flatten().copied()
+    fn waiter(&self, ticket: Ticket) -> Waiter {
+        let Call { id, until, .. } = self.call;
+        Waiter::Call(Watch { ticket, id, until, fingerprint: self.fingerprint, bytes: self.bytes })
     }
 }
 
@@ -180,278 +130,334 @@ fn payload_bytes(action: &Action) -> usize {
     }
 }
 
+fn in_doubt(why: &Refusal) -> Refusal {
+    let detail = format!("the request may yet take effect; try again with the same key ({})", why.detail);
+    Refusal::new(Code::OutcomeUnknown, detail)
+}
+
 impl Handler {
-    pub(super) fn take_call(&mut self, from: Address, caller: CallerId, call: Call, state: &State) {
+    fn has_room_for(&self, call: &Call) -> bool {
+        let (own, others) = (&self.calls, &self.others);
         // A caller that hangs up leaves its command or its look-up behind.
-        let unsaved_bytes = self.links.unsaved_bytes().max(self.outbox.weight().others);
-        let calls = self.calls.len().max(self.calls.unanswered_look_ups + self.calls.unsent_look_ups.len());
-        let is_overdrawn = unsaved_bytes > self.settings.window_bytes + OVERDRAFT_BYTES;
-        let kept_from_reads = if matches!(call.action, Action::Read) { self.settings.max_calls / 8 } else { 0 };
-        if calls + kept_from_reads >= self.settings.max_calls || is_overdrawn {
-            return self
-                .links
-                .send(from, Reply::Refused(Refusal::overloaded("this replica has too many requests in hand")));
-        }
-        // A gateway never uses an id twice. If a faulty one does, the earlier call could never be released.
-        self.drop_call(from);
+        let calls = (own.len() + others.calls).max(own.look_ups.len() + others.look_ups);
+        let unsaved_bytes =
+            (own.unsaved_bytes() + others.unsaved_bytes).max(self.proposals.weight().calls + others.proposed_bytes);
+        let kept_from_reads = if matches!(call.action, Action::Read) { self.max_calls / 8 } else { 0 };
+        calls + kept_from_reads < self.max_calls && unsaved_bytes <= self.least_window_bytes + OVERDRAFT_BYTES
+    }
 
-        let ticket = self.calls.last_ticket.next();
-        self.calls.last_ticket = ticket;
-        let fingerprint = call.action.fingerprint();
-        let bytes = OVERHEAD_BYTES + payload_bytes(&call.action).max(call.relayed_bytes);
-        self.links.add_call(from, ticket, bytes);
-        let answer_by = self.now.saturating_add(call.wait);
-        let pending = Pending {
-            from,
+    pub(super) fn take_call(&mut self, id: u64, caller: CallerId, call: Call) {
+        if !self.has_room_for(&call) {
+            let refusal = Refusal::overloaded("this replica has too many requests in hand");
+            return self.frames.send(id, Reply::Refused(refusal));
+        }
+        self.calls.taken += 1;
+        let ticket = self.calls.table.insert(Pending {
+            id,
             caller,
-            call,
-            fingerprint,
-            bytes,
-            stage: Stage::InLog,
+            fingerprint: call.action.fingerprint(),
+            bytes: (OVERHEAD_BYTES + payload_bytes(&call.action).max(call.relayed_bytes)) as u32,
+            phase: Phase::Asking,
+            is_saved: false,
             took_effect: false,
-            answer_by,
             is_imported: false,
-            imported_job: None,
-        };
-        self.calls.pending.insert(ticket, pending);
-        self.resolve(ticket, state);
+            objections: None,
+            operation: Operation::of(&call),
+            arrived_at: self.now,
+            timed_from: (self.calls.taken % SAMPLE_EVERY == 1).then_some(self.now),
+            call,
+        });
+        if self.view.has_imported_keys() { self.resolve(ticket) } else { self.start(ticket) }
     }
 
-    /// Forgets the call at an address, if there is one. A command that it has already sent may still take effect.
-    pub(super) fn drop_call(&mut self, address: Address) {
-        if let Some(ticket) = self.links.call_at(address) {
-            self.remove_call(ticket);
+    /// Forgets the call with this id, if there is one. A command that it has already sent may still take effect.
+    pub(super) fn release_call(&mut self, id: u64) {
+        if let Some(ticket) = self.calls.table.find(id) {
+            self.forget(ticket);
         }
     }
 
-    fn remove_call(&mut self, ticket: Ticket) -> Pending {
-        let pending = self.calls.remove(ticket);
-        self.links.remove_call(pending.from);
-        pending
+    pub(super) fn release_all_calls(&mut self) {
+        self.calls.table.all().into_iter().for_each(|ticket| self.forget(ticket));
     }
 
-    fn start(&mut self, ticket: Ticket, state: &State) {
-        let Call { id, action, .. } = &self.calls.pending[&ticket].call;
-        let jobs = match action {
-            Action::Cancel => return self.forward(ticket, &Outgoing::Cancel(*id)),
+    fn forget(&mut self, ticket: Ticket) {
+        let Pending { call, phase, .. } = self.remove(ticket);
+        if phase == Phase::Watching {
+            self.to_applier.push_quietly(HandlerToApplier::Unwatch(ticket, call.id));
+        }
+    }
+
+    fn remove(&mut self, ticket: Ticket) -> Pending {
+        self.calls.look_ups.queued_reads.remove(&ticket);
+        self.calls.table.remove(ticket)
+    }
+
+    fn start(&mut self, ticket: Ticket) {
+        let Pending { call, bytes, is_imported, .. } = &self.calls.table[ticket];
+        match call.action {
+            Action::Cancel => return self.forward(ticket, &Outgoing::Cancel(call.id)),
             Action::Read => return self.forward(ticket, &Outgoing::Barrier),
-            Action::Begin(_) | Action::Enqueue(_) | Action::Retry(..) | Action::Resolve(_) => action.jobs(),
-        };
-        if state.open(*id).is_some() {
-            return self.forward(ticket, &Outgoing::Barrier);
+            Action::Begin(_) | Action::Enqueue(_) | Action::Retry(..) | Action::Resolve(_) => {}
         }
-        let other_ids = imported::other_job_ids(jobs, state);
-        let job_ids = match action {
+        // Applying a submission checks only the ids that are in it.
+        let has_other_ids = *is_imported || !imported::other_job_ids(call.action.jobs(), &self.view).is_empty();
+        if self.calls.screen.takes(*bytes, self.now) || has_other_ids {
+            self.screen(ticket);
+        } else {
+            self.check(ticket, Index(0));
+        }
+    }
+
+    fn ask(&mut self, ticket: Ticket, question: Question) {
+        self.calls.table[ticket].phase = Phase::Asking;
+        self.to_applier.push(HandlerToApplier::Ask(ticket, Box::new(question)));
+    }
+
+    fn screen(&mut self, ticket: Ticket) {
+        let Call { id, action, .. } = &self.calls.table[ticket].call;
+        let other_job_ids = imported::other_job_ids(action.jobs(), &self.view);
+        self.ask(ticket, Question::Screen { id: *id, action: action.clone(), other_job_ids });
+    }
+
+    fn check(&mut self, ticket: Ticket, as_of: Index) {
+        let job_ids = match &self.calls.table[ticket].call.action {
             Action::Retry(_, resolution) => vec![resolution.id()],
-            _ => jobs.iter().map(|job| job.id).chain(other_ids.iter().map(|&(_, id)| id)).collect(),
+            action if action.jobs().is_empty() => Vec::new(),
+            action => {
+                let other_ids = imported::other_job_ids(action.jobs(), &self.view).into_iter().map(|(_, id)| id);
+                action.jobs().iter().map(|job| job.id).chain(other_ids).collect()
+            }
         };
-        self.calls.look_up(ticket, job_ids);
-        let pending = self.calls.pending.get_mut(&ticket).expect("the call is pending");
-        pending.imported_job = imported::find_in_state(&other_ids, state);
-        self.calls.set_stage(ticket, Stage::Checking(state.applied()));
+        self.look_up(ticket, job_ids, as_of, Phase::Checking);
+    }
+
+    fn look_up(&mut self, ticket: Ticket, job_keys: Vec<KeyId>, as_of: Index, phase: Phase) {
+        let pending = &mut self.calls.table[ticket];
+        pending.phase = phase;
+        let (caller, is_for_read, key) = (pending.caller, pending.is_read(), pending.call.id);
+        self.calls.look_ups.push(LookUp { ticket, caller, is_for_read, key, job_keys, after: as_of });
     }
 
     fn forward(&mut self, ticket: Ticket, command: &Outgoing) {
-        self.calls.set_stage(ticket, Stage::InLog);
-        self.outbox.push(command, Waiter::Call(ticket));
+        let pending = &mut self.calls.table[ticket];
+        pending.phase = Phase::InLog;
+        self.proposals.push(command, pending.waiter(ticket));
     }
 
-    pub(crate) fn take_declined(&mut self, ticket: Ticket, why: &str) {
-        self.calls.end_look_up(ticket, self.now);
-        let Some(Pending { call, stage, .. }) = self.calls.pending.get(&ticket) else { return };
-        let may_have_effect = matches!(stage, Stage::Fetching(_)) && !matches!(call.action, Action::Read);
-        let code = if may_have_effect { Code::OutcomeUnknown } else { Code::Overloaded };
-        let detail = format!("{why}; try again with the same key");
-        self.answer(ticket, Reply::Refused(Refusal::new(code, detail)));
+    pub(super) fn take_declined(&mut self, ticket: Ticket, why: &str) {
+        self.calls.look_ups.note_answer(ticket, self.now);
+        if self.calls.table.contains(ticket) {
+            let code =
+                if self.calls.table[ticket].may_have_had_effect() { Code::OutcomeUnknown } else { Code::Overloaded };
+            self.refuse(ticket, Refusal::new(code, format!("{why}; try again with the same key")));
+        }
     }
 
-    pub(crate) fn take_found(&mut self, Found { ticket, record, taken_job, .. }: Found, state: &State) {
-        self.calls.end_look_up(ticket, self.now);
-        let Some(Pending { call, stage, is_imported, imported_job, .. }) = self.calls.pending.get(&ticket) else {
+    pub(super) fn take_found(&mut self, Found { ticket, record, taken_job, through }: Found) {
+        self.calls.look_ups.note_answer(ticket, self.now);
+        if !self.calls.table.contains(ticket) {
             return;
-        };
-        if let Stage::Resolving { otherwise } = *stage {
-            return self.take_resolution(ticket, taken_job, otherwise, state);
         }
+        let Pending { phase, is_imported, .. } = self.calls.table[ticket];
         // A job that was submitted after a cancellation may have finished by now, and its end is no answer to that.
-        let is_too_late = |record: &Record| matches!(*stage, Stage::Fetching(at) if record.finished_at > at);
-        if let Some(record) = record.filter(|record| !state.has_forgotten(record) && !is_too_late(record)) {
-            self.match_imported(ticket, record.fingerprint, state);
-            // This needs no copy, and the host reads only a few megabytes of records for each step.
-            return self.answer_with(ticket, Wait::Over, record.fingerprint, 0, || record.status);
+        let is_too_late = |record: &Record| matches!(phase, Phase::Fetching(at) if record.finished_at > at);
+        match (phase, record.filter(|record| !self.view.has_forgotten(record) && !is_too_late(record))) {
+            (Phase::Resolving { otherwise }, _) => self.take_resolution(ticket, taken_job, otherwise),
+            (_, Some(record)) => self.answer_from_record(ticket, *record),
+            (Phase::Checking, None) if !is_imported => self.submit(ticket, through, taken_job),
+            (_, None) => self.explain_absence(ticket),
         }
-        let origin = call.key_origin(state);
-        let (&Stage::Checking(through), false) = (stage, *is_imported) else {
-            let is_read = call.action.fingerprint().is_none();
-            let refusal = match state.check_unused(call.id, &call.key, origin) {
-                Err(refusal) => refusal,
-                Ok(()) if *is_imported && !(is_read && state.is_reserved(call.id)) => imported::held_by_a_transaction(),
-                Ok(()) => {
-                    Refusal::new(Code::NotFound, format!("nothing has been saved under key {:?} so far", call.key))
-                }
-            };
-            return self.answer(ticket, Reply::Refused(refusal));
-        };
-        let taken_job = match *imported_job {
-            Some(ImportedJob::Reserved) => {
-                return self.answer(ticket, Reply::Refused(imported::held_by_a_transaction()));
-            }
+    }
+
+    /// Proposes a submission whose key had not finished by the entry `through`.
+    fn submit(&mut self, ticket: Ticket, through: Index, taken_on_disk: Option<usize>) {
+        let pending = &mut self.calls.table[ticket];
+        let (refusal, imported_job) =
+            pending.objections.take().map_or((None, None), |it| (it.refusal, it.imported_job));
+        let call = &pending.call;
+        let taken_job = match imported_job {
+            Some(ImportedJob::Reserved) => return self.refuse(ticket, held_by_a_transaction()),
             Some(ImportedJob::OnRecord(position)) => Some(position),
-            None if matches!(call.action, Action::Retry(..)) => taken_job,
-            None => taken_job.map(|place| imported::job_at(place, call.action.jobs(), state)),
+            None if matches!(call.action, Action::Retry(..)) => taken_on_disk,
+            None => taken_on_disk.map(|place| imported::job_at(place, call.action.jobs(), &self.view)),
         };
-        let check = KeyCheck { through, taken_job, origin };
-        let command = match (&call.action, call.action.admit(state)) {
-            (_, Err(refusal)) => return self.answer(ticket, Reply::Refused(refusal)),
-            (Action::Begin(transaction), _) => match &call.on_behalf_of {
+        if let Some(refusal) = refusal {
+            return self.refuse(ticket, refusal);
+        }
+
+        let check = KeyCheck { through, taken_job, origin: call.key_origin(&self.view) };
+        let command = match &call.action {
+            Action::Begin(transaction) => match &call.on_behalf_of {
                 None => Outgoing::Begin(transaction, check),
                 Some(workers) => Outgoing::BeginFor(transaction, check, workers.clone()),
             },
-            (Action::Enqueue(job), _) => Outgoing::Enqueue(job, check),
-            (Action::Retry(job, resolution), _) => Outgoing::Retry(job, resolution.clone(), check),
-            (Action::Resolve(resolution), _) => Outgoing::Resolve(resolution.clone(), check),
-            (Action::Read | Action::Cancel, _) => unreachable!("only submissions are checked"),
+            Action::Enqueue(job) => Outgoing::Enqueue(job, check),
+            Action::Retry(job, resolution) => Outgoing::Retry(job, resolution.clone(), check),
+            Action::Resolve(resolution) => Outgoing::Resolve(resolution.clone(), check),
+            Action::Read | Action::Cancel => unreachable!("only submissions are checked"),
         };
-        self.outbox.push(&command, Waiter::Call(ticket));
-        self.calls.set_stage(ticket, Stage::InLog);
+        self.proposals.push(&command, pending.waiter(ticket));
+        pending.phase = Phase::InLog;
+        self.timings.extend(pending.timed_from.map(|from| (Measure::Stage(Stage::Check), self.now - from)));
     }
 
-    pub(super) fn take_call_verdict(&mut self, ticket: Ticket, verdict: Verdict, state: &State) {
-        let Some(pending) = self.calls.pending.get_mut(&ticket) else { return };
-        match verdict {
-            Verdict::Refused(refusal) => return self.answer(ticket, Reply::Refused(refusal)),
-            Verdict::CheckAgain => return self.start(ticket, state),
-            Verdict::NotOpen => return self.fetch_record(ticket, state),
-            verdict => pending.took_effect = verdict == Verdict::Accepted,
-        }
-        self.links.note_saved(pending.from);
-        let Some(open) = state.open(pending.call.id) else { return self.fetch_record(ticket, state) };
-        self.match_imported(ticket, open.fingerprint, state);
-        let Pending { call, fingerprint, .. } = &self.calls.pending[&ticket];
-        if open.milestone >= call.until || fingerprint.is_some_and(|own| own != open.fingerprint) {
-            self.answer_from_state(ticket, Wait::Over, state);
-        } else {
-            self.calls.watch(ticket);
-            self.limit_waits(state);
-        }
+    fn explain_absence(&mut self, ticket: Ticket) {
+        let Pending { call, is_imported, fingerprint, .. } = &self.calls.table[ticket];
+        let question = Question::Explain {
+            id: call.id,
+            key: call.key.clone(),
+            origin: call.key_origin(&self.view),
+            is_imported: *is_imported,
+            is_submission: fingerprint.is_some(),
+        };
+        self.ask(ticket, question);
     }
 
-    /// Keeps room for other work by ending the oldest waits, so that short ones are seen through whatever else waits.
-    fn limit_waits(&mut self, state: &State) {
-        let most = self.settings.max_calls - self.settings.max_calls / 4;
-        while self.calls.oldest_watchers.len() > most || self.calls.watching_bytes > WATCHING_BYTES {
-            let ticket = *self.calls.oldest_watchers.first().expect("there are too many");
-            if let Pending { call: Call { action: Action::Read, .. }, fingerprint: None, .. } =
-                self.calls.pending[&ticket]
-            {
-                // Given the state so far, its caller would ask again at once.
-                self.answer(
-                    ticket,
-                    Reply::Refused(Refusal::overloaded("this replica has too many calls that are waiting")),
-                );
-            } else {
-                self.answer_from_state(ticket, Wait::Over, state);
-            }
-        }
-    }
-
-    fn fetch_record(&mut self, ticket: Ticket, state: &State) {
-        if matches!(self.calls.set_stage(ticket, Stage::Fetching(state.applied())).action, Action::Read) {
-            self.calls.queued_reads.insert(ticket);
-            self.calls.fetch_queued_reads();
-        } else {
-            self.calls.look_up(ticket, Vec::new());
-        }
-    }
-
-    pub(super) fn note_underway(&mut self, id: KeyId, state: &State) {
-        let is_satisfied = |ticket: &Ticket| self.calls.pending[ticket].call.until <= Milestone::Underway;
-        let satisfied: Vec<_> = self.calls.watching(id).filter(is_satisfied).collect();
-        // If the same entry has finished it too, its record will answer.
-        for ticket in satisfied.into_iter().filter(|_| state.open(id).is_some()) {
-            self.answer_from_state(ticket, Wait::Over, state);
-        }
-    }
-
-    pub(super) fn note_finished(&mut self, id: KeyId, record: impl FnOnce() -> Record) {
-        let watching = Vec::from_iter(self.calls.watching(id));
-        if watching.is_empty() {
+    pub(super) fn take_outcome(&mut self, ticket: Ticket, outcome: Outcome) {
+        if !self.calls.table.contains(ticket) {
             return;
         }
-        let record = record();
-        // The copies of a job's status share what is large in it.
-        let copied = if id.kind() == Kind::Transaction { record.status.bytes() } else { 0 };
-        for ticket in watching {
-            self.answer_with(ticket, Wait::Over, record.fingerprint, copied, || record.status.clone());
+        let pending = &mut self.calls.table[ticket];
+        if pending.fingerprint.is_some() && outcome.shows_waste() {
+            self.calls.screen.note_waste();
         }
-    }
-
-    pub(super) fn end_overdue_waits(&mut self, state: &State) {
-        while let Some(&(_, ticket)) = self.calls.deadlines.first().filter(|&&(deadline, _)| deadline <= self.now) {
-            self.answer_from_state(ticket, Wait::Over, state);
-        }
-    }
-
-    /// Answers every call, because this replica can no longer see them through.
-    pub(super) fn abandon_calls(&mut self, why: &Refusal, in_doubt: &HashSet<Ticket>, state: &State) {
-        for LookUp { ticket, .. } in self.calls.unsent_look_ups.drain(..) {
-            self.calls.fetching_reads.remove(&ticket);
-        }
-        let mut tickets: Vec<_> = self.calls.pending.keys().copied().collect();
-        tickets.sort_unstable();
-        for ticket in tickets {
-            let Pending { call, stage, .. } = &self.calls.pending[&ticket];
-            let may_have_effect = in_doubt.contains(&ticket) || matches!(stage, Stage::Fetching(_));
-            if *stage == Stage::Watching {
-                self.answer_from_state(ticket, Wait::Interrupted, state);
-            } else if may_have_effect && !matches!(call.action, Action::Read) {
-                let detail = format!("the request may yet take effect; try again with the same key ({})", why.detail);
-                self.answer(ticket, Reply::Refused(Refusal::new(Code::OutcomeUnknown, detail)));
-            } else {
-                self.answer(ticket, Reply::Refused(why.clone()));
+        match outcome {
+            Outcome::Status { status, took_effect, end } => {
+                pending.took_effect = took_effect;
+                self.end_wait(ticket, status, end);
+            }
+            Outcome::Mismatch(on_record) => match self.check_body(ticket, on_record) {
+                Ok(()) => self.forward(ticket, &Outgoing::Barrier),
+                Err(refusal) => self.refuse(ticket, refusal),
+            },
+            Outcome::NotOpen { took_effect, as_of } => {
+                pending.took_effect = took_effect;
+                self.fetch_record(ticket, as_of);
+            }
+            Outcome::CheckAgain => self.screen(ticket),
+            Outcome::Refused(refusal) => self.refuse(ticket, refusal),
+            Outcome::InDoubt(why) if pending.is_read() => self.refuse(ticket, why),
+            Outcome::InDoubt(why) => self.refuse(ticket, in_doubt(&why)),
+            Outcome::Located { key, completed_job, as_of } => self.take_location(ticket, key, completed_job, as_of),
+            Outcome::Open => self.forward(ticket, &Outgoing::Barrier),
+            Outcome::Screened { refusal, imported_job, as_of } => {
+                if refusal.is_some() || imported_job.is_some() {
+                    pending.objections = Some(Box::new(Objections { refusal, imported_job }));
+                }
+                self.check(ticket, as_of);
             }
         }
     }
 
-    fn answer_from_state(&mut self, ticket: Ticket, wait: Wait, state: &State) {
-        let Call { id, ref action, .. } = self.calls.pending[&ticket].call;
+    fn note_saved(&mut self, ticket: Ticket) {
+        self.calls.table.note_saved(ticket);
+        self.saved_bytes.add(self.calls.table[ticket].bytes as usize);
+    }
+
+    /// The call's command has been applied, and the applier now watches its key.
+    pub(super) fn watch(&mut self, ticket: Ticket, id: KeyId, took_effect: bool) {
+        if !self.calls.table.contains(ticket) {
+            return self.to_applier.push_quietly(HandlerToApplier::Unwatch(ticket, id));
+        }
+        self.note_saved(ticket);
+        let pending = &mut self.calls.table[ticket];
+        pending.phase = Phase::Watching;
+        pending.timed_from = pending.timed_from.and(Some(self.now));
+        if pending.fingerprint.is_some() {
+            pending.call.action = Action::Read;
+            if !took_effect {
+                self.calls.screen.note_waste();
+            }
+        }
+        let deadline = pending.arrived_at.saturating_add(pending.call.wait);
+        self.calls.table.set_deadline(ticket, deadline);
+    }
+
+    fn fetch_record(&mut self, ticket: Ticket, as_of: Index) {
+        self.note_saved(ticket);
+        let pending = &mut self.calls.table[ticket];
+        if pending.is_read() {
+            pending.phase = Phase::Fetching(as_of);
+            self.calls.look_ups.queued_reads.insert(ticket);
+        } else {
+            self.look_up(ticket, Vec::new(), as_of, Phase::Fetching(as_of));
+        }
+    }
+
+    pub(super) fn fetch_queued_reads(&mut self) {
+        let most = READS_FETCHING.saturating_sub(self.others.fetching_reads).max(LEAST_READS_FETCHING);
+        while self.calls.look_ups.fetching_reads() < most
+            && let Some(ticket) = self.calls.look_ups.queued_reads.pop_first()
+        {
+            let phase @ Phase::Fetching(as_of) = self.calls.table[ticket].phase else {
+                unreachable!("a read that is queued has passed its barrier");
+            };
+            self.calls.look_ups.fetching_reads.insert(ticket);
+            self.look_up(ticket, Vec::new(), as_of, phase);
+        }
+    }
+
+    pub(super) fn end_overdue_waits(&mut self) {
+        for ticket in self.calls.table.take_overdue(self.now) {
+            self.to_applier.push(HandlerToApplier::EndWait(ticket, self.calls.table[ticket].call.id));
+        }
+    }
+
+    /// Answers every call, because this replica can no longer see them through. The applier has answered those that are
+    /// watching or in doubt, so any that is still in the log will never be applied.
+    pub(super) fn abandon_calls(&mut self, why: &Refusal) {
+        self.calls.look_ups.drop_unsent();
+        for ticket in self.calls.table.all() {
+            let refusal = if self.calls.table[ticket].may_have_had_effect() { in_doubt(why) } else { why.clone() };
+            self.refuse(ticket, refusal);
+        }
+    }
+
+    /// Fails if the call submits a different body from the one on record.
+    fn check_body(&mut self, ticket: Ticket, on_record: Fingerprint) -> Result<(), Refusal> {
+        self.match_imported(ticket, on_record);
+        let Pending { call, fingerprint, .. } = &self.calls.table[ticket];
+        if fingerprint.is_none_or(|own| own.matches(on_record)) { Ok(()) } else { Err(Refusal::key_reused(&call.key)) }
+    }
+
+    fn answer_from_record(&mut self, ticket: Ticket, record: Record) {
+        match self.check_body(ticket, record.fingerprint) {
+            Ok(()) => self.end_wait(ticket, Some(record.status), WaitEnd::Finished),
+            Err(refusal) => self.refuse(ticket, refusal),
+        }
+    }
+
+    fn end_wait(&mut self, ticket: Ticket, status: Option<Status>, end: WaitEnd) {
+        let pending = &self.calls.table[ticket];
         // Callers take any success for the end of the job, so a cancellation has no "state so far".
-        if matches!(action, Action::Cancel) {
+        if matches!(pending.call.action, Action::Cancel) && end != WaitEnd::Finished {
             let detail = "the cancellation is saved, but a transaction that would complete the job is not decided \
                           yet, and the job succeeds if that commits; cancel again to learn which";
-            return self.answer(ticket, Reply::Refused(Refusal::new(Code::OutcomeUnknown, detail)));
+            return self.refuse(ticket, Refusal::new(Code::OutcomeUnknown, detail));
         }
-        let on_record = state.open(id).expect("a watched key is open").fingerprint;
-        let copied = state.transaction_status_bytes(id).unwrap_or(0);
-        self.answer_with(ticket, wait, on_record, copied, || state.status(id).expect("a watched key is open"));
+        // Given the state so far, its caller would ask again at once.
+        if pending.is_read() && end == WaitEnd::Evicted {
+            return self.refuse(ticket, Refusal::overloaded("this replica has too many calls that are waiting"));
+        }
+
+        let Pending { id, call, fingerprint, bytes, phase, took_effect, operation, arrived_at, timed_from, .. } =
+            self.remove(ticket);
+        let Some(status) = status else { return self.frames.send(id, Reply::withheld()) };
+        let duplicate = fingerprint.is_some() && !took_effect;
+        let is_interrupted = end == WaitEnd::Interrupted;
+        self.frames.send(id, Reply::Status { key: call.key, id: call.id, status, duplicate, is_interrupted });
+
+        self.timings.extend(operation.map(|operation| (Measure::Call(operation), self.now - arrived_at)));
+        match (phase, timed_from) {
+            (Phase::InLog, _) => self.saved_bytes.add(bytes as usize),
+            (Phase::Watching, Some(from)) => self.timings.push((Measure::Stage(Stage::Outcome), self.now - from)),
+            _ => {}
+        }
     }
 
-    /// Builds the status only if there is room for the `copied` bytes that it takes.
-    fn answer_with(
-        &mut self,
-        ticket: Ticket,
-        wait: Wait,
-        on_record: Fingerprint,
-        copied: usize,
-        status: impl FnOnce() -> Status,
-    ) {
-        let Pending { from, call, fingerprint, took_effect, .. } = self.remove_call(ticket);
-        let reply = match fingerprint {
-            Some(own) if !own.matches(on_record) => Reply::Refused(Refusal::key_reused(&call.key)),
-            _ if !self.links.make_room(from.stream, copied) => Reply::withheld(),
-            own => Reply::Status {
-                key: call.key,
-                id: call.id,
-                status: status(),
-                duplicate: own.is_some() && !took_effect,
-                is_interrupted: wait == Wait::Interrupted,
-            },
-        };
-        self.links.send(from, reply);
-    }
-
-    fn answer(&mut self, ticket: Ticket, reply: Reply) {
-        let from = self.remove_call(ticket).from;
-        self.links.send(from, reply);
+    fn refuse(&mut self, ticket: Ticket, refusal: Refusal) {
+        let id = self.remove(ticket).id;
+        self.frames.send(id, Reply::Refused(refusal));
     }
 }

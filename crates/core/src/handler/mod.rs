@@ -1,83 +1,115 @@
-//! A replica's request handler: it takes the calls and the participants' messages that gateways relay.
+//! A request handler: it takes the calls and the participants' messages that come on one link.
 //!
-//! It sends commands to the leader, and learns their fate as every replica does: by applying the log. So all that it
-//! ever says comes from committed state. It keeps its calls and participants through an election.
+//! It proposes commands, and learns their fate from the applier. So all that it ever says comes from committed state.
+//! It keeps its calls and participants through an election.
 
 mod api;
-mod balance;
 mod calls;
-mod line;
-mod links;
-mod outbox;
+mod frames;
 mod participants;
-mod reports;
+mod proposals;
 #[cfg(test)]
 mod tests;
+mod timings;
 
-use std::time::Duration;
+use std::{mem, sync::Arc, time::Duration};
 
 pub use api::*;
-pub use links::LinkedGateway;
+pub(crate) use calls::held_by_a_transaction;
+pub(crate) use proposals::{FULL_PARCEL_BYTES, FULL_PARCEL_STEPS};
+pub use timings::{Measure, Operation, Stage};
 
 use crate::{
-    BootId, CallerId, Code, Name, Output, Refusal, Relay, Sequence, Settings, StreamId, Ticket,
-    state::{Applied, Grant, Outgoing, State, Verdict},
+    Advice, Board, CallerId, Code, Found, LookUp, Mail, Refusal, Settings, Ticket, Usage,
+    mail::{ApplierToHandler, Closing, HandlerToApplier, HandlerToReplica, Service, Waiter},
+    state::{Outgoing, View},
+    tuning::{LARGEST_GROWN_WINDOW, RATE_PERIOD, WINDOW_GROWTH, WINDOW_SPAN},
 };
 
-/// How often the leader is told which workers have been heard from.
-const REPORT_ALIVE_EVERY: Duration = Duration::from_millis(100);
-/// Every gateway is sent the addresses of all, so each one lengthens the time between two lists by this much.
-const RELIST_SPACING: Duration = Duration::from_millis(2);
-
-/// One call or one participant, on one link.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-struct Address {
-    stream: StreamId,
-    id: u64,
+#[derive(Debug)]
+pub enum Input {
+    /// Each with the id that its replies will carry. Each call's must be higher than the last one's.
+    Requests(Vec<(u64, Request)>),
+    LinkClosed,
+    Found(Vec<Found>),
+    /// Look-ups that were not done, each with the reason that its caller is to be given.
+    Declined(Vec<(Ticket, &'static str)>),
+    FromApplier(Mail<ApplierToHandler>),
 }
 
-/// Who wants the verdict on a command.
-#[derive(Clone, Copy)]
-enum Waiter {
-    Nobody,
-    Call(Ticket),
-    /// With the number through which a worker needs no dispatch again.
-    Claim(Address, Sequence),
-    /// Nobody, but the command must reach the log even if the replica stops serving for a while.
-    Detachment(Grant),
-    Inventory(Address),
-    Order(Address),
+/// They are performed in order.
+#[derive(Debug)]
+pub enum Output {
+    ToApplier(Mail<HandlerToApplier>),
+    ToReplica(Mail<HandlerToReplica>),
+    Reply(Frame),
 }
 
-#[derive(Clone, Debug, PartialEq)]
-enum Service {
-    Open,
-    /// It serves, but gateways should choose another home.
-    Leaving,
-    Closed(Refusal),
-}
-
-/// Who leads, as far as this replica knows.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Leadership {
-    Leads,
-    Follows,
-    Unknown,
-}
-
-pub(crate) struct Handler {
-    settings: Settings,
+/// In each step the host calls [`Handler::advance`], [`Handler::handle`] for whatever has arrived,
+/// [`Handler::take_look_ups`], [`Handler::drain`] and [`Handler::post_usage`]. It takes a step when anything arrives,
+/// and at [`Handler::due_at`], until [`Handler::has_ended`], which may be some time after the link has closed.
+pub struct Handler {
+    max_calls: usize,
+    least_window_bytes: usize,
+    /// Monotonic. A caller's wait runs on while this process is paused.
     now: Duration,
+    view: Arc<View>,
+    advice: Arc<Advice>,
+    /// What the board has of this handler, and of all the others.
+    posted: Usage,
+    others: Usage,
+
     service: Service,
-    links: links::Links,
+    closing: u64,
+    life: Life,
+    frames: frames::Frames,
     calls: calls::Calls,
     participants: participants::Participants,
-    /// Those who wait for an order to be applied.
-    orders: Vec<Address>,
-    waiting_reports: reports::WaitingReports,
-    outbox: outbox::Outbox,
-    report_alive_at: Duration,
-    relist_at: Duration,
+    /// The ids of those who wait for an order to be applied.
+    orders: Vec<u64>,
+    proposals: proposals::Proposals,
+    saved_bytes: Rate,
+    timings: Vec<(Measure, Duration)>,
+    to_applier: Mail<HandlerToApplier>,
+    to_replica: Mail<HandlerToReplica>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Life {
+    Linked,
+    /// Its link has closed. What that left behind still counts against the limits, until it is done.
+    Draining,
+    Ended,
+}
+
+/// How much of something there has been in one [`RATE_PERIOD`].
+#[derive(Default)]
+struct Rate {
+    this_period: usize,
+    last_period: usize,
+    period_ends: Duration,
+}
+
+impl Rate {
+    fn advance(&mut self, now: Duration) {
+        if now >= self.period_ends {
+            self.last_period = if now < self.period_ends + RATE_PERIOD { self.this_period } else { 0 };
+            self.this_period = 0;
+            self.period_ends = now + RATE_PERIOD;
+        }
+    }
+
+    fn add(&mut self, amount: usize) {
+        self.this_period += amount;
+    }
+
+    fn recent(&self) -> usize {
+        self.this_period.max(self.last_period)
+    }
+}
+
+pub(crate) fn starting() -> Refusal {
+    Refusal::new(Code::Recovering, "this replica is starting; try another")
 }
 
 pub(crate) fn stopping() -> Refusal {
@@ -85,272 +117,221 @@ pub(crate) fn stopping() -> Refusal {
 }
 
 impl Handler {
-    pub(crate) fn new(boot: BootId, settings: Settings) -> Self {
-        Self {
-            settings,
+    pub(crate) fn new(settings: &Settings, service: Service, closing: u64, board: &mut Board) -> Self {
+        let mut handler = Self {
+            max_calls: settings.max_calls,
+            least_window_bytes: settings.window_bytes,
             now: Duration::ZERO,
-            service: Service::Closed(Refusal::new(Code::Recovering, "this replica is starting; try another")),
-            links: Default::default(),
+            view: board.notice.view.clone(),
+            advice: board.advice.clone(),
+            posted: Usage::default(),
+            others: Usage::default(),
+            service,
+            closing,
+            life: Life::Linked,
+            frames: Default::default(),
             calls: Default::default(),
             participants: Default::default(),
             orders: Vec::new(),
-            waiting_reports: Default::default(),
-            outbox: outbox::Outbox::new(boot),
-            report_alive_at: Duration::ZERO,
-            relist_at: Duration::ZERO,
+            proposals: Default::default(),
+            saved_bytes: Rate::default(),
+            timings: Vec::new(),
+            to_applier: Mail::default(),
+            to_replica: Mail::default(),
+        };
+        handler.post_usage(board);
+        handler
+    }
+
+    pub fn advance(&mut self, now: Duration, board: &Board) {
+        self.now = now;
+        self.view.clone_from(&board.notice.view);
+        self.advice.clone_from(&board.advice);
+        self.others = board.usage - self.posted;
+        self.saved_bytes.advance(now);
+        self.frames.items.advance(now);
+    }
+
+    pub fn post_usage(&mut self, board: &mut Board) {
+        let usage = if self.has_ended() { Usage::default() } else { self.usage() };
+        board.usage = board.usage + usage - mem::replace(&mut self.posted, usage);
+    }
+
+    fn usage(&self) -> Usage {
+        let is_unfinished = self.service.is_open() || self.calls.len() > 0 || self.frames.is_due();
+        Usage {
+            calls: self.calls.len(),
+            unsaved_bytes: self.calls.unsaved_bytes(),
+            proposed_bytes: self.proposals.weight().calls,
+            report_bytes: self.proposals.weight().reports,
+            waiting_report_bytes: self.participants.waiting_bytes(),
+            look_ups: self.calls.look_ups.len(),
+            fetching_reads: self.calls.look_ups.fetching_reads(),
+            busy_gateways: self.frames.speaks_for_busy_gateway().into(),
+            active_links: (self.frames.items.recent() > 0).into(),
+            recent_items: self.frames.items.recent(),
+            recent_saved_bytes: self.saved_bytes.recent(),
+            unfinished: is_unfinished.into(),
         }
     }
 
-    pub(crate) fn set_time(&mut self, now: Duration) {
-        self.now = now;
-        self.outbox.set_time(now);
+    /// What all gateways together may have unsaved. It grows with the rate, so that it always covers a slow commit.
+    fn window_bytes(&self) -> usize {
+        let saved = self.others.recent_saved_bytes + self.saved_bytes.recent();
+        let by_rate = saved * (WINDOW_SPAN.as_millis() / RATE_PERIOD.as_millis()) as usize;
+        by_rate.min(LARGEST_GROWN_WINDOW).clamp(self.least_window_bytes, WINDOW_GROWTH * self.least_window_bytes)
     }
 
-    /// The process has not run for this long, which its timers leave out. Leases have run on all the same.
-    pub(crate) fn note_pause(&mut self, pause: Duration) {
-        self.report_alive_at = self.report_alive_at.saturating_sub(pause);
+    pub fn has_ended(&self) -> bool {
+        self.life == Life::Ended
     }
 
-    pub(crate) fn take_requests(&mut self, stream: StreamId, requests: Vec<(u64, Request)>, state: &State) {
-        self.links.open(stream);
+    /// When it next needs a step, if nothing arrives.
+    pub fn due_at(&self) -> Option<Duration> {
+        [self.frame_due_at(), self.proposals.due_at(), self.calls.due_at()].into_iter().flatten().min()
+    }
+
+    pub fn handle(&mut self, input: Input) {
+        match input {
+            Input::Requests(requests) if self.life == Life::Linked => self.take_requests(requests),
+            Input::LinkClosed if self.life == Life::Linked => self.close_link(),
+            Input::Requests(_) | Input::LinkClosed => {}
+            Input::Found(found) => found.into_iter().for_each(|found| self.take_found(found)),
+            Input::Declined(tickets) => tickets.into_iter().for_each(|(ticket, why)| self.take_declined(ticket, why)),
+            Input::FromApplier(mail) => mail.items.into_iter().for_each(|message| self.take_from_applier(message)),
+        }
+    }
+
+    fn take_requests(&mut self, requests: Vec<(u64, Request)>) {
         let mut caller = CallerId::default();
         for (id, request) in requests {
-            let from = Address { stream, id };
-            let reporter = reports::Reporter { address: from, caller };
+            let from = participants::Reporter { id, caller };
+            if !matches!(request, Request::From(_) | Request::Hello(_) | Request::Ping(_)) {
+                self.frames.count_item();
+            }
             match (request, &self.service) {
                 (Request::From(next), _) => caller = next,
-                (Request::Hello(gateway), _) => self.links.greet(stream, gateway, self.now),
-                (Request::Ping(report), _) => self.links.take_ping(from, report, self.now),
-                (Request::Release, _) => self.release(from),
+                (Request::Hello(gateway), _) => self.greet(gateway),
+                (Request::Ping(report), _) => self.take_ping(id, report),
+                (Request::Release, _) => self.release(id),
                 (Request::Call(_) | Request::Order(_), Service::Closed(why)) => {
-                    self.links.send(from, Reply::Refused(why.clone()));
+                    self.frames.send(id, Reply::Refused(why.clone()));
                 }
                 // The gateway is told that this replica is closed, and has its participants claim again.
                 (_, Service::Closed(_)) => {}
-                (Request::Call(call), _) => self.take_call(from, caller, call, state),
-                (Request::OpenShard(open), _) => self.take_shard_claim(reporter, open),
-                (Request::OpenWorker(open, received), _) => self.take_worker_claim(reporter, open, received, state),
-                (Request::ShardReport(report), _) => self.take_shard_report(reporter, report),
-                (Request::Inventory(inventory), _) => self.take_inventory(reporter, inventory),
-                (Request::WorkerReport(report), _) => self.take_worker_report(reporter, report),
-                (Request::Departure(departure), _) => self.take_departure(reporter, departure, state),
-                (Request::More, _) => self.participants.allow_more(from),
+                (Request::Call(call), _) => self.take_call(id, caller, call),
+                (Request::OpenShard(open), _) => self.take_shard_claim(from, open),
+                (Request::OpenWorker(open, received), _) => self.take_worker_claim(from, open, received),
+                (Request::ShardReport(report), _) => self.take_shard_report(from, report),
+                (Request::Inventory(inventory), _) => self.take_inventory(from, inventory),
+                (Request::WorkerReport(report), _) => self.take_worker_report(from, report),
+                (Request::Departure(departure), _) => self.take_departure(from, departure),
+                (Request::More, _) => self.to_applier.push(HandlerToApplier::More(id)),
                 (Request::Order(order), _) => {
-                    self.orders.push(from);
-                    self.outbox.push(&Outgoing::Order(order), Waiter::Order(from))
+                    self.orders.push(id);
+                    self.proposals.push(&Outgoing::Order(order), Waiter::Order(id))
                 }
             }
             self.limit_waiting_reports();
         }
     }
 
-    /// Forgets the call or the participant at an address.
-    fn release(&mut self, address: Address) {
-        self.drop_call(address);
-        self.links.remove_participant(address);
-        self.hang_up(address);
+    /// Forgets the call or the participant with this id.
+    fn release(&mut self, id: u64) {
+        self.release_call(id);
+        self.hang_up(id);
     }
 
-    pub(crate) fn close_stream(&mut self, stream: StreamId) {
-        for id in self.links.ids_in_use(stream) {
-            self.release(Address { stream, id });
-        }
-        self.links.remove(stream);
+    fn close_link(&mut self) {
+        self.life = Life::Draining;
+        self.release_all_calls();
+        self.hang_up_all();
+        self.frames = Default::default();
+        self.to_replica.push_quietly(HandlerToReplica::LinkClosed);
     }
 
-    /// Acts on an entry that `state` has just applied.
-    pub(crate) fn take_applied(&mut self, applied: &mut Applied, state: &State) {
-        for effect in applied.effects.drain(..) {
-            self.take_effect(effect, state);
-        }
-        self.calls.applied = applied.finished.through();
-        for (position, id) in applied.finished.ids().enumerate() {
-            self.note_finished(id, || applied.finished.record(position));
-        }
-        for (parcel, verdicts) in applied.verdicts.drain(..) {
-            let waiters = self.outbox.applied(parcel).into_iter().chain(std::iter::repeat(Waiter::Nobody));
-            for (waiter, verdict) in waiters.zip(verdicts) {
-                match waiter {
-                    Waiter::Nobody | Waiter::Detachment(_) => {
-                        // A claim that was abandoned has been granted all the same.
-                        if let Verdict::Opened(grant) = verdict {
-                            self.report_detached(grant);
-                        }
-                    }
-                    Waiter::Call(ticket) => self.take_call_verdict(ticket, verdict, state),
-                    Waiter::Claim(from, received) => self.take_claim_verdict(from, received, verdict),
-                    Waiter::Inventory(from) => {
-                        if let Verdict::Refused(why) = verdict {
-                            self.links.send(from, Reply::Refused(why));
-                        }
-                    }
-                    Waiter::Order(from) => self.answer_order(from, verdict),
-                }
+    fn take_from_applier(&mut self, message: ApplierToHandler) {
+        match message {
+            ApplierToHandler::Applied { committed_at, watching } => {
+                self.note_parcel_applied(committed_at);
+                watching.into_iter().for_each(|(ticket, id, took_effect)| self.watch(ticket, id, took_effect));
             }
+            ApplierToHandler::Call(ticket, outcome) => self.take_outcome(ticket, outcome),
+            ApplierToHandler::Obeyed(id, outcome) => {
+                self.orders.retain(|&waiting| waiting != id);
+                self.frames.send(id, outcome.map_or_else(Reply::Refused, |()| Reply::Obeyed));
+            }
+            ApplierToHandler::Attached(id, grant) => self.set_grant(id, grant),
+            ApplierToHandler::Work(id, work, bytes) => self.pass_work_on(id, work, bytes),
+            ApplierToHandler::WorkHeldUp => self.frames.is_work_held_up = true,
+            ApplierToHandler::Reply(id, reply) => self.frames.send(id, reply),
+            ApplierToHandler::Resuming(id, session) => self.participants.note_resuming(id, session),
+            ApplierToHandler::RepeatEndings(id) => {
+                self.cut_off(id, "there was no room to keep a job's result, and it is needed now")
+            }
+            ApplierToHandler::Departed(id, caller, grant) => {
+                self.report_departure(participants::Reporter { id, caller }, grant);
+                self.limit_waiting_reports();
+            }
+            ApplierToHandler::Copied(bytes) => self.frames.copied_bytes += bytes,
+            ApplierToHandler::Serve(service) => self.set_service(service),
+            ApplierToHandler::Close(closing) => self.close(closing),
+            ApplierToHandler::Wake => {}
         }
     }
 
-    fn answer_order(&mut self, from: Address, verdict: Verdict) {
-        self.orders.retain(|&waiting| waiting != from);
-        self.links.send(from, if let Verdict::Refused(why) = verdict { Reply::Refused(why) } else { Reply::Obeyed });
-    }
-
-    /// The next thing to send to the leader of the epoch that was last applied.
-    pub(crate) fn next_relay(&mut self) -> Option<Relay> {
-        if self.now >= self.report_alive_at && !self.participants.alive.is_empty() {
-            self.report_alive_at = self.now + REPORT_ALIVE_EVERY;
-            return Some(Relay::Alive(self.participants.alive.drain().collect()));
+    fn set_service(&mut self, service: Service) {
+        match (&service, self.service.is_open()) {
+            (Service::Closed(why), true) => self.frames.interrupt(why),
+            (Service::Open | Service::Leaving, false) => self.calls.screen.expect_retries(self.now),
+            _ => {}
         }
-        self.admit_reports();
-        self.outbox.next_relay()
+        self.service = service;
     }
 
-    pub(crate) fn resend_from(&mut self, parcel: u64) {
-        self.outbox.resend_from(parcel);
-    }
-
-    /// Compares the gateways, and tells them of any change in the cluster's addresses or its revoked tokens.
-    pub(crate) fn review_gateways(&mut self, replicas: Vec<Name>, is_replica_slow: bool, state: &State) {
-        self.links.find_outlier(is_replica_slow, self.now);
-
-        let standalone = || self.gateways().filter(|gateway| !gateway.id.is_embedded && !gateway.is_silent);
-        let mut gateways: Vec<_> = standalone().map(|gateway| gateway.id.address.clone()).collect();
-        // An address that several advertise is listed for each, which is how an SDK knows it for a balancer's.
-        gateways.sort_unstable();
-
-        let all_streams: usize = standalone().map(|gateway| gateway.report.streams).sum();
-        let has_room =
-            |report: &GatewayReport| !report.is_draining && 2 * report.streams * gateways.len() < all_streams;
-        let underused = standalone().filter(|gateway| has_room(&gateway.report));
-        let underused: Vec<_> = underused.map(|gateway| gateway.id.address.clone()).collect();
-
-        let told = self.links.directory();
-        let has_same_addresses =
-            (&told.replicas, &told.gateways, &told.underused) == (&replicas, &gateways, &underused);
-        if (!has_same_addresses && self.now >= self.relist_at) || told.revoked.len() != state.revoked().len() {
-            self.relist_at = self.now + RELIST_SPACING * gateways.len() as u32;
-            let revoked = state.revoked().iter().cloned().collect();
-            self.links.set_directory(Directory { replicas, gateways, underused, revoked });
+    /// Answers its calls at once, and forgets its participants.
+    fn close(&mut self, Closing { number, why }: Closing) {
+        self.closing = number;
+        for grant in mem::take(&mut self.proposals).into_departures() {
+            self.to_replica.push(HandlerToReplica::Detach(grant));
         }
-    }
-
-    pub(crate) fn review_lost_streams(&mut self) -> bool {
-        self.links.review_lost_streams(self.now)
-    }
-
-    pub(crate) fn rebalance(&mut self, embedded: &[(&Name, usize)]) {
-        self.links.rebalance(embedded);
-    }
-
-    pub(crate) fn set_network_delay(&mut self, delay: Option<Duration>) {
-        self.links.network_delay = delay;
-    }
-
-    pub(crate) fn set_found_slow(&mut self, lately: bool) {
-        self.links.was_found_slow = lately;
-    }
-
-    pub(crate) fn gateways(&self) -> impl Iterator<Item = &LinkedGateway> {
-        self.links.gateways()
-    }
-
-    /// How many streams the gateways have whose home this is.
-    pub(crate) fn streams(&self) -> usize {
-        self.gateways().map(LinkedGateway::streams_here).sum()
-    }
-
-    /// Why newcomers should go elsewhere, if they should.
-    pub(crate) fn refusal(&self) -> Option<Refusal> {
-        match &self.service {
-            Service::Open => None,
-            Service::Leaving => Some(stopping()),
-            Service::Closed(why) => Some(why.clone()),
-        }
-    }
-
-    pub(crate) fn is_open(&self) -> bool {
-        !matches!(self.service, Service::Closed(_))
-    }
-
-    pub(crate) fn is_leaving(&self) -> bool {
-        self.service == Service::Leaving
-    }
-
-    pub(crate) fn open(&mut self) {
-        self.service = Service::Open;
-    }
-
-    /// Says, if it is serving, whether gateways should look for another home.
-    pub(crate) fn set_leaving(&mut self, is_leaving: bool) {
-        if self.is_open() {
-            self.service = if is_leaving { Service::Leaving } else { Service::Open };
-        }
-    }
-
-    /// Refuses new requests, but sees through the calls that it has.
-    pub(crate) fn wind_down(&mut self, why: Refusal) {
-        if self.is_open() {
-            self.links.interrupt(&why);
-        }
-        self.service = Service::Closed(why);
-    }
-
-    /// Like [`Handler::wind_down`], but answers its calls at once, and forgets its participants.
-    pub(crate) fn close(&mut self, why: Refusal, state: &State) {
-        let ticket = |waiter| if let Waiter::Call(ticket) = waiter { Some(ticket) } else { None };
-        let detached = |waiter| if let Waiter::Detachment(grant) = waiter { Some(grant) } else { None };
-        let mut grants: Vec<_> = self.outbox.waiters().filter_map(detached).collect();
-        self.waiting_reports = Default::default();
-        let in_doubt = self.outbox.abandon().into_iter().filter_map(ticket).collect();
-        self.abandon_calls(&why, &in_doubt, state);
-        for from in std::mem::take(&mut self.orders) {
+        self.abandon_calls(&why);
+        for id in mem::take(&mut self.orders) {
             let detail = format!("it may yet take effect, and is safe to repeat ({})", why.detail);
-            self.links.send(from, Reply::Refused(Refusal::new(Code::OutcomeUnknown, detail)));
+            self.frames.send(id, Reply::Refused(Refusal::new(Code::OutcomeUnknown, detail)));
         }
-        // They must all claim again, and until a worker does, jobs that were given to it could not be sent.
-        grants.extend(std::mem::take(&mut self.participants).into_grants());
-        grants.into_iter().for_each(|grant| self.report_detached(grant));
-        self.wind_down(why);
+        self.participants = Default::default();
+        self.set_service(Service::Closed(why));
     }
 
-    /// Whether it is closed, and has sent every answer.
-    pub(crate) fn has_finished(&self) -> bool {
-        !self.is_open() && self.calls() == 0 && !self.holds_frames()
+    /// Each must be answered by [`Input::Found`] or [`Input::Declined`], in this step or a later one.
+    pub fn take_look_ups(&mut self) -> Option<Vec<LookUp>> {
+        self.fetch_queued_reads();
+        self.calls.look_ups.take_unsent(self.now)
     }
 
-    pub(crate) fn holds_frames(&self) -> bool {
-        self.links.holds_frames()
-    }
-
-    pub(crate) fn calls(&self) -> usize {
-        self.calls.len()
-    }
-
-    /// The bytes of the calls that are neither saved nor answered.
-    pub(crate) fn unsaved_bytes(&self) -> usize {
-        self.links.unsaved_bytes()
-    }
-
-    /// How long the key store has had look-ups in hand without answering any.
-    pub(crate) fn look_up_delay(&self) -> Duration {
-        self.calls.look_up_delay(self.now)
-    }
-
-    /// Must come after the records of all that `state` has applied have been handed over to be stored.
-    pub(crate) fn flush(&mut self, state: &State, leadership: Leadership, out: &mut impl FnMut(Output)) {
-        self.end_overdue_waits(state);
-        if let Some(look_ups) = self.calls.take_look_ups(self.now) {
-            out(Output::LookUp(look_ups));
+    /// Does all the work that is due.
+    pub fn drain(&mut self, out: &mut impl FnMut(Output)) {
+        self.end_overdue_waits();
+        if let Some(is_stalled) = self.calls.look_ups.review(self.now) {
+            self.to_replica.push_quietly(HandlerToReplica::LookUpsStalled(is_stalled));
         }
-        self.flush_participants(state);
+        self.flush_participants();
+        self.flush_proposals();
 
-        let availability = links::Availability {
-            unavailable: if let Service::Closed(why) = &self.service { Some(why.clone()) } else { None },
-            is_leaving: self.is_leaving(),
-            leads: leadership == Leadership::Leads,
-            follows: leadership == Leadership::Follows,
-            lineage: state.lineage(),
-        };
-        self.links.flush(availability, (state.applied(), self.settings.window_bytes), self.now, out);
+        let is_drained = self.proposals.is_empty() && self.calls.look_ups.len() == 0;
+        if self.life == Life::Draining && is_drained {
+            self.life = Life::Ended;
+            self.to_applier.push(HandlerToApplier::Ended);
+        }
+        let frame = self.take_frame();
+        self.to_applier.take().into_iter().for_each(|mail| out(Output::ToApplier(mail)));
+        self.to_replica.take().into_iter().for_each(|mail| out(Output::ToReplica(mail)));
+        frame.into_iter().for_each(|frame| out(Output::Reply(frame)));
+    }
+
+    /// How long calls have taken since this was last asked, and for a sample of them, each stage.
+    pub fn take_timings(&mut self) -> impl Iterator<Item = (Measure, Duration)> {
+        self.timings.drain(..)
     }
 }

@@ -1,16 +1,22 @@
-//! A handler over a log that commits only when the test says.
+//! Handlers and an applier over a log that commits only when the test says.
 
 mod imported;
+mod threads;
+
+use std::collections::BTreeMap;
 
 use super::*;
 use crate::{
-    Completion, Epoch, Found, JobSpec, KeyId, Keyed, Kind, LogTime, LookUp, Milestone, PartSpec, Position, Record,
-    Retries, SessionId, TransactionSpec, UnixMillis, Vote,
+    BootId, Completion, Epoch, JobSpec, KeyId, Keyed, Kind, LogTime, Milestone, PartSpec, Position, Record, Relay,
+    Retries, Sequence, SessionId, StreamId, TransactionSpec, UnixMillis, Vote,
+    applier::{self, Applier},
     consensus::Entry,
+    mail::{ApplierToReplica, ReplicaToApplier},
+    replica::intake::Intake,
     state::MOST_ENTRY_STEPS,
     state::{
-        Batch, Claim, Command, Ending, Held, Intent, Inventory, OpenShard, OpenWorker, Order, Parcel, ShardReport,
-        WorkerReport,
+        Batch, Claim, Command, Directive, Ending, Held, Intent, Inventory, OpenShard, OpenWorker, Order, Parcel,
+        ShardReport, State, WorkerReport,
     },
 };
 
@@ -19,12 +25,21 @@ const LINK: StreamId = StreamId(1);
 const WORKER: u64 = 1;
 
 struct Fixture {
-    handler: Handler,
-    state: State,
+    handlers: BTreeMap<StreamId, Handler>,
+    /// The one that requests come on.
+    link: StreamId,
+    intake: Intake,
+    applier: Applier,
+    board: Board,
+    monotonic: Duration,
+    /// Issued, and not yet answered.
+    look_ups: Vec<LookUp>,
     /// Sent to the leader, and not yet committed.
     parcels: Vec<Parcel>,
     replies: Vec<(u64, Reply)>,
     records: Vec<(KeyId, Record)>,
+    /// The workers that a handler has last said it heard.
+    alive: Vec<SessionId>,
     last_id: u64,
     /// The key in the `completes` of the next call.
     completed_job: Option<crate::Key>,
@@ -47,56 +62,142 @@ fn job(key: &str, payload_bytes: usize) -> Keyed<JobSpec> {
 
 impl Fixture {
     fn new(settings: Settings) -> Self {
-        let handler = Handler::new(BOOT, settings);
+        let mut fixture = Self::over(State::default(), settings);
+        fixture.apply(Default::default());
+        fixture
+    }
+
+    fn over(state: State, settings: Settings) -> Self {
+        let applier = Applier::new(BOOT, settings, state);
         let mut fixture = Self {
-            handler,
-            state: State::default(),
+            handlers: BTreeMap::new(),
+            link: LINK,
+            intake: Intake::new(BOOT),
+            board: Board { notice: applier.notice(), advice: Arc::default(), usage: Usage::default() },
+            applier,
+            monotonic: Duration::ZERO,
+            look_ups: vec![],
             parcels: vec![],
             replies: vec![],
+            alive: vec![],
             records: vec![],
             last_id: 100,
             completed_job: None,
             now: Duration::ZERO,
         };
-        fixture.apply(Default::default());
-        fixture.handler.open();
+        fixture.open();
         fixture
             .send(0, Request::Hello(GatewayId { name: "g".into(), address: "g:1".into(), is_embedded: true, lane: 0 }));
         fixture
     }
 
+    fn state(&self) -> &State {
+        self.applier.state()
+    }
+
+    fn handler(&mut self) -> &mut Handler {
+        let start = || self.applier.start_handler(self.link, &mut self.board);
+        let handler = self.handlers.entry(self.link).or_insert_with(start);
+        handler.advance(self.monotonic, &self.board);
+        handler
+    }
+
+    fn calls(&mut self) -> usize {
+        self.handler().calls.len()
+    }
+
+    fn open(&mut self) {
+        self.intake.serve(Service::Open);
+        self.step_applier();
+    }
+
     fn apply(&mut self, data: bytes::Bytes) {
-        let entry = Entry { position: Position { epoch: Epoch(1), index: self.state.applied().next() }, data };
-        let mut applied = Applied::default();
-        self.state.apply(&entry, BOOT, &mut applied);
-        self.handler.take_applied(&mut applied, &self.state);
-        self.records.extend(applied.finished.records());
+        self.apply_in(Epoch(1), data);
+    }
+
+    fn apply_in(&mut self, epoch: Epoch, data: bytes::Bytes) {
+        let entry = Entry { position: Position { epoch, index: self.state().applied().next() }, data };
+        self.intake.to_applier.push(ReplicaToApplier::Entry(entry, self.monotonic));
+        self.step_applier();
     }
 
     fn send(&mut self, id: u64, request: Request) {
-        self.handler.take_requests(LINK, vec![(id, request)], &self.state);
+        self.handler().handle(Input::Requests(vec![(id, request)]));
+    }
+
+    /// Returns whether any handler had mail.
+    fn step_applier(&mut self) -> bool {
+        self.applier.handle(applier::Input::FromReplica(mem::take(&mut self.intake.to_applier)));
+        let mut had_mail = false;
+        let epoch = self.board.notice.view.epoch;
+        self.applier.drain(self.monotonic, &mut |output| match output {
+            applier::Output::StoreKeys(finished) => self.records.extend(finished.records()),
+            applier::Output::Post(notice) => self.board.notice = notice,
+            applier::Output::ToReplica(mail) => mail.items.into_iter().for_each(|message| match message {
+                ApplierToReplica::Progress(it) => {
+                    self.intake.outbox.note_applied(it.parcel, it.view.epoch > epoch, it.at)
+                }
+                ApplierToReplica::Detach(grant) => self.intake.outbox.detach(grant),
+                _ => {}
+            }),
+            applier::Output::ToHandler(stream, mail) => {
+                had_mail = true;
+                self.handlers.get_mut(&stream).unwrap().handle(Input::FromApplier(mail));
+            }
+            other => unreachable!("{other:?}"),
+        });
+        had_mail
+    }
+
+    /// Each step takes a millisecond, so that nothing waits for its time.
+    fn step_handlers(&mut self) {
+        self.monotonic += Duration::from_millis(1);
+        for (&stream, handler) in &mut self.handlers {
+            handler.advance(self.monotonic, &self.board);
+            self.look_ups.extend(handler.take_look_ups().into_iter().flatten());
+            handler.drain(&mut |output| match output {
+                Output::ToApplier(mail) => self.applier.handle(applier::Input::FromHandler(stream, mail)),
+                Output::ToReplica(mail) => mail.items.into_iter().for_each(|message| match message {
+                    HandlerToReplica::Propose(proposal) => self.intake.propose(stream, proposal),
+                    HandlerToReplica::Detach(grant) => self.intake.outbox.detach(grant),
+                    HandlerToReplica::Alive(sessions) => self.alive = sessions,
+                    _ => {}
+                }),
+                Output::Reply(frame) => self.replies.extend(frame.items),
+            });
+            handler.post_usage(&mut self.board);
+        }
+        self.handlers.retain(|_, handler| !handler.has_ended());
+    }
+
+    /// Runs the parts until they have no more mail, and returns the look-ups that they are left waiting for.
+    fn take_look_ups(&mut self) -> Vec<LookUp> {
+        self.step_handlers();
+        while self.step_applier() {
+            self.step_handlers();
+        }
+        mem::take(&mut self.look_ups)
+    }
+
+    fn answer_look_ups(&mut self) {
+        for LookUp { ticket, key, job_keys, .. } in mem::take(&mut self.look_ups) {
+            let record = self.records.iter().find(|(id, _)| *id == key).map(|(_, record)| record.clone().into());
+            let taken_job = job_keys.iter().position(|key| self.records.iter().any(|(id, _)| id == key));
+            let through = self.state().applied();
+            self.handler().take_found(Found { ticket, record, taken_job, through });
+        }
     }
 
     /// Collects replies and parcels.
     fn flush(&mut self) {
-        let mut look_ups = Vec::new();
-        self.handler.flush(&self.state, Leadership::Leads, &mut |output| match output {
-            Output::Reply(_, frame) => self.replies.extend(frame.items),
-            Output::LookUp(asked) => look_ups = asked,
-            other => unreachable!("{other:?}"),
-        });
-        if !look_ups.is_empty() {
-            for LookUp { ticket, key, job_keys, .. } in look_ups {
-                let record = self.records.iter().find(|(id, _)| *id == key).map(|(_, record)| record.clone().into());
-                let taken_job = job_keys.iter().position(|key| self.records.iter().any(|(id, _)| id == key));
-                self.handler
-                    .take_found(Found { ticket, record, taken_job, through: self.state.applied() }, &self.state);
-            }
+        self.look_ups = self.take_look_ups();
+        if !self.look_ups.is_empty() {
+            self.answer_look_ups();
             return self.flush();
         }
-        while let Some(relay) = self.handler.next_relay() {
-            if let Relay::Parcel { parcel, .. } = relay {
-                self.parcels.push(parcel);
+        for relay in self.intake.outbox.take_relays(self.monotonic) {
+            if let Relay::Parcels { parcels, .. } = relay {
+                self.parcels.extend(parcels);
             }
         }
     }
@@ -167,17 +268,18 @@ impl Fixture {
     }
 
     fn close(&mut self) {
-        self.handler.close(Refusal::new(Code::NoQuorum, "an outage"), &self.state);
+        self.intake.close(Refusal::new(Code::NoQuorum, "an outage"));
+        self.step_applier();
     }
 
     /// Serves again, and checks that a new job is given to nobody.
     #[track_caller]
     fn assert_worker_gets_no_job(&mut self) {
-        self.handler.open();
+        self.open();
         self.enqueue("j", 0, Milestone::Saved);
         self.settle();
-        assert_eq!(self.state.worker_count(), 1);
-        assert_eq!(self.state.open(KeyId::new(Kind::Job, "j")).unwrap().milestone, Milestone::Saved);
+        assert_eq!(self.state().worker_count(), 1);
+        assert_eq!(self.state().open(KeyId::new(Kind::Job, "j")).unwrap().milestone, Milestone::Saved);
     }
 }
 
@@ -199,8 +301,8 @@ fn a_worker_whose_endings_are_needed_again_loses_its_stream() {
     fixture.claim_worker();
     fixture.settle();
     fixture.replies.clear();
-    let effect = crate::state::Effect::RepeatEndings(fixture.handler.attached()[0]);
-    fixture.handler.take_effect(effect, &fixture.state);
+    let effect = crate::state::Effect::RepeatEndings(fixture.applier.attached()[0]);
+    fixture.applier.take_effect(effect);
     fixture.settle();
     assert!(matches!(fixture.answer_to(WORKER), Some(Reply::Refused(why)) if why.code == Code::OutcomeUnknown));
 }
@@ -324,7 +426,7 @@ fn the_answers_to_many_reads_of_one_large_transaction_are_not_all_built() {
     fixture.settle();
     fixture.replies.clear();
 
-    fixture.handler.set_time(Duration::from_secs(3600));
+    fixture.monotonic += Duration::from_secs(3600);
     fixture.flush();
     let built = fixture.replies.iter().filter(|(_, reply)| matches!(reply, Reply::Status { .. })).count();
     assert_eq!(fixture.replies.len(), READS);
@@ -366,7 +468,7 @@ fn submissions_that_only_wait_do_not_fill_their_gateway() {
         fixture.call(Kind::Job, "unserved", Action::Enqueue(job.clone()), Milestone::Finished);
         fixture.settle();
     }
-    assert_eq!(fixture.handler.calls(), 127);
+    assert_eq!(fixture.calls(), 127);
 }
 
 #[test]
@@ -375,13 +477,15 @@ fn a_gateway_is_answered_soon_however_many_say_that_they_are_busy() {
     let ping = || (1, Request::Ping(GatewayReport { is_home: true, streams: 1, ..GatewayReport::default() }));
     for n in 2..258 {
         let id = GatewayId { name: n.to_string().into(), address: "g:1".into(), is_embedded: false, lane: 0 };
-        fixture.handler.take_requests(StreamId(n), vec![(0, Request::Hello(id)), ping()], &fixture.state);
+        fixture.link = StreamId(n);
+        fixture.handler().take_requests(vec![(0, Request::Hello(id)), ping()]);
     }
     fixture.flush();
-    fixture.handler.take_requests(StreamId(2), vec![ping()], &fixture.state);
-    fixture.handler.set_time(Duration::from_millis(20));
-    fixture.flush();
-    assert!(!fixture.handler.holds_frames());
+    fixture.link = StreamId(2);
+    fixture.handler().take_requests(vec![ping()]);
+    fixture.monotonic += Duration::from_millis(19);
+    fixture.step_handlers();
+    assert!(!fixture.handler().frames.is_due());
 }
 
 #[test]
@@ -392,20 +496,18 @@ fn a_submissions_look_up_waits_behind_few_reads_and_every_read_has_its_turn() {
     let parcels = std::mem::take(&mut fixture.parcels);
     fixture.apply(Batch { time: LogTime(0), wall: UnixMillis(0), directives: vec![], parcels }.encode());
     fixture.enqueue("j", 0, Milestone::Saved);
-    let look_ups = fixture.handler.calls.take_look_ups(Duration::ZERO).unwrap();
+    let look_ups = fixture.take_look_ups();
     assert!(look_ups.len() < 600, "{} look-ups were issued at once", look_ups.len());
-    assert_eq!(look_ups.last().unwrap().key, KeyId::new(Kind::Job, "j"));
+    assert!(look_ups.iter().any(|look_up| look_up.key == KeyId::new(Kind::Job, "j")));
 
     // One that is being fetched and one that is not are given up.
     [reads[0], reads[1999]].into_iter().for_each(|read| fixture.send(read, Request::Release));
     for LookUp { ticket, .. } in look_ups {
-        fixture.handler.take_found(
-            Found { ticket, record: None, taken_job: None, through: fixture.state.applied() },
-            &fixture.state,
-        );
+        let found = Found { ticket, record: None, taken_job: None, through: fixture.state().applied() };
+        fixture.handler().take_found(found);
     }
     fixture.settle();
-    assert_eq!((fixture.replies.len(), fixture.handler.calls()), (1999, 0));
+    assert_eq!((fixture.replies.len(), fixture.calls()), (1999, 0));
 
     // An outage leaves no turn taken.
     (0..2000).for_each(|_| _ = fixture.call(Kind::Job, "absent", Action::Read, Milestone::Saved));
@@ -413,7 +515,7 @@ fn a_submissions_look_up_waits_behind_few_reads_and_every_read_has_its_turn() {
     let parcels = std::mem::take(&mut fixture.parcels);
     fixture.apply(Batch { time: LogTime(0), wall: UnixMillis(0), directives: vec![], parcels }.encode());
     fixture.close();
-    fixture.handler.open();
+    fixture.open();
     let read = fixture.call(Kind::Job, "absent", Action::Read, Milestone::Saved);
     fixture.settle();
     assert!(fixture.answer_to(read).is_some());
@@ -434,7 +536,7 @@ fn shard_claim(name: &str, serial: u64) -> Request {
 
 impl Fixture {
     fn send_as(&mut self, caller: CallerId, id: u64, request: Request) {
-        self.handler.take_requests(LINK, vec![(id, Request::From(caller)), (id, request)], &self.state);
+        self.handler().take_requests(vec![(id, Request::From(caller)), (id, request)]);
     }
 
     /// Commits only what has been sent to the leader.
@@ -490,7 +592,7 @@ fn no_flood_of_a_participants_messages_holds_up_calls_or_other_participants() {
         fixture.settle();
 
         (0..count).for_each(|_| fixture.send(FLOODER, message.clone()));
-        assert!(fixture.handler.waiting_reports.bytes() <= reports::WAITING_BYTES);
+        assert!(fixture.handler().participants.waiting_bytes() <= participants::WAITING_BYTES);
         fixture.send(WORKER, ending(1, 10));
         let call = fixture.enqueue("other", 0, Milestone::Saved);
         fixture.flush();
@@ -529,9 +631,11 @@ fn a_worker_whose_reports_wait_is_alive_and_loses_none_even_if_it_is_cut_off() {
     (0..JOBS).for_each(|n| _ = fixture.enqueue(&n.to_string(), 0, Milestone::Saved));
     fixture.settle();
     (1..=1000).for_each(|dispatch| fixture.send(WORKER, ending(dispatch, 64 << 10)));
-    fixture.handler.participants.alive.clear();
+    fixture.step_handlers();
+    fixture.alive.clear();
     fixture.send(WORKER, Request::WorkerReport(WorkerReport { endings: Default::default(), goodbye: false }));
-    assert!(fixture.handler.participants.alive.contains(&SessionId(1)));
+    fixture.step_handlers();
+    assert!(fixture.alive.contains(&SessionId(1)));
 
     (1001..=JOBS).for_each(|dispatch| fixture.send(WORKER, ending(dispatch, 64 << 10)));
     fixture.settle();
@@ -550,7 +654,7 @@ fn a_worker_whose_reports_wait_is_alive_and_loses_none_even_if_it_is_cut_off() {
         }
         fixture.settle();
     }
-    assert_eq!((fixture.state.open_jobs(), fixture.records.len()), (0, JOBS as usize));
+    assert_eq!((fixture.state().open_jobs(), fixture.records.len()), (0, JOBS as usize));
 }
 
 #[test]
@@ -571,7 +675,7 @@ fn ten_times_tallowbrooks_participants_can_all_report_while_the_log_stands_still
     (0..266_000).for_each(|n| fixture.send(SHARD + n % SHARDS, vote.clone()));
     (0..67_000).for_each(|n| fixture.send(10_000 + n % 20_000, ending(1, 100)));
     fixture.settle();
-    assert!(fixture.cut_off().is_empty() && fixture.handler.waiting_reports.is_empty());
+    assert!(fixture.cut_off().is_empty() && fixture.handler().participants.waiting_bytes() == 0);
 }
 
 #[test]
@@ -611,8 +715,8 @@ fn a_call_whose_look_up_is_declined_is_refused_only_if_it_has_had_no_effect() {
     let parcels = std::mem::take(&mut fixture.parcels);
     fixture.apply(Batch { time: LogTime(0), wall: UnixMillis(0), directives: vec![], parcels }.encode());
     let submission = fixture.enqueue("new", 0, Milestone::Saved);
-    for LookUp { ticket, .. } in fixture.handler.calls.take_look_ups(Duration::ZERO).unwrap() {
-        fixture.handler.take_declined(ticket, "it is busy");
+    for LookUp { ticket, .. } in fixture.take_look_ups() {
+        fixture.handler().take_declined(ticket, "it is busy");
     }
     fixture.settle();
     for (call, code) in [(read, Code::Overloaded), (submission, Code::Overloaded), (cancellation, Code::OutcomeUnknown)]
@@ -631,7 +735,7 @@ fn claims_on_a_link_that_never_pings_leave_nothing_behind() {
         fixture.claim(WORKER, Intent::Resume(SessionId(1)), 100, 0);
     }
     fixture.settle();
-    assert!(fixture.handler.participants.stalled[&LINK].len() <= 2);
+    assert!(fixture.applier.stalled_on(LINK) <= 2);
     assert_eq!(fixture.dispatched(), [1]);
     fixture.ping();
     assert_eq!(fixture.dispatched(), [1]);
@@ -679,7 +783,7 @@ fn workers_with_very_many_jobs_are_attached_over_several_flushes() {
         }
     }
     for id in 1..=WORKERS {
-        let session = fixture.state.worker_session(&id.to_string()).unwrap();
+        let session = fixture.state().worker_session(&id.to_string()).unwrap();
         fixture.claim(id, Intent::Resume(session), 10_000, u64::MAX);
     }
     let announced = |fixture: &Fixture| {
@@ -687,7 +791,9 @@ fn workers_with_very_many_jobs_are_attached_over_several_flushes() {
         fixture.replies.iter().map(|(_, reply)| running(reply)).sum::<usize>()
     };
     fixture.flush();
-    fixture.commit();
+    let parcels = mem::take(&mut fixture.parcels);
+    fixture.apply(Batch { time: LogTime(0), wall: UnixMillis(0), directives: vec![], parcels }.encode());
+    fixture.step_handlers();
     assert_eq!(announced(&fixture), 70_000);
     fixture.flush();
     assert_eq!(announced(&fixture), 80_000);
@@ -740,16 +846,15 @@ fn a_cancellation_is_not_answered_with_the_end_of_a_job_that_came_after_it() {
     fixture.flush();
     let parcels = std::mem::take(&mut fixture.parcels);
     fixture.apply(Batch { time: LogTime(0), wall: UnixMillis(0), directives: vec![], parcels }.encode());
-    let ticket = fixture.handler.calls.take_look_ups(Duration::ZERO).unwrap()[0].ticket;
+    let ticket = fixture.take_look_ups()[0].ticket;
     fixture.enqueue("j", 0, Milestone::Saved);
     fixture.settle();
     fixture.call(Kind::Job, "j", Action::Cancel, Milestone::Finished);
     fixture.settle();
 
     let record = Some(fixture.records[0].1.clone().into());
-    fixture
-        .handler
-        .take_found(Found { ticket, record, taken_job: None, through: fixture.state.applied() }, &fixture.state);
+    let found = Found { ticket, record, taken_job: None, through: fixture.state().applied() };
+    fixture.handler().take_found(found);
     fixture.flush();
     assert!(matches!(fixture.answer_to(early), Some(Reply::Refused(why)) if why.code == Code::NotFound));
 }
@@ -780,7 +885,7 @@ fn a_key_that_has_expired_gets_one_answer_whether_or_not_its_record_has_been_swe
 
 #[test]
 fn a_cancellation_that_waits_for_a_transaction_never_succeeds_with_the_state_so_far() {
-    let endings: [fn(&mut Fixture); 2] = [Fixture::close, |it| it.handler.set_time(Duration::from_secs(3600))];
+    let endings: [fn(&mut Fixture); 2] = [Fixture::close, |it| it.monotonic += Duration::from_secs(3600)];
     for end_the_wait in endings {
         let mut fixture = Fixture::new(Settings::default());
         fixture.claim_worker();
@@ -818,30 +923,8 @@ fn a_call_that_was_sent_only_in_an_epoch_that_is_over_is_no_longer_in_doubt() {
     let mut fixture = Fixture::new(Settings::default());
     let call = fixture.enqueue("j", 0, Milestone::Saved);
     fixture.flush();
-    let position = Position { epoch: Epoch(2), index: fixture.state.applied().next() };
-    let mut applied = Applied::default();
-    fixture.state.apply(&Entry { position, data: Default::default() }, BOOT, &mut applied);
-    fixture.handler.take_applied(&mut applied, &fixture.state);
+    fixture.apply_in(Epoch(2), Default::default());
     fixture.close();
     fixture.flush();
     assert!(matches!(fixture.answer_to(call), Some(Reply::Refused(why)) if why.code == Code::NoQuorum));
-}
-
-#[test]
-#[should_panic(expected = "a wait must count the time in which the replica did not run")]
-fn known_issue_a_wait_leaves_out_the_replicas_pauses() {
-    let mut fixture = Fixture::new(Settings::default());
-    let waiting = fixture.enqueue("waiting", 0, Milestone::Finished);
-    fixture.settle();
-    let wait = Duration::from_secs(3600);
-
-    fixture.handler.note_pause(wait);
-    fixture.handler.set_time(Duration::from_secs(1));
-    fixture.settle();
-    let is_answered_in_time = fixture.answer_to(waiting).is_some();
-
-    fixture.handler.set_time(wait + Duration::from_secs(1));
-    fixture.settle();
-    assert!(fixture.answer_to(waiting).is_some(), "the wait ends once the replica has run for that long");
-    assert!(is_answered_in_time, "a wait must count the time in which the replica did not run");
 }

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::{Replica, reports::in_touch};
-use crate::{Message, Name, SessionId, handler::LinkedGateway};
+use super::{LinkedGateway, Replica, reports::in_touch};
+use crate::{Message, Name};
 
 /// The latest that a peer's host has said. It means nothing to the core.
 #[derive(Clone, Debug)]
@@ -25,7 +25,6 @@ pub struct Load {
     pub calls: usize,
     /// The calls that count against the gateways' windows.
     pub unsaved_bytes: usize,
-    pub unstored_keys: usize,
     /// The memory that open transactions may take, and likewise open jobs.
     pub backlog_limit: usize,
     /// How much older its state is than the newest among the peers that it is in touch with, if there are any.
@@ -67,25 +66,19 @@ impl Replica {
         self.consensus.peers().filter_map(latest).collect()
     }
 
-    /// The sessions of the shards and workers that are attached to this replica.
-    pub fn attached(&self) -> Vec<SessionId> {
-        self.handler.attached()
-    }
-
     /// The gateways that have links to this replica, its own included.
     pub fn gateways(&self) -> Vec<LinkedGateway> {
-        self.handler.gateways().cloned().collect()
+        self.gateways.linked().cloned().collect()
     }
 
     pub fn load(&self) -> Load {
         let newest = in_touch(&self.reports, &self.consensus).map(|(_, report)| report.time).max();
         let alone = self.consensus.peers().next().is_none().then_some(Duration::ZERO);
-        let lag = newest.map(|time| time.since(self.state.time())).or(alone);
+        let lag = newest.map(|time| time.since(self.view.time)).or(alone);
         Load {
             has_served: self.story.has_served,
-            calls: self.handler.calls(),
-            unsaved_bytes: self.handler.unsaved_bytes(),
-            unstored_keys: self.unstored_keys,
+            calls: self.usage.calls,
+            unsaved_bytes: self.usage.unsaved_bytes,
             backlog_limit: self.settings.backlog_bytes,
             lag,
         }

@@ -9,14 +9,14 @@ use crate::{
 
 impl Replica {
     /// Acts on what the state says of the group.
-    pub(super) fn follow_orders(&mut self) {
-        if let Some(successor) = self.applied.successor.take()
+    pub(super) fn follow_orders(&mut self, successor: Option<ReplicaId>) {
+        if let Some(successor) = successor
             && self.settled_leader() == Some(self.id)
             && self.consensus.is_ready(successor)
         {
             self.consensus.hand_over(successor);
         }
-        if self.state.is_leaving(self.id) && self.health.stopping_since.is_none() {
+        if self.view.group().is_leaving(self.id) && self.health.stopping_since.is_none() {
             self.prepare_for_removal();
         }
         if self.has_removed(self.id) {
@@ -26,17 +26,18 @@ impl Replica {
 
     /// Those that are leaving may be all that is left of the majority, and must then serve on.
     fn prepare_for_removal(&mut self) {
-        let (leavers, staying): (Vec<_>, Vec<_>) = self.roster().voters().partition(|&id| self.state.is_leaving(id));
+        let (leavers, staying): (Vec<_>, Vec<_>) =
+            self.roster().voters().partition(|&id| self.view.group().is_leaving(id));
         self.consensus.make_way(leavers);
         let has_heir = staying.into_iter().any(|id| self.consensus.is_present(id));
-        if has_heir && self.handler.refusal().is_none() {
+        if has_heir && self.intake.refusal().is_none() {
             tracing::info!("this replica is to be removed; passing on its gateways and streams");
         }
-        self.handler.set_leaving(has_heir);
+        self.intake.set_leaving(has_heir);
     }
 
     pub(super) fn has_removed(&self, id: ReplicaId) -> bool {
-        self.state.roster().is_some_and(|roster| roster.removed.contains(&id))
+        self.view.group().roster.is_some_and(|roster| roster.removed.contains(&id))
     }
 
     /// A replica is not sent the entry that removes it, so it is told when it next speaks.
@@ -48,7 +49,7 @@ impl Replica {
     pub(super) fn take_removal(&mut self) {
         if !std::mem::replace(&mut self.is_removed, true) {
             self.stop();
-            self.close_handler(stopping());
+            self.close(stopping());
         }
     }
 
@@ -86,17 +87,17 @@ impl Replica {
 
     /// Where clients reach the replicas that are staying, in the same order on every replica.
     pub(super) fn addresses(&self) -> Vec<Name> {
-        let staying = self.state.members().filter(|member| !self.state.is_leaving(member.id));
+        let staying = self.view.group().members().filter(|member| !self.view.group().is_leaving(member.id));
         staying.filter_map(|member| self.address_of(member.id)).cloned().collect()
     }
 
     /// Refuses, for now, an addition that would have to wait for replicas to come back.
     pub fn check_voters_for_growth(&self, replaces: Option<ReplicaId>) -> Result<(), Refusal> {
         let is_down = |member: &&Member| {
-            member.votes && !self.state.is_leaving(member.id) && !self.consensus.is_in_touch(member.id)
+            member.votes && !self.view.group().is_leaving(member.id) && !self.consensus.is_in_touch(member.id)
         };
         let down: Vec<_> = self.roster().members.iter().filter(is_down).map(|member| member.name.as_str()).collect();
-        if down.is_empty() || !self.state.is_growth(replaces) {
+        if down.is_empty() || !self.view.group().is_growth(replaces) {
             return Ok(());
         }
         let detail = format!(
@@ -109,7 +110,7 @@ impl Replica {
 
     /// Refuses a removal that would have to wait for replicas to come back.
     pub fn check_removal(&self, id: ReplicaId) -> Result<(), Refusal> {
-        let goes = |other| other == id || self.state.is_leaving(other);
+        let goes = |other| other == id || self.view.group().is_leaving(other);
         let left: Vec<_> = self.roster().members.iter().filter(|member| member.votes && !goes(member.id)).collect();
         let is_down = |member: &&&Member| !self.consensus.is_present(member.id);
         let down: Vec<_> = left.iter().filter(is_down).map(|member| member.name.as_str()).collect();

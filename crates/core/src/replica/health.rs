@@ -3,15 +3,16 @@
 //! Only liveness is at stake. A replica that served when it should not would still say nothing untrue: it would only
 //! keep its clients waiting.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use super::Replica;
 use crate::{
-    Code, Epoch, Index, Refusal, ReplicaId,
+    Code, Epoch, Index, Refusal, ReplicaId, StreamId,
     consensus::{Member, Standing},
     handler::stopping,
+    mail::Service,
     state::Batch,
-    tuning::{CATCHING_UP_LAG, ELECTION_TIMEOUT, HOLD, LEAVE_WITHIN},
+    tuning::{CATCHING_UP_LAG, ELECTION_TIMEOUT, HOLD, LEAVE_WITHIN, LOOK_UP_STALL},
 };
 
 #[derive(Default)]
@@ -21,6 +22,10 @@ pub(super) struct Health {
     cut_off_since: Option<Duration>,
     trouble: Option<Trouble>,
     pub(super) stopping_since: Option<Duration>,
+    /// It is stopping, and has given up its last calls.
+    has_ended_calls: bool,
+    /// The handlers whose look-ups go unanswered, each with when it said so.
+    pub(super) stalled_look_ups: BTreeMap<StreamId, Duration>,
 }
 
 #[derive(Debug, PartialEq)]
@@ -94,19 +99,19 @@ impl Trouble {
 
 impl Replica {
     pub(super) fn note_freshness(&mut self) {
-        if self.settled_leader().is_some() && !self.is_behind() && !self.state.awaits_upgrade() {
+        if self.settled_leader().is_some() && !self.is_behind() && !self.view.awaits_upgrade {
             self.health.fresh_at = Some(self.uptime);
         }
     }
 
     fn is_behind(&self) -> bool {
         let Some(leader) = self.consensus.leader().filter(|&leader| leader != self.id) else { return false };
-        self.reports.get(&leader).is_none_or(|report| report.time.since(self.state.time()) > CATCHING_UP_LAG)
+        self.reports.get(&leader).is_none_or(|report| report.time.since(self.view.time) > CATCHING_UP_LAG)
     }
 
     /// Whether any other replica's state is newer than this one's by more than `span`.
     fn trails_by(&self, span: Duration) -> bool {
-        self.reports.values().any(|report| report.time.since(self.state.time()) > span)
+        self.reports.values().any(|report| report.time.since(self.view.time) > span)
     }
 
     /// Whether the others have gone on committing under a leader that this replica cannot reach.
@@ -148,31 +153,34 @@ impl Replica {
         if self.health.fresh_at.is_none_or(|at| self.uptime >= at + hold) {
             return Some(if self.is_behind() { Trouble::Behind } else { Trouble::NoLeader });
         }
-        (self.handler.look_up_delay() > hold).then_some(Trouble::SlowDisk)
+        let is_hung = |&since: &Duration| self.uptime + LOOK_UP_STALL > since + hold;
+        self.health.stalled_look_ups.values().any(is_hung).then_some(Trouble::SlowDisk)
     }
 
     pub(super) fn check_health(&mut self) {
         let trouble = self.trouble();
         if let Some(since) = self.health.stopping_since {
             let must_end = trouble.is_some() || self.uptime >= since + 2 * LEAVE_WITHIN;
-            let has_passed_on = self.handler.streams() == 0 || !self.is_another_serving();
-            if must_end && (self.handler.is_open() || self.handler.calls() > 0) {
-                self.close_handler(stopping());
-            } else if self.handler.is_open() && (has_passed_on || self.uptime >= since + LEAVE_WITHIN) {
-                self.handler.wind_down(stopping());
+            let has_passed_on = self.gateways.streams() == 0 || !self.is_another_serving();
+            if must_end && !self.health.has_ended_calls {
+                self.health.has_ended_calls = true;
+                self.close(stopping());
+            } else if self.intake.is_open() && (has_passed_on || self.uptime >= since + LEAVE_WITHIN) {
+                self.gateways.interrupt();
+                self.intake.serve(Service::Closed(stopping()));
             }
             return;
         }
         match &trouble {
-            None if !self.handler.is_open() => {
-                tracing::info!(epoch = self.state.epoch().0, "serving");
-                self.handler.open();
+            None if !self.intake.is_open() => {
+                tracing::info!(epoch = self.view.epoch.0, "serving");
+                self.intake.serve(Service::Open);
             }
             Some(trouble) if Some(trouble) != self.health.trouble.as_ref() => {
-                if self.handler.is_open() {
+                if self.intake.is_open() {
                     tracing::warn!(why = trouble.refusal().detail, "refusing requests");
                 }
-                self.close_handler(trouble.refusal());
+                self.close(trouble.refusal());
             }
             _ => {}
         }
@@ -180,22 +188,25 @@ impl Replica {
     }
 
     /// It opens again only after it has applied a further entry of the current leader's.
-    pub(super) fn close_handler(&mut self, why: Refusal) {
+    pub(super) fn close(&mut self, why: Refusal) {
         self.health.fresh_at = None;
-        self.handler.close(why, &self.state);
+        if self.intake.is_open() {
+            self.gateways.interrupt();
+        }
+        self.intake.close(why);
     }
 
     pub(super) fn stop(&mut self) {
         self.health.stopping_since.get_or_insert(self.uptime);
         self.consensus.retire();
-        self.handler.set_leaving(true);
+        self.intake.set_leaving(true);
     }
 
     /// Whether a replica that was told to stop has finished what it could.
     pub fn has_stopped(&self) -> bool {
         let has_retired =
             |since| self.is_removed || self.consensus.has_retired() || self.uptime >= since + 2 * LEAVE_WITHIN;
-        self.health.stopping_since.is_some_and(has_retired) && self.handler.has_finished()
+        self.health.stopping_since.is_some_and(has_retired) && self.have_handlers_finished
     }
 
     /// The epoch that it believes itself to lead.
@@ -205,7 +216,7 @@ impl Replica {
 
     /// Why requests are being refused, if they are.
     pub fn refusal(&self) -> Option<Refusal> {
-        self.handler.refusal()
+        self.intake.refusal()
     }
 
     pub fn status(&self) -> ReplicaStatus {
@@ -226,7 +237,7 @@ impl Replica {
             snapshot: self.snapshots.saved,
             uncommitted_operations: self.consensus.uncommitted().map(|entry| Batch::operations_in(&entry.data)).sum(),
             truncated_operations: self.truncated_operations,
-            streams: self.handler.streams(),
+            streams: self.gateways.streams(),
         }
     }
 }

@@ -1,8 +1,15 @@
-//! One replica: consensus, the state, the handler and, while it leads, the sequencer.
+//! A replica's part in its group: consensus, whether to serve and, while it leads, the sequencer.
+//!
+//! It knows the state only by the applier's views of it, so however long applying takes, no heartbeat waits for that.
 
+mod applying;
+mod balance;
 mod bulletins;
+mod gateways;
 mod group;
 mod health;
+pub(crate) mod intake;
+mod outbox;
 mod reports;
 mod snapshots;
 mod story;
@@ -10,45 +17,52 @@ mod story;
 mod tests;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
 use bytes::Bytes;
 
 pub use bulletins::{Bulletin, Load, PeerTiming};
+pub use gateways::LinkedGateway;
 pub use health::{ReplicaStatus, Role};
 
 use crate::{
-    BootId, ClusterSettings, Envelope, Input, LogTime, Message, Need, Now, Output, PeerReport, Relay, ReplicaId,
-    SessionId, Settings, Snapshot,
+    Advice, Board, BootId, ClusterSettings, Envelope, Input, LogTime, Message, Need, Now, Output, PeerReport, Relay,
+    ReplicaId, SessionId, Settings, Snapshot, StreamId, Usage,
+    applier::Applier,
+    board::Leadership,
     clocks::Clocks,
     consensus::{Action, Consensus, Identity, RaftBody, RaftMessage, RecoveredLog},
-    handler::{Handler, Leadership},
+    mail::{HandlerToReplica, LeaseNews, ReplicaToApplier},
     sequencer::Sequencer,
-    state::{Applied, Batch, Image, State},
-    tuning::{ENTRY_SPACING, HEARTBEAT_EVERY},
+    state::{Batch, Image, State, View},
+    tuning::HEARTBEAT_EVERY,
 };
 
 /// A longer gap between two steps means that this process was not running, which says nothing about anybody else.
-const LONGEST_STEP: Duration = HEARTBEAT_EVERY;
-/// One step applies about this much, so that catching up does not silence the replica.
-const APPLY_BYTES_PER_STEP: usize = 256 << 10;
-/// A step of work counts as this much log. An entry that is nearly empty can cause thousands.
-const BYTES_PER_WORK_STEP: usize = 32;
-/// Applying pauses while this many records are waiting for the disk, or records that hold this much.
-const UNSTORED_KEYS: usize = 1 << 19;
-const UNSTORED_BYTES: usize = 256 << 20;
+/// It sleeps until its next heartbeat at the longest, and a timer may fire a little late.
+const LONGEST_STEP: Duration = HEARTBEAT_EVERY.saturating_add(Duration::from_millis(2));
+/// How often a replica that is stopping looks whether its handlers have finished.
+const STOPPING_STEP: Duration = Duration::from_millis(4);
 
-/// The host calls [`Replica::advance`], then [`Replica::handle`] for whatever has arrived, then [`Replica::drain`].
-/// It does so every few milliseconds at least, and at once if [`Replica::has_more`].
+/// In each step the host calls [`Replica::advance`], then [`Replica::handle`] for whatever has arrived, then
+/// [`Replica::drain`]. It takes a step when anything but quiet mail arrives, and after [`Replica::due_in`].
 pub struct Replica {
     id: ReplicaId,
     boot: BootId,
     settings: Settings,
     consensus: Consensus,
-    state: State,
-    handler: Handler,
+    /// The latest that the applier has reported.
+    view: Arc<View>,
+    applying: applying::Applying,
+    intake: intake::Intake,
+    gateways: gateways::Gateways,
+    advice: Arc<Advice>,
+    usage: Usage,
+    /// None takes requests, or has any left to answer.
+    have_handlers_finished: bool,
     sequencer: Option<Sequencer>,
     /// The workers that were heard of while this replica led, but had no sequencer yet. With a slow disk, it applies its
     /// opening entry after its followers have. They send a parcel again, but not a heartbeat.
@@ -75,33 +89,35 @@ pub struct Replica {
     /// The log's time, and this machine's when it was last advanced.
     log_time: (LogTime, Duration),
     outgoing: BTreeMap<ReplicaId, Vec<Envelope>>,
-    applied: Applied,
-    unstored_keys: usize,
-    unstored_bytes: usize,
-    /// The bytes of each batch of those records, oldest first.
-    unstored_batches: VecDeque<usize>,
     truncated_operations: u64,
-    has_more: bool,
     is_removed: bool,
 }
 
 impl Replica {
+    /// Also returns its applier, and the board that they share with the handlers.
     pub fn new(
         identity: &Identity,
         settings: Settings,
         log: RecoveredLog,
         snapshot: Option<Snapshot>,
         now: Now,
-    ) -> Self {
+    ) -> (Self, Applier, Board) {
         let image = snapshot.map_or_else(Image::of_empty_log, |snapshot| snapshot.image);
         let consensus = Consensus::new(identity, &settings, log, image.outline());
-        let state = State::restore(image);
-        Self {
+        let applier = Applier::new(identity.boot, settings.clone(), State::restore(image));
+        let board = Board { notice: applier.notice(), advice: Arc::default(), usage: Usage::default() };
+        let view = board.notice.view.clone();
+        let replica = Self {
             id: identity.id,
             boot: identity.boot,
-            snapshots: snapshots::Snapshots::new(state.applied(), identity.id, consensus.roster(), &settings),
+            snapshots: snapshots::Snapshots::new(view.applied, identity.id, consensus.roster(), &settings),
             consensus,
-            handler: Handler::new(identity.boot, settings.clone()),
+            applying: Default::default(),
+            intake: intake::Intake::new(identity.boot),
+            gateways: Default::default(),
+            advice: board.advice.clone(),
+            usage: board.usage,
+            have_handlers_finished: true,
             sequencer: None,
             early_heartbeats: BTreeSet::new(),
             reports: BTreeMap::new(),
@@ -115,43 +131,39 @@ impl Replica {
             bulletins: BTreeMap::new(),
             now,
             uptime: Duration::ZERO,
-            log_time: (state.time(), now.monotonic),
+            log_time: (view.time, now.monotonic),
             outgoing: BTreeMap::new(),
-            applied: Applied::default(),
-            unstored_keys: 0,
-            unstored_bytes: 0,
-            unstored_batches: VecDeque::new(),
             truncated_operations: 0,
-            has_more: false,
             is_removed: false,
-            state,
+            view,
             settings,
-        }
+        };
+        (replica, applier, board)
     }
 
-    pub fn state(&self) -> &State {
-        &self.state
+    pub fn view(&self) -> &View {
+        &self.view
     }
 
-    pub fn has_more(&self) -> bool {
-        self.has_more
+    /// How soon after its last step it needs another, if nothing arrives.
+    pub fn due_in(&self) -> Duration {
+        let entry = self.sequencer.as_ref().and_then(|sequencer| sequencer.due_in(self.now));
+        let relay = self.settled_leader().and(self.intake.outbox.due_at()).map(|at| at.saturating_sub(self.uptime));
+        let stop = self.health.stopping_since.map(|_| STOPPING_STEP);
+        [entry, relay, stop].into_iter().flatten().fold(self.consensus.due_in(), Duration::min)
     }
 
-    /// Whether a frame or an entry is waiting for its time, which is a fraction of a millisecond away.
-    pub fn holds_frames(&self) -> bool {
-        let entry_due_in = self.sequencer.as_ref().and_then(|sequencer| sequencer.due_in(self.now));
-        self.handler.holds_frames() || entry_due_in.is_some_and(|wait| wait <= ENTRY_SPACING)
-    }
+    pub fn advance(&mut self, now: Now, board: &Board) {
+        self.usage = board.usage;
+        self.have_handlers_finished = !self.intake.is_open() && !board.notice.is_open && board.usage.unfinished == 0;
 
-    pub fn advance(&mut self, now: Now) {
         let step = now.monotonic.saturating_sub(self.now.monotonic);
         self.uptime += step.min(LONGEST_STEP);
         let pause = step.saturating_sub(LONGEST_STEP);
         self.consensus.note_pause(pause);
-        self.handler.note_pause(pause);
+        self.intake.outbox.note_pause(pause);
         self.now = now;
         self.consensus.set_time(self.uptime);
-        self.handler.set_time(self.uptime);
     }
 
     pub fn handle(&mut self, input: Input) {
@@ -162,17 +174,13 @@ impl Replica {
                 self.story.hung_up = Some(peer);
                 self.consensus.lose(peer);
             }
-            Input::Requests(stream, requests) => self.handler.take_requests(stream, requests, &self.state),
-            Input::StreamClosed(stream) => self.handler.close_stream(stream),
+            Input::FromHandler(stream, mail) => {
+                mail.items.into_iter().for_each(|message| self.take_from_handler(stream, message))
+            }
+            Input::FromApplier(mail) => mail.items.into_iter().for_each(|message| self.take_from_applier(message)),
             Input::Written(number) => self.consensus.written(number),
             Input::LogRead(entries) => self.consensus.log_read(entries),
             Input::Trimmed(base) => self.consensus.trimmed(base),
-            Input::KeysStored(count) => {
-                self.unstored_keys -= count;
-                self.unstored_bytes -= self.unstored_batches.pop_front().expect("each batch is stored once");
-            }
-            Input::Found(found) => found.into_iter().for_each(|found| self.handler.take_found(found, &self.state)),
-            Input::Declined(tickets) => tickets.into_iter().for_each(|(it, why)| self.handler.take_declined(it, why)),
             Input::SnapshotSaved(index) => self.snapshot_saved(index),
             Input::SnapshotFetched(from, snapshot) => self.snapshot_fetched(from, snapshot),
             Input::Announce(contents) => self.announce(&contents),
@@ -182,6 +190,26 @@ impl Replica {
                 }
             }
             Input::Stop => self.stop(),
+        }
+    }
+
+    fn take_from_handler(&mut self, stream: StreamId, message: HandlerToReplica) {
+        match message {
+            HandlerToReplica::Propose(proposal) => self.intake.propose(stream, proposal),
+            HandlerToReplica::Alive(sessions) => self.note_alive(sessions),
+            HandlerToReplica::Detach(grant) => self.intake.outbox.detach(grant),
+            HandlerToReplica::Hello(gateway) => self.gateways.greet(stream, gateway, self.uptime),
+            HandlerToReplica::Ping(report) => self.gateways.take_ping(stream, report, self.uptime),
+            HandlerToReplica::LinkClosed => self.gateways.remove(stream),
+            HandlerToReplica::LookUpsStalled(true) => _ = self.health.stalled_look_ups.insert(stream, self.uptime),
+            HandlerToReplica::LookUpsStalled(false) => _ = self.health.stalled_look_ups.remove(&stream),
+        }
+    }
+
+    /// A heartbeat that was kept through an outage would renew the lease of a worker that may have died meanwhile.
+    fn note_alive(&mut self, sessions: impl IntoIterator<Item = SessionId>) {
+        if self.intake.is_open() {
+            self.intake.outbox.alive.extend(sessions);
         }
     }
 
@@ -213,7 +241,7 @@ impl Replica {
                     self.post(header.from, Message::Resend(epoch, from));
                 }
             }
-            Message::Resend(epoch, from) if epoch == self.state.epoch() => self.handler.resend_from(from),
+            Message::Resend(epoch, from) if epoch == self.view.epoch => self.intake.outbox.resend_from(from),
             Message::Resend(..) => {}
             Message::Removed => self.take_removal(),
             Message::Bulletin(contents) => _ = self.bulletins.insert(header.from, contents),
@@ -226,14 +254,15 @@ impl Replica {
         if self.consensus.tick() {
             self.exchange_reports(out);
         }
-        // Others are waiting for what this sends, so it goes before applying.
-        self.sequence(out);
-        self.apply(out);
         self.check_health();
         self.tell_story();
         self.sequence(out);
-        self.handler.flush(&self.state, self.leadership(), out);
+        self.hand_over_entries();
         self.tend_snapshots(out);
+        if self.leadership() != self.advice.leadership {
+            self.advise(Advice { leadership: self.leadership(), ..Advice::clone(&self.advice) }, out);
+        }
+        self.intake.to_applier.take().into_iter().for_each(|mail| out(Output::ToApplier(mail)));
     }
 
     fn post(&mut self, to: ReplicaId, message: Message) {
@@ -250,14 +279,16 @@ impl Replica {
 
     /// The leader whose opening entry this replica has applied. Its log matches that leader's through that entry.
     fn settled_leader(&self) -> Option<ReplicaId> {
-        self.consensus.leader().filter(|_| self.state.epoch() == self.consensus.term())
+        self.consensus.leader().filter(|_| self.view.epoch == self.consensus.term())
     }
 
-    /// Moves the handler's commands towards the log, and the log towards the disk and the other replicas.
+    /// Moves the handlers' parcels towards the log, and the log towards the disk and the other replicas.
     fn sequence(&mut self, out: &mut impl FnMut(Output)) {
-        let (leader, epoch) = (self.settled_leader(), self.state.epoch());
+        let (leader, epoch) = (self.settled_leader(), self.view.epoch);
         if leader != Some(self.id) {
-            self.sequencer = None;
+            if self.sequencer.take().is_some() {
+                self.intake.to_applier.push_quietly(ReplicaToApplier::Leases(LeaseNews::End));
+            }
         } else if self.sequencer.as_ref().is_none_or(|sequencer| sequencer.epoch() != epoch) {
             let sequencer = self.sequencer.insert(Sequencer::new(epoch, self.log_time, &self.settings));
             let heard = std::mem::take(&mut self.early_heartbeats);
@@ -266,18 +297,23 @@ impl Replica {
         if self.leads().is_none() {
             self.early_heartbeats.clear();
         }
-        while let Some(leader) = leader
-            && let Some(relay) = self.handler.next_relay()
-        {
-            match &mut self.sequencer {
-                Some(sequencer) => _ = sequencer.take(self.boot, relay, self.now),
-                None => self.post(leader, Message::ToLeader(epoch, relay)),
+        if let Some(leader) = leader {
+            for relay in self.intake.outbox.take_relays(self.uptime) {
+                match &mut self.sequencer {
+                    Some(sequencer) => _ = sequencer.take(self.boot, relay, self.now),
+                    None => self.post(leader, Message::ToLeader(epoch, relay)),
+                }
             }
         }
         if let Some(mut sequencer) = self.sequencer.take() {
             let now = Now { wall: self.cluster_time(), ..self.now };
             let is_majority_serving = self.is_majority_serving();
-            while sequencer.propose(&mut self.consensus, &self.state, now, is_majority_serving) {}
+            while sequencer.propose(&mut self.consensus, &self.view, now, is_majority_serving) {}
+            for news in sequencer.lease_news.drain(..) {
+                // A heartbeat may call for an entry, which clears its worker's mark. The rest can wait for one.
+                self.intake.to_applier.is_urgent |= matches!(news, LeaseNews::Begin(..) | LeaseNews::Heard(..));
+                self.intake.to_applier.push_quietly(ReplicaToApplier::Leases(news));
+            }
             self.sequencer = Some(sequencer);
         }
         for action in self.consensus.take_actions() {
@@ -299,47 +335,5 @@ impl Replica {
             }
         }
         std::mem::take(&mut self.outgoing).into_iter().for_each(|(to, envelopes)| out(Output::Send(to, envelopes)));
-    }
-
-    fn apply(&mut self, out: &mut impl FnMut(Output)) {
-        let (mut bytes, mut reported) = (0, self.state.applied());
-        while bytes < APPLY_BYTES_PER_STEP
-            && self.unstored_keys < UNSTORED_KEYS
-            && self.unstored_bytes < UNSTORED_BYTES
-            && let Some(entry) = self.consensus.next_committed()
-        {
-            self.state.apply(&entry, self.boot, &mut self.applied);
-            bytes += entry.bytes().max(std::mem::take(&mut self.applied.steps) * BYTES_PER_WORK_STEP);
-            self.handler.take_applied(&mut self.applied, &self.state);
-            if !self.applied.finished.is_empty() {
-                let held = self.applied.finished.bytes();
-                self.unstored_keys += self.applied.finished.len();
-                self.unstored_bytes += held;
-                self.unstored_batches.push_back(held);
-                reported = self.state.applied();
-                out(Output::StoreKeys(self.applied.finished.take()));
-            }
-        }
-        self.has_more = bytes >= APPLY_BYTES_PER_STEP;
-        if bytes > 0 {
-            if reported < self.state.applied() {
-                out(Output::StoreKeys(self.applied.finished.take()));
-            }
-            self.snapshots.note_applied(bytes);
-            self.note_progress();
-            // A snapshot does not count: it is no sign that the log is reaching this replica.
-            self.note_freshness();
-        }
-    }
-
-    /// The state has moved forward, by entries or by a snapshot.
-    fn note_progress(&mut self) {
-        if self.state.time() != self.log_time.0 {
-            self.log_time = (self.state.time(), self.now.monotonic);
-        }
-        if self.state.admitted(self.id) == Some(self.consensus.generation()) && self.consensus.confirm() {
-            tracing::info!("this replica has caught up and been admitted");
-        }
-        self.follow_orders();
     }
 }

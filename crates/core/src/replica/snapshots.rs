@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use super::{Replica, reports::in_touch};
 use crate::{
-    Code, Index, LogTime, Need, Output, Refusal, ReplicaId, Settings, Snapshot, consensus::Roster, state::State,
+    Code, Index, LogTime, Need, Output, Refusal, ReplicaId, Settings, Snapshot, consensus::Roster,
+    mail::ReplicaToApplier,
 };
 
 const FETCH_AGAIN_AFTER: Duration = Duration::from_millis(250);
@@ -58,17 +59,17 @@ impl Replica {
     pub(super) fn tend_snapshots(&mut self, out: &mut impl FnMut(Output)) {
         let snapshots = &mut self.snapshots;
         // With a large backlog, snapshots come less often, so that they never write much more than the log does.
-        let backlog = self.state.transaction_bytes() + self.state.job_bytes();
+        let backlog = self.view.transaction_bytes + self.view.job_bytes;
         let is_due = snapshots.applied_bytes >= self.settings.snapshot_every_bytes.max(backlog / 2);
         // Until a snapshot follows the import, the keys are on the disk twice, and a start would import them again.
-        let has_just_imported = self.state.has_imported_keys()
-            && self.state.archive_format().is_some_and(|format| format.since > snapshots.saved);
+        let has_just_imported = self.view.has_imported_keys()
+            && self.view.archive_format.is_some_and(|format| format.since > snapshots.saved);
         if snapshots.saving.is_none() && (is_due || has_just_imported) {
             // Open work must be copied whole, so it spares nothing.
-            let open = (self.state.open_transactions() + self.state.open_jobs()) as u64;
-            let shortcut_below = self.state.operations().saturating_sub(open + self.settings.shortcut_operations);
+            let open = (self.view.open_transactions + self.view.open_jobs) as u64;
+            let shortcut_below = self.view.operations.saturating_sub(open + self.settings.shortcut_operations);
             (snapshots.saving, snapshots.applied_bytes) = (Some(shortcut_below), 0);
-            out(Output::SaveSnapshot(Box::new(Snapshot { term: self.consensus.term(), image: self.state.image() })));
+            self.intake.to_applier.push(ReplicaToApplier::TakeSnapshot(self.consensus.term()));
         }
         if std::mem::take(&mut snapshots.trim_due) {
             let snapshot = snapshots.saved;
@@ -83,12 +84,12 @@ impl Replica {
     }
 
     pub(super) fn take_any_shortcut(&mut self, out: &mut impl FnMut(Output)) {
-        let ahead = in_touch(&self.reports, &self.consensus)
-            .filter(|(_, report)| self.state.operations() < report.shortcut_below);
+        let ahead =
+            in_touch(&self.reports, &self.consensus).filter(|(_, report)| self.view.operations < report.shortcut_below);
         // The leader's network is the busiest.
         let best = ahead.max_by_key(|&(peer, report)| (self.consensus.leader() != Some(peer), report.shortcut_below));
         if let Some((peer, _)) = best
-            && !self.handler.is_open()
+            && !self.intake.is_open()
         {
             self.fetch_snapshot(peer, Need::Shortcut, out);
         }
@@ -106,7 +107,7 @@ impl Replica {
     /// A snapshot that is on its way will replace whatever the leader sends meanwhile. Appends that go unanswered stop.
     pub(super) fn can_do_without_log(&self) -> bool {
         let is_fetching = self.snapshots.sources.iter().any(|&source| self.consensus.is_in_touch(source));
-        is_fetching && !self.handler.is_open() && !self.snapshots.is_missed && self.consensus.is_spare()
+        is_fetching && !self.intake.is_open() && !self.snapshots.is_missed && self.consensus.is_spare()
     }
 
     pub(super) fn fetch_snapshot(&mut self, from: ReplicaId, need: Need, out: &mut impl FnMut(Output)) {
@@ -115,7 +116,7 @@ impl Replica {
             self.snapshots.sources.iter().any(|&source| source == from || self.consensus.is_in_touch(source));
         // Shortcuts that keep being refused must leave a fetch that is needed its turn.
         let due_at = if need == Need::Shortcut { self.snapshots.shortcut_at } else { self.snapshots.fetch_at };
-        if !is_fetching && self.uptime >= due_at {
+        if !is_fetching && !self.is_installing() && self.uptime >= due_at {
             tracing::info!(?need, "far behind; fetching a snapshot");
             self.snapshots.sources.push(from);
             out(Output::FetchSnapshot { from, need });
@@ -131,10 +132,9 @@ impl Replica {
             return;
         }
         tracing::info!(index = image.position().index.0, "continuing from a fetched snapshot");
-        // The entries that are skipped hold verdicts and deliveries that the handler will never see.
-        self.close_handler(Refusal::new(Code::Recovering, "this replica is catching up; try another"));
+        // The entries that are skipped hold verdicts and deliveries that the handlers will never see.
+        self.close(Refusal::new(Code::Recovering, "this replica is catching up; try another"));
         self.snapshots.saved = image.position().index;
-        self.state = State::restore(image);
-        self.note_progress();
+        self.hand_over_snapshot(image);
     }
 }

@@ -1,7 +1,7 @@
 //! Tells the log who leads, so that a failover reads in three lines: who went, who stood, and who took over.
 
 use super::Replica;
-use crate::{Epoch, ReplicaId};
+use crate::{Epoch, Name, ReplicaId};
 
 /// A replica that has just started does not tell of an election that is older than this.
 const NEWS_FOR_MS: u64 = 1000;
@@ -10,6 +10,7 @@ const NEWS_FOR_MS: u64 = 1000;
 pub(super) struct Story {
     /// The leader of the last epoch that was told of, until its going has been told.
     leader: Option<ReplicaId>,
+    told_name: Name,
     told_epoch: Epoch,
     has_told_of_standing: bool,
     pub(super) has_served: bool,
@@ -20,25 +21,23 @@ pub(super) struct Story {
 impl Replica {
     pub(super) fn tell_story(&mut self) {
         let hung_up = self.story.hung_up.take();
-        self.story.has_served |= self.handler.is_open();
-        let reigns = self.state.reigns();
-        if let Some(leader) = self.story.leader.take_if(|leader| self.consensus.leader() != Some(*leader))
-            && let Some(reign) = reigns.iter().rfind(|reign| reign.epoch == self.story.told_epoch)
-        {
+        self.story.has_served |= self.intake.is_open();
+        let reigns = &self.view.reigns;
+        if let Some(leader) = self.story.leader.take_if(|leader| self.consensus.leader() != Some(*leader)) {
             let why = match leader {
                 _ if leader == self.id => "this replica has given up the lead",
                 _ if hung_up == Some(leader) => "the leader's connection has closed",
                 _ if !self.consensus.is_in_touch(leader) => "the leader has fallen silent",
                 _ => "the leader no longer leads",
             };
-            tracing::warn!(leader = &*reign.leader, epoch = reign.epoch.0, "{why}");
+            tracing::warn!(leader = &*self.story.told_name, epoch = self.story.told_epoch.0, "{why}");
         }
         if self.consensus.is_candidate() && !std::mem::replace(&mut self.story.has_told_of_standing, true) {
-            tracing::info!(after_epoch = self.state.epoch().0, "standing for election");
+            tracing::info!(after_epoch = self.view.epoch.0, "standing for election");
         }
         // Epochs that are only replayed, while catching up, are not news.
         let (Some(leader), None) = (self.settled_leader(), self.story.leader) else { return };
-        let Some((reign, earlier)) = reigns.split_last().filter(|(reign, _)| reign.epoch == self.state.epoch()) else {
+        let Some((reign, earlier)) = reigns.split_last().filter(|(reign, _)| reign.epoch == self.view.epoch) else {
             return;
         };
         if reign.epoch == self.story.told_epoch {
@@ -54,6 +53,12 @@ impl Replica {
                 "a new epoch has opened"
             );
         }
-        self.story = Story { leader: Some(leader), told_epoch: reign.epoch, has_told_of_standing: false, ..self.story };
+        self.story = Story {
+            leader: Some(leader),
+            told_name: reign.leader.clone(),
+            told_epoch: reign.epoch,
+            has_told_of_standing: false,
+            ..self.story
+        };
     }
 }

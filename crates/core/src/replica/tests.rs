@@ -2,14 +2,22 @@
 
 use super::*;
 use crate::{
-    Found, Index, JobSpec, KeyId, Keyed, Kind, LookUp, Milestone, Retries, Sequence, StreamId, UnixMillis,
+    Found, Index, JobSpec, KeyId, Keyed, Kind, LookUp, Milestone, Retries, Sequence, StreamId, UnixMillis, applier,
     consensus::{HardState, Member, Roster, Standing},
-    handler::{Action, Call, Request},
+    handler::{self, Action, Call, Handler, Request},
     state::{Claim, Ending, Intent, OpenWorker, WorkerReport},
 };
 
+const LINK: StreamId = StreamId(1);
+
 struct Alone {
     replica: Replica,
+    applier: Applier,
+    handler: Handler,
+    board: Board,
+    now: Now,
+    /// The ids of the requests that have been answered.
+    answered: Vec<u64>,
     /// How many records there were in each batch that the key store has been given.
     unstored: Vec<usize>,
 }
@@ -22,43 +30,67 @@ impl Alone {
         let hard = HardState::blank(Standing::Confirmed);
         let log = RecoveredLog { hard, base: Index(0), entries: Vec::new() };
         let now = Now { monotonic: Duration::ZERO, wall: UnixMillis(1 << 40) };
-        let mut alone =
-            Self { replica: Replica::new(&identity, Settings::default(), log, None, now), unstored: vec![] };
+        let (replica, mut applier, mut board) = Replica::new(&identity, Settings::default(), log, None, now);
+        let handler = applier.start_handler(LINK, &mut board);
+        let mut alone = Self { replica, applier, handler, board, now, answered: vec![], unstored: vec![] };
         alone.run(5000);
         alone
     }
 
+    fn pass(&mut self, time: Duration) {
+        self.now = Now { monotonic: self.now.monotonic + time, wall: self.now.wall + time };
+    }
+
     fn run(&mut self, millis: u64) {
         for _ in 0..millis {
-            let Now { monotonic, wall } = self.replica.now;
-            self.replica.advance(Now { monotonic: monotonic + Duration::from_millis(1), wall: UnixMillis(wall.0 + 1) });
-            let (mut inputs, absent) = (Vec::new(), |it: LookUp| Found {
-                ticket: it.ticket,
-                record: None,
-                taken_job: None,
-                through: it.after,
-            });
-            self.replica.drain(&mut |output| match output {
-                Output::Write(number, _) => inputs.push(Input::Written(number)),
-                Output::LookUp(asked) => inputs.push(Input::Found(asked.into_iter().map(absent).collect())),
-                Output::StoreKeys(records) if !records.is_empty() => self.unstored.push(records.len()),
-                _ => {}
-            });
-            inputs.into_iter().for_each(|input| self.replica.handle(input));
+            self.pass(Duration::from_millis(1));
+            self.replica.advance(self.now, &self.board);
+            self.step_handler();
+            self.step_replica();
+            self.step_applier();
         }
     }
 
+    fn step_handler(&mut self) {
+        self.handler.advance(self.now.monotonic, &self.board);
+        let through = self.applier.state().applied();
+        let absent = |it: LookUp| Found { ticket: it.ticket, record: None, taken_job: None, through };
+        let found = self.handler.take_look_ups().into_iter().flatten().map(absent).collect();
+        self.handler.handle(handler::Input::Found(found));
+        self.handler.drain(&mut |output| match output {
+            handler::Output::ToApplier(mail) => self.applier.handle(applier::Input::FromHandler(LINK, mail)),
+            handler::Output::ToReplica(mail) => self.replica.handle(Input::FromHandler(LINK, mail)),
+            handler::Output::Reply(frame) => self.answered.extend(frame.items.iter().map(|(id, _)| id)),
+        });
+    }
+
+    fn step_replica(&mut self) {
+        let mut written = Vec::new();
+        self.replica.drain(&mut |output| match output {
+            Output::Write(number, _) => written.push(Input::Written(number)),
+            Output::ToApplier(mail) => self.applier.handle(applier::Input::FromReplica(mail)),
+            _ => {}
+        });
+        written.into_iter().for_each(|input| self.replica.handle(input));
+    }
+
+    fn step_applier(&mut self) {
+        self.applier.drain(self.now.monotonic, &mut |output| match output {
+            applier::Output::StoreKeys(records) if !records.is_empty() => self.unstored.push(records.len()),
+            applier::Output::Post(notice) => self.board.notice = notice,
+            applier::Output::ToReplica(mail) => self.replica.handle(Input::FromApplier(mail)),
+            applier::Output::ToHandler(_, mail) => self.handler.handle(handler::Input::FromApplier(mail)),
+            _ => {}
+        });
+    }
+
     fn send(&mut self, id: u64, request: Request) {
-        self.replica.handle(Input::Requests(StreamId(1), vec![(id, request)]));
+        self.handler.handle(handler::Input::Requests(vec![(id, request)]));
         self.run(10);
     }
 }
 
-#[test]
-fn applying_pauses_while_large_records_wait_for_the_key_store() {
-    let mut alone = Alone::start();
-    let claim = Claim { name: "w".into(), incarnation: 1, serial: 1, intent: Intent::StartIfFree };
-    alone.send(0, Request::OpenWorker(OpenWorker { claim, queues: vec!["q".into()], slots: 1 }, Sequence(0)));
+fn enqueue(n: u64, until: Milestone, wait: Duration) -> Request {
     let spec = JobSpec {
         queue: "q".into(),
         payload: vec![0; 1 << 20].into(),
@@ -68,30 +100,51 @@ fn applying_pauses_while_large_records_wait_for_the_key_store() {
         retries: Retries::AtMostOnce,
         retry_of: None,
     };
+    let key = n.to_string();
+    let action = Action::Enqueue(Box::new(Keyed::new(Kind::Job, key.as_str().into(), spec)));
+    let id = KeyId::new(Kind::Job, &key);
+    let call = Call {
+        key: key.into(),
+        id,
+        action,
+        until,
+        wait,
+        on_behalf_of: None,
+        relayed_bytes: 0,
+        lineage: None,
+        is_key_new: false,
+        completed_job: None,
+    };
+    Request::Call(call)
+}
+
+#[test]
+fn a_wait_counts_the_time_in_which_the_replica_did_not_run() {
+    let mut alone = Alone::start();
+    alone.send(1, enqueue(1, Milestone::Finished, Duration::from_secs(3600)));
+    for (pause_s, answered) in [(3599, &[][..]), (1, &[1])] {
+        alone.pass(Duration::from_secs(pause_s));
+        alone.run(10);
+        assert_eq!(alone.answered, answered);
+    }
+}
+
+#[test]
+fn applying_pauses_while_large_records_wait_for_the_key_store() {
+    let mut alone = Alone::start();
+    let claim = Claim { name: "w".into(), incarnation: 1, serial: 1, intent: Intent::StartIfFree };
+    alone.send(0, Request::OpenWorker(OpenWorker { claim, queues: vec!["q".into()], slots: 1 }, Sequence(0)));
     for n in 1..=260 {
-        let key = n.to_string();
-        let action = Action::Enqueue(Box::new(Keyed::new(Kind::Job, key.as_str().into(), spec.clone())));
-        let (id, until, wait) = (KeyId::new(Kind::Job, &key), Milestone::Saved, Duration::ZERO);
-        let call = Call {
-            key: key.into(),
-            id,
-            action,
-            until,
-            wait,
-            on_behalf_of: None,
-            relayed_bytes: 0,
-            lineage: None,
-            is_key_new: false,
-            completed_job: None,
-        };
-        alone.send(n, Request::Call(call));
+        alone.send(n, enqueue(n, Milestone::Saved, Duration::ZERO));
         // A failed job's record has its payload.
         let endings = [(Sequence(n), Ending::Failed { error: "".into(), permanent: true })].into_iter().collect();
         alone.send(0, Request::WorkerReport(WorkerReport { endings, goodbye: false }));
     }
     assert_eq!(alone.unstored.iter().sum::<usize>(), 256);
 
-    std::mem::take(&mut alone.unstored).into_iter().for_each(|count| alone.replica.handle(Input::KeysStored(count)));
+    std::mem::take(&mut alone.unstored)
+        .into_iter()
+        .for_each(|count| alone.applier.handle(applier::Input::KeysStored(count)));
     alone.run(10);
     assert!(!alone.unstored.is_empty());
 }
@@ -100,9 +153,9 @@ fn applying_pauses_while_large_records_wait_for_the_key_store() {
 fn applying_pauses_while_many_records_wait_for_the_key_store() {
     let mut alone = Alone::start();
     for (unstored, applies) in [((1 << 19) - 1, true), (1 << 19, false)] {
-        let before = alone.replica.state.applied();
-        alone.replica.unstored_keys = unstored;
+        let before = alone.applier.state().applied();
+        alone.applier.unstored_keys = unstored;
         alone.run(500);
-        assert_eq!(alone.replica.state.applied() > before, applies);
+        assert_eq!(alone.applier.state().applied() > before, applies);
     }
 }

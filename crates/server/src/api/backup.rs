@@ -9,7 +9,7 @@ use std::{
 
 use gavel_core::{
     Key, Refusal, Replica, Snapshot, UnixMillis,
-    state::{Doubt, Evidence, Order},
+    state::{Doubt, Evidence, Order, State},
 };
 use gavel_proto::{self as proto, BackupChunk, Code, Problem, list_doubts_response as listed};
 use gavel_storage::{
@@ -117,7 +117,7 @@ impl Service {
 
     pub(super) async fn doubts(&self, after: String) -> Result<proto::ListDoubtsResponse> {
         self.catch_up().await?;
-        self.inspect(move |replica| list_doubts(replica, after.into())).await
+        self.inspect_state(move |state| list_doubts(state, after.into())).await
     }
 
     pub(super) async fn settle(&self, settle: proto::SettleRequest) -> Result<proto::SettleResponse> {
@@ -128,13 +128,12 @@ impl Service {
 
     pub(super) async fn reopen(&self, reopen: proto::ReopenRequest) -> Result<proto::ListDoubtsResponse> {
         self.order(Order::Reopen(reopen.now_ms.map(UnixMillis))).await?;
-        self.inspect(|replica| proto::ListDoubtsResponse { doubts: Vec::new(), ..list_doubts(replica, Key::new()) })
+        self.inspect_state(|state| proto::ListDoubtsResponse { doubts: Vec::new(), ..list_doubts(state, Key::new()) })
             .await
     }
 }
 
-fn list_doubts(replica: &Replica, after: Key) -> proto::ListDoubtsResponse {
-    let state = replica.state();
+fn list_doubts(state: &State, after: Key) -> proto::ListDoubtsResponse {
     let Some(restoration) = state.restoration() else { return proto::ListDoubtsResponse::default() };
     let mut parts = 0;
     let page = state.doubts_after(after).take_while(|doubt| {

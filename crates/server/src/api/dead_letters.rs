@@ -168,7 +168,7 @@ impl Service {
     }
 
     async fn submit_retry(&self, job: &Unfinished, retry: Retry) -> Result<proto::Job> {
-        let now = self.inspect(|replica| replica.state().wall()).await?;
+        let now = self.inspect_state(|state| state.wall()).await?;
         let delay = Duration::from_millis(job.due.map_or(0, |due| due.0.saturating_sub(now.0)));
         let spec = JobSpec { delay, retry_of: Some(Box::new(job.key.clone())), ..job.spec.clone() };
         let request = wire::retry(Keyed::new(Kind::Job, retry.key.clone(), spec), job.resolution(Some(retry)));

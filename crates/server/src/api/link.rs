@@ -12,7 +12,7 @@ use bytes::BytesMut;
 use foldhash::HashMap;
 use gavel_core::{
     CallerId,
-    handler::{Action, GatewayId, Request},
+    handler::{Action, GatewayId, Reply, Request},
 };
 use gavel_proto::{
     self as proto, Code, EncodedRequest, LinkReplies, LinkReply, LinkRequest, Problem, RequestKind, link_request::Body,
@@ -33,7 +33,6 @@ use super::{
     exchange::garbled,
     link_places::{OWN_PARTICIPANTS, Presence},
     service::Service,
-    stopwatches::Stopwatches,
 };
 use crate::{
     gateway::GatewayHandle,
@@ -64,7 +63,6 @@ struct Reader {
     place: Option<OwnedSemaphorePermit>,
     presence: Arc<Presence>,
     rejections: Rejections,
-    stopwatches: Arc<Stopwatches>,
     /// Whose token the link gave last.
     caller: Result<Caller, Problem>,
     participants: HashMap<u64, Participant>,
@@ -104,7 +102,6 @@ fn weigh(mut request: Request, bytes: usize) -> Result<Request, Problem> {
 fn connect(service: Arc<Service>, policy: Policy, gateway: Option<Caller>) -> (Reader, Frames) {
     let (stream, replies) = service.core.open_stream();
     let (rejections, rejected) = mpsc::channel(UNREAD_REJECTIONS);
-    let stopwatches = Arc::new(Stopwatches::default());
     let reader = Reader {
         service: service.clone(),
         caller: policy.identify_token(None),
@@ -117,10 +114,9 @@ fn connect(service: Arc<Service>, policy: Policy, gateway: Option<Caller>) -> (R
         place: None,
         presence: Presence::new(),
         rejections,
-        stopwatches: stopwatches.clone(),
         participants: HashMap::default(),
     };
-    (reader, Frames { service, stopwatches, replies, rejected, buffer: BytesMut::new(), reader: None })
+    (reader, Frames { service, replies, rejected, buffer: BytesMut::new(), reader: None })
 }
 
 /// Serves a gateway in another process.
@@ -259,7 +255,6 @@ impl Reader {
             }
             Some(Body::Release(_)) => {
                 self.participants.remove(&id);
-                self.stopwatches.cancel(id);
                 Ok(Request::Release)
             }
             Some(Body::Request(request)) => {
@@ -326,7 +321,6 @@ impl Reader {
 
     async fn pass_on(&mut self, Batch { accepted, refused, .. }: Batch, bytes: usize) -> Result<(), Status> {
         if !accepted.is_empty() {
-            self.stopwatches.start(&accepted, Instant::now());
             let share = self.stream.reserve(accepted.len(), bytes).await;
             if !self.stream.send(accepted, share) {
                 return Err(closed());
@@ -348,7 +342,6 @@ impl Reader {
 /// The frames that a replica sends on a link.
 pub(super) struct Frames {
     service: Arc<Service>,
-    stopwatches: Arc<Stopwatches>,
     replies: Arc<Unread>,
     rejected: mpsc::Receiver<Result<LinkReplies, Status>>,
     buffer: BytesMut,
@@ -368,7 +361,11 @@ impl tokio_stream::Stream for Frames {
             // The reader gives its reason before it closes the stream.
             return Poll::Ready(Some(self.rejected.try_recv().unwrap_or_else(|_| Err(closed()))));
         };
-        self.stopwatches.stop(&items);
+        for (_, reply) in &items {
+            if let Reply::Refused(why) = reply {
+                METERS.note_refusal(&wire::problem(why.clone()));
+            }
+        }
         let Self { service, buffer, .. } = &mut *self;
         let sender = &service.sender;
         let mut frame = sender.link_frame(status, directory.as_deref());
@@ -381,8 +378,8 @@ impl tokio_stream::Stream for Frames {
 mod tests {
     use super::*;
 
-    #[test]
-    fn each_link_has_room_for_some_participants_and_all_share_the_rest() {
+    #[tokio::test]
+    async fn each_link_has_room_for_some_participants_and_all_share_the_rest() {
         let (service, _events, _directory) = crate::api::tests::service();
         let open = || connect(service.clone(), Policy::Insecure, Some(Caller::UNRESTRICTED)).0;
         let fill = |link: &mut Reader| (1..600_000).take_while(|&id| link.participant(id).is_ok()).count();

@@ -1,6 +1,10 @@
 //! Operators' changes to the group.
 
-use gavel_core::{Replica, ReplicaId, consensus::Member, state::Order};
+use gavel_core::{
+    Replica, ReplicaId,
+    consensus::Member,
+    state::{Order, State},
+};
 use gavel_proto::{self as proto, Code, Problem};
 
 use super::service::{Result, Service, stopped};
@@ -31,15 +35,14 @@ impl Service {
     /// Every roll call waits for a newcomer from the moment that it is added, so one that does not answer is not.
     async fn check_newcomer(&self, newcomer: Member, replaces: Option<ReplicaId>) -> Result<()> {
         let asked = newcomer.clone();
-        let is_known = move |replica: &Replica| {
-            let state = replica.state();
+        let is_known = move |state: &State| {
             state.check_addition(&asked, replaces).map(|()| state.members().any(|member| member.id == asked.id))
         };
-        let mut verdict = self.inspect(is_known.clone()).await?;
+        let mut verdict = self.inspect_state(is_known.clone()).await?;
         if verdict.is_err() {
             // A refusal is final, so it must not rest on a group that has since changed.
             self.catch_up().await?;
-            verdict = self.inspect(is_known).await?;
+            verdict = self.inspect_state(is_known).await?;
         }
         if verdict.map_err(|why| Problem::new(Code::Invalid, why))? {
             return Ok(());

@@ -5,7 +5,7 @@ use std::{future::poll_fn, sync::Arc};
 use gavel_core::{
     CallerId, Replica, Role,
     handler::{Reply, Request},
-    state::{Image, Order, Wish},
+    state::{Image, Order, State, Wish},
 };
 use gavel_proto::{self as proto, Code, Membership, Problem, reply, request::Body};
 use gavel_storage::{Error, KeyStore, Pinned};
@@ -122,6 +122,13 @@ impl Service {
         self.core.inspect(look).await.ok_or_else(stopped)
     }
 
+    pub(super) async fn inspect_state<T: Send + 'static>(
+        &self,
+        look: impl FnOnce(&State) -> T + Send + 'static,
+    ) -> Result<T> {
+        self.core.inspect_state(look).await.ok_or_else(stopped)
+    }
+
     pub(super) async fn read_keys<T: Send + 'static>(
         &self,
         read: impl FnOnce(&KeyStore) -> gavel_storage::Result<T> + Send + 'static,
@@ -137,7 +144,7 @@ impl Service {
     /// The state, and the finished keys as of the same entry.
     pub(super) async fn image_with_keys(&self) -> Result<(Image, Pinned)> {
         let keys = self.keys.clone();
-        let marked = self.inspect(move |replica| keys.mark(replica.state().image())).await?;
+        let marked = self.inspect_state(move |state| keys.mark(state.image())).await?;
         marked.await.map_err(|_| Problem::new(Code::Recovering, "this replica is catching up; try another"))
     }
 
@@ -156,12 +163,8 @@ impl Service {
     }
 
     pub(super) async fn status(&self) -> Result<proto::Status> {
-        self.inspect(self.describer()).await
-    }
-
-    pub(super) fn describer(&self) -> impl FnOnce(&Replica) -> proto::Status + use<> {
         let group = self.group.clone();
-        move |replica| describe(replica, &group)
+        self.inspect(move |replica| describe(replica, &group)).await
     }
 
     pub(super) async fn audit(&self) -> Result<proto::AuditResponse> {
@@ -175,8 +178,8 @@ impl Service {
     }
 }
 
-fn describe(replica: &Replica, group: &Group) -> proto::Status {
-    let (status, state) = (replica.status(), replica.state());
+pub(super) fn describe(replica: &Replica, group: &Group) -> proto::Status {
+    let (status, view) = (replica.status(), replica.view());
     let role = match status.role {
         Role::Leader => proto::Role::Leader,
         Role::Follower => proto::Role::Follower,
@@ -188,9 +191,9 @@ fn describe(replica: &Replica, group: &Group) -> proto::Status {
         cluster: group.cluster.clone(),
         name: group.own.name.to_string(),
         role: role.into(),
-        epoch: state.epoch().0,
-        lineage: state.lineage().0,
-        closed: state.is_closed(),
+        epoch: view.epoch.0,
+        lineage: view.lineage.0,
+        closed: view.is_closed,
         leader: status.leader.map(|leader| group.name(leader).into()).unwrap_or_default(),
         unavailable: replica.refusal().map(wire::problem),
         replicas: members.iter().map(|member| member.name.clone()).collect(),
@@ -198,16 +201,16 @@ fn describe(replica: &Replica, group: &Group) -> proto::Status {
         first_index: status.base.next().0,
         last_index: status.last.0,
         commit_index: status.commit.0,
-        applied_index: state.applied().0,
+        applied_index: view.applied.0,
         snapshot_index: status.snapshot.0,
-        applied_operations: state.operations(),
+        applied_operations: view.operations,
         uncommitted_operations: status.uncommitted_operations,
         truncated_operations: status.truncated_operations,
-        open_transactions: state.open_transactions() as u64,
-        undelivered_decisions: state.undelivered_decisions() as u64,
-        open_jobs: state.open_jobs() as u64,
-        shards: state.shards().len() as u64,
-        workers: state.worker_count() as u64,
+        open_transactions: view.open_transactions as u64,
+        undelivered_decisions: view.undelivered_decisions as u64,
+        open_jobs: view.open_jobs as u64,
+        shards: view.shard_count as u64,
+        workers: view.worker_count as u64,
         streams: status.streams as u64,
         gateways: gateways::linked(replica, &group.own.name),
         gateway: String::new(),
@@ -216,10 +219,10 @@ fn describe(replica: &Replica, group: &Group) -> proto::Status {
 
 /// As committed or, until anything is, as this replica was started with.
 fn members(replica: &Replica) -> Vec<proto::Member> {
-    let state = replica.state();
-    let presumed = replica.roster().members.iter().filter(|_| state.roster().is_none());
-    let members = state.members().chain(presumed).map(|member| {
-        let membership = match state.wishes().get(&member.id) {
+    let group = replica.view().group();
+    let presumed = replica.roster().members.iter().filter(|_| group.roster.is_none());
+    let members = group.members().chain(presumed).map(|member| {
+        let membership = match group.wishes.get(&member.id) {
             Some(Wish::Join { .. }) => Membership::Joining,
             Some(Wish::Leave { .. }) => Membership::Leaving,
             None => Membership::Voting,

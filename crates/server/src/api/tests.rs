@@ -5,15 +5,14 @@ use std::{
     task::{Context, Waker},
 };
 
-use crossbeam_channel::Receiver;
 use gavel_core::Kind;
 use gavel_proto::{Code, JobState, ListJobsRequest, RetryJobRequest};
 use tempfile::TempDir;
 
 use super::{access::Caller, *};
-use crate::{group, handle::Event};
+use crate::{group, handle::Inboxes};
 
-pub(super) fn service() -> (Arc<Service>, Receiver<Event>, TempDir) {
+pub(super) fn service() -> (Arc<Service>, Inboxes, TempDir) {
     let (core, events) = Handle::new();
     let (directory, keys) = crate::samples::key_keeper(&core);
     let own = group::member("a", "a:1");
@@ -29,9 +28,9 @@ fn start<F: Future>(call: F) -> Pin<Box<impl Future>> {
 }
 
 /// How many of 200 calls get as far as the core.
-fn at_once<F: Future>(events: &Receiver<Event>, call: impl Fn() -> F) -> usize {
+fn at_once<F: Future>(events: &Inboxes, call: impl Fn() -> F) -> usize {
     let _calls = Vec::from_iter((0..200).map(|_| start(call())));
-    events.try_iter().filter(|event| matches!(event, Event::StreamOpened(..) | Event::Inspect(_))).count()
+    events.replica.events.try_iter().count() + events.applier.events.try_iter().count()
 }
 
 #[tokio::test]

@@ -78,7 +78,7 @@ impl KeyKeeper {
         let _ = self.tasks.send(task);
     }
 
-    /// To be called whenever entries have been applied. An empty batch gets no [`Input::KeysStored`].
+    /// To be called whenever entries have been applied. An empty batch gets no [`Handle::keys_stored`].
     pub(crate) fn store(&self, finished: Finished) {
         if self.pending.load(SeqCst) == 0 && self.store.store_if_empty(&finished) {
             return self.reads.resume();
@@ -115,7 +115,7 @@ impl KeyKeeper {
                 Task::Store(finished) => {
                     self.store.store(&finished)?;
                     if !finished.is_empty() {
-                        core.send(Input::KeysStored(finished.len()));
+                        core.keys_stored(finished.len());
                     }
                 }
                 Task::Save(snapshot) => {

@@ -19,9 +19,13 @@ pub(crate) struct Histogram {
 
 impl Histogram {
     pub(crate) fn observe(&self, duration: Duration) {
+        self.observe_many(duration, 1);
+    }
+
+    pub(crate) fn observe_many(&self, duration: Duration, count: u64) {
         let seconds = duration.as_secs_f64();
-        self.counts[BOUNDS.partition_point(|&bound| bound < seconds)].fetch_add(1, Relaxed);
-        self.micros.fetch_add(duration.as_micros() as u64, Relaxed);
+        self.counts[BOUNDS.partition_point(|&bound| bound < seconds)].fetch_add(count, Relaxed);
+        self.micros.fetch_add(duration.as_micros() as u64 * count, Relaxed);
     }
 
     pub(crate) fn time<T>(&self, work: impl FnOnce() -> T) -> T {

@@ -1,4 +1,4 @@
-//! What this process counts and times as it works. None of it is done on the core's thread.
+//! What this process counts and times as it works. None of it is done on the applying thread, or on consensus's.
 
 pub(crate) mod histogram;
 pub(crate) mod system;
@@ -11,10 +11,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use gavel_core::{
-    Milestone,
-    handler::{Action, Request},
-};
+use gavel_core::handler::Measure;
+pub(crate) use gavel_core::handler::{Operation, Stage};
 use gavel_proto::{Code, Problem};
 
 use histogram::Histogram;
@@ -28,6 +26,7 @@ const SHEDDING_IS_NEWS_FOR: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub(crate) struct Meters {
     requests: [Histogram; Operation::ALL.len()],
+    stages: [Histogram; Stage::ALL.len()],
     refusals: [AtomicU64; CODES],
     shedding: Mutex<Option<(Instant, Problem)>>,
     /// Those that are open on the API port, the most that it takes, and how many it has closed for lack of room.
@@ -42,54 +41,34 @@ pub(crate) struct Meters {
     pub(crate) snapshot_saves: Histogram,
 }
 
-/// What a request does, and how far it waits.
-#[derive(Clone, Copy, Debug)]
-pub(crate) enum Operation {
-    TransactionSaved,
-    TransactionDecided,
-    TransactionApplied,
-    JobSaved,
-    JobStarted,
-    JobFinished,
-    Read,
-    Watch,
-    Cancel,
-}
-
-impl Operation {
-    pub(crate) const ALL: [(Self, &str); 9] = [
-        (Self::TransactionSaved, "transaction_saved"),
-        (Self::TransactionDecided, "transaction_decided"),
-        (Self::TransactionApplied, "transaction_applied"),
-        (Self::JobSaved, "job_saved"),
-        (Self::JobStarted, "job_started"),
-        (Self::JobFinished, "job_finished"),
-        (Self::Read, "read"),
-        (Self::Watch, "watch"),
-        (Self::Cancel, "cancel"),
-    ];
-
-    /// Only a client's requests are timed.
-    pub(crate) fn of(request: &Request) -> Option<Self> {
-        let Request::Call(call) = request else { return None };
-        Some(match (&call.action, call.until) {
-            (Action::Begin(_), Milestone::Saved) => Self::TransactionSaved,
-            (Action::Begin(_), Milestone::Underway) => Self::TransactionDecided,
-            (Action::Begin(_), Milestone::Finished) => Self::TransactionApplied,
-            (Action::Resolve(_), _) => return None,
-            (Action::Enqueue(_), Milestone::Saved) | (Action::Retry(..), _) => Self::JobSaved,
-            (Action::Enqueue(_), Milestone::Underway) => Self::JobStarted,
-            (Action::Enqueue(_), Milestone::Finished) => Self::JobFinished,
-            (Action::Read, Milestone::Saved) => Self::Read,
-            (Action::Read, _) => Self::Watch,
-            (Action::Cancel, _) => Self::Cancel,
-        })
-    }
-}
-
 impl Meters {
     pub(crate) fn requests(&self, operation: Operation) -> &Histogram {
         &self.requests[operation as usize]
+    }
+
+    pub(crate) fn stage(&self, stage: Stage) -> &Histogram {
+        &self.stages[stage as usize]
+    }
+
+    /// Calls that came in one frame and are answered together took equally long, and are counted at one stroke.
+    pub(crate) fn note_timings(&self, timings: impl Iterator<Item = (Measure, Duration)>) {
+        let mut runs = [(Duration::ZERO, 0); Operation::ALL.len()];
+        for (measure, took) in timings {
+            match measure {
+                Measure::Stage(stage) => self.stage(stage).observe(took),
+                Measure::Call(operation) => {
+                    let (duration, count) = &mut runs[operation as usize];
+                    if *count > 0 && *duration != took {
+                        self.requests(operation).observe_many(*duration, std::mem::take(count));
+                    }
+                    *duration = took;
+                    *count += 1;
+                }
+            }
+        }
+        for (histogram, (duration, count)) in self.requests.iter().zip(runs).filter(|(_, (_, count))| *count > 0) {
+            histogram.observe_many(duration, count);
+        }
     }
 
     pub(crate) fn note_refusal(&self, problem: &Problem) {

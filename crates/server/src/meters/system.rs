@@ -32,7 +32,7 @@ pub(crate) fn space(data: &Path) -> Option<Space> {
 pub(crate) fn usage() -> Usage {
     let own = Stat::read(Path::new("/proc/self"));
     let entries = |folder| fs::read_dir(folder).into_iter().flatten().flatten();
-    let core = entries("/proc/self/task").map(|task| Stat::read(&task.path())).find(|stat| stat.0.contains("(core)"));
+    let core = entries("/proc/self/task").map(|task| Stat::read(&task.path())).find(|stat| stat.0.contains("(apply)"));
     Usage {
         cpu_seconds: own.cpu_seconds(),
         core_cpu_seconds: core.map_or(0.0, |stat| stat.cpu_seconds()),

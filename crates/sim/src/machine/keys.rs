@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use gavel_archive::{Layout, Settings};
-use gavel_core::{Input, KeyId, LookUp, Record, Snapshot};
+use gavel_core::{KeyId, LookUp, Record, Snapshot, handler::Input};
 use gavel_storage::{Disk, Error, KeyFolder, KeySizes, KeyStore, Marks, Part, Result, backup};
 
 use super::Storage;

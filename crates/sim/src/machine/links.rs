@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use gavel_core::{
-    Input, SessionId, StreamId,
-    handler::{Action, Frame, GatewayId, Reply, Request},
+    SessionId, StreamId,
+    handler::{Action, Frame, GatewayId, Input, Reply, Request},
 };
 use gavel_proto::{LinkRequest, link_request::Body};
 use gavel_server::wire;
@@ -40,17 +40,22 @@ impl Links {
     }
 
     /// What the core is to be given of something that has arrived.
-    pub(super) fn receive(&mut self, connection: ConnectionId, payload: Payload, env: &mut Env) -> Option<Input> {
+    pub(super) fn receive(
+        &mut self,
+        connection: ConnectionId,
+        payload: Payload,
+        env: &mut Env,
+    ) -> Option<(StreamId, Input)> {
         let Payload::LinkRequests(frame) = payload else {
             let stream = self.streams.remove(&connection)?;
             self.connections.remove(&stream);
-            return Some(Input::StreamClosed(stream));
+            return Some((stream, Input::LinkClosed));
         };
         let stream = *self.streams.entry(connection).or_insert_with(|| env.new_stream());
         self.connections.insert(stream, connection);
         let is_embedded = env.connection(connection).caller == Caller::Gateway(self.machine);
         let check = |item: LinkRequest| (item.id, check(item, is_embedded, env));
-        Some(Input::Requests(stream, frame.items.into_iter().map(check).collect()))
+        Some((stream, Input::Requests(frame.items.into_iter().map(check).collect())))
     }
 
     pub(super) fn send(&mut self, stream: StreamId, Frame { status, directory, items }: Frame, env: &mut Env) {

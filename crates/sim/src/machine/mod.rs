@@ -4,6 +4,7 @@ mod keys;
 mod links;
 mod process;
 mod storage;
+mod threads;
 
 use std::time::Duration;
 
@@ -15,12 +16,13 @@ use gavel_storage::{Error, Result, Start, generations, recover, snapshot};
 
 pub(crate) use process::Process;
 pub(crate) use storage::Storage;
+pub use threads::Running;
 
 use crate::{
     clock::{ms, true_wall},
     disk::{Fuse, SimWitness},
     env::{Env, Event},
-    fault::{Fault, File, Loss, Move, Substitute},
+    fault::{Fault, File, Loss, Move, Part, Substitute},
     group,
     network::address,
 };
@@ -131,12 +133,12 @@ impl Machine {
     }
 
     /// Its replica, if that is running and has stored the record of every key that it has finished.
-    pub(crate) fn replica_with_keys_stored(&self) -> Option<&Replica> {
-        self.process.as_ref().filter(|process| !process.has_unstored_keys()).map(|process| &process.replica)
+    pub(crate) fn replica_with_keys_stored(&self) -> Option<Running<'_>> {
+        self.process.as_ref().filter(|process| !process.has_unstored_keys()).map(Process::replica)
     }
 
-    pub(crate) fn replica(&self) -> Option<&Replica> {
-        self.process.as_ref().map(|process| &process.replica)
+    pub(crate) fn replica(&self) -> Option<Running<'_>> {
+        self.process.as_ref().map(Process::replica)
     }
 
     pub(crate) fn has_lost_data(&self) -> bool {
@@ -205,15 +207,15 @@ impl Machine {
         let now = self.now(env);
         let Some(process) = &mut self.process else { return };
         let outcome = process.wake(&mut self.storage, now, env);
-        if self.is_deluded && process.replica.status().standing != Standing::Confirmed {
+        if self.is_deluded && process.replica().status().standing != Standing::Confirmed {
             self.is_deluded = false;
             env.referee.count("directories that were left found out");
         }
-        if process.replica.was_set_back() {
+        if process.replica().was_set_back() {
             env.referee.count("processes that were set back stopped");
             return self.come_back_soon(Loss::Nothing, env);
         }
-        if self.has_amnesia && !self.is_deluded && process.replica.status().standing == Standing::Confirmed {
+        if self.has_amnesia && !self.is_deluded && process.replica().status().standing == Standing::Confirmed {
             self.has_amnesia = false;
             env.referee.count("stale disks repaired");
         }
@@ -267,9 +269,10 @@ impl Machine {
             Settings { address, secret: Secret(self.boot.0), ..env.profile.draw_replica_settings(&mut env.random) };
         tracing::info!(replica = self.index, ?settings);
         env.referee.note_settings(self.index, &settings);
-        let replica = Replica::new(&identity, settings, recovered.contents, snapshot, self.now(env));
-        env.referee.log.inspect(self.index, &replica, true);
-        let process = self.process.insert(Process::new(self.index, replica, recovered.log, entries, env));
+        let threads =
+            threads::Threads::new(Replica::new(&identity, settings, recovered.contents, snapshot, self.now(env)));
+        env.referee.log.inspect(self.index, threads.inspect(), true);
+        let process = self.process.insert(Process::new(self.index, threads, recovered.log, entries, env));
         if moved == Some(Move::ByVouchedCopy) {
             process.post(Input::TrustDisk(Assurance::OriginalIsGone), env);
         }
@@ -379,16 +382,26 @@ impl Machine {
     }
 
     pub(crate) fn end_disk_stalls(&mut self) {
-        if let Some(Process { writes, chores, keys, saves, .. }) = &mut self.process {
-            for due in [&mut writes.due, &mut chores.due, &mut keys.due, &mut saves.due] {
+        if let Some(Process { writes, chores, keys, saves, threads, keys_stalled_until, .. }) = &mut self.process {
+            [Part::Replica, Part::Applier, Part::Handlers]
+                .into_iter()
+                .for_each(|part| threads.stall(part, Duration::ZERO));
+            for due in [&mut writes.due, &mut chores.due, &mut keys.due, &mut saves.due, keys_stalled_until] {
                 *due = Duration::ZERO;
             }
+        }
+    }
+
+    pub(crate) fn stall_thread(&mut self, part: Part, until: Duration) {
+        if let Some(process) = &mut self.process {
+            process.threads.stall(part, until);
         }
     }
 
     pub(crate) fn stall_keys(&mut self, until: Duration) {
         if let Some(process) = &mut self.process {
             process.keys.due = until;
+            process.keys_stalled_until = until;
         }
     }
 }

@@ -1,4 +1,4 @@
-//! One run of a replica: the core, its embedded gateway, and a queue in place of each of the server's threads.
+//! One run of a replica: the core, its embedded gateway, and a queue in place of each thread that works on the disk.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -6,9 +6,10 @@ use std::{
 };
 
 use gavel_core::{
-    Envelope, Index, Input, LookUp, Message, Need, Now, Output, Relay, Replica, ReplicaId, Snapshot, WriteNumber,
+    Envelope, Index, Input, LookUp, Message, Need, Now, Output, Relay, ReplicaId, Snapshot, StreamId, WriteNumber,
+    applier,
     consensus::{Entry, SavedGenerations, Write},
-    handler::Request,
+    handler::{self, Request},
     state::{Finished, Intent, OpenWorker, State},
 };
 use gavel_storage::{
@@ -16,7 +17,11 @@ use gavel_storage::{
     log::{self, Log},
 };
 
-use super::{links::Links, storage::Storage};
+use super::{
+    links::Links,
+    storage::Storage,
+    threads::{Running, Thread, Threads},
+};
 use crate::{
     clock::ms,
     disk::{SimDisk, SimWitness},
@@ -27,9 +32,6 @@ use crate::{
     network::{ConnectionId, Payload},
 };
 
-const TICK: Duration = ms(10);
-/// The same while a frame for a gateway is waiting for its time.
-const FINE_TICK: Duration = Duration::from_micros(200);
 /// How long the process outlives its core, so that the gateway can pass on the last answers.
 const LAST_ANSWERS: Duration = ms(2);
 /// How long the server waits for a transfer that has fallen silent.
@@ -66,7 +68,7 @@ impl<T> Queue<T> {
 
 pub(super) enum KeyTask {
     Store(Finished),
-    LookUp(Vec<LookUp>),
+    LookUp(StreamId, Vec<LookUp>),
     Save(Box<Save>),
 }
 
@@ -79,12 +81,13 @@ pub(super) struct Save {
 
 pub(crate) struct Process {
     machine: usize,
-    pub(crate) replica: Replica,
+    pub(super) threads: Threads,
     log: Log<SimDisk, SimWitness>,
     /// The entries that it has asked to have written, for the referee to compare with what it applies.
     entries: BTreeMap<Index, Entry>,
-    checked: Index,
     saved: Index,
+    /// Until then the key store answers nothing, even from memory.
+    pub(super) keys_stalled_until: Duration,
     pub(crate) gateway: GatewayProcess,
     links: Links,
     /// When the process ends, once its core has stopped.
@@ -95,12 +98,10 @@ pub(crate) struct Process {
     pub(super) sync_time: Option<Duration>,
     /// The writes that came too late for such a sync.
     late_writes: VecDeque<(WriteNumber, Write)>,
-    tick_at: Duration,
-    /// When the core's thread has paid for the rows of its last step. The other threads carry on meanwhile.
+    /// When the applier has paid for the rows of its last step. The other threads carry on meanwhile.
     busy_until: Duration,
     /// That step's outputs, each with the time at which the step reaches it.
-    outputs: VecDeque<(Duration, Output)>,
-    inbox: Queue<Input>,
+    outputs: VecDeque<(Duration, applier::Output)>,
     pub(super) writes: Queue<(WriteNumber, Write)>,
     unsaved_generations: Option<SavedGenerations>,
     pub(super) chores: Queue<Output>,
@@ -111,7 +112,7 @@ pub(crate) struct Process {
 impl Process {
     pub(super) fn new(
         machine: usize,
-        replica: Replica,
+        threads: Threads,
         log: Log<SimDisk, SimWitness>,
         entries: Vec<Entry>,
         env: &mut Env,
@@ -120,19 +121,18 @@ impl Process {
             machine,
             log,
             entries: entries.into_iter().map(|entry| (entry.position.index, entry)).collect(),
-            checked: replica.state().applied(),
-            saved: replica.state().applied(),
-            replica,
+            saved: threads.inspect().state().applied(),
+
+            keys_stalled_until: Duration::ZERO,
+            threads,
             gateway: GatewayProcess::new(machine, env),
             links: Links::new(machine),
             exit_at: None,
             disk_delay: Duration::ZERO,
             sync_time: None,
             late_writes: VecDeque::new(),
-            tick_at: Duration::ZERO,
             busy_until: Duration::ZERO,
             outputs: VecDeque::new(),
-            inbox: Queue::default(),
             writes: Queue::default(),
             unsaved_generations: None,
             chores: Queue::default(),
@@ -148,7 +148,17 @@ impl Process {
     }
 
     fn step_at(&self) -> Duration {
-        self.exit_at.unwrap_or(self.inbox.due().min(self.tick_at).max(self.busy_until))
+        let handlers = self.threads.handlers.values().map(Thread::step_at);
+        self.exit_at
+            .unwrap_or_else(|| handlers.fold(self.threads.replica.step_at().min(self.apply_at()), Duration::min))
+    }
+
+    fn apply_at(&self) -> Duration {
+        self.threads.applier.step_at().max(self.busy_until)
+    }
+
+    pub(crate) fn replica(&self) -> Running<'_> {
+        self.threads.inspect()
     }
 
     pub(super) fn has_stopped(&self, now: Duration) -> bool {
@@ -156,18 +166,26 @@ impl Process {
     }
 
     pub(super) fn has_unstored_keys(&self) -> bool {
-        self.outputs.iter().any(|(_, output)| matches!(output, Output::StoreKeys(_)))
-            || self.keys.tasks.iter().any(|task| matches!(task, KeyTask::Store(_)))
+        self.outputs
+            .iter()
+            .any(|(_, output)| matches!(output, applier::Output::StoreKeys(records) if !records.is_empty()))
+            || self.keys.tasks.iter().any(|task| matches!(task, KeyTask::Store(records) if !records.is_empty()))
     }
 
     pub(crate) fn post(&mut self, input: Input, env: &mut Env) {
-        self.inbox.push(input, Duration::from_micros(100), env);
+        self.threads.replica.post(input, true, env);
+    }
+
+    pub(crate) fn ask_and_hang_up(&mut self, request: Request, env: &mut Env) {
+        let stream = env.new_stream();
+        self.threads.post_from_link(stream, handler::Input::Requests(vec![(0, request)]), env);
+        self.threads.post_from_link(stream, handler::Input::LinkClosed, env);
     }
 
     /// Takes what has arrived on a gateway's link.
     pub(crate) fn receive(&mut self, connection: ConnectionId, payload: Payload, env: &mut Env) {
-        if let Some(input) = self.links.receive(connection, payload, env) {
-            self.post(input, env);
+        if let Some((stream, input)) = self.links.receive(connection, payload, env) {
+            self.threads.post_from_link(stream, input, env);
         }
     }
 
@@ -199,12 +217,8 @@ impl Process {
         self.do_chores(storage, env)?;
         self.keep_keys(storage, env)?;
         self.perform_due_outputs(env);
-        if self.exit_at.is_none() && self.step_at() <= env.now {
-            self.step(now, env);
-            self.perform_due_outputs(env);
-            if self.replica.has_stopped() {
-                self.exit_at = Some(self.busy_until + LAST_ANSWERS);
-            }
+        if self.exit_at.is_none() {
+            self.run_threads(storage, now, env);
         }
         if self.gateway.wake_at() <= env.now {
             self.gateway.wake(env);
@@ -275,10 +289,13 @@ impl Process {
                 KeyTask::Store(finished) => {
                     store.store(&finished)?;
                     if !finished.is_empty() {
-                        self.post(Input::KeysStored(finished.len()), env);
+                        self.threads.applier.post(applier::Input::KeysStored(finished.len()), false, env);
                     }
                 }
-                KeyTask::LookUp(keys) => storage.look_up(keys)?.into_iter().for_each(|input| self.post(input, env)),
+                KeyTask::LookUp(stream, keys) => storage
+                    .look_up(keys)?
+                    .into_iter()
+                    .for_each(|input| self.threads.post_to_handler(stream, input, env)),
                 KeyTask::Save(mut save) => {
                     save.keys = match save.keys {
                         Some(received) => store.adopt(received, &save.snapshot.image)?,
@@ -305,84 +322,165 @@ impl Process {
         Ok(())
     }
 
-    fn step(&mut self, now: Now, env: &mut Env) {
-        let row_price = env.profile.row_price;
-        let accesses_before = State::row_accesses();
-        let time_reached = || now.monotonic + row_price * (State::row_accesses() - accesses_before) as u32;
-
-        self.replica.advance(now);
-        for input in self.inbox.take_due(Duration::MAX) {
-            self.note_heartbeats(&input, env);
-            self.replica.handle(input);
+    fn run_threads(&mut self, storage: &Storage, now: Now, env: &mut Env) {
+        let due = self.threads.handlers.iter().filter(|(_, handler)| handler.step_at() <= env.now);
+        for stream in Vec::from_iter(due.map(|(&stream, _)| stream)) {
+            self.step_handler(stream, storage, env);
         }
-        assert!(!self.replica.has_forked(), "a disk from a smaller group must not count alone");
-        // What the inputs alone have skipped came from a snapshot.
-        self.checked = self.replica.state().applied();
-        self.replica.drain(&mut |output| self.outputs.push_back((time_reached(), output)));
-        self.busy_until = time_reached();
-        self.tick_at = match (self.replica.has_more(), self.replica.holds_frames()) {
-            (true, _) => env.now,
-            (false, true) => env.now + FINE_TICK,
-            (false, false) => env.now + TICK,
-        };
+        if self.apply_at() <= env.now {
+            self.step_applier(env);
+        }
+        if self.threads.replica.step_at() <= env.now {
+            self.step_replica(now, env);
+        }
+    }
 
-        for (_, output) in &self.outputs {
-            if let Output::Write(_, write) = output {
+    fn step_replica(&mut self, now: Now, env: &mut Env) {
+        let Threads { replica, board, .. } = &mut self.threads;
+        replica.part.advance(now, board);
+        for input in replica.take_inbox() {
+            if let Input::Peer(Envelope { message: Message::ToLeader(epoch, Relay::Alive(sessions)), .. }) = &input
+                && replica.part.leads() == Some(*epoch)
+            {
+                sessions.iter().for_each(|&session| env.referee.leases.note_heartbeat(*epoch, session, env.now));
+            }
+            replica.part.handle(input);
+        }
+        assert!(!replica.part.has_forked(), "a disk from a smaller group must not count alone");
+        let mut outputs = Vec::new();
+        replica.part.drain(&mut |output| outputs.push(output));
+        replica.sleep_until(Some(env.now + replica.part.due_in()), env.now);
+
+        for output in outputs {
+            if let Output::Write(_, write) = &output {
                 for entry in &write.entries {
                     env.referee.retention.note_appended(entry.position, now);
                     self.entries.insert(entry.position.index, entry.clone());
                 }
             }
+            self.perform(output, env);
         }
-        let applied = self.replica.state().applied();
-        while let Some(entry) = self.entries.first_entry().filter(|entry| *entry.key() <= applied) {
-            let entry = entry.remove();
-            if entry.position.index > self.checked {
-                env.referee.note_applied(&entry, env.now);
-            }
-        }
-        let compare_state = applied > self.checked && env.chance(0.1);
-        env.referee.log.inspect(self.machine, &self.replica, compare_state);
-        if let Some(epoch) = self.replica.leads() {
-            env.referee.note_leader(self.machine, epoch, self.replica.state(), env.now);
-        }
-        if self.replica.refusal().is_some() {
+        self.show_referee(false, env);
+        if self.replica().refusal().is_some() {
             self.links.sessions.clear();
+        }
+        if self.replica().has_stopped() {
+            self.exit_at = Some(env.now + LAST_ANSWERS);
         }
     }
 
-    /// Tells the referee of the workers' heartbeats that reach a leader, directly or through another replica.
-    fn note_heartbeats(&self, input: &Input, env: &mut Env) {
-        let Some(epoch) = self.replica.leads() else { return };
-        match input {
-            Input::Peer(Envelope { message: Message::ToLeader(to, Relay::Alive(sessions)), .. }) if *to == epoch => {
-                sessions.iter().for_each(|&session| env.referee.leases.note_heartbeat(epoch, session, env.now));
+    fn step_applier(&mut self, env: &mut Env) {
+        let (now, row_price) = (env.now, env.profile.row_price);
+        let accesses_before = State::row_accesses();
+        let time_reached = || now + row_price * (State::row_accesses() - accesses_before) as u32;
+
+        let applier = &mut self.threads.applier;
+        applier.take_inbox().into_iter().for_each(|input| applier.part.handle(input));
+        // What the inputs alone have skipped came from a snapshot.
+        let checked = applier.part.state().applied();
+        applier.part.drain(now, &mut |output| self.outputs.push_back((time_reached(), output)));
+        self.busy_until = time_reached();
+        applier.sleep_until(applier.part.due_at(), now);
+
+        let applied = applier.part.state().applied();
+        while let Some(entry) = self.entries.first_entry().filter(|entry| *entry.key() <= applied) {
+            let entry = entry.remove();
+            if entry.position.index > checked {
+                env.referee.note_applied(&entry, now);
             }
-            Input::Requests(stream, requests) => {
-                for (id, _) in requests.iter().filter(|(_, request)| matches!(request, Request::WorkerReport(_))) {
-                    if let Some(&(session, serial)) = self.links.sessions.get(&(*stream, *id))
-                        && env.referee.leases.is_latest_claim(session, serial)
-                    {
-                        env.referee.leases.note_heartbeat(epoch, session, env.now);
-                    }
-                }
-                // A claim takes the place of the heartbeats that it has overtaken.
-                for (_, request) in requests.iter().filter(|_| self.replica.refusal().is_none()) {
-                    if let Request::OpenWorker(OpenWorker { claim, .. }, _) = request
-                        && let Intent::Resume(session) = claim.intent
-                        && self.replica.state().worker_session(&claim.name) == Some(session)
-                    {
-                        env.referee.leases.note_heartbeat(epoch, session, env.now);
-                    }
-                }
+        }
+        self.show_referee(applied > checked && env.chance(0.1), env);
+        self.perform_due_outputs(env);
+    }
+
+    fn step_handler(&mut self, stream: StreamId, storage: &Storage, env: &mut Env) {
+        let mut handler = self.threads.handlers.remove(&stream).expect("it is due");
+        handler.part.advance(env.now, &self.threads.board);
+        for input in handler.take_inbox() {
+            if let handler::Input::Requests(requests) = &input {
+                self.note_heartbeats(stream, requests, env);
             }
-            _ => {}
+            handler.part.handle(input);
+        }
+        while let Some(mut slow) = handler.part.take_look_ups() {
+            // As in the server, memory settles most new keys at once. The rest stand for those that a filter cannot rule out.
+            let store = storage.key_store();
+            let is_ready =
+                |key: &mut LookUp| env.now >= self.keys_stalled_until && store.is_ready_for(key) && env.chance(0.7);
+            let mut ready = Vec::from_iter(slow.extract_if(.., is_ready));
+            let found = store.rule_out(&mut ready);
+            slow.append(&mut ready);
+            if !slow.is_empty() {
+                self.keys.push(KeyTask::LookUp(stream, slow), env.profile.disk + self.disk_delay, env);
+            }
+            handler.part.handle(handler::Input::Found(found));
+        }
+        handler.part.drain(&mut |output| match output {
+            handler::Output::ToApplier(mail) => {
+                let is_urgent = mail.is_urgent;
+                self.threads.applier.post(applier::Input::FromHandler(stream, mail), is_urgent, env);
+            }
+            handler::Output::ToReplica(mail) => {
+                let is_urgent = mail.is_urgent;
+                self.threads.replica.post(Input::FromHandler(stream, mail), is_urgent, env);
+            }
+            handler::Output::Reply(frame) => self.links.send(stream, frame, env),
+        });
+        handler.part.post_usage(&mut self.threads.board);
+        drop(handler.part.take_timings());
+        handler.sleep_until(handler.part.due_at(), env.now);
+        if !handler.part.has_ended() {
+            self.threads.handlers.insert(stream, handler);
+        }
+    }
+
+    fn show_referee(&self, compare_state: bool, env: &mut Env) {
+        env.referee.log.inspect(self.machine, self.replica(), compare_state);
+        if let Some(epoch) = self.replica().leads() {
+            env.referee.note_leader(self.machine, epoch, self.replica().state(), env.now);
+        }
+    }
+
+    /// Tells the referee of the workers' heartbeats that reach a leader directly.
+    fn note_heartbeats(&self, stream: StreamId, requests: &[(u64, Request)], env: &mut Env) {
+        let Some(epoch) = self.replica().leads() else { return };
+        for (id, _) in requests.iter().filter(|(_, request)| matches!(request, Request::WorkerReport(_))) {
+            if let Some(&(session, serial)) = self.links.sessions.get(&(stream, *id))
+                && env.referee.leases.is_latest_claim(session, serial)
+            {
+                env.referee.leases.note_heartbeat(epoch, session, env.now);
+            }
+        }
+        // A claim takes the place of the heartbeats that it has overtaken.
+        for (_, request) in requests.iter().filter(|_| self.replica().refusal().is_none()) {
+            if let Request::OpenWorker(OpenWorker { claim, .. }, _) = request
+                && let Intent::Resume(session) = claim.intent
+                && self.replica().state().worker_session(&claim.name) == Some(session)
+            {
+                env.referee.leases.note_heartbeat(epoch, session, env.now);
+            }
         }
     }
 
     fn perform_due_outputs(&mut self, env: &mut Env) {
+        let disk = env.profile.disk + self.disk_delay;
         while let Some((_, output)) = self.outputs.pop_front_if(|(at, _)| *at <= env.now) {
-            self.perform(output, env);
+            match output {
+                applier::Output::StoreKeys(records) => self.keys.push(KeyTask::Store(records), disk, env),
+                applier::Output::SaveSnapshot(snapshot) => self.keys.push(
+                    KeyTask::Save(Box::new(Save { snapshot, keys: None, fetched_from: None })),
+                    disk,
+                    env,
+                ),
+                applier::Output::Post(notice) => self.threads.board.notice = notice,
+                applier::Output::ToReplica(mail) => {
+                    let is_urgent = mail.is_urgent;
+                    self.threads.replica.post(Input::FromApplier(mail), is_urgent, env);
+                }
+                applier::Output::ToHandler(stream, mail) => {
+                    self.threads.post_to_handler(stream, handler::Input::FromApplier(mail), env)
+                }
+            }
         }
     }
 
@@ -392,7 +490,11 @@ impl Process {
             Output::Send(to, _) if to == group::id(group::STRANGER) => {}
             Output::Send(to, envelopes) => env.send_to_peer(self.machine, group::machine(to), envelopes),
             Output::Adopt(_) | Output::Introduce(_) => {}
-            Output::Reply(stream, frame) => self.links.send(stream, frame, env),
+            Output::Post(advice) => self.threads.board.advice = advice,
+            Output::ToApplier(mail) => {
+                let is_urgent = mail.is_urgent;
+                self.threads.applier.post(applier::Input::FromReplica(mail), is_urgent, env);
+            }
             Output::Write(number, write) if self.sync_time.is_some() || !self.late_writes.is_empty() => {
                 self.late_writes.push_back((number, write));
                 self.begin_sync(env.now);
@@ -400,11 +502,6 @@ impl Process {
             Output::Write(number, write) => self.writes.push((number, write), disk, env),
             Output::SaveGenerations(newest) => self.unsaved_generations = Some(newest),
             Output::ReadLog { .. } | Output::Trim { .. } => self.chores.push(output, disk + env.profile.chore, env),
-            Output::StoreKeys(records) => self.keys.push(KeyTask::Store(records), disk, env),
-            Output::LookUp(keys) => self.keys.push(KeyTask::LookUp(keys), disk, env),
-            Output::SaveSnapshot(snapshot) => {
-                self.keys.push(KeyTask::Save(Box::new(Save { snapshot, keys: None, fetched_from: None })), disk, env)
-            }
             Output::FetchSnapshot { from, need } => {
                 env.referee.count(if need == Need::Shortcut { "shortcuts begun" } else { "fetches begun" });
                 let (to, run, delay) = (self.machine, env.runs[self.machine], env.latency(disk * 8));

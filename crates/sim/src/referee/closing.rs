@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use gavel_core::{AbortCause, Decision, JobState, KeyId, Kind, Record, Replica, Status, TransactionStatus};
+use gavel_core::{AbortCause, Decision, JobState, KeyId, Kind, Record, Status, TransactionStatus};
 
 use super::{Deed, Referee};
-use crate::work::REFUSE;
+use crate::{machine::Running, work::REFUSE};
 
 impl Referee {
     /// `diaries` has the last thing that the shards did about each part, by its payload.
@@ -37,7 +37,7 @@ impl Referee {
     }
 
     /// `stored` looks a key up on the replica's disk.
-    pub(crate) fn check_replica(&mut self, index: usize, replica: &Replica, stored: impl Fn(KeyId) -> Option<Record>) {
+    pub(crate) fn check_replica(&mut self, index: usize, replica: Running, stored: impl Fn(KeyId) -> Option<Record>) {
         self.log.inspect(index, replica, true);
         let (applied, horizon) = (replica.state().applied(), self.log.model.horizon());
         for (&id, record) in self.log.finished.iter().filter(|(_, record)| !record.has_expired(horizon)) {

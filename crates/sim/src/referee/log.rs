@@ -6,13 +6,13 @@ use std::{
 };
 
 use gavel_core::{
-    BootId, Epoch, Index, KeyId, Kind, Position, Record, Replica,
+    BootId, Epoch, Index, KeyId, Kind, Position, Record,
     consensus::{Entry, Roster},
     state::{Applied, Batch, Image, State},
 };
 use gavel_proto::reply::Body;
 
-use crate::group;
+use crate::{group, machine::Running};
 
 #[derive(Default)]
 pub(crate) struct LogReferee {
@@ -99,7 +99,7 @@ impl LogReferee {
         Some(AppliedBatch { position: entry.position, batch, applied, row_accesses })
     }
 
-    pub(crate) fn inspect(&mut self, machine: usize, replica: &Replica, compare_state: bool) {
+    pub(crate) fn inspect(&mut self, machine: usize, replica: Running, compare_state: bool) {
         if let Some(term) = replica.leads() {
             let leader = *self.leaders.entry(term).or_insert(machine);
             assert_eq!(leader, machine, "epoch {term} must have one leader");

@@ -433,8 +433,7 @@ fn the_spacing_ends_on_a_replica_that_has_become_the_only_one() {
 
 /// Callers that repeat every refused call keep the queue full for a long time. It never stops draining, but is slow.
 #[test]
-#[should_panic(expected = "the backlog must be gone in the time that a seed allows")]
-fn known_issue_a_backlog_outlasts_a_seed_whose_cluster_has_little_room() {
+fn a_backlog_is_gone_in_time_from_a_cluster_that_has_little_room() {
     let mut world = World::calm_with_little_room(0);
     let (client, calls) = (world.add_client(3), 1700);
     world.run(ms(1000));

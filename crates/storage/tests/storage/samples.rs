@@ -116,7 +116,7 @@ pub fn envelopes() -> Vec<Envelope> {
     let append = RaftBody::Append { after: position(1), entries, commit: Index(1) };
     let messages = [
         Message::Raft(RaftMessage { term: EPOCH, body: append }),
-        Message::ToLeader(EPOCH, Relay::Parcel { oldest: 0, parcel: parcel() }),
+        Message::ToLeader(EPOCH, Relay::Parcels { oldest: 0, parcels: vec![parcel()] }),
         Message::ToLeader(EPOCH, Relay::Alive(vec![SessionId(1), SessionId(2)])),
     ];
     messages.into_iter().map(|message| Envelope { header, message }).collect()

@@ -52,9 +52,8 @@ fn upgraded(commands: Vec<old::state::Command>) -> Fixture {
     let snapshot = Snapshot::from(old::Snapshot { term: old::Epoch(1), image: state.image() });
     let records = applied.finished.iter().map(|(id, record)| (KeyId(id.0), crate::state::convert_record(record)));
     Fixture {
-        state: State::restore(snapshot.image.upgraded()),
         records: records.collect(),
-        ..Fixture::new(Settings::default())
+        ..Fixture::over(State::restore(snapshot.image.upgraded()), Settings::default())
     }
 }
 
@@ -167,8 +166,8 @@ fn a_transaction_completes_an_imported_job_in_any_case() {
         let mut fixture = upgraded(vec![enqueue(UPPER, 1)]);
         fixture.claim_worker();
         fixture.settle();
-        let session = fixture.state.worker_sessions().next().expect("the worker has a session");
-        let token = fixture.state.dispatch(session, Sequence(1)).token;
+        let session = fixture.state().worker_sessions().next().expect("the worker has a session");
+        let token = fixture.state().dispatch(session, Sequence(1)).token;
 
         let completion = Completion { job: KeyId::new(Kind::Job, key), token, result: Default::default() };
         let spec = TransactionSpec { completes: Some(Box::new(completion)), ..transaction("follow-up") };
@@ -176,6 +175,6 @@ fn a_transaction_completes_an_imported_job_in_any_case() {
         let id = finish.id;
         fixture.completed_job = Some(key.into());
         fixture.outcome(Kind::Transaction, "finish", Action::Begin(Box::new(finish))).unwrap();
-        assert!(fixture.state.open(id).is_some(), "it must be put to the vote, and not be aborted as stale");
+        assert!(fixture.state().open(id).is_some(), "it must be put to the vote, and not be aborted as stale");
     }
 }

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use gavel_core::{Replica, handler::LinkedGateway};
+use gavel_core::{LinkedGateway, Replica};
 use gavel_proto::GatewayView;
 
 use super::words::list;

@@ -88,7 +88,7 @@ impl Monitor {
     async fn find(&self, kind: Kind, key: &str) -> Result<Known> {
         let Reply::Status { id, .. } = self.read(kind, key).await? else { unreachable!("a read gets a status") };
         if let Some(Progress { status, saved, underway, waits_for }) =
-            self.service.inspect(move |replica| replica.state().progress(id)).await?
+            self.service.inspect_state(move |state| state.progress(id)).await?
         {
             return Ok(Known { status, saved, underway, end: End::Awaits(waits_for) });
         }
@@ -97,7 +97,7 @@ impl Monitor {
         let expired = || Problem::new(Code::KeyExpired, format!("key {key:?} has just passed the retention period"));
         let record = self.service.read_keys(move |keys| keys.get(id)).await?.ok_or_else(expired)?;
         let (times, Record { finished_at, status, .. }) = (record.times(), record);
-        let epoch = self.service.inspect(move |replica| replica.state().epoch_at(finished_at)).await?;
+        let epoch = self.service.inspect_state(move |state| state.epoch_at(finished_at)).await?;
         let saved = Saved { epoch: times.saved_in, at: times.saved };
         Ok(Known { status, saved, underway: times.underway, end: End::Finished(times.finished, epoch) })
     }

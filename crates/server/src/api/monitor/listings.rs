@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use gavel_core::{
-    Decision, Name, Replica, UnixMillis,
-    state::{OpenTransaction, QueueCounts, Reign, ShardReview, WorkerReview},
+    Decision, Name, UnixMillis,
+    state::{OpenTransaction, QueueCounts, Reign, ShardReview, State, WorkerReview},
 };
 use gavel_proto::{self as proto, TransactionState, list_queues_response::Queue, list_shards_response::Shard};
 use tokio::{
@@ -81,8 +81,7 @@ pub(super) fn attachments(heard: &[Heard]) -> HashMap<u64, Name> {
 
 impl Monitor {
     pub(in crate::api) async fn queues(&self) -> Result<Vec<Queue>> {
-        let counts =
-            self.listings.queues.take(&self.service.core, (), |replica| replica.state().count_queues()).await?;
+        let counts = self.listings.queues.take_from_state(&self.service, (), |state| state.count_queues()).await?;
         let queues = || {
             counts.by_name().into_iter().map(|(name, queue)| Queue {
                 name: name.to_string(),
@@ -96,13 +95,13 @@ impl Monitor {
     }
 
     pub(super) async fn survey_shards(&self) -> Result<Arc<Shards>> {
-        let look = |replica: &Replica| {
-            let (state, as_of) = (replica.state(), replica.state().wall());
+        let look = |state: &State| {
+            let as_of = state.wall();
             let oldest = state.open_transactions_by_age(None, UnixMillis(u64::MAX)).next();
             let oldest_open_ms = oldest.map(|oldest| as_of.0.saturating_sub(oldest.saved.at.0));
             Shards { reviews: state.review_shards(), oldest_open_ms, as_of }
         };
-        self.listings.shards.take(&self.service.core, (), look).await
+        self.listings.shards.take_from_state(&self.service, (), look).await
     }
 
     pub(in crate::api) async fn shards(&self) -> Result<Vec<Shard>> {
@@ -128,7 +127,7 @@ impl Monitor {
     }
 
     pub(super) async fn survey_workers(&self) -> Result<Arc<Vec<WorkerReview>>> {
-        self.listings.workers.take(&self.service.core, (), |replica| replica.state().review_workers()).await
+        self.listings.workers.take_from_state(&self.service, (), |state| state.review_workers()).await
     }
 
     pub(in crate::api) async fn workers(&self) -> Result<proto::ListWorkersResponse> {
@@ -159,12 +158,12 @@ impl Monitor {
         request: proto::ListTransactionsRequest,
     ) -> Result<proto::ListTransactionsResponse> {
         let (limit, query) = (page_size(request.limit)?, request.clone());
-        let look = move |replica: &Replica| {
-            let (state, shard) = (replica.state(), Some(&*request.shard).filter(|name| !name.is_empty()));
+        let look = move |state: &State| {
+            let shard = Some(&*request.shard).filter(|name| !name.is_empty());
             let saved_by = UnixMillis(state.wall().0.saturating_sub(request.older_than_ms));
             (state.open_transactions_by_age(shard, saved_by).take(limit + 1).collect(), state.wall())
         };
-        let (found, as_of) = &*self.listings.transactions.take(&self.service.core, query, look).await?;
+        let (found, as_of) = &*self.listings.transactions.take_from_state(&self.service, query, look).await?;
         let transaction = |open: &OpenTransaction| {
             let (state, since) = match open.decided {
                 None => (TransactionState::Pending, open.saved.at),
@@ -186,7 +185,7 @@ impl Monitor {
     }
 
     pub(in crate::api) async fn epochs(&self) -> Result<proto::ListEpochsResponse> {
-        let survey = self.listings.epochs.take(&self.service.core, (), |replica| replica.state().reigns().to_vec());
+        let survey = self.listings.epochs.take_from_state(&self.service, (), |state| state.reigns().to_vec());
         let reign = |reign: &Reign| proto::Reign {
             epoch: reign.epoch.0,
             leader: reign.leader.to_string(),

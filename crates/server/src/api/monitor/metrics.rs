@@ -22,7 +22,7 @@ use super::{
 use crate::{
     api::service::Result,
     meters::{
-        METERS, Operation,
+        METERS, Operation, Stage,
         system::{self, Space},
     },
 };
@@ -134,14 +134,19 @@ impl Scrape {
         for (operation, name) in Operation::ALL {
             encode_histogram(&mut family.encode_family(&[("operation", name)])?, METERS.requests(operation))?;
         }
+        let help = "A sample of requests' waits at this replica, by stage.";
+        let mut family = page.0.encode_descriptor("gavel_stage_seconds", help, None, MetricType::Histogram)?;
+        for (stage, name) in Stage::ALL {
+            encode_histogram(&mut family.encode_family(&[("stage", name)])?, METERS.stage(stage))?;
+        }
         page.gauge("gavel_streams", "Streams at this replica, or at gateways whose home it is.", self.glance.status.streams)?;
         let load = &self.glance.load;
         page.gauge("gavel_requests_in_flight", "Requests that this replica is working on.", load.calls as u64)?;
         page.gauge("gavel_unsaved_bytes", "Calls on their way to the log through this replica.", load.unsaved_bytes as u64)?;
         let linked = self.glance.status.gateways.iter().filter(|gateway| !gateway.silent).count();
         page.gauge("gavel_linked_gateways", "Gateways in other processes that this replica hears from.", linked as u64)?;
-        page.gauge("gavel_core_inputs_waiting", "Messages waiting for the core's thread.", self.core_inputs as u64)?;
-        page.gauge("gavel_keys_unstored", "Finished keys waiting for the key store.", load.unstored_keys as u64)
+        page.gauge("gavel_core_inputs_waiting", "Messages waiting for the applying thread, or for consensus's.", self.core_inputs as u64)?;
+        page.gauge("gavel_keys_unstored", "Finished keys waiting for the key store.", self.glance.unstored_keys as u64)
     }
 
     fn replica(&self, page: &mut Page) -> fmt::Result {

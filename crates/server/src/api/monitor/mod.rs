@@ -1,6 +1,6 @@
 //! What lets an operator see in: the whole cluster from this replica, its recent activity, listings and metrics.
 //!
-//! Four times a second it glances at the core, and sends the other replicas a bulletin. The core's thread limits the
+//! Four times a second it glances at the core, and sends the other replicas a bulletin. The applying thread limits the
 //! whole system, so it is only ever asked to copy a little out; all else is worked out here.
 
 mod activity;
@@ -19,12 +19,12 @@ use std::{
     time::Duration,
 };
 
-use gavel_core::{Input, Load, Replica, SessionId, state::Tally};
+use gavel_core::{Input, Load, Replica, SessionId, applier::Applier, state::Tally};
 use gavel_proto as proto;
 use prost::Message;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
-use super::service::{Result, Service};
+use super::service::{Result, Service, describe, stopped};
 use crate::{
     gateway::GatewayHandle,
     meters::system::{self, Space},
@@ -71,6 +71,7 @@ struct Glance {
     load: Load,
     tally: Tally,
     backlog_bytes: [usize; 2],
+    unstored_keys: usize,
     attached: Vec<SessionId>,
     peers: Vec<gavel_core::PeerTiming>,
     bulletins: Vec<gavel_core::Bulletin>,
@@ -108,17 +109,24 @@ impl Monitor {
     }
 
     async fn glance(&self) -> Result<Arc<Glance>> {
-        let describe = self.service.describer();
-        let look = move |replica: &Replica| Glance {
-            status: describe(replica),
-            load: replica.load(),
-            tally: replica.state().tally(),
-            backlog_bytes: [replica.state().transaction_bytes(), replica.state().job_bytes()],
-            attached: replica.attached(),
-            peers: replica.peer_timings(),
-            bulletins: replica.bulletins(),
+        self.glance.take((), self.look_at_core()).await
+    }
+
+    async fn look_at_core(&self) -> Result<Glance> {
+        let look = |applier: &Applier| {
+            let state = applier.state();
+            (state.tally(), [state.transaction_bytes(), state.job_bytes()], applier.attached(), applier.unstored_keys())
         };
-        self.glance.take(&self.service.core, (), look).await
+        let (status, load, peers, bulletins) = {
+            let group = self.service.group.clone();
+            let look = move |replica: &Replica| {
+                (describe(replica, &group), replica.load(), replica.peer_timings(), replica.bulletins())
+            };
+            self.service.inspect(look).await?
+        };
+        let (tally, backlog_bytes, attached, unstored_keys) =
+            self.service.core.inspect_applier(look).await.ok_or_else(stopped)?;
+        Ok(Glance { status, load, tally, backlog_bytes, unstored_keys, attached, peers, bulletins })
     }
 
     /// Why the replica takes no requests, if it does not. Strangers may ask, so they share a glance.
@@ -186,7 +194,7 @@ impl Monitor {
     }
 
     pub(super) async fn status(&self) -> Result<proto::Status> {
-        let status = self.status.take(&self.service.core, (), self.service.describer()).await?;
+        let status = self.status.take((), self.service.status()).await?;
         Ok(proto::Status { gateways: self.all_gateways(&status.gateways), ..(*status).clone() })
     }
 

@@ -2,16 +2,13 @@
 
 use std::{sync::Arc, time::Duration};
 
-use gavel_core::Replica;
+use gavel_core::state::State;
 use tokio::{
     sync::Mutex,
     time::{Instant, sleep_until},
 };
 
-use crate::{
-    api::service::{Result, stopped},
-    handle::Handle,
-};
+use crate::api::service::{Result, Service};
 
 /// However many are watching, the core is asked each kind of question no more often than this.
 const GAP: Duration = Duration::from_millis(100);
@@ -35,13 +32,17 @@ impl<T, Query> Default for Survey<T, Query> {
 }
 
 impl<T: Send + 'static, Query: PartialEq> Survey<T, Query> {
-    /// The answer is from a look that began after this call did, so it is never stale.
-    pub(super) async fn take(
+    pub(super) async fn take_from_state(
         &self,
-        core: &Handle,
+        service: &Service,
         query: Query,
-        look: impl FnOnce(&Replica) -> T + Send + 'static,
+        look: impl FnOnce(&State) -> T + Send + 'static,
     ) -> Result<Arc<T>> {
+        self.take(query, service.inspect_state(look)).await
+    }
+
+    /// The answer is from a look that began after this call did, so it is never stale.
+    pub(super) async fn take(&self, query: Query, look: impl Future<Output = Result<T>>) -> Result<Arc<T>> {
         let asked = Instant::now();
         let mut latest = self.latest.lock().await;
         match &*latest {
@@ -50,7 +51,7 @@ impl<T: Send + 'static, Query: PartialEq> Survey<T, Query> {
             _ => {}
         }
         let began = Instant::now();
-        let answer = Arc::new(core.inspect(look).await.ok_or_else(stopped)?);
+        let answer = Arc::new(look.await?);
         *latest = Some((query, began, answer.clone()));
         Ok(answer)
     }

@@ -90,8 +90,8 @@ fn run(is_believed_alone: impl Fn(usize) -> bool) -> History {
     let note_acknowledgements = {
         let history = history.clone();
         move || {
-            for event in events.try_iter() {
-                let Event::Input(Input::Written(number), _) = event else { panic!("only writes were asked for") };
+            for event in events.replica.events.try_iter() {
+                let Event::Input(Input::Written(number)) = event else { panic!("only writes were asked for") };
                 history.borrow_mut().last_mut().expect("a sync comes first").1 = number.0;
             }
         }

@@ -4,9 +4,10 @@
 
 use std::mem;
 
-use super::{Address, Assignments, Reply};
+use super::links::Address;
 use crate::{
     Sequence,
+    handler::{Assignments, Reply},
     state::{Delivery, Grant, Participant, ShardId, State, Step},
 };
 

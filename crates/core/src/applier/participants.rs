@@ -1,0 +1,323 @@
+//! The shards and workers that are attached to this replica, and when each is sent its committed work.
+//!
+//! Attaching goes through the log, so it starts from everything committed until then. From there on, each message
+//! is stamped with the epoch of the state that it came from.
+
+use std::{
+    collections::{BTreeMap, VecDeque, hash_map::Entry},
+    mem,
+    time::Duration,
+};
+
+use super::{
+    Applier,
+    line::{Line, PAGE_BYTES},
+    links::{Address, Links},
+};
+use crate::{
+    CallerId, HashMap, HashSet, Sequence, SessionId, StreamId,
+    handler::{Departure, Reply},
+    mail::{ApplierToHandler, ApplierToReplica},
+    state::{DeliveryKind, Effect, Grant, Participant, ShardId, Verdict},
+    tuning::DECISION_DELAY,
+};
+
+/// One flush reads about this much from the state for all participants together. A shard that attaches may be owed a
+/// million deliveries, and building them all at once would hold up every answer.
+const WORK_BYTES_PER_FLUSH: usize = 16 * PAGE_BYTES;
+/// Likewise for what is announced to workers that attach, each of which may be running 10,000 jobs.
+const ANNOUNCED_DISPATCHES_PER_FLUSH: usize = 1 << 16;
+/// Participants are busy if they are sent more messages than this between two sweeps. Only then is a decision held.
+const BUSY_MESSAGES: usize = 50;
+const SWEEP_EVERY: Duration = DECISION_DELAY.checked_div(2).expect("two is not zero");
+/// How often participants are sent what only lets them forget things, if it has found no other message to travel with.
+const TIDY_EVERY: Duration = Duration::from_millis(400);
+
+#[derive(Default)]
+pub(super) struct Participants {
+    lines: HashMap<SessionId, Line>,
+    by_address: BTreeMap<Address, SessionId>,
+    by_shard: HashMap<ShardId, SessionId>,
+    /// Claims that the log has granted, and that have yet to be attached.
+    granted: VecDeque<(Address, Grant, Sequence)>,
+    due: VecDeque<SessionId>,
+    /// Those that are due, and wait for their link to take more.
+    stalled: BTreeMap<StreamId, VecDeque<SessionId>>,
+    /// The last flush used up its allowance.
+    has_more: bool,
+    /// Some line may have held decisions.
+    holds_decisions: bool,
+    sweep_at: Duration,
+    tidy_at: Duration,
+    messages_since_sweep: usize,
+    is_busy: bool,
+}
+
+impl Participants {
+    pub(super) fn due_at(&self) -> Option<Duration> {
+        if self.has_more || !self.granted.is_empty() {
+            Some(Duration::ZERO)
+        } else if self.holds_decisions || self.is_busy {
+            Some(self.sweep_at)
+        } else {
+            (!self.lines.is_empty()).then_some(self.tidy_at)
+        }
+    }
+
+    fn at(&self, address: Address) -> Option<Grant> {
+        self.by_address.get(&address).map(|session| self.lines[session].grant)
+    }
+
+    /// The session's line, if it is attached here, which will be sent a message at the next flush.
+    fn wake(&mut self, session: SessionId) -> Option<&mut Line> {
+        let line = self.lines.get_mut(&session)?;
+        if !mem::replace(&mut line.is_due, true) {
+            self.due.push_back(session);
+        }
+        Some(line)
+    }
+
+    fn wake_all(&mut self, mut chosen: impl FnMut(&mut Line) -> bool) {
+        for (&session, line) in &mut self.lines {
+            if chosen(line) && !mem::replace(&mut line.is_due, true) {
+                self.due.push_back(session);
+            }
+        }
+    }
+
+    pub(super) fn allow_more(&mut self, address: Address) {
+        if let Some(line) = self.by_address.get(&address).copied().and_then(|session| self.wake(session)) {
+            line.allow_more();
+        }
+    }
+
+    fn sweep(&mut self, now: Duration) {
+        // A sweep that comes late follows a quiet spell.
+        self.is_busy = mem::take(&mut self.messages_since_sweep) > BUSY_MESSAGES && now < self.sweep_at + SWEEP_EVERY;
+        self.sweep_at = now + SWEEP_EVERY;
+        if self.holds_decisions {
+            let mut holds_decisions = false;
+            self.wake_all(|line| {
+                holds_decisions |= line.has_held_decisions;
+                line.has_held_decisions && mem::replace(&mut line.was_passed_over, true)
+            });
+            self.holds_decisions = holds_decisions;
+        }
+    }
+
+    fn deliver(&mut self, shard: ShardId, kind: DeliveryKind) {
+        let Some(&session) = self.by_shard.get(&shard) else { return };
+        if self.is_busy && kind == DeliveryKind::Decision {
+            self.lines.get_mut(&session).expect("an attached shard has a line").has_held_decisions = true;
+            self.holds_decisions = true;
+        } else {
+            self.wake(session);
+        }
+    }
+
+    /// The next line that is due, and whose link can take a message. Those that have waited for their link go first.
+    fn next_due(&mut self, links: &Links) -> Option<&mut Line> {
+        loop {
+            let resumed = self.stalled.iter_mut().find(|(stream, _)| links.takes_work(**stream));
+            let session = match resumed.map(|(&stream, waiting)| (stream, waiting.pop_front())) {
+                Some((_, Some(session))) => session,
+                Some((stream, None)) => {
+                    self.stalled.remove(&stream);
+                    continue;
+                }
+                None => self.due.pop_front()?,
+            };
+            let Some(line) = self.lines.get(&session).filter(|line| line.is_due) else { continue };
+            if links.takes_work(line.address.stream) {
+                return self.lines.get_mut(&session);
+            }
+            let stalled = self.stalled.entry(line.address.stream).or_default();
+            stalled.push_back(session);
+            // Each claim can add one, for as long as the link takes no work.
+            if stalled.len() > 2 * self.lines.len() {
+                let mut seen = HashSet::default();
+                stalled.retain(|session| self.lines.contains_key(session) && seen.insert(*session));
+            }
+        }
+    }
+}
+
+impl Applier {
+    /// The sessions of the shards and workers that are attached to this replica.
+    pub fn attached(&self) -> Vec<SessionId> {
+        self.participants.lines.keys().copied().collect()
+    }
+
+    #[cfg(test)]
+    pub(crate) fn stalled_on(&self, stream: StreamId) -> usize {
+        self.participants.stalled[&stream].len()
+    }
+
+    /// A worker shows life while its claim is still in the log. Unchecked, any worker could keep a dead one's lease going.
+    pub(super) fn check_resumption(&mut self, from: Address, name: &str, session: SessionId) {
+        if self.state.worker_session(name) == Some(session) {
+            self.to_replica.push_quietly(ApplierToReplica::Alive(session));
+            self.links.tell(from.stream, ApplierToHandler::Resuming(from.id, session));
+        }
+    }
+
+    pub(super) fn check_departure(&mut self, from: Address, caller: CallerId, departure: &Departure) {
+        let worker = self.state.worker_name(departure.session);
+        if departure.on_behalf_of.as_ref().zip(worker).is_some_and(|(names, worker)| names.include(worker)) {
+            self.links.tell(from.stream, ApplierToHandler::Departed(from.id, caller, departure.grant()));
+        }
+    }
+
+    pub(super) fn take_claim_verdict(&mut self, from: Address, received: Sequence, verdict: Verdict) {
+        match verdict {
+            Verdict::Opened(grant) => self.participants.granted.push_back((from, grant, received)),
+            Verdict::Dismissed(why) => self.links.reply(from, Reply::Dismissed(why)),
+            Verdict::Refused(why) => self.links.reply(from, Reply::Refused(why)),
+            _ => {}
+        }
+    }
+
+    fn attach_granted(&mut self) {
+        let mut dispatches = 0;
+        while dispatches < ANNOUNCED_DISPATCHES_PER_FLUSH
+            && let Some((from, grant, received)) = self.participants.granted.pop_front()
+        {
+            match self.state.check_grant(grant) {
+                Ok(()) if self.links.is_open(from.stream) => dispatches += self.attach(from, grant, received),
+                Ok(()) => self.report_detached(grant),
+                Err(Some(why)) => self.links.reply(from, Reply::Dismissed(why)),
+                Err(None) => {}
+            }
+        }
+    }
+
+    /// If the participant has gone meanwhile, its handler hangs up. Returns how many dispatches it has announced.
+    fn attach(&mut self, address: Address, grant: Grant, received: Sequence) -> usize {
+        if let Some(earlier) = self.participants.at(address) {
+            self.hang_up(address, earlier);
+        }
+        let mut line = Line::new(address, grant, received, &self.state);
+        let (opened, has_work) = (line.announce(&self.state), line.has_work(&self.state));
+        let announced = if let Reply::Opened { running, .. } = &opened { running.len() } else { 0 };
+        self.links.tell(address.stream, ApplierToHandler::Attached(address.id, Some(grant)));
+        self.links.send_work(address, opened, 0);
+
+        let Entry::Vacant(vacant) = self.participants.lines.entry(grant.session) else {
+            unreachable!("a claim's effect detaches its session before it is attached");
+        };
+        vacant.insert(line);
+        self.participants.by_address.insert(address, grant.session);
+        if let Participant::Shard(shard) = grant.participant {
+            self.participants.by_shard.insert(shard, grant.session);
+        }
+        if has_work {
+            self.participants.wake(grant.session);
+        }
+        announced
+    }
+
+    /// Returns where the session was attached, if that was here.
+    fn detach(&mut self, session: SessionId) -> Option<Address> {
+        let Line { address, grant, .. } = self.participants.lines.remove(&session)?;
+        self.participants.by_address.remove(&address);
+        if let Participant::Shard(shard) = grant.participant {
+            self.participants.by_shard.remove(&shard);
+        }
+        self.links.tell(address.stream, ApplierToHandler::Attached(address.id, None));
+        Some(address)
+    }
+
+    /// The session may have been claimed again since the handler last heard, and then stays attached.
+    pub(super) fn hang_up(&mut self, address: Address, grant: Grant) {
+        if self.participants.at(address) == Some(grant) {
+            self.detach(grant.session);
+            self.report_detached(grant);
+        }
+    }
+
+    pub(super) fn hang_up_all(&mut self, stream: StreamId) {
+        let Participants { by_address, lines, .. } = &self.participants;
+        let on_link = by_address.range(Address { stream, id: 0 }..=Address { stream, id: u64::MAX });
+        for (address, grant) in Vec::from_iter(on_link.map(|(&address, session)| (address, lines[session].grant))) {
+            self.hang_up(address, grant);
+        }
+    }
+
+    /// They must all claim again, and until a worker does, jobs that were given to it could not be sent.
+    pub(super) fn detach_all(&mut self) {
+        let Participants { lines, granted, .. } = mem::take(&mut self.participants);
+        for grant in lines.into_values().map(|line| line.grant).chain(granted.into_iter().map(|(_, grant, _)| grant)) {
+            self.report_detached(grant);
+        }
+    }
+
+    pub(super) fn report_detached(&mut self, grant: Grant) {
+        if grant.participant == Participant::Worker {
+            self.to_replica.push(ApplierToReplica::Detach(grant));
+        }
+    }
+
+    pub(crate) fn take_effect(&mut self, effect: Effect) {
+        let participants = &mut self.participants;
+        match effect {
+            Effect::EpochOpened => participants.wake_all(|_| true),
+            Effect::Underway(id) => self.note_underway(id),
+            Effect::Deliver(shard, kind) => participants.deliver(shard, kind),
+            Effect::Hurry(shard) => {
+                if let Some(&session) = participants.by_shard.get(&shard) {
+                    participants.wake(session);
+                }
+            }
+            Effect::Dispatch(session, _) => _ = participants.wake(session),
+            Effect::Revoke(session, dispatch) => {
+                if let Some(line) = participants.wake(session) {
+                    line.revoke(dispatch);
+                }
+            }
+            Effect::Settle(session, dispatch) => {
+                if let Some(line) = participants.lines.get_mut(&session) {
+                    line.settle(dispatch);
+                }
+            }
+            Effect::RepeatEndings(session) => {
+                if let Some(&Line { address, grant, .. }) = participants.lines.get(&session) {
+                    self.hang_up(address, grant);
+                    self.links.tell(address.stream, ApplierToHandler::RepeatEndings(address.id));
+                }
+            }
+            Effect::SessionMoved(session) => _ = self.detach(session),
+            Effect::Dismiss(session, why) => {
+                if let Some(address) = self.detach(session) {
+                    self.links.reply(address, Reply::Dismissed(why));
+                }
+            }
+        }
+    }
+
+    pub(super) fn flush_participants(&mut self, now: Duration) {
+        self.attach_granted();
+        let (participants, state) = (&mut self.participants, &self.state);
+        if now >= participants.sweep_at {
+            participants.sweep(now);
+        }
+        if now >= participants.tidy_at {
+            participants.tidy_at = now + TIDY_EVERY;
+            participants.wake_all(|line| line.is_untidy(state));
+        }
+
+        let mut bytes = 0;
+        while bytes < WORK_BYTES_PER_FLUSH
+            && let Some(line) = participants.next_due(&self.links)
+        {
+            line.is_due = false;
+            line.was_passed_over = false;
+            if !line.awaits_more() {
+                let (message, load) = line.read_work(state);
+                self.links.send_work(line.address, message, load.wire_bytes());
+                bytes += load.bytes();
+            }
+            participants.messages_since_sweep += 1;
+        }
+        participants.has_more = bytes >= WORK_BYTES_PER_FLUSH;
+    }
+}

@@ -1,0 +1,203 @@
+//! The calls that are saved, and wait for their keys to get further. Their handlers keep everything else about them.
+
+use std::{
+    collections::{BTreeMap, hash_map::Entry},
+    ops::RangeInclusive,
+};
+
+use super::Applier;
+use crate::{
+    ClientKeyedMap, Few, KeyId, Kind, Milestone, Record, Status, StreamId, Ticket,
+    handler::LARGE_ANSWER_BYTES,
+    mail::{ApplierToHandler, Outcome, WaitEnd, Watch},
+    state::Verdict,
+};
+
+/// How large the calls that only wait may be together. Their gateways keep them, to send again, in twice this room.
+const WATCHING_BYTES: usize = 128 << 20;
+
+#[derive(Clone, Copy)]
+pub(super) struct Watcher {
+    stream: StreamId,
+    ticket: Ticket,
+    /// Its place in the order of arrival.
+    serial: u64,
+    bytes: u32,
+    until: Milestone,
+    /// This call put the key on record.
+    took_effect: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Watchers {
+    /// One watcher of each key. Only retries and reads make `others`.
+    first: ClientKeyedMap<KeyId, Watcher>,
+    others: BTreeMap<(KeyId, StreamId, Ticket), Watcher>,
+    bytes: usize,
+    last_serial: u64,
+    /// Those next in line to be evicted, the oldest last. Some may have gone. It is filled only when it is needed.
+    eviction_queue: Vec<(KeyId, Watcher)>,
+}
+
+fn all_of(id: KeyId) -> RangeInclusive<(KeyId, StreamId, Ticket)> {
+    (id, StreamId(0), Ticket(0))..=(id, StreamId(u64::MAX), Ticket(u64::MAX))
+}
+
+impl Watchers {
+    fn has(&self, id: KeyId) -> bool {
+        self.first.contains_key(&id) || (!self.others.is_empty() && self.others.range(all_of(id)).next().is_some())
+    }
+
+    fn len(&self) -> usize {
+        self.first.len() + self.others.len()
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    fn add(&mut self, stream: StreamId, &Watch { ticket, id, until, bytes, .. }: &Watch, took_effect: bool) {
+        self.last_serial += 1;
+        self.bytes += bytes as usize;
+        let watcher = Watcher { stream, ticket, serial: self.last_serial, bytes, until, took_effect };
+        match self.first.entry(id) {
+            Entry::Vacant(vacant) => _ = vacant.insert(watcher),
+            Entry::Occupied(_) => _ = self.others.insert((id, stream, ticket), watcher),
+        }
+    }
+
+    pub(super) fn remove(&mut self, id: KeyId, stream: StreamId, ticket: Ticket) -> Option<Watcher> {
+        let is_first = self.first.get(&id).is_some_and(|first| (first.stream, first.ticket) == (stream, ticket));
+        let watcher = if is_first { self.first.remove(&id) } else { self.others.remove(&(id, stream, ticket)) }?;
+        self.bytes -= watcher.bytes as usize;
+        Some(watcher)
+    }
+
+    /// Removes those of a key's watchers that wait for no more than it has `reached`.
+    fn take_satisfied(&mut self, id: KeyId, reached: Milestone) -> Few<Watcher> {
+        let mut satisfied = Few::new();
+        if self.first.get(&id).is_some_and(|first| first.until <= reached) {
+            satisfied.extend(self.first.remove(&id));
+        }
+        if !self.others.is_empty() {
+            satisfied
+                .extend(self.others.extract_if(all_of(id), |_, other| other.until <= reached).map(|(_, other)| other));
+        }
+        self.bytes -= satisfied.iter().map(|watcher| watcher.bytes as usize).sum::<usize>();
+        satisfied
+    }
+
+    fn newest_first(&self) -> Vec<(KeyId, Watcher)> {
+        let others = self.others.iter().map(|((id, ..), watcher)| (id, watcher));
+        let mut all = Vec::from_iter(self.first.iter().chain(others).map(|(&id, &watcher)| (id, watcher)));
+        all.sort_unstable_by_key(|(_, watcher)| std::cmp::Reverse(watcher.serial));
+        all
+    }
+
+    fn take_oldest(&mut self) -> Option<(KeyId, Watcher)> {
+        loop {
+            if self.eviction_queue.is_empty() {
+                self.eviction_queue = self.newest_first();
+            }
+            let (id, Watcher { stream, ticket, .. }) = self.eviction_queue.pop()?;
+            if let Some(watcher) = self.remove(id, stream, ticket) {
+                return Some((id, watcher));
+            }
+        }
+    }
+}
+
+impl Applier {
+    /// Returns nothing if the call now watches its key.
+    pub(super) fn take_call_verdict(&mut self, stream: StreamId, watch: &Watch, verdict: Verdict) -> Option<Outcome> {
+        let took_effect = match verdict {
+            Verdict::Refused(refusal) => return Some(Outcome::Refused(refusal)),
+            Verdict::CheckAgain => return Some(Outcome::CheckAgain),
+            Verdict::NotOpen => return Some(Outcome::NotOpen { took_effect: false, as_of: self.state.applied() }),
+            Verdict::Accepted => true,
+            _ => false,
+        };
+        // Whatever else this entry has done to new work is among its effects and records, which come next.
+        if !took_effect || watch.until == Milestone::Saved {
+            let Some(open) = self.state.open(watch.id) else {
+                return Some(Outcome::NotOpen { took_effect, as_of: self.state.applied() });
+            };
+            if watch.fingerprint.is_some_and(|own| own != open.fingerprint) {
+                return Some(Outcome::Mismatch(open.fingerprint));
+            } else if open.milestone >= watch.until {
+                let status = self.copy_open_status(stream, watch.id);
+                return Some(Outcome::Status { status, took_effect, end: WaitEnd::SoFar });
+            }
+        }
+        self.watchers.add(stream, watch, took_effect);
+        None
+    }
+
+    pub(super) fn note_underway(&mut self, id: KeyId) {
+        // If the same entry has finished it too, its record will answer.
+        if self.watchers.has(id) && self.state.open(id).is_some() {
+            for watcher in self.watchers.take_satisfied(id, Milestone::Underway) {
+                self.answer_from_state(id, watcher, WaitEnd::SoFar);
+            }
+        }
+    }
+
+    pub(super) fn note_finished(&mut self, id: KeyId, record: impl FnOnce() -> Record) {
+        if !self.watchers.has(id) {
+            return;
+        }
+        let record = record();
+        // The copies of a job's status share what is large in it.
+        let copied = if id.kind() == Kind::Transaction { record.status.bytes() } else { 0 };
+        for watcher in self.watchers.take_satisfied(id, Milestone::Finished) {
+            let has_room = copied < LARGE_ANSWER_BYTES || self.links.has_room_for_copy(watcher.stream);
+            if has_room {
+                self.links.note_copy(watcher.stream, copied);
+            }
+            self.answer(watcher, has_room.then(|| record.status.clone()), WaitEnd::Finished);
+        }
+    }
+
+    pub(super) fn end_wait(&mut self, stream: StreamId, ticket: Ticket, id: KeyId) {
+        if let Some(watcher) = self.watchers.remove(id, stream, ticket) {
+            self.answer_from_state(id, watcher, WaitEnd::SoFar);
+        }
+    }
+
+    /// Keeps room for other work by ending the oldest waits, so that short ones are seen through whatever else waits.
+    pub(super) fn limit_waits(&mut self) {
+        let most = self.settings.max_calls - self.settings.max_calls / 4;
+        while self.watchers.len() > most || self.watchers.bytes > WATCHING_BYTES {
+            let (id, watcher) = self.watchers.take_oldest().expect("there are too many");
+            self.answer_from_state(id, watcher, WaitEnd::Evicted);
+        }
+    }
+
+    pub(super) fn interrupt_waits(&mut self) {
+        while let Some((id, watcher)) = self.watchers.take_oldest() {
+            self.answer_from_state(id, watcher, WaitEnd::Interrupted);
+        }
+    }
+
+    /// Returns nothing if the status is large, and there is no room for it.
+    fn copy_open_status(&mut self, stream: StreamId, id: KeyId) -> Option<Status> {
+        if !self.links.has_room_for_copy(stream) && self.state.transaction_status_bytes(id) >= Some(LARGE_ANSWER_BYTES)
+        {
+            return None;
+        }
+        let status = self.state.status(id).expect("a watched key is open");
+        if id.kind() == Kind::Transaction {
+            self.links.note_copy(stream, status.bytes());
+        }
+        Some(status)
+    }
+
+    fn answer_from_state(&mut self, id: KeyId, watcher: Watcher, end: WaitEnd) {
+        let status = self.copy_open_status(watcher.stream, id);
+        self.answer(watcher, status, end);
+    }
+
+    fn answer(&mut self, Watcher { stream, ticket, took_effect, .. }: Watcher, status: Option<Status>, end: WaitEnd) {
+        self.links.tell(stream, ApplierToHandler::Call(ticket, Outcome::Status { status, took_effect, end }));
+    }
+}

@@ -1,0 +1,93 @@
+//! The latest value of what changes too often to be mailed to every handler. The host keeps one [`Board`], behind a
+//! lock if it has threads. Nothing on it is needed for safety, and whoever reads it may find it a step out of date.
+
+use std::{sync::Arc, time::Duration};
+
+use crate::{
+    Name,
+    handler::{Directory, GatewayId},
+    state::View,
+};
+
+pub struct Board {
+    pub notice: Notice,
+    pub advice: Arc<Advice>,
+    /// Of all handlers together.
+    pub usage: Usage,
+}
+
+/// What the applier posts.
+#[derive(Debug)]
+pub struct Notice {
+    pub view: Arc<View>,
+    pub(crate) is_open: bool,
+}
+
+/// What the replica posts for the gateways.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Advice {
+    pub(crate) leadership: Leadership,
+    pub(crate) directory: Arc<Directory>,
+    pub(crate) network_delay: Option<Duration>,
+    pub(crate) was_found_slow: bool,
+    pub(crate) outliers: Vec<GatewayId>,
+    /// The gateways that should pass on streams, each with the address to pass them to.
+    pub(crate) moves: Vec<(GatewayId, Name)>,
+}
+
+/// Who leads, as far as this replica knows.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) enum Leadership {
+    Leads,
+    Follows,
+    #[default]
+    Unknown,
+}
+
+macro_rules! usage {
+    ($($(#[$doc:meta])* $field:ident,)*) => {
+        /// What handlers hold of the limits that they share.
+        #[derive(Clone, Copy, Debug, Default)]
+        pub struct Usage {
+            $($(#[$doc])* pub(crate) $field: usize,)*
+        }
+
+        impl std::ops::Add for Usage {
+            type Output = Self;
+
+            fn add(self, other: Self) -> Self {
+                Self { $($field: self.$field + other.$field,)* }
+            }
+        }
+
+        impl std::ops::Sub for Usage {
+            type Output = Self;
+
+            fn sub(self, other: Self) -> Self {
+                Self { $($field: self.$field - other.$field,)* }
+            }
+        }
+    };
+}
+
+usage! {
+    calls,
+    /// Of the calls that are neither saved nor answered.
+    unsaved_bytes,
+    /// Of the calls' commands that are on their way to the log, whether or not their callers still wait.
+    proposed_bytes,
+    /// Likewise of participants' messages.
+    report_bytes,
+    waiting_report_bytes,
+    look_ups,
+    fetching_reads,
+    /// Gateways in other processes whose home this is.
+    busy_gateways,
+    /// Links that have carried requests or replies within `RATE_PERIOD`, and how many of those.
+    active_links,
+    recent_items,
+    /// Of the calls that were saved within that period.
+    recent_saved_bytes,
+    /// Handlers that take requests, or have some to answer.
+    unfinished,
+}

@@ -1,0 +1,37 @@
+//! Decides which submissions are shown to the applier before they go into the log.
+//!
+//! The state finds every repeat, and refuses what it has no room for, as it applies the log. So asking it first is only
+//! an economy: it keeps a storm of retries or refusals out of the log, at the price of a detour for each submission.
+
+use std::time::Duration;
+
+/// Callers repeat their calls for about this long after an outage, or after their gateway has changed its home.
+const RETRIES_EXPECTED_FOR: Duration = Duration::from_secs(1);
+/// Each submission that was not worth logging has this many more screened. So screening stops below that share.
+const SCREENED_PER_WASTE: usize = 32;
+const MOST_OWED: usize = 1 << 13;
+/// The detour costs little beside writing this much on every replica.
+const LARGE_BYTES: u32 = 16 << 10;
+
+#[derive(Default)]
+pub(in crate::handler) struct Screen {
+    until: Duration,
+    owed: usize,
+}
+
+impl Screen {
+    pub(in crate::handler) fn expect_retries(&mut self, now: Duration) {
+        self.until = now + RETRIES_EXPECTED_FOR;
+    }
+
+    /// A submission has proved to be a repeat of open work, or has been refused.
+    pub(super) fn note_waste(&mut self) {
+        self.owed = (self.owed + SCREENED_PER_WASTE).min(MOST_OWED);
+    }
+
+    pub(super) fn takes(&mut self, bytes: u32, now: Duration) -> bool {
+        let is_owed = self.owed > 0;
+        self.owed = self.owed.saturating_sub(1);
+        is_owed || now < self.until || bytes >= LARGE_BYTES
+    }
+}

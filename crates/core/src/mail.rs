@@ -1,0 +1,307 @@
+//! What the parts of a replica send each other. They form a ring, and each hears directly from both of the others.
+//!
+//! ```text
+//! handler --proposals--> replica --manifests, entries, closings--> applier --outcomes, work--> handler
+//! ```
+//!
+//! The host must post each part's mail in the order given, to one first-in first-out queue for each recipient. Mail
+//! then never overtakes its own cause, even by the longer way round.
+
+use std::{sync::Arc, time::Duration};
+
+use crate::{
+    CallerId, Epoch, Fingerprint, Index, Key, KeyId, LogTime, Milestone, Name, Refusal, ReplicaId, Sequence, SessionId,
+    Status, StreamId, Ticket,
+    consensus::Entry,
+    handler::{Action, Departure, GatewayId, GatewayReport, Reply},
+    state::{Directive, Grant, Image, KeyOrigin, Parcel, View, leases::Hearing},
+};
+
+/// The messages that one step of one part has for another.
+#[derive(Debug)]
+pub struct Mail<T> {
+    pub(crate) items: Vec<T>,
+    /// Otherwise the recipient need not be woken, and reads it at its next step.
+    pub is_urgent: bool,
+}
+
+impl<T> Default for Mail<T> {
+    fn default() -> Self {
+        Self { items: Vec::new(), is_urgent: false }
+    }
+}
+
+impl<T> Mail<T> {
+    pub(crate) fn push(&mut self, item: T) {
+        self.items.push(item);
+        self.is_urgent = true;
+    }
+
+    pub(crate) fn push_quietly(&mut self, item: T) {
+        self.items.push(item);
+    }
+
+    pub(crate) fn take(&mut self) -> Option<Self> {
+        (!self.items.is_empty()).then(|| std::mem::take(self))
+    }
+}
+
+/// Whether the replica takes requests.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Service {
+    Open,
+    /// It serves, but gateways should choose another home.
+    Leaving,
+    Closed(Refusal),
+}
+
+impl Service {
+    pub(crate) fn is_open(&self) -> bool {
+        !matches!(self, Self::Closed(_))
+    }
+}
+
+/// One occasion on which the replica gave up all its calls and participants.
+#[derive(Clone, Debug)]
+pub struct Closing {
+    /// How many there have been, with this one.
+    pub number: u64,
+    pub why: Refusal,
+}
+
+#[derive(Debug)]
+pub enum HandlerToReplica {
+    Propose(Proposal),
+    /// These workers have been heard from.
+    Alive(Vec<SessionId>),
+    /// A worker has gone. That must reach the log even if the replica stops serving for a while.
+    Detach(Grant),
+    Hello(GatewayId),
+    Ping(GatewayReport),
+    LinkClosed,
+    /// Whether the key store has stopped answering this handler.
+    LookUpsStalled(bool),
+}
+
+#[derive(Debug)]
+pub struct Proposal {
+    /// The last closing that its handler knew of. After a later one it is dropped, as the handler will assume.
+    pub closing: u64,
+    /// The replica fills in its origin and number.
+    pub parcel: Parcel,
+    pub waiters: Waiters,
+}
+
+/// Who wants the verdicts on a parcel's commands, by their positions in it.
+pub type Waiters = Vec<(u32, Waiter)>;
+
+#[derive(Debug)]
+pub enum Waiter {
+    Call(Watch),
+    /// A participant's id on its link, and the number through which a worker needs no dispatch again.
+    Claim(u64, Sequence),
+    Inventory(u64),
+    Order(u64),
+}
+
+/// What a call waits for, once its command has been applied.
+#[derive(Debug)]
+pub struct Watch {
+    pub ticket: Ticket,
+    pub id: KeyId,
+    pub until: Milestone,
+    /// That of its body, if it is a submission.
+    pub fingerprint: Option<Fingerprint>,
+    pub bytes: u32,
+}
+
+#[derive(Debug)]
+pub enum HandlerToApplier {
+    /// A handler's last message.
+    Ended,
+    /// Each is answered by an [`Outcome`].
+    Ask(Ticket, Box<Question>),
+    /// Asks for the state so far, unless the call has been answered meanwhile.
+    EndWait(Ticket, KeyId),
+    Unwatch(Ticket, KeyId),
+    /// The participant with this id has gone.
+    HangUp(u64, Grant),
+    /// It may be sent its next page of work.
+    More(u64),
+    /// It claims to be this worker, and to have this session.
+    Resume(u64, Name, SessionId),
+    /// It counts only if its token may speak for the worker.
+    CheckDeparture(u64, CallerId, Departure),
+    /// The gateway has pinged since it was sent so many bytes of work.
+    WorkRead(usize),
+    /// So many bytes of large answers have left in a frame.
+    CopiesSent(usize),
+}
+
+/// What a handler cannot tell without the state. The usual call asks none of these.
+#[derive(Debug)]
+pub enum Question {
+    /// Which of the ids from format 4 the state has first: of the call's key, and of the job that it completes.
+    Locate { key: Vec<KeyId>, completed_job: Vec<KeyId> },
+    /// Whether a submission is worth its place in the log.
+    Screen { id: KeyId, action: Action, other_job_ids: Vec<(usize, KeyId)> },
+    /// What to say of a key that is neither open nor on the disk.
+    Explain { id: KeyId, key: Key, origin: KeyOrigin, is_imported: bool, is_submission: bool },
+}
+
+#[derive(Debug)]
+pub enum ReplicaToApplier {
+    /// It comes before any entry that holds the parcel.
+    Manifest(Manifest),
+    /// With when it was known to be committed.
+    Entry(Entry, Duration),
+    /// Takes the place of the state, and of every entry before this message.
+    Install(Box<Image>),
+    /// With the replica's term.
+    TakeSnapshot(Epoch),
+    Serve(Service),
+    /// Only the parcels below this number may still be applied.
+    Close(Closing, u64),
+    /// There is advice on the board that gateways should hear at once.
+    WakeHandlers,
+    Leases(LeaseNews),
+}
+
+/// Whose one of this replica's parcels is.
+#[derive(Debug)]
+pub struct Manifest {
+    pub parcel: u64,
+    pub stream: StreamId,
+    pub waiters: Waiters,
+}
+
+#[derive(Debug)]
+pub enum LeaseNews {
+    /// This replica leads. With the log's time at one moment of the monotonic clock.
+    Begin(Epoch, (LogTime, Duration)),
+    End,
+    Heard(Vec<SessionId>, LogTime),
+    Hearing(Hearing, LogTime),
+    Stall(LogTime),
+}
+
+#[derive(Debug)]
+pub enum ApplierToReplica {
+    Progress(Progress),
+    /// A worker has shown life by its claim.
+    Alive(SessionId),
+    /// See [`HandlerToReplica::Detach`].
+    Detach(Grant),
+    /// What the leader of an epoch has found of the workers' leases.
+    Directives(Epoch, Vec<Directive>),
+}
+
+/// Entries have been applied, and their records handed over to be stored.
+#[derive(Debug)]
+pub struct Progress {
+    pub view: Arc<View>,
+    pub at: Duration,
+    /// What the entries cost to apply, as bytes of log.
+    pub cost_bytes: usize,
+    /// The last of this replica's parcels among them.
+    pub parcel: Option<u64>,
+    /// The replica that an operator wants to lead.
+    pub successor: Option<ReplicaId>,
+}
+
+#[derive(Debug)]
+pub enum ApplierToHandler {
+    /// The handler's oldest parcel has been applied. These of its calls are saved, and wait for more. Each
+    /// has its key, and whether it put that on record.
+    Applied {
+        committed_at: Duration,
+        watching: Vec<(Ticket, KeyId, bool)>,
+    },
+    Call(Ticket, Outcome),
+    Obeyed(u64, Result<(), Refusal>),
+    /// The participant with this id speaks under this grant from now on, or under none.
+    Attached(u64, Option<Grant>),
+    /// For a participant, only while it is attached. With the bytes of work in it.
+    Work(u64, Reply, usize),
+    /// No more work is sent until the gateway has read some.
+    WorkHeldUp,
+    Reply(u64, Reply),
+    /// A worker's claim to this session is its own.
+    Resuming(u64, SessionId),
+    /// A worker must claim again.
+    RepeatEndings(u64),
+    /// A departure has been checked.
+    Departed(u64, CallerId, Grant),
+    /// So many bytes were copied for large answers.
+    Copied(usize),
+    Serve(Service),
+    /// Comes after an outcome for each call that is watching or in doubt. No other call's command will be applied.
+    Close(Closing),
+    Wake,
+}
+
+/// The applier's word on one call. Any `as_of` is the last entry that it had applied.
+#[derive(Debug)]
+pub enum Outcome {
+    /// The status is absent if it is large, and there is no room for it.
+    Status {
+        status: Option<Status>,
+        took_effect: bool,
+        end: WaitEnd,
+    },
+    /// The key is open, with a body that has this other fingerprint.
+    Mismatch(Fingerprint),
+    /// The key is on the disk, if it is anywhere.
+    NotOpen {
+        took_effect: bool,
+        as_of: Index,
+    },
+    CheckAgain,
+    Refused(Refusal),
+    /// The replica is closing, for this reason, and the call's command may yet be applied.
+    InDoubt(Refusal),
+    /// The place of the key's id, and the job's id.
+    Located {
+        key: Option<usize>,
+        completed_job: Option<KeyId>,
+        as_of: Index,
+    },
+    /// The submission's key is open already.
+    Open,
+    Screened {
+        refusal: Option<Refusal>,
+        imported_job: Option<ImportedJob>,
+        as_of: Index,
+    },
+}
+
+impl Outcome {
+    /// Whether a submission that has it would have been better kept out of the log.
+    pub(crate) fn shows_waste(&self) -> bool {
+        match self {
+            Self::Status { took_effect, .. } | Self::NotOpen { took_effect, .. } => !took_effect,
+            Self::Mismatch(_) | Self::CheckAgain | Self::Refused(_) | Self::Open => true,
+            Self::Screened { refusal, .. } => refusal.is_some(),
+            Self::InDoubt(_) | Self::Located { .. } => false,
+        }
+    }
+}
+
+/// Why a call is answered with the status of its key.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum WaitEnd {
+    Finished,
+    /// The key is open, but has got as far as was asked, or the time has run out.
+    SoFar,
+    /// The replica cannot see the wait through.
+    Interrupted,
+    /// Too many calls are waiting.
+    Evicted,
+}
+
+/// A job of a transaction, whose key is in use under an id from format 4.
+#[derive(Clone, Copy, Debug)]
+pub enum ImportedJob {
+    OnRecord(usize),
+    Reserved,
+}

@@ -1,0 +1,90 @@
+//! Hands committed entries to the applier, and acts on what it reports.
+
+use std::{collections::VecDeque, time::Duration};
+
+use super::Replica;
+use crate::{
+    Index,
+    mail::{ApplierToReplica, Progress, ReplicaToApplier},
+    state::Image,
+};
+
+/// The applier is given this much at a time. The rest waits in consensus, which takes no more of the log beyond a limit.
+const HANDED_BYTES: usize = 16 << 20;
+/// An applier that has had entries for this long without applying any is given no more, and consensus counts that
+/// time as a stalled disk's.
+const STUCK_AFTER: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub(super) struct Applying {
+    /// The index and the bytes of each entry that the applier has, and has not reported.
+    handed: VecDeque<(Index, usize)>,
+    handed_bytes: usize,
+    /// When the applier last reported progress, or had nothing to do.
+    moved_at: Duration,
+    /// The last entry of the latest snapshot that it was told to install.
+    installed: Index,
+}
+
+impl Replica {
+    pub(super) fn hand_over_entries(&mut self) {
+        let applying = &mut self.applying;
+        if applying.handed.is_empty() {
+            applying.moved_at = self.uptime;
+        }
+        while applying.handed_bytes < HANDED_BYTES
+            && self.uptime < applying.moved_at + STUCK_AFTER
+            && let Some(entry) = self.consensus.next_committed()
+        {
+            applying.handed.push_back((entry.position.index, entry.bytes()));
+            applying.handed_bytes += entry.bytes();
+            self.intake.to_applier.push(ReplicaToApplier::Entry(entry, self.now.monotonic));
+        }
+    }
+
+    pub(super) fn hand_over_snapshot(&mut self, image: Image) {
+        self.applying = Applying { installed: image.position().index, ..Applying::default() };
+        self.intake.to_applier.push(ReplicaToApplier::Install(Box::new(image)));
+    }
+
+    /// Whether the applier has yet to report a snapshot that it was given.
+    pub(super) fn is_installing(&self) -> bool {
+        self.view.applied < self.applying.installed
+    }
+
+    pub(super) fn take_from_applier(&mut self, message: ApplierToReplica) {
+        match message {
+            ApplierToReplica::Progress(progress) => self.take_progress(progress),
+            ApplierToReplica::Alive(session) => self.note_alive([session]),
+            ApplierToReplica::Detach(grant) => self.intake.outbox.detach(grant),
+            ApplierToReplica::Directives(epoch, directives) => {
+                if let Some(sequencer) = self.sequencer.as_mut().filter(|it| it.epoch() == epoch) {
+                    sequencer.lease_directives.extend(directives);
+                }
+            }
+        }
+    }
+
+    fn take_progress(&mut self, Progress { view, at, cost_bytes, parcel, successor }: Progress) {
+        assert!(view.applied > self.view.applied, "the state only moves forward");
+        self.intake.outbox.note_applied(parcel, view.epoch > self.view.epoch, self.uptime);
+        while let Some((_, bytes)) = self.applying.handed.pop_front_if(|(index, _)| *index <= view.applied) {
+            self.applying.handed_bytes -= bytes;
+        }
+        self.applying.moved_at = self.uptime;
+        if view.time != self.log_time.0 {
+            self.log_time = (view.time, at);
+        }
+        self.view = view;
+
+        self.snapshots.note_applied(cost_bytes);
+        if self.view.admitted(self.id) == Some(self.consensus.generation()) && self.consensus.confirm() {
+            tracing::info!("this replica has caught up and been admitted");
+        }
+        self.follow_orders(successor);
+        // A snapshot does not count: it is no sign that the log is reaching this replica.
+        if self.view.applied > self.applying.installed {
+            self.note_freshness();
+        }
+    }
+}

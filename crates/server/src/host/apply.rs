@@ -1,0 +1,70 @@
+//! The thread that runs the [`Applier`].
+
+use std::sync::Arc;
+
+use gavel_core::{
+    Input,
+    applier::{Applier, Output},
+    handler,
+};
+
+use super::{Shared, handler::Task, links::Links};
+use crate::{
+    handle::{ApplierEvent, Event, HandlerEvent, Inbox, NewStream},
+    machine::hurry,
+};
+
+pub(super) struct Host {
+    applier: Applier,
+    shared: Arc<Shared>,
+    links: Links,
+}
+
+impl Host {
+    pub(super) fn new(applier: Applier, shared: Arc<Shared>) -> Self {
+        Self { applier, shared, links: Links::default() }
+    }
+
+    pub(super) fn run(mut self, inbox: &Inbox<ApplierEvent>) {
+        hurry();
+        loop {
+            inbox.wait(self.applier.due_at().map(|at| at.saturating_sub(self.shared.started.elapsed())));
+            for event in inbox.events.try_iter().take(inbox.events.len()) {
+                match event {
+                    ApplierEvent::Input(input, _allowance) => self.applier.handle(input),
+                    ApplierEvent::StreamOpened(stream) => self.start_handler(stream),
+                    ApplierEvent::HandlerEnded(stream) => self.links.remove(stream),
+                    ApplierEvent::TooMuchUnread => self.links.close_fullest(&self.shared.core.unread),
+                    ApplierEvent::Inspect(inspect) => inspect(&self.applier),
+                    ApplierEvent::Stop => return,
+                }
+            }
+            self.applier.drain(self.shared.started.elapsed(), &mut |output| perform(output, &self.shared, &self.links));
+        }
+    }
+
+    fn start_handler(&mut self, stream: NewStream) {
+        let handler = self.applier.start_handler(stream.id, &mut self.shared.board());
+        self.links.add(&stream);
+        Task::spawn(handler, stream, self.shared.clone());
+    }
+}
+
+fn perform(output: Output, shared: &Shared, links: &Links) {
+    match output {
+        Output::StoreKeys(records) => shared.keys.store(records),
+        Output::SaveSnapshot(snapshot) => shared.keys.save(snapshot),
+        Output::Post(notice) => {
+            // First, so that nobody is told of a revocation, or welcomed after one, while the token still works.
+            if notice.view.revoked().len() != shared.core.revoked.borrow().len() {
+                shared.core.revoked.send_replace(notice.view.revoked().clone());
+            }
+            shared.board().notice = notice;
+        }
+        Output::ToReplica(mail) => {
+            let wakes = mail.is_urgent;
+            shared.core.replica.post_with(Event::Input(Input::FromApplier(mail)), wakes);
+        }
+        Output::ToHandler(stream, mail) => links.send(stream, HandlerEvent::Input(handler::Input::FromApplier(mail))),
+    }
+}
