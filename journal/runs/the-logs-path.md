@@ -29,3 +29,18 @@ In the third run the replicas took 32.8, 30.9, 33.7, 38.3, 31.5 and 39.9 s of pr
 | direct, growing | 0.90 / 9.5; 0.91 / 3.1; 0.86 / 2.1 | 5.3 / 60; 2.1 / 39; 3.3 / 51 | |
 | direct, over zeros or old segments | 0.90 / 7.9; 0.88 / 2.6; 0.71 / 3.1 | 1.4 / 24; 0.74 / 2.8; 0.94 / 3.8 | 674 / 1,090; 372 / 626; 259 / 585 |
 | direct, with zeros at any rate and no reuse | | 15 / 118; 5.4 / 16; 7.4 / 66 | |
+
+## On a busy machine
+
+These had four cores, a lightly optimised build, and a disk that other work was using. They have yet to be repeated on a quiet machine.
+
+| | without | with |
+| --- | --- | --- |
+| huge pages (`36b8bea`): five logs, `1000000 3 128` | | 73 / 527; 5.5 / 359; 14 / 253 |
+| the same, `450000 2 64` | | 67 / 382; 4.6 / 26; 130 / 485 |
+| the same, `450000 2 2048` | | 661 / 1,280; 3.8 / 126; 4.7 / 235 |
+| one log, `1000000 1 2048 1` | | 0.62 / 12; 0.65 / 2.3, on 0.2 of a core. It was read back at 1,151 and 953 MB a second |
+| bounds by time (`51b203b`): the p99 after a leader of three dies, as a follower returns 3 s and 120 MB behind | 394; 427 | 880; 373 |
+| fewer heartbeats (`d5162cc`): the cores of three idle replicas | 0.23; 0.31 | 0.33; 0.30 |
+
+Neither of the last two shows a gain. The first was far below the rate at which the old bounds bind. In the second, the busiest thread was the one that still woke every 4 ms.
