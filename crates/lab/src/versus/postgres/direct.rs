@@ -31,7 +31,7 @@ impl Teller for Direct {
         match keys {
             Keys::Uncontended => _ = try_join!(first.batch_execute(&debit), second.batch_execute(&credit))?,
             // Locking both at once would deadlock, where neither server could see it.
-            Keys::Zipf => {
+            Keys::Zipf | Keys::Hot => {
                 first.batch_execute(&debit).await?;
                 second.batch_execute(&credit).await?;
             }

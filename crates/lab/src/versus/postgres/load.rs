@@ -19,6 +19,8 @@ pub enum Keys {
     Uncontended,
     /// All share them, by Zipf's law with an exponent of 0.99
     Zipf,
+    /// All share one row on each server
+    Hot,
 }
 
 /// A row, and what to add to it, on each server.
@@ -77,6 +79,7 @@ impl<'a> Load<'a> {
                     let transfer = [-amount, amount].map(|amount| match keys {
                         Keys::Uncontended => (random.random_range(0..ROWS / count) * count + number, amount),
                         Keys::Zipf => (random.sample(zipf) as u32 - 1, amount),
+                        Keys::Hot => (0, amount),
                     });
                     teller.transfer(transfer).await?;
                     transfers.push(transfer);
