@@ -13,7 +13,7 @@ import (
 	gavel "gavel.example/gavel.git/sdk/go"
 )
 
-func connect(t *testing.T) *gavel.Client {
+func connect(t testing.TB) *gavel.Client {
 	client, err := gavel.NewClient(gavel.Options{})
 	if err != nil {
 		t.Fatal(err)
