@@ -547,7 +547,9 @@ class Planner:
 
     def _silent_at(self) -> float:
         """In an outage and just after it, a stream has until it is overdue: the other gateways are no better off."""
-        if self._stream is None or self._stream.unavailable:
+        if self._stream is None or self._stream.ping_sent_at == inf:
+            return inf
+        if self._stream.unavailable:
             return self._overdue_at()
         timeout = self._keepalive_timeout / 2 + self._slack + 2 * self._stream.smoothed_round_trip
         due_at = self._ping_due_at(self._stream, min(timeout, self._longest_timeout))
@@ -575,7 +577,7 @@ class Planner:
 
     def _overdue_at(self) -> float:
         """A ping that was put off has that much less time, so that a call's error is no later."""
-        if self._stream is None:
+        if self._stream is None or self._stream.ping_sent_at == inf:
             return inf
         timeout = max(_GIVE_UP_AFTER, self._keepalive_timeout * 3 / 2)
         if self._stream.unavailable is None or self._has_calls_in_flight:
