@@ -21,7 +21,7 @@ use super::{
 };
 use crate::{
     connection::{Caller, Mailbox, Response},
-    worker,
+    worker::{self, AttemptId},
 };
 
 /// Enough to keep a cluster busy, and too few for a gateway to take one batch for an overload.
@@ -81,6 +81,7 @@ pub struct Batch<T> {
 struct Queued<T> {
     tag: T,
     request: CallRequest,
+    completes: Option<AttemptId>,
     places: usize,
     deadline: Instant,
 }
@@ -88,6 +89,7 @@ struct Queued<T> {
 struct Started<T> {
     tag: T,
     request: CallRequest,
+    completes: Option<AttemptId>,
     /// Those that it holds in the window.
     places: usize,
     serial: u64,
@@ -141,7 +143,7 @@ impl<T> Batch<T> {
 
     /// Adds a call. The client's deadline for it counts from now, even if it has to queue.
     pub fn push(&mut self, tag: T, call: impl Into<Call>) {
-        self.push_request(tag, call.into().into(), Instant::now());
+        self.push_at(tag, call.into(), Instant::now());
     }
 
     /// Whether another call would be sent at once. To bound memory, push from a long input only while this holds.
@@ -168,14 +170,24 @@ impl<T> Batch<T> {
         self.finished.pop_front()
     }
 
-    pub(super) fn push_request(&mut self, tag: T, mut request: CallRequest, now: Instant) {
-        let bytes = match request.complete() {
-            Ok(bytes) => bytes,
-            Err(problem) => return self.report(tag, &request, Err(problem)),
-        };
-        let places = if request.waits_for_a_worker() { 0 } else { bytes.div_ceil(BYTES_PER_PLACE) };
+    fn push_at(&mut self, tag: T, call: Call, now: Instant) {
+        let completes = call.completes();
+        match CallRequest::new(call) {
+            Ok(request) => self.push_request(tag, request, completes, now),
+            Err(error) => self.report(tag, completes, Err(error)),
+        }
+    }
+
+    pub(super) fn push_request(&mut self, tag: T, request: CallRequest, completes: Option<AttemptId>, now: Instant) {
+        let places = if request.waits_for_a_worker { 0 } else { 1 + request.bytes() / BYTES_PER_PLACE };
         let deadline = after(now, self.client.deadline);
-        let call = Queued { tag, request, places, deadline: self.until.map_or(deadline, |until| until.min(deadline)) };
+        let call = Queued {
+            tag,
+            request,
+            completes,
+            places,
+            deadline: self.until.map_or(deadline, |until| until.min(deadline)),
+        };
         if self.queued.is_empty() && self.has_room() {
             self.start(call, now);
         } else {
@@ -196,15 +208,24 @@ impl<T> Batch<T> {
             } else {
                 self.client.connection.trouble()
             };
-            self.report(call.tag, &call.request, Err(problem));
+            self.report(call.tag, call.completes, Err(Error { key: call.request.key().into(), problem }));
         }
     }
 
-    fn start(&mut self, Queued { tag, request, places, deadline }: Queued<T>, now: Instant) {
+    fn start(&mut self, Queued { tag, request, completes, places, deadline }: Queued<T>, now: Instant) {
         self.places_taken += places;
         self.last_serial += 1;
         let retries = Retries::new(&self.client, now, deadline);
-        let call = Started { tag, request, places, serial: self.last_serial, retries, stage: Stage::Unsent, due: now };
+        let call = Started {
+            tag,
+            request,
+            completes,
+            places,
+            serial: self.last_serial,
+            retries,
+            stage: Stage::Unsent,
+            due: now,
+        };
         let slot = self.calls.insert(call);
         self.begin_try(slot, now);
     }
@@ -257,7 +278,7 @@ impl<T> Batch<T> {
 
     fn take_response(&mut self, Response { id, slot, reply }: Response, now: Instant) {
         // Its call may have run out of time while this was in the mailbox.
-        let is_awaited = |call: &&Started<T>| matches!(call.stage, Stage::Sent) && call.request.0.id == id;
+        let is_awaited = |call: &&Started<T>| matches!(call.stage, Stage::Sent) && call.request.id == id;
         let Some(call) = self.calls.get(slot).filter(is_awaited) else { return };
         match reply {
             None => self.take_problem(slot, unknown("the gateway was lost before it answered"), now),
@@ -317,16 +338,20 @@ impl<T> Batch<T> {
     fn finish(&mut self, slot: usize, result: Result<Answer, Problem>) {
         let call = self.calls.remove(slot);
         self.places_taken -= call.places;
-        self.report(call.tag, &call.request, result);
+        self.report(
+            call.tag,
+            call.completes,
+            result.map_err(|problem| Error { key: call.request.key().into(), problem }),
+        );
     }
 
-    fn report(&mut self, tag: T, request: &CallRequest, result: Result<Answer, Problem>) {
-        match (request.completes(), &result) {
+    fn report(&mut self, tag: T, completes: Option<AttemptId>, result: Result<Answer, Error>) {
+        match (completes, &result) {
             (Some(attempt), Ok(Answer::Transaction(transaction))) => worker::note_completion(attempt, Ok(transaction)),
-            (Some(attempt), Err(problem)) => worker::note_completion(attempt, Err(problem.code())),
+            (Some(attempt), Err(error)) => worker::note_completion(attempt, Err(error.code())),
             _ => {}
         }
-        self.finished.push_back((tag, result.map_err(|problem| Error { key: request.key().into(), problem })));
+        self.finished.push_back((tag, result));
     }
 
     fn poll_gateway(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Problem>> {
@@ -380,7 +405,7 @@ impl<T, C: Into<Call>> Extend<(T, C)> for Batch<T> {
     /// Pushes each, with one deadline for all.
     fn extend<I: IntoIterator<Item = (T, C)>>(&mut self, calls: I) {
         let now = Instant::now();
-        calls.into_iter().for_each(|(tag, call)| self.push_request(tag, call.into().into(), now));
+        calls.into_iter().for_each(|(tag, call)| self.push_at(tag, call.into(), now));
     }
 }
 
@@ -400,12 +425,12 @@ impl<T> Stream for Batch<T> {
 
 impl<T> Drop for Batch<T> {
     fn drop(&mut self) {
-        for (_, Started { request, stage, retries, .. }) in &self.calls {
+        for (_, Started { request, completes, stage, retries, .. }) in &self.calls {
             let is_sent = matches!(stage, Stage::Sent);
             if is_sent {
                 self.client.connection.abandon(request);
             }
-            if let Some(attempt) = request.completes().filter(|_| is_sent || retries.is_in_doubt()) {
+            if let Some(attempt) = completes.filter(|_| is_sent || retries.is_in_doubt()) {
                 worker::note_completion(attempt, Err(Code::OutcomeUnknown));
             }
         }

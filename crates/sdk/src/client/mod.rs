@@ -2,18 +2,17 @@
 
 mod batch;
 mod call;
+mod request;
 mod retries;
 
 use std::time::Duration;
 
-use gavel_proto::{
-    CancelJobRequest, Code, Job, JobSpec, JobWait, Problem, Transaction, TransactionSpec, TransactionWait, request,
-};
+use gavel_proto::{Code, Job, JobSpec, JobWait, Problem, Transaction, TransactionSpec, TransactionWait};
 use tokio::time::Instant;
 
 pub use batch::Batch;
-pub(crate) use call::CallRequest;
 pub use call::{Answer, Call};
+pub(crate) use request::CallRequest;
 
 use crate::{Connection, RetryBudget};
 
@@ -99,7 +98,7 @@ impl Client {
         transaction: TransactionSpec,
         wait: TransactionWait,
     ) -> Result<Transaction, Error> {
-        self.call(Call::SubmitTransaction(transaction, wait).into(), Answer::into_transaction).await
+        self.call(Call::SubmitTransaction(transaction, wait), Answer::into_transaction).await
     }
 
     /// Reads a transaction. The answer reflects everything acknowledged before the call.
@@ -109,7 +108,7 @@ impl Client {
 
     /// Reads a transaction once it is decided or applied.
     pub async fn wait_for_transaction(&self, key: &str, wait: TransactionWait) -> Result<Transaction, Error> {
-        self.call(Call::GetTransaction(key.into(), wait).into(), Answer::into_transaction).await
+        self.call(Call::GetTransaction(key.into(), wait), Answer::into_transaction).await
     }
 
     /// Submits a job and waits until it is saved.
@@ -119,7 +118,7 @@ impl Client {
 
     /// Submits a job and waits until it is saved, started or finished.
     pub async fn submit_job(&self, job: JobSpec, wait: JobWait) -> Result<Job, Error> {
-        self.call(Call::SubmitJob(job, wait).into(), Answer::into_job).await
+        self.call(Call::SubmitJob(job, wait), Answer::into_job).await
     }
 
     /// Reads a job. The answer reflects everything acknowledged before the call.
@@ -129,7 +128,7 @@ impl Client {
 
     /// Reads a job once it has started or finished.
     pub async fn wait_for_job(&self, key: &str, wait: JobWait) -> Result<Job, Error> {
-        self.call(Call::GetJob(key.into(), wait).into(), Answer::into_job).await
+        self.call(Call::GetJob(key.into(), wait), Answer::into_job).await
     }
 
     /// Cancels a job, and returns its final state: not cancelled, if it had already finished.
@@ -142,17 +141,19 @@ impl Client {
             return Ok(job);
         }
         let rest = self.clone().deadline(self.deadline.saturating_sub(began.elapsed()));
-        let request = CallRequest::new(request::Body::CancelJob(CancelJobRequest { key: key.into() }));
-        rest.call(request, Answer::into_job).await
+        let mut batch = rest.batch();
+        batch.push_request((), CallRequest::cancel_job(key)?, None, Instant::now());
+        only_result(&mut batch, Answer::into_job).await
     }
 
-    /// Sends the request at once, so that the future need not be large enough to hold it.
-    fn call<T>(&self, request: CallRequest, kind: fn(Answer) -> Option<T>) -> impl Future<Output = Result<T, Error>> {
+    async fn call<T>(&self, call: Call, kind: fn(Answer) -> Option<T>) -> Result<T, Error> {
         let mut batch = self.batch();
-        batch.push_request((), request, Instant::now());
-        async move {
-            let ((), result) = batch.next().await.expect("each call has a result");
-            result.map(|answer| kind(answer).expect("a batch checks each answer's kind"))
-        }
+        batch.push((), call);
+        only_result(&mut batch, kind).await
     }
+}
+
+async fn only_result<T>(batch: &mut Batch<()>, kind: fn(Answer) -> Option<T>) -> Result<T, Error> {
+    let ((), result) = batch.next().await.expect("each call has a result");
+    result.map(|answer| kind(answer).expect("a batch checks each answer's kind"))
 }

@@ -107,11 +107,11 @@ impl Multiplexer {
 
         if !keeps_lineage {
             // The only one that may take this key for new.
-            call.0.lineage = users.unanswered.lineage_of(call.key()).unwrap_or(users.lineage);
+            call.lineage = users.unanswered.lineage_of(call.key()).unwrap_or(users.lineage);
         }
         users.last_id += 1;
-        call.0.id = users.last_id;
-        stream.send(&call.0).map_err(|why| match why {
+        call.id = users.last_id;
+        stream.send_call(call).map_err(|why| match why {
             Unsent::Stopped => moving(),
             Unsent::Full => overloaded(),
         })?;
@@ -124,9 +124,9 @@ impl Multiplexer {
 
     pub(super) fn abandon_call(&self, call: &CallRequest) {
         let mut users = self.users();
-        users.calls.remove(&call.0.id);
+        users.calls.remove(&call.id);
         if !call.is_read() {
-            users.unanswered.note(call.key(), call.0.lineage);
+            users.unanswered.note(call.key(), call.lineage);
         }
     }
 
@@ -318,9 +318,9 @@ mod tests {
 
         fn call(&self) -> (u64, Arc<Mailbox<Response>>) {
             let mailbox = Arc::<Mailbox<_>>::default();
-            let mut call = CallRequest::new(request::Body::GetJob(Default::default()));
+            let mut call = CallRequest::new(crate::Call::GetJob("key".into(), Default::default())).unwrap();
             self.multiplexer.place_call(&mut call, false, Caller { mailbox: mailbox.clone(), slot: 0 }).unwrap();
-            (call.0.id, mailbox)
+            (call.id, mailbox)
         }
     }
 

@@ -15,6 +15,8 @@ use gavel_proto::{Request, limits};
 use prost::Message;
 use tokio::time::{Sleep, sleep};
 
+use crate::client::CallRequest;
+
 /// A stream with so many frames unwritten takes no more. Every result of a worker with the most slots fits.
 const MAX_CLOSED_FRAMES: usize = 4096;
 /// How protobuf introduces an element of `Requests.items`: field 1, with a length.
@@ -51,12 +53,13 @@ impl Queue {
         mem::take(&mut self.open)
     }
 
-    fn push(&mut self, request: &Request) {
+    /// `encode` appends a `Request`, after its length.
+    fn push(&mut self, encode: impl FnOnce(&mut Vec<u8>)) {
         if self.open.is_empty() {
             self.open.reserve(2 * self.expected_bytes);
         }
         self.open.push(ITEM_TAG);
-        request.encode_length_delimited(&mut self.open).expect("a vector grows");
+        encode(&mut self.open);
         self.open_items += 1;
         if self.open.len() >= limits::FRAME_TARGET_BYTES || self.open_items >= limits::FRAME_ITEMS {
             let frame = self.take_open_frame();
@@ -107,7 +110,11 @@ impl Outbox {
     }
 
     pub(super) fn send(&self, request: &Request) -> Result<(), Unsent> {
-        self.add(|queue| queue.push(request))
+        self.add(|queue| queue.push(|frame| request.encode_length_delimited(frame).expect("a vector grows")))
+    }
+
+    pub(super) fn send_call(&self, call: &CallRequest) -> Result<(), Unsent> {
+        self.add(|queue| queue.push(|frame| call.encode_length_delimited(frame)))
     }
 
     pub(super) fn ping(&self) -> Result<(), Unsent> {

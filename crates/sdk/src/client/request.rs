@@ -1,0 +1,215 @@
+//! A call as it is sent: encoded once, with what each try adds written around that.
+//!
+//! So the caller's many small allocations are freed while they are still in the cache, and one waits for the answer.
+
+use std::ops::Range;
+
+use gavel_proto::{
+    CancelJobRequest, Code, EMPTY_KEY, JobSpec, JobWait, Problem, SubmitJobRequest, SubmitTransactionRequest, limits,
+    reply, request::Body,
+};
+use prost::{
+    Message,
+    encoding::{self, WireType, encode_key, encode_varint, encoded_len_varint, key_len, uint64},
+};
+
+use super::{Answer, Call, Error, new_key};
+use crate::worker::AttemptId;
+
+/// Leaves room in a frame for the items before it.
+const LARGEST_REQUEST: usize = limits::FRAME_BYTES - 2 * limits::FRAME_TARGET_BYTES;
+/// The numbers of the fields that each try adds: to the `Request`, and to any body that can wait.
+const ID_FIELD: u32 = 1;
+const LINEAGE_FIELD: u32 = 20;
+const IS_KEY_NEW_FIELD: u32 = 21;
+const WAIT_MS_FIELD: u32 = 3;
+
+/// Each has the number of its field in `Request`.
+#[derive(Clone, Copy)]
+enum Kind {
+    SubmitTransaction = 3,
+    GetTransaction = 4,
+    SubmitJob = 5,
+    GetJob = 6,
+    CancelJob = 7,
+}
+
+pub(crate) struct CallRequest {
+    /// These three are of the latest try.
+    pub(crate) id: u64,
+    pub(crate) lineage: u64,
+    wait_ms: Option<u64>,
+    is_key_new: bool,
+    kind: Kind,
+    body: Vec<u8>,
+    /// Where the key is in the body.
+    key: Range<usize>,
+    pub(super) waits_for_a_worker: bool,
+}
+
+impl CallRequest {
+    /// Checks that the call can be sent, and makes a submission's key if it has none.
+    pub(crate) fn new(mut call: Call) -> Result<Self, Error> {
+        let waits_for_a_worker = matches!(
+            call,
+            Call::SubmitJob(_, JobWait::Started | JobWait::Finished)
+                | Call::GetJob(_, JobWait::Started | JobWait::Finished)
+        );
+        let is_key_new = match &mut call {
+            Call::SubmitTransaction(spec, _) => make_key_if_missing(&mut spec.key, &spec.jobs)?,
+            Call::SubmitJob(spec, _) => make_key_if_missing(&mut spec.key, &[])?,
+            Call::GetTransaction(..) | Call::GetJob(..) => false,
+        };
+        let request = match &Body::from(call) {
+            Body::SubmitTransaction(body @ SubmitTransactionRequest { transaction: Some(spec), .. }) => {
+                Self::encode(Kind::SubmitTransaction, body, &spec.key)
+            }
+            Body::SubmitJob(body @ SubmitJobRequest { job: Some(spec), .. }) => {
+                Self::encode(Kind::SubmitJob, body, &spec.key)
+            }
+            Body::GetTransaction(body) => Self::encode(Kind::GetTransaction, body, &body.key),
+            Body::GetJob(body) => Self::encode(Kind::GetJob, body, &body.key),
+            _ => unreachable!("a call has no other body"),
+        }?;
+        Ok(Self { is_key_new, waits_for_a_worker, ..request })
+    }
+
+    pub(super) fn cancel_job(key: &str) -> Result<Self, Error> {
+        Self::encode(Kind::CancelJob, &CancelJobRequest { key: key.into() }, key)
+    }
+
+    fn encode(kind: Kind, body: &impl Message, key: &str) -> Result<Self, Error> {
+        let length = body.encoded_len();
+        if length > LARGEST_REQUEST {
+            let detail = format!("a request's payloads may total {} bytes; send less", limits::PAYLOAD_BYTES);
+            return Err(Error { key: key.into(), problem: Problem::new(Code::TooLarge, detail) });
+        }
+        let mut encoded = Vec::with_capacity(length);
+        body.encode_raw(&mut encoded);
+
+        // The key is the first field, so this ends within a few bytes.
+        let start = (0..=length).find(|&start| encoded[start..].starts_with(key.as_bytes())).expect("it has its key");
+        Ok(Self {
+            id: 0,
+            lineage: 0,
+            wait_ms: None,
+            is_key_new: false,
+            kind,
+            body: encoded,
+            key: start..start + key.len(),
+            waits_for_a_worker: false,
+        })
+    }
+
+    /// Appends the latest try: a `Request`, after its length.
+    pub(crate) fn encode_length_delimited(&self, frame: &mut Vec<u8>) {
+        let body_field = self.kind as u32;
+        let body_length = self.body.len() + self.wait_ms.map_or(0, |wait| uint64::encoded_len(WAIT_MS_FIELD, &wait));
+        let flag = self.is_key_new.then_some(&true);
+        let length = uint64::encoded_len(ID_FIELD, &self.id)
+            + (key_len(body_field) + encoded_len_varint(body_length as u64) + body_length)
+            + uint64::encoded_len(LINEAGE_FIELD, &self.lineage)
+            + flag.map_or(0, |flag| encoding::bool::encoded_len(IS_KEY_NEW_FIELD, flag));
+
+        encode_varint(length as u64, frame);
+        uint64::encode(ID_FIELD, &self.id, frame);
+        encode_key(body_field, WireType::LengthDelimited, frame);
+        encode_varint(body_length as u64, frame);
+        frame.extend_from_slice(&self.body);
+        if let Some(wait) = &self.wait_ms {
+            uint64::encode(WAIT_MS_FIELD, wait, frame);
+        }
+        uint64::encode(LINEAGE_FIELD, &self.lineage, frame);
+        if let Some(flag) = flag {
+            encoding::bool::encode(IS_KEY_NEW_FIELD, flag, frame);
+        }
+    }
+
+    pub(super) fn bytes(&self) -> usize {
+        self.body.len()
+    }
+
+    pub(crate) fn key(&self) -> &str {
+        str::from_utf8(&self.body[self.key.clone()]).expect("it was text")
+    }
+
+    pub(crate) fn is_read(&self) -> bool {
+        matches!(self.kind, Kind::GetTransaction | Kind::GetJob)
+    }
+
+    pub(super) fn set_wait_ms(&mut self, millis: u64) {
+        self.wait_ms = (!matches!(self.kind, Kind::CancelJob)).then_some(millis);
+    }
+
+    /// `None` if the reply is of the wrong kind.
+    pub(super) fn answer_in(&self, reply: reply::Body) -> Option<Answer> {
+        match (reply, matches!(self.kind, Kind::SubmitTransaction | Kind::GetTransaction)) {
+            (reply::Body::Transaction(transaction), true) => Some(Answer::Transaction(transaction)),
+            (reply::Body::Job(job), false) => Some(Answer::Job(job)),
+            _ => None,
+        }
+    }
+}
+
+impl Call {
+    /// The attempt that it would complete.
+    pub(super) fn completes(&self) -> Option<AttemptId> {
+        let Self::SubmitTransaction(spec, _) = self else { return None };
+        spec.completes.as_ref().map(|completion| AttemptId::new(&completion.job_key, completion.token))
+    }
+}
+
+/// Returns whether it has made one.
+fn make_key_if_missing(key: &mut String, jobs: &[JobSpec]) -> Result<bool, Error> {
+    if key == EMPTY_KEY || jobs.iter().any(|job| job.key == EMPTY_KEY) {
+        return Err(Error { key: String::new(), problem: Problem::empty_key() });
+    }
+    let is_missing = key.is_empty();
+    if is_missing {
+        *key = new_key();
+    }
+    Ok(is_missing)
+}
+
+#[cfg(test)]
+mod tests {
+    use gavel_proto::{GetJobRequest, GetTransactionRequest, Request, TransactionSpec, TransactionWait};
+
+    use super::*;
+
+    #[test]
+    fn each_kind_of_call_is_encoded_as_the_request_that_it_stands_for() {
+        for key in ["\n\u{1}\n", &"k".repeat(200)] {
+            let job = JobSpec::new("q", vec![0; 20_000]).key(key);
+            let transaction = TransactionSpec::default().key(key).job(job.clone());
+            let (applied, finished, wait, wait_ms) = (TransactionWait::Applied, JobWait::Finished, 3, Some(0));
+            let cases = [
+                (
+                    CallRequest::new(Call::SubmitTransaction(transaction.clone(), applied)),
+                    Body::SubmitTransaction(SubmitTransactionRequest { transaction: Some(transaction), wait, wait_ms }),
+                ),
+                (
+                    CallRequest::new(Call::GetTransaction(key.into(), applied)),
+                    Body::GetTransaction(GetTransactionRequest { key: key.into(), wait, wait_ms }),
+                ),
+                (
+                    CallRequest::new(Call::SubmitJob(job.clone(), finished)),
+                    Body::SubmitJob(SubmitJobRequest { job: Some(job), wait, wait_ms }),
+                ),
+                (
+                    CallRequest::new(Call::GetJob(key.into(), finished)),
+                    Body::GetJob(GetJobRequest { key: key.into(), wait, wait_ms }),
+                ),
+                (CallRequest::cancel_job(key), Body::CancelJob(CancelJobRequest { key: key.into() })),
+            ];
+            for (call, body) in cases {
+                let (mut call, mut frame) = (call.unwrap(), Vec::new());
+                call = CallRequest { id: 300, lineage: u64::MAX, is_key_new: true, ..call };
+                call.set_wait_ms(0);
+                call.encode_length_delimited(&mut frame);
+                let expected = Request { id: 300, lineage: u64::MAX, is_key_new: true, body: Some(body) };
+                assert_eq!((frame, call.key()), (expected.encode_length_delimited_to_vec(), key));
+            }
+        }
+    }
+}
