@@ -64,9 +64,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     };
     let mut signals = StopSignals::catch()?;
     let connection = super::join(&endpoints)?;
+    // On a worker thread, it hands work to its connections' tasks without waking another thread.
+    let serving = tokio::spawn(async move { postgres::serve(&connection, settings).await });
     // Whatever the shard has answered is already saved, so it can stop at any moment.
     tokio::select! {
-        error = postgres::serve(&connection, settings) => bail!("{name} stopped: {error}"),
+        error = serving => bail!("{name} stopped: {}", error?),
         () = signals.next() => Ok(()),
     }
 }
