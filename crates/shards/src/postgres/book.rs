@@ -394,6 +394,10 @@ impl Book {
         }
     }
 
+    pub fn owes_votes(&self) -> bool {
+        !self.unsaved.votes_owed.is_empty()
+    }
+
     pub fn has_unsaved(&self) -> bool {
         let Checkpoint { votes_owed, acknowledgements_owed, finished, .. } = &self.unsaved;
         !(votes_owed.is_empty() && acknowledgements_owed.is_empty() && finished.is_empty())

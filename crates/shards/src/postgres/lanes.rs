@@ -32,6 +32,10 @@ impl Lanes {
         Some((lane, task))
     }
 
+    pub fn is_running(&self, lane: Lane) -> bool {
+        self.running[lane as usize] > 0
+    }
+
     pub fn end(&mut self, lane: Lane) {
         self.running[lane as usize] -= 1;
     }

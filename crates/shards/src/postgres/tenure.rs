@@ -14,7 +14,10 @@ use gavel_sdk::{
     proto::{ShardReport, inventory::Held},
     shard::{Arrival, Feed, Receipts},
 };
-use tokio::{task::JoinSet, time::sleep};
+use tokio::{
+    task::JoinSet,
+    time::{sleep, sleep_until},
+};
 
 use super::{
     Error, Settings,
@@ -28,6 +31,9 @@ use super::{
 const SETTLE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// After a serialization failure or a deadlock, which needs nobody to mend it.
 const SETTLE_AGAIN_AFTER_CONFLICT: Duration = Duration::from_millis(10);
+/// How long acknowledgements wait to share a checkpoint with the vote of a prepare that is running. On a contended row,
+/// each commit starts the next prepare, whose vote would otherwise wait behind the commit's own checkpoint.
+const AWAIT_VOTE_FOR: Duration = Duration::from_millis(2);
 
 enum Finished {
     Task(Runner, Lane, Outcome),
@@ -52,6 +58,8 @@ pub struct Tenure<'a> {
     lanes: Lanes,
     running: JoinSet<Result<Finished, Error>>,
     is_saving: bool,
+    /// Until when the next checkpoint waits for a vote.
+    awaits_vote_until: Option<Instant>,
     must_save: bool,
     must_claim: bool,
     owes_inventory: bool,
@@ -78,6 +86,7 @@ impl<'a> Tenure<'a> {
             idle: runners,
             running: JoinSet::new(),
             is_saving: false,
+            awaits_vote_until: None,
             must_save: false,
             must_claim: false,
             owes_inventory: false,
@@ -90,6 +99,7 @@ impl<'a> Tenure<'a> {
             tokio::select! {
                 arrival = feed.next() => self.take(arrival?, feed).await?,
                 Some(finished) = self.running.join_next() => self.finish(finished??, feed)?,
+                Some(()) = async { sleep_until(self.awaits_vote_until?.into()).await; Some(()) } => {}
             }
             self.must_save |= feed.fence().epoch() > epoch;
             while let Some(finished) = self.running.try_join_next() {
@@ -177,9 +187,11 @@ impl<'a> Tenure<'a> {
             return;
         }
         let inventory = self.owes_inventory.then(|| self.book.take_inventory()).flatten();
-        if !(self.must_save || self.must_claim || self.book.has_unsaved() || inventory.is_some()) {
+        let is_urgent = self.must_save || self.must_claim || self.book.owes_votes() || inventory.is_some();
+        if !is_urgent && (!self.book.has_unsaved() || self.awaits_vote()) {
             return;
         }
+        self.awaits_vote_until = None;
         self.owes_inventory &= inventory.is_none();
         (self.is_saving, self.must_save) = (true, false);
         let (database, fence, receipts) = (self.database.clone(), feed.fence().clone(), feed.receipts());
@@ -188,6 +200,11 @@ impl<'a> Tenure<'a> {
             database.save(&fence, receipts, &saved).await?;
             Ok(Finished::Checkpoint { saved, receipts, inventory, then_claim, was_open })
         });
+    }
+
+    fn awaits_vote(&mut self) -> bool {
+        let now = Instant::now();
+        self.lanes.is_running(Lane::Prepare) && now < *self.awaits_vote_until.get_or_insert(now + AWAIT_VOTE_FOR)
     }
 
     fn finish(&mut self, finished: Finished, feed: &mut Feed) -> Result<(), Error> {
