@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"gavel"
+	gavel "gavel.example/gavel.git/sdk/go"
 )
 
 var smallJob = gavel.JobSpec{Queue: "benchmark", Payload: strings.Repeat("x", 100)}

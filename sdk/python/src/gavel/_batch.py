@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 
 from . import _wire
 from ._calls import Call, Results
@@ -38,14 +38,16 @@ class Batch:
     def __init__(
         self,
         link: Link,
-        calls: Iterable[tuple[int, Call]],
+        calls: dict[int, Call],
         deadline: float,
         deliver: Callable[[Results | Exception], object],
     ) -> None:
         self._link = link
         self._deadline = deadline
         self._deliver = deliver
+        self._calls = dict(calls)
         self._queued = deque(calls)
+        """The places in the batch of the calls that wait for room in the window."""
         self._unfinished = len(self._queued)
         self._places_taken = 0
         self._unsent: deque[_Started] = deque()
@@ -138,19 +140,19 @@ class Batch:
                 self._retry_or_fail(started, error)
 
     def _start_next(self) -> _Started:
-        started = _Started(*self._queued.popleft())
+        index = self._queued.popleft()
+        started = _Started(index, self._calls.pop(index))
         self._places_taken += started.places
         return started
 
     def _send(self, started: _Started, may_wait_ms: int) -> Error | None:
         key, body, encoded, _ = started.call
-        request = pb.Request.FromString(encoded)
+        if (request := self._link.call(encoded, self._on_response)) is None:
+            return Unavailable("overloaded", "this client has too many calls in flight; send fewer")
         if body != "cancel_job":
             getattr(request, body).wait_ms = may_wait_ms
         request.lineage = started.lineage = started.kept_lineage or self._link.lineage_for(key)
-        if not (request_id := self._link.call(request, self._on_response)):
-            return Unavailable("overloaded", "this client has too many calls in flight; send fewer")
-        self._sent[request_id] = started
+        self._sent[request.id] = started
         return None
 
     def _expire(self) -> None:

@@ -30,7 +30,7 @@ class Call(NamedTuple):
 def submit_transaction(spec: TransactionSpec, wait: TransactionWait) -> Call:
     request = pb.Request(is_key_new=spec.key is None)
     message = request.submit_transaction.transaction
-    message.CopyFrom(_wire.transaction_spec(spec))
+    _wire.write_transaction(spec, message)
     message.key = key = message.key or new_key()
     request.submit_transaction.wait = _wire.transaction_wait(wait)
     return _encode(key, "submit_transaction", request)
@@ -45,7 +45,7 @@ def submit_job(spec: JobSpec, wait: JobWait) -> Call:
     request = pb.Request(is_key_new=spec.key is None)
     submit = request.submit_job
     message = submit.job
-    message.CopyFrom(_wire.job_spec(spec))
+    _wire.write_job(spec, message)
     message.key = key = message.key or new_key()
     submit.wait = _wire.job_wait(wait)
     return _encode(key, "submit_job", request, waits_for_a_worker=wait != "saved")

@@ -160,7 +160,7 @@ async def _answer(connected: socket.socket, links: dict[int, Link]) -> None:
                 )
 
         calls, deadline = asked
-        with contextlib.closing(Batch(link, calls.items(), deadline, deliver)) as batch:
+        with contextlib.closing(Batch(link, calls, deadline, deliver)) as batch:
             batch.step()
             # The program hangs up once it has every result, or to cancel.
             await channel.receive()

@@ -10,6 +10,7 @@ import uuid
 from collections.abc import Mapping, Set
 
 _ENCODER = json.JSONEncoder(sort_keys=True, separators=(",", ":"), ensure_ascii=False, allow_nan=False)
+_SCALARS = {str, int, float, bool}
 
 
 def encode(value: object) -> bytes:
@@ -23,6 +24,8 @@ def _dumps(value: object) -> str:
 
 def _plain(value: object) -> object:
     """The value in JSON's own types."""
+    if type(value) in _SCALARS:  # Much quicker than a match.
+        return value
     match value:
         case None | str() | int() | float():
             return value

@@ -38,9 +38,9 @@ def payload(value: object) -> bytes:
     return _json.encode(value)
 
 
-def millis(seconds: Seconds | None) -> int | None:
+def millis(seconds: Seconds) -> int:
     """Rounds up, so that a job never starts early. A time that has passed is no time."""
-    return None if seconds is None else max(math.ceil(in_seconds(seconds) * 1000), 0)
+    return max(math.ceil(in_seconds(seconds) * 1000), 0)
 
 
 def in_seconds(time: Seconds) -> float:
@@ -77,35 +77,44 @@ def _name(enum: Any, number: int, prefix: str) -> Any:
     return enum.Name(number).removeprefix(prefix).lower() if number in enum.values() else str(number)
 
 
-def _sendable(traceparent: str | None) -> str | None:
+def _sendable(traceparent: str) -> str:
     """Keeps a garbled one from failing the request. The cluster ignores what is not valid."""
-    return traceparent if traceparent and traceparent.isascii() else None
+    return traceparent if traceparent.isascii() else ""
 
 
-def job_spec(job: JobSpec) -> pb.JobSpec:
-    return pb.JobSpec(
-        key=given_key(job.key),
-        queue=job.queue,
-        payload=payload(job.payload),
-        priority=job.priority,
-        delay_ms=millis(job.delay),
-        timeout_ms=millis(job.timeout),
-        max_attempts=job.max_attempts,
-        backoff_ms=millis(job.backoff),
-        at_most_once=job.at_most_once,
-        traceparent=_sendable(job.traceparent),
-    )
+def write_job(job: JobSpec, message: pb.JobSpec) -> None:
+    """Sets only what is not a default, since each field costs about a hundredth of a call in a batch."""
+    message.key = given_key(job.key) or ""
+    message.queue = job.queue
+    message.payload = payload(job.payload)
+    if job.priority:
+        message.priority = job.priority
+    if job.delay:
+        message.delay_ms = millis(job.delay)
+    if job.timeout is not None:
+        message.timeout_ms = millis(job.timeout)
+    if job.max_attempts is not None:
+        message.max_attempts = job.max_attempts
+    if job.backoff is not None:
+        message.backoff_ms = millis(job.backoff)
+    if job.at_most_once:
+        message.at_most_once = job.at_most_once
+    if job.traceparent:
+        message.traceparent = _sendable(job.traceparent)
 
 
-def transaction_spec(spec: TransactionSpec) -> pb.TransactionSpec:
-    return pb.TransactionSpec(
-        key=given_key(spec.key),
-        parts=[pb.Part(shard=part.shard, payload=payload(part.payload)) for part in spec.parts],
-        jobs=[job_spec(job) for job in spec.jobs],
-        completes=None if spec.completes is None else _completion(spec.completes),
-        vote_timeout_ms=millis(spec.vote_timeout),
-        traceparent=_sendable(spec.traceparent),
-    )
+def write_transaction(spec: TransactionSpec, message: pb.TransactionSpec) -> None:
+    message.key = given_key(spec.key) or ""
+    for part in spec.parts:
+        message.parts.add(shard=part.shard, payload=payload(part.payload))
+    for job in spec.jobs:
+        write_job(job, message.jobs.add())
+    if spec.completes is not None:
+        message.completes.CopyFrom(_completion(spec.completes))
+    if spec.vote_timeout is not None:
+        message.vote_timeout_ms = millis(spec.vote_timeout)
+    if spec.traceparent:
+        message.traceparent = _sendable(spec.traceparent)
 
 
 def _completion(completion: Completion) -> pb.Completion:
@@ -139,7 +148,7 @@ def job(message: pb.Job) -> Job:
         result=message.result,
         error=message.error,
         retry_of=message.retry_of or None,
-        waits_for=tuple(message.waits_for),
+        waits_for=tuple(message.waits_for[:]),
     )
 
 

@@ -253,7 +253,7 @@ class AsyncClient:
             await self._remote.call(calls, ends_at, take)
             return
         inbox, unfinished = self._new_inbox(), len(calls)
-        batch = Batch(self._link, calls.items(), ends_at, inbox.put)
+        batch = Batch(self._link, calls, ends_at, inbox.put)
         try:
             _thread.loop().call_soon_threadsafe(batch.step)
             while unfinished:

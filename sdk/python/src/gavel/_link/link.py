@@ -122,14 +122,15 @@ class Link:
         """The only lineage that may take this key for new."""
         return self.unanswered.lineage_of(key) or self._lineage
 
-    def call(self, request: pb.Request, respond: Respond) -> int | None:
-        """Sends a request while there is no `problem`. Returns its new id, or None if there is no room."""
-        assert self._stream
-        request.id = request_id = next(self._ids)
-        if len(self._stream.calls) >= _MAX_CALLS or not self._stream.send(request):
+    def call(self, encoded: bytes, respond: Respond) -> pb.Request | None:
+        """Sends a request while there is no `problem`, and gives it an id. It returns what `Stream.add` does."""
+        stream = self._stream
+        assert stream
+        if len(stream.calls) >= _MAX_CALLS or (request := stream.add(encoded)) is None:
             return None
-        self._stream.calls[request_id] = respond
-        return request_id
+        request.id = request_id = next(self._ids)
+        stream.calls[request_id] = respond
+        return request
 
     def forget(self, request_id: int) -> None:
         """Stops waiting for a call's reply."""
@@ -207,12 +208,12 @@ class Link:
     def _take_frame(self, stream: Stream, frame: pb.Replies) -> None:
         self._planner.hear(frame)
         for reply in frame.items:
-            if reply.id == 0:
-                self._take_notice(reply)
-            elif reply.id == _PARTICIPANT_ID and self._participant:
-                self._participant.receive(reply)
-            else:
+            if reply.id > _PARTICIPANT_ID:
                 stream.answer(reply)
+            elif reply.id == 0:
+                self._take_notice(reply)
+            elif self._participant:
+                self._participant.receive(reply)
 
     def _take_notice(self, notice: pb.Reply) -> None:
         onward = copy.copy(self.onward)

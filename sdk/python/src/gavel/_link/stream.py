@@ -16,7 +16,7 @@ from .planner import unreachable
 _FRAME_TARGET_BYTES = 256 << 10
 _LARGEST_FRAME_BYTES = 2 * _wire.FRAME_BYTES
 _WINDOW_BYTES = 4 << 20
-_MAX_UNSENT = 1 << 18
+_MAX_UNSENT_FRAMES = 4096
 _LONGEST_FRAME_SPACING = 1.0
 _CHECK_CAS_EVERY = 1.0
 LARGEST_REQUEST = _wire.FRAME_BYTES - 2 * _FRAME_TARGET_BYTES
@@ -49,6 +49,14 @@ def _connect(endpoint: str, ca: bytes | None) -> grpc.aio.Channel:
     return grpc.aio.secure_channel(endpoint, grpc.ssl_channel_credentials(ca), options)
 
 
+class _Frame:
+    def __init__(self) -> None:
+        self.message = pb.Requests()
+        self.items = self.message.items
+        self.size = 0
+        self.is_full = False
+
+
 class Stream:
     """Gives `on_news` each frame, and then why it ended, unless it is closed first."""
 
@@ -65,8 +73,8 @@ class Stream:
         self._on_news = on_news
         self._frame_spacing = 0.0
         """How long a congested gateway wants between two frames of requests."""
-        self._unsent: deque[pb.Request] = deque()
-        self._unsent_bytes = 0
+        self._unsent: deque[_Frame] = deque()
+        """All but the last are full."""
         self._owes_ping = False
         self._has_news = asyncio.Event()
         """Wakes the writer."""
@@ -83,15 +91,26 @@ class Stream:
 
     def send(self, request: pb.Request | None) -> bool:
         """Returns whether there was room for the request. None stands for a ping."""
-        if len(self._unsent) >= _MAX_UNSENT:
-            return False
-        if request is None:
-            self._owes_ping = True
-        else:
-            self._unsent.append(request)
-            self._unsent_bytes += request.ByteSize()
+        if request is not None:
+            return self.add(request.SerializeToString()) is not None
+        self._owes_ping = True
         self._has_news.set()
         return True
+
+    def add(self, encoded: bytes) -> pb.Request | None:
+        """Puts a request in the next frame, if there is room. It can be changed there until the event loop moves on."""
+        if not self._unsent or self._unsent[-1].is_full:
+            if len(self._unsent) >= _MAX_UNSENT_FRAMES:
+                return None
+            self._unsent.append(_Frame())
+            self._has_news.set()
+        frame = self._unsent[-1]
+        request = frame.items.add()
+        frame.size += request.MergeFromString(encoded)
+        if frame.size >= _FRAME_TARGET_BYTES or len(frame.items) >= _wire.FRAME_ITEMS:
+            frame.is_full = True
+            self._has_news.set()
+        return request
 
     def close(self) -> None:
         for task in self._tasks:
@@ -147,12 +166,11 @@ class Stream:
 
         try:
             while True:
-                is_full = self._unsent_bytes >= _FRAME_TARGET_BYTES or len(self._unsent) >= _wire.FRAME_ITEMS
                 if self._owes_ping:
                     self._owes_ping = False
                     await self._call.write(pb.Requests())
-                elif is_full or (self._unsent and not spacing):
-                    await self._call.write(self._take_frame())
+                elif self._unsent and (self._unsent[0].is_full or not spacing):
+                    await self._call.write(self._unsent.popleft().message)
                     if spacing:
                         spacing.cancel()
                     spacing = loop.call_later(self._frame_spacing, end_spacing) if self._frame_spacing else None
@@ -161,12 +179,3 @@ class Stream:
                     await self._has_news.wait()
         except (grpc.aio.BaseError, asyncio.InvalidStateError):
             return  # The call has ended, which the reader sees.
-
-    def _take_frame(self) -> pb.Requests:
-        items: list[pb.Request] = []
-        size = 0
-        while self._unsent and size < _FRAME_TARGET_BYTES and len(items) < _wire.FRAME_ITEMS:
-            items.append(self._unsent.popleft())
-            size += items[-1].ByteSize()
-        self._unsent_bytes -= size
-        return pb.Requests(items=items)
