@@ -184,3 +184,23 @@ logs as a possible loss, and which would stop this shard. The review of restores
 
 **The rewritten test of `Book::open`** demands exact positions where the old one allowed ranges. But its floor filled no hole, so it passed with the floor's
 write-off deleted, which the old one caught. A second test now covers that, a backup with work beyond the reported position, and old numbers that come again.
+
+## A lone order, and one hot row
+
+The aims were a lone order within 1.5 times the direct client's wait, and 75% of its rate on one row. **Both are missed, by far.** Two changes were made, and timed only together:
+
+- The adapter's loop runs on a worker thread, so that passing a part to a connection's task wakes no other thread.
+- Acknowledgements wait up to 2 ms for a running prepare's vote, and share its checkpoint. On a hot row each commit starts the next prepare, whose vote waited behind that commit's checkpoint.
+
+`gavel-lab versus postgres --rounds 1 --seconds 1.2 --connections 16`, alternated on a quiet machine of 32 cores, before the servers' hot path was rewritten. Gavel's side waits for `applied`. No row was wrong.
+
+| | direct | prepared, before | direct | prepared, after |
+| --- | --- | --- | --- | --- |
+| one client: p50, ms | 0.9, 0.9, 1.0 | 8.9, 9.7, 9.8 | 0.9, 1.1, 0.9 | 8.6, 9.8, 8.5 |
+| `--keys hot`, eight clients: a second | 870, 790, 664 | 198, 198, 166: 23% to 25% | 929, 621, 870 | 248, 202, 237: 27% to 33% |
+
+The direct client makes two synced writes in a row, and records no decision. Until `applied`, Gavel makes those two, two checkpoints and three rounds of consensus. One round, a lone enqueue on three replicas, took 1.3 ms there, which is more than the direct client's whole order.
+So no change to the adapter can reach 1.5 times on such a disk. A hot row is held for a prepare, a checkpoint, a round of consensus and a commit, where the direct client holds it for three writes, or 1.1 ms; one round alone exceeds the 0.4 ms more that 75% allows.
+
+A second design was weighed and not built: write the vote unsynced before `PREPARE TRANSACTION`, whose sync would cover both. It saves one write of the seven, but a crash could leave a saved yes with nothing prepared, which today means a loss.
+Reserve mode, which holds no lock through consensus, remains the answer to a hot row.
