@@ -32,7 +32,13 @@ A quiet machine of 32 cores, three replicas, 100-byte payloads, and three altern
 **A lone Python call gained nothing that shows.** It is 0.35 to 0.68 ms behind Go, against an aim of 0.5. We had guessed that our tasks and futures were the cost. What remains is seven turns of the event loop and the hand-offs among three threads, most of them gRPC's.
 
 **Python's batches missed their 30,000,** because each request was built, measured and copied as a message of its own. They are now parsed straight into the frame, and only fields that differ from their defaults are set.
-On four cores of a busy machine, that took a call from 49 µs of processor to 20, and the rate from 17,900 to 44,200, 44,800 and 46,300. It has not been run on the quiet machine, and nor have large payloads.
+On four cores of a busy machine, that took a call from 49 µs of processor to 20, and the rate from 17,900 to 44,200, 44,800 and 46,300. It has not been run on the quiet machine. Two later runs on those four cores, by `PAYLOAD_BYTES`:
+
+| payload | Python, lone: p50, ms | Python, a second in a batch | `gavel job batch`, a second |
+| --- | --- | --- | --- |
+| 100 bytes | 3.6, 4.0 | 32,500, 35,400 | 78,400, 41,100 |
+| 10 kB | 3.3, 3.1 | 8,800, 9,800 | 7,500, 9,200 |
+| 1 MB | 13.5, 16.6 | 141, 106 | 85, 85 |
 
 ## The Rust SDK under `tallowbrook-tenfold`
 

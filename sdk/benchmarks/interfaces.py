@@ -1,6 +1,7 @@
 """Times Python, Go, the command line and `gavel worker`, against three replicas that it starts.
 
 Usage: python sdk/benchmarks/interfaces.py GAVEL [ROW...], with a release build, after `source sdk/tools.sh`.
+PAYLOAD_BYTES sets the size of the jobs that Python and the command line submit.
 """
 
 import json
@@ -16,9 +17,9 @@ from pathlib import Path
 import gavel
 
 PORT = 17401
-PAYLOAD = "x" * 100
-LONE_CALLS = 500
-BATCH_CALLS = 50_000
+PAYLOAD = "x" * int(os.environ.get("PAYLOAD_BYTES", "100"))
+LONE_CALLS = min(500, (20 << 20) // len(PAYLOAD))
+BATCH_CALLS = min(50_000, (50 << 20) // len(PAYLOAD))
 PROGRAMS = 5000
 SLOTS = 16
 
