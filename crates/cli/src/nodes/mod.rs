@@ -7,7 +7,11 @@ pub mod server;
 pub mod shard;
 pub mod worker;
 
+use std::{future, net::SocketAddr};
+
+use anyhow::Context;
 use std::time::Duration;
+use tokio::net::TcpListener;
 
 use gavel_sdk::Connection;
 use tokio::time::timeout;
@@ -32,4 +36,25 @@ fn join(endpoints: &Endpoints) -> anyhow::Result<Connection> {
         }
     });
     Ok(connection)
+}
+
+/// Binds a shard's `--http`, if it has one. The result serves it, and ends only by failing.
+async fn listen(
+    address: Option<SocketAddr>,
+    router: axum::Router,
+) -> anyhow::Result<impl Future<Output = anyhow::Result<()>>> {
+    let listener = match address {
+        Some(address) => Some(
+            TcpListener::bind(address)
+                .await
+                .with_context(|| format!("cannot listen on {address}; choose another address with --http"))?,
+        ),
+        None => None,
+    };
+    Ok(async {
+        match listener {
+            Some(listener) => axum::serve(listener, router).await.context("the HTTP server failed"),
+            None => future::pending().await,
+        }
+    })
 }

@@ -1,9 +1,9 @@
 //! `gavel shard postgres`: a PostgreSQL database as a shard.
 
-use std::time::Duration;
+use std::{net::SocketAddr, time::Duration};
 
 use anyhow::{anyhow, bail};
-use gavel_shards::postgres::{self, Mode, Settings};
+use gavel_shards::postgres::{self, Health, Mode, Settings};
 
 use crate::{endpoints::Endpoints, process::StopSignals};
 
@@ -43,15 +43,30 @@ pub struct Args {
     #[arg(long)]
     accept_data_loss: bool,
 
+    /// Serve /healthz, /readyz and /metrics here, with no TLS and no token
+    #[arg(long, value_name = "IP:PORT")]
+    http: Option<SocketAddr>,
+
     #[command(flatten)]
     endpoints: Endpoints,
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let Args { name, url, schema, mode, connections, lock_timeout, statement_timeout, accept_data_loss, endpoints } =
-        args;
+    let Args {
+        name,
+        url,
+        schema,
+        mode,
+        connections,
+        lock_timeout,
+        statement_timeout,
+        accept_data_loss,
+        http,
+        endpoints,
+    } = args;
     let server = url.parse().map_err(|why| anyhow!("cannot use --url: {why}"))?;
     let connections = connections.into();
+    let health = Health::default();
     let settings = Settings {
         name: name.clone(),
         server,
@@ -61,14 +76,17 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         lock_timeout,
         statement_timeout,
         accept_data_loss,
+        health: http.map(|_| health.clone()),
     };
     let mut signals = StopSignals::catch()?;
     let connection = super::join(&endpoints)?;
+    let http = super::listen(http, health.router(connection.clone())).await?;
     // On a worker thread, it hands work to its connections' tasks without waking another thread.
     let serving = tokio::spawn(async move { postgres::serve(&connection, settings).await });
     // Whatever the shard has answered is already saved, so it can stop at any moment.
     tokio::select! {
         error = serving => bail!("{name} stopped: {}", error?),
         () = signals.next() => Ok(()),
+        failed = http => failed,
     }
 }

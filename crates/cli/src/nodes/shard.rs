@@ -1,7 +1,6 @@
 //! `gavel shard`: the stock shard, on a disk of its own, unless another kind is named.
 
 use std::{
-    future,
     net::SocketAddr,
     path::PathBuf,
     sync::{Arc, Mutex},
@@ -10,7 +9,6 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use gavel_sdk::shard::{self, Disk, Durability, Ledger};
 use gavel_shards::stock::{self, Stock};
-use tokio::net::TcpListener;
 
 use crate::{endpoints::Endpoints, process::StopSignals};
 
@@ -88,26 +86,13 @@ async fn run(args: Args) -> anyhow::Result<()> {
     );
     let mut signals = StopSignals::catch()?;
     let ledger = Arc::new(Mutex::new(open_ledger(&args)?));
-    let listener = match args.http {
-        Some(address) => Some(
-            TcpListener::bind(address)
-                .await
-                .with_context(|| format!("cannot listen on {address}; choose another address with --http"))?,
-        ),
-        None => None,
-    };
-    let http = async {
-        match listener {
-            Some(listener) => axum::serve(listener, stock::router(ledger.clone())).await,
-            None => future::pending().await,
-        }
-    };
+    let http = super::listen(args.http, stock::router(ledger.clone())).await?;
     let connection = super::join(&args.endpoints)?;
     tracing::info!("{} is keeping stock in {}", args.name, args.data.display());
     // Whatever the shard has answered is already saved, so it can stop at any moment.
     tokio::select! {
         stopped = shard::serve(&connection, ledger.clone()) => bail!("{} stopped: {stopped}", args.name),
-        served = http => served.context("the HTTP server failed"),
+        failed = http => failed,
         () = signals.next() => Ok(()),
     }
 }

@@ -43,7 +43,7 @@ pub struct Voted {
 #[derive(Debug)]
 pub enum Task {
     Prepare { part: u64, transaction: String, hold: Hold, is_hurried: bool },
-    Settle { part: u64, hold: Hold, commit: bool, is_hurried: bool },
+    Settle { part: u64, transaction: String, hold: Hold, commit: bool, is_hurried: bool },
 }
 
 /// What one checkpoint must save, and the answers that may be sent once it has.
@@ -305,10 +305,10 @@ impl Book {
     }
 
     fn settlement(&self, part: u64, is_hurried: bool) -> Task {
-        let Part { hold: Some(hold), decision: Some(decision), .. } = &self.parts[&part] else {
+        let Part { transaction, hold: Some(hold), decision: Some(decision), .. } = &self.parts[&part] else {
             unreachable!("only a decided part that holds something is settled");
         };
-        Task::Settle { part, hold: hold.clone(), commit: decision.commit, is_hurried }
+        Task::Settle { part, transaction: transaction.clone(), hold: hold.clone(), commit: decision.commit, is_hurried }
     }
 
     /// `most_prepared` is how many prepared transactions the server can hold. Some are kept for the oldest parts:

@@ -10,6 +10,11 @@ BEGIN
     RETURN true;
 END $$;
 
+-- For the user's functions. It is decoded only when asked for, since the database's encoding may lack its characters.
+CREATE OR REPLACE FUNCTION gavel.transaction_key() RETURNS text LANGUAGE sql STABLE AS $$
+    SELECT convert_from(decode(nullif(current_setting('gavel.key_in_hex', true), ''), 'hex'), 'UTF8')
+$$;
+
 -- COMMIT PREPARED cannot share a transaction with a check, so connections are fenced rather than statements. Each
 -- shares the advisory lock (1734440549, 1) for as long as it lives, and makes this check once it has the lock.
 CREATE OR REPLACE FUNCTION gavel.check_holder(token bigint) RETURNS void LANGUAGE plpgsql AS $$

@@ -17,6 +17,7 @@ mod book;
 mod call;
 mod database;
 mod error;
+mod health;
 mod lanes;
 mod runner;
 mod server;
@@ -35,6 +36,7 @@ use address::Address;
 use backend::Backend;
 use database::Database;
 pub use error::Error;
+pub use health::Health;
 pub use server::Server;
 use suspects::Suspects;
 use tenure::Tenure;
@@ -79,6 +81,8 @@ pub struct Settings {
     pub statement_timeout: Duration,
     /// Carry on without what the database has forgotten. Only a person should decide this.
     pub accept_data_loss: bool,
+    /// With this, the database is probed even while there is no work.
+    pub health: Option<Health>,
 }
 
 /// Serves the shard until it cannot go on or the future is dropped. It waits for a server that is down.
@@ -100,6 +104,7 @@ pub async fn serve(connection: &Connection, settings: Settings) -> Error {
         if !error.may_pass() {
             return error;
         }
+        adapter.settings.health.iter().for_each(Health::note_failure);
         if Instant::now() >= quiet_until {
             tracing::warn!("{error}; still trying (see --url)");
             quiet_until = Instant::now() + COMPLAIN_EVERY;

@@ -101,7 +101,7 @@ struct Statement {
 struct Script<'a> {
     action: Action,
     part: u64,
-    /// That of the part's transaction. Only a try records it.
+    /// That of the part's transaction.
     key: &'a str,
     call: &'a Call,
     /// The SQL before the call, and after it.
@@ -136,23 +136,24 @@ impl Runner {
                     Err(error) => self.judge_failed_prepare(part, error).await?,
                 }
             }
-            Task::Settle { part, hold, commit, is_hurried } => match self.settle(part, &hold, commit, is_hurried).await
-            {
-                Ok(as_decided) => Outcome::Settled { part, as_decided },
-                Err(error) => {
-                    let is_conflict = is_of_class(&error, &["40"]);
-                    let (function, why) = (&hold.call.function, self.recover(error).await?);
-                    if !is_conflict {
-                        tracing::error!(
-                            part,
-                            function,
-                            commit,
-                            "a decision failed, and is tried until it works: {why}"
-                        );
+            Task::Settle { part, transaction, hold, commit, is_hurried } => {
+                match self.settle(part, &transaction, &hold, commit, is_hurried).await {
+                    Ok(as_decided) => Outcome::Settled { part, as_decided },
+                    Err(error) => {
+                        let is_conflict = is_of_class(&error, &["40"]);
+                        let (function, why) = (&hold.call.function, self.recover(error).await?);
+                        if !is_conflict {
+                            tracing::error!(
+                                part,
+                                function,
+                                commit,
+                                "a decision failed, and is tried until it works: {why}"
+                            );
+                        }
+                        Outcome::Unsettled { part, is_conflict }
                     }
-                    Outcome::Unsettled { part, is_conflict }
                 }
-            },
+            }
         })
     }
 
@@ -212,7 +213,7 @@ impl Runner {
                 // Only the role that prepares a transaction may end it, and the function may have taken another.
                 let end =
                     format!("RESET ROLE; {RUN_DEFERRED_TRIGGERS} PREPARE TRANSACTION '{}{part}'", self.gid_prefix);
-                self.transact(Script { action: Action::Prepare, part, key: "", call, settings, end: &end }).await
+                self.transact(Script { action: Action::Prepare, part, key, call, settings, end: &end }).await
             }
             Mode::Reserve => {
                 // Nothing may be reserved that could not be settled.
@@ -225,12 +226,19 @@ impl Runner {
     }
 
     /// Returns whether the database now agrees with the decision. Doing it twice is harmless.
-    async fn settle(&mut self, part: u64, Hold { call, mode }: &Hold, commit: bool, is_hurried: bool) -> Attempt<bool> {
+    async fn settle(
+        &mut self,
+        part: u64,
+        key: &str,
+        Hold { call, mode }: &Hold,
+        commit: bool,
+        is_hurried: bool,
+    ) -> Attempt<bool> {
         if *mode == Mode::Reserve {
             let action = if commit { Action::Confirm } else { Action::Cancel };
             let settings = if is_hurried { HURRIED_LOCK_TIMEOUT } else { "" };
             let end = format!("{RUN_DEFERRED_TRIGGERS} COMMIT");
-            return self.transact(Script { action, part, key: "", call, settings, end: &end }).await.map(|_| true);
+            return self.transact(Script { action, part, key, call, settings, end: &end }).await.map(|_| true);
         }
         let verb = if commit { "COMMIT" } else { "ROLLBACK" };
         match self.backend.execute_unchecked(&format!("{verb} PREPARED '{}{part}'", self.gid_prefix)).await {
@@ -309,7 +317,8 @@ impl Runner {
         // Or the server would cast the old types to the new, silently. Plain SQL can only raise an error by a bad cast.
         let check =
             format!("(CASE WHEN {is_current} THEN 'true' ELSE 'the function is replaced or overloaded' END)::bool");
-        let text = action.statement(&format!("{query} WHERE {} AND {check}", self.backend.condition()));
+        let note_key = "set_config('gavel.key_in_hex', $3, true) IS NOT NULL";
+        let text = action.statement(&format!("{query} WHERE {} AND {check} AND {note_key}", self.backend.condition()));
         self.backend.execute(&format!("PREPARE {}(bigint, text, text) AS {text}", self.statement_name(number))).await?;
         let statement = Statement { number, is_current };
         self.statements.insert(key, statement.clone());

@@ -20,7 +20,7 @@ use tokio::{
 };
 
 use super::{
-    Error, Settings,
+    Error, Health, Settings,
     book::{Book, Checkpoint, Task},
     database::{Database, Saved},
     lanes::{Lane, Lanes},
@@ -51,6 +51,7 @@ pub struct Tenure<'a> {
     pub is_serving: bool,
     is_open: bool,
     accept_data_loss: bool,
+    health: Option<Health>,
     database: Arc<Database>,
     book: Book,
     suspects: &'a mut Suspects,
@@ -79,6 +80,7 @@ impl<'a> Tenure<'a> {
             is_serving: false,
             is_open: false,
             accept_data_loss: settings.accept_data_loss,
+            health: settings.health.clone(),
             database: Arc::new(database),
             book: Book::new(settings.mode, settings.accept_data_loss, saved.done, saved.votes),
             suspects,
@@ -224,6 +226,9 @@ impl<'a> Tenure<'a> {
                 feed.note_saved(receipts);
                 self.claim = receipts.claim;
                 (self.is_saving, self.position) = (false, saved.position);
+                if was_open && let Some(health) = &self.health {
+                    health.note_saved(self.position);
+                }
                 self.suspects.forget(&saved.acknowledgements_owed);
                 for report in ShardReport::in_messages(saved.position, saved.votes_owed, saved.acknowledgements_owed) {
                     feed.report(report);

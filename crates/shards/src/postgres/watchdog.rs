@@ -10,7 +10,7 @@ use tokio::time::{sleep, timeout};
 use tokio_postgres::types::Type;
 
 use super::{
-    Error, Settings,
+    Error, Health, Settings,
     address::{self, Address, silence_timeout},
     backend::Backend,
 };
@@ -41,7 +41,7 @@ impl<'a> Watchdog<'a> {
     async fn watch(&self) -> Error {
         loop {
             sleep(PROBE_EVERY).await;
-            if self.backend.in_flight.is_empty() {
+            if self.backend.in_flight.is_empty() && self.settings.health.is_none() {
                 continue;
             }
             // It queues behind any checkpoint, and so also measures that.
@@ -51,6 +51,7 @@ impl<'a> Watchdog<'a> {
                 answer = &mut probe => if let Err(error) = answer { return error.into() },
                 reason = self.investigate() => return reason,
             }
+            self.settings.health.iter().for_each(Health::note_answer);
         }
     }
 

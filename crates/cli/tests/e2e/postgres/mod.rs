@@ -7,6 +7,7 @@ mod durability;
 mod example;
 mod faults;
 mod guide;
+mod health;
 mod hostile;
 mod recovery;
 mod restores;

@@ -1,4 +1,4 @@
-//! A function can read the `traceparent` of the transaction that calls it.
+//! A function can read the `traceparent` and the key of the transaction that calls it.
 
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 
@@ -54,4 +54,40 @@ async fn a_reservation_is_confirmed_in_its_trace_by_a_later_adapter() {
         [noted(&bank, "note_try").await, noted(&bank, "note_confirm").await],
         [[traceparent(1)], [traceparent(1)]]
     );
+}
+
+#[tokio::test]
+async fn every_function_is_told_its_transactions_key() {
+    let cluster = Cluster::start(SMALL_CLUSTER).await;
+    let bank = Bank::create(&cluster, "bank", 0, SETTINGS).await;
+    for function in FUNCTIONS {
+        bank.execute(&format!(
+            "CREATE FUNCTION api.{function}() RETURNS void LANGUAGE plpgsql AS $$
+                BEGIN INSERT INTO entries VALUES (gavel.transaction_key(), '{function}'); END $$"
+        ))
+        .await;
+    }
+    let (odd, note) = ("O'Neil\\ $$ 注文", json!({"function": "note"}));
+    let adapter = bank.adapter(&cluster, "").await;
+    apply(&cluster, alone(odd, &note)).await;
+    drop(adapter);
+
+    let adapter = bank.adapter(&cluster, "--mode reserve").await;
+    cluster.signal("shard-0", SIGSTOP);
+    let specs =
+        [("kept", 1), ("undone", -9)].map(|(key, add)| movement(key, &[(0, add)]).part("bank", note.to_string()));
+    for spec in &specs {
+        cluster.client().submit_transaction(spec.clone(), TransactionWait::Saved).await.unwrap();
+    }
+    until("both are reserved", async || noted(&bank, "note_try").await == ["kept", "undone"]).await;
+    drop(adapter);
+
+    let _adapter = bank.adapter(&cluster, "--mode reserve").await;
+    cluster.signal("shard-0", SIGCONT);
+    for spec in specs {
+        apply(&cluster, spec).await;
+    }
+    for (function, key) in [("note", odd), ("note_confirm", "kept"), ("note_cancel", "undone")] {
+        assert_eq!(noted(&bank, function).await, [key]);
+    }
 }

@@ -1,0 +1,83 @@
+//! What the adapter tells probes and Prometheus.
+
+use std::{
+    sync::{Arc, Mutex, MutexGuard},
+    time::{Duration, Instant},
+};
+
+use axum::{Router, extract::State, http::StatusCode, routing::get};
+use gavel_sdk::Connection;
+
+/// Several of the watchdog's probes.
+const SILENT_AFTER: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Debug, Default)]
+pub struct Health(Arc<Mutex<Readings>>);
+
+#[derive(Debug, Default)]
+struct Readings {
+    /// When the database last answered. `None` unless the adapter is serving from it.
+    answered_at: Option<Instant>,
+    position: u64,
+    failures: u64,
+}
+
+impl Readings {
+    fn has_database(&self) -> bool {
+        self.answered_at.is_some_and(|at| at.elapsed() < SILENT_AFTER)
+    }
+}
+
+impl Health {
+    fn readings(&self) -> MutexGuard<'_, Readings> {
+        self.0.lock().expect("no holder panics")
+    }
+
+    /// A checkpoint has been saved under an open session.
+    pub(super) fn note_saved(&self, position: u64) {
+        let mut readings = self.readings();
+        (readings.answered_at, readings.position) = (Some(Instant::now()), position);
+    }
+
+    pub(super) fn note_answer(&self) {
+        if let Some(at) = &mut self.readings().answered_at {
+            *at = Instant::now();
+        }
+    }
+
+    pub(super) fn note_failure(&self) {
+        let mut readings = self.readings();
+        readings.answered_at = None;
+        readings.failures += 1;
+    }
+
+    /// `/healthz`, `/readyz` and `/metrics`. They ask for no token, so they show no key, payload or address.
+    pub fn router(self, connection: Connection) -> Router {
+        Router::new()
+            .route("/healthz", get("ok\n"))
+            .route("/readyz", get(readiness))
+            .route("/metrics", get(metrics))
+            .with_state((self, connection))
+    }
+}
+
+async fn readiness(State((health, connection)): State<(Health, Connection)>) -> (StatusCode, &'static str) {
+    match (connection.gateway(), health.readings().has_database()) {
+        (None, _) => (StatusCode::SERVICE_UNAVAILABLE, "it reaches no gateway that is serving\n"),
+        (_, false) => (StatusCode::SERVICE_UNAVAILABLE, "it is not serving from PostgreSQL; see its log\n"),
+        (_, true) => (StatusCode::OK, "ready\n"),
+    }
+}
+
+async fn metrics(State((health, connection)): State<(Health, Connection)>) -> String {
+    let readings = health.readings();
+    let series = [
+        ("cluster_up", "gauge", connection.gateway().is_some().into()),
+        ("database_up", "gauge", readings.has_database().into()),
+        ("database_failures_total", "counter", readings.failures),
+        ("position", "gauge", readings.position),
+    ];
+    series
+        .map(|(name, kind, value)| format!("# TYPE gavel_adapter_{name} {kind}\ngavel_adapter_{name} {value}\n"))
+        .concat()
+}
