@@ -146,6 +146,10 @@ fn parse() -> Result<Cli, clap::Error> {
 fn run(command: Command, log_format: logging::Format) -> anyhow::Result<Exit> {
     process::abort_on_panic();
     process::die_with_parent_if_asked()?;
+    // These store payloads. A worker does not, and its programs would inherit the mask.
+    if matches!(command, Command::Server(_) | Command::Shard(_) | Command::Cluster(_) | Command::Dev(_)) {
+        process::keep_files_private();
+    }
     logging::start(log_format, matches!(command, Command::Server(_) | Command::Gateway(_)))?;
     let mut runtime = match command {
         Command::Server(_) | Command::Gateway(_) => runtime::Builder::new_multi_thread(),

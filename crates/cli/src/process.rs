@@ -3,7 +3,11 @@
 use std::{env, io, os::unix::process::parent_id, panic, thread};
 
 use anyhow::ensure;
-use nix::sys::{prctl, signal::Signal::SIGKILL};
+use nix::sys::{
+    prctl,
+    signal::Signal::SIGKILL,
+    stat::{Mode, umask},
+};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::stderr;
@@ -42,6 +46,11 @@ pub fn die_with_parent_if_asked() -> anyhow::Result<()> {
 /// It is caught and not ignored, since the programs that this process starts would inherit that.
 pub fn survive_hangups() -> io::Result<()> {
     signal(SignalKind::hangup()).map(drop)
+}
+
+/// From now on, only their owner can read the files and folders that this process makes.
+pub fn keep_files_private() {
+    umask(Mode::S_IRWXG | Mode::S_IRWXO);
 }
 
 /// Empty if there is none.

@@ -2,7 +2,7 @@
 
 use std::{fs, path::Path, sync::Arc, time::Duration};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow};
 use rustls::{
     CertificateError, ClientConfig, RootCertStore, ServerConfig,
     client::{Resumption, WebPkiServerVerifier, danger::ServerCertVerifier},
@@ -88,8 +88,9 @@ impl Identity {
         dialling.resumption = Resumption::disabled();
 
         let token_keys = token_keys(&files.token_keys)?;
-        let own_name = server_name(holder, name);
-        ensure!(is_made_out_to(&certificate, &own_name), "{own_file} is not {name}'s, but another {holder}'s");
+        let own_name = (names_that_cover(holder, name).map(|name| server_name(holder, &name)))
+            .find(|own_name| is_made_out_to(&certificate, own_name))
+            .with_context(|| format!("{own_file} is not {name}'s, but another {holder}'s"))?;
         let dialling = Arc::new(dialling);
         let identity =
             Self { api, answering, dialling, token_keys, certificate, own_name, peer_verifier, own_verifier };
@@ -136,6 +137,12 @@ impl Identity {
 
 fn server_name(holder: Holder, name: &str) -> ServerName<'static> {
     own_name(holder, name).try_into().expect("hexadecimal digits make a host name")
+}
+
+/// As with a token, a gateway's certificate whose name ends in `*` is for every name that starts with the rest.
+fn names_that_cover(holder: Holder, name: &str) -> impl Iterator<Item = String> {
+    let starts = (1..=name.len()).filter(move |_| holder == Holder::Gateway).filter_map(|end| name.get(..end));
+    [name.to_owned()].into_iter().chain(starts.map(|start| format!("{start}*")))
 }
 
 fn is_made_out_to(certificate: &CertificateDer, name: &ServerName) -> bool {

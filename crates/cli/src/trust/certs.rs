@@ -76,13 +76,23 @@ struct Node {
     hosts: Vec<String>,
 }
 
+impl Node {
+    fn check_for(&self, holder: Holder) -> anyhow::Result<()> {
+        anyhow::ensure!(
+            holder == Holder::Gateway || !self.name.ends_with('*'),
+            "only gateways can share a certificate; give each replica a name of its own"
+        );
+        Ok(())
+    }
+}
+
 impl FromStr for Node {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
         let (name, hosts) = text.split_once('=').unwrap_or((text, ""));
-        let name = gavel_server::check_name(name).map_err(|why| format!("the name {why}"))?;
-        Ok(Self { name, hosts: hosts.split_terminator(',').map(Into::into).collect() })
+        gavel_server::check_name(name.strip_suffix('*').unwrap_or(name)).map_err(|why| format!("the name {why}"))?;
+        Ok(Self { name: name.into(), hosts: hosts.split_terminator(',').map(Into::into).collect() })
     }
 }
 
@@ -92,6 +102,7 @@ impl Command {
             Self::Init { cluster, replicas: Nodes { nodes, terms }, format } => {
                 let cluster = cluster.unwrap_or_else(gavel_server::new_cluster_id);
                 gavel_server::check_name(&cluster).map_err(|why| anyhow!("--cluster {why}"))?;
+                nodes.iter().try_for_each(|node| node.check_for(Holder::Replica))?;
                 let mut authority = Authority::create(&terms.folder.authority, &cluster)?;
                 let ca_file = authority.ca_file();
                 nodes.iter().try_for_each(|node| issue(&mut authority, Holder::Replica, node, &terms))?;
@@ -104,6 +115,7 @@ impl Command {
             }
             Self::Issue { gateway, nodes: Nodes { nodes, terms } } => {
                 let holder = if gateway { Holder::Gateway } else { Holder::Replica };
+                nodes.iter().try_for_each(|node| node.check_for(holder))?;
                 let mut authority = terms.folder.open()?;
                 nodes.iter().try_for_each(|node| issue(&mut authority, holder, node, &terms))
             }

@@ -120,3 +120,37 @@ async fn a_metric_follows_the_expiry_of_the_certificate_in_use() {
     until("it shows the new one", async || days_left().await == 5.0).await;
     until("the log warns", async || cluster.log("replica-1").contains("gavel certs renew")).await;
 }
+
+#[tokio::test]
+async fn gateways_may_share_a_certificate_whose_name_ends_in_a_star() {
+    let site = Site::claim();
+    in_site(&site, "certs init --cluster c one").await.exits(0);
+    in_site(&site, "certs issue pod-*").await.complains(1, &["only gateways"]);
+    in_site(&site, "certs issue --gateway pod-*").await.exits(0);
+    in_site(&site, "certs renew").await.exits(0);
+    in_site(&site, "token create --role gateway --name * --out token").await.exits(0);
+    let gateway = "gateway --check --cluster c --replicas localhost:1 --certs gavel-authority/pod-* --token-file token";
+    for name in ["pod-7d9f-abcde", "pod-"] {
+        in_site(&site, &format!("{gateway} --name {name}")).await.exits(0);
+    }
+    in_site(&site, &format!("{gateway} --name pod")).await.complains(1, &["not pod's"]);
+}
+
+#[tokio::test]
+async fn only_its_owner_can_read_what_a_replica_or_a_shard_stores() {
+    let cluster = Cluster::start("--replicas 1 --shards 1 --workers 0").await;
+    cluster.commit(movement("t", &[(0, 1)])).await;
+    let site = &cluster.site;
+    cluster.cli(&format!("cluster backup {}", site.path("backup").display())).await.exits(0);
+    in_site(site, "cluster init --data formatted --name a").await.exits(0);
+    let peers = format!("a={},b={},c={}", site.address(50), site.address(51), site.address(52));
+    let restore = format!("cluster restore backup --drill --data restored --witness w --name a --peers {peers}");
+    in_site(site, &restore).await.exits(0);
+    for node in ["replica-1", "shard-0"] {
+        cluster.kill(node).await;
+    }
+
+    let mut find = std::process::Command::new("find");
+    find.current_dir(site.path("")).args(["dev/replica-1", "dev/shard-0", "formatted", "restored", "-perm", "/077"]);
+    assert_eq!(run(find).await.exits(0).stdout, "");
+}
