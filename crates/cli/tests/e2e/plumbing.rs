@@ -156,4 +156,13 @@ async fn the_installer_takes_names_and_ipv6_addresses() {
         let settings = fs::read_to_string(site.path(&format!("machines/{host}/etc/gavel/gavel.toml"))).unwrap();
         assert_mentions(&settings, &[setting]);
     }
+
+    let shared = fs::read_to_string(site.path("gavel.toml")).unwrap();
+    fs::write(site.path("gavel.toml"), shared + "witness = '/var/second/gavel/witness' # Another device.\r\n").unwrap();
+    let mut install = Command::new(sources.join("../../deploy/install"));
+    install.arg("a=localhost").env("PATH", &path).env_remove("GAVEL_AUTHORITY");
+    assert_mentions(&in_site(install).await.exits(0).stderr, &["never copy or restore /var/second/gavel together"]);
+    let unit = fs::read_to_string(site.path("machines/localhost/etc/systemd/system/gavel.service.d/witness.conf"));
+    assert_mentions(&unit.unwrap(), &["ReadWritePaths=/var/second/gavel\n"]);
+    assert!(site.path("machines/localhost/var/second/gavel").is_dir());
 }
