@@ -17,6 +17,7 @@ CARGO_TEST = ["cargo", "test", "--workspace", "--locked", "--no-fail-fast"]
 NAMED_TARGETS = {"seeds", "scenarios", "planted_bugs", "e2e", "cluster"}
 # Tests whose limits are so tight that another lane's writes to the disk could break them: those that use `Lab::alone`.
 ALONE = ["faults::retry_storm"]
+INSTALL = "source sdk/tools.sh; exec pytest deploy/tests -m 'not release'"
 PLANTED, EVERY_BUG = [*CARGO_TEST, "--test=planted_bugs", "--"], "every_planted_bug_is_caught"
 
 
@@ -111,6 +112,7 @@ STAGES = {
     "unit": Stage("unit tests", unit),
     "integration": Stage("every other Rust test, such as storage's", integration),
     "sdk": Stage("the SDKs' tests and the conformance suite", single("sdk", "sdk/test")),
+    "install": Stage("installing the SDKs from git", single("install", "bash", "-ec", INSTALL)),
     "e2e": Stage("end-to-end tests of the gavel binary", in_parts("e2e", "e2e")),
     "lab": Stage("fault workloads on real clusters", in_parts("lab", "cluster")),
     "regressions": Stage("reproductions of bugs", single("regressions", "regressions/run")),
@@ -135,7 +137,7 @@ def preparations(stages: list[str]) -> list[Job]:
         # A folder of its own, since cargo locks one for as long as it builds there.
         clippy = ["cargo", "clippy", "--workspace", "--all-targets", "--locked", f"--target-dir={TARGET / 'clippy'}"]
         jobs.append(Job("clippy", [*clippy, "--", "-D", "warnings"]))
-    if {"lint", "fixtures", "sdk", "regressions"} & set(stages):
+    if {"lint", "fixtures", "sdk", "install", "regressions"} & set(stages):
         jobs.append(Job("install-sdk-tools", ["bash", "-euo", "pipefail", "sdk/tools.sh"]))
     if "deny" in stages:
         jobs.append(Job("install-deny", ["scripts/deny", "--install"]))

@@ -1,0 +1,52 @@
+# docs/containers.md is the guide. Give `deploy/helm/found` and `helm` the same values.
+
+image:
+  # Where you pushed the image from scripts/release.
+  repository: gavel.example/gavel
+  # The chart's appVersion, if empty.
+  tag: ""
+  pullSecrets: []
+
+# "[::]" if the pods have only IPv6.
+listenOn: 0.0.0.0
+clusterDomain: cluster.local
+
+replicas:
+  # 3, 5, 7 or 9. Changing it later does not change the group.
+  count: 5
+  # Lets replicas share a node, whose loss can then take a majority. For trials only.
+  shareNodes: false
+  storage:
+    size: 50Gi
+    # The default class, if empty. Every write waits for a sync, so choose a fast one.
+    className: ""
+  # The witness shows that a replica's volume has not gone back in time.
+  witness:
+    # If empty, it is in the pod's memory, and replacing the pod counts as a reboot: the new pod has no vote until a
+    # majority of the others, or all of them after a full stop, vouch for it.
+    # With a class, it is on a second volume, and the new pod votes at once. Each write then waits for one more sync.
+    # NEVER SNAPSHOT OR RESTORE THAT VOLUME WITH THE DATA: saved work could be lost. Backup tools do so by default,
+    # which is why this is off. Turn it on for groups that span zones. See journal/decisions/containers.md.
+    className: ""
+    size: 1Gi
+  # More flags for `gavel server`, such as --key-retention=7d.
+  args: []
+  # No limit on the processor: a leader that is throttled for 80 ms is replaced.
+  resources:
+    requests: {cpu: "1", memory: 2Gi}
+    limits: {memory: 8Gi}
+  nodeSelector: {}
+  tolerations: []
+
+gateways:
+  # One for each 3,000 connections, at least two, and a spare.
+  count: 3
+  serviceType: ClusterIP
+  # How programs reach the gateways, as HOST:PORT. Their Service, if empty.
+  advertise: ""
+  args: []
+  resources:
+    requests: {cpu: 500m, memory: 512Mi}
+    limits: {memory: 4Gi}
+  nodeSelector: {}
+  tolerations: []
