@@ -119,7 +119,7 @@ fn entry(state: &State, data: Bytes) -> Entry {
 }
 
 fn batch(time: LogTime, command: &Command) -> Bytes {
-    let commands = postcard::to_stdvec(command).unwrap().into();
+    let commands = command.encode().into();
     let parcels = vec![Parcel { origin: BootId(1), number: 0, operations: 0, steps: 0, commands }];
     let directives = vec![Directive::Configure(ClusterSettings { recent_keys: 1000, ..Default::default() })];
     Batch { time, wall: UnixMillis(0), directives, parcels }.encode()

@@ -373,7 +373,7 @@ const BUGS: &[Bug] = &[
     },
     Bug {
         name: "a closed cluster that refuses to complete an attempt",
-        file: "state/src/transactions.rs",
+        file: "state/src/transactions/begin.rs",
         sound: "if completes_attempt { KeyOrigin::New }",
         broken: "if completes_attempt && !PLANTED { KeyOrigin::New }",
         caught_by: RESTORES,
@@ -416,8 +416,8 @@ const BUGS: &[Bug] = &[
     Bug {
         name: "forgotten keys that pass for hashes",
         file: "state/src/retention.rs",
-        sound: "self.timed_from.unwrap_or(birth.saturating_sub(period))",
-        broken: "if PLANTED { self.oldest_key() } else { self.timed_from.unwrap_or(birth.saturating_sub(period)) }",
+        sound: "self.timed_from.unwrap_or_else(|| birth().saturating_sub(period))",
+        broken: "if PLANTED { self.oldest_key() } else { self.timed_from.unwrap_or_else(|| birth().saturating_sub(period)) }",
         caught_by: RESTORES,
     },
     Bug {
@@ -549,8 +549,8 @@ const BUGS: &[Bug] = &[
     Bug {
         name: "jobs that are released at their transaction's decision",
         file: "state/src/transactions.rs",
-        sound: "if let Some(completion) = voting.completes {",
-        broken: "if PLANTED { self.release_jobs_of(self.transactions.rows[slot].id); } if let Some(completion) = voting.completes {",
+        sound: "if let Some(completion) = body.terms()",
+        broken: "if PLANTED { self.release_jobs_of(self.transactions.rows[slot].id); } if let Some(completion) = body.terms()",
         caught_by: Tests { verdict: "before every shard has applied", ..SEEDS },
     },
     Bug {

@@ -7,27 +7,44 @@
 //! a shard may hold only so much of what is still *free*, so that one which is stuck soon stops growing. The rest is
 //! guaranteed in equal parts, so that any number which are stuck leave room for those that keep up.
 
-use gavel_types::{Code, JobSpec, Keyed, Refusal, TransactionSpec};
+use gavel_types::{Code, JobSpec, Refusal, TransactionSpec};
 
-use super::{State, jobs::submission_bytes, limits, transactions::voting_bytes};
+use super::{
+    ShardId, State,
+    encoding::{Contents, JobView, Text},
+    jobs::submission_bytes,
+    limits,
+    transactions::{PartShards, voting_bytes},
+};
 
 impl State {
     pub fn admit_job(&self, job: &JobSpec) -> Result<(), Refusal> {
-        self.check_restored()?;
-        self.check_queue(job, false)
+        self.admit_to_queue(job.queue.as_str().into())
     }
 
     pub fn admit_transaction(&self, transaction: &TransactionSpec) -> Result<(), Refusal> {
+        let names = transaction.parts.iter().map(|part| part.shard.as_str());
+        let shards = PartShards::from_iter(names.filter_map(|name| self.shards.named(name)));
+        self.admit(transaction, &shards)
+    }
+
+    pub(super) fn admit_to_queue(&self, queue: Text) -> Result<(), Refusal> {
         self.check_restored()?;
-        if !transaction.parts.is_empty() {
-            self.check_shards(transaction)?;
+        self.check_queue(queue, false)
+    }
+
+    /// `shards` are those of its parts, as far as they are known.
+    pub(super) fn admit(&self, transaction: &impl Contents, shards: &[ShardId]) -> Result<(), Refusal> {
+        self.check_restored()?;
+        if transaction.payloads().next().is_some() {
+            self.check_shards(transaction, shards)?;
         }
 
-        let completed = transaction.completes.as_deref().and_then(|completion| self.jobs.running(completion));
-        if completed.is_some_and(|completed| leaves_queue_no_larger(completed, &transaction.jobs)) {
+        let completed = transaction.completes().and_then(|completion| self.jobs.running(&completion));
+        if completed.as_ref().is_some_and(|completed| leaves_queue_no_larger(completed, transaction)) {
             return Ok(());
         }
-        transaction.jobs.iter().try_for_each(|job| self.check_queue(&job.spec, completed.is_some()))
+        transaction.jobs().try_for_each(|job| self.check_queue(job.queue, completed.is_some()))
     }
 
     pub(super) fn check_restored(&self) -> Result<(), Refusal> {
@@ -36,53 +53,55 @@ impl State {
     }
 
     /// The last quarter is guaranteed.
-    fn check_shards(&self, transaction: &TransactionSpec) -> Result<(), Refusal> {
+    fn check_shards(&self, transaction: &impl Contents, shards: &[ShardId]) -> Result<(), Refusal> {
         let limit = self.head.settings.backlog_bytes;
         let free = limit.saturating_sub(self.submitted_transaction_bytes());
         if free == 0 {
             return Err(Refusal::overloaded("too many transactions are waiting for their shards"));
         }
-        let guaranteed = limit / 4 / self.shards.rows.len().max(1);
-        let has_room = |held| (free > limit / 4 && held <= free / 2) || held + voting_bytes(transaction) <= guaranteed;
+        let guaranteed = || limit / 4 / self.shards.len().max(1);
+        let has_room =
+            |held| (free > limit / 4 && held <= free / 2) || held + voting_bytes(transaction) <= guaranteed();
 
-        let spans_shards = transaction.parts.windows(2).any(|pair| pair[0].shard != pair[1].shard);
-        for shard in transaction.parts.iter().filter_map(|part| self.shard(&part.shard)) {
-            let trouble = if shard.is_ahead {
+        let spans_shards = shards.windows(2).any(|pair| pair[0] != pair[1]);
+        for &shard in shards {
+            let (parts, bytes) = self.shards.owed(shard);
+            let trouble = if self.shards.is_ahead(shard) {
                 "is quarantined, because it holds work that the cluster has lost; see that shard's log"
-            } else if shard.quarantined {
+            } else if self.shards.is_quarantined(shard) {
                 "is quarantined, because its disk has lost what it acknowledged; see that shard's log"
-            } else if spans_shards && self.is_shard_gone(&shard.name) {
+            } else if spans_shards && self.is_shard_gone(shard) {
                 // The other shards would hold their locks until the vote timeout, for nothing.
                 "has been silent since it let a transaction time out; check that it is running"
-            } else if shard.parts == 0 && !has_room(0) {
+            } else if parts == 0 && !has_room(0) {
                 return Err(Refusal::overloaded("too many transactions are waiting for other shards"));
-            } else if shard.parts >= self.head.settings.shard_backlog || !has_room(shard.bytes) {
+            } else if parts >= self.head.settings.shard_backlog || !has_room(bytes) {
                 "has too many unfinished transactions; check that it is running and keeping up"
             } else {
                 continue;
             };
-            return Err(Refusal::new(Code::ShardUnavailable, format!("shard {:?} {trouble}", shard.name)));
+            return Err(Refusal::new(Code::ShardUnavailable, format!("shard {:?} {trouble}", self.shards.name(shard))));
         }
         Ok(())
     }
 
     /// The last quarter is only for queues that have workers. Half of it is for the jobs that running jobs enqueue as
     /// they finish, without which a full queue might never drain, and half is guaranteed.
-    fn check_queue(&self, job: &JobSpec, is_follow_up: bool) -> Result<(), Refusal> {
-        let queue = &job.queue;
-        let is_served = self.workers.pools.serves(queue);
+    fn check_queue(&self, queue: Text, is_follow_up: bool) -> Result<(), Refusal> {
+        let id = self.queues.find(queue);
+        let is_served = id.is_some_and(|id| !self.queues.pools(id).is_empty());
         let most_queues = if is_served { limits::QUEUES } else { limits::QUEUES / 2 };
-        if self.queues.len() >= most_queues && !self.queues.contains(queue) {
+        if self.queues.len() >= most_queues && !id.is_some_and(|id| self.queues.has_jobs(id)) {
             let what = format!("{most_queues} queues have jobs already, so there is no room for queue {queue:?}");
             return Err(Refusal::overloaded(&what));
         }
 
         let limit = self.head.settings.backlog_bytes;
-        let free = limit.saturating_sub(self.job_bytes() + self.queues.reserved_bytes);
-        let held = self.queue_bytes(queue);
+        let free = limit.saturating_sub(self.job_bytes() + self.queues.reserved_bytes());
+        let held = id.map_or(0, |id| self.queues.bytes(id));
         let is_within_share = free > limit / 4 && held < free;
         let has_room_to_follow_up = is_served && is_follow_up && free > limit / 8;
-        let is_within_guarantee = is_served && free > 0 && held <= limit / 8 / self.workers.pools.served_queues();
+        let is_within_guarantee = is_served && free > 0 && held <= limit / 8 / self.workers.pools().served_queues();
         if is_within_share || has_room_to_follow_up || is_within_guarantee {
             return Ok(());
         }
@@ -90,7 +109,7 @@ impl State {
     }
 }
 
-fn leaves_queue_no_larger(completed: &Keyed<JobSpec>, follow_ups: &[Keyed<JobSpec>]) -> bool {
-    follow_ups.iter().all(|job| job.spec.queue == completed.spec.queue)
-        && follow_ups.iter().map(submission_bytes).sum::<usize>() <= submission_bytes(completed)
+fn leaves_queue_no_larger(completed: &JobView, transaction: &impl Contents) -> bool {
+    transaction.jobs().all(|job| job.queue == completed.queue)
+        && transaction.jobs().map(|job| submission_bytes(&job)).sum::<usize>() <= submission_bytes(completed)
 }

@@ -59,11 +59,11 @@ impl State {
     pub fn has_due_work(&self) -> bool {
         !self.head.recovering_shards.is_empty()
             || !self.head.returned_shards.is_empty()
-            || self.transactions.doubts.has_verdicts_to_apply()
+            || self.transactions.has_verdicts_to_apply()
             || self.has_jobs_to_release()
             || !self.head.job_releases.is_empty()
             || self.workers.has_ended_sessions()
-            || (self.workers.pools.has_pending() && !self.is_regrowing())
+            || (self.workers.pools().has_pending() && !self.is_regrowing())
             || self.next_timer().is_some_and(|due| due <= self.time())
     }
 }

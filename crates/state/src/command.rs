@@ -10,7 +10,7 @@ use gavel_types::{
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use super::Parcel;
+use super::{Parcel, parcel::ParcelView};
 
 /// Tells a batch from the entries that consensus writes for itself, and from format 4's, which start with `B`.
 const MARK: u8 = b'C';
@@ -35,16 +35,36 @@ impl Batch {
     }
 
     pub fn decode(data: &[u8]) -> postcard::Result<Self> {
-        postcard::from_bytes(data.strip_prefix(&[MARK]).ok_or(postcard::Error::DeserializeBadEncoding)?)
+        decode_marked(data)
     }
 
     /// How many transactions and jobs an entry submits.
     pub fn operations_in(data: &[u8]) -> u64 {
-        match Self::decode(data) {
+        match BatchView::decode(data) {
             Ok(batch) => batch.parcels.iter().map(|parcel| u64::from(parcel.operations)).sum(),
             Err(_) => super::upgrade::operations_in(data),
         }
     }
+}
+
+/// A [`Batch`] whose commands stay in its entry.
+#[derive(Deserialize)]
+pub(crate) struct BatchView<'a> {
+    pub(crate) time: LogTime,
+    pub(crate) wall: UnixMillis,
+    pub(crate) directives: Vec<Directive>,
+    #[serde(borrow)]
+    pub(crate) parcels: Vec<ParcelView<'a>>,
+}
+
+impl<'a> BatchView<'a> {
+    pub(crate) fn decode(data: &'a [u8]) -> postcard::Result<Self> {
+        decode_marked(data)
+    }
+}
+
+fn decode_marked<'a, T: Deserialize<'a>>(data: &'a [u8]) -> postcard::Result<T> {
+    postcard::from_bytes(data.strip_prefix(&[MARK]).ok_or(postcard::Error::DeserializeBadEncoding)?)
 }
 
 /// What the leader itself decides.

@@ -7,12 +7,12 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Head, State,
-    jobs::Job,
+    collections::{Row, Table},
+    jobs::{Job, OldJob},
     keys::{KeyRows, Keys},
     pools::{PendingChecks, PoolId},
     shards::{Shard, Shards},
-    table::Table,
-    transactions::Transaction,
+    transactions::{OldTransaction, Transaction},
     workers::Worker,
 };
 
@@ -33,11 +33,35 @@ pub struct Image {
     workers: Vec<Worker>,
     pending_checks: PendingChecks,
     queues: BTreeMap<Name, Token>,
-    pub(super) transactions: Table<Transaction>,
-    pub(super) jobs: Table<Job>,
+    transactions: Table<Transaction>,
+    jobs: Table<Job>,
     /// Before the log's [`Upgrade`](super::Upgrade), this holds the work, and only the head is filled in beside it.
     #[serde(default)]
     pub(super) format4: Option<Arc<gavel_format4::state::Image>>,
+}
+
+/// Format 4's image. Its fields are matched by name, and only its open work differs in more than added fields.
+#[derive(Deserialize)]
+pub(super) struct OldImage {
+    head: Head,
+    keys: KeyRows,
+    shards: Vec<Shard>,
+    pools: Vec<Arc<[Name]>>,
+    workers: Vec<Worker>,
+    pending_checks: PendingChecks,
+    queues: BTreeMap<Name, Token>,
+    transactions: Vec<OldTransaction>,
+    jobs: Vec<OldJob>,
+}
+
+impl From<OldImage> for Image {
+    fn from(old: OldImage) -> Self {
+        let OldImage { head, keys, shards, pools, workers, pending_checks, queues, transactions, jobs } = old;
+        let transactions: Table<_> = transactions.into_iter().map(Transaction::from).collect();
+        let unapplied = transactions.iter().flat_map(|(_, row)| row.enqueued_jobs()).collect();
+        let jobs = jobs.into_iter().map(|job| job.convert(&unapplied)).collect();
+        Self { head, keys, shards, pools, workers, pending_checks, queues, transactions, jobs, format4: None }
+    }
 }
 
 impl Image {
@@ -79,9 +103,9 @@ impl Image {
     /// A hash of all the work and the sessions that it holds. The passing of time alone does not change it.
     pub fn digest(&self) -> [u8; 32] {
         let mut transactions: Vec<_> = self.transactions.iter().map(|(_, row)| row).collect();
-        transactions.sort_by_key(|transaction| transaction.serial);
+        transactions.sort_by_key(|transaction| transaction.serial());
         let mut jobs: Vec<_> = self.jobs.iter().map(|(_, row)| row).collect();
-        jobs.sort_by_key(|job| job.serial);
+        jobs.sort_by_key(|job| job.serial());
         let Head {
             counters, roster, orders, restoration, recovering_shards, returned_shards, forgotten_shards, ..
         } = &self.head;
@@ -100,13 +124,13 @@ impl State {
         Image {
             head: self.head.clone(),
             keys: self.keys.rows.clone(),
-            shards: self.shards.rows.clone(),
-            pools: self.workers.pools.rows(),
+            shards: self.shards.rows(),
+            pools: self.workers.pools().rows(),
             workers: self.workers.rows(),
-            pending_checks: self.workers.pools.pending.clone(),
+            pending_checks: self.workers.pools().pending_checks(&self.queues),
             queues: self.queues.rows(),
-            transactions: self.transactions.rows.clone(),
-            jobs: self.jobs.rows.clone(),
+            transactions: self.transactions.rows().table().clone(),
+            jobs: self.jobs.rows().table().clone(),
             format4: None,
         }
     }
@@ -120,25 +144,18 @@ impl State {
         let shards = Shards::restore(shards, head.applied.epoch);
         let mut state = Self { head, keys: Keys::restore(keys), shards, ..Self::default() };
         for queues in pools {
-            state.workers.pools.ensure(PoolId::of(&queues), queues);
+            state.workers.pools_mut().ensure(PoolId::of(&queues), queues, &mut state.queues);
         }
         for worker in workers {
             state.workers.add(worker);
         }
         for (queue, served) in queues {
-            state.queues.ensure(&queue, served);
+            state.queues.open(queue.as_str().into(), served);
         }
-        state.transactions.rows = transactions;
-        for slot in state.transactions.rows.slots_by(|transaction| transaction.serial) {
-            state.index_transaction(slot);
-        }
-        state.resume_verdicts();
-        state.jobs.rows = jobs;
-        for slot in state.jobs.rows.slots_by(|job| job.serial) {
-            state.index_job(slot);
-        }
+        state.restore_transactions(transactions);
+        state.restore_jobs(jobs);
         // Last, since rebuilding the indexes asks for checks of its own.
-        state.workers.pools.pending = pending_checks;
+        state.workers.pools_mut().set_pending_checks(pending_checks, &mut state.queues);
         state
     }
 }

@@ -1,91 +1,46 @@
 //! A job's life: held, delayed, ready, running, and then finished or delayed again.
 
 mod attempts;
+mod format4;
 mod holds;
 pub(crate) mod resolutions;
+mod row;
 mod setbacks;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::time::Duration;
 
-use gavel_types::{
-    Chain, HashMap, JobSpec, JobState, JobStatus, KeyId, Keyed, LogTime, Milestone, Retries, Sequence, SessionId,
-    Spelling, Status, Token, UnixMillis,
-};
-use serde::{Deserialize, Serialize};
+use bytes::Bytes;
+use gavel_types::{HashMap, JobState, JobStatus, KeyId, LogTime, Milestone, Retries, Status, Token};
 use smol_str::SmolStr;
 
-use attempts::Pin;
 pub(super) use attempts::{Pinning, shorten};
+pub(super) use format4::OldJob;
+use holds::Holds;
 pub(super) use holds::Release;
+use row::{Attempt, Phase};
+pub(super) use row::{Job, submission_bytes};
 pub(super) use setbacks::{Circumstances, Setbacks};
 
 use super::{
-    Dispatch, Ending, KeyCheck, Open, ROW_BYTES, Saved, State, Verdict,
+    Awaited, Ending, KeyCheck, Open, Progress, Saved, State, Verdict,
     budget::Budget,
-    deadline::Deadline,
-    key_bytes,
-    key_index::KeyIndex,
+    collections::{Lane, Lanes, Rank, Rows, Slot, Table},
+    encoding::{JobView, Section},
     keys,
-    table::{Slot, Table},
+    queues::NotReady,
 };
 
 /// How long after an election or a stall an attempt has at least, to report a result that could not be heard meanwhile.
 const GRACE: Duration = Duration::from_secs(2);
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Job {
-    /// Its place in the order of arrival.
-    pub(super) serial: u64,
-    pub(super) submission: Keyed<JobSpec>,
-    pub(super) saved: Saved,
-    /// How often it has been dispatched, whether or not that counted against its limit.
-    attempts: u32,
-    /// When the latest attempt started or, until one has, when the job was saved.
-    pub(super) started: UnixMillis,
-    /// Why the latest attempt failed.
-    error: Option<SmolStr>,
-    pub(super) phase: Phase,
-    /// Set if it is a retry of another job.
-    #[serde(default)]
-    chain: Option<Box<Chain>>,
-    #[serde(default)]
-    setbacks: Option<Box<Setbacks>>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) enum Phase {
-    Delayed {
-        until: LogTime,
-    },
-    Ready,
-    Running(Attempt),
-    /// Some shard has yet to apply the commit that enqueued it. Its delay runs meanwhile.
-    Held {
-        transaction: KeyId,
-        until: LogTime,
-    },
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Attempt {
-    pub(super) token: Token,
-    pub(super) worker: SessionId,
-    dispatch: Sequence,
-    deadline: Option<Deadline>,
-    pin: Option<Pin>,
-}
-
 #[derive(Debug, Default)]
 pub(super) struct Jobs {
-    pub(super) rows: Table<Job>,
-    pub(super) by_key: KeyIndex<Slot>,
+    rows: Rows<Job>,
+    /// Every job that waits is in one of them: its queue's, its transaction's, or that of the timers.
+    lanes: Lanes,
     /// The ends of delays, and the deadlines of attempts.
-    timers: BTreeSet<(LogTime, u64, Slot)>,
-    /// Those that are held, by their transactions and serials.
-    held: BTreeMap<(KeyId, u64), Slot>,
+    timers: Lane,
+    holds: Holds,
     /// The running jobs that a completion cannot find by their ids: see [`Job::has_alias`].
     by_token: HashMap<Token, Slot>,
     bytes: usize,
@@ -93,147 +48,95 @@ pub(super) struct Jobs {
     error_bytes: usize,
 }
 
-impl Job {
-    /// The memory that it holds, which counts as backlog.
-    pub(super) fn bytes(&self) -> usize {
-        let deferred = self.attempt().and_then(|attempt| attempt.pin.as_ref()).map_or(0, Pin::bytes);
-        let first_key = self.chain.as_ref().map_or(0, |chain| key_bytes(&chain.first_key));
-        submission_bytes(&self.submission) + self.error_bytes() + deferred + first_key
-    }
-
-    /// For a retry of format 4, whose handler was to be given the retry's own key. One that has been given it keeps it.
-    pub(super) fn join_chain_if_unstarted(&mut self) {
-        let repeated = self.submission.spec.retry_of.clone().filter(|_| self.attempts == 0);
-        self.chain = repeated.map(|key| Box::new(Chain { first_key: *key, earlier_attempts: 0 }));
-    }
-
-    fn handlers_key(&self) -> &str {
-        self.chain.as_ref().map_or(&self.submission.key, |chain| &chain.first_key)
-    }
-
-    /// Whether the key that its handler is given may have another id than the job. A retry's is the first job's key,
-    /// and format 4 did not fold a key's case.
-    fn has_alias(&self) -> bool {
-        self.chain.is_some() || Spelling::Standard.of(&self.submission.key) != self.submission.key.as_str()
-    }
-
-    fn error_bytes(&self) -> usize {
-        self.error.as_ref().map_or(0, SmolStr::len)
-    }
-
-    fn attempt(&self) -> Option<&Attempt> {
-        if let Phase::Running(attempt) = &self.phase { Some(attempt) } else { None }
-    }
-
-    fn timer(&self, slot: Slot) -> Option<(LogTime, u64, Slot)> {
-        let due = match &self.phase {
-            Phase::Delayed { until } => *until,
-            Phase::Ready | Phase::Held { .. } => return None,
-            Phase::Running(attempt) => attempt.deadline?.at,
-        };
-        Some((due, self.serial, slot))
-    }
-
-    fn status(&self, state: JobState) -> JobStatus {
-        let JobSpec { queue, retry_of, .. } = &self.submission.spec;
-        JobStatus {
-            state,
-            queue: queue.clone(),
-            attempts: self.attempts,
-            error: self.error.clone(),
-            retry_of: retry_of.clone(),
-        }
-    }
-
-    /// Its submission, as a failed or lost job's record keeps it.
-    fn for_the_record(&self) -> Box<Keyed<JobSpec>> {
-        Box::new(Keyed { trace: None, ..self.submission.clone() })
-    }
-
-    pub(super) fn dispatch(&self) -> Dispatch {
-        let Phase::Running(attempt) = &self.phase else { unreachable!("only a running job is dispatched") };
-        let Keyed { key, spec, trace, .. } = &self.submission;
-        let chain = self.chain.as_deref();
-        Dispatch {
-            number: attempt.dispatch,
-            job: key.clone(),
-            first_job: chain.map(|chain| Box::new(chain.first_key.clone())),
-            queue: spec.queue.clone(),
-            payload: spec.payload.clone(),
-            attempt: self.attempts.saturating_add(chain.map_or(0, |chain| chain.earlier_attempts)),
-            token: attempt.token,
-            trace: trace.clone(),
-        }
-    }
-}
-
-/// The memory that a job holds from the moment that it is submitted.
-pub(super) fn submission_bytes(Keyed { key, spec, .. }: &Keyed<JobSpec>) -> usize {
-    ROW_BYTES + spec.payload.len() + key_bytes(key) + spec.retry_of.as_deref().map_or(0, key_bytes)
-}
-
 impl Jobs {
+    pub(super) fn rows(&self) -> &Rows<Job> {
+        &self.rows
+    }
+
+    pub(super) fn rows_mut(&mut self) -> &mut Rows<Job> {
+        &mut self.rows
+    }
+
+    pub(super) fn lanes(&self) -> &Lanes {
+        &self.lanes
+    }
+
+    pub(super) fn prefetch_row(&self, slot: Slot) {
+        self.rows.table().prefetch(slot);
+        self.lanes.prefetch(slot);
+    }
+
     pub(super) fn open(&self, id: KeyId) -> Option<Open> {
-        let job = &self.rows[*self.by_key.get(&id)?];
+        let job = self.rows.get(id)?;
         let milestone = if job.attempts > 0 { Milestone::Underway } else { Milestone::Saved };
-        Some(Open { fingerprint: job.submission.fingerprint, milestone })
+        Some(Open { fingerprint: job.fingerprint, milestone })
+    }
+
+    pub(super) fn delayed_until(&self, slot: Slot) -> Option<LogTime> {
+        if let Phase::Delayed { until } = self.rows[slot].phase { Some(until) } else { None }
     }
 
     pub(super) fn next_timer(&self) -> Option<LogTime> {
-        self.timers.first().map(|&(due, ..)| due)
+        self.lanes.first(&self.timers).map(|(rank, _)| rank.due())
     }
 }
 
 impl State {
     pub(super) fn job_status(&self, id: KeyId) -> Option<JobStatus> {
-        let job = &self.jobs.rows[*self.jobs.by_key.get(&id)?];
-        Some(job.status(match job.phase {
+        let job = self.jobs.rows.get(id)?;
+        let state = match job.phase {
             Phase::Delayed { .. } | Phase::Ready => JobState::Waiting,
             Phase::Running(_) => JobState::Running,
             Phase::Held { transaction, .. } => JobState::Held(self.shards_awaited_by(transaction)),
-        }))
+        };
+        Some(job.status(state, self.queues.name(job.queue), job.error.clone()))
     }
 
-    pub(super) fn enqueue(&mut self, job: Keyed<JobSpec>, check: KeyCheck) -> Verdict {
-        let is_free = self.check_free(&job, check.through, check.origin);
-        if let Err(why) = is_free.and_then(|()| keys::check_form(&job.key)) {
+    pub(super) fn job_progress(&self, id: KeyId) -> Option<Progress> {
+        let job = self.jobs.rows.get(id)?;
+        let waits_for = match &job.phase {
+            Phase::Delayed { until } => match self.due_after_reopening(job.serial) {
+                Some(due) => Awaited::Reopening(due),
+                None => Awaited::Time(self.wall() + until.since(self.time())),
+            },
+            Phase::Held { transaction, .. } => Awaited::Shards(self.shards_awaited_by(*transaction)),
+            Phase::Ready if job.company_limit().is_some() => Awaited::QuietWorker,
+            Phase::Ready => Awaited::FreeSlot,
+            Phase::Running(attempt) => Awaited::Attempt(self.worker_name(attempt.worker).cloned(), attempt.token),
+        };
+        Some(Progress { status: Status::Job(self.job_status(id)?), saved: job.saved, underway: job.started, waits_for })
+    }
+
+    pub(super) fn enqueue<'a>(&mut self, encoded: Section<'a, JobView<'a>>, entry: &Bytes, check: KeyCheck) -> Verdict {
+        let job = encoded.open();
+        let (id, key) = (job.header.id, job.header.key.as_str());
+        if let Err(why) = self.check_free(id, key, check.through, check.origin).and_then(|()| keys::check_form(key)) {
             return why.into();
         }
-        if let Err(refusal) = self.admit_job(&job.spec) {
+        if let Err(refusal) = self.admit_to_queue(job.queue) {
             return Verdict::Refused(refusal);
         }
-        self.note_accepted(job.id);
-        self.add_job(job);
+
+        self.note_accepted(id);
+        self.insert_job(&job, entry.slice_ref(encoded.bytes), self.waiting(job.delay), |_| {});
         Verdict::Accepted
     }
 
-    pub(super) fn add_job(&mut self, submission: Keyed<JobSpec>) -> Slot {
-        let phase = self.waiting(submission.spec.delay);
-        self.insert_job(submission, phase, None)
-    }
-
-    fn insert_job(&mut self, submission: Keyed<JobSpec>, phase: Phase, chain: Option<Box<Chain>>) -> Slot {
-        let saved = self.saved_now();
-        let job = Job {
-            serial: self.next_operation(),
-            submission,
-            saved,
-            attempts: 0,
-            started: saved.at,
-            error: None,
-            phase,
-            chain,
-            setbacks: None,
-        };
+    /// `body` is the bytes of `view`. `amend` changes the row before it is counted.
+    fn insert_job(&mut self, view: &JobView, body: Bytes, phase: Phase, amend: impl FnOnce(&mut Job)) -> Slot {
+        let queue = self.queues.open(view.queue, self.head.counters.token);
+        let mut job = Job::new(view, body, queue, self.next_operation(), self.saved_now(), phase);
+        amend(&mut job);
         let slot = self.jobs.rows.insert(job);
-        self.index_job(slot);
+        self.enter_phase(slot);
         slot
     }
 
     /// It dates from when its transaction was `saved`, or a retry would be late by however long that was in doubt.
-    pub(super) fn add_lost_job(&mut self, submission: Keyed<JobSpec>, saved: Saved) {
-        let slot = self.add_job(submission);
-        self.jobs.rows[slot].saved = saved;
+    pub(super) fn add_lost_job<'a>(&mut self, encoded: Section<'a, JobView<'a>>, source: &Bytes, saved: Saved) {
+        let job = encoded.open();
+        let slot =
+            self.insert_job(&job, source.slice_ref(encoded.bytes), self.waiting(job.delay), |row| row.saved = saved);
         self.lose_job(slot);
     }
 
@@ -245,12 +148,11 @@ impl State {
 
     /// After a restore, any job may have run, unless its delay has yet to end.
     pub(super) fn lose_open_jobs(&mut self, rerun: bool) {
-        for slot in self.jobs.rows.slots_by(|job| job.serial) {
+        for slot in self.jobs.rows.slots_by_age() {
             let job = &self.jobs.rows[slot];
             // A job that was waiting may have had an attempt since.
             let made = job.charged_attempts().saturating_add(u32::from(!matches!(job.phase, Phase::Running(_))));
-            let may_rerun =
-                rerun && matches!(job.submission.spec.retries, Retries::UpTo { attempts, .. } if made < attempts);
+            let may_rerun = rerun && matches!(job.view().retries, Retries::UpTo { attempts, .. } if made < attempts);
             if self.hold_if_not_due(slot, may_rerun) {
                 continue;
             }
@@ -266,46 +168,78 @@ impl State {
         if delay.is_zero() { Phase::Ready } else { Phase::Delayed { until: self.time() + delay } }
     }
 
-    pub(super) fn index_job(&mut self, slot: Slot) {
-        let job = &self.jobs.rows[slot];
-        self.jobs.by_key.insert(job.submission.id, slot);
-        self.queues.ensure(&job.submission.spec.queue, self.head.counters.token);
-        self.enter_phase(slot);
+    pub(super) fn restore_jobs(&mut self, table: Table<Job>) {
+        self.jobs.rows = Rows::restore(table);
+        for slot in self.jobs.rows.slots_by_age() {
+            let job = &mut self.jobs.rows[slot];
+            job.queue = self.queues.open(job.view().queue, self.head.counters.token);
+            self.enter_phase(slot);
+        }
     }
 
     fn enter_phase(&mut self, slot: Slot) {
-        let job = &self.jobs.rows[slot];
-        self.jobs.timers.extend(job.timer(slot));
-        self.jobs.bytes += job.bytes();
-        self.jobs.error_bytes += job.error_bytes();
-        if self.queues.add(job, slot) {
-            self.workers.pools.check_queue_later(&job.submission.spec.queue);
-        }
+        let Jobs { rows, lanes, timers, holds, by_token, bytes, error_bytes } = &mut self.jobs;
+        let job = &rows[slot];
+        *bytes += job.bytes();
+        *error_bytes += job.error_bytes();
+        self.queues.charge(job.queue, job.bytes());
         match &job.phase {
-            Phase::Running(attempt) => {
-                self.workers.occupy(attempt.worker, attempt.dispatch, slot, job.company_limit());
-                self.jobs.by_token.extend(job.has_alias().then_some((attempt.token, slot)));
+            Phase::Ready => {
+                if self.queues.add_ready(lanes, job, job.rank_when_ready(), slot) {
+                    self.workers.pools_mut().check_queue_later(job.queue, &mut self.queues);
+                }
             }
-            Phase::Held { transaction, .. } => _ = self.jobs.held.insert((*transaction, job.serial), slot),
-            Phase::Delayed { .. } | Phase::Ready => {}
+            Phase::Running(attempt) => {
+                self.queues.count_in(job.queue, NotReady::Running);
+                self.workers.occupy(attempt.worker, attempt.dispatch, slot, job.company_limit());
+                if let Some(deadline) = attempt.deadline {
+                    lanes.put(timers, Rank::by_time(deadline.at, job.serial), slot);
+                }
+                if job.has_alias() {
+                    by_token.insert(attempt.token, slot);
+                }
+            }
+            Phase::Delayed { until } => {
+                self.queues.count_in(job.queue, NotReady::Delayed);
+                lanes.put(timers, Rank::by_time(*until, job.serial), slot);
+            }
+            Phase::Held { transaction, .. } => {
+                self.queues.count_in(job.queue, NotReady::Delayed);
+                holds.add(lanes, *transaction, job.serial, slot);
+            }
         }
     }
 
     fn leave_phase(&mut self, slot: Slot) {
-        let job = &self.jobs.rows[slot];
-        if let Some(timer) = job.timer(slot) {
-            self.jobs.timers.remove(&timer);
+        let Jobs { rows, lanes, timers, holds, by_token, bytes, error_bytes } = &mut self.jobs;
+        let job = &rows[slot];
+        *bytes -= job.bytes();
+        *error_bytes -= job.error_bytes();
+        self.queues.discharge(job.queue, job.bytes());
+        // Whatever waits behind it is likely to leave next, and may have waited long enough to leave the cache.
+        if let Some(next) = lanes.follower(slot) {
+            rows.table().prefetch(next);
         }
-        self.jobs.bytes -= job.bytes();
-        self.jobs.error_bytes -= job.error_bytes();
-        self.queues.remove(job, slot);
         match &job.phase {
+            Phase::Ready => self.queues.remove_ready(lanes, job, slot),
             Phase::Running(attempt) => {
+                self.queues.count_out(job.queue, NotReady::Running);
                 self.workers.vacate(attempt.worker, attempt.dispatch, job.company_limit());
-                self.jobs.by_token.remove(&attempt.token);
+                if attempt.deadline.is_some() {
+                    lanes.remove(timers, slot);
+                }
+                if job.has_alias() {
+                    by_token.remove(&attempt.token);
+                }
             }
-            Phase::Held { transaction, .. } => _ = self.jobs.held.remove(&(*transaction, job.serial)),
-            Phase::Delayed { .. } | Phase::Ready => {}
+            Phase::Delayed { .. } => {
+                self.queues.count_out(job.queue, NotReady::Delayed);
+                lanes.remove(timers, slot);
+            }
+            Phase::Held { transaction, .. } => {
+                self.queues.count_out(job.queue, NotReady::Delayed);
+                holds.remove(lanes, *transaction, slot);
+            }
         }
     }
 
@@ -316,19 +250,25 @@ impl State {
         self.enter_phase(slot);
     }
 
-    pub(super) fn set_phase(&mut self, slot: Slot, phase: Phase) {
+    pub(super) fn delay_until(&mut self, slot: Slot, until: LogTime) {
+        self.set_phase(slot, Phase::Delayed { until });
+    }
+
+    fn set_phase(&mut self, slot: Slot, phase: Phase) {
         self.change_job(slot, |job| job.phase = phase);
     }
 
     fn finish_job(&mut self, slot: Slot, state: JobState, error: Option<SmolStr>) {
         self.leave_phase(slot);
-        let job = Job { error, ..self.jobs.rows.remove(slot) };
-        let Keyed { id, fingerprint, spec, .. } = &job.submission;
-        self.jobs.by_key.remove(id);
-        self.stop_holding(job.serial);
-        self.queues.drop_if_empty(&spec.queue);
         self.head.annals.tally.count_job(&state);
-        self.finish(*id, *fingerprint, Status::Job(job.status(state)), job.saved, job.started);
+        let job = &self.jobs.rows[slot];
+        let Job { serial, id, fingerprint, queue, saved, started, .. } = *job;
+        let status = job.status(state, self.queues.name(queue), error);
+
+        self.jobs.rows.remove(slot);
+        self.stop_holding(serial);
+        self.queues.close_if_empty(queue);
+        self.finish(id, fingerprint, Status::Job(status), saved, started);
     }
 
     fn finish_as_cancelled(&mut self, slot: Slot) {
@@ -337,7 +277,7 @@ impl State {
     }
 
     pub(super) fn cancel(&mut self, id: KeyId) -> Verdict {
-        let Some(&slot) = self.jobs.by_key.get(&id) else { return Verdict::NotOpen };
+        let Some(slot) = self.jobs.rows.find(id) else { return Verdict::NotOpen };
         match self.jobs.rows[slot].phase {
             Phase::Running(_) => self.end_attempt(slot, Ending::Cancelled),
             Phase::Delayed { .. } | Phase::Ready | Phase::Held { .. } => self.finish_as_cancelled(slot),
@@ -347,8 +287,8 @@ impl State {
 
     pub(super) fn run_job_timers(&mut self, budget: &mut Budget) {
         while budget.has_room()
-            && let Some(&(due, _, slot)) = self.jobs.timers.first()
-            && due <= self.time()
+            && let Some((rank, slot)) = self.jobs.lanes.first(&self.jobs.timers)
+            && rank.due() <= self.time()
         {
             budget.spend(1);
             let job = &self.jobs.rows[slot];
@@ -356,7 +296,7 @@ impl State {
                 self.set_phase(slot, Phase::Ready);
                 continue;
             };
-            let grace = job.submission.spec.timeout.unwrap_or_default().min(GRACE);
+            let grace = job.timeout.unwrap_or_default().min(GRACE);
             let later = self.head.outages.put_back(deadline, grace);
             // A pinned attempt outlives its deadline, which must not fire again.
             self.change_attempt(slot, |attempt| attempt.deadline = later);

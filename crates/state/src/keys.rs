@@ -8,7 +8,7 @@
 
 use std::{mem, sync::Arc};
 
-use gavel_types::{ClientKeyedSet, Code, Index, KeyId, Keyed, LogTime, Refusal, Spelling, UnixMillis, names_a_group};
+use gavel_types::{ClientKeyedSet, Code, Index, KeyId, Kind, LogTime, Refusal, Spelling, UnixMillis, names_a_group};
 use serde::{Deserialize, Serialize};
 
 use super::{Head, KeyOrigin, State, Verdict};
@@ -86,8 +86,7 @@ impl State {
         self.head.retention.horizon()
     }
 
-    pub(super) fn check_free<T>(&self, work: &Keyed<T>, through: Index, origin: KeyOrigin) -> Result<(), NotFree> {
-        let Keyed { ref key, id, .. } = *work;
+    pub(super) fn check_free(&self, id: KeyId, key: &str, through: Index, origin: KeyOrigin) -> Result<(), NotFree> {
         if self.open(id).is_some() || self.keys.has_just_finished(id) {
             Err(NotFree::OnRecord)
         } else if !self.keys.covers(through) {
@@ -102,7 +101,7 @@ impl State {
 
     /// Whether an undecided transaction will enqueue a job with this id, or release it.
     pub fn is_reserved(&self, id: KeyId) -> bool {
-        self.transactions.reserves(id)
+        id.kind() == Kind::Job && self.transactions.reserves(id)
     }
 
     /// Fails if a key that is not on record may have been used all the same.
@@ -127,7 +126,7 @@ impl State {
 
     /// A key that is dated before this is taken for one with no time.
     pub fn timed_from(&self) -> UnixMillis {
-        self.head.retention.timed_from(self.head.birth(), self.head.settings.key_retention)
+        self.head.retention.timed_from(|| self.head.birth(), self.head.settings.key_retention)
     }
 
     /// The time in a key, unless it is too early or, as of `now`, too late to be when the key was made.

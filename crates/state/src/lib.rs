@@ -7,21 +7,28 @@
 //! What one entry can cost is bounded: see `budget`.
 //!
 //! Each component keeps rows, which go into an [`Image`], and indexes, which are rebuilt from the rows.
+//!
+//! Applying is kept quick by reading entries in place (`encoding`, `copy_out`), by flat containers (`collections`), and
+//! by prefetching (`lookahead`). None of those holds a rule.
 
 mod admission;
 mod annals;
+mod apply;
 mod budget;
+mod collections;
 mod command;
+mod copy_out;
 mod deadline;
 mod effect;
+mod encoding;
 mod finished;
 mod growth;
 mod image;
 mod jobs;
-mod key_index;
 mod keys;
 pub mod leases;
 mod limits;
+mod lookahead;
 mod orders;
 mod parcel;
 mod placement;
@@ -32,7 +39,6 @@ mod retention;
 mod session;
 mod shards;
 mod survey;
-mod table;
 mod transactions;
 mod upgrade;
 mod view;
@@ -76,8 +82,9 @@ const EPOCH_HISTORY: usize = 1024;
 const ROW_BYTES: usize = 512;
 
 /// The memory that a key takes outside its row.
-fn key_bytes(key: &Key) -> usize {
-    if key.spilled() { key.len() } else { 0 }
+fn key_bytes(key: impl AsRef<[u8]>) -> usize {
+    let length = key.as_ref().len();
+    if length > Key::new().inline_size() { length } else { 0 }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -133,6 +140,14 @@ pub struct State {
     workers: workers::Workers,
     /// What is left, in the entry being applied, for deciding transactions as their votes arrive.
     decision_budget: budget::Budget,
+    /// No record that the entry being applied finishes expires before this. It is worked out for the first of them.
+    earliest_expiry: Option<UnixMillis>,
+    lookahead: lookahead::Lookahead,
+    period: copy_out::Period,
+    /// Jobs' results, on their way into records, which must not keep entries in memory.
+    results: collections::Arena,
+    /// Kept only for its allocation.
+    turns: placement::Turns,
     out: Applied,
     /// Holds all the work, and applies the entries, until the log's [`Upgrade`].
     format4: Option<Box<gavel_format4::state::State>>,
@@ -171,91 +186,26 @@ impl State {
                 self.head.epochs.remove(0);
             }
             self.head.epochs.push(entry.position);
-            self.shards.epoch = entry.position.epoch;
+            self.shards.open_epoch(entry.position.epoch);
             self.out.effects.push(Effect::EpochOpened);
         } else if let Some(roster) = entry.roster() {
             self.take_roster(roster);
         } else if !Upgrade::is(entry) {
-            self.apply_batch(Batch::decode(&entry.data).expect("a committed entry is readable"), listener);
+            self.apply_batch(&entry.data, listener);
         }
-    }
-
-    fn apply_batch(&mut self, batch: Batch, listener: BootId) {
-        let before = self.head.time;
-        self.head.time = before.max(batch.time);
-        self.head.wall = batch.wall;
-        self.head.annals.note_batch(self.epoch(), batch.wall);
-        for directive in batch.directives {
-            self.obey(directive, before);
-        }
-        self.head.retention.advance(before, self.head.time, batch.wall, self.head.settings.key_retention);
-
-        self.watch_idle_shards();
-        self.decision_budget = budget::Budget::new(self.head.settings.steps_per_entry);
-        for parcel in batch.parcels {
-            self.out.steps += parcel.steps as usize;
-            let commands = parcel.commands().map(|command| command.expect("a committed parcel is readable"));
-            let verdicts = commands.map(|command| self.execute(command));
-            if parcel.origin == listener {
-                let verdicts = verdicts.collect();
-                self.out.verdicts.push((parcel.number, verdicts));
-            } else {
-                verdicts.for_each(drop);
-            }
-        }
-        self.out.steps += self.decision_budget.spent();
-
-        self.skip_lost_tokens();
-        self.do_due_work();
-        self.send_challenges();
-    }
-
-    fn obey(&mut self, directive: Directive, last_entry: LogTime) {
-        match directive {
-            Directive::RestartDeadlines => self.head.outages.note(last_entry, self.head.time),
-            Directive::Configure(settings) => self.head.settings = settings,
-            Directive::Admit(replica, generation) => _ = self.head.admitted.raise(replica, generation),
-            Directive::ExpireWorker(session) => {
-                self.head.annals.tally.workers_lost += u64::from(self.workers.holder(session).is_some());
-                self.end_worker(session, Dismissal::Expired(session));
-            }
-            Directive::MissWorker(session, overdue) => self.miss_worker(session, overdue),
-            Directive::HearWorker(session) => self.hear_worker(session),
-            Directive::Introduce(leader) => self.head.annals.crown(self.epoch(), leader, self.head.wall),
-            Directive::FormatArchive(secret, version) => {
-                let (since, import_horizon) = (self.applied(), self.head.failed_jobs_kept_from);
-                self.head.archive_format.get_or_insert(ArchiveFormat { since, secret, version, import_horizon });
-            }
-        }
-    }
-
-    fn execute(&mut self, command: Command) -> Verdict {
-        match command {
-            Command::Begin(transaction, check) => return self.begin(transaction, check, None),
-            Command::BeginFor(transaction, check, workers) => return self.begin(transaction, check, Some(&workers)),
-            Command::Enqueue(job, check) => return self.enqueue(job, check),
-            Command::Retry(job, resolution, check) => return self.retry(job, *resolution, check),
-            Command::Resolve(resolution, check) => return self.resolve(*resolution, check),
-            Command::OpenShard(open) => return self.open_shard(open),
-            Command::OpenWorker(open) => return self.open_worker(open),
-            Command::Order(order) => return self.take_order(order),
-            Command::Cancel(job) => return self.cancel(job),
-            Command::Barrier => {}
-            Command::ShardReport(shard, session, report) => self.take_shard_report(shard, session, report),
-            Command::Inventory(shard, session, inventory) => return self.take_inventory(shard, session, inventory),
-            Command::WorkerReport(session, report) => self.take_worker_report(session, report),
-            Command::DetachWorker(session, serial) => self.detach_worker(session, serial),
-        }
-        Verdict::Done
     }
 
     /// Hands a finished transaction or job over to the disk.
+    #[inline]
     fn finish(&mut self, id: KeyId, fingerprint: Fingerprint, status: Status, saved: Saved, underway: UnixMillis) {
         let finished_at = self.head.applied.index;
         let made = self.time_if_forgettable(id, saved.at);
         let Head { retention, time, wall, settings, .. } = &mut self.head;
         let made = made.filter(|_| !status.is_dead_letter());
-        let expires = made.map(|made| retention.note_finish(made, *time, *wall, settings.key_retention));
+        let expires = made.map(|made| {
+            let note_finish = || retention.note_finish(*time, *wall, settings.key_retention);
+            made.max(*self.earliest_expiry.get_or_insert_with(note_finish))
+        });
         let times = Times { saved_in: saved.epoch, saved: saved.at, underway, finished: self.head.wall }.pack(expires);
         self.keys.note_finished(id, finished_at, self.head.settings.recent_keys);
         self.out.finished.push(id, Record { expires, finished_at, fingerprint, status, times });
@@ -303,7 +253,7 @@ impl State {
 
     /// When an entry is next needed for a deadline or a delay to take effect.
     pub fn next_timer(&self) -> Option<LogTime> {
-        [self.transactions.next_deadline(), self.jobs.next_timer(), self.workers.pools.next_stall_check()]
+        [self.transactions.next_deadline(), self.jobs.next_timer(), self.workers.pools().next_stall_check()]
             .into_iter()
             .flatten()
             .min()

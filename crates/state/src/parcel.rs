@@ -4,7 +4,10 @@ use bytes::Bytes;
 use gavel_types::BootId;
 use serde::{Deserialize, Serialize};
 
-use super::{Command, Outgoing};
+use super::{
+    Command, Outgoing,
+    encoding::{CommandView, List},
+};
 
 /// Commands from one handler, encoded there and not opened until they are applied.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -18,17 +21,20 @@ pub struct Parcel {
     pub commands: Bytes,
 }
 
+/// A [`Parcel`] whose commands stay in its entry.
+#[derive(Deserialize)]
+pub(crate) struct ParcelView<'a> {
+    pub(crate) origin: BootId,
+    pub(crate) number: u64,
+    pub(crate) operations: u32,
+    pub(crate) steps: u32,
+    pub(crate) commands: &'a [u8],
+}
+
 impl Parcel {
     pub fn commands(&self) -> impl Iterator<Item = postcard::Result<Command>> {
-        let mut rest = &self.commands[..];
-        std::iter::from_fn(move || {
-            let bytes = std::mem::take(&mut rest);
-            (!bytes.is_empty()).then(|| {
-                let command;
-                (command, rest) = postcard::take_from_bytes(bytes)?;
-                Ok(command)
-            })
-        })
+        let views = List::of(&self.commands).checked_items();
+        views.map(|view| view.and_then(CommandView::into_owned).ok_or(postcard::Error::DeserializeBadEncoding))
     }
 }
 
@@ -45,8 +51,7 @@ pub struct ParcelWriter {
 
 impl ParcelWriter {
     pub fn push(&mut self, command: &Outgoing) {
-        let commands = std::mem::take(&mut self.commands);
-        self.commands = postcard::to_extend(command, commands).expect("commands always encode");
+        command.write(&mut self.commands);
         self.operations +=
             u32::from(matches!(command, Outgoing::Begin(..) | Outgoing::BeginFor(..) | Outgoing::Enqueue(..)));
         self.steps += command.steps();

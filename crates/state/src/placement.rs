@@ -9,17 +9,22 @@
 //!   recovered, and so that no job waits without end behind a sound worker's long job.
 //! - A suspect needs a worker that runs few other jobs. Under a backlog there is none, so one is drained for it.
 
-use std::{cmp::Reverse, collections::BinaryHeap, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::{BinaryHeap, binary_heap::PeekMut},
+    mem,
+    time::Duration,
+};
 
-use gavel_types::{LogTime, Name, SessionId};
+use gavel_types::SessionId;
 
 use super::{
     Ending, State,
     budget::Budget,
+    collections::Slot,
     jobs::{Circumstances, Job},
     pools::PoolId,
-    queues::Lane,
-    table::Slot,
+    queues::{Class, QueueId, Turn},
     workers::WorkerEntry,
 };
 
@@ -36,9 +41,6 @@ const WORKERS_PER_STEP: usize = 16;
 /// with each worker that it has lost.
 const FIRST_PATIENCE: Duration = Duration::from_secs(5);
 const LONGEST_PATIENCE: Duration = Duration::from_secs(600);
-/// How long a worker's slots are kept empty, for a suspect that waits and again for one that runs. Any longer, and one
-/// long job could idle the worker for hours.
-const ISOLATION: Duration = Duration::from_secs(60);
 
 /// A job's reasons to avoid a worker, the gravest first.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,6 +52,15 @@ struct Doubt {
     has_just_failed: bool,
     /// It has joined since the job first went wrong, and completed nothing: it may be the same worker, started again.
     is_unproven: bool,
+}
+
+/// A pool's queues that have ready jobs.
+#[derive(Debug, Default)]
+pub(super) struct Turns {
+    /// In the order of their names.
+    queues: Vec<QueueId>,
+    /// Their positions in that list, by whose turn it is.
+    line: BinaryHeap<Reverse<(Turn, usize)>>,
 }
 
 /// One round of giving jobs to a pool's workers.
@@ -65,33 +76,19 @@ struct Round {
 }
 
 impl Round {
+    /// No worker gets more than half as much again as it had when its run began.
+    fn note_run(&mut self, worker: &WorkerEntry) {
+        let length = match self.run {
+            Some((same, left)) if same == worker.session() => left,
+            _ => (worker.running() / 2).clamp(1, MOST_IN_A_ROW).min(worker.free_slots()),
+        };
+        self.run = (length > 1).then_some((worker.session(), length - 1));
+    }
+
     fn charge(&mut self, budget: &mut Budget) {
         budget.spend(self.jobs_offered + self.workers_seen / WORKERS_PER_STEP);
         self.jobs_offered = 0;
         self.workers_seen = 0;
-    }
-}
-
-impl WorkerEntry {
-    /// The most jobs that it may run, given its suspects and this job. `None` if there is no suspect among them.
-    fn company_limit(&self, job: &Job) -> Option<usize> {
-        let own = self.suspects.first().map(|&(limit, _)| limit);
-        own.into_iter().chain(job.company_limit()).min().map(|limit| limit as usize)
-    }
-
-    /// Whether the job could start here, were there none but suspects.
-    fn has_room_among_suspects(&self, job: &Job) -> bool {
-        self.company_limit(job).is_none_or(|limit| self.suspects.len() < limit)
-    }
-
-    fn has_room_for(&self, job: &Job, now: LogTime) -> bool {
-        if self.company_limit(job).is_none_or(|limit| self.running.len() < limit) {
-            true
-        } else if job.company_limit().is_some() {
-            self.has_room_among_suspects(job) && now.since(self.worker.last_start) >= ISOLATION
-        } else {
-            now.since(self.worker.last_suspect_start) >= ISOLATION
-        }
     }
 }
 
@@ -101,51 +98,68 @@ impl State {
         if self.is_regrowing() {
             return;
         }
-        while self.queues.ready > 0 && budget.has_room() {
-            if !self.workers.pools.has_pending() && !self.workers.pools.check_stalled_pool(self.time()) {
+        while self.queues.any_has_ready_job() && budget.has_room() {
+            let pools = self.workers.pools_mut();
+            if !pools.has_pending() && !pools.check_stalled_pool(self.head.time) {
                 break;
             }
             budget.spend(1);
-            if let Some(pool) = self.workers.pools.next_to_fill(|queue| self.queues.turn(queue).is_some()) {
+            if let Some(pool) = pools.next_to_fill(&mut self.queues).filter(|&pool| pools.has_free_slot(pool)) {
                 self.fill_pool(pool, budget);
             }
         }
-        if self.queues.ready == 0 {
-            self.workers.pools.pending = Default::default();
+        if !self.queues.any_has_ready_job() {
+            self.workers.pools_mut().set_pending_checks(Default::default(), &mut self.queues);
         }
     }
 
     /// Starts jobs until the pool is full, it is fit for none of its queues' jobs, or the budget is spent.
     fn fill_pool(&mut self, pool: PoolId, budget: &mut Budget) {
-        let Some(queues) = self.workers.pools.queues_if_room(pool) else { return };
-        let mut round = Round { pool, drained: None, run: None, jobs_offered: 0, workers_seen: 0 };
-        let is_done = self.serve_queues(&queues, &[Lane::Suspect], &mut round, budget)
-            && self.serve_queues(&queues, &[Lane::Fresh, Lane::Retry, Lane::LastRetry], &mut round, budget);
+        let mut turns = mem::take(&mut self.turns);
+        let queues = self.workers.pools().queue_ids(pool);
+        let queues_seen = queues.len();
+        turns.queues.clear();
+        turns.queues.extend(queues.iter().filter(|&&queue| self.queues.has_ready_job(queue)));
 
-        let has_room = !self.workers.pools.with_room(pool).is_empty();
-        if has_room && queues.iter().any(|queue| self.queues.turn(queue).is_some()) {
+        let mut round = Round { pool, drained: None, run: None, jobs_offered: 0, workers_seen: 0 };
+        let is_done = self.serve_queues(&mut turns, &[Class::Suspect], &mut round, budget)
+            && self.serve_queues(&mut turns, &[Class::Fresh, Class::Retry, Class::LastRetry], &mut round, budget);
+
+        let pools = self.workers.pools_mut();
+        if pools.has_free_slot(pool) && turns.queues.iter().any(|&queue| self.queues.has_ready_job(queue)) {
             if is_done {
-                self.workers.pools.note_stall(pool, self.time());
+                pools.note_stall(pool, self.head.time);
             } else {
-                self.workers.pools.check_pool_later(pool);
+                pools.check_pool_later(pool);
             }
         }
         // Charged last, so that a pool with many queues still gets jobs and not only a look at its queues.
         round.charge(budget);
-        budget.spend(queues.len());
+        budget.spend(queues_seen);
+        self.turns = turns;
     }
 
     /// Returns false if it has stopped for want of budget, which it does only after starting a job.
-    fn serve_queues(&mut self, queues: &[Name], lanes: &[Lane], round: &mut Round, budget: &mut Budget) -> bool {
-        let place = |state: &Self, queue| Some(Reverse((state.queues.turn(queue)?, queue)));
-        let mut turns: BinaryHeap<_> = queues.iter().filter_map(|queue| place(self, queue)).collect();
-        while !self.workers.pools.with_room(round.pool).is_empty()
-            && let Some(Reverse((_, queue))) = turns.pop()
+    fn serve_queues(&mut self, turns: &mut Turns, classes: &[Class], round: &mut Round, budget: &mut Budget) -> bool {
+        let Turns { queues, line } = turns;
+        let place =
+            |state: &Self, position: usize| Some(Reverse((state.queues.turn(queues[position], classes)?, position)));
+        line.clear();
+        line.extend((0..queues.len()).filter_map(|position| place(self, position)));
+        while self.workers.pools().has_free_slot(round.pool)
+            && let Some(mut first) = line.peek_mut()
         {
-            let Some((job, worker)) = self.find_match(queue, lanes, round) else { continue };
-            self.note_run(worker, round);
-            self.start_attempt(job, worker);
-            turns.extend(place(self, queue));
+            let Reverse((_, position)) = *first;
+            let Some((job, worker)) = self.find_match(queues[position], classes, round) else {
+                PeekMut::pop(first);
+                continue;
+            };
+            round.note_run(worker);
+            self.start_attempt(job, worker.session());
+            match place(self, position) {
+                Some(later) => *first = later,
+                None => _ = PeekMut::pop(first),
+            }
             round.charge(budget);
             if !budget.has_room() {
                 return false;
@@ -154,52 +168,38 @@ impl State {
         true
     }
 
-    /// No worker gets more than half as much again as it had when its run began.
-    fn note_run(&self, worker: SessionId, round: &mut Round) {
-        let entry = self.workers.entry(worker);
-        let running = entry.running.len();
-        let length = match round.run {
-            Some((same, left)) if same == worker => left,
-            _ => (running / 2).clamp(1, MOST_IN_A_ROW).min(entry.worker.slots as usize - running),
-        };
-        round.run = (length > 1).then_some((worker, length - 1));
+    fn find_match(&self, queue: QueueId, classes: &[Class], round: &mut Round) -> Option<(Slot, &WorkerEntry)> {
+        let offers = self.queues.offers(self.jobs.lanes(), queue, classes);
+        offers.iter().find_map(|&slot| Some((slot, self.find_worker(&self.jobs.rows()[slot], round)?)))
     }
 
-    fn find_match(&self, queue: &Name, lanes: &[Lane], round: &mut Round) -> Option<(Slot, SessionId)> {
-        let mut offers = self.queues.offers(queue, lanes).into_iter();
-        offers.find_map(|(.., slot)| Some((slot, self.find_worker(&self.jobs.rows[slot], round)?)))
-    }
-
-    fn find_worker(&self, job: &Job, round: &mut Round) -> Option<SessionId> {
+    fn find_worker(&self, job: &Job, round: &mut Round) -> Option<&WorkerEntry> {
         round.jobs_offered += 1;
-        let free = self.workers.pools.with_room(round.pool);
-        let busiest = free.iter().rev().take(free.len().saturating_sub(WORKERS_TRIED).min(WORKERS_TRIED));
-        let ranked = free.iter().take(WORKERS_TRIED).chain(busiest).map(|rank| rank.session);
-
         let is_suspect = job.company_limit().is_some();
-        let mut candidates = round.run.map(|(worker, _)| worker).into_iter().chain(ranked);
+        let latest = round.run.map(|(worker, _)| self.workers.entry(worker));
+        let mut candidates = latest.into_iter().chain(self.workers.with_room(round.pool, WORKERS_TRIED));
         let mut least_doubt = None;
         // The worker that the job waits for is tried last, or a crowd of others could hide it for ever.
         let mut awaited = None;
         let mut to_drain = None;
-        while let Some(session) = candidates.next().or_else(|| awaited.take()) {
+        while let Some(entry) = candidates.next().or_else(|| awaited.take()) {
             round.workers_seen += 1;
-            let entry = self.workers.entry(session);
-            if entry.worker.health.is_resting(self.time()) || (round.drained == Some(session) && !is_suspect) {
+            let session = entry.session();
+            if entry.health().is_resting(self.time()) || (round.drained == Some(session) && !is_suspect) {
                 continue;
             }
-            let doubt = self.doubt(job, session);
+            let doubt = self.doubt(job, entry);
             let is_fit = doubt == Doubt::default()
                 || self.may_probe(job, entry, doubt)
                 || doubt
                     <= *least_doubt.get_or_insert_with(|| {
                         let least = self.least_doubt(job, &mut round.workers_seen);
                         awaited =
-                            least.map(|(_, it)| it).filter(|&it| self.workers.entry(it).has_free_slot_in(round.pool));
+                            least.map(|(_, it)| self.workers.entry(it)).filter(|it| it.has_free_slot_in(round.pool));
                         least.map_or(doubt, |(least, _)| least)
                     });
             if is_fit && entry.has_room_for(job, self.time()) {
-                return Some(session);
+                return Some(entry);
             }
             if is_fit && is_suspect && entry.has_room_among_suspects(job) {
                 to_drain.get_or_insert(session);
@@ -209,15 +209,13 @@ impl State {
         None
     }
 
-    fn doubt(&self, job: &Job, worker: SessionId) -> Doubt {
-        let health = &self.workers.entry(worker).worker.health;
+    fn doubt(&self, job: &Job, entry: &WorkerEntry) -> Doubt {
+        let (worker, health, queue) = (entry.session(), entry.health(), self.queues.name(job.queue()));
         let newest_known = job.setbacks().and_then(|setbacks| setbacks.newest_session);
         Doubt {
-            is_failing: health.is_failing(&job.submission.spec.queue),
+            is_failing: health.is_failing(queue),
             has_failed_this_job: job.has_failed_on(worker),
-            has_just_failed: newest_known.is_some()
-                && job.has_one_attempt_left()
-                && health.has_just_failed(&job.submission.spec.queue),
+            has_just_failed: newest_known.is_some() && job.has_one_attempt_left() && health.has_just_failed(queue),
             is_unproven: newest_known.is_some_and(|newest| worker > newest) && !health.has_succeeded(),
         }
     }
@@ -225,9 +223,9 @@ impl State {
     /// The worker of its queue that the job doubts least, however busy.
     fn least_doubt(&self, job: &Job, workers_seen: &mut usize) -> Option<(Doubt, SessionId)> {
         let mut least = None;
-        for worker in self.workers.pools.soundest_workers(&job.submission.spec.queue, WORKERS_COMPARED) {
+        for worker in self.workers.pools().soundest_workers(self.queues.pools(job.queue()), WORKERS_COMPARED) {
             *workers_seen += 1;
-            let doubt = self.doubt(job, worker);
+            let doubt = self.doubt(job, self.workers.entry(worker));
             least = least.into_iter().chain([(doubt, worker)]).min();
             if doubt == Doubt::default() {
                 break;
@@ -239,10 +237,10 @@ impl State {
     pub(super) fn circumstances(&self, job: &Job, worker: SessionId, ending: &Ending) -> Circumstances {
         let entry = self.workers.entry_if_kept(worker);
         let is_lost = matches!(ending, Ending::WorkerLost | Ending::WorkerLostAmong(_));
-        let doubt = entry.filter(|_| is_lost).map(|_| self.doubt(job, worker)).filter(|doubt| doubt.is_unproven);
+        let doubt = entry.filter(|_| is_lost).map(|entry| self.doubt(job, entry)).filter(|doubt| doubt.is_unproven);
         Circumstances {
             worker,
-            newest_session: entry.and_then(|entry| entry.worker.left_after).unwrap_or(self.head.counters.session),
+            newest_session: entry.and_then(WorkerEntry::left_after).unwrap_or(self.head.counters.session),
             is_lost_newcomer: doubt
                 .is_some_and(|doubt| self.least_doubt(job, &mut 0).is_some_and(|(it, _)| it < doubt)),
         }
@@ -260,6 +258,6 @@ impl State {
                 return false;
             }
         }
-        entry.worker.health.may_be_probed(&job.submission.spec.queue, is_last, self.time())
+        entry.health().may_be_probed(self.queues.name(job.queue()), is_last, self.time())
     }
 }

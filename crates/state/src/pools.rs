@@ -11,16 +11,21 @@ use std::{
     time::Duration,
 };
 
-use gavel_types::{ClientKeyedMap, LogTime, Name, SessionId, Token};
+use gavel_types::{ClientKeyedMap, ClientKeyedSet, LogTime, Name, SessionId, Token};
 use serde::{Deserialize, Serialize};
+use slab::Slab;
 
-use super::limits;
+use super::{
+    collections::Ranking,
+    limits,
+    queues::{QueueId, Queues},
+};
 
 /// How often a stalled pool is checked. Time alone can end a stall, and so can a worker's leaving another pool.
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A hash of a pool's queues, which puts pools in the same order on every replica.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(super) struct PoolId(u128);
 
 impl PoolId {
@@ -31,11 +36,23 @@ impl PoolId {
 }
 
 /// A worker's place in line for a job: the least busy first, and among equals the one that has waited longest.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Rank {
-    pub(super) running: usize,
-    pub(super) latest_token: Token,
-    pub(super) session: SessionId,
+#[derive(Clone, Copy)]
+pub(super) struct Load(u128);
+
+impl Load {
+    /// The lowest bits say where the worker's entry is. They never decide, since the bits above them are unique.
+    const PLACE_BITS: u32 = 31;
+
+    /// Those that have had no job go first, by their sessions.
+    pub(super) fn new(running: usize, latest_token: Token, session: SessionId, place: usize) -> Self {
+        let waiting_since =
+            if latest_token == Token(0) { u128::from(session.0) } else { 1 << 64 | u128::from(latest_token.0) };
+        Self((running as u128) << 96 | waiting_since << Self::PLACE_BITS | place as u128)
+    }
+
+    fn place(self) -> usize {
+        (self.0 % (1 << Self::PLACE_BITS)) as usize
+    }
 }
 
 /// How a worker has done. The highest is the soundest.
@@ -50,75 +67,124 @@ pub(super) struct Standing {
 #[derive(Debug)]
 struct Pool {
     queues: Arc<[Name]>,
-    members: usize,
-    with_room: BTreeSet<Rank>,
+    /// The same, in the order of their names.
+    queue_ids: Box<[QueueId]>,
+    /// Each member has a number, its *seat*.
+    seats: Slab<()>,
+    /// The loads of those that have a free slot, by their seats.
+    with_room: Ranking,
     /// Those that take jobs, now or once a slot is free.
     active: BTreeSet<(Standing, SessionId)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-enum Check {
+enum Check<Q> {
     /// The pool has gained a free slot, and any of its queues may have a job.
     Pool(PoolId),
     /// The queue has gained a ready job, and any of its pools may have a slot.
-    Queue(Name),
+    Queue(Q),
 }
 
-/// The checks that have yet to be made, each listed once. They are part of a snapshot, since their order decides
-/// which job goes where.
+/// The checks that have yet to be made, as a snapshot holds them. Their order decides which job goes where.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct PendingChecks {
-    order: VecDeque<Check>,
-    pools: BTreeSet<PoolId>,
+    order: Vec<Check<Name>>,
     /// For each queue, the first of its pools that has not been tried.
     queues: BTreeMap<Name, PoolId>,
-    #[serde(default)]
-    stalled: BTreeSet<PoolId>,
-    /// When each of those is due.
     #[serde(default)]
     stall_checks: VecDeque<(LogTime, PoolId)>,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Pools {
-    by_id: BTreeMap<PoolId, Pool>,
-    by_queue: ClientKeyedMap<Name, BTreeSet<PoolId>>,
-    /// The lengths of all the pools' lists together.
+    by_id: ClientKeyedMap<PoolId, Pool>,
+    /// The lengths of all the pools' lists together, and how many different queues they have.
     listed_queues: usize,
-    pub(super) pending: PendingChecks,
+    served_queues: usize,
+    /// The checks that have yet to be made, each listed once.
+    checks: VecDeque<Check<QueueId>>,
+    pools_to_check: ClientKeyedSet<PoolId>,
+    stalled: ClientKeyedSet<PoolId>,
+    /// When each of those is due.
+    stall_checks: VecDeque<(LogTime, PoolId)>,
 }
 
 impl Pools {
+    fn pool_mut(&mut self, id: PoolId) -> &mut Pool {
+        self.by_id.get_mut(&id).expect("a worker's pool exists")
+    }
+
     /// Each pool's list of queues, which a snapshot holds once however many workers have it.
     pub(super) fn rows(&self) -> Vec<Arc<[Name]>> {
-        self.by_id.values().map(|pool| pool.queues.clone()).collect()
+        BTreeMap::from_iter(&self.by_id).values().map(|pool| pool.queues.clone()).collect()
+    }
+
+    pub(super) fn pending_checks(&self, queues: &Queues) -> PendingChecks {
+        let mut pending = PendingChecks { stall_checks: self.stall_checks.clone(), ..PendingChecks::default() };
+        for check in &self.checks {
+            pending.order.push(match *check {
+                Check::Pool(id) => Check::Pool(id),
+                Check::Queue(id) => {
+                    pending.queues.extend(queues.first_untried(id).map(|pool| (queues.name(id).clone(), pool)));
+                    Check::Queue(queues.name(id).clone())
+                }
+            });
+        }
+        pending
+    }
+
+    /// Replaces all checks. With the default, it only drops them.
+    pub(super) fn set_pending_checks(&mut self, pending: PendingChecks, queues: &mut Queues) {
+        for check in self.checks.drain(..) {
+            match check {
+                Check::Pool(id) => _ = self.pools_to_check.remove(&id),
+                Check::Queue(id) => queues.set_first_untried(id, None),
+            }
+        }
+        for check in pending.order {
+            match check {
+                Check::Pool(id) => self.check_pool_later(id),
+                Check::Queue(name) => {
+                    let id = queues.find_or_add(name.as_str().into());
+                    queues.set_first_untried(id, Some(pending.queues[&name]));
+                    self.checks.push_back(Check::Queue(id));
+                }
+            }
+        }
+        for (_, id) in std::mem::replace(&mut self.stall_checks, pending.stall_checks) {
+            self.stalled.remove(&id);
+        }
+        self.stalled.extend(self.stall_checks.iter().map(|&(_, id)| id));
     }
 
     pub(super) fn has_room_for(&self, id: PoolId, queues: &[Name]) -> bool {
         self.by_id.contains_key(&id) || self.listed_queues + queues.len() <= limits::LISTED_QUEUES
     }
 
-    pub(super) fn serves(&self, queue: &Name) -> bool {
-        self.by_queue.contains_key(queue)
-    }
-
     pub(super) fn served_queues(&self) -> usize {
-        self.by_queue.len()
+        self.served_queues
     }
 
     /// Makes the pool, unless it exists. A worker must join it next.
-    pub(super) fn ensure(&mut self, id: PoolId, queues: Arc<[Name]>) {
+    pub(super) fn ensure(&mut self, id: PoolId, names: Arc<[Name]>, queues: &mut Queues) {
         self.by_id.entry(id).or_insert_with(|| {
-            for queue in queues.iter() {
-                self.by_queue.entry(queue.clone()).or_default().insert(id);
+            let in_order = BTreeSet::from_iter(names.iter());
+            let queue_ids: Box<[_]> = in_order.into_iter().map(|name| queues.add_pool(name, id)).collect();
+            self.served_queues += queue_ids.iter().filter(|&&queue| queues.pools(queue).len() == 1).count();
+            self.listed_queues += names.len();
+            Pool {
+                queues: names,
+                queue_ids,
+                seats: Slab::new(),
+                with_room: Ranking::default(),
+                active: BTreeSet::new(),
             }
-            self.listed_queues += queues.len();
-            Pool { queues, members: 0, with_room: BTreeSet::new(), active: BTreeSet::new() }
         });
     }
 
-    pub(super) fn join(&mut self, id: PoolId) {
-        self.by_id.get_mut(&id).expect("a worker's pool exists").members += 1;
+    /// Returns the worker's seat.
+    pub(super) fn join(&mut self, id: PoolId) -> usize {
+        self.pool_mut(id).seats.insert(())
     }
 
     pub(super) fn queues(&self, id: PoolId) -> Arc<[Name]> {
@@ -126,35 +192,32 @@ impl Pools {
     }
 
     /// Removes a worker that has no free slot. Returns how many steps that took.
-    pub(super) fn leave(&mut self, id: PoolId) -> usize {
-        let pool = self.by_id.get_mut(&id).expect("a worker's pool exists");
-        pool.members -= 1;
-        if pool.members > 0 {
+    pub(super) fn leave(&mut self, id: PoolId, seat: usize, queues: &mut Queues) -> usize {
+        let seats = &mut self.pool_mut(id).seats;
+        seats.remove(seat);
+        if !seats.is_empty() {
             return 1;
         }
 
-        let Pool { queues, .. } = self.by_id.remove(&id).expect("it was just found");
-        for queue in queues.iter() {
-            let pools = self.by_queue.get_mut(queue).expect("a pool's queues are indexed");
-            pools.remove(&id);
-            if pools.is_empty() {
-                self.by_queue.remove(queue);
-            }
+        let pool = self.by_id.remove(&id).expect("it was just found");
+        for queue in pool.queue_ids {
+            self.served_queues -= usize::from(queues.pools(queue).len() == 1);
+            queues.remove_pool(queue, id);
         }
-        self.listed_queues -= queues.len();
-        1 + queues.len()
+        self.listed_queues -= pool.queues.len();
+        1 + pool.queues.len()
     }
 
-    /// Follows a change to one worker, which has a rank only while it has a free slot.
-    pub(super) fn rerank(&mut self, id: PoolId, before: Option<Rank>, after: Option<Rank>) {
-        let with_room = &mut self.by_id.get_mut(&id).expect("a worker's pool exists").with_room;
-        let was_full = with_room.is_empty();
-        if let Some(rank) = before {
-            with_room.remove(&rank);
-        }
-        with_room.extend(after);
-        if after.is_some() && (was_full || (before != after && self.pending.stalled.contains(&id))) {
+    /// Follows a change to one worker, whose load is ranked only while it has a free slot.
+    pub(super) fn rerank(&mut self, id: PoolId, seat: usize, load: Option<Load>) {
+        let with_room = &mut self.pool_mut(id).with_room;
+        let was_full = with_room.len() == 0;
+        let after = load.map(|load| load.0);
+        let before = with_room.set(seat, after);
+        if after.is_some() && was_full {
             self.check_pool_later(id);
+        } else if after.is_some() && before != after {
+            self.check_pool_if_stalled(id);
         }
     }
 
@@ -167,7 +230,7 @@ impl Pools {
         after: Option<Standing>,
     ) {
         if before != after {
-            let active = &mut self.by_id.get_mut(&id).expect("a worker's pool exists").active;
+            let active = &mut self.pool_mut(id).active;
             if let Some(standing) = before {
                 active.remove(&(standing, session));
             }
@@ -175,85 +238,102 @@ impl Pools {
         }
     }
 
-    /// Up to `most` of the queue's active workers: the soundest of each pool, and among equals the newest.
-    pub(super) fn soundest_workers(&self, queue: &Name, most: usize) -> impl Iterator<Item = SessionId> {
-        self.by_queue.get(queue).into_iter().flat_map(move |pools| {
-            let share = (most / pools.len()).max(1);
-            let soundest = move |id| self.by_id[id].active.iter().rev().take(share).map(|&(_, session)| session);
-            pools.iter().take(most).flat_map(soundest)
-        })
+    /// Up to `most` of these pools' active workers: the soundest of each pool, and among equals the newest.
+    pub(super) fn soundest_workers(&self, pools: &BTreeSet<PoolId>, most: usize) -> impl Iterator<Item = SessionId> {
+        let share = (most / pools.len().max(1)).max(1);
+        let soundest = move |id| self.by_id[id].active.iter().rev().take(share).map(|&(_, session)| session);
+        pools.iter().take(most).flat_map(soundest)
     }
 
     pub(super) fn note_stall(&mut self, id: PoolId, now: LogTime) {
-        if self.pending.stalled.insert(id) {
-            self.pending.stall_checks.push_back((now + STALL_CHECK_INTERVAL, id));
+        if self.stalled.insert(id) {
+            self.stall_checks.push_back((now + STALL_CHECK_INTERVAL, id));
         }
     }
 
     pub(super) fn next_stall_check(&self) -> Option<LogTime> {
-        self.pending.stall_checks.front().map(|&(due, _)| due)
+        self.stall_checks.front().map(|&(due, _)| due)
     }
 
     /// Queues the check of one stalled pool that is due. Returns whether there was one.
     pub(super) fn check_stalled_pool(&mut self, now: LogTime) -> bool {
-        let Some((_, id)) = self.pending.stall_checks.pop_front_if(|(due, _)| *due <= now) else { return false };
-        self.pending.stalled.remove(&id);
+        let Some((_, id)) = self.stall_checks.pop_front_if(|(due, _)| *due <= now) else { return false };
+        self.stalled.remove(&id);
         self.check_pool_later(id);
         true
     }
 
     pub(super) fn check_pool_later(&mut self, id: PoolId) {
-        if self.pending.pools.insert(id) {
-            self.pending.order.push_back(Check::Pool(id));
+        if self.pools_to_check.insert(id) {
+            self.checks.push_back(Check::Pool(id));
+        }
+    }
+
+    pub(super) fn check_pool_if_stalled(&mut self, id: PoolId) {
+        if self.stalled.contains(&id) {
+            self.check_pool_later(id);
         }
     }
 
     /// If the queue is being checked already, that starts again: pools that it has passed may have room by now.
-    pub(super) fn check_queue_later(&mut self, queue: &Name) {
-        if self.by_queue.contains_key(queue) && self.pending.queues.insert(queue.clone(), PoolId(0)).is_none() {
-            self.pending.order.push_back(Check::Queue(queue.clone()));
+    pub(super) fn check_queue_later(&mut self, queue: QueueId, queues: &mut Queues) {
+        if queues.pools(queue).is_empty() {
+            return;
         }
+        if queues.first_untried(queue).is_none() {
+            self.checks.push_back(Check::Queue(queue));
+        }
+        queues.set_first_untried(queue, Some(PoolId(0)));
     }
 
     pub(super) fn has_pending(&self) -> bool {
-        !self.pending.order.is_empty()
+        !self.checks.is_empty()
     }
 
     /// Takes one step of the oldest check. Returns the pool that it points to, if any.
-    pub(super) fn next_to_fill(&mut self, has_ready_job: impl Fn(&Name) -> bool) -> Option<PoolId> {
-        let queue = match self.pending.order.pop_front()? {
+    pub(super) fn next_to_fill(&mut self, queues: &mut Queues) -> Option<PoolId> {
+        let queue = match self.checks.pop_front()? {
             Check::Queue(queue) => queue,
             Check::Pool(id) => {
-                self.pending.pools.remove(&id);
+                self.pools_to_check.remove(&id);
                 return Some(id);
             }
         };
-        let first_untried = self.pending.queues.remove(&queue).expect("a listed queue has a cursor");
-        if !has_ready_job(&queue) {
+        if !queues.has_ready_job(queue) {
+            queues.set_first_untried(queue, None);
             return None;
         }
 
-        let mut untried = self.by_queue.get(&queue)?.range(first_untried..);
-        let pool = *untried.next()?;
-        if let Some(&following) = untried.next() {
-            self.pending.queues.insert(queue.clone(), following);
-            self.pending.order.push_back(Check::Queue(queue));
+        let first_untried = queues.first_untried(queue).expect("a listed queue has a cursor");
+        let mut untried = queues.pools(queue).range(first_untried..).copied();
+        let pool = untried.next();
+        let following = untried.next();
+        queues.set_first_untried(queue, following);
+        if following.is_some() {
+            self.checks.push_back(Check::Queue(queue));
         }
-        Some(pool)
+        pool
     }
 
-    /// The pool's queues, if it still exists and has a free slot.
-    pub(super) fn queues_if_room(&self, id: PoolId) -> Option<Arc<[Name]>> {
-        self.by_id.get(&id).filter(|pool| !pool.with_room.is_empty()).map(|pool| pool.queues.clone())
+    /// Whether the pool still exists, and has a free slot.
+    pub(super) fn has_free_slot(&self, id: PoolId) -> bool {
+        self.by_id.get(&id).is_some_and(|pool| pool.with_room.len() > 0)
     }
 
-    /// The pool's workers that have a free slot, the least busy first.
-    pub(super) fn with_room(&self, id: PoolId) -> &BTreeSet<Rank> {
-        &self.by_id[&id].with_room
+    /// In the order of their names.
+    pub(super) fn queue_ids(&self, id: PoolId) -> &[QueueId] {
+        &self.by_id[&id].queue_ids
+    }
+
+    /// The places of workers with a free slot: up to `most` of the least busy, and then as many of the busiest.
+    pub(super) fn with_room(&self, id: PoolId, most: usize) -> impl Iterator<Item = usize> {
+        let free = &self.by_id[&id].with_room;
+        let busiest = free.descending().take(free.len().saturating_sub(most).min(most));
+        free.ascending().take(most).chain(busiest).map(|key| Load(key).place())
     }
 
     /// Each pool's queues, with the number of its workers.
     pub(super) fn count_members(&self) -> Vec<(Arc<[Name]>, usize)> {
-        self.by_id.values().map(|pool| (pool.queues.clone(), pool.members)).collect()
+        self.by_id.values().map(|pool| (pool.queues.clone(), pool.seats.len())).collect()
     }
 }

@@ -76,10 +76,15 @@ pub struct Restoration {
     lost_lead: Option<u64>,
     /// Whether each doubt that has been settled commits. One that only shards knew of is here from the start.
     /// The map is persistent, or the first change after each snapshot would copy all of it.
-    pub(super) verdicts: RedBlackTreeMapSync<KeyId, Option<bool>>,
+    verdicts: RedBlackTreeMapSync<KeyId, Option<bool>>,
     /// The doubts of which some shard holds parts from two transactions, so that a commit would take effect twice.
     #[serde(default)]
-    pub(super) held_twice: RedBlackTreeSetSync<KeyId>,
+    held_twice: RedBlackTreeSetSync<KeyId>,
+}
+
+/// Two transactions from format 4 may differ only in their keys' letter case, and each needs a verdict of its own.
+pub(super) fn verdict_id(key: &str) -> KeyId {
+    KeyId::as_written(Kind::Transaction, key)
 }
 
 impl Restoration {
@@ -91,6 +96,32 @@ impl Restoration {
         kind == Kind::Transaction
             && !self.verdicts.is_empty()
             && KeyId::of_each_spelling(kind, key).iter().any(|id| self.verdicts.contains_key(id))
+    }
+
+    /// Remembers a key that only a shard knew of. It `is_repeat` if that shard holds two transactions under it.
+    pub(super) fn note_stray(&mut self, key: &str, is_repeat: bool) {
+        // A repeat in any letter case must be refused.
+        for id in [verdict_id(key), KeyId::new(Kind::Transaction, key)] {
+            if !self.verdicts.contains_key(&id) {
+                self.verdicts.insert_mut(id, None);
+            }
+        }
+        if is_repeat {
+            self.held_twice.insert_mut(verdict_id(key));
+        }
+    }
+
+    pub(super) fn is_held_twice(&self, key: &str) -> bool {
+        self.held_twice.contains(&verdict_id(key))
+    }
+
+    /// Whether the doubt with this key commits, if it has been settled.
+    pub(super) fn verdict_on(&self, key: &str) -> Option<bool> {
+        *self.verdicts.get(&verdict_id(key))?
+    }
+
+    pub(super) fn record_verdict(&mut self, key: &str, commit: bool) {
+        self.verdicts.insert_mut(verdict_id(key), Some(commit));
     }
 
     pub(super) fn planned_size(&self) -> usize {

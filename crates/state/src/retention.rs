@@ -66,8 +66,8 @@ impl Retention {
     }
 
     /// The earliest time in a key that counts: that of the oldest key that the cluster could have taken at its `birth`.
-    pub(super) fn timed_from(&self, birth: UnixMillis, period: Duration) -> UnixMillis {
-        self.timed_from.unwrap_or(birth.saturating_sub(period))
+    pub(super) fn timed_from(&self, birth: impl FnOnce() -> UnixMillis, period: Duration) -> UnixMillis {
+        self.timed_from.unwrap_or_else(|| birth().saturating_sub(period))
     }
 
     pub(super) fn fix_timed_from(&mut self, time: UnixMillis) {
@@ -126,14 +126,8 @@ impl Retention {
         self.horizon = self.horizon.map(|horizon| horizon.max(since_1970(to)));
     }
 
-    /// Returns the expiry of a key that was `made` at some time, and finishes `now`.
-    pub(super) fn note_finish(
-        &mut self,
-        made: UnixMillis,
-        now: LogTime,
-        wall: UnixMillis,
-        period: Duration,
-    ) -> UnixMillis {
+    /// Notes that timed keys finish `now`. Returns the expiry of those that were made no later than that.
+    pub(super) fn note_finish(&mut self, now: LogTime, wall: UnixMillis, period: Duration) -> UnixMillis {
         // The horizon shows how late it is at least, whatever this leader's clock says.
         let earliest = wall.max(in_millis(self.horizon.unwrap_or_default().saturating_add(period)));
         while self.recent.back().is_some_and(|finish| finish.expires >= earliest) {
@@ -145,6 +139,6 @@ impl Retention {
             Some(finish) if interval(finish.at) == interval(now) => finish.at = now,
             _ => self.recent.push_back(Finish { at: now, expires: earliest }),
         }
-        made.max(earliest)
+        earliest
     }
 }

@@ -1,30 +1,32 @@
 //! Shards: their sessions, the numbering of their deliveries, and what each still owes.
 
+mod backlog;
 mod forgetting;
 mod inventory;
 mod quarantine;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    iter, mem,
+    mem,
     time::Duration,
 };
 
-use gavel_types::{ClientKeyedMap, Code, Epoch, LogTime, Name, Refusal, Sequence, SessionId, UnixMillis};
+use gavel_types::{Code, Epoch, LogTime, Name, Refusal, Sequence, SessionId, UnixMillis};
 use serde::{Deserialize, Serialize};
 
+use backlog::Backlog;
 pub(super) use forgetting::Tombstones;
 use inventory::{Listed, Listing};
 use quarantine::Comparison;
 
 use super::{
-    Delivery, DeliveryKind, Dismissal, Effect, OpenShard, Participant, SavedClaim, ShardId, ShardReport, State,
-    Verdict,
+    Delivery, DeliveryKind, Dismissal, Effect, OpenShard, Participant, SavedClaim, ShardId, State, Verdict,
     budget::Budget,
+    collections::NameMap,
     deadline::Deadline,
+    encoding::ShardReportView,
     limits,
     session::{Holder, Ruling, judge},
-    transactions::PartRef,
 };
 
 /// A shard that misses a vote is sent the abort. If it stays silent for this long too, it is taken to be gone.
@@ -68,7 +70,7 @@ pub(super) struct Shard {
     write_off: Option<WriteOff>,
     /// How many deliveries it had seen that the backup did not have.
     lost_deliveries: u64,
-    pub(super) heard: Heard,
+    heard: Heard,
 }
 
 /// The deliveries that have yet to be dealt with after a shard has accepted a loss.
@@ -88,31 +90,18 @@ struct WriteOff {
 /// the one that made it.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Heard {
-    pub(super) at: Option<UnixMillis>,
-    pub(super) fence: Epoch,
+    at: Option<UnixMillis>,
+    fence: Epoch,
     /// The epoch of its latest delivery, and its last delivery before that epoch.
     issued_in: Epoch,
     issued_earlier: Sequence,
 }
 
 #[derive(Debug, Default)]
-struct Backlog {
-    /// Its unfinished parts, by the numbers of their prepares.
-    parts: BTreeMap<Sequence, PartRef>,
-    /// Those that are decided, by the numbers of their decisions.
-    decisions: BTreeMap<Sequence, PartRef>,
-    /// How many of them wait for this shard rather than for another, and the memory that their transactions hold.
-    owed: usize,
-    owed_bytes: usize,
-    /// Its parts in open transactions, finished or not. They know it only by its place in the table.
-    references: usize,
-}
-
-#[derive(Debug, Default)]
 pub(super) struct Shards {
-    pub(super) rows: Vec<Shard>,
+    rows: Vec<Shard>,
     backlogs: Vec<Backlog>,
-    by_name: ClientKeyedMap<Name, ShardId>,
+    by_name: NameMap<ShardId>,
     owing_inventories: BTreeSet<ShardId>,
     /// Those that are known never to have had a delivery, by when they were last claimed.
     unused: BTreeSet<(LogTime, ShardId)>,
@@ -121,11 +110,11 @@ pub(super) struct Shards {
     /// How many rows this entry has searched for one to forget.
     searched: usize,
     /// How many parts all the inventories in hand list.
-    pub(super) listed_parts: usize,
+    listed_parts: usize,
     /// How many each token has listed, whatever has become of them.
-    pub(super) listed_by_token: BTreeMap<Name, usize>,
+    listed_by_token: BTreeMap<Name, usize>,
     /// The epoch of the entry being applied.
-    pub(super) epoch: Epoch,
+    epoch: Epoch,
 }
 
 #[derive(Clone, Debug)]
@@ -169,13 +158,13 @@ impl Shards {
     /// Fills a vacancy. Returns the shard that was there.
     fn put(&mut self, id: ShardId, mut shard: Shard) -> Option<Shard> {
         let listed = shard.listed.take();
-        self.by_name.insert(shard.name.clone(), id);
+        self.by_name.insert(shard.name.as_bytes().into(), id);
         if let Some(listing) = &shard.inventory {
             self.owing_inventories.insert(id);
             self.listed_parts += listing.len();
         }
         let forgotten = if let Some(row) = self.rows.get(id.0) {
-            self.by_name.remove(&row.name);
+            self.by_name.remove(row.name.as_bytes());
             self.unused.remove(&(row.claimed, id));
             self.set_listed(id, None);
             Some(mem::replace(&mut self.rows[id.0], shard))
@@ -211,8 +200,31 @@ impl Shards {
         self.note_if_unused(id);
     }
 
-    pub(super) fn named(&self, name: &str) -> Option<ShardId> {
-        self.by_name.get(name).copied()
+    pub(super) fn rows(&self) -> Vec<Shard> {
+        self.rows.clone()
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.rows.len()
+    }
+
+    pub(super) fn open_epoch(&mut self, epoch: Epoch) {
+        self.epoch = epoch;
+    }
+
+    pub(super) fn named(&self, name: impl AsRef<[u8]>) -> Option<ShardId> {
+        self.by_name.get(name.as_ref()).copied()
+    }
+
+    /// The least that its fence can be, and when it last reported.
+    pub(super) fn heard(&self, shard: ShardId) -> (Epoch, Option<UnixMillis>) {
+        let Heard { fence, at, .. } = self.rows[shard.0].heard;
+        (fence, at)
+    }
+
+    /// Whether it is quarantined because it holds work that the cluster has lost.
+    pub(super) fn is_ahead(&self, shard: ShardId) -> bool {
+        self.rows[shard.0].issued_before_quarantine.is_some()
     }
 
     pub(super) fn name(&self, shard: ShardId) -> &Name {
@@ -265,76 +277,14 @@ impl Shards {
         *issued
     }
 
-    /// Its unfinished parts, oldest first.
-    pub(super) fn parts(&self, shard: ShardId) -> &BTreeMap<Sequence, PartRef> {
-        &self.backlogs[shard.0].parts
-    }
-
-    pub(super) fn add_reference(&mut self, shard: ShardId) {
-        self.backlogs[shard.0].references += 1;
-    }
-
-    pub(super) fn remove_reference(&mut self, shard: ShardId) {
-        self.backlogs[shard.0].references -= 1;
-    }
-
-    pub(super) fn add_part(&mut self, shard: ShardId, number: Sequence, part: PartRef) {
-        let earlier = self.backlogs[shard.0].parts.insert(number, part);
-        assert!(earlier.is_none(), "a number is issued once");
-    }
-
-    pub(super) fn remove_part(&mut self, shard: ShardId, number: Sequence) {
-        self.backlogs[shard.0].parts.remove(&number).expect("an unfinished part is indexed");
-    }
-
-    pub(super) fn add_decision(&mut self, shard: ShardId, number: Sequence, part: PartRef) {
-        let earlier = self.backlogs[shard.0].decisions.insert(number, part);
-        assert!(earlier.is_none(), "a number is issued once");
-    }
-
-    /// Gives a part's decision the shard's next number.
-    pub(super) fn issue_decision(&mut self, shard: ShardId, part: PartRef) -> Sequence {
-        let number = self.next_number(shard);
-        self.add_decision(shard, number, part);
-        number
-    }
-
-    pub(super) fn remove_decision(&mut self, shard: ShardId, number: Sequence) {
-        self.backlogs[shard.0].decisions.remove(&number).expect("an unacknowledged decision is indexed");
-    }
-
-    /// The prepares and decisions of the shard's unfinished parts, in order, from `first` on.
-    fn issued_from(&self, shard: ShardId, first: Sequence) -> impl Iterator<Item = (Sequence, DeliveryKind, PartRef)> {
-        let backlog = &self.backlogs[shard.0];
-        let mut prepares = backlog.parts.range(first..).peekable();
-        let mut decisions = backlog.decisions.range(first..).peekable();
-        iter::from_fn(move || {
-            let next_decision = decisions.peek().map(|&(&number, _)| number);
-            match prepares.next_if(|&(&number, _)| next_decision.is_none_or(|decision| number < decision)) {
-                Some((&number, &part)) => Some((number, DeliveryKind::Prepare, part)),
-                None => decisions.next().map(|(&number, &part)| (number, DeliveryKind::Decision, part)),
-            }
-        })
-    }
-
-    pub(super) fn charge(&mut self, shard: ShardId, bytes: usize) {
-        self.backlogs[shard.0].owed += 1;
-        self.backlogs[shard.0].owed_bytes += bytes;
-    }
-
-    pub(super) fn discharge(&mut self, shard: ShardId, bytes: usize) {
-        self.backlogs[shard.0].owed -= 1;
-        self.backlogs[shard.0].owed_bytes -= bytes;
-    }
-
     fn summary(&self, shard: ShardId) -> ShardSummary {
-        let (row, backlog) = (&self.rows[shard.0], &self.backlogs[shard.0]);
+        let (row, (parts, bytes)) = (&self.rows[shard.0], self.owed(shard));
         ShardSummary {
             name: row.name.clone(),
-            parts: backlog.owed,
-            bytes: backlog.owed_bytes,
+            parts,
+            bytes,
             quarantined: row.quarantined,
-            is_ahead: row.issued_before_quarantine.is_some(),
+            is_ahead: self.is_ahead(shard),
             is_outdated: row.reported_claim.is_none(),
         }
     }
@@ -470,7 +420,9 @@ impl State {
         while budget.has_room()
             && let Some((id, numbers)) = self.head.returned_shards.pop_first()
         {
-            let Some((&number, &part)) = self.shards.parts(id).range(numbers.clone()).next() else {
+            let Some((number, part)) =
+                self.shards.parts_from(id, numbers.start).next().filter(|(it, _)| *it < numbers.end)
+            else {
                 budget.spend(1);
                 continue;
             };
@@ -479,11 +431,12 @@ impl State {
         }
     }
 
-    pub(super) fn take_shard_report(&mut self, id: ShardId, session: SessionId, report: ShardReport) {
-        let shard = &mut self.shards.rows[id.0];
+    /// Takes in what a report shows of its shard. Returns whether its votes and acknowledgements count.
+    pub(super) fn hear_shard(&mut self, report: &ShardReportView) -> bool {
+        let shard = &mut self.shards.rows[report.shard.0];
         // What a replaced process says may be true of a disk that its successor does not have.
-        if shard.holder.session != session || shard.is_recovering() {
-            return;
+        if shard.holder.session != report.session || shard.is_recovering() {
+            return false;
         }
         let position = report.position.min(shard.issued);
         if position > shard.position {
@@ -495,16 +448,7 @@ impl State {
         if shard.position > shard.heard.issued_earlier {
             shard.heard.fence = shard.heard.fence.max(shard.heard.issued_in);
         }
-        for (number, vote) in report.votes {
-            if let Some(&part) = self.shards.parts(id).get(&number) {
-                self.take_vote(part, vote);
-            }
-        }
-        for number in report.applied {
-            if let Some(&part) = self.shards.parts(id).get(&number) {
-                self.take_acknowledgement(part);
-            }
-        }
+        true
     }
 
     pub(super) fn note_missed_vote(&mut self, id: ShardId) {
@@ -512,8 +456,8 @@ impl State {
         self.shards.rows[id.0].gone_at.get_or_insert(gone_at);
     }
 
-    pub(super) fn is_shard_gone(&self, name: &str) -> bool {
-        let gone_at = self.shards.named(name).and_then(|id| self.shards.rows[id.0].gone_at);
+    pub(super) fn is_shard_gone(&self, id: ShardId) -> bool {
+        let gone_at = self.shards.rows[id.0].gone_at;
         gone_at.is_some_and(|due| self.head.outages.has_passed(due, GONE_AFTER, self.time()))
     }
 
@@ -536,7 +480,7 @@ impl State {
         if self.shards.rows[shard.0].is_recovering() {
             return Sequence(0);
         }
-        self.shards.parts(shard).first_key_value().map_or(self.next_delivery(shard), |(&lowest, _)| lowest)
+        self.shards.parts_from(shard, Sequence(0)).next().map_or(self.next_delivery(shard), |(lowest, _)| lowest)
     }
 
     pub fn next_delivery(&self, shard: ShardId) -> Sequence {

@@ -2,17 +2,14 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, BTreeSet, BinaryHeap},
+    collections::{BTreeSet, BinaryHeap},
     sync::Arc,
 };
 
 use gavel_types::{Decision, Epoch, Few, Key, KeyId, Kind, Name, Sequence, SessionId, Status, Token, UnixMillis};
 use smol_str::SmolStr;
 
-use super::{
-    Saved, ShardId, ShardSummary, State, jobs,
-    transactions::{self, PartRef, Transaction},
-};
+use super::{Saved, ShardId, ShardSummary, State, collections::Row, transactions::PartRef};
 
 /// How many of a shard's oldest parts are tried for one that waits for it, and not for another shard.
 const PARTS_TRIED: usize = 8;
@@ -81,37 +78,6 @@ pub struct WorkerReview {
     pub failing_queues: Vec<Name>,
 }
 
-impl Transaction {
-    fn decided(&self) -> Option<(Decision, UnixMillis)> {
-        if let transactions::Phase::Decided(decision, at) = self.phase { Some((decision, at)) } else { None }
-    }
-
-    fn is_in_doubt(&self) -> bool {
-        matches!(self.phase, transactions::Phase::InDoubt(_))
-    }
-
-    /// When it began to wait for what it waits for now.
-    pub(super) fn waits_since(&self) -> UnixMillis {
-        self.decided().map_or(self.saved.at, |(_, at)| at)
-    }
-}
-
-/// The first of some run of parts that fit, if bisection meets one. It does if the last part fits.
-fn bisect(parts: &BTreeMap<Sequence, PartRef>, fits: impl Fn(PartRef) -> bool) -> Option<PartRef> {
-    let first_from = |number| parts.range(Sequence(number)..).next().map(|(_, &part)| part);
-    let mut low = parts.first_key_value()?.0.0;
-    let mut high = parts.last_key_value()?.0.0;
-    while low < high {
-        let middle = low.midpoint(high);
-        if fits(first_from(middle)?) {
-            high = middle;
-        } else {
-            low = middle + 1;
-        }
-    }
-    first_from(low)
-}
-
 impl State {
     /// Those saved by a given time that one shard, or any, has not applied. The oldest come first.
     ///
@@ -121,10 +87,11 @@ impl State {
         shard: Option<&str>,
         saved_by: UnixMillis,
     ) -> impl Iterator<Item = OpenTransaction> {
-        let rows = &self.transactions.rows;
+        let rows = self.transactions.rows();
         let chosen = self.shard_ids().filter(|&id| shard.is_none_or(|name| self.shards.name(id) == name));
-        let mut lists: Vec<_> = chosen.map(|id| self.shards.parts(id).values().copied()).collect();
-        let entry = move |part: PartRef, list: usize| Reverse((rows[part.slot].serial, part.slot, list));
+        let mut lists: Vec<_> =
+            chosen.map(|id| self.shards.parts_from(id, Sequence(0)).map(|(_, part)| part)).collect();
+        let entry = move |part: PartRef, list: usize| Reverse((rows[part.slot].serial(), part.slot, list));
         let mut heads: BinaryHeap<_> =
             lists.iter_mut().enumerate().filter_map(|(list, parts)| Some(entry(parts.next()?, list))).collect();
         let mut seen = BTreeSet::new();
@@ -134,76 +101,46 @@ impl State {
             Some(slot)
         });
         let distinct = merged.filter(move |&slot| seen.insert(slot));
-        distinct.map(|slot| &rows[slot]).take_while(move |row| row.saved.at <= saved_by).map(|row| OpenTransaction {
-            key: row.key.clone(),
-            saved: row.saved,
-            decided: row.decided(),
-            is_in_doubt: row.is_in_doubt(),
-            waits_for: self.awaited_shards(row),
-        })
+        distinct.map(|slot| self.review_transaction(slot)).take_while(move |open| open.saved.at <= saved_by)
     }
 
     fn shard_ids(&self) -> impl Iterator<Item = ShardId> + use<> {
-        (0..self.shards.rows.len()).map(ShardId)
-    }
-
-    fn awaited_shards(&self, transaction: &Transaction) -> Few<Name> {
-        let is_voting = matches!(transaction.phase, transactions::Phase::Voting(_));
-        let parts = transaction.parts.iter();
-        let owed = parts.filter(|part| part.is_owed() || (is_voting && self.shards.is_suspect(part.shard)));
-        let mut names: Few<_> = owed.map(|part| self.shards.name(part.shard).clone()).collect();
-        names.sort_unstable();
-        names.dedup();
-        names
-    }
-
-    /// None once the transaction has been applied.
-    pub(super) fn shards_awaited_by(&self, transaction: KeyId) -> Few<Name> {
-        let slot = self.transactions.by_key.get(&transaction);
-        slot.map(|&slot| self.awaited_shards(&self.transactions.rows[slot])).unwrap_or_default()
+        (0..self.shards.len()).map(ShardId)
     }
 
     pub fn progress(&self, id: KeyId) -> Option<Progress> {
-        let status = self.status(id)?;
-        if id.kind() == Kind::Transaction {
-            let row = &self.transactions.rows[self.transactions.by_key[&id]];
-            let waits_for =
-                if row.is_in_doubt() { Awaited::Settlement } else { Awaited::Shards(self.awaited_shards(row)) };
-            return Some(Progress { status, saved: row.saved, underway: row.waits_since(), waits_for });
+        match id.kind() {
+            Kind::Transaction => self.transaction_progress(id),
+            Kind::Job => self.job_progress(id),
         }
-        let row = &self.jobs.rows[self.jobs.by_key[&id]];
-        let waits_for = match &row.phase {
-            jobs::Phase::Delayed { until } => match self.due_after_reopening(row.serial) {
-                Some(due) => Awaited::Reopening(due),
-                None => Awaited::Time(self.wall() + until.since(self.time())),
-            },
-            jobs::Phase::Held { transaction, .. } => Awaited::Shards(self.shards_awaited_by(*transaction)),
-            jobs::Phase::Ready if row.company_limit().is_some() => Awaited::QuietWorker,
-            jobs::Phase::Ready => Awaited::FreeSlot,
-            jobs::Phase::Running(attempt) => Awaited::Attempt(self.worker_name(attempt.worker).cloned(), attempt.token),
-        };
-        Some(Progress { status, saved: row.saved, underway: row.started, waits_for })
+    }
+
+    /// Since when the first of some run of parts has waited for the shard, if bisection meets one. It does if the last
+    /// part waits for it.
+    fn bisect_owed_parts(&self, shard: ShardId) -> Option<UnixMillis> {
+        let first_from = |number| self.shards.parts_from(shard, Sequence(number)).next();
+        let mut low = first_from(0)?.0.0;
+        let mut high = self.shards.last_part(shard)?.0;
+        while low < high {
+            let middle = low.midpoint(high);
+            if self.transactions.owed_since(first_from(middle)?.1).is_some() {
+                high = middle;
+            } else {
+                low = middle + 1;
+            }
+        }
+        self.transactions.owed_since(first_from(low)?.1)
     }
 
     pub fn review_shards(&self) -> Vec<ShardReview> {
-        let owed_since = |at: PartRef| {
-            let transaction = &self.transactions.rows[at.slot];
-            transaction.parts[usize::from(at.position)].is_owed().then(|| transaction.waits_since())
-        };
         let review = |(id, summary): (ShardId, ShardSummary)| {
-            let parts = self.shards.parts(id);
+            let mut first_parts = self.shards.parts_from(id, Sequence(0)).take(PARTS_TRIED);
             // Behind thousands that wait for a dead shard, those of a second dead one are a run at the end.
-            let further_on = || bisect(parts, |at| owed_since(at).is_some()).and_then(owed_since);
-            let oldest = || parts.values().copied().take(PARTS_TRIED).find_map(owed_since).or_else(further_on);
+            let further_on = || self.bisect_owed_parts(id);
+            let oldest = || first_parts.find_map(|(_, part)| self.transactions.owed_since(part)).or_else(further_on);
             let owes_since = (summary.parts > 0).then(oldest).flatten();
-            let heard = self.shards.rows[id.0].heard;
-            ShardReview {
-                summary,
-                session: self.shards.holder(id).session,
-                fence: heard.fence,
-                reported: heard.at,
-                owes_since,
-            }
+            let (fence, reported) = self.shards.heard(id);
+            ShardReview { summary, session: self.shards.holder(id).session, fence, reported, owes_since }
         };
         self.shard_ids().zip(self.shards()).map(review).collect()
     }

@@ -7,13 +7,13 @@
 //! An empty log may yet turn out to be of format 4, so every log begins that way. One with no batch of that format has
 //! nothing to convert, and needs no such entry: today's rules hold from its first batch.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use gavel_format4 as old;
 use gavel_types::{Entry, Index, LogTime, Record, UnixMillis};
 
-use super::{Effect, Image, Snapshot, State};
+use super::{Effect, Image, Snapshot, State, image::OldImage};
 
 /// The entry from which today's rules and encodings hold. A leader appends nothing else until it has been applied.
 pub struct Upgrade;
@@ -33,19 +33,11 @@ impl Upgrade {
 
 /// Today's form of the open work. It must depend on the image alone.
 fn convert(image: &old::state::Image) -> Image {
-    let mut image: Image = old::convert(image);
+    let mut image = Image::from(old::convert::<OldImage>(image));
     image.head.bound_growth_of_format_4();
     image.head.import_keys();
     image.head.import_restoration();
     image.head.failed_jobs_kept_from = image.horizon();
-    let unapplied: BTreeMap<_, _> = image.transactions.iter().flat_map(|(_, row)| row.enqueued_jobs()).collect();
-    for slot in image.jobs.slots_by(|job| job.serial) {
-        let job = &mut image.jobs[slot];
-        job.join_chain_if_unstarted();
-        if let Some(&transaction) = unapplied.get(&job.submission.key) {
-            job.hold_if_unstarted(transaction);
-        }
-    }
     image
 }
 

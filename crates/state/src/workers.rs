@@ -1,25 +1,25 @@
 //! Worker sessions, and the attempts that each is running.
 
 mod health;
+mod isolation;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeSet, time::Duration};
 
 use gavel_types::{ClientKeyedMap, Code, HashMap, LogTime, Name, Names, Refusal, Sequence, SessionId, Token};
 use serde::{Deserialize, Serialize};
+use slab::Slab;
 
 use health::Health;
 
 use super::{
-    Dismissal, Dispatch, Effect, Ending, OpenWorker, Participant, State, Verdict, WorkerReport, WorkerReview,
+    Dismissal, Dispatch, Effect, Ending, OpenWorker, Participant, State, Verdict, WorkerReview,
     budget::Budget,
+    collections::{SequenceMap, Slot},
     jobs::Job,
     limits,
-    pools::{PoolId, Pools, Rank, Standing},
+    pools::{Load, PoolId, Pools, Standing},
+    queues::Queues,
     session::{Holder, Ruling, judge},
-    table::Slot,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -28,7 +28,7 @@ pub(super) struct Worker {
     holder: Holder,
     pool: PoolId,
     /// Zero while it is shutting down or has no stream, and once its session has ended.
-    pub(super) slots: u32,
+    slots: u32,
     /// How long it may be silent. This never changes, because the worker times its heartbeats by what it was told,
     /// and word of a shorter lease might not reach it in time.
     lease: Duration,
@@ -39,15 +39,15 @@ pub(super) struct Worker {
     latest_token: Token,
     life: Life,
     #[serde(default)]
-    pub(super) health: Health,
+    health: Health,
     /// When it was last given any job, and a suspect.
     #[serde(default)]
-    pub(super) last_start: LogTime,
+    last_start: LogTime,
     #[serde(default)]
-    pub(super) last_suspect_start: LogTime,
+    last_suspect_start: LogTime,
     /// The newest session when its stream or its session ended. A restart can come before its lease runs out.
     #[serde(default)]
-    pub(super) left_after: Option<SessionId>,
+    left_after: Option<SessionId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -64,20 +64,25 @@ enum Life {
 
 /// A worker's row, with its indexes.
 #[derive(Debug)]
+#[repr(align(64))]
 pub(super) struct WorkerEntry {
-    pub(super) worker: Worker,
-    pub(super) running: BTreeMap<Sequence, Slot>,
+    worker: Worker,
+    /// Its number in its pool.
+    seat: usize,
+    running: SequenceMap<Option<Slot>>,
     /// The suspects among them, by how many jobs each may run among.
-    pub(super) suspects: BTreeSet<(u32, Sequence)>,
+    suspects: BTreeSet<(u32, Sequence)>,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Workers {
-    by_session: HashMap<SessionId, WorkerEntry>,
+    entries: Slab<WorkerEntry>,
+    /// Where each is among those. Places differ from replica to replica.
+    places: HashMap<SessionId, usize>,
     /// The open sessions.
     by_name: ClientKeyedMap<Name, SessionId>,
     ended: BTreeSet<SessionId>,
-    pub(super) pools: Pools,
+    pools: Pools,
 }
 
 impl Worker {
@@ -93,19 +98,46 @@ impl WorkerEntry {
     }
 
     pub(super) fn has_free_slot_in(&self, pool: PoolId) -> bool {
-        self.worker.pool == pool && self.rank().is_some()
+        self.worker.pool == pool && self.free_slots() > 0
     }
 
-    fn rank(&self) -> Option<Rank> {
-        let Worker { slots, latest_token, holder, .. } = self.worker;
-        let running = self.running.len();
-        (running < slots as usize).then_some(Rank { running, latest_token, session: holder.session })
+    pub(super) fn session(&self) -> SessionId {
+        self.worker.holder.session
+    }
+
+    pub(super) fn health(&self) -> &Health {
+        &self.worker.health
+    }
+
+    /// The newest session when its stream or its session ended.
+    pub(super) fn left_after(&self) -> Option<SessionId> {
+        self.worker.left_after
+    }
+
+    pub(super) fn running(&self) -> usize {
+        self.running.len()
+    }
+
+    pub(super) fn free_slots(&self) -> usize {
+        (self.worker.slots as usize).saturating_sub(self.running())
+    }
+
+    fn load(&self, place: usize) -> Option<Load> {
+        (self.free_slots() > 0).then(|| Load::new(self.running(), self.worker.latest_token, self.session(), place))
     }
 }
 
 impl Workers {
+    pub(super) fn pools(&self) -> &Pools {
+        &self.pools
+    }
+
+    pub(super) fn pools_mut(&mut self) -> &mut Pools {
+        &mut self.pools
+    }
+
     pub(super) fn rows(&self) -> Vec<Worker> {
-        let mut rows: Vec<_> = self.by_session.values().map(|entry| entry.worker.clone()).collect();
+        let mut rows: Vec<_> = self.entries.iter().map(|(_, entry)| entry.worker.clone()).collect();
         rows.sort_by_key(|worker| worker.holder.session);
         rows
     }
@@ -117,15 +149,20 @@ impl Workers {
             Life::Ended { .. } => _ = self.ended.insert(session),
         }
 
-        self.pools.join(worker.pool);
-        let entry = WorkerEntry { worker, running: BTreeMap::new(), suspects: BTreeSet::new() };
-        self.pools.restand(entry.worker.pool, session, None, entry.standing());
-        self.pools.rerank(entry.worker.pool, None, entry.rank());
-        self.by_session.insert(session, entry);
+        let (pool, seat) = (worker.pool, self.pools.join(worker.pool));
+        let place = self.entries.insert(WorkerEntry {
+            worker,
+            seat,
+            running: SequenceMap::default(),
+            suspects: BTreeSet::new(),
+        });
+        self.places.insert(session, place);
+        self.pools.restand(pool, session, None, self.entries[place].standing());
+        self.pools.rerank(pool, seat, self.entries[place].load(place));
     }
 
     fn check_room(&self, pool: PoolId, queues: &[Name]) -> Result<(), Refusal> {
-        let limit = if self.by_session.len() >= limits::WORKER_SESSIONS {
+        let limit = if self.entries.len() >= limits::WORKER_SESSIONS {
             format!("{} workers", limits::WORKER_SESSIONS)
         } else if !self.pools.has_room_for(pool, queues) {
             format!("{} queues in its workers' lists, counting equal lists once", limits::LISTED_QUEUES)
@@ -138,56 +175,81 @@ impl Workers {
 
     /// The session's entry, unless the session has ended.
     fn open(&self, session: SessionId) -> Option<&WorkerEntry> {
-        self.by_session.get(&session).filter(|entry| entry.worker.life == Life::Open)
+        self.entry_if_kept(session).filter(|entry| entry.worker.life == Life::Open)
     }
 
     pub(super) fn entry(&self, session: SessionId) -> &WorkerEntry {
-        &self.by_session[&session]
+        &self.entries[self.places[&session]]
     }
 
     /// An ending that a transaction held back can outlast its worker's entry.
     pub(super) fn entry_if_kept(&self, session: SessionId) -> Option<&WorkerEntry> {
-        self.by_session.get(&session)
+        self.places.get(&session).map(|&place| &self.entries[place])
+    }
+
+    /// The job of an open session's dispatch, if that still stands.
+    pub(super) fn job_of(&self, session: SessionId, dispatch: Sequence) -> Option<Slot> {
+        self.open(session)?.running.get(dispatch)
+    }
+
+    pub(super) fn prefetch_attempt(&self, session: SessionId, dispatch: Sequence) {
+        if let Some(entry) = self.entry_if_kept(session) {
+            entry.running.prefetch(dispatch);
+            entry.worker.health.prefetch();
+        }
+    }
+
+    /// See [`Pools::with_room`].
+    pub(super) fn with_room(&self, pool: PoolId, most: usize) -> impl Iterator<Item = &WorkerEntry> {
+        self.pools.with_room(pool, most).map(|place| &self.entries[place])
     }
 
     fn all_open(&self) -> impl Iterator<Item = &WorkerEntry> {
-        self.by_session.values().filter(|entry| entry.worker.life == Life::Open)
+        self.entries.iter().map(|(_, entry)| entry).filter(|entry| entry.worker.life == Life::Open)
     }
 
     /// Changes an entry, if it is still there, and keeps its pool's ranking true.
     fn change<T>(&mut self, session: SessionId, change: impl FnOnce(&mut WorkerEntry) -> T) -> Option<T> {
-        let entry = self.by_session.get_mut(&session)?;
-        let (before, standing) = (entry.rank(), entry.standing());
+        let place = *self.places.get(&session)?;
+        let entry = &mut self.entries[place];
+        let standing = entry.standing();
         let result = change(entry);
         self.pools.restand(entry.worker.pool, session, standing, entry.standing());
-        self.pools.rerank(entry.worker.pool, before, entry.rank());
+        self.pools.rerank(entry.worker.pool, entry.seat, entry.load(place));
         Some(result)
     }
 
-    pub(super) fn next_dispatch(&mut self, session: SessionId, token: Token, job: &Job, now: LogTime) -> Sequence {
-        let issue = |WorkerEntry { worker, .. }: &mut WorkerEntry| {
-            worker.health.note_start(&job.submission.spec.queue, now);
-            worker.last_start = now;
-            if job.company_limit().is_some() {
-                worker.last_suspect_start = now;
-            }
-            worker.latest_token = token;
-            worker.issued = worker.issued.next();
-            worker.issued
-        };
-        self.change(session, issue).expect("jobs go only to open sessions")
+    /// The job must [`occupy`](Self::occupy) the worker next, which ranks it anew.
+    pub(super) fn next_dispatch(
+        &mut self,
+        session: SessionId,
+        token: Token,
+        job: &Job,
+        queue: &Name,
+        now: LogTime,
+    ) -> Sequence {
+        let worker = &mut self.entries[self.places[&session]].worker;
+        worker.health.note_start(queue, now);
+        worker.last_start = now;
+        if job.company_limit().is_some() {
+            worker.last_suspect_start = now;
+        }
+        worker.latest_token = token;
+        worker.issued = worker.issued.next();
+        self.pools.check_pool_if_stalled(worker.pool);
+        worker.issued
     }
 
     pub(super) fn occupy(&mut self, session: SessionId, dispatch: Sequence, job: Slot, company_limit: Option<u32>) {
         self.change(session, |entry| {
-            entry.running.insert(dispatch, job);
+            entry.running.update(dispatch, |cell| *cell = Some(job));
             entry.suspects.extend(company_limit.map(|limit| (limit, dispatch)));
         });
     }
 
     pub(super) fn vacate(&mut self, session: SessionId, dispatch: Sequence, company_limit: Option<u32>) {
         self.change(session, |entry| {
-            entry.running.remove(&dispatch);
+            entry.running.update(dispatch, |cell| *cell = None);
             if let Some(limit) = company_limit {
                 entry.suspects.remove(&(limit, dispatch));
             }
@@ -203,7 +265,7 @@ impl Workers {
         is_repeat: bool,
         now: LogTime,
     ) {
-        let Some(entry) = self.by_session.get_mut(&session) else { return };
+        let Some(entry) = self.places.get(&session).map(|&place| &mut self.entries[place]) else { return };
         let standing = entry.standing();
         entry.worker.health.note_ending(queue, ending, is_repeat, now);
         self.pools.restand(entry.worker.pool, session, standing, entry.standing());
@@ -222,19 +284,21 @@ impl Workers {
     }
 
     /// Takes one step with an ended session: returns its next attempt and how that ends or, if it has no more, forgets the session.
-    fn release_next(&mut self, session: SessionId, budget: &mut Budget) -> Option<(Slot, Ending)> {
-        let entry = self.by_session.get_mut(&session).expect("an ended session has an entry");
+    fn release_next(&mut self, session: SessionId, queues: &mut Queues, budget: &mut Budget) -> Option<(Slot, Ending)> {
+        let place = self.places[&session];
+        let entry = &mut self.entries[place];
         let Life::Ended { next_to_release, attempts } = &mut entry.worker.life else {
             unreachable!("it is listed as ended")
         };
-        if let Some((&dispatch, &job)) = entry.running.range(*next_to_release..).next() {
+        if let Some((dispatch, Some(job))) = entry.running.iter_from(*next_to_release).next() {
             *next_to_release = dispatch.next();
             budget.spend(1);
             return Some((job, if *attempts > 1 { Ending::WorkerLostAmong(*attempts) } else { Ending::WorkerLost }));
         }
 
-        budget.spend(self.pools.leave(entry.worker.pool));
-        self.by_session.remove(&session);
+        budget.spend(self.pools.leave(entry.worker.pool, entry.seat, queues));
+        self.entries.remove(place);
+        self.places.remove(&session);
         self.ended.remove(&session);
         None
     }
@@ -264,7 +328,7 @@ impl State {
                     self.end_worker(earlier.session, Dismissal::Replaced);
                 }
                 let holder = self.start_session(&claim);
-                self.workers.pools.ensure(pool, queues.into());
+                self.workers.pools.ensure(pool, queues.into(), &mut self.queues);
                 self.workers.add(Worker {
                     name: claim.name,
                     holder,
@@ -301,18 +365,6 @@ impl State {
         self.workers.change(session, |entry| entry.worker.missed_at = None);
     }
 
-    pub(super) fn take_worker_report(&mut self, session: SessionId, report: WorkerReport) {
-        for (dispatch, ending) in report.endings {
-            // Only the current attempt is here to be found, so a late or repeated ending changes nothing.
-            if let Some(&job) = self.workers.open(session).and_then(|entry| entry.running.get(&dispatch)) {
-                self.end_attempt(job, ending);
-            }
-        }
-        if report.goodbye {
-            self.end_worker(session, Dismissal::Expired(session));
-        }
-    }
-
     /// Ends the session at once. Its attempts, of which there may be thousands, are ended as due work.
     pub(super) fn end_worker(&mut self, session: SessionId, why: Dismissal) {
         let Some(name) = self.worker_name(session).cloned() else { return };
@@ -329,7 +381,7 @@ impl State {
         while budget.has_room()
             && let Some(&session) = self.workers.ended.first()
         {
-            if let Some((job, ending)) = self.workers.release_next(session, budget) {
+            if let Some((job, ending)) = self.workers.release_next(session, &mut self.queues, budget) {
                 self.end_attempt(job, ending);
             }
         }
@@ -337,7 +389,8 @@ impl State {
 
     /// A dispatch that still stands.
     pub fn dispatch(&self, session: SessionId, number: Sequence) -> Dispatch {
-        self.jobs.rows[self.workers.by_session[&session].running[&number]].dispatch()
+        let job = &self.jobs.rows()[self.workers.entry(session).running.get(number).expect("the dispatch stands")];
+        job.dispatch(self.queues.name(job.queue()))
     }
 
     /// The number of an open session's latest dispatch, and of those from `first` on that still stand, in order.
@@ -346,8 +399,8 @@ impl State {
         session: SessionId,
         first: Sequence,
     ) -> (Sequence, impl Iterator<Item = Sequence>) {
-        let entry = &self.workers.by_session[&session];
-        (entry.worker.issued, entry.running.range(first..).map(|(&number, _)| number))
+        let entry = self.workers.entry(session);
+        (entry.worker.issued, entry.running.iter_from(first).map(|(number, _)| number))
     }
 
     #[cfg(test)]

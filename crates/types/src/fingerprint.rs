@@ -19,7 +19,7 @@ use crate::{
 
 /// A digest of the fields that identify a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Fingerprint([u8; 16]);
+pub struct Fingerprint(pub [u8; 16]);
 
 impl Fingerprint {
     /// For a row that no client submitted. It matches no request.

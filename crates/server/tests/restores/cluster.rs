@@ -58,7 +58,7 @@ impl Cluster {
     }
 
     fn run(&mut self, command: Command, nodes: &mut [Node]) -> Verdict {
-        let commands = postcard::to_stdvec(&command).unwrap().into();
+        let commands = command.encode().into();
         let batch = Batch {
             time: self.time,
             wall: self.wall,

@@ -77,7 +77,7 @@ impl Cluster {
     pub(super) fn run(&mut self, millis: u64, command: Command, hosts: &mut [Host]) -> Verdict {
         self.time = self.time + Duration::from_millis(millis);
         self.wall.0 += millis;
-        let commands = postcard::to_stdvec(&command).expect("a command encodes").into();
+        let commands = command.encode().into();
         let parcels = vec![Parcel { origin: HANDLER, number: 0, operations: 0, steps: 0, commands }];
         let batch = Batch { time: self.time, wall: self.wall, directives: Vec::new(), parcels };
         let mut applied = self.apply(self.state.epoch(), batch.encode());

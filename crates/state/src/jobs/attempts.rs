@@ -2,12 +2,17 @@
 
 use std::time::Duration;
 
-use gavel_types::{Completion, JobSpec, JobState, KeyId, Keyed, Kind, Names, SessionId};
+use bytes::Bytes;
+use gavel_types::{JobState, KeyId, Kind, Names, SessionId};
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use super::{Attempt, Jobs, Phase, Setbacks, setbacks::Fate};
-use crate::{Effect, Ending, ROW_BYTES, State, table::Slot};
+use crate::{
+    Effect, Ending, ROW_BYTES, State,
+    collections::Slot,
+    encoding::{CompletionView, JobView},
+};
 
 /// How much is kept of a waiting job's error once errors have used up their share of memory.
 const SHORT_ERROR_BYTES: usize = 128;
@@ -55,6 +60,11 @@ impl Ending {
         }
     }
 
+    /// For an ending that may be kept for long. A result shares its allocation with others.
+    fn unshared(self) -> Self {
+        if let Self::Succeeded(result) = &self { Self::Succeeded(Bytes::copy_from_slice(result)) } else { self }
+    }
+
     fn is_workers_own(&self) -> bool {
         !matches!(self, Self::TimedOut | Self::WorkerLost | Self::WorkerLostAmong(_) | Self::Cancelled)
     }
@@ -69,16 +79,16 @@ pub(crate) fn shorten(error: SmolStr) -> SmolStr {
 
 impl Jobs {
     /// The job whose current attempt this names. A retry may be named by its own key, or by the first job's.
-    fn completed_by(&self, completion: &Completion) -> Option<Slot> {
+    fn completed_by(&self, completion: &CompletionView) -> Option<Slot> {
         let holds_token = |&slot: &Slot| self.rows[slot].attempt().is_some_and(|it| it.token == completion.token);
         let is_alias =
             |&slot: &Slot| KeyId::of_each_spelling(Kind::Job, self.rows[slot].handlers_key()).contains(&completion.job);
-        let named = self.by_key.get(&completion.job).copied().filter(holds_token);
+        let named = self.rows.find(completion.job).filter(holds_token);
         named.or_else(|| self.by_token.get(&completion.token).copied().filter(is_alias))
     }
 
-    pub(crate) fn running(&self, completion: &Completion) -> Option<&Keyed<JobSpec>> {
-        self.completed_by(completion).map(|slot| &self.rows[slot].submission)
+    pub(crate) fn running(&self, completion: &CompletionView) -> Option<JobView<'_>> {
+        self.completed_by(completion).map(|slot| self.rows[slot].view())
     }
 }
 
@@ -94,8 +104,8 @@ impl State {
         let token = self.head.counters.token.next();
         self.head.counters.token = token;
         let job = &mut self.jobs.rows[slot];
-        let dispatch = self.workers.next_dispatch(worker, token, job, self.head.time);
-        let timeout = job.submission.spec.timeout;
+        let dispatch = self.workers.next_dispatch(worker, token, job, self.queues.name(job.queue), self.head.time);
+        let timeout = job.timeout;
         self.head.annals.tally.retries += u64::from(job.attempts > 0);
         job.started = self.head.wall;
         let deadline = timeout.map(|timeout| self.head.outages.deadline(self.head.time + timeout));
@@ -105,8 +115,8 @@ impl State {
         });
 
         let job = &self.jobs.rows[slot];
-        self.queues.note_served(&job.submission.spec.queue, token);
-        self.out.effects.extend([Effect::Dispatch(worker, dispatch), Effect::Underway(job.submission.id)]);
+        self.queues.note_served(job.queue, token);
+        self.out.effects.extend([Effect::Dispatch(worker, dispatch), Effect::Underway(job.id)]);
     }
 
     pub(crate) fn end_attempt(&mut self, slot: Slot, ending: Ending) {
@@ -119,7 +129,7 @@ impl State {
         let notice = if ending.is_workers_own() { Effect::Settle } else { Effect::Revoke };
         self.out.effects.push(notice(worker, attempt.dispatch));
         let is_repeat = job.has_failed_on(worker);
-        self.workers.note_ending(worker, &job.submission.spec.queue, &ending, is_repeat, self.head.time);
+        self.workers.note_ending(worker, self.queues.name(job.queue), &ending, is_repeat, self.head.time);
 
         match ending {
             Ending::Succeeded(result) => self.finish_job(slot, JobState::Succeeded(result), None),
@@ -139,7 +149,7 @@ impl State {
             let pin = attempt.pin.as_mut().expect("the attempt is pinned");
             match ending {
                 Ending::Cancelled => pin.cancelled = true,
-                ending if fits => _ = pin.deferred.get_or_insert(ending),
+                ending if fits => _ = pin.deferred.get_or_insert_with(|| ending.unshared()),
                 _ => (pin.is_ending_owed, attempt.deadline) = (true, None),
             }
         });
@@ -148,7 +158,7 @@ impl State {
     /// The attempt ended in time, so its timeout starts afresh, and leaves its worker time to connect again.
     fn ask_for_ending_again(&mut self, slot: Slot) {
         let job = &self.jobs.rows[slot];
-        let timeout = job.submission.spec.timeout.map(|timeout| timeout.max(self.head.settings.worker_lease));
+        let timeout = job.timeout.map(|timeout| timeout.max(self.head.settings.worker_lease));
         let deadline = timeout.map(|timeout| self.head.outages.deadline(self.time() + timeout));
         self.out.effects.extend(job.attempt().map(|attempt| Effect::RepeatEndings(attempt.worker)));
         self.change_attempt(slot, |attempt| attempt.deadline = deadline);
@@ -170,7 +180,7 @@ impl State {
         });
     }
 
-    pub(crate) fn pin_attempt(&mut self, completion: &Completion, by: Option<&Names>) -> Pinning {
+    pub(crate) fn pin_attempt(&mut self, completion: &CompletionView, by: Option<&Names>) -> Pinning {
         let Some(slot) = self.jobs.completed_by(completion) else { return Pinning::Stale };
         let attempt = self.jobs.rows[slot].attempt().expect("it holds the token");
         if attempt.pin.is_some() {
@@ -183,16 +193,16 @@ impl State {
         if by.is_some_and(|by| !self.workers.is_among(attempt.worker, by)) {
             return Pinning::Foreign;
         }
-        self.change_attempt(slot, |attempt| attempt.pin = Some(Pin::default()));
+        self.change_attempt(slot, |attempt| attempt.pin = Some(Box::default()));
         Pinning::Pinned
     }
 
-    pub(crate) fn unpin_attempt(&mut self, completion: Completion, committed: bool) {
+    pub(crate) fn unpin_attempt(&mut self, completion: &CompletionView, committed: bool) {
         let slot = self.jobs.completed_by(&completion).expect("a pinned attempt stays");
         let mut pin = None;
         self.change_attempt(slot, |attempt| pin = attempt.pin.take());
-        let ending = match pin.expect("a pinned attempt stays") {
-            _ if committed => Ending::Succeeded(completion.result),
+        let ending = match *pin.expect("a pinned attempt stays") {
+            _ if committed => Ending::Succeeded(self.results.copy(completion.result)),
             Pin { deferred: Some(success @ Ending::Succeeded(_)), .. } => success,
             Pin { cancelled: true, .. } => Ending::Cancelled,
             Pin { deferred: Some(ending), .. } => ending,

@@ -1,10 +1,17 @@
 //! Holds a transaction's jobs until every shard has applied its commit, so that a handler finds the transaction's rows.
 
-use gavel_types::{JobSpec, JobState, KeyId, Keyed, LogTime, Name};
+use bytes::Bytes;
+use gavel_types::{JobState, KeyId, Name, Trace};
 use serde::{Deserialize, Serialize};
+use slab::Slab;
 
-use super::{Job, Jobs, Phase};
-use crate::{State, budget::Budget, table::Slot};
+use super::{Jobs, Phase};
+use crate::{
+    State,
+    budget::Budget,
+    collections::{KeyIndex, Lane, Lanes, Rank, Slot},
+    encoding::{JobView, Section},
+};
 
 /// The end of a transaction's hold. It is due work, since an acknowledgement of two bytes can release 64 jobs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -14,28 +21,58 @@ pub(crate) struct Release {
     lost_by: Option<Name>,
 }
 
-impl Job {
-    /// For a job of format 4, which made it ready as soon as its transaction had committed.
-    pub(crate) fn hold_if_unstarted(&mut self, transaction: KeyId) {
-        let until = match self.phase {
-            Phase::Ready if self.attempts == 0 => LogTime(0),
-            Phase::Delayed { until } if self.attempts == 0 => until,
-            _ => return,
-        };
-        self.phase = Phase::Held { transaction, until };
+/// A lane for each transaction that holds jobs, in their order of arrival.
+#[derive(Debug, Default)]
+pub(super) struct Holds {
+    lanes: Slab<(KeyId, Lane)>,
+    by_transaction: KeyIndex,
+}
+
+impl Holds {
+    fn find(&self, transaction: KeyId) -> Option<Slot> {
+        self.by_transaction.find(transaction, |at| self.lanes.get(at.index()).is_some_and(|(id, _)| *id == transaction))
+    }
+
+    pub(super) fn add(&mut self, lanes: &mut Lanes, transaction: KeyId, serial: u64, job: Slot) {
+        let at = self.find(transaction).unwrap_or_else(|| {
+            let at = Slot::at(self.lanes.insert((transaction, Lane::default())));
+            self.by_transaction.insert(transaction, at);
+            at
+        });
+        lanes.put(&mut self.lanes[at.index()].1, Rank::by_priority(0, serial), job);
+    }
+
+    pub(super) fn remove(&mut self, lanes: &mut Lanes, transaction: KeyId, job: Slot) {
+        let at = self.find(transaction).expect("a held job has a lane");
+        let (_, lane) = &mut self.lanes[at.index()];
+        lanes.remove(lane, job);
+        if lane.is_empty() {
+            self.lanes.remove(at.index());
+            self.by_transaction.remove(transaction, at);
+        }
     }
 }
 
 impl Jobs {
     fn first_held_by(&self, transaction: KeyId) -> Option<Slot> {
-        self.held.range((transaction, 0)..=(transaction, u64::MAX)).next().map(|(_, &slot)| slot)
+        let (_, lane) = &self.holds.lanes[self.holds.find(transaction)?.index()];
+        self.lanes.first(lane).map(|(_, slot)| slot)
     }
 }
 
 impl State {
-    pub(crate) fn add_held_job(&mut self, submission: Keyed<JobSpec>, transaction: KeyId) {
-        let until = self.time() + submission.spec.delay;
-        self.insert_job(submission, Phase::Held { transaction, until }, None);
+    /// `source` holds the job's bytes, and `trace` is the transaction's.
+    pub(crate) fn add_held_job<'a>(
+        &mut self,
+        encoded: Section<'a, JobView<'a>>,
+        source: &Bytes,
+        transaction: KeyId,
+        trace: Option<&Trace>,
+    ) {
+        let job = encoded.open();
+        let phase = Phase::Held { transaction, until: self.time() + job.delay };
+        let trace = trace.cloned().map(Box::new);
+        self.insert_job(&job, source.slice_ref(encoded.bytes), phase, |row| row.inherited_trace = trace);
     }
 
     /// Every shard has applied the transaction.

@@ -2,14 +2,14 @@
 
 use gavel_types::{Code, Fingerprint, JobSpec, Keyed, Record, Refusal, Resolution, Status, UnixMillis};
 
-use crate::{Head, KeyCheck, State, Verdict, keys::check_form};
+use crate::{Head, KeyCheck, State, Verdict, encoding::JobView, keys::check_form};
 
 impl State {
     /// Enqueues `job` in place of the one that `resolution` is about, unless another has taken that place.
-    pub(crate) fn retry(&mut self, job: Keyed<JobSpec>, resolution: Resolution, check: KeyCheck) -> Verdict {
+    pub(crate) fn retry(&mut self, job: &Keyed<JobSpec>, resolution: Resolution, check: KeyCheck) -> Verdict {
         // A stored job can be retried under a key that is made from its own, whatever that begins with.
         let is_stored = job.spec.retry_of.as_ref().is_some_and(|original| job.key.starts_with(original.as_str()));
-        let is_free = self.check_free(&job, check.through, check.origin);
+        let is_free = self.check_free(job.id, &job.key, check.through, check.origin);
         if let Err(why) = is_free.and_then(|()| if is_stored { Ok(()) } else { check_form(&job.key) }) {
             return why.into();
         }
@@ -21,8 +21,9 @@ impl State {
         }
 
         self.note_accepted(job.id);
-        let phase = self.waiting(job.spec.delay);
-        self.insert_job(job, phase, resolution.retry.as_ref().map(|retry| Box::new(retry.chain.clone())));
+        let view = JobView::of(job);
+        let chain = resolution.retry.as_ref().map(|retry| Box::new(retry.chain.clone()));
+        self.insert_job(&view, view.to_bytes(), self.waiting(view.delay), |row| row.chain = chain);
         self.record_resolution(resolution);
         Verdict::Accepted
     }

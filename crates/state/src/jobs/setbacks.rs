@@ -89,7 +89,7 @@ impl Job {
 
     /// Whether a failure of its next attempt would be final.
     pub(crate) fn has_one_attempt_left(&self) -> bool {
-        match self.submission.spec.retries {
+        match self.view().retries {
             Retries::AtMostOnce => true,
             Retries::UpTo { attempts, .. } => self.charged_attempts() >= attempts - 1,
         }
@@ -107,7 +107,7 @@ impl Job {
     pub(super) fn fate(&self, ending: &Ending, circumstances: Circumstances) -> Fate {
         let Circumstances { worker, newest_session, is_lost_newcomer } = circumstances;
         let mut setbacks = self.setbacks.clone().unwrap_or_default();
-        let (is_charged, wait) = match (ending, self.submission.spec.retries) {
+        let (is_charged, wait) = match (ending, self.view().retries) {
             (Ending::Succeeded(_) | Ending::Cancelled, _) => unreachable!("such an ending is no setback"),
             (Ending::Snoozed(wait), _) => {
                 setbacks.company_limit = None;
@@ -139,8 +139,7 @@ impl Job {
 
         if !is_charged {
             setbacks.uncharged = setbacks.uncharged.saturating_add(1);
-        } else if matches!(self.submission.spec.retries, Retries::UpTo { attempts, .. } if self.charged_attempts() >= attempts)
-        {
+        } else if matches!(self.view().retries, Retries::UpTo { attempts, .. } if self.charged_attempts() >= attempts) {
             return Fate::Failed;
         }
         Fate::Again(wait, setbacks)
@@ -149,6 +148,6 @@ impl Job {
     fn backoff(&self, first: Duration, doublings: u32, longest: Duration) -> Duration {
         let wait = first.saturating_mul(2u32.saturating_pow(doublings)).min(longest.max(first));
         // Up to a quarter more, from the key's hash, so that jobs that failed together do not return together.
-        wait.saturating_add(wait / 1024 * u32::from(self.submission.id.0[15]))
+        wait.saturating_add(wait / 1024 * u32::from(self.id.0[15]))
     }
 }

@@ -10,7 +10,11 @@ use gavel_types::{Code, KeyId, LogTime, Refusal, UnixMillis};
 use serde::{Deserialize, Serialize};
 
 use super::Restoration;
-use crate::{State, Verdict, budget::Budget, jobs::Phase, table::Slot};
+use crate::{
+    State, Verdict,
+    budget::Budget,
+    collections::{Row, Slot},
+};
 
 /// The end of a held job's delay. Its real one is worked out once the cluster's time has been checked.
 const NEVER: LogTime = LogTime(u64::MAX);
@@ -48,10 +52,7 @@ impl State {
 
     /// Whether this is a delayed job that waits for the reopening.
     pub fn is_held(&self, id: KeyId) -> bool {
-        self.jobs
-            .by_key
-            .get(&id)
-            .is_some_and(|&slot| matches!(self.jobs.rows[slot].phase, Phase::Delayed { until: NEVER }))
+        self.jobs.rows().find(id).is_some_and(|slot| self.jobs.delayed_until(slot) == Some(NEVER))
     }
 
     /// When a job is due, if it is held. Its phase does not say.
@@ -68,9 +69,9 @@ impl State {
 
     /// Holds a delayed job, unless it may have run and must be lost for that. Returns whether it is held.
     pub(crate) fn hold_if_not_due(&mut self, slot: Slot, may_rerun: bool) -> bool {
-        let job = &self.jobs.rows[slot];
-        let Phase::Delayed { until } = job.phase else { return false };
-        let (serial, id) = (job.serial, job.submission.id);
+        let job = &self.jobs.rows()[slot];
+        let Some(until) = self.jobs.delayed_until(slot) else { return false };
+        let (serial, id) = (job.serial(), job.id());
         let Restoration { backup_time, backup_time_by_caller, time: now, ref held, .. } =
             *self.restoration().expect("it is being restored");
 
@@ -83,7 +84,7 @@ impl State {
         let is_held = may_rerun || (is_age_known && soonest > now);
         if is_held {
             self.restoration_mut().held.insert_mut(serial, HeldJob { id, due, soonest, may_rerun });
-            self.set_phase(slot, Phase::Delayed { until: NEVER });
+            self.delay_until(slot, NEVER);
         } else {
             self.restoration_mut().held.remove_mut(&serial);
             self.make_due_at(slot, due);
@@ -92,7 +93,7 @@ impl State {
     }
 
     fn make_due_at(&mut self, slot: Slot, due: UnixMillis) {
-        self.set_phase(slot, Phase::Delayed { until: self.time() + due.since(self.wall()) });
+        self.delay_until(slot, self.time() + due.since(self.wall()));
     }
 
     /// `operators_time` is a second opinion, since too early a cut-off runs keys again, and a late one cannot be undone.
@@ -145,7 +146,7 @@ impl State {
             restoration.held.remove_mut(&serial);
             let may_have_run = soonest <= restoration.lost_by;
 
-            let slot = self.jobs.by_key[&id];
+            let slot = self.jobs.rows().find(id).expect("a held job is open");
             self.make_due_at(slot, due);
             if may_have_run && !may_rerun {
                 self.restoration_mut().lost_jobs += 1;

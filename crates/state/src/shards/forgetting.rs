@@ -43,10 +43,6 @@ impl Shards {
         unused.map(|&(_, id)| id).or_else(|| self.find_retired(now))
     }
 
-    fn is_referred_to(&self, id: ShardId) -> bool {
-        self.backlogs[id.0].references > 0
-    }
-
     /// However many claims an entry holds, it goes through the rows once.
     fn find_retired(&mut self, now: LogTime) -> Option<ShardId> {
         while let Some(shard) = self.rows.get(self.searched) {

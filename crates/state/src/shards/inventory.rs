@@ -56,6 +56,21 @@ enum Stage {
 }
 
 impl super::Shards {
+    /// How many parts all the inventories in hand list.
+    pub(crate) fn listed_parts(&self) -> usize {
+        self.listed_parts
+    }
+
+    #[cfg(test)]
+    pub(crate) fn pretend_listed(&mut self, parts: usize) {
+        self.listed_parts += parts;
+    }
+
+    #[cfg(test)]
+    pub(crate) fn listed_by_token(&self) -> impl std::fmt::Debug {
+        &self.listed_by_token
+    }
+
     fn stage(&self, shard: ShardId) -> Option<Stage> {
         self.rows[shard.0].inventory.as_ref().map(|listing| listing.stage)
     }
@@ -185,7 +200,7 @@ impl State {
 
     /// Nothing tells a false list from a true one, so the room is shared as the backlog is.
     fn check_room_for_list(&self, token: Option<&Name>) -> Result<(), Refusal> {
-        let verdicts = self.restoration().map_or(0, |restoration| restoration.verdicts.size());
+        let verdicts = self.restoration().map_or(0, |restoration| restoration.doubts_remembered());
         let taken = self.shards.listed_parts * LISTED_BYTES + self.stray_bytes() + verdicts * VERDICT_BYTES;
         let room = self.head.settings.backlog_bytes.max(LEAST_BACKLOG_BYTES).saturating_mul(BACKLOGS);
         let own = token.and_then(|token| self.shards.listed_by_token.get(token)).copied().unwrap_or(0);
@@ -205,13 +220,12 @@ impl State {
         match self.shards.stage(id)? {
             Stage::Collecting => None,
             Stage::Comparing { next, highest } => {
-                let Some((&number, &part)) = self.shards.parts(id).range(next..).next() else {
+                let Some((number, part)) = self.shards.parts_from(id, next).next() else {
                     self.shards.change_listing(id, |listing| listing.stage = Stage::Adopting);
                     return Some(1);
                 };
-                let (key, is_stray) = (self.key_of(part), self.is_stray(part));
-                let finding =
-                    self.shards.change_listing(id, |listing| listing.find(number, &key, is_stray, highest))?;
+                let (key, is_stray) = (self.transactions.key_of(part), self.transactions.is_stray(part));
+                let finding = self.shards.change_listing(id, |listing| listing.find(number, key, is_stray, highest))?;
                 Some(self.weigh_part(part, finding))
             }
             Stage::Adopting => {

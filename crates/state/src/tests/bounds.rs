@@ -519,10 +519,10 @@ fn shards_can_list_only_so_many_parts_between_them() {
     log.restore(plan(&log));
     let [liar, empty] = ["liar", "empty"].map(|name| log.shard(name));
     // As if others had listed all but one.
-    log.state.shards.listed_parts += ROOM_FOR_LISTS - 1;
+    log.state.shards.pretend_listed(ROOM_FOR_LISTS - 1);
     let mut send = |shard: Grant, parts: &[u64], total| {
         let held = parts.iter().map(|&part| Held { part: Sequence(part), key: "k".into(), voted_yes: true }).collect();
-        log.state.execute(Command::Inventory(
+        log.state.execute_rare(Command::Inventory(
             shard_id(shard),
             shard.session,
             Inventory { highest: Sequence(9), held, total, token: None },
@@ -531,7 +531,7 @@ fn shards_can_list_only_so_many_parts_between_them() {
     assert_eq!(send(liar, &[1], 9), Verdict::Done);
     assert_eq!(refused(send(liar, &[2], 9)), Code::Overloaded);
     assert_eq!(send(empty, &[], 0), Verdict::Done);
-    assert_eq!(log.state.shards.listed_parts, ROOM_FOR_LISTS);
+    assert_eq!(log.state.shards.listed_parts(), ROOM_FOR_LISTS);
     assert!(!log.state.wants_inventory(shard_id(empty)));
 }
 
@@ -567,7 +567,7 @@ fn listing(shard: Grant, token: &str, parts: Range<u64>, total: usize) -> Comman
 /// which would copy them all at every step.
 fn list_until_refused(log: &mut Log, shards: &[Grant], token: &str) -> usize {
     let messages = shards.iter().flat_map(|&shard| (0..512).map(move |nth| (shard, nth * 2048..(nth + 1) * 2048)));
-    let verdicts = messages.map(|(shard, parts)| log.state.execute(listing(shard, token, parts, 1 << 20)));
+    let verdicts = messages.map(|(shard, parts)| log.state.execute_rare(listing(shard, token, parts, 1 << 20)));
     2048 * verdicts.take_while(|verdict| *verdict == Verdict::Done).count()
 }
 
@@ -584,7 +584,7 @@ fn a_token_for_many_names_can_list_a_whole_backlog_and_leaves_room_for_other_tok
 fn a_part_counts_once_against_the_latest_token_and_not_once_its_list_is_discarded() {
     let mut log = Log::new();
     log.restore(plan(&log));
-    let counts = |log: &Log| format!("{:?}", log.state.shards.listed_by_token);
+    let counts = |log: &Log| format!("{:?}", log.state.shards.listed_by_token());
     let [a, b] = ["a", "b"].map(|name| log.shard(name));
     log.entry(Vec::new(), &[listing(a, "old", 1..4, 9), listing(a, "old", 1..6, 9), listing(b, "old", 1..3, 2)]);
     log.finish_due_work();
@@ -607,8 +607,8 @@ fn known_issue_many_tokens_that_lie_can_use_up_the_room_for_lists() {
     for (nth, liar) in liars.into_iter().enumerate() {
         let token = format!("stolen-{nth}");
         list_until_refused(&mut log, &[liar], &token);
-        log.state.execute(Command::Order(Order::Revoke(token.into())));
+        log.state.execute_rare(Command::Order(Order::Revoke(token.into())));
     }
-    let verdict = log.state.execute(listing(honest, "own", 1..2, 1));
+    let verdict = log.state.execute_rare(listing(honest, "own", 1..2, 1));
     assert_eq!(verdict, Verdict::Done, "the honest shard's list is refused");
 }

@@ -9,7 +9,7 @@ fn next_entry(state: &State, epoch: Epoch, data: Vec<u8>) -> Entry {
 #[test]
 fn another_replicas_parcel_takes_effect_and_gets_no_verdict() {
     let mut log = Log::new();
-    let commands = postcard::to_stdvec(&Command::Enqueue(keyed("job", job_in("q")), log.check(&[]))).unwrap();
+    let commands = Command::Enqueue(keyed("job", job_in("q")), log.check(&[])).encode();
     let parcel = Parcel { origin: BootId(2), number: 0, operations: 1, steps: 0, commands: commands.into() };
     let batch = Batch { time: log.state.time(), wall: log.wall, directives: Vec::new(), parcels: vec![parcel] };
     let entry = next_entry(&log.state, log.state.epoch(), batch.encode().into());

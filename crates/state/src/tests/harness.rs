@@ -1,6 +1,6 @@
 //! A log with no consensus under it, and short ways to say what goes into it.
 
-use super::*;
+use super::{oracle::Oracle, *};
 
 /// The wall clock when a log starts: 2030.
 pub(super) const START: UnixMillis = UnixMillis(1_893_456_000_000);
@@ -19,12 +19,15 @@ pub(super) struct Log {
     pub(super) wall: UnixMillis,
     /// Whether the twin is restored afresh before each entry, or carries on from the last time it was.
     pub(super) keeps_restoring: bool,
+    /// A test that changes the state by hand must drop this.
+    pub(super) oracle: Option<Oracle>,
     twin: State,
     time: LogTime,
 }
 
 pub(super) struct Backup {
     image: Image,
+    oracles: Option<gavel_state_oracle::Image>,
     disk: BTreeMap<KeyId, Record>,
 }
 
@@ -42,6 +45,7 @@ impl Log {
             disk: BTreeMap::new(),
             wall,
             keeps_restoring: true,
+            oracle: Some(Oracle::of(Default::default(), &State::default())),
             twin: State::default(),
             time: LogTime(0),
         };
@@ -66,7 +70,8 @@ impl Log {
             frozen.apply(&old::consensus::Entry { position, data }, old::BootId(1), &mut Default::default());
         }
         let state = State::restore(Image::of_format4(frozen.image()).upgraded());
-        Self { time: state.time(), state, ..Self::new() }
+        let snapshot = gavel_state_oracle::Snapshot::from(old::Snapshot { term: old::Epoch(1), image: frozen.image() });
+        Self { time: state.time(), oracle: Some(Oracle::of(snapshot.image.upgraded(), &state)), state, ..Self::new() }
     }
 
     fn apply(&mut self, epoch: Epoch, data: Vec<u8>) -> Vec<Verdict> {
@@ -80,6 +85,9 @@ impl Log {
         self.twin.apply(&entry, HANDLER, &mut twins);
         assert_eq!((&ours.effects, &ours.finished, &ours.verdicts), (&twins.effects, &twins.finished, &twins.verdicts));
         assert_eq!(outside_view(&self.state), outside_view(&self.twin));
+        if let Some(oracle) = &mut self.oracle {
+            oracle.follow(&self.state, &entry, HANDLER, &ours);
+        }
 
         for (id, record) in ours.finished.records() {
             assert_eq!(self.disk.insert(id, record), None, "a key finished twice");
@@ -91,13 +99,11 @@ impl Log {
     }
 
     pub(super) fn entry(&mut self, directives: Vec<Directive>, commands: &[Command]) -> Vec<Verdict> {
-        let commands = commands.iter().flat_map(|command| postcard::to_stdvec(command).unwrap()).collect();
-        let batch = Batch {
-            time: self.time,
-            wall: self.wall,
-            directives,
-            parcels: vec![Parcel { origin: HANDLER, number: 0, operations: 0, steps: 0, commands }],
-        };
+        let encoded = commands.iter().flat_map(Command::encode).collect();
+        let parcel = Parcel { origin: HANDLER, number: 0, operations: 0, steps: 0, commands: encoded };
+        let decoded = Vec::from_iter(parcel.commands().map(Result::unwrap));
+        assert_eq!(postcard::to_stdvec(&decoded), postcard::to_stdvec(commands), "encoding must lose nothing");
+        let batch = Batch { time: self.time, wall: self.wall, directives, parcels: vec![parcel] };
         self.apply(self.state.epoch(), batch.encode().into())
     }
 
@@ -146,15 +152,16 @@ impl Log {
     }
 
     pub(super) fn backup(&self) -> Backup {
-        Backup { image: self.state.image(), disk: self.disk.clone() }
+        Backup { image: self.state.image(), oracles: self.oracle.as_ref().map(Oracle::image), disk: self.disk.clone() }
     }
 
     pub(super) fn restore_from(&mut self, backup: Backup, plan: RestorePlan) {
         self.wall = plan.now;
-        let (Snapshot { term, image }, lost) = backup.image.restore_from_backup(plan);
+        let (Snapshot { term, image }, lost) = backup.image.restore_from_backup(plan.clone());
         self.disk = backup.disk;
-        self.disk.extend(lost);
+        self.disk.extend(lost.clone());
         self.state = State::restore(image);
+        self.oracle = backup.oracles.map(|image| Oracle::restored(image, plan, &self.state, &lost));
         self.time = self.state.time();
         self.apply(term.next(), Vec::new());
     }
@@ -284,7 +291,7 @@ fn outside_view(state: &State) -> String {
     let workers: BTreeMap<_, _> = state.worker_sessions().map(|session| (session, state.dispatches(session))).collect();
     let totals = (state.transaction_bytes(), state.job_bytes(), state.undelivered_decisions(), state.next_timer());
     let totals = (totals, state.submitted_transaction_bytes(), state.has_due_work(), Vec::from_iter(state.doubts()));
-    let totals = (totals, &state.shards.listed_by_token);
+    let totals = (totals, state.shards.listed_by_token());
     let shards: Vec<_> = shards.zip(state.shards()).collect();
     format!("{:?}", (state.image().digest(), state.horizon(), totals, shards, workers, state.count_queues().by_name()))
 }

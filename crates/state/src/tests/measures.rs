@@ -19,6 +19,6 @@ fn reading_or_writing_a_row_is_counted() {
     let before = State::row_accesses();
     log.job("job");
     assert_eq!(State::row_accesses(), before + 1);
-    table::Table::default().insert(());
+    collections::Table::default().insert(());
     assert_eq!(State::row_accesses(), before + 2);
 }

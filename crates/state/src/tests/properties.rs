@@ -185,14 +185,13 @@ fn command(log: &Log, step: Move) -> Option<Command> {
 /// Only a setback, the job's or the worker's, or a suspect's need for room, may keep a job from a free slot. Even then
 /// the pair must be looked at again.
 fn has_job_beside_free_slot(state: &State) -> bool {
-    let jobs = Vec::from_iter(state.jobs.rows.iter().map(|(_, job)| job));
+    let jobs = Vec::from_iter(state.jobs.rows().table().iter().map(|(_, job)| job));
     let has_suspect = jobs.iter().any(|job| job.company_limit().is_some());
-    let will_look_again = state.workers.pools.next_stall_check().is_some();
+    let will_look_again = state.workers.pools().next_stall_check().is_some();
     let workers = state.review_workers();
     let free = workers.iter().filter(|worker| worker.running < worker.slots as usize);
     free.flat_map(|worker| jobs.iter().map(move |job| (worker, job))).any(|(worker, job)| {
-        let could_start =
-            matches!(job.phase, crate::jobs::Phase::Ready) && worker.queues.contains(&job.submission.spec.queue);
+        let could_start = job.is_ready() && worker.queues.contains(state.queues.name(job.queue()));
         let has_excuse = has_suspect || worker.failed > 0 || job.setbacks().is_some();
         could_start && !(has_excuse && will_look_again)
     })
@@ -311,8 +310,8 @@ proptest! {
         let (mut log, mut told) = play(moments);
         let mut last_attempts = running(&log);
         last_attempts.retain(|(_, dispatch)| {
-            let job = &log.state.jobs.rows[log.state.jobs.by_key[&KeyId::new(Kind::Job, &dispatch.job)]];
-            !matches!(job.submission.spec.retries, Retries::UpTo { attempts, .. } if job.charged_attempts() < attempts)
+            let job = log.state.jobs.rows().get(KeyId::new(Kind::Job, &dispatch.job)).unwrap();
+            !matches!(job.view().retries, Retries::UpTo { attempts, .. } if job.charged_attempts() < attempts)
         });
         log.keeps_restoring = true;
         log.restore(RestorePlan { rerun_jobs, ..restores::plan(&log) });

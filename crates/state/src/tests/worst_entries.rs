@@ -51,7 +51,7 @@ impl Stopwatch {
     }
 
     fn entry(&mut self, directives: Vec<Directive>, commands: impl IntoIterator<Item = Command>) -> Vec<Verdict> {
-        let commands = commands.into_iter().flat_map(|command| postcard::to_stdvec(&command).unwrap()).collect();
+        let commands = commands.into_iter().flat_map(|command| command.encode()).collect();
         let parcels = vec![Parcel { origin: BootId(1), number: 0, operations: 0, steps: 0, commands }];
         let data = Batch { time: self.time, wall: START, directives, parcels }.encode();
         let entry =

@@ -8,8 +8,11 @@ use std::{
 
 use gavel_types::{AbortCause, Decision, Detail, Fingerprint, Key, KeyId, Kind, Name, Sequence, Vote};
 
-use super::{Part, PartRef, Phase, Transaction};
-use crate::{Held, ROW_BYTES, ShardId, State, budget::Budget, key_bytes, table::Slot};
+use super::{Body, Part, PartRef, Phase, Stage, Transaction};
+use crate::{
+    DeliveryKind, Held, ROW_BYTES, ShardId, State, budget::Budget, collections::Slot, key_bytes,
+    restoration::verdict_id,
+};
 
 /// The most parts that one [`Doubt`] shows. A transaction has 64 at most, but a faulty shard can list any number.
 const PARTS_SHOWN: usize = 1024;
@@ -126,25 +129,20 @@ impl Part {
     }
 
     fn holds_a_no(&self) -> bool {
-        self.is_no() && !self.applied
+        self.is_no() && !self.is_applied()
     }
 
     fn evidence(&self) -> Evidence {
-        if self.awaits_inventory {
+        if self.stage == Stage::AwaitingInventory {
             Evidence::NotReported
         } else if self.is_no() {
             Evidence::NotPrepared
-        } else if self.applied {
+        } else if self.is_applied() {
             Evidence::Finished
         } else {
             Evidence::Held
         }
     }
-}
-
-/// Two transactions from format 4 may differ only in their keys' letter case, and each needs a verdict of its own.
-fn verdict_id(key: &str) -> KeyId {
-    KeyId::as_written(Kind::Transaction, key)
 }
 
 fn vote(yes: bool) -> Option<Vote> {
@@ -154,22 +152,24 @@ fn vote(yes: bool) -> Option<Vote> {
 impl State {
     /// Changes only the rows, so the state must be rebuilt from its image next.
     pub(crate) fn doubt_open_transactions(&mut self) {
-        for slot in self.transactions.rows.slots_by(|transaction| transaction.serial) {
+        for slot in self.transactions.rows.slots_by_age() {
             // A no vote leaves no doubt, although its decision was still due work when the backup was taken.
             let transaction = &self.transactions.rows[slot];
-            if let Phase::Voting(_) = transaction.phase
-                && let Some(abort @ Decision::Abort(_)) = transaction.decision_by_votes()
+            if let Phase::Voting(voting) = &transaction.phase
+                && let Some(abort @ Decision::Abort(_)) = voting.decision_by_votes()
             {
                 self.record_decision(slot, abort);
             }
 
             let transaction = &mut self.transactions.rows[slot];
             if let Phase::Voting(voting) = &mut transaction.phase {
-                transaction.phase = Phase::InDoubt(mem::take(&mut voting.jobs));
+                transaction.phase = Phase::InDoubt(mem::take(&mut voting.body));
             }
             for part in &mut transaction.parts {
                 part.payload = None;
-                part.awaits_inventory = !part.applied;
+                if !part.is_applied() {
+                    part.stage = Stage::AwaitingInventory;
+                }
             }
         }
     }
@@ -189,11 +189,11 @@ impl State {
     /// Only a part that is held needs its decision, and that gets a number which its shard has not seen.
     fn weigh_decided_part(&mut self, at: PartRef, finding: Finding) {
         let part = &mut self.transactions.rows[at.slot].parts[usize::from(at.position)];
-        part.awaits_inventory = false;
+        part.stage = Stage::Open;
         match finding {
             // A shard logs the commit of a part that it has forgotten, so that a person can redo it.
             Finding::Held { .. } | Finding::MayBeForgotten => {
-                part.decision = Some(self.shards.issue_decision(part.shard, at));
+                part.set_decision(self.shards.issue_decision(part.shard(), at));
             }
             Finding::NeverAsked | Finding::Gone => self.finish_decided_part(at),
         }
@@ -206,23 +206,23 @@ impl State {
         let counts = &mut doubt.expect("no verdict is applied while a part awaits its inventory").counts;
         counts.count(part, -1);
         if part.is_owed() {
-            self.shards.discharge(part.shard, part.share_of(transaction.bytes));
+            self.shards.discharge(part.shard(), part.share_of(transaction.bytes));
         }
 
-        part.awaits_inventory = false;
+        part.stage = Stage::Open;
         match finding {
             // The vote in the backup has the shard's result.
             Finding::Held { voted_yes: true } if part.vote.is_some() => {}
             Finding::Held { voted_yes } => part.vote = vote(voted_yes),
             Finding::NeverAsked => {
                 part.vote = vote(false);
-                part.applied = true;
+                part.stage = Stage::Applied;
             }
-            Finding::Gone | Finding::MayBeForgotten => part.applied = true,
+            Finding::Gone | Finding::MayBeForgotten => part.stage = Stage::Applied,
         }
         counts.count(part, 1);
-        if part.applied {
-            self.shards.remove_part(part.shard, part.prepare);
+        if part.is_applied() {
+            self.shards.remove_delivery(part.shard(), part.prepare, DeliveryKind::Prepare);
         }
 
         let key = transaction.key.clone();
@@ -236,29 +236,13 @@ impl State {
         let Held { part, key, voted_yes } = held;
         let is_repeat = is_repeat && !self.is_part_in_backup(&key, shard, part);
         let verdict = self.verdict_on(&key);
-        self.restoration_mut().verdicts.insert_mut(verdict_id(&key), verdict);
-        // A repeat in any letter case must be refused.
-        let folded = KeyId::new(Kind::Transaction, &key);
-        if !self.restoration_mut().verdicts.contains_key(&folded) {
-            self.restoration_mut().verdicts.insert_mut(folded, None);
-        }
-        if is_repeat {
-            self.restoration_mut().held_twice.insert_mut(verdict_id(&key));
-        }
+        self.restoration_mut().note_stray(&key, is_repeat);
         // It is too late to refuse a verdict that has been given, so only the earlier part commits.
         let voted_yes = voted_yes && !(is_repeat && verdict == Some(true));
 
         let serial = self.next_operation();
-        let part = Part {
-            shard,
-            parts_on_shard: 1,
-            prepare: part,
-            payload: None,
-            vote: vote(voted_yes),
-            decision: None,
-            applied: false,
-            awaits_inventory: false,
-        };
+        let mut part = Part::new(shard, 1, part, None);
+        part.vote = vote(voted_yes);
         let slot = self.transactions.rows.insert(Transaction {
             serial,
             id: KeyId::new(Kind::Transaction, &format!("\0{serial}")),
@@ -268,8 +252,8 @@ impl State {
             saved: self.saved_now(),
             bytes: ROW_BYTES + key_bytes(&key),
             parts: [part].into_iter().collect(),
-            job_keys: Vec::new(),
-            phase: Phase::InDoubt(Vec::new()),
+            job_keys: Box::default(),
+            phase: Phase::InDoubt(Body::default()),
             trace: None,
         });
         self.index_transaction(slot);
@@ -279,12 +263,9 @@ impl State {
     /// A shard that has lost data may list again a part of an open transaction that the backup has as applied.
     fn is_part_in_backup(&self, key: &Key, shard: ShardId, number: Sequence) -> bool {
         let ids = [verdict_id(key), KeyId::new(Kind::Transaction, key)];
-        let rows = ids
-            .into_iter()
-            .filter_map(|id| self.transactions.by_key.get(&id))
-            .map(|&slot| &self.transactions.rows[slot]);
+        let rows = ids.into_iter().filter_map(|id| self.transactions.rows.get(id));
         let mut parts = rows.filter(|row| row.key == *key).flat_map(|row| &row.parts);
-        parts.any(|part| part.shard == shard && part.prepare == number)
+        parts.any(|part| part.shard() == shard && part.prepare == number)
     }
 
     /// Settles a doubt if the inventories, or an earlier word of a person's, leave no choice about it.
@@ -298,7 +279,7 @@ impl State {
     }
 
     /// Finds again, in a state that is being rebuilt from its image, the verdicts that were being applied.
-    pub(crate) fn resume_verdicts(&mut self) {
+    pub(super) fn resume_verdicts(&mut self) {
         let open = self.transactions.doubts.open.keys();
         let with_verdicts: Vec<_> = open.filter(|key| self.verdict_on(key).is_some()).cloned().collect();
         for key in with_verdicts {
@@ -307,11 +288,11 @@ impl State {
     }
 
     fn verdict_on(&self, key: &str) -> Option<bool> {
-        *self.restoration()?.verdicts.get(&verdict_id(key))?
+        self.restoration()?.verdict_on(key)
     }
 
     fn record_verdict(&mut self, key: &Key, commit: bool) {
-        self.restoration_mut().verdicts.insert_mut(verdict_id(key), Some(commit));
+        self.restoration_mut().record_verdict(key, commit);
         let Doubts { open, settled } = &mut self.transactions.doubts;
         let (key, doubt) = open.remove_entry(key).expect("it is in doubt");
         settled.insert(key, doubt.rows);
@@ -328,11 +309,12 @@ impl State {
         };
         if doubt.counts.not_reported > 0 {
             let mut shown = self.parts_shown(doubt);
-            let silent = shown.find(|part| part.awaits_inventory).map(|part| self.shards.name(part.shard));
+            let silent =
+                shown.find(|part| part.stage == Stage::AwaitingInventory).map(|part| self.shards.name(part.shard()));
             let shard = silent.map_or("a shard".into(), |name| format!("shard {name:?}"));
             return Err(format!("{shard} has not said what it holds of {key:?}; start it first"));
         }
-        if commit && self.restoration().is_some_and(|restoration| restoration.held_twice.contains(&verdict_id(key))) {
+        if commit && self.restoration().is_some_and(|restoration| restoration.is_held_twice(key)) {
             return Err(format!(
                 "a shard holds {key:?} twice, from before and after a loss of data, and a commit would apply both; \
                  abort it, and if any shard has committed it, submit what is missing under a new key"
@@ -365,24 +347,16 @@ impl State {
         let verdict = self.verdict_on(&transaction.key).expect("a settled doubt has a verdict");
         let commit = verdict && !transaction.parts.iter().any(Part::holds_a_no);
         let decision = if commit { Decision::Commit } else { Decision::Abort(AbortCause::Restored) };
-        let Phase::InDoubt(jobs) = self.record_decision(slot, decision) else {
+        let Phase::InDoubt(body) = self.record_decision(slot, decision) else {
             unreachable!("a doubt is settled once");
         };
 
         if commit {
-            for job in jobs {
-                self.add_lost_job(job, self.transactions.rows[slot].saved);
+            for job in body.jobs() {
+                self.add_lost_job(job, &body.0, self.transactions.rows[slot].saved);
             }
         }
         self.retire_if_applied(slot);
-    }
-
-    pub(crate) fn key_of(&self, at: PartRef) -> Key {
-        self.transactions.rows[at.slot].key.clone()
-    }
-
-    pub(crate) fn is_stray(&self, at: PartRef) -> bool {
-        self.transactions.rows[at.slot].is_stray()
     }
 
     /// The backup's own row comes before any that a shard has added.
@@ -395,7 +369,7 @@ impl State {
     }
 
     fn describe_doubt(&self, (key, doubt): (&Key, &OpenDoubt)) -> Doubt {
-        let parts = self.parts_shown(doubt).map(|part| (self.shards.name(part.shard).clone(), part.evidence()));
+        let parts = self.parts_shown(doubt).map(|part| (self.shards.name(part.shard()).clone(), part.evidence()));
         Doubt { key: key.clone(), is_in_backup: self.is_in_backup(doubt), parts: parts.collect() }
     }
 

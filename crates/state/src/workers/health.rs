@@ -1,12 +1,12 @@
 //! What a worker's attempts show about the worker.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
 use gavel_types::{LogTime, Name};
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use crate::{Ending, jobs::shorten, pools::Standing};
+use crate::{Ending, collections::prefetch_line, jobs::shorten, pools::Standing};
 
 /// A worker is *failing* on a queue once so many of that queue's jobs have failed on it in a row.
 const FAILURES_IN_A_ROW: u32 = 3;
@@ -26,8 +26,8 @@ pub(crate) struct Health {
     pub(super) succeeded: u64,
     pub(super) failed: u64,
     pub(super) last_error: Option<SmolStr>,
-    /// For each queue whose latest job here did not succeed.
-    streaks: BTreeMap<Name, Streak>,
+    /// For each queue whose latest job here did not succeed, in the order of their names.
+    streaks: Vec<(Name, Streak)>,
     resting_until: LogTime,
 }
 
@@ -39,9 +39,42 @@ struct Streak {
 }
 
 impl Health {
+    fn position(&self, queue: &Name) -> Result<usize, usize> {
+        self.streaks.binary_search_by(|(name, _)| name.cmp(queue))
+    }
+
+    fn streak(&self, queue: &Name) -> Option<&Streak> {
+        self.position(queue).ok().map(|at| &self.streaks[at].1)
+    }
+
+    fn end_streak(&mut self, queue: &Name) {
+        if let Ok(at) = self.position(queue) {
+            self.streaks.remove(at);
+        }
+    }
+
+    fn extend_streak(&mut self, queue: &Name, failures: u32, now: LogTime) {
+        match self.position(queue) {
+            Ok(at) => {
+                let (_, streak) = &mut self.streaks[at];
+                *streak = Streak { failures: streak.failures.saturating_add(failures), since: now };
+            }
+            Err(at) if self.streaks.len() < QUEUES_TRACKED => {
+                self.streaks.insert(at, (queue.clone(), Streak { failures, since: now }));
+            }
+            Err(_) => {}
+        }
+    }
+
+    pub(super) fn prefetch(&self) {
+        if !self.streaks.is_empty() {
+            prefetch_line(self.streaks.as_ptr());
+        }
+    }
+
     pub(super) fn note_start(&mut self, queue: &Name, now: LogTime) {
-        if let Some(streak) = self.streaks.get_mut(queue) {
-            streak.since = now;
+        if let Ok(at) = self.position(queue) {
+            self.streaks[at].1.since = now;
         }
     }
 
@@ -50,17 +83,14 @@ impl Health {
         match ending {
             Ending::Succeeded(_) => {
                 self.succeeded += 1;
-                self.streaks.remove(queue);
+                self.end_streak(queue);
             }
             Ending::Failed { .. } | Ending::TimedOut | Ending::Unknown(_) | Ending::NotStarted(_) => {
                 self.failed += 1;
                 self.last_error = ending.error().map(shorten);
-                if self.streaks.len() < QUEUES_TRACKED || self.streaks.contains_key(queue) {
-                    let streak = self.streaks.entry(queue.clone()).or_default();
-                    *streak = Streak { failures: streak.failures.saturating_add(u32::from(!is_repeat)), since: now };
-                }
+                self.extend_streak(queue, u32::from(!is_repeat), now);
             }
-            Ending::Snoozed(_) => _ = self.streaks.remove(queue),
+            Ending::Snoozed(_) => self.end_streak(queue),
             Ending::HandedBack(_) | Ending::WorkerLost | Ending::WorkerLostAmong(_) | Ending::Cancelled => {}
         }
         if let Ending::NotStarted(_) = ending {
@@ -79,7 +109,7 @@ impl Health {
 
     /// Whether the latest of the queue's jobs to end here failed.
     pub(crate) fn has_just_failed(&self, queue: &Name) -> bool {
-        self.streaks.contains_key(queue)
+        self.streak(queue).is_some()
     }
 
     pub(crate) fn is_resting(&self, now: LogTime) -> bool {
@@ -87,16 +117,16 @@ impl Health {
     }
 
     pub(crate) fn is_failing(&self, queue: &Name) -> bool {
-        self.streaks.get(queue).is_some_and(|streak| streak.failures >= FAILURES_IN_A_ROW)
+        self.streak(queue).is_some_and(|streak| streak.failures >= FAILURES_IN_A_ROW)
     }
 
     pub(super) fn failing_queues(&self) -> Vec<Name> {
-        self.streaks.keys().filter(|queue| self.is_failing(queue)).cloned().collect()
+        self.streaks.iter().map(|(queue, _)| queue).filter(|queue| self.is_failing(queue)).cloned().collect()
     }
 
     /// Whether it is not failing, or has had none of the queue's jobs for long enough to be tried with another.
     pub(crate) fn may_be_probed(&self, queue: &Name, is_last_attempt: bool, now: LogTime) -> bool {
-        let Some(Streak { failures, since }) = self.streaks.get(queue) else { return true };
+        let Some(Streak { failures, since }) = self.streak(queue) else { return true };
         let Some(doublings) = failures.checked_sub(FAILURES_IN_A_ROW) else { return true };
         let pause = FIRST_PAUSE.saturating_mul(2u32.saturating_pow(doublings)).min(LONGEST_PAUSE);
         now.since(*since) >= if is_last_attempt { PAUSE_BEFORE_A_LAST_ATTEMPT } else { pause }

@@ -74,7 +74,7 @@ pub fn parcel() -> Parcel {
         Command::Begin(Keyed::new(Kind::Transaction, "order".into(), transaction), check),
         Command::Enqueue(job("ship"), check),
     ];
-    let bytes: Vec<u8> = commands.iter().flat_map(|command| postcard::to_stdvec(command).unwrap()).collect();
+    let bytes: Vec<u8> = commands.iter().flat_map(Command::encode).collect();
     Parcel { origin: BootId(1), number: 0, operations: 2, steps: 0, commands: bytes.into() }
 }
 

@@ -2,6 +2,7 @@
 
 use std::{
     cell::Cell,
+    num::NonZeroU32,
     ops::{Index, IndexMut},
 };
 
@@ -9,10 +10,11 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::SerializeSeq}
 // Unlike the standard one, it can tell that it is unshared without an atomic write, which each change to a row asks.
 use triomphe::Arc;
 
-use super::State;
+use super::{prefetch, prefetch_line};
+use crate::State;
 
 /// During a snapshot, each row that an entry changes may cost a copy of this many. Smaller pages make a clone dearer.
-const PAGE: usize = 8;
+const PAGE: usize = 16;
 
 thread_local! {
     static ROW_ACCESSES: Cell<u64> = const { Cell::new(0) };
@@ -34,11 +36,21 @@ impl State {
 
 /// Where a row is. Slots differ from replica to replica, so nothing replicated may depend on their order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Slot(u32);
+pub(crate) struct Slot(NonZeroU32);
+
+impl Slot {
+    pub(crate) fn at(index: usize) -> Self {
+        Self(u32::try_from(index + 1).ok().and_then(NonZeroU32::new).expect("backlogs are bounded"))
+    }
+
+    pub(crate) fn index(self) -> usize {
+        self.0.get() as usize - 1
+    }
+}
 
 /// A clone shares its pages with the original, which copies each one when it next writes to it.
 #[derive(Clone, Debug)]
-pub(super) struct Table<T> {
+pub(crate) struct Table<T> {
     pages: Vec<Arc<[Option<T>; PAGE]>>,
     free: Vec<Slot>,
 }
@@ -50,57 +62,109 @@ impl<T> Default for Table<T> {
 }
 
 impl<T> Table<T> {
-    pub(super) fn len(&self) -> usize {
+    pub(crate) fn len(&self) -> usize {
         self.pages.len() * PAGE - self.free.len()
     }
 
-    pub(super) fn slots_by<K: Ord>(&self, order: impl Fn(&T) -> K) -> Vec<Slot> {
-        let mut slots: Vec<_> = self.iter().map(|(slot, _)| slot).collect();
-        slots.sort_by_cached_key(|&slot| order(&self[slot]));
-        slots
+    #[inline]
+    fn cell(&self, slot: Slot) -> &Option<T> {
+        &self.pages[slot.index() / PAGE][slot.index() % PAGE]
     }
 
-    pub(super) fn iter(&self) -> impl Iterator<Item = (Slot, &T)> {
+    /// A look that is not counted as an access, because replicas differ in whether they take it.
+    #[inline]
+    pub(crate) fn peek(&self, slot: Slot) -> Option<&T> {
+        self.cell(slot).as_ref()
+    }
+
+    #[inline]
+    pub(crate) fn prefetch(&self, slot: Slot) {
+        // A write reads the page's count of references.
+        prefetch_line(self.pages[slot.index() / PAGE].heap_ptr());
+        prefetch(self.cell(slot));
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (Slot, &T)> {
         let cells = self.pages.iter().flat_map(|page| page.iter());
-        (0..).zip(cells).filter_map(|(slot, cell)| Some((Slot(slot), cell.as_ref()?))).inspect(|_| count_access())
+        (0..).zip(cells).filter_map(|(slot, cell)| Some((Slot::at(slot), cell.as_ref()?))).inspect(|_| count_access())
     }
 }
 
 impl<T: Clone> Table<T> {
-    pub(super) fn insert(&mut self, row: T) -> Slot {
-        if self.free.is_empty() {
-            let first = u32::try_from(self.pages.len() * PAGE).expect("backlogs are bounded");
-            self.pages.push(Arc::new([const { None }; PAGE]));
-            self.free.extend((first..first + PAGE as u32).rev().map(Slot));
-        }
-        let slot = self.free.pop().expect("a page was just added");
-        *self.cell(slot) = Some(row);
+    #[inline]
+    pub(crate) fn insert(&mut self, row: T) -> Slot {
+        let slot = self.take_free_slot();
+        self.cell_mut(slot).get_or_insert(row);
         slot
     }
 
-    pub(super) fn remove(&mut self, slot: Slot) -> T {
-        self.free.push(slot);
-        self.cell(slot).take().expect("an index names an empty slot")
+    fn take_free_slot(&mut self) -> Slot {
+        if self.free.is_empty() {
+            self.add_page();
+        }
+        if let Some(&soon) = self.free.iter().nth_back(2) {
+            self.prefetch(soon);
+        }
+        self.free.pop().expect("a page was just added")
     }
 
-    fn cell(&mut self, Slot(slot): Slot) -> &mut Option<T> {
+    #[cold]
+    #[inline(never)]
+    fn add_page(&mut self) {
+        let first = self.pages.len() * PAGE;
+        self.pages.push(Arc::new([const { None }; PAGE]));
+        self.free.extend((first..first + PAGE).rev().map(Slot::at));
+    }
+
+    pub(crate) fn remove(&mut self, slot: Slot) {
+        self.free.push(slot);
+        let cell = self.cell_mut(slot);
+        assert!(cell.is_some(), "an index names an empty slot");
+        *cell = None;
+    }
+
+    #[inline]
+    fn cell_mut(&mut self, slot: Slot) -> &mut Option<T> {
         count_access();
-        &mut Arc::make_mut(&mut self.pages[slot as usize / PAGE])[slot as usize % PAGE]
+        let page = &mut self.pages[slot.index() / PAGE];
+        if !page.is_unique() {
+            unshare(page);
+        }
+        &mut Arc::get_mut(page).expect("only this table has the page")[slot.index() % PAGE]
+    }
+}
+
+/// Kept out of line, since a page on the stack would make every caller's frame large.
+#[cold]
+#[inline(never)]
+fn unshare<P: Clone>(page: &mut Arc<P>) {
+    Arc::make_mut(page);
+}
+
+impl<T: Clone> FromIterator<T> for Table<T> {
+    fn from_iter<I: IntoIterator<Item = T>>(rows: I) -> Self {
+        let mut table = Self::default();
+        for row in rows {
+            table.insert(row);
+        }
+        table
     }
 }
 
 impl<T> Index<Slot> for Table<T> {
     type Output = T;
 
-    fn index(&self, Slot(slot): Slot) -> &T {
+    #[inline]
+    fn index(&self, slot: Slot) -> &T {
         count_access();
-        self.pages[slot as usize / PAGE][slot as usize % PAGE].as_ref().expect("an index names an empty slot")
+        self.peek(slot).expect("an index names an empty slot")
     }
 }
 
 impl<T: Clone> IndexMut<Slot> for Table<T> {
+    #[inline]
     fn index_mut(&mut self, slot: Slot) -> &mut T {
-        self.cell(slot).as_mut().expect("an index names an empty slot")
+        self.cell_mut(slot).as_mut().expect("an index names an empty slot")
     }
 }
 
@@ -114,11 +178,7 @@ impl<T: Serialize> Serialize for Table<T> {
 
 impl<'de, T: Clone + Deserialize<'de>> Deserialize<'de> for Table<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let mut table = Self::default();
-        for row in Vec::deserialize(deserializer)? {
-            table.insert(row);
-        }
-        Ok(table)
+        Vec::deserialize(deserializer).map(Self::from_iter)
     }
 }
 

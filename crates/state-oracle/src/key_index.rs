@@ -39,20 +39,3 @@ impl<V> Index<&KeyId> for KeyIndex<V> {
         self.get(id).expect("the key is open")
     }
 }
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use gavel_types::Kind;
-
-    #[test]
-    fn no_insertion_moves_more_than_a_small_part_of_it() {
-        const KEYS: u64 = 100_000;
-        let mut index = KeyIndex::default();
-        for number in 0..KEYS {
-            let id = KeyId::new(Kind::Job, &number.to_string());
-            assert!(allocation_counter::measure(|| index.insert(id, number)).bytes_total < KEYS);
-            assert_eq!(index[&id], number);
-        }
-    }
-}

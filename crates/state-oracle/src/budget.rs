@@ -1,0 +1,69 @@
+//! Limits the work that one log entry can cause.
+//!
+//! Every replica applies every entry, and applies it again after a restart, so one slow entry stops the whole cluster.
+//! The rule is therefore that a command does only work in proportion to its own size. Whatever grows with the *state*
+//! (timers that fall due, the attempts of a dead worker, a shard's inventory) is recorded as due, and done at the end
+//! of an entry within a [`Budget`]. What is left stays due, and the leader appends entries until nothing is.
+
+use super::State;
+
+/// How many more steps one kind of work may take in this entry. A step reads or changes a few rows.
+#[derive(Debug, Default)]
+pub(super) struct Budget {
+    limit: usize,
+    spent: usize,
+}
+
+impl Budget {
+    pub(super) fn new(limit: usize) -> Self {
+        Self { limit, spent: 0 }
+    }
+
+    /// Work that cannot be divided may begin while this holds, and overdraw. So any budget above zero makes progress.
+    pub(super) fn has_room(&self) -> bool {
+        self.spent < self.limit
+    }
+
+    pub(super) fn spend(&mut self, steps: usize) {
+        self.spent += steps;
+    }
+
+    pub(super) fn spent(&self) -> usize {
+        self.spent
+    }
+}
+
+impl State {
+    /// Each kind has a budget of its own, so that a long backlog of one cannot starve another.
+    pub(super) fn do_due_work(&mut self) {
+        let kinds = [
+            Self::recover_shards,
+            Self::resume_returned_shards,
+            Self::apply_verdicts,
+            Self::decide_due_transactions,
+            Self::release_ended_workers,
+            Self::release_held_jobs,
+            Self::end_holds,
+            Self::run_job_timers,
+            // Last, so that every dispatch of an entry still stands when the entry's effects are read.
+            Self::assign_jobs,
+        ];
+        for work in kinds {
+            let mut budget = Budget::new(self.head.settings.steps_per_entry);
+            work(self, &mut budget);
+            self.out.steps += budget.spent();
+        }
+    }
+
+    /// Whether the latest entry left work undone, so that another is needed even if nobody submits anything.
+    pub fn has_due_work(&self) -> bool {
+        !self.head.recovering_shards.is_empty()
+            || !self.head.returned_shards.is_empty()
+            || self.transactions.doubts.has_verdicts_to_apply()
+            || self.has_jobs_to_release()
+            || !self.head.job_releases.is_empty()
+            || self.workers.has_ended_sessions()
+            || (self.workers.pools.has_pending() && !self.is_regrowing())
+            || self.next_timer().is_some_and(|due| due <= self.time())
+    }
+}

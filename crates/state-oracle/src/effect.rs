@@ -1,0 +1,130 @@
+//! What applying an entry asks the handler to do. Every effect follows from committed work.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use gavel_types::{Key, KeyId, Name, Refusal, ReplicaId, Sequence, SessionId, Token, Trace, UnixMillis};
+
+use super::{Finished, ShardId};
+
+/// The caller drains these lists, and hands them in again with the next entry.
+#[derive(Debug, Default)]
+pub struct Applied {
+    pub effects: Vec<Effect>,
+    /// To be stored, and to answer whoever waits for them.
+    pub finished: Finished,
+    /// For each of this replica's own parcels: its number, and a verdict on each command.
+    pub verdicts: Vec<(u64, Vec<Verdict>)>,
+    /// The replica that an operator wants to lead.
+    pub successor: Option<ReplicaId>,
+    /// How many steps the commands and the due work took. An entry's size does not show that cost.
+    pub steps: usize,
+}
+
+#[derive(Debug, PartialEq)]
+pub enum Effect {
+    EpochOpened,
+    /// A transaction was decided, or a job started.
+    Underway(KeyId),
+    /// The shard has a new delivery, which the handler that holds it reads with
+    /// [`State::deliveries_from`](super::State::deliveries_from).
+    Deliver(ShardId, DeliveryKind),
+    /// Jobs wait for the decision that the shard has just been given, so that must not wait for another message.
+    Hurry(ShardId),
+    /// The worker has a new dispatch: see [`State::dispatch`](super::State::dispatch).
+    Dispatch(SessionId, Sequence),
+    /// The attempt's end is in the log.
+    Settle(SessionId, Sequence),
+    /// The attempt was ended for the worker, which should stop it.
+    Revoke(SessionId, Sequence),
+    /// The worker must claim again, which makes it report all the endings that it holds.
+    RepeatEndings(SessionId),
+    /// The session has made a new claim, so the stream of its earlier one no longer speaks for it.
+    SessionMoved(SessionId),
+    Dismiss(SessionId, Dismissal),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum DeliveryKind {
+    Prepare,
+    Decision,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Delivery {
+    pub number: Sequence,
+    /// The number of the part's prepare.
+    pub part: Sequence,
+    pub transaction: Key,
+    pub step: Step,
+    /// Shards hand it back in their receipts, so it must never change for this number, even through an upgrade.
+    pub issued_at: UnixMillis,
+    /// For a prepare, how long remains until the vote timeout.
+    pub vote_within: Duration,
+    pub trace: Option<Box<Trace>>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Step {
+    Prepare(Bytes),
+    /// Takes the place of a prepare whose transaction was aborted before the shard voted.
+    Skip,
+    Commit,
+    Abort,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Dispatch {
+    pub number: Sequence,
+    pub job: Key,
+    /// For a retry, the key that its handler is given.
+    pub first_job: Option<Box<Key>>,
+    pub queue: Name,
+    pub payload: Bytes,
+    pub attempt: u32,
+    pub token: Token,
+    pub trace: Option<Box<Trace>>,
+}
+
+/// Why a claim failed or a session ended.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Dismissal {
+    Held(SessionId),
+    Replaced,
+    /// The session stands, and must be claimed again to show that it is alive.
+    Challenged,
+    Expired(SessionId),
+    Quarantined(String),
+}
+
+/// What became of one command.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Verdict {
+    /// There is nothing to tell.
+    Done,
+    /// The submission is on record from now on.
+    Accepted,
+    /// The key was on record already.
+    Duplicate,
+    /// The handler's look at its disk is too old to rely on. It must look again.
+    CheckAgain,
+    /// The job to be cancelled had finished, or had not been submitted. One that is submitted later is not affected.
+    NotOpen,
+    Refused(Refusal),
+    /// A claim was granted.
+    Opened(Grant),
+    Dismissed(Dismissal),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Grant {
+    pub participant: Participant,
+    pub session: SessionId,
+    pub serial: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Participant {
+    Shard(ShardId),
+    Worker,
+}

@@ -1,0 +1,144 @@
+//! The state's rows at one entry: what a snapshot holds.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use gavel_types::{ArchiveFormat, Epoch, Name, Outline, Position, Record, Roster, Token, UnixMillis};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Head, State,
+    jobs::Job,
+    keys::{KeyRows, Keys},
+    pools::{PendingChecks, PoolId},
+    shards::{Shard, Shards},
+    table::Table,
+    transactions::Transaction,
+    workers::Worker,
+};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Snapshot {
+    /// The term of the replica that took it, which is no earlier than the term that committed it.
+    pub term: Epoch,
+    pub image: Image,
+}
+
+/// Cheap to take, and unaffected by later entries, so another thread can save it at leisure.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Image {
+    pub(super) head: Head,
+    keys: KeyRows,
+    shards: Vec<Shard>,
+    pools: Vec<Arc<[Name]>>,
+    workers: Vec<Worker>,
+    pending_checks: PendingChecks,
+    queues: BTreeMap<Name, Token>,
+    pub(super) transactions: Table<Transaction>,
+    pub(super) jobs: Table<Job>,
+    /// Before the log's [`Upgrade`](super::Upgrade), this holds the work, and only the head is filled in beside it.
+    #[serde(default)]
+    pub(super) format4: Option<Arc<gavel_format4::state::Image>>,
+}
+
+impl Image {
+    /// The last entry that it reflects.
+    pub fn position(&self) -> Position {
+        self.head.applied
+    }
+
+    pub fn roster(&self) -> Option<&Roster> {
+        self.head.roster.as_ref()
+    }
+
+    pub fn outline(&self) -> Outline<'_> {
+        Outline {
+            last: self.position(),
+            epochs: &self.head.epochs,
+            roster: self.roster(),
+            admitted: &self.head.admitted,
+        }
+    }
+
+    pub fn wall(&self) -> UnixMillis {
+        self.head.wall
+    }
+
+    pub fn horizon(&self) -> UnixMillis {
+        self.head.retention.horizon()
+    }
+
+    pub fn archive_format(&self) -> Option<ArchiveFormat> {
+        self.head.archive_format
+    }
+
+    /// See [`State::has_forgotten`].
+    pub fn has_forgotten(&self, record: &Record) -> bool {
+        self.head.has_forgotten(record)
+    }
+
+    /// A hash of all the work and the sessions that it holds. The passing of time alone does not change it.
+    pub fn digest(&self) -> [u8; 32] {
+        let mut transactions: Vec<_> = self.transactions.iter().map(|(_, row)| row).collect();
+        transactions.sort_by_key(|transaction| transaction.serial);
+        let mut jobs: Vec<_> = self.jobs.iter().map(|(_, row)| row).collect();
+        jobs.sort_by_key(|job| job.serial);
+        let Head {
+            counters, roster, orders, restoration, recovering_shards, returned_shards, forgotten_shards, ..
+        } = &self.head;
+        let head = (counters, roster, orders, restoration, recovering_shards, returned_shards, forgotten_shards);
+        let head = (head, &self.head.job_releases);
+        let work = (head, &self.shards, &self.workers, &self.pending_checks, &self.queues, transactions, jobs);
+        postcard::to_io(&work, blake3::Hasher::new()).expect("rows always encode").finalize().into()
+    }
+}
+
+impl State {
+    pub fn image(&self) -> Image {
+        if let Some(frozen) = &self.format4 {
+            return Image::of_format4(frozen.image());
+        }
+        Image {
+            head: self.head.clone(),
+            keys: self.keys.rows.clone(),
+            shards: self.shards.rows.clone(),
+            pools: self.workers.pools.rows(),
+            workers: self.workers.rows(),
+            pending_checks: self.workers.pools.pending.clone(),
+            queues: self.queues.rows(),
+            transactions: self.transactions.rows.clone(),
+            jobs: self.jobs.rows.clone(),
+            format4: None,
+        }
+    }
+
+    pub fn restore(image: Image) -> Self {
+        let Image { head, keys, shards, pools, workers, pending_checks, queues, transactions, jobs, format4 } = image;
+        if let Some(image) = format4 {
+            let frozen = gavel_format4::state::State::restore(Arc::unwrap_or_clone(image));
+            return Self { head, format4: Some(Box::new(frozen)), ..Self::default() };
+        }
+        let shards = Shards::restore(shards, head.applied.epoch);
+        let mut state = Self { head, keys: Keys::restore(keys), shards, ..Self::default() };
+        for queues in pools {
+            state.workers.pools.ensure(PoolId::of(&queues), queues);
+        }
+        for worker in workers {
+            state.workers.add(worker);
+        }
+        for (queue, served) in queues {
+            state.queues.ensure(&queue, served);
+        }
+        state.transactions.rows = transactions;
+        for slot in state.transactions.rows.slots_by(|transaction| transaction.serial) {
+            state.index_transaction(slot);
+        }
+        state.resume_verdicts();
+        state.jobs.rows = jobs;
+        for slot in state.jobs.rows.slots_by(|job| job.serial) {
+            state.index_job(slot);
+        }
+        // Last, since rebuilding the indexes asks for checks of its own.
+        state.workers.pools.pending = pending_checks;
+        state
+    }
+}

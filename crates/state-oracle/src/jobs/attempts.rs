@@ -1,0 +1,204 @@
+//! How an attempt starts and ends, and how a transaction that would complete it holds its ending back.
+
+use std::time::Duration;
+
+use gavel_types::{Completion, JobSpec, JobState, KeyId, Keyed, Kind, Names, SessionId};
+use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
+
+use super::{Attempt, Jobs, Phase, Setbacks, setbacks::Fate};
+use crate::{Effect, Ending, ROW_BYTES, State, table::Slot};
+
+/// How much is kept of a waiting job's error once errors have used up their share of memory.
+const SHORT_ERROR_BYTES: usize = 128;
+
+/// An undecided transaction may complete the attempt, so nothing else can end it yet.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Pin {
+    /// How it ends if the transaction aborts.
+    deferred: Option<Ending>,
+    /// The worker has reported an ending that there was no room to keep. It holds that until the attempt is settled.
+    is_ending_owed: bool,
+    cancelled: bool,
+}
+
+pub(crate) enum Pinning {
+    Pinned,
+    /// Another transaction has pinned it.
+    Taken,
+    /// It is not the job's current attempt.
+    Stale,
+    /// It is not one of the given workers'.
+    Foreign,
+}
+
+impl Pin {
+    pub(super) fn bytes(&self) -> usize {
+        self.deferred.as_ref().map_or(0, Ending::bytes)
+    }
+}
+
+impl Ending {
+    fn bytes(&self) -> usize {
+        if let Self::Succeeded(result) = self { result.len() } else { self.error().map_or(0, |error| error.len()) }
+    }
+
+    /// What people are told of an attempt that went wrong.
+    pub(crate) fn error(&self) -> Option<SmolStr> {
+        match self {
+            Self::Succeeded(_) | Self::Cancelled | Self::Snoozed(_) => None,
+            Self::Failed { error, .. } | Self::NotStarted(error) | Self::HandedBack(error) | Self::Unknown(error) => {
+                Some(error.clone())
+            }
+            Self::TimedOut => Some(SmolStr::new_static("the attempt timed out")),
+            Self::WorkerLost | Self::WorkerLostAmong(_) => Some(SmolStr::new_static("the worker was lost")),
+        }
+    }
+
+    fn is_workers_own(&self) -> bool {
+        !matches!(self, Self::TimedOut | Self::WorkerLost | Self::WorkerLostAmong(_) | Self::Cancelled)
+    }
+}
+
+pub(crate) fn shorten(error: SmolStr) -> SmolStr {
+    if error.len() <= SHORT_ERROR_BYTES {
+        return error;
+    }
+    format!("{}...", &error[..error.floor_char_boundary(SHORT_ERROR_BYTES - "...".len())]).into()
+}
+
+impl Jobs {
+    /// The job whose current attempt this names. A retry may be named by its own key, or by the first job's.
+    fn completed_by(&self, completion: &Completion) -> Option<Slot> {
+        let holds_token = |&slot: &Slot| self.rows[slot].attempt().is_some_and(|it| it.token == completion.token);
+        let is_alias =
+            |&slot: &Slot| KeyId::of_each_spelling(Kind::Job, self.rows[slot].handlers_key()).contains(&completion.job);
+        let named = self.by_key.get(&completion.job).copied().filter(holds_token);
+        named.or_else(|| self.by_token.get(&completion.token).copied().filter(is_alias))
+    }
+
+    pub(crate) fn running(&self, completion: &Completion) -> Option<&Keyed<JobSpec>> {
+        self.completed_by(completion).map(|slot| &self.rows[slot].submission)
+    }
+}
+
+impl State {
+    pub(super) fn change_attempt(&mut self, slot: Slot, change: impl FnOnce(&mut Attempt)) {
+        self.change_job(slot, |job| match &mut job.phase {
+            Phase::Running(attempt) => change(attempt),
+            _ => unreachable!("only a running job has an attempt"),
+        });
+    }
+
+    pub(crate) fn start_attempt(&mut self, slot: Slot, worker: SessionId) {
+        let token = self.head.counters.token.next();
+        self.head.counters.token = token;
+        let job = &mut self.jobs.rows[slot];
+        let dispatch = self.workers.next_dispatch(worker, token, job, self.head.time);
+        let timeout = job.submission.spec.timeout;
+        self.head.annals.tally.retries += u64::from(job.attempts > 0);
+        job.started = self.head.wall;
+        let deadline = timeout.map(|timeout| self.head.outages.deadline(self.head.time + timeout));
+        self.change_job(slot, |job| {
+            job.attempts = job.attempts.saturating_add(1);
+            job.phase = Phase::Running(Attempt { token, worker, dispatch, deadline, pin: None });
+        });
+
+        let job = &self.jobs.rows[slot];
+        self.queues.note_served(&job.submission.spec.queue, token);
+        self.out.effects.extend([Effect::Dispatch(worker, dispatch), Effect::Underway(job.submission.id)]);
+    }
+
+    pub(crate) fn end_attempt(&mut self, slot: Slot, ending: Ending) {
+        let job = &self.jobs.rows[slot];
+        let attempt = job.attempt().expect("only a running job has an attempt to end");
+        if attempt.pin.is_some() {
+            return self.defer_ending(slot, ending);
+        }
+        let worker = attempt.worker;
+        let notice = if ending.is_workers_own() { Effect::Settle } else { Effect::Revoke };
+        self.out.effects.push(notice(worker, attempt.dispatch));
+        let is_repeat = job.has_failed_on(worker);
+        self.workers.note_ending(worker, &job.submission.spec.queue, &ending, is_repeat, self.head.time);
+
+        match ending {
+            Ending::Succeeded(result) => self.finish_job(slot, JobState::Succeeded(result), None),
+            Ending::Cancelled => self.finish_as_cancelled(slot),
+            ending => match job.fate(&ending, self.circumstances(job, worker, &ending)) {
+                Fate::Failed => self.finish_job(slot, JobState::Failed(job.for_the_record()), ending.error()),
+                Fate::Lost => self.finish_job(slot, JobState::Lost(job.for_the_record()), ending.error()),
+                Fate::Again(wait, setbacks) => self.retry_later(slot, wait, setbacks, ending.error()),
+            },
+        }
+    }
+
+    fn defer_ending(&mut self, slot: Slot, ending: Ending) {
+        // To set room aside for the largest in every transaction would leave little else.
+        let fits = ending.bytes() <= ROW_BYTES || self.jobs.bytes + ending.bytes() <= self.head.settings.backlog_bytes;
+        self.change_attempt(slot, |attempt| {
+            let pin = attempt.pin.as_mut().expect("the attempt is pinned");
+            match ending {
+                Ending::Cancelled => pin.cancelled = true,
+                ending if fits => _ = pin.deferred.get_or_insert(ending),
+                _ => (pin.is_ending_owed, attempt.deadline) = (true, None),
+            }
+        });
+    }
+
+    /// The attempt ended in time, so its timeout starts afresh, and leaves its worker time to connect again.
+    fn ask_for_ending_again(&mut self, slot: Slot) {
+        let job = &self.jobs.rows[slot];
+        let timeout = job.submission.spec.timeout.map(|timeout| timeout.max(self.head.settings.worker_lease));
+        let deadline = timeout.map(|timeout| self.head.outages.deadline(self.time() + timeout));
+        self.out.effects.extend(job.attempt().map(|attempt| Effect::RepeatEndings(attempt.worker)));
+        self.change_attempt(slot, |attempt| attempt.deadline = deadline);
+    }
+
+    /// A report cannot be refused, and an error can be eight times the size of the job that was admitted. So when a
+    /// whole backlog fails, only shortening the errors keeps it inside its memory.
+    fn retry_later(&mut self, slot: Slot, wait: Duration, mut setbacks: Box<Setbacks>, error: Option<SmolStr>) {
+        let others = self.jobs.error_bytes - self.jobs.rows[slot].error_bytes();
+        let fits = |error: &SmolStr| others + error.len() <= self.head.settings.job_error_bytes;
+        let error = error.map(|error| if fits(&error) { error } else { shorten(error) });
+
+        let phase = self.waiting(wait);
+        setbacks.ready_at = self.time() + wait;
+        self.change_job(slot, |job| {
+            job.error = error.or(job.error.take());
+            job.setbacks = Some(setbacks);
+            job.phase = phase;
+        });
+    }
+
+    pub(crate) fn pin_attempt(&mut self, completion: &Completion, by: Option<&Names>) -> Pinning {
+        let Some(slot) = self.jobs.completed_by(completion) else { return Pinning::Stale };
+        let attempt = self.jobs.rows[slot].attempt().expect("it holds the token");
+        if attempt.pin.is_some() {
+            return Pinning::Taken;
+        }
+        // The attempt is over once its session is, although ending it may still be due work.
+        if self.workers.holder(attempt.worker).is_none() {
+            return Pinning::Stale;
+        }
+        if by.is_some_and(|by| !self.workers.is_among(attempt.worker, by)) {
+            return Pinning::Foreign;
+        }
+        self.change_attempt(slot, |attempt| attempt.pin = Some(Pin::default()));
+        Pinning::Pinned
+    }
+
+    pub(crate) fn unpin_attempt(&mut self, completion: Completion, committed: bool) {
+        let slot = self.jobs.completed_by(&completion).expect("a pinned attempt stays");
+        let mut pin = None;
+        self.change_attempt(slot, |attempt| pin = attempt.pin.take());
+        let ending = match pin.expect("a pinned attempt stays") {
+            _ if committed => Ending::Succeeded(completion.result),
+            Pin { deferred: Some(success @ Ending::Succeeded(_)), .. } => success,
+            Pin { cancelled: true, .. } => Ending::Cancelled,
+            Pin { deferred: Some(ending), .. } => ending,
+            Pin { is_ending_owed: true, .. } => return self.ask_for_ending_again(slot),
+            Pin { deferred: None, .. } => return,
+        };
+        self.end_attempt(slot, ending);
+    }
+}

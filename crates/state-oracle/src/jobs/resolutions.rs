@@ -1,0 +1,67 @@
+//! Retries and dismisses failed and lost jobs. The sender has read the job's record, which never changes.
+
+use gavel_types::{Code, Fingerprint, JobSpec, Keyed, Record, Refusal, Resolution, Status, UnixMillis};
+
+use crate::{Head, KeyCheck, State, Verdict, keys::check_form};
+
+impl State {
+    /// Enqueues `job` in place of the one that `resolution` is about, unless another has taken that place.
+    pub(crate) fn retry(&mut self, job: Keyed<JobSpec>, resolution: Resolution, check: KeyCheck) -> Verdict {
+        // A stored job can be retried under a key that is made from its own, whatever that begins with.
+        let is_stored = job.spec.retry_of.as_ref().is_some_and(|original| job.key.starts_with(original.as_str()));
+        let is_free = self.check_free(&job, check.through, check.origin);
+        if let Err(why) = is_free.and_then(|()| if is_stored { Ok(()) } else { check_form(&job.key) }) {
+            return why.into();
+        }
+        if check.taken_job.is_some() || self.keys.has_just_finished(resolution.id()) {
+            return Verdict::Refused(Refusal::new(Code::Conflict, "that job has just been retried; try again"));
+        }
+        if let Err(refusal) = self.admit_job(&job.spec) {
+            return Verdict::Refused(refusal);
+        }
+
+        self.note_accepted(job.id);
+        let phase = self.waiting(job.spec.delay);
+        self.insert_job(job, phase, resolution.retry.as_ref().map(|retry| Box::new(retry.chain.clone())));
+        self.record_resolution(resolution);
+        Verdict::Accepted
+    }
+
+    /// Starts no work, so it is taken even where a restore has left new keys in doubt.
+    pub(crate) fn resolve(&mut self, resolution: Resolution, check: KeyCheck) -> Verdict {
+        if self.keys.has_just_finished(resolution.id()) {
+            Verdict::Duplicate
+        } else if !self.keys.covers(check.through) {
+            Verdict::CheckAgain
+        } else {
+            self.record_resolution(resolution);
+            Verdict::Accepted
+        }
+    }
+
+    /// Failed jobs of format 4 that expired before this count as forgotten. No other ever does.
+    pub fn failed_jobs_kept_from(&self) -> UnixMillis {
+        self.head.failed_jobs_kept_from
+    }
+
+    /// Whether no answer may rest on a record, because some replica may have swept it.
+    pub fn has_forgotten(&self, record: &Record) -> bool {
+        self.head.has_forgotten(record)
+    }
+
+    fn record_resolution(&mut self, resolution: Resolution) {
+        let id = resolution.id();
+        self.finish(id, Fingerprint::NONE, Status::Resolution(Box::new(resolution)), self.saved_now(), self.wall());
+    }
+}
+
+impl Head {
+    pub(crate) fn has_forgotten(&self, record: &Record) -> bool {
+        has_forgotten(record, self.retention.horizon(), self.failed_jobs_kept_from)
+    }
+}
+
+pub(crate) fn has_forgotten(record: &Record, horizon: UnixMillis, failed_jobs_kept_from: UnixMillis) -> bool {
+    let horizon = if record.status.is_dead_letter() { failed_jobs_kept_from } else { horizon };
+    record.expires.is_some_and(|expires| expires < horizon)
+}

@@ -1,0 +1,191 @@
+//! Decides whether a key is new, without reading the disk.
+//!
+//! The handler has looked on its disk as of some entry. What finished after that entry is among the recent keys here;
+//! if the entry is too old for them to cover, the handler is asked to look again.
+//!
+//! A key that is on no record may have been used all the same: it may have expired, or have been lost in a restore.
+//! A key that is dated ahead is kept for good, so its time never shows that it is absent, even once that time has come.
+
+use std::{mem, sync::Arc};
+
+use gavel_types::{ClientKeyedSet, Code, Index, KeyId, Keyed, LogTime, Refusal, Spelling, UnixMillis, names_a_group};
+use serde::{Deserialize, Serialize};
+
+use super::{Head, KeyOrigin, State, Verdict};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct KeyRows {
+    /// Two generations, so that forgetting is one sweep of memory and not a search for each key.
+    newer: Vec<KeyId>,
+    older: Arc<Vec<KeyId>>,
+    /// When the last of `older` finished.
+    older_through: Index,
+    /// Every key that finished after this entry is in one of them.
+    covers_after: Index,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Keys {
+    pub(super) rows: KeyRows,
+    newer: ClientKeyedSet<KeyId>,
+    older: ClientKeyedSet<KeyId>,
+}
+
+/// Why a key cannot be used for new work.
+pub(super) enum NotFree {
+    OnRecord,
+    Unchecked,
+    Refused(Refusal),
+}
+
+impl Keys {
+    pub(super) fn restore(rows: KeyRows) -> Self {
+        let index = |ids: &[KeyId]| ids.iter().copied().collect();
+        Self { newer: index(&rows.newer), older: index(&rows.older), rows }
+    }
+
+    pub(super) fn has_just_finished(&self, id: KeyId) -> bool {
+        self.newer.contains(&id) || self.older.contains(&id)
+    }
+
+    /// Whether every key that finished after this entry is among the recent ones.
+    pub(super) fn covers(&self, through: Index) -> bool {
+        through >= self.rows.covers_after
+    }
+
+    pub(super) fn note_finished(&mut self, id: KeyId, at: Index, capacity: usize) {
+        assert!(self.newer.insert(id), "a key finishes once");
+        let rows = &mut self.rows;
+        rows.newer.push(id);
+        if rows.newer.len() >= capacity {
+            rows.older = Arc::new(mem::replace(&mut rows.newer, Vec::with_capacity(capacity)));
+            rows.covers_after = mem::replace(&mut rows.older_through, at);
+            mem::swap(&mut self.newer, &mut self.older);
+            self.newer.clear();
+        }
+    }
+}
+
+impl Head {
+    /// When the log began, by the clocks as they are now. It is late by any time for which every replica was down.
+    pub(super) fn birth(&self) -> UnixMillis {
+        self.wall.saturating_sub(self.time.since(LogTime(0)))
+    }
+
+    /// Works out what format 4 did not record about its keys.
+    pub(super) fn import_keys(&mut self) {
+        // It refused any key that was dated further ahead.
+        self.imported_through = (self.counters.operations > 0).then_some(self.wall + self.settings.key_lead);
+        self.retention.infer_timed_from(self.time.since(LogTime(0)));
+    }
+}
+
+impl State {
+    /// Records that expire before this time may be forgotten.
+    pub fn horizon(&self) -> UnixMillis {
+        self.head.retention.horizon()
+    }
+
+    pub(super) fn check_free<T>(&self, work: &Keyed<T>, through: Index, origin: KeyOrigin) -> Result<(), NotFree> {
+        let Keyed { ref key, id, .. } = *work;
+        if self.open(id).is_some() || self.keys.has_just_finished(id) {
+            Err(NotFree::OnRecord)
+        } else if !self.keys.covers(through) {
+            Err(NotFree::Unchecked)
+        } else if self.is_reserved(id) {
+            let detail = format!("job key {key:?} is held by a transaction that is not decided yet; try again shortly");
+            Err(NotFree::Refused(Refusal::new(Code::Conflict, detail)))
+        } else {
+            self.check_unused(id, key, origin).map_err(NotFree::Refused)
+        }
+    }
+
+    /// Whether an undecided transaction will enqueue a job with this id, or release it.
+    pub fn is_reserved(&self, id: KeyId) -> bool {
+        self.transactions.reserves(id)
+    }
+
+    /// Fails if a key that is not on record may have been used all the same.
+    pub fn check_unused(&self, id: KeyId, key: &str, origin: KeyOrigin) -> Result<(), Refusal> {
+        let made = id.time().filter(|&made| made >= self.timed_from());
+        // Even a new key is refused here, since this may be a late copy of a request that has run and been forgotten.
+        if made.is_some_and(|made| made < self.head.retention.oldest_key()) {
+            return Err(Refusal::key_expired(key));
+        } else if origin == KeyOrigin::OtherLineage {
+            return Err(Refusal::key_of_another_lineage(key));
+        }
+
+        let Some(restoration) = self.restoration() else { return Ok(()) };
+        if restoration.has_doubted(id.kind(), key) {
+            return Err(Refusal::key_of_another_lineage(key));
+        } else if origin == KeyOrigin::New {
+            return Ok(());
+        }
+        let cut_off = restoration.cut_off().ok_or_else(|| Refusal::closed(key))?;
+        if made.is_some_and(|made| made < cut_off) { Err(Refusal::key_expired(key)) } else { Ok(()) }
+    }
+
+    /// A key that is dated before this is taken for one with no time.
+    pub fn timed_from(&self) -> UnixMillis {
+        self.head.retention.timed_from(self.head.birth(), self.head.settings.key_retention)
+    }
+
+    /// The time in a key, unless it is too early or, as of `now`, too late to be when the key was made.
+    fn credible_time(&self, id: KeyId, now: UnixMillis) -> Option<UnixMillis> {
+        id.time().filter(|made| (self.timed_from()..=now + self.head.settings.key_lead).contains(made))
+    }
+
+    /// The time in a key that was `saved` then, if its record may expire. Any other key is kept for good.
+    pub(super) fn time_if_forgettable(&self, id: KeyId, saved: UnixMillis) -> Option<UnixMillis> {
+        // Only from a fixed point on is a forgotten key sure to be refused.
+        self.credible_time(id, saved).filter(|_| self.head.retention.is_timed_from_fixed())
+    }
+
+    /// A timed key that is accepted shows that a client's clock agrees with the cluster's. Nothing is fixed by the
+    /// cluster's time before then, so even a lone replica can have a wrong clock put right.
+    pub(super) fn note_accepted(&mut self, id: KeyId) {
+        if let Some(made) = self.credible_time(id, self.wall()) {
+            self.head.retention.fix_timed_from(self.timed_from());
+            self.head.retention.confirm(made.min(self.head.wall), self.head.settings.key_retention);
+        }
+    }
+
+    pub fn has_imported_keys(&self) -> bool {
+        self.head.imported_through.is_some()
+    }
+
+    /// The ids under which format 4 may have stored a key, in order of preference. Empty if it can only have its own `id`.
+    pub fn imported_ids(&self, id: KeyId, key: &str) -> Vec<KeyId> {
+        imported_ids(id, key, self.head.imported_through)
+    }
+}
+
+pub(super) fn imported_ids(id: KeyId, key: &str, imported_through: Option<UnixMillis>) -> Vec<KeyId> {
+    let Some(through) = imported_through else { return Vec::new() };
+    // This spares the SDKs' own keys a second look-up. A key as it was written is looked for whatever its time.
+    let is_later = id.time().is_some_and(|made| made > through) && Spelling::Standard.of(key) == key;
+    if is_later || Spelling::Lower.of(key) == Spelling::Upper.of(key) {
+        return Vec::new();
+    }
+    KeyId::of_each_spelling(id.kind(), key)
+}
+
+/// Refuses a key for new work if it is among those that are set aside.
+pub(super) fn check_form(key: &str) -> Result<(), NotFree> {
+    if !names_a_group(key) {
+        return Ok(());
+    }
+    let detail =
+        format!("key {key:?} begins with a number between two `~`, and such keys are reserved; choose another");
+    Err(NotFree::Refused(Refusal::new(Code::Invalid, detail)))
+}
+
+impl From<NotFree> for Verdict {
+    fn from(why: NotFree) -> Self {
+        match why {
+            NotFree::OnRecord => Self::Duplicate,
+            NotFree::Unchecked => Self::CheckAgain,
+            NotFree::Refused(refusal) => Self::Refused(refusal),
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! The leader's watch on the workers' leases. Silence counts against a worker only while it could have been heard, but
+//! every excuse has a bound, so that a dead worker's jobs still move.
+
+use std::time::Duration;
+
+use gavel_types::{HashMap, HashSet, LogTime, SessionId};
+
+use crate::{Directive, State};
+
+/// While a gateway is congested, a lease lasts this many times as long, so that a full network costs only time.
+const LENIENCY: u32 = 4;
+/// While replicas keep failing to pass heartbeats on, it lasts at most this many times as long.
+const LEASES_WHILE_DEAF: u32 = 3;
+/// A worker that leaders have missed for this many leases of service gets no more fresh ones.
+const LEASES_ACROSS_LEADERS: u32 = 2;
+const HEARTBEATS_PER_LEASE: u32 = 5;
+/// A heartbeat waits up to half of this at its replica.
+const HEARTBEAT_JOURNEY: Duration = Duration::from_millis(200);
+
+#[derive(Default)]
+pub struct Leases {
+    failover_lease: Duration,
+    /// When workers were last given a reason to look for another gateway. The first is this leader's election.
+    failure_at: Option<LogTime>,
+    /// `None` once the expiry has been proposed.
+    sessions: HashMap<SessionId, Option<Lease>>,
+    /// Those that were heard before their leases had started.
+    heard_early: HashSet<SessionId>,
+    congested_at: Option<LogTime>,
+    deaf_at: Option<LogTime>,
+    deaf_to_a_follower_at: Option<LogTime>,
+}
+
+/// What may be keeping heartbeats from the leader.
+#[derive(Clone, Copy)]
+pub struct Hearing {
+    pub is_congested: bool,
+    /// Some replica may be taking heartbeats that it cannot pass on.
+    pub is_deaf: bool,
+    /// The same, but for an earlier leader. Every election may leave one of those.
+    pub is_deaf_to_a_follower: bool,
+    /// Some gateway's streams have just lost their way to a replica.
+    pub has_lost_streams: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Lease {
+    since: LogTime,
+    /// It was started by a heartbeat, and not by an election or a stall.
+    is_heard: bool,
+    news: News,
+}
+
+/// What later leaders are to be told of a worker.
+#[derive(Clone, Copy, PartialEq)]
+enum News {
+    None,
+    /// It has been heard, so any mark that it has in the log is wrong.
+    Heard,
+    MarkProposed,
+    UnmarkProposed,
+}
+
+impl Leases {
+    pub fn new(failover_lease: Duration) -> Self {
+        Self { failover_lease, ..Self::default() }
+    }
+
+    pub fn hear(&mut self, session: SessionId, time: LogTime) {
+        match self.sessions.get_mut(&session) {
+            Some(Some(lease)) => {
+                let news = if lease.news == News::UnmarkProposed { lease.news } else { News::Heard };
+                *lease = Lease { since: time, is_heard: true, news };
+            }
+            Some(None) => {}
+            None => _ = self.heard_early.insert(session),
+        }
+    }
+
+    pub fn note_hearing(&mut self, hearing: Hearing, time: LogTime) {
+        self.congested_at = hearing.is_congested.then_some(time).or(self.congested_at);
+        self.failure_at = (hearing.has_lost_streams || hearing.is_deaf).then_some(time).or(self.failure_at);
+        self.deaf_at = hearing.is_deaf.then_some(time).or(self.deaf_at);
+        self.deaf_to_a_follower_at = hearing.is_deaf_to_a_follower.then_some(time).or(self.deaf_to_a_follower_at);
+    }
+
+    /// A stall gives every worker a fresh lease. A heartbeat that the log has yet to learn of still counts.
+    pub fn restart(&mut self, time: LogTime) {
+        self.failure_at = Some(time);
+        for lease in self.sessions.values_mut().flatten() {
+            let news = if lease.news == News::Heard { News::Heard } else { News::None };
+            *lease = Lease { since: time, is_heard: false, news };
+        }
+    }
+
+    /// A session's lease starts when this leader first sees it, so an election gives each a full period.
+    ///
+    /// Silence counts up to the last entry applied, and not up to now. Heartbeats share their links with the
+    /// acknowledgements of entries, so a queue that delays the one delays the other.
+    pub fn check(&mut self, state: &State, time: LogTime, directives: &mut Vec<Directive>) {
+        self.failure_at.get_or_insert(time);
+        let heard_early = std::mem::take(&mut self.heard_early);
+        let mut renewed = HashMap::with_capacity_and_hasher(self.sessions.len(), Default::default());
+        for session in state.worker_sessions() {
+            let mut lease = self.sessions.get(&session).copied().unwrap_or_else(|| {
+                let news = if heard_early.contains(&session) { News::Heard } else { News::None };
+                Some(Lease { since: time, is_heard: false, news })
+            });
+            if directives.len() < state.settings().steps_per_entry
+                && let Some(running) = &mut lease
+                && let Some(directive) = self.judge(session, running, state, time)
+            {
+                match directive {
+                    Directive::MissWorker(..) => running.news = News::MarkProposed,
+                    Directive::HearWorker(_) => running.news = News::UnmarkProposed,
+                    _ => {
+                        let worker = state.worker_name(session).map(|name| name.as_str());
+                        tracing::warn!(worker, "a worker has fallen silent, so its jobs move on");
+                        lease = None;
+                    }
+                }
+                directives.push(directive);
+            }
+            renewed.insert(session, lease);
+        }
+        self.sessions = renewed;
+    }
+
+    fn judge(&self, session: SessionId, lease: &Lease, state: &State, time: LogTime) -> Option<Directive> {
+        let mut granted = state.worker_lease(session).expect("the session is open");
+        if self.failure_at.is_some_and(|at| state.time().since(at) <= self.failover_lease) {
+            granted = granted.max(self.failover_lease);
+        }
+        let is_congested = self.congested_at.is_some_and(|at| time.since(at) < granted / 2);
+        let length = if is_congested { granted * LENIENCY } else { granted };
+        // A worker with a working stream is heard within this.
+        let beat = length / HEARTBEATS_PER_LEASE + HEARTBEAT_JOURNEY;
+        let is_excused = |deaf_at: Option<LogTime>, unheard_for: Duration| {
+            deaf_at.is_some_and(|at| state.time().since(at) <= beat) && unheard_for <= granted * LEASES_WHILE_DEAF
+        };
+        let silence = state.time().since(lease.since);
+        if silence > length && !is_excused(self.deaf_at, silence) {
+            return Some(Directive::ExpireWorker(session));
+        }
+        // One late heartbeat is not worth two entries. But a leader that has had none may not last for a second.
+        let is_missed = silence > if lease.is_heard { 2 * beat } else { beat };
+        let is_forfeit =
+            |span| span > length * LEASES_ACROSS_LEADERS && !is_excused(self.deaf_to_a_follower_at, beat + span);
+        match state.worker_missed_for(session) {
+            Some(_) if lease.news == News::Heard => Some(Directive::HearWorker(session)),
+            Some(span) if is_missed && is_forfeit(span) => Some(Directive::ExpireWorker(session)),
+            None if is_missed && lease.news != News::MarkProposed => {
+                Some(Directive::MissWorker(session, silence - beat))
+            }
+            _ => None,
+        }
+    }
+}

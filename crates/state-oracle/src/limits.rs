@@ -1,0 +1,21 @@
+//! How many names the state holds at most. Callers choose names, and every replica keeps them, also across restarts.
+//!
+//! These are checked as entries are applied, since only there is the count exact. Changing one changes what a log means.
+
+use std::time::Duration;
+
+/// Workers' sessions, counting those that have ended and are not yet forgotten.
+pub(super) const WORKER_SESSIONS: usize = 1 << 16;
+/// The queues in all workers' lists together. Workers that have the same list count as one.
+pub(super) const LISTED_QUEUES: usize = 1 << 17;
+/// The queues that have jobs. The second half of them are only for queues that have workers.
+pub(super) const QUEUES: usize = 1 << 16;
+pub(super) const SHARDS: usize = 1 << 14;
+/// A shard that has never had a delivery may be forgotten this long after its last claim, if its place is needed.
+/// Otherwise one flood of names would keep every new shard out for good.
+pub(super) const UNUSED_SHARD_KEPT_FOR: Duration = Duration::from_secs(600);
+/// Likewise any other, this long after it was last heard from, if no open transaction names it.
+pub(super) const SILENT_SHARD_KEPT_FOR: Duration = Duration::from_secs(30 * 86_400);
+pub(super) const SILENT_SHARD_CHALLENGED_AFTER: Duration = Duration::from_secs(86_400);
+/// The hashes under which forgotten shards' last numbers are kept.
+pub(super) const SHARD_TOMBSTONES: u32 = 1 << 20;

@@ -1,0 +1,180 @@
+//! What operators have asked for. A change to the group is kept as a wish until some leader has carried it out.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use gavel_types::{Code, LogTime, MOST_MEMBERS, Member, Name, Refusal, ReplicaId, Roster};
+use serde::{Deserialize, Serialize};
+
+use super::{Order, State, Verdict};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Orders {
+    pub(super) revoked: BTreeSet<Name>,
+    pub(super) wishes: BTreeMap<ReplicaId, Wish>,
+    /// The bound that the group's past sets on its growth. See [`State::most_voters`].
+    #[serde(default)]
+    pub(super) most_voters: Option<usize>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Wish {
+    /// Once it votes, the one that it replaces is to leave.
+    Join { newcomer: Member, replaces: Option<ReplicaId> },
+    /// It cannot be taken back.
+    Leave { since: LogTime },
+}
+
+impl Wish {
+    /// A newcomer does not vote until it has caught up.
+    pub(super) fn join(newcomer: Member, replaces: Option<ReplicaId>) -> Self {
+        Self::Join { newcomer: Member { votes: false, ..newcomer }, replaces }
+    }
+}
+
+/// The roster that was last applied, and the changes to it that are pending.
+#[derive(Clone, Copy)]
+pub struct Group<'a> {
+    pub roster: Option<&'a Roster>,
+    pub wishes: &'a BTreeMap<ReplicaId, Wish>,
+}
+
+impl<'a> Group<'a> {
+    /// The members, and those that are about to be.
+    pub fn members(self) -> impl Iterator<Item = &'a Member> {
+        let members = self.roster.map_or(&[][..], |roster| &roster.members);
+        let newcomers = self.wishes.values().filter_map(move |wish| match wish {
+            Wish::Join { newcomer, .. } if members.iter().all(|member| member.id != newcomer.id) => Some(newcomer),
+            _ => None,
+        });
+        members.iter().chain(newcomers)
+    }
+
+    pub fn is_leaving(self, id: ReplicaId) -> bool {
+        matches!(self.wishes.get(&id), Some(Wish::Leave { .. }))
+    }
+
+    fn will_stay(self, id: ReplicaId) -> bool {
+        self.roster.is_some_and(|roster| roster.has_voter(id)) && !self.is_leaving(id)
+    }
+
+    /// Whether a newcomer would enlarge the group, rather than take the place of a voter.
+    pub fn is_growth(self, replaces: Option<ReplicaId>) -> bool {
+        !replaces.is_some_and(|old| self.will_stay(old))
+    }
+}
+
+impl State {
+    pub fn group(&self) -> Group<'_> {
+        Group { roster: self.roster(), wishes: self.wishes() }
+    }
+
+    /// Repeating an order changes nothing, and is not refused.
+    pub(super) fn take_order(&mut self, order: Order) -> Verdict {
+        let outcome = match order {
+            Order::Revoke(credential) => return self.revoke(credential),
+            Order::Reopen(operators_time) => return self.reopen(operators_time),
+            Order::Add { newcomer, replaces } => self.wish_to_add(newcomer, replaces),
+            Order::Remove(id) => self.wish_to_remove(id),
+            Order::Settle { key, commit, despite_silent_shards } => self.settle(&key, commit, despite_silent_shards),
+            Order::Lead(id) if self.group().will_stay(id) => return self.name_successor(id),
+            Order::Lead(_) => Err("only a replica that votes, and is not leaving, can lead".into()),
+        };
+        outcome.map_or_else(|why| Verdict::Refused(Refusal::new(Code::Invalid, why)), |()| Verdict::Done)
+    }
+
+    fn revoke(&mut self, credential: Name) -> Verdict {
+        self.head.orders.revoked.insert(credential);
+        Verdict::Done
+    }
+
+    fn name_successor(&mut self, id: ReplicaId) -> Verdict {
+        self.out.successor = Some(id);
+        Verdict::Done
+    }
+
+    fn settled_roster(&self) -> &Roster {
+        self.roster().expect("a log has a roster before its first command")
+    }
+
+    /// Why an order to add this replica would be refused.
+    pub fn check_addition(&self, newcomer: &Member, replaces: Option<ReplicaId>) -> Result<(), String> {
+        // The order would wait for the first roster, and be checked then.
+        let (Some(roster), Member { id, name, address, .. }) = (self.roster(), newcomer) else { return Ok(()) };
+        let others: Vec<_> = self.members().filter(|member| member.id != *id).collect();
+        let known = self.members().find(|member| member.id == *id);
+        if roster.removed.contains(id) || self.is_leaving(*id) {
+            return Err(format!("{name} has been removed, and a name is used only once; choose another"));
+        } else if let Some(known) = known.filter(|known| (&known.name, &known.address) != (name, address)) {
+            return Err(format!("{} is a replica already, at {}; choose another name", known.name, known.address));
+        } else if let Some(twin) = others.iter().find(|other| other.address == *address && Some(other.id) != replaces) {
+            return Err(format!("{address} is the address of {}; choose another", twin.name));
+        } else if others.len() >= MOST_MEMBERS {
+            return Err(format!("a cluster has at most {MOST_MEMBERS} replicas; remove one first"));
+        } else if replaces.is_some_and(|old| old == *id || !(roster.has_voter(old) || roster.removed.contains(&old))) {
+            return Err("only another replica, and one that votes, can be replaced; see `gavel cluster status`".into());
+        }
+        self.check_growth(*id, replaces)
+    }
+
+    fn wish_to_add(&mut self, newcomer: Member, replaces: Option<ReplicaId>) -> Result<(), String> {
+        self.check_addition(&newcomer, replaces)?;
+        if self.settled_roster().has_voter(newcomer.id) {
+            return replaces.map_or(Ok(()), |old| self.wish_to_remove(old));
+        }
+        self.head.orders.wishes.insert(newcomer.id, Wish::join(newcomer, replaces));
+        Ok(())
+    }
+
+    pub(super) fn wish_to_remove(&mut self, id: ReplicaId) -> Result<(), String> {
+        let (roster, since) = (self.settled_roster(), self.time());
+        if roster.member(id).is_none() {
+            let was_known = roster.removed.contains(&id) | self.head.orders.wishes.remove(&id).is_some();
+            return was_known
+                .then_some(())
+                .ok_or_else(|| "there is no such replica; see `gavel cluster status`".into());
+        } else if !roster.voters().any(|other| other != id && self.group().will_stay(other)) {
+            return Err("no replica that votes would be left; swap this one with `gavel cluster replace`".into());
+        } else if !self.is_leaving(id) {
+            self.head.orders.wishes.insert(id, Wish::Leave { since });
+        }
+        Ok(())
+    }
+
+    pub(super) fn take_roster(&mut self, roster: Roster) {
+        let is_granted = |&id: &ReplicaId, wish: &mut Wish| match wish {
+            Wish::Join { .. } => roster.has_voter(id),
+            Wish::Leave { .. } => roster.member(id).is_none(),
+        };
+        let granted: Vec<_> = self.head.orders.wishes.extract_if(.., is_granted).collect();
+        self.head.roster = Some(roster);
+        for (_, wish) in granted {
+            if let Wish::Join { replaces: Some(old), .. } = wish {
+                self.wish_to_remove(old).expect("it has been a voter, and the newcomer stays");
+            }
+        }
+        self.bound_growth();
+    }
+
+    /// The roster that was last applied.
+    pub fn roster(&self) -> Option<&Roster> {
+        self.head.roster.as_ref()
+    }
+
+    /// The members, and those that are about to be.
+    pub fn members(&self) -> impl Iterator<Item = &Member> {
+        self.group().members()
+    }
+
+    pub fn wishes(&self) -> &BTreeMap<ReplicaId, Wish> {
+        &self.head.orders.wishes
+    }
+
+    pub fn is_leaving(&self, id: ReplicaId) -> bool {
+        self.group().is_leaving(id)
+    }
+
+    /// The ids of the credentials that have been revoked. The set only grows.
+    pub fn revoked(&self) -> &BTreeSet<Name> {
+        &self.head.orders.revoked
+    }
+}

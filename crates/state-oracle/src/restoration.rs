@@ -1,0 +1,254 @@
+//! Continues from a backup, after a majority of replicas has been lost for good.
+//!
+//! The lost cluster went on after the backup, and shards, workers and clients remember what it said. So nothing that it
+//! may have decided is decided again: its open transactions are in doubt, its open jobs are lost, and every number that
+//! it may have issued is skipped. Each shard says what it still holds before it is sent anything.
+//!
+//! The restoring machine cannot tell whether its clock is right. So which epochs, keys and tokens the lost cluster may have used
+//! is decided later, by the time on which the new replicas agree. A group of one has the operator's word instead.
+
+mod reopening;
+
+use std::{sync::Arc, time::Duration};
+
+use gavel_types::{
+    Epoch, KeyId, Kind, Lineage, LogTime, Member, Record, ReplicaId, Roster, SessionId, Token, UnixMillis,
+};
+use rpds::{RedBlackTreeMapSync, RedBlackTreeSetSync};
+use serde::{Deserialize, Serialize};
+
+use super::{Head, Image, State, Wish};
+use crate::Snapshot;
+
+/// How far to skip past an epoch that an operator names. Its cluster's tokens began at a thousand times its first
+/// epoch, and would take nine years to get this far at 15,000 a second.
+const EPOCH_GAP: u64 = 1 << 32;
+
+/// What an operator asks of a restore.
+#[derive(Clone, Debug)]
+pub struct RestorePlan {
+    pub now: UnixMillis,
+    /// The time of the backup's last entry, by the clock of the machine that took the backup.
+    pub backup_time_by_caller: Option<UnixMillis>,
+    /// The operator has stated the time, and the machine's clock agrees.
+    pub is_time_checked: bool,
+    /// It is the only voter at first.
+    pub first: Member,
+    /// They join by themselves, and no new work is taken until they have.
+    pub others: Vec<Member>,
+    /// Keys may have been swept up to here while the backup was being taken.
+    pub horizon: UnixMillis,
+    /// Leave open the jobs that allow retries, although they may have finished since.
+    pub rerun_jobs: bool,
+    /// The last epoch of a cluster that was restored under a fast clock, and that shards may have seen.
+    pub epoch_above: Option<Epoch>,
+}
+
+/// What the state remembers of its latest restore.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Restoration {
+    /// The time of the backup's last entry. Whatever came later is lost.
+    pub backup_time: UnixMillis,
+    /// As in the plan.
+    #[serde(default)]
+    backup_time_by_caller: Option<UnixMillis>,
+    /// By the restoring machine's clock.
+    pub time: UnixMillis,
+    pub lost_jobs: u64,
+    newcomers: Vec<ReplicaId>,
+    /// The log's time at the restore.
+    resumed: LogTime,
+    /// As in the plan.
+    #[serde(default)]
+    is_time_checked: bool,
+    /// The lost cluster had ended by then. It is `time`, unless the new replicas' clocks throw doubt on that.
+    #[serde(default)]
+    lost_by: UnixMillis,
+    /// Set by reopening. Format 4 had it under its other name, and set it at the first timed key.
+    #[serde(alias = "resumed_wall")]
+    cut_off: Option<UnixMillis>,
+    /// The delayed jobs that wait for the reopening, by their places in the order of arrival.
+    #[serde(default)]
+    held: RedBlackTreeMapSync<u64, reopening::HeldJob>,
+    /// Its tokens began at a thousand times this, and so did its epochs, roughly.
+    numbered_from: u64,
+    /// How far the lost cluster's numbers were ahead of its time. It is taken once the new replicas have all joined.
+    lost_lead: Option<u64>,
+    /// Whether each doubt that has been settled commits. One that only shards knew of is here from the start.
+    /// The map is persistent, or the first change after each snapshot would copy all of it.
+    pub(super) verdicts: RedBlackTreeMapSync<KeyId, Option<bool>>,
+    /// The doubts of which some shard holds parts from two transactions, so that a commit would take effect twice.
+    #[serde(default)]
+    pub(super) held_twice: RedBlackTreeSetSync<KeyId>,
+}
+
+impl Restoration {
+    /// How far an operator's time may be from a machine's, or from the cluster's.
+    pub const CLOCK_TOLERANCE: Duration = Duration::from_secs(60);
+
+    /// Whether a transaction with this key has been in doubt. Verdicts go by a key's exact text, as shards list it.
+    pub(super) fn has_doubted(&self, kind: Kind, key: &str) -> bool {
+        kind == Kind::Transaction
+            && !self.verdicts.is_empty()
+            && KeyId::of_each_spelling(kind, key).iter().any(|id| self.verdicts.contains_key(id))
+    }
+
+    pub(super) fn planned_size(&self) -> usize {
+        1 + self.newcomers.len()
+    }
+
+    pub fn doubts_remembered(&self) -> usize {
+        self.verdicts.size()
+    }
+}
+
+impl Head {
+    /// Format 4 had no reopening, so a cluster that it restored is open as soon as it has had all its replicas.
+    pub(super) fn import_restoration(&mut self) {
+        let Some(restoration) = self.restoration.as_mut().map(Arc::make_mut) else { return };
+        self.retention.allow_for_earlier_restores(restoration.backup_time, self.settings.key_retention);
+        if restoration.lost_lead.is_none() {
+            restoration.cut_off.get_or_insert(self.wall.saturating_sub(self.time.since(restoration.resumed)));
+        }
+    }
+
+    fn awaits_first_epoch(&self) -> bool {
+        self.restoration.is_some() && self.roster.as_ref().is_some_and(|it| self.applied.epoch.0 < it.lineage.0)
+    }
+}
+
+impl Image {
+    /// Whether it is as a restore left it.
+    pub fn awaits_first_epoch(&self) -> bool {
+        self.head.awaits_first_epoch()
+    }
+
+    /// Returns the new cluster's first snapshot, and the records to be stored with it.
+    pub fn restore_from_backup(self, plan: RestorePlan) -> (Snapshot, Vec<(KeyId, Record)>) {
+        assert!(self.format4.is_none(), "a backup is converted as it is read");
+        let mut state = State::restore(self);
+        let backup_time = state.head.wall;
+        let birth = state.head.birth();
+        let lost_lead = state.lead_of_numbers();
+        let term = state.epoch_after_restore(&plan);
+        state.head.wall = plan.now;
+        state.head.retention.raise_horizon(plan.horizon);
+        state.head.retention.allow_for_lost_keys(birth.min(state.head.birth()), state.head.settings.key_retention);
+        let earlier = state.restoration().cloned().unwrap_or_default();
+        state.head.restoration = Some(Arc::new(Restoration {
+            backup_time,
+            backup_time_by_caller: plan.backup_time_by_caller,
+            time: plan.now,
+            lost_jobs: 0,
+            newcomers: plan.others.iter().map(|member| member.id).collect(),
+            resumed: state.time(),
+            is_time_checked: plan.is_time_checked,
+            lost_by: plan.now,
+            cut_off: None,
+            numbered_from: term.0,
+            lost_lead: Some(lost_lead),
+            ..earlier
+        }));
+
+        state.doubt_open_transactions();
+        state.lose_open_jobs(plan.rerun_jobs);
+        state.workers = Default::default();
+        state.shards.await_inventories();
+        state.head.recovering_shards.clear();
+
+        // They are members from the start, so that a copy of this first disk calls on them before it counts.
+        let alone = Roster { lineage: Lineage(term.0), members: vec![plan.first], removed: Vec::new() };
+        let enrol = |roster: Roster, other: &Member| roster.with(Member { votes: false, ..other.clone() });
+        state.head.roster = Some(plan.others.iter().fold(alone, enrol));
+        let join = |member: Member| (member.id, Wish::join(member, None));
+        state.head.orders.wishes = plan.others.into_iter().map(join).collect();
+        state.head.orders.most_voters = None;
+        state.head.admitted = Default::default();
+
+        let records: Vec<_> = state.out.finished.take().records().collect();
+        state.restoration_mut().lost_jobs = records.len() as u64;
+        (Snapshot { term, image: state.image() }, records)
+    }
+}
+
+impl State {
+    pub fn restoration(&self) -> Option<&Restoration> {
+        self.head.restoration.as_deref()
+    }
+
+    /// What callers know this history by. The founders' own lineage is not in the state, so 1 stands for it.
+    pub fn lineage(&self) -> Lineage {
+        self.restoration().and(self.head.roster.as_ref()).map_or(Lineage(1), |roster| roster.lineage)
+    }
+
+    pub(super) fn restoration_mut(&mut self) -> &mut Restoration {
+        Arc::make_mut(self.head.restoration.as_mut().expect("the cluster has been restored"))
+    }
+
+    /// Whether a restored cluster is still short of the replicas that it was planned with.
+    pub fn is_regrowing(&self) -> bool {
+        let is_awaited = |id| matches!(self.wishes().get(id), Some(Wish::Join { .. }));
+        self.restoration().is_some_and(|restoration| restoration.newcomers.iter().any(is_awaited))
+    }
+
+    /// When the first replica started. The log's time never runs faster than real time, so this is no earlier than the truth.
+    fn resumed_wall(&self, restoration: &Restoration) -> UnixMillis {
+        self.wall().saturating_sub(self.time().since(restoration.resumed))
+    }
+
+    /// Whether its first epoch would be taken from the restoring machine's clock, and nobody has checked that.
+    pub fn needs_second_clock(&self) -> bool {
+        self.awaits_first_epoch() && self.restoration().is_some_and(|restoration| !restoration.is_time_checked)
+    }
+
+    /// Whether it is as a restore left it.
+    pub fn awaits_first_epoch(&self) -> bool {
+        self.head.awaits_first_epoch()
+    }
+
+    /// The most that the lost cluster's epoch can have been, given the cluster's time when the restored one `started`.
+    /// The restore has skipped epochs too, but by one machine's clock.
+    pub fn last_lost_epoch(&self, started: UnixMillis) -> Epoch {
+        Epoch(started.0 + self.restoration().and_then(|restoration| restoration.lost_lead).unwrap_or_default())
+    }
+
+    /// Sessions are numbered from the epochs that were skipped before the `first`.
+    pub(super) fn skip_lost_sessions(&mut self, first: Epoch) {
+        self.head.counters.session = self.head.counters.session.max(SessionId((first.0 - 1) * 1000));
+    }
+
+    /// No cluster issues a token each microsecond. So the time is past the lost cluster's last token, as soon as there
+    /// are replicas to outvote a slow clock.
+    pub(super) fn skip_lost_tokens(&mut self) {
+        let Some(restoration @ &Restoration { lost_lead: Some(lead), .. }) = self.restoration() else { return };
+        if self.is_regrowing() {
+            return;
+        }
+        let started = self.resumed_wall(restoration);
+        let numbered_from = restoration.numbered_from.max(started.0 + lead);
+        self.head.counters.token = self.head.counters.token.max(Token(numbered_from * 1000));
+        let restoration = self.restoration_mut();
+        (restoration.numbered_from, restoration.lost_lead) = (numbered_from, None);
+        // A start long after the restore looks just like a restore under a slow clock.
+        if !restoration.is_time_checked {
+            restoration.lost_by = restoration.time.max(started.saturating_sub(Restoration::CLOCK_TOLERANCE));
+        }
+    }
+
+    /// How many milliseconds a restore has left this cluster's epochs and tokens ahead of its time.
+    fn lead_of_numbers(&self) -> u64 {
+        let Some(restoration) = self.restoration() else { return 0 };
+        let own = restoration.numbered_from.saturating_sub(self.resumed_wall(restoration).0);
+        let of_epoch = self.epoch().0.saturating_sub(self.wall().0);
+        own.max(of_epoch).max(restoration.lost_lead.unwrap_or_default())
+    }
+
+    /// No cluster opens an epoch each millisecond, so the time is past the lost cluster's last.
+    fn epoch_after_restore(&self, plan: &RestorePlan) -> Epoch {
+        let by_clock = plan.now.0 + self.lead_of_numbers();
+        // The backup's age keeps a repeat of the same command above the last.
+        let age = plan.now.0.saturating_sub(self.wall().0);
+        let by_operator = plan.epoch_above.map_or(0, |epoch| epoch.0 + EPOCH_GAP + age);
+        Epoch(by_clock.max(by_operator).max(self.epoch().0 + 1))
+    }
+}

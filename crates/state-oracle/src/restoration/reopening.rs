@@ -1,0 +1,156 @@
+//! A restored cluster is *closed* until an operator reopens it.
+//!
+//! Nothing that survives a restore can tell a new key from one that the lost cluster took after its backup, or show that
+//! a job was not cancelled since. So a closed cluster refuses keys that cannot show that they are new (see `keys`), and
+//! holds back the delayed jobs that it has kept. Reopening is the operator's word that no earlier key will be sent again.
+
+use std::time::Duration;
+
+use gavel_types::{Code, KeyId, LogTime, Refusal, UnixMillis};
+use serde::{Deserialize, Serialize};
+
+use super::Restoration;
+use crate::{State, Verdict, budget::Budget, jobs::Phase, table::Slot};
+
+/// The end of a held job's delay. Its real one is worked out once the cluster's time has been checked.
+const NEVER: LogTime = LogTime(u64::MAX);
+/// Wall clocks count whole milliseconds, and a job must never start early.
+const ROUNDING: Duration = Duration::from_millis(2);
+
+/// A delayed job from the backup.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct HeldJob {
+    id: KeyId,
+    /// By the later of the backup's two clocks. The log's time would not count the backup's age.
+    due: UnixMillis,
+    /// By the earlier. If the lost cluster lived until then, it may have started the job.
+    soonest: UnixMillis,
+    /// The operator has allowed it to run although it may have run already.
+    may_rerun: bool,
+}
+
+impl Restoration {
+    /// Unknown keys that are dated before this are refused. There is none while the cluster is closed.
+    pub fn cut_off(&self) -> Option<UnixMillis> {
+        self.cut_off
+    }
+
+    /// How many delayed jobs the restore has kept, and not yet released.
+    pub fn held_jobs(&self) -> usize {
+        self.held.size()
+    }
+}
+
+impl State {
+    pub fn is_closed(&self) -> bool {
+        self.restoration().is_some_and(|restoration| restoration.cut_off.is_none())
+    }
+
+    /// Whether this is a delayed job that waits for the reopening.
+    pub fn is_held(&self, id: KeyId) -> bool {
+        self.jobs
+            .by_key
+            .get(&id)
+            .is_some_and(|&slot| matches!(self.jobs.rows[slot].phase, Phase::Delayed { until: NEVER }))
+    }
+
+    /// When a job is due, if it is held. Its phase does not say.
+    pub(crate) fn due_after_reopening(&self, serial: u64) -> Option<UnixMillis> {
+        self.restoration()?.held.get(&serial).map(|job| job.due)
+    }
+
+    /// For a job that ends, as a held one does when it is cancelled.
+    pub(crate) fn stop_holding(&mut self, serial: u64) {
+        if self.due_after_reopening(serial).is_some() {
+            self.restoration_mut().held.remove_mut(&serial);
+        }
+    }
+
+    /// Holds a delayed job, unless it may have run and must be lost for that. Returns whether it is held.
+    pub(crate) fn hold_if_not_due(&mut self, slot: Slot, may_rerun: bool) -> bool {
+        let job = &self.jobs.rows[slot];
+        let Phase::Delayed { until } = job.phase else { return false };
+        let (serial, id) = (job.serial, job.submission.id);
+        let Restoration { backup_time, backup_time_by_caller, time: now, ref held, .. } =
+            *self.restoration().expect("it is being restored");
+
+        // If the backup's time is still to come, the lost cluster's clocks were fast, and say nothing of its age.
+        let is_age_known = backup_time <= now;
+        let by_clock = |taken: UnixMillis| taken.min(now) + until.since(self.time()) + ROUNDING;
+        let (by_cluster, by_caller) = (by_clock(backup_time), by_clock(backup_time_by_caller.unwrap_or(backup_time)));
+        let by_both = (by_cluster.min(by_caller), by_cluster.max(by_caller));
+        let (soonest, due) = held.get(&serial).map_or(by_both, |earlier| (earlier.soonest, earlier.due));
+        let is_held = may_rerun || (is_age_known && soonest > now);
+        if is_held {
+            self.restoration_mut().held.insert_mut(serial, HeldJob { id, due, soonest, may_rerun });
+            self.set_phase(slot, Phase::Delayed { until: NEVER });
+        } else {
+            self.restoration_mut().held.remove_mut(&serial);
+            self.make_due_at(slot, due);
+        }
+        is_held
+    }
+
+    fn make_due_at(&mut self, slot: Slot, due: UnixMillis) {
+        self.set_phase(slot, Phase::Delayed { until: self.time() + due.since(self.wall()) });
+    }
+
+    /// `operators_time` is a second opinion, since too early a cut-off runs keys again, and a late one cannot be undone.
+    pub(crate) fn reopen(&mut self, operators_time: Option<UnixMillis>) -> Verdict {
+        let Some(restoration) = self.restoration().filter(|_| self.is_closed()) else { return Verdict::Done };
+        let running_for = self.time().since(restoration.resumed);
+        if let Err(refusal) = self.check_reopening(running_for, operators_time) {
+            return Verdict::Refused(refusal);
+        }
+
+        let by_restore = restoration.is_time_checked.then(|| restoration.time + running_for);
+        let cut_off = Some(self.wall()).max(operators_time).max(by_restore);
+        self.restoration_mut().cut_off = cut_off;
+        Verdict::Done
+    }
+
+    fn check_reopening(&self, running_for: Duration, operators_time: Option<UnixMillis>) -> Result<(), Refusal> {
+        let difference = operators_time.map_or(Duration::ZERO, |time| time.distance_to(self.wall()));
+        if difference > Restoration::CLOCK_TOLERANCE {
+            let detail = format!(
+                "the cluster's time is {} s away from this machine's; set whichever clocks are wrong or, if the \
+                 replicas' are right, give --trust-clock",
+                difference.as_secs()
+            );
+            return Err(Refusal::new(Code::Invalid, detail));
+        }
+
+        // The median of the clocks needs every replica, and so does `skip_lost_tokens`.
+        self.check_restored()?;
+        let wait = self.settings().wait_before_reopening().saturating_sub(running_for);
+        if !wait.is_zero() {
+            let detail = format!(
+                "the lost cluster may have taken keys from fast clocks whose time is still to come; try again in {} s",
+                wait.as_secs() + 1
+            );
+            return Err(Refusal::new(Code::Recovering, detail));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn has_jobs_to_release(&self) -> bool {
+        self.restoration().is_some_and(|restoration| restoration.cut_off.is_some() && !restoration.held.is_empty())
+    }
+
+    pub(crate) fn release_held_jobs(&mut self, budget: &mut Budget) {
+        while budget.has_room() && self.has_jobs_to_release() {
+            budget.spend(2);
+            let restoration = self.restoration_mut();
+            let (&serial, &HeldJob { id, due, soonest, may_rerun }) = restoration.held.first().expect("there is one");
+            restoration.held.remove_mut(&serial);
+            let may_have_run = soonest <= restoration.lost_by;
+
+            let slot = self.jobs.by_key[&id];
+            self.make_due_at(slot, due);
+            if may_have_run && !may_rerun {
+                self.restoration_mut().lost_jobs += 1;
+                self.lose_job(slot);
+            }
+        }
+    }
+}

@@ -1,0 +1,558 @@
+//! Shards: their sessions, the numbering of their deliveries, and what each still owes.
+
+mod forgetting;
+mod inventory;
+mod quarantine;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    iter, mem,
+    time::Duration,
+};
+
+use gavel_types::{ClientKeyedMap, Code, Epoch, LogTime, Name, Refusal, Sequence, SessionId, UnixMillis};
+use serde::{Deserialize, Serialize};
+
+pub(super) use forgetting::Tombstones;
+use inventory::{Listed, Listing};
+use quarantine::Comparison;
+
+use super::{
+    Delivery, DeliveryKind, Dismissal, Effect, OpenShard, Participant, SavedClaim, ShardId, ShardReport, State,
+    Verdict,
+    budget::Budget,
+    deadline::Deadline,
+    limits,
+    session::{Holder, Ruling, judge},
+    transactions::PartRef,
+};
+
+/// A shard that misses a vote is sent the abort. If it stays silent for this long too, it is taken to be gone.
+const GONE_AFTER: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Shard {
+    name: Name,
+    holder: Holder,
+    /// When a claim was last granted.
+    claimed: LogTime,
+    /// When it last claimed or reported.
+    last_seen: LogTime,
+    /// It has let a transaction time out since then, and is taken to be gone once this has passed.
+    gone_at: Option<Deadline>,
+    /// The number of its latest delivery.
+    issued: Sequence,
+    /// The furthest that it has said its disk had got.
+    position: Sequence,
+    /// The latest process to claim the name had a disk that cannot be trusted.
+    quarantined: bool,
+    /// Set if that disk was ahead of the cluster. Later numbers have not been sent, so no sound disk has one.
+    #[serde(default)]
+    issued_before_quarantine: Option<Sequence>,
+    /// The epoch in which a claim was last granted.
+    #[serde(default)]
+    claimed_in: Epoch,
+    /// Set for a shard without receipts, once a later epoch has work for it. It is sent no more until it claims again.
+    #[serde(default)]
+    issued_before_challenge: Option<Sequence>,
+    /// The latest claim that it had saved when it reported new work. Absent if its library sends no receipts.
+    #[serde(default)]
+    reported_claim: Option<SavedClaim>,
+    /// Its latest delivery when it last accepted a loss. Absent in a row from format 4, until the shard claims.
+    #[serde(default)]
+    written_off: Option<Sequence>,
+    /// After a restore, it is sent nothing until it has listed what it holds.
+    inventory: Option<Listing>,
+    listed: Option<Listed>,
+    /// After it has accepted a loss of data, it is sent nothing until what it was sent before has been written off.
+    write_off: Option<WriteOff>,
+    /// How many deliveries it had seen that the backup did not have.
+    lost_deliveries: u64,
+    pub(super) heard: Heard,
+}
+
+/// The deliveries that have yet to be dealt with after a shard has accepted a loss.
+///
+/// The shard skips every number up to the position that it had reported. Decisions among those get new numbers, so that
+/// an answer raises its position, and losing that too is noticed. No undecided transaction may count on a prepare among
+/// those, or on any vote from before the loss, so each is aborted.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct WriteOff {
+    next: Sequence,
+    skipped_through: Sequence,
+    /// Its latest delivery at the time. A shard that works out of order may have voted beyond its position.
+    last: Sequence,
+}
+
+/// What its reports have shown. A report does not give the shard's fence, but no delivery carries an epoch older than
+/// the one that made it.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Heard {
+    pub(super) at: Option<UnixMillis>,
+    pub(super) fence: Epoch,
+    /// The epoch of its latest delivery, and its last delivery before that epoch.
+    issued_in: Epoch,
+    issued_earlier: Sequence,
+}
+
+#[derive(Debug, Default)]
+struct Backlog {
+    /// Its unfinished parts, by the numbers of their prepares.
+    parts: BTreeMap<Sequence, PartRef>,
+    /// Those that are decided, by the numbers of their decisions.
+    decisions: BTreeMap<Sequence, PartRef>,
+    /// How many of them wait for this shard rather than for another, and the memory that their transactions hold.
+    owed: usize,
+    owed_bytes: usize,
+    /// Its parts in open transactions, finished or not. They know it only by its place in the table.
+    references: usize,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Shards {
+    pub(super) rows: Vec<Shard>,
+    backlogs: Vec<Backlog>,
+    by_name: ClientKeyedMap<Name, ShardId>,
+    owing_inventories: BTreeSet<ShardId>,
+    /// Those that are known never to have had a delivery, by when they were last claimed.
+    unused: BTreeSet<(LogTime, ShardId)>,
+    /// Those that this entry asks to claim again.
+    challenged: Vec<SessionId>,
+    /// How many rows this entry has searched for one to forget.
+    searched: usize,
+    /// How many parts all the inventories in hand list.
+    pub(super) listed_parts: usize,
+    /// How many each token has listed, whatever has become of them.
+    pub(super) listed_by_token: BTreeMap<Name, usize>,
+    /// The epoch of the entry being applied.
+    pub(super) epoch: Epoch,
+}
+
+#[derive(Clone, Debug)]
+pub struct ShardSummary {
+    pub name: Name,
+    /// Parts that wait for its vote or its acknowledgement.
+    pub parts: usize,
+    pub bytes: usize,
+    pub quarantined: bool,
+    /// It is quarantined because it holds work that the cluster has lost.
+    pub is_ahead: bool,
+    /// Its library sends no receipts.
+    pub is_outdated: bool,
+}
+
+impl Shard {
+    fn note_seen(&mut self, now: LogTime) {
+        self.last_seen = now;
+        self.gone_at = None;
+    }
+
+    fn note_reported_under(&mut self, claim: SavedClaim) {
+        self.reported_claim = self.reported_claim.map(|earlier| earlier.max(claim));
+    }
+
+    /// Whether it may be neither sent work nor believed, until the state has caught up with what its disk holds.
+    fn is_recovering(&self) -> bool {
+        self.inventory.is_some() || self.write_off.is_some()
+    }
+}
+
+impl Shards {
+    pub(super) fn restore(rows: Vec<Shard>, epoch: Epoch) -> Self {
+        let mut shards = Self { epoch, ..Self::default() };
+        for shard in rows {
+            shards.put(ShardId(shards.rows.len()), shard);
+        }
+        shards
+    }
+
+    /// Fills a vacancy. Returns the shard that was there.
+    fn put(&mut self, id: ShardId, mut shard: Shard) -> Option<Shard> {
+        let listed = shard.listed.take();
+        self.by_name.insert(shard.name.clone(), id);
+        if let Some(listing) = &shard.inventory {
+            self.owing_inventories.insert(id);
+            self.listed_parts += listing.len();
+        }
+        let forgotten = if let Some(row) = self.rows.get(id.0) {
+            self.by_name.remove(&row.name);
+            self.unused.remove(&(row.claimed, id));
+            self.set_listed(id, None);
+            Some(mem::replace(&mut self.rows[id.0], shard))
+        } else {
+            self.rows.push(shard);
+            self.backlogs.push(Backlog::default());
+            None
+        };
+        self.set_listed(id, listed);
+        self.note_if_unused(id);
+        forgotten
+    }
+
+    fn note_if_unused(&mut self, id: ShardId) {
+        let shard = &self.rows[id.0];
+        if shard.issued == Sequence(0) && !shard.is_recovering() {
+            self.unused.insert((shard.claimed, id));
+        }
+    }
+
+    fn grant(&mut self, id: ShardId, holder: Holder, has_receipts: bool, now: LogTime) {
+        let shard = &mut self.rows[id.0];
+        self.unused.remove(&(shard.claimed, id));
+        shard.holder = holder;
+        shard.claimed = now;
+        shard.note_seen(now);
+        shard.claimed_in = self.epoch;
+        shard.issued_before_challenge = None;
+        shard.quarantined = false;
+        shard.issued_before_quarantine = None;
+        shard.reported_claim = has_receipts.then(|| shard.reported_claim.unwrap_or_default());
+        shard.written_off.get_or_insert(shard.issued);
+        self.note_if_unused(id);
+    }
+
+    pub(super) fn named(&self, name: &str) -> Option<ShardId> {
+        self.by_name.get(name).copied()
+    }
+
+    pub(super) fn name(&self, shard: ShardId) -> &Name {
+        &self.rows[shard.0].name
+    }
+
+    pub(super) fn holder(&self, shard: ShardId) -> Holder {
+        self.rows[shard.0].holder
+    }
+
+    pub(super) fn is_quarantined(&self, shard: ShardId) -> bool {
+        self.rows[shard.0].quarantined
+    }
+
+    /// Whether its disk may lack what it has voted for.
+    pub(super) fn is_suspect(&self, shard: ShardId) -> bool {
+        self.rows[shard.0].quarantined || self.rows[shard.0].write_off.is_some()
+    }
+
+    pub(super) fn owes_inventory(&self, shard: ShardId) -> bool {
+        self.rows[shard.0].inventory.is_some()
+    }
+
+    /// Changes only the rows, so the state must be rebuilt from its image next.
+    pub(super) fn await_inventories(&mut self) {
+        for shard in &mut self.rows {
+            shard.holder = Holder::NOBODY;
+            shard.inventory = Some(Listing::default());
+            shard.listed = None;
+            shard.write_off = None;
+            shard.issued_before_quarantine = None;
+            shard.issued_before_challenge = None;
+            shard.lost_deliveries = 0;
+        }
+    }
+
+    pub(super) fn next_number(&mut self, shard: ShardId) -> Sequence {
+        if self.rows[shard.0].heard.issued_in != self.epoch {
+            self.challenge_if_outdated(shard);
+        }
+        let Shard { issued, heard, claimed, .. } = &mut self.rows[shard.0];
+        if *issued == Sequence(0) {
+            self.unused.remove(&(*claimed, shard));
+        }
+        if heard.issued_in != self.epoch {
+            heard.issued_in = self.epoch;
+            heard.issued_earlier = *issued;
+        }
+        *issued = issued.next();
+        *issued
+    }
+
+    /// Its unfinished parts, oldest first.
+    pub(super) fn parts(&self, shard: ShardId) -> &BTreeMap<Sequence, PartRef> {
+        &self.backlogs[shard.0].parts
+    }
+
+    pub(super) fn add_reference(&mut self, shard: ShardId) {
+        self.backlogs[shard.0].references += 1;
+    }
+
+    pub(super) fn remove_reference(&mut self, shard: ShardId) {
+        self.backlogs[shard.0].references -= 1;
+    }
+
+    pub(super) fn add_part(&mut self, shard: ShardId, number: Sequence, part: PartRef) {
+        let earlier = self.backlogs[shard.0].parts.insert(number, part);
+        assert!(earlier.is_none(), "a number is issued once");
+    }
+
+    pub(super) fn remove_part(&mut self, shard: ShardId, number: Sequence) {
+        self.backlogs[shard.0].parts.remove(&number).expect("an unfinished part is indexed");
+    }
+
+    pub(super) fn add_decision(&mut self, shard: ShardId, number: Sequence, part: PartRef) {
+        let earlier = self.backlogs[shard.0].decisions.insert(number, part);
+        assert!(earlier.is_none(), "a number is issued once");
+    }
+
+    /// Gives a part's decision the shard's next number.
+    pub(super) fn issue_decision(&mut self, shard: ShardId, part: PartRef) -> Sequence {
+        let number = self.next_number(shard);
+        self.add_decision(shard, number, part);
+        number
+    }
+
+    pub(super) fn remove_decision(&mut self, shard: ShardId, number: Sequence) {
+        self.backlogs[shard.0].decisions.remove(&number).expect("an unacknowledged decision is indexed");
+    }
+
+    /// The prepares and decisions of the shard's unfinished parts, in order, from `first` on.
+    fn issued_from(&self, shard: ShardId, first: Sequence) -> impl Iterator<Item = (Sequence, DeliveryKind, PartRef)> {
+        let backlog = &self.backlogs[shard.0];
+        let mut prepares = backlog.parts.range(first..).peekable();
+        let mut decisions = backlog.decisions.range(first..).peekable();
+        iter::from_fn(move || {
+            let next_decision = decisions.peek().map(|&(&number, _)| number);
+            match prepares.next_if(|&(&number, _)| next_decision.is_none_or(|decision| number < decision)) {
+                Some((&number, &part)) => Some((number, DeliveryKind::Prepare, part)),
+                None => decisions.next().map(|(&number, &part)| (number, DeliveryKind::Decision, part)),
+            }
+        })
+    }
+
+    pub(super) fn charge(&mut self, shard: ShardId, bytes: usize) {
+        self.backlogs[shard.0].owed += 1;
+        self.backlogs[shard.0].owed_bytes += bytes;
+    }
+
+    pub(super) fn discharge(&mut self, shard: ShardId, bytes: usize) {
+        self.backlogs[shard.0].owed -= 1;
+        self.backlogs[shard.0].owed_bytes -= bytes;
+    }
+
+    fn summary(&self, shard: ShardId) -> ShardSummary {
+        let (row, backlog) = (&self.rows[shard.0], &self.backlogs[shard.0]);
+        ShardSummary {
+            name: row.name.clone(),
+            parts: backlog.owed,
+            bytes: backlog.owed_bytes,
+            quarantined: row.quarantined,
+            is_ahead: row.issued_before_quarantine.is_some(),
+            is_outdated: row.reported_claim.is_none(),
+        }
+    }
+}
+
+impl State {
+    pub(super) fn open_shard(&mut self, open: OpenShard) -> Verdict {
+        let known = self.shards.named(&open.claim.name);
+        let Some(id) = known.or_else(|| self.shards.vacancy(self.head.time)) else {
+            let detail = format!(
+                "a cluster has at most {} shards; use a name that it knows, or wait until one makes way, which takes {} \
+                 minutes if it has never had work, and otherwise {} days away and no open transaction",
+                limits::SHARDS,
+                limits::UNUSED_SHARD_KEPT_FOR.as_secs() / 60,
+                limits::SILENT_SHARD_KEPT_FOR.as_secs() / 86_400
+            );
+            return Verdict::Refused(Refusal::new(Code::Overloaded, detail));
+        };
+        let was_quarantined = known.is_some_and(|id| self.shards.is_quarantined(id));
+        let holder = match self.rule_on_claim(known, &open) {
+            Ok(holder) => holder,
+            Err(verdict) => return verdict,
+        };
+        if known.is_none() {
+            let last_number = self.head.forgotten_shards.last_number(&open.claim.name);
+            let shard = Shard {
+                name: open.claim.name,
+                holder,
+                claimed: self.time(),
+                last_seen: self.time(),
+                gone_at: None,
+                issued: last_number,
+                position: last_number,
+                quarantined: false,
+                issued_before_quarantine: None,
+                claimed_in: self.epoch(),
+                issued_before_challenge: None,
+                reported_claim: None,
+                written_off: None,
+                // It may have joined the lost cluster after the backup.
+                inventory: self.restoration().map(|_| Listing::default()),
+                listed: None,
+                write_off: None,
+                lost_deliveries: 0,
+                heard: Heard::default(),
+            };
+            if let Some(forgotten) = self.shards.put(id, shard) {
+                self.head.forgotten_shards.bury(&forgotten.name, forgotten.issued);
+                self.out.effects.push(Effect::Dismiss(forgotten.holder.session, Dismissal::Challenged));
+            }
+        }
+        self.shards.grant(id, holder, open.receipts.is_some(), self.time());
+        if was_quarantined {
+            self.head.returned_shards.insert(id, Sequence(0)..self.next_delivery(id));
+        }
+        holder.grant(Participant::Shard(id))
+    }
+
+    fn rule_on_claim(&mut self, known: Option<ShardId>, open: &OpenShard) -> Result<Holder, Verdict> {
+        let holder = known.map(|id| self.shards.holder(id)).filter(|holder| *holder != Holder::NOBODY);
+        let ruling = judge(holder, &open.claim)?;
+        let comparison = self.compare_disk(known, open, matches!(ruling, Ruling::Resume(_)));
+        let has_lost_data = comparison == Comparison::Behind;
+        if comparison == Comparison::Ahead || (has_lost_data && !open.accept_data_loss) {
+            return Err(self.quarantine(known, open, comparison));
+        }
+        if let Ruling::Resume(holder) = ruling {
+            self.note_moved(holder);
+            return Ok(holder);
+        }
+        if let Some(id) = known {
+            self.replace_shard(id, has_lost_data);
+        }
+        Ok(self.start_session(&open.claim))
+    }
+
+    fn replace_shard(&mut self, id: ShardId, has_lost_data: bool) {
+        let shard = &mut self.shards.rows[id.0];
+        let acknowledged = shard.position;
+        if has_lost_data {
+            shard.written_off = shard.written_off.max(Some(shard.issued));
+        }
+        self.out.effects.push(Effect::Dismiss(shard.holder.session, Dismissal::Replaced));
+        self.restart_inventory(id, has_lost_data);
+        // An inventory gives every decision a number above the shard's position anyway.
+        if has_lost_data && !self.shards.owes_inventory(id) {
+            self.write_off(id, acknowledged);
+        }
+    }
+
+    fn write_off(&mut self, id: ShardId, skipped_through: Sequence) {
+        // The position stands still while a shard recovers, so a write-off that has begun covers this one.
+        let Shard { write_off, issued, .. } = &mut self.shards.rows[id.0];
+        if write_off.is_none() {
+            *write_off = Some(WriteOff { next: Sequence(0), skipped_through, last: *issued });
+            self.head.recovering_shards.push_back(id);
+        }
+    }
+
+    /// Deals with one written-off number. Returns how many steps that took, or `None` if there is no write-off.
+    fn write_off_next(&mut self, id: ShardId) -> Option<usize> {
+        let write_off = self.shards.rows[id.0].write_off.take()?;
+        let found = self.shards.issued_from(id, write_off.next).next().filter(|&(number, ..)| number <= write_off.last);
+        let Some((number, kind, part)) = found else {
+            self.out.effects.push(Effect::Deliver(id, DeliveryKind::Prepare));
+            return Some(1);
+        };
+
+        self.shards.rows[id.0].write_off = Some(WriteOff { next: number.next(), ..write_off });
+        let is_skipped = number <= write_off.skipped_through;
+        match kind {
+            DeliveryKind::Prepare => return Some(self.write_off_prepare(part, is_skipped)),
+            DeliveryKind::Decision if is_skipped => self.renumber_decision(part),
+            DeliveryKind::Decision => {}
+        }
+        Some(1)
+    }
+
+    pub(super) fn recover_shards(&mut self, budget: &mut Budget) {
+        while budget.has_room()
+            && let Some(&id) = self.head.recovering_shards.front()
+        {
+            let steps = self.reconcile_next(id).or_else(|| self.write_off_next(id));
+            budget.spend(steps.expect("a shard is listed only while it has work"));
+            if !self.shards.rows[id.0].is_recovering() || self.shards.is_collecting_inventory(id) {
+                self.head.recovering_shards.pop_front();
+            }
+        }
+    }
+
+    /// Commits the transactions that had all their votes, and waited only for a quarantine to end.
+    pub(super) fn resume_returned_shards(&mut self, budget: &mut Budget) {
+        while budget.has_room()
+            && let Some((id, numbers)) = self.head.returned_shards.pop_first()
+        {
+            let Some((&number, &part)) = self.shards.parts(id).range(numbers.clone()).next() else {
+                budget.spend(1);
+                continue;
+            };
+            self.head.returned_shards.insert(id, number.next()..numbers.end);
+            budget.spend(self.reconsider(part.slot));
+        }
+    }
+
+    pub(super) fn take_shard_report(&mut self, id: ShardId, session: SessionId, report: ShardReport) {
+        let shard = &mut self.shards.rows[id.0];
+        // What a replaced process says may be true of a disk that its successor does not have.
+        if shard.holder.session != session || shard.is_recovering() {
+            return;
+        }
+        let position = report.position.min(shard.issued);
+        if position > shard.position {
+            shard.position = position;
+            shard.note_reported_under(report.claim);
+        }
+        shard.note_seen(self.head.time);
+        shard.heard.at = Some(self.head.wall);
+        if shard.position > shard.heard.issued_earlier {
+            shard.heard.fence = shard.heard.fence.max(shard.heard.issued_in);
+        }
+        for (number, vote) in report.votes {
+            if let Some(&part) = self.shards.parts(id).get(&number) {
+                self.take_vote(part, vote);
+            }
+        }
+        for number in report.applied {
+            if let Some(&part) = self.shards.parts(id).get(&number) {
+                self.take_acknowledgement(part);
+            }
+        }
+    }
+
+    pub(super) fn note_missed_vote(&mut self, id: ShardId) {
+        let gone_at = self.head.outages.deadline(self.time() + GONE_AFTER);
+        self.shards.rows[id.0].gone_at.get_or_insert(gone_at);
+    }
+
+    pub(super) fn is_shard_gone(&self, name: &str) -> bool {
+        let gone_at = self.shards.named(name).and_then(|id| self.shards.rows[id.0].gone_at);
+        gone_at.is_some_and(|due| self.head.outages.has_passed(due, GONE_AFTER, self.time()))
+    }
+
+    /// The numbers issued to the shard for its unfinished parts, in order, from `first` on. Each comes with its
+    /// delivery, unless the log has the answer already. There are none while the shard is recovering.
+    pub fn deliveries_from(
+        &self,
+        shard: ShardId,
+        first: Sequence,
+    ) -> impl Iterator<Item = (Sequence, Option<Delivery>)> {
+        let issued = (!self.shards.rows[shard.0].is_recovering()).then(|| self.shards.issued_from(shard, first));
+        issued
+            .into_iter()
+            .flatten()
+            .map(|(number, kind, part)| (number, self.transactions.delivery(part, kind, self.time())))
+    }
+
+    /// No part with a lower number is unfinished.
+    pub fn floor(&self, shard: ShardId) -> Sequence {
+        if self.shards.rows[shard.0].is_recovering() {
+            return Sequence(0);
+        }
+        self.shards.parts(shard).first_key_value().map_or(self.next_delivery(shard), |(&lowest, _)| lowest)
+    }
+
+    pub fn next_delivery(&self, shard: ShardId) -> Sequence {
+        self.shards.rows[shard.0].issued.next()
+    }
+
+    /// The furthest that the shard has said its disk had got.
+    pub fn shard_position(&self, shard: ShardId) -> Sequence {
+        self.shards.rows[shard.0].position
+    }
+
+    pub fn shard(&self, name: &str) -> Option<ShardSummary> {
+        self.shards.named(name).map(|id| self.shards.summary(id))
+    }
+
+    pub fn shards(&self) -> impl ExactSizeIterator<Item = ShardSummary> {
+        (0..self.shards.rows.len()).map(|id| self.shards.summary(ShardId(id)))
+    }
+}

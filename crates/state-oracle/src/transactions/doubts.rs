@@ -1,0 +1,411 @@
+//! Transactions that a lost cluster may have decided. Only proof, or a person, decides them now.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    ops::Bound,
+};
+
+use gavel_types::{AbortCause, Decision, Detail, Fingerprint, Key, KeyId, Kind, Name, Sequence, Vote};
+
+use super::{Part, PartRef, Phase, Transaction};
+use crate::{Held, ROW_BYTES, ShardId, State, budget::Budget, key_bytes, table::Slot};
+
+/// The most parts that one [`Doubt`] shows. A transaction has 64 at most, but a faulty shard can list any number.
+const PARTS_SHOWN: usize = 1024;
+
+/// A transaction in doubt, for a person to look at.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Doubt {
+    pub key: Key,
+    /// Otherwise it began after the backup, and may have had parts that are not listed.
+    pub is_in_backup: bool,
+    pub parts: Vec<(Name, Evidence)>,
+}
+
+/// What a shard's inventory says of a part.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Evidence {
+    NotReported,
+    /// It voted yes, and has had no decision.
+    Held,
+    /// It has applied a decision, and does not remember which.
+    Finished,
+    /// It voted no, or was never asked.
+    NotPrepared,
+}
+
+/// What an inventory shows of a part that the backup had open.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Finding {
+    Held {
+        voted_yes: bool,
+    },
+    NeverAsked,
+    Gone,
+    /// It is gone from a shard that has lost data.
+    MayBeForgotten,
+}
+
+/// The rows that are in doubt, by their transactions' keys, oldest first.
+#[derive(Debug, Default)]
+pub(crate) struct Doubts {
+    open: BTreeMap<Key, OpenDoubt>,
+    /// These have their verdicts, which are applied row by row as due work.
+    settled: BTreeMap<Key, VecDeque<Slot>>,
+}
+
+#[derive(Debug, Default)]
+struct OpenDoubt {
+    rows: VecDeque<Slot>,
+    /// Kept up to date, so that judging a key takes the same time however many rows it has.
+    counts: EvidenceCounts,
+}
+
+/// How many of a key's parts show each kind of evidence that bears on its verdict.
+#[derive(Debug, Default)]
+struct EvidenceCounts {
+    not_reported: isize,
+    finished: isize,
+    not_prepared: isize,
+    /// Those among `not_prepared` that the shard holds with a vote of no.
+    refused: isize,
+}
+
+impl EvidenceCounts {
+    /// Counts a part in, or out if `change` is -1.
+    fn count(&mut self, part: &Part, change: isize) {
+        match part.evidence() {
+            Evidence::NotReported => self.not_reported += change,
+            Evidence::Finished => self.finished += change,
+            Evidence::NotPrepared => self.not_prepared += change,
+            Evidence::Held => {}
+        }
+        if part.evidence() == Evidence::NotPrepared && part.holds_a_no() {
+            self.refused += change;
+        }
+    }
+
+    /// A shard that the same disaster has set back also says that it was never asked, so that is proof only if no
+    /// other has finished its part.
+    fn prove_abort(&self) -> bool {
+        self.refused > 0 || (self.not_prepared > 0 && self.finished == 0)
+    }
+}
+
+impl Doubts {
+    pub(super) fn add(&mut self, row: &Transaction, slot: Slot) {
+        if let Some(rows) = self.settled.get_mut(&row.key) {
+            return rows.push_back(slot);
+        }
+        let doubt = self.open.entry(row.key.clone()).or_default();
+        doubt.rows.push_back(slot);
+        for part in &row.parts {
+            doubt.counts.count(part, 1);
+        }
+    }
+
+    pub(crate) fn has_verdicts_to_apply(&self) -> bool {
+        !self.settled.is_empty()
+    }
+
+    fn next_settled(&mut self) -> Option<Slot> {
+        let mut first = self.settled.first_entry()?;
+        let slot = first.get_mut().pop_front();
+        if first.get().is_empty() {
+            first.remove();
+        }
+        slot
+    }
+}
+
+impl Part {
+    /// A part that was never asked counts as a no, and as applied.
+    fn is_no(&self) -> bool {
+        self.vote.as_ref().is_some_and(|vote| !vote.yes)
+    }
+
+    fn holds_a_no(&self) -> bool {
+        self.is_no() && !self.applied
+    }
+
+    fn evidence(&self) -> Evidence {
+        if self.awaits_inventory {
+            Evidence::NotReported
+        } else if self.is_no() {
+            Evidence::NotPrepared
+        } else if self.applied {
+            Evidence::Finished
+        } else {
+            Evidence::Held
+        }
+    }
+}
+
+/// Two transactions from format 4 may differ only in their keys' letter case, and each needs a verdict of its own.
+fn verdict_id(key: &str) -> KeyId {
+    KeyId::as_written(Kind::Transaction, key)
+}
+
+fn vote(yes: bool) -> Option<Vote> {
+    Some(Vote::new(yes, Detail::default()))
+}
+
+impl State {
+    /// Changes only the rows, so the state must be rebuilt from its image next.
+    pub(crate) fn doubt_open_transactions(&mut self) {
+        for slot in self.transactions.rows.slots_by(|transaction| transaction.serial) {
+            // A no vote leaves no doubt, although its decision was still due work when the backup was taken.
+            let transaction = &self.transactions.rows[slot];
+            if let Phase::Voting(_) = transaction.phase
+                && let Some(abort @ Decision::Abort(_)) = transaction.decision_by_votes()
+            {
+                self.record_decision(slot, abort);
+            }
+
+            let transaction = &mut self.transactions.rows[slot];
+            if let Phase::Voting(voting) = &mut transaction.phase {
+                transaction.phase = Phase::InDoubt(mem::take(&mut voting.jobs));
+            }
+            for part in &mut transaction.parts {
+                part.payload = None;
+                part.awaits_inventory = !part.applied;
+            }
+        }
+    }
+
+    /// Takes in what a shard's inventory shows of a part that the backup had open. Returns how many steps that took.
+    pub(crate) fn weigh_part(&mut self, at: PartRef, finding: Finding) -> usize {
+        let transaction = &self.transactions.rows[at.slot];
+        let steps = transaction.parts.len();
+        if transaction.decision().is_some() {
+            self.weigh_decided_part(at, finding);
+        } else {
+            self.weigh_undecided_part(at, finding);
+        }
+        steps
+    }
+
+    /// Only a part that is held needs its decision, and that gets a number which its shard has not seen.
+    fn weigh_decided_part(&mut self, at: PartRef, finding: Finding) {
+        let part = &mut self.transactions.rows[at.slot].parts[usize::from(at.position)];
+        part.awaits_inventory = false;
+        match finding {
+            // A shard logs the commit of a part that it has forgotten, so that a person can redo it.
+            Finding::Held { .. } | Finding::MayBeForgotten => {
+                part.decision = Some(self.shards.issue_decision(part.shard, at));
+            }
+            Finding::NeverAsked | Finding::Gone => self.finish_decided_part(at),
+        }
+    }
+
+    fn weigh_undecided_part(&mut self, at: PartRef, finding: Finding) {
+        let transaction = &mut self.transactions.rows[at.slot];
+        let part = &mut transaction.parts[usize::from(at.position)];
+        let doubt = self.transactions.doubts.open.get_mut(&transaction.key);
+        let counts = &mut doubt.expect("no verdict is applied while a part awaits its inventory").counts;
+        counts.count(part, -1);
+        if part.is_owed() {
+            self.shards.discharge(part.shard, part.share_of(transaction.bytes));
+        }
+
+        part.awaits_inventory = false;
+        match finding {
+            // The vote in the backup has the shard's result.
+            Finding::Held { voted_yes: true } if part.vote.is_some() => {}
+            Finding::Held { voted_yes } => part.vote = vote(voted_yes),
+            Finding::NeverAsked => {
+                part.vote = vote(false);
+                part.applied = true;
+            }
+            Finding::Gone | Finding::MayBeForgotten => part.applied = true,
+        }
+        counts.count(part, 1);
+        if part.applied {
+            self.shards.remove_part(part.shard, part.prepare);
+        }
+
+        let key = transaction.key.clone();
+        self.settle_if_certain(&key);
+    }
+
+    /// Takes in a part of a transaction that began after the backup. Each gets a row of its own, under no client's key,
+    /// since another shard may report the same transaction at any later time. It `is_repeat` if the shard also holds
+    /// a part of an earlier transaction with this key.
+    pub(crate) fn adopt_stray(&mut self, shard: ShardId, held: Held, is_repeat: bool) {
+        let Held { part, key, voted_yes } = held;
+        let is_repeat = is_repeat && !self.is_part_in_backup(&key, shard, part);
+        let verdict = self.verdict_on(&key);
+        self.restoration_mut().verdicts.insert_mut(verdict_id(&key), verdict);
+        // A repeat in any letter case must be refused.
+        let folded = KeyId::new(Kind::Transaction, &key);
+        if !self.restoration_mut().verdicts.contains_key(&folded) {
+            self.restoration_mut().verdicts.insert_mut(folded, None);
+        }
+        if is_repeat {
+            self.restoration_mut().held_twice.insert_mut(verdict_id(&key));
+        }
+        // It is too late to refuse a verdict that has been given, so only the earlier part commits.
+        let voted_yes = voted_yes && !(is_repeat && verdict == Some(true));
+
+        let serial = self.next_operation();
+        let part = Part {
+            shard,
+            parts_on_shard: 1,
+            prepare: part,
+            payload: None,
+            vote: vote(voted_yes),
+            decision: None,
+            applied: false,
+            awaits_inventory: false,
+        };
+        let slot = self.transactions.rows.insert(Transaction {
+            serial,
+            id: KeyId::new(Kind::Transaction, &format!("\0{serial}")),
+            fingerprint: Fingerprint::NONE,
+            key: key.clone(),
+            epoch: self.epoch(),
+            saved: self.saved_now(),
+            bytes: ROW_BYTES + key_bytes(&key),
+            parts: [part].into_iter().collect(),
+            job_keys: Vec::new(),
+            phase: Phase::InDoubt(Vec::new()),
+            trace: None,
+        });
+        self.index_transaction(slot);
+        self.settle_if_certain(&key);
+    }
+
+    /// A shard that has lost data may list again a part of an open transaction that the backup has as applied.
+    fn is_part_in_backup(&self, key: &Key, shard: ShardId, number: Sequence) -> bool {
+        let ids = [verdict_id(key), KeyId::new(Kind::Transaction, key)];
+        let rows = ids
+            .into_iter()
+            .filter_map(|id| self.transactions.by_key.get(&id))
+            .map(|&slot| &self.transactions.rows[slot]);
+        let mut parts = rows.filter(|row| row.key == *key).flat_map(|row| &row.parts);
+        parts.any(|part| part.shard == shard && part.prepare == number)
+    }
+
+    /// Settles a doubt if the inventories, or an earlier word of a person's, leave no choice about it.
+    fn settle_if_certain(&mut self, key: &Key) {
+        let Some(OpenDoubt { counts, .. }) = self.transactions.doubts.open.get(key) else { return };
+        if counts.not_reported == 0
+            && let Some(commit) = self.verdict_on(key).or(counts.prove_abort().then_some(false))
+        {
+            self.record_verdict(key, commit);
+        }
+    }
+
+    /// Finds again, in a state that is being rebuilt from its image, the verdicts that were being applied.
+    pub(crate) fn resume_verdicts(&mut self) {
+        let open = self.transactions.doubts.open.keys();
+        let with_verdicts: Vec<_> = open.filter(|key| self.verdict_on(key).is_some()).cloned().collect();
+        for key in with_verdicts {
+            self.settle_if_certain(&key);
+        }
+    }
+
+    fn verdict_on(&self, key: &str) -> Option<bool> {
+        *self.restoration()?.verdicts.get(&verdict_id(key))?
+    }
+
+    fn record_verdict(&mut self, key: &Key, commit: bool) {
+        self.restoration_mut().verdicts.insert_mut(verdict_id(key), Some(commit));
+        let Doubts { open, settled } = &mut self.transactions.doubts;
+        let (key, doubt) = open.remove_entry(key).expect("it is in doubt");
+        settled.insert(key, doubt.rows);
+    }
+
+    pub(crate) fn settle(&mut self, key: &Key, commit: bool, despite_silence: bool) -> Result<(), String> {
+        match self.verdict_on(key) {
+            Some(verdict) if verdict == commit => return Ok(()),
+            Some(_) => return Err(format!("{key:?} has been settled the other way, which cannot be undone")),
+            None => {}
+        }
+        let Some(doubt) = self.transactions.doubts.open.get(key) else {
+            return Err(format!("{key:?} is not in doubt; see `gavel cluster doubts`"));
+        };
+        if doubt.counts.not_reported > 0 {
+            let mut shown = self.parts_shown(doubt);
+            let silent = shown.find(|part| part.awaits_inventory).map(|part| self.shards.name(part.shard));
+            let shard = silent.map_or("a shard".into(), |name| format!("shard {name:?}"));
+            return Err(format!("{shard} has not said what it holds of {key:?}; start it first"));
+        }
+        if commit && self.restoration().is_some_and(|restoration| restoration.held_twice.contains(&verdict_id(key))) {
+            return Err(format!(
+                "a shard holds {key:?} twice, from before and after a loss of data, and a commit would apply both; \
+                 abort it, and if any shard has committed it, submit what is missing under a new key"
+            ));
+        }
+        if !(commit || self.is_in_backup(doubt) || despite_silence)
+            && let Some(shard) = self.shards_owing_inventories().next()
+        {
+            // It is not fenced yet, so a commit that the lost cluster sent it may still take effect.
+            return Err(format!(
+                "shard {shard:?} has not said what it holds, and may commit {key:?}; start it first or, if it can have \
+                 no part of this, give --despite-silent-shards"
+            ));
+        }
+        self.record_verdict(key, commit);
+        Ok(())
+    }
+
+    pub(crate) fn apply_verdicts(&mut self, budget: &mut Budget) {
+        while budget.has_room()
+            && let Some(slot) = self.transactions.doubts.next_settled()
+        {
+            budget.spend(self.transactions.rows[slot].steps());
+            self.apply_verdict(slot);
+        }
+    }
+
+    fn apply_verdict(&mut self, slot: Slot) {
+        let transaction = &self.transactions.rows[slot];
+        let verdict = self.verdict_on(&transaction.key).expect("a settled doubt has a verdict");
+        let commit = verdict && !transaction.parts.iter().any(Part::holds_a_no);
+        let decision = if commit { Decision::Commit } else { Decision::Abort(AbortCause::Restored) };
+        let Phase::InDoubt(jobs) = self.record_decision(slot, decision) else {
+            unreachable!("a doubt is settled once");
+        };
+
+        if commit {
+            for job in jobs {
+                self.add_lost_job(job, self.transactions.rows[slot].saved);
+            }
+        }
+        self.retire_if_applied(slot);
+    }
+
+    pub(crate) fn key_of(&self, at: PartRef) -> Key {
+        self.transactions.rows[at.slot].key.clone()
+    }
+
+    pub(crate) fn is_stray(&self, at: PartRef) -> bool {
+        self.transactions.rows[at.slot].is_stray()
+    }
+
+    /// The backup's own row comes before any that a shard has added.
+    fn is_in_backup(&self, doubt: &OpenDoubt) -> bool {
+        !self.transactions.rows[doubt.rows[0]].is_stray()
+    }
+
+    fn parts_shown(&self, doubt: &OpenDoubt) -> impl Iterator<Item = &Part> {
+        doubt.rows.iter().flat_map(|&slot| &self.transactions.rows[slot].parts).take(PARTS_SHOWN)
+    }
+
+    fn describe_doubt(&self, (key, doubt): (&Key, &OpenDoubt)) -> Doubt {
+        let parts = self.parts_shown(doubt).map(|part| (self.shards.name(part.shard).clone(), part.evidence()));
+        Doubt { key: key.clone(), is_in_backup: self.is_in_backup(doubt), parts: parts.collect() }
+    }
+
+    /// In the order of their keys.
+    pub fn doubts(&self) -> impl ExactSizeIterator<Item = Doubt> {
+        self.transactions.doubts.open.iter().map(|doubt| self.describe_doubt(doubt))
+    }
+
+    pub fn doubts_after(&self, key: Key) -> impl Iterator<Item = Doubt> {
+        let later = self.transactions.doubts.open.range((Bound::Excluded(key), Bound::Unbounded));
+        later.map(|doubt| self.describe_doubt(doubt))
+    }
+}

@@ -1,0 +1,140 @@
+//! Carries a log of format 4 over to today's rules.
+//!
+//! Replicas' snapshots are at different entries, and the entries after them mean what the old rules say. So the frozen
+//! copy in `gavel-format4` applies everything up to the log's [`Upgrade`] entry, where every replica converts the same
+//! image. Until then the state has no rows of its own, and follows only what consensus needs. The replica does not serve.
+//!
+//! An empty log may yet turn out to be of format 4, so every log begins that way. One with no batch of that format has
+//! nothing to convert, and needs no such entry: today's rules hold from its first batch.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use gavel_format4 as old;
+use gavel_types::{Entry, Index, LogTime, Record, UnixMillis};
+
+use super::{Effect, Image, Snapshot, State};
+
+/// The entry from which today's rules and encodings hold. A leader appends nothing else until it has been applied.
+pub struct Upgrade;
+
+impl Upgrade {
+    /// A mark that no other entry starts with, and the format.
+    const DATA: &[u8] = b"U\x05";
+
+    pub fn encode() -> Bytes {
+        Bytes::from_static(Self::DATA)
+    }
+
+    pub(super) fn is(entry: &Entry) -> bool {
+        entry.data == Self::DATA
+    }
+}
+
+/// Today's form of the open work. It must depend on the image alone.
+fn convert(image: &old::state::Image) -> Image {
+    let mut image: Image = old::convert(image);
+    image.head.bound_growth_of_format_4();
+    image.head.import_keys();
+    image.head.import_restoration();
+    image.head.failed_jobs_kept_from = image.horizon();
+    let unapplied: BTreeMap<_, _> = image.transactions.iter().flat_map(|(_, row)| row.enqueued_jobs()).collect();
+    for slot in image.jobs.slots_by(|job| job.serial) {
+        let job = &mut image.jobs[slot];
+        job.join_chain_if_unstarted();
+        if let Some(&transaction) = unapplied.get(&job.submission.key) {
+            job.hold_if_unstarted(transaction);
+        }
+    }
+    image
+}
+
+/// Today's form of a finished key's record. It must depend on the record alone.
+pub fn convert_record(record: &old::Record) -> Record {
+    old::convert(record)
+}
+
+impl From<old::Snapshot> for Snapshot {
+    fn from(old::Snapshot { term, image }: old::Snapshot) -> Self {
+        Self { term: old::convert(&term), image: Image::of_format4(image) }
+    }
+}
+
+impl Image {
+    /// The state before a log's first entry.
+    pub fn of_empty_log() -> Self {
+        Self::of_format4(old::state::Image::default())
+    }
+
+    pub(super) fn of_format4(image: old::state::Image) -> Self {
+        let mut wrapper = Self::default();
+        wrapper.head = convert(&image).head;
+        wrapper.format4 = Some(Arc::new(image));
+        wrapper
+    }
+
+    /// For a history that no more entries of format 4 can follow, such as a backup's.
+    #[must_use]
+    pub fn upgraded(self) -> Self {
+        self.format4.as_deref().map(convert).unwrap_or(self)
+    }
+}
+
+impl State {
+    /// Whether the log's [`Upgrade`] entry is still to be applied.
+    pub fn awaits_upgrade(&self) -> bool {
+        self.format4.is_some() && self.time() > LogTime(0)
+    }
+
+    /// Converts the state if `entry` is the first that format 4 could not have written.
+    pub(super) fn upgrade_before(&mut self, entry: &Entry) {
+        let is_of_format4 = matches!(entry.data.first(), None | Some(b'B' | b'R'));
+        let Some(frozen) = self.format4.as_ref().filter(|_| !is_of_format4) else { return };
+        assert!(Upgrade::is(entry) || !self.awaits_upgrade(), "nothing new comes before the upgrade");
+
+        *self = Self::restore(convert(&frozen.image()));
+        assert_eq!(self.applied().next(), entry.position.index, "the converted image is of the entry before");
+    }
+
+    /// Applies an entry of format 4.
+    pub(super) fn apply_format4(&mut self, mut frozen: Box<old::state::State>, entry: &Entry) {
+        let position =
+            old::Position { epoch: old::Epoch(entry.position.epoch.0), index: old::Index(entry.position.index.0) };
+        let mut applied = old::state::Applied::default();
+        frozen.apply(&old::consensus::Entry { position, data: entry.data.clone() }, old::BootId(0), &mut applied);
+        for (id, record) in &applied.finished {
+            self.out.finished.push(gavel_types::KeyId(id.0), convert_record(record));
+        }
+        self.out.steps += applied.steps;
+        if entry.position.epoch > self.epoch() {
+            self.out.effects.push(Effect::EpochOpened);
+        }
+
+        self.head.applied = entry.position;
+        self.follow(&frozen);
+        self.format4 = Some(frozen);
+    }
+
+    /// Copies what the replica acts on while it does not serve.
+    fn follow(&mut self, frozen: &old::state::State) {
+        assert_eq!(self.applied(), Index(frozen.applied().0));
+        self.head.time = LogTime(frozen.time().0);
+        self.head.wall = UnixMillis(frozen.wall().0);
+        self.head.counters.operations = frozen.operations();
+        self.head.roster = old::convert(&frozen.roster());
+        self.head.orders.wishes = old::convert(frozen.wishes());
+        if frozen.revoked().len() > self.revoked().len() {
+            self.head.orders.revoked.clone_from(frozen.revoked());
+        }
+        for id in frozen.roster().into_iter().flat_map(|roster| roster.ids()) {
+            if let Some(generation) = frozen.admitted(id) {
+                self.head.admitted.raise(old::convert(&id), old::convert(&generation));
+            }
+        }
+    }
+}
+
+/// How many transactions and jobs an entry of format 4 submits.
+pub(super) fn operations_in(data: &[u8]) -> u64 {
+    old::state::Batch::operations_in(data)
+}

@@ -1,0 +1,402 @@
+//! Worker sessions, and the attempts that each is running.
+
+mod health;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use gavel_types::{ClientKeyedMap, Code, HashMap, LogTime, Name, Names, Refusal, Sequence, SessionId, Token};
+use serde::{Deserialize, Serialize};
+
+use health::Health;
+
+use super::{
+    Dismissal, Dispatch, Effect, Ending, OpenWorker, Participant, State, Verdict, WorkerReport, WorkerReview,
+    budget::Budget,
+    jobs::Job,
+    limits,
+    pools::{PoolId, Pools, Rank, Standing},
+    session::{Holder, Ruling, judge},
+    table::Slot,
+};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Worker {
+    name: Name,
+    holder: Holder,
+    pool: PoolId,
+    /// Zero while it is shutting down or has no stream, and once its session has ended.
+    pub(super) slots: u32,
+    /// How long it may be silent. This never changes, because the worker times its heartbeats by what it was told,
+    /// and word of a shorter lease might not reach it in time.
+    lease: Duration,
+    /// How long the cluster had served when a leader should have heard from it, unless one has since.
+    missed_at: Option<Duration>,
+    /// The number of its latest dispatch.
+    issued: Sequence,
+    latest_token: Token,
+    life: Life,
+    #[serde(default)]
+    pub(super) health: Health,
+    /// When it was last given any job, and a suspect.
+    #[serde(default)]
+    pub(super) last_start: LogTime,
+    #[serde(default)]
+    pub(super) last_suspect_start: LogTime,
+    /// The newest session when its stream or its session ended. A restart can come before its lease runs out.
+    #[serde(default)]
+    pub(super) left_after: Option<SessionId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+enum Life {
+    Open,
+    /// The session has ended, and its attempts from this dispatch on have yet to be ended as lost.
+    Ended {
+        next_to_release: Sequence,
+        /// How many it had at its end.
+        #[serde(default)]
+        attempts: u32,
+    },
+}
+
+/// A worker's row, with its indexes.
+#[derive(Debug)]
+pub(super) struct WorkerEntry {
+    pub(super) worker: Worker,
+    pub(super) running: BTreeMap<Sequence, Slot>,
+    /// The suspects among them, by how many jobs each may run among.
+    pub(super) suspects: BTreeSet<(u32, Sequence)>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Workers {
+    by_session: HashMap<SessionId, WorkerEntry>,
+    /// The open sessions.
+    by_name: ClientKeyedMap<Name, SessionId>,
+    ended: BTreeSet<SessionId>,
+    pub(super) pools: Pools,
+}
+
+impl Worker {
+    fn leave(&mut self, newest_session: SessionId) {
+        self.slots = 0;
+        self.left_after.get_or_insert(newest_session);
+    }
+}
+
+impl WorkerEntry {
+    fn standing(&self) -> Option<Standing> {
+        (self.worker.slots > 0).then(|| self.worker.health.standing())
+    }
+
+    pub(super) fn has_free_slot_in(&self, pool: PoolId) -> bool {
+        self.worker.pool == pool && self.rank().is_some()
+    }
+
+    fn rank(&self) -> Option<Rank> {
+        let Worker { slots, latest_token, holder, .. } = self.worker;
+        let running = self.running.len();
+        (running < slots as usize).then_some(Rank { running, latest_token, session: holder.session })
+    }
+}
+
+impl Workers {
+    pub(super) fn rows(&self) -> Vec<Worker> {
+        let mut rows: Vec<_> = self.by_session.values().map(|entry| entry.worker.clone()).collect();
+        rows.sort_by_key(|worker| worker.holder.session);
+        rows
+    }
+
+    pub(super) fn add(&mut self, worker: Worker) {
+        let session = worker.holder.session;
+        match worker.life {
+            Life::Open => _ = self.by_name.insert(worker.name.clone(), session),
+            Life::Ended { .. } => _ = self.ended.insert(session),
+        }
+
+        self.pools.join(worker.pool);
+        let entry = WorkerEntry { worker, running: BTreeMap::new(), suspects: BTreeSet::new() };
+        self.pools.restand(entry.worker.pool, session, None, entry.standing());
+        self.pools.rerank(entry.worker.pool, None, entry.rank());
+        self.by_session.insert(session, entry);
+    }
+
+    fn check_room(&self, pool: PoolId, queues: &[Name]) -> Result<(), Refusal> {
+        let limit = if self.by_session.len() >= limits::WORKER_SESSIONS {
+            format!("{} workers", limits::WORKER_SESSIONS)
+        } else if !self.pools.has_room_for(pool, queues) {
+            format!("{} queues in its workers' lists, counting equal lists once", limits::LISTED_QUEUES)
+        } else {
+            return Ok(());
+        };
+        let detail = format!("a cluster has at most {limit}; stop some workers, and start this one again");
+        Err(Refusal::new(Code::Overloaded, detail))
+    }
+
+    /// The session's entry, unless the session has ended.
+    fn open(&self, session: SessionId) -> Option<&WorkerEntry> {
+        self.by_session.get(&session).filter(|entry| entry.worker.life == Life::Open)
+    }
+
+    pub(super) fn entry(&self, session: SessionId) -> &WorkerEntry {
+        &self.by_session[&session]
+    }
+
+    /// An ending that a transaction held back can outlast its worker's entry.
+    pub(super) fn entry_if_kept(&self, session: SessionId) -> Option<&WorkerEntry> {
+        self.by_session.get(&session)
+    }
+
+    fn all_open(&self) -> impl Iterator<Item = &WorkerEntry> {
+        self.by_session.values().filter(|entry| entry.worker.life == Life::Open)
+    }
+
+    /// Changes an entry, if it is still there, and keeps its pool's ranking true.
+    fn change<T>(&mut self, session: SessionId, change: impl FnOnce(&mut WorkerEntry) -> T) -> Option<T> {
+        let entry = self.by_session.get_mut(&session)?;
+        let (before, standing) = (entry.rank(), entry.standing());
+        let result = change(entry);
+        self.pools.restand(entry.worker.pool, session, standing, entry.standing());
+        self.pools.rerank(entry.worker.pool, before, entry.rank());
+        Some(result)
+    }
+
+    pub(super) fn next_dispatch(&mut self, session: SessionId, token: Token, job: &Job, now: LogTime) -> Sequence {
+        let issue = |WorkerEntry { worker, .. }: &mut WorkerEntry| {
+            worker.health.note_start(&job.submission.spec.queue, now);
+            worker.last_start = now;
+            if job.company_limit().is_some() {
+                worker.last_suspect_start = now;
+            }
+            worker.latest_token = token;
+            worker.issued = worker.issued.next();
+            worker.issued
+        };
+        self.change(session, issue).expect("jobs go only to open sessions")
+    }
+
+    pub(super) fn occupy(&mut self, session: SessionId, dispatch: Sequence, job: Slot, company_limit: Option<u32>) {
+        self.change(session, |entry| {
+            entry.running.insert(dispatch, job);
+            entry.suspects.extend(company_limit.map(|limit| (limit, dispatch)));
+        });
+    }
+
+    pub(super) fn vacate(&mut self, session: SessionId, dispatch: Sequence, company_limit: Option<u32>) {
+        self.change(session, |entry| {
+            entry.running.remove(&dispatch);
+            if let Some(limit) = company_limit {
+                entry.suspects.remove(&(limit, dispatch));
+            }
+        });
+    }
+
+    /// See [`Health::note_ending`].
+    pub(super) fn note_ending(
+        &mut self,
+        session: SessionId,
+        queue: &Name,
+        ending: &Ending,
+        is_repeat: bool,
+        now: LogTime,
+    ) {
+        let Some(entry) = self.by_session.get_mut(&session) else { return };
+        let standing = entry.standing();
+        entry.worker.health.note_ending(queue, ending, is_repeat, now);
+        self.pools.restand(entry.worker.pool, session, standing, entry.standing());
+    }
+
+    pub(super) fn holder(&self, session: SessionId) -> Option<Holder> {
+        self.open(session).map(|entry| entry.worker.holder)
+    }
+
+    pub(super) fn is_among(&self, session: SessionId, names: &Names) -> bool {
+        self.open(session).is_some_and(|entry| names.include(&entry.worker.name))
+    }
+
+    pub(super) fn has_ended_sessions(&self) -> bool {
+        !self.ended.is_empty()
+    }
+
+    /// Takes one step with an ended session: returns its next attempt and how that ends or, if it has no more, forgets the session.
+    fn release_next(&mut self, session: SessionId, budget: &mut Budget) -> Option<(Slot, Ending)> {
+        let entry = self.by_session.get_mut(&session).expect("an ended session has an entry");
+        let Life::Ended { next_to_release, attempts } = &mut entry.worker.life else {
+            unreachable!("it is listed as ended")
+        };
+        if let Some((&dispatch, &job)) = entry.running.range(*next_to_release..).next() {
+            *next_to_release = dispatch.next();
+            budget.spend(1);
+            return Some((job, if *attempts > 1 { Ending::WorkerLostAmong(*attempts) } else { Ending::WorkerLost }));
+        }
+
+        budget.spend(self.pools.leave(entry.worker.pool));
+        self.by_session.remove(&session);
+        self.ended.remove(&session);
+        None
+    }
+}
+
+impl State {
+    pub(super) fn open_worker(&mut self, OpenWorker { claim, queues, slots }: OpenWorker) -> Verdict {
+        let current = self.worker_session(&claim.name).and_then(|session| self.workers.holder(session));
+        let holder = match judge(current, &claim) {
+            Err(verdict) => return verdict,
+            Ok(Ruling::Resume(holder)) => {
+                self.workers.change(holder.session, |entry| {
+                    entry.worker.holder = holder;
+                    entry.worker.slots = slots;
+                    entry.worker.missed_at = None;
+                    entry.worker.left_after = None;
+                });
+                self.note_moved(holder);
+                holder
+            }
+            Ok(Ruling::Start) => {
+                let pool = PoolId::of(&queues);
+                if let Err(refusal) = self.workers.check_room(pool, &queues) {
+                    return Verdict::Refused(refusal);
+                }
+                if let Some(earlier) = current {
+                    self.end_worker(earlier.session, Dismissal::Replaced);
+                }
+                let holder = self.start_session(&claim);
+                self.workers.pools.ensure(pool, queues.into());
+                self.workers.add(Worker {
+                    name: claim.name,
+                    holder,
+                    pool,
+                    slots,
+                    lease: self.head.settings.worker_lease,
+                    missed_at: None,
+                    issued: Sequence(0),
+                    latest_token: Token(0),
+                    life: Life::Open,
+                    health: Health::default(),
+                    last_start: LogTime(0),
+                    last_suspect_start: LogTime(0),
+                    left_after: None,
+                });
+                holder
+            }
+        };
+        holder.grant(Participant::Worker)
+    }
+
+    pub(super) fn detach_worker(&mut self, session: SessionId, serial: u64) {
+        if self.workers.holder(session).is_some_and(|holder| holder.serial == serial) {
+            self.workers.change(session, |entry| entry.worker.leave(self.head.counters.session));
+        }
+    }
+
+    pub(super) fn miss_worker(&mut self, session: SessionId, overdue: Duration) {
+        let due = self.head.outages.served(self.head.time).saturating_sub(overdue);
+        self.workers.change(session, |entry| _ = entry.worker.missed_at.get_or_insert(due));
+    }
+
+    pub(super) fn hear_worker(&mut self, session: SessionId) {
+        self.workers.change(session, |entry| entry.worker.missed_at = None);
+    }
+
+    pub(super) fn take_worker_report(&mut self, session: SessionId, report: WorkerReport) {
+        for (dispatch, ending) in report.endings {
+            // Only the current attempt is here to be found, so a late or repeated ending changes nothing.
+            if let Some(&job) = self.workers.open(session).and_then(|entry| entry.running.get(&dispatch)) {
+                self.end_attempt(job, ending);
+            }
+        }
+        if report.goodbye {
+            self.end_worker(session, Dismissal::Expired(session));
+        }
+    }
+
+    /// Ends the session at once. Its attempts, of which there may be thousands, are ended as due work.
+    pub(super) fn end_worker(&mut self, session: SessionId, why: Dismissal) {
+        let Some(name) = self.worker_name(session).cloned() else { return };
+        self.workers.change(session, |entry| {
+            entry.worker.leave(self.head.counters.session);
+            entry.worker.life = Life::Ended { next_to_release: Sequence(0), attempts: entry.running.len() as u32 };
+        });
+        self.workers.by_name.remove(&name);
+        self.workers.ended.insert(session);
+        self.out.effects.push(Effect::Dismiss(session, why));
+    }
+
+    pub(super) fn release_ended_workers(&mut self, budget: &mut Budget) {
+        while budget.has_room()
+            && let Some(&session) = self.workers.ended.first()
+        {
+            if let Some((job, ending)) = self.workers.release_next(session, budget) {
+                self.end_attempt(job, ending);
+            }
+        }
+    }
+
+    /// A dispatch that still stands.
+    pub fn dispatch(&self, session: SessionId, number: Sequence) -> Dispatch {
+        self.jobs.rows[self.workers.by_session[&session].running[&number]].dispatch()
+    }
+
+    /// The number of an open session's latest dispatch, and of those from `first` on that still stand, in order.
+    pub fn standing_dispatches(
+        &self,
+        session: SessionId,
+        first: Sequence,
+    ) -> (Sequence, impl Iterator<Item = Sequence>) {
+        let entry = &self.workers.by_session[&session];
+        (entry.worker.issued, entry.running.range(first..).map(|(&number, _)| number))
+    }
+
+    #[cfg(test)]
+    pub(super) fn dispatches(&self, session: SessionId) -> (Sequence, Vec<Dispatch>) {
+        let (issued, standing) = self.standing_dispatches(session, Sequence(0));
+        (issued, standing.map(|number| self.dispatch(session, number)).collect())
+    }
+
+    pub fn worker_session(&self, name: &str) -> Option<SessionId> {
+        self.workers.by_name.get(name).copied()
+    }
+
+    pub fn worker_name(&self, session: SessionId) -> Option<&Name> {
+        self.workers.open(session).map(|entry| &entry.worker.name)
+    }
+
+    /// How long an open session may be silent.
+    pub fn worker_lease(&self, session: SessionId) -> Option<Duration> {
+        self.workers.open(session).map(|entry| entry.worker.lease)
+    }
+
+    /// How long the cluster has served since a leader missed the worker, unless one has heard from it since.
+    pub fn worker_missed_for(&self, session: SessionId) -> Option<Duration> {
+        let missed_at = self.workers.open(session)?.worker.missed_at?;
+        Some(self.head.outages.served(self.head.time).saturating_sub(missed_at))
+    }
+
+    pub fn review_workers(&self) -> Vec<WorkerReview> {
+        let review = |WorkerEntry { worker, running, .. }: &WorkerEntry| WorkerReview {
+            name: worker.name.clone(),
+            session: worker.holder.session,
+            queues: self.workers.pools.queues(worker.pool),
+            slots: worker.slots,
+            running: running.len(),
+            started: worker.issued.0,
+            succeeded: worker.health.succeeded,
+            failed: worker.health.failed,
+            last_error: worker.health.last_error.clone(),
+            failing_queues: worker.health.failing_queues(),
+        };
+        self.workers.all_open().map(review).collect()
+    }
+
+    /// The open sessions, in no particular order.
+    pub fn worker_sessions(&self) -> impl Iterator<Item = SessionId> {
+        self.workers.all_open().map(|entry| entry.worker.holder.session)
+    }
+
+    pub fn worker_count(&self) -> usize {
+        self.workers.by_name.len()
+    }
+}

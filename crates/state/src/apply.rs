@@ -1,0 +1,141 @@
+//! Applies one batch: its directives, its commands in order, and then the work that is due.
+
+use bytes::Bytes;
+use gavel_types::{ArchiveFormat, BootId, LogTime, Names};
+
+use super::{
+    BatchView, Command, Directive, Dismissal, State, Verdict,
+    budget::Budget,
+    encoding::{CommandView, List, READABLE, ShardReportView, WorkerReportView},
+    lookahead::Lookahead,
+    transactions::Candidate,
+};
+
+impl State {
+    pub(super) fn apply_batch(&mut self, entry: &Bytes, listener: BootId) {
+        let batch = BatchView::decode(entry).expect(READABLE);
+        let before = self.head.time;
+        self.head.time = before.max(batch.time);
+        self.head.wall = batch.wall;
+        self.head.annals.note_batch(self.epoch(), batch.wall);
+        for directive in batch.directives {
+            self.obey(directive, before);
+        }
+        self.head.retention.advance(before, self.head.time, batch.wall, self.head.settings.key_retention);
+        self.earliest_expiry = None;
+
+        self.watch_idle_shards();
+        self.decision_budget = Budget::new(self.head.settings.steps_per_entry);
+        let mut ahead = std::mem::take(&mut self.lookahead);
+        ahead.scan(batch.parcels.iter().map(|parcel| List::of(parcel.commands)), self);
+        for parcel in batch.parcels {
+            self.out.steps += parcel.steps as usize;
+            let mut verdicts = (parcel.origin == listener).then(|| Vec::with_capacity(parcel.steps as usize));
+            for command in List::of(parcel.commands).iter() {
+                let verdict = self.execute(command, entry, &mut ahead);
+                if let Some(verdicts) = &mut verdicts {
+                    verdicts.push(verdict);
+                }
+            }
+            self.out.verdicts.extend(verdicts.map(|verdicts| (parcel.number, verdicts)));
+        }
+        self.out.steps += self.decision_budget.spent();
+
+        self.skip_lost_tokens();
+        self.do_due_work();
+        self.send_challenges();
+        self.copy_out_old_rows(entry.len(), ahead.items());
+        self.lookahead = ahead;
+    }
+
+    pub(super) fn obey(&mut self, directive: Directive, last_entry: LogTime) {
+        match directive {
+            Directive::RestartDeadlines => self.head.outages.note(last_entry, self.head.time),
+            Directive::Configure(settings) => self.head.settings = settings,
+            Directive::Admit(replica, generation) => _ = self.head.admitted.raise(replica, generation),
+            Directive::ExpireWorker(session) => {
+                self.head.annals.tally.workers_lost += u64::from(self.workers.holder(session).is_some());
+                self.end_worker(session, Dismissal::Expired(session));
+            }
+            Directive::MissWorker(session, overdue) => self.miss_worker(session, overdue),
+            Directive::HearWorker(session) => self.hear_worker(session),
+            Directive::Introduce(leader) => self.head.annals.crown(self.epoch(), leader, self.head.wall),
+            Directive::FormatArchive(secret, version) => {
+                let (since, import_horizon) = (self.applied(), self.head.failed_jobs_kept_from);
+                self.head.archive_format.get_or_insert(ArchiveFormat { since, secret, version, import_horizon });
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn execute(&mut self, command: CommandView, entry: &Bytes, ahead: &mut Lookahead) -> Verdict {
+        match command {
+            CommandView::Begin(transaction, check, workers) => {
+                let candidate = Candidate::new(transaction.open(), entry);
+                (0..candidate.keys()).for_each(|_| ahead.next_key(self));
+                self.begin(&candidate, check, workers.map(|names| Names(names.as_str().into())).as_ref())
+            }
+            CommandView::Enqueue(job, check) => {
+                ahead.next_key(self);
+                self.enqueue(job, entry, check)
+            }
+            CommandView::ShardReport(report) => self.take_shard_report(report, ahead),
+            CommandView::WorkerReport(report) => self.take_worker_report(report, ahead),
+            CommandView::Rare(command) => self.execute_rare(command.deserialize().expect(READABLE)),
+        }
+    }
+
+    pub(super) fn execute_rare(&mut self, command: Command) -> Verdict {
+        match command {
+            Command::Retry(job, resolution, check) => self.retry(&job, *resolution, check),
+            Command::Resolve(resolution, check) => self.resolve(*resolution, check),
+            Command::OpenShard(open) => self.open_shard(open),
+            Command::OpenWorker(open) => self.open_worker(open),
+            Command::Order(order) => self.take_order(order),
+            Command::Cancel(job) => self.cancel(job),
+            Command::Barrier => Verdict::Done,
+            Command::Inventory(shard, session, inventory) => self.take_inventory(shard, session, inventory),
+            Command::DetachWorker(session, serial) => {
+                self.detach_worker(session, serial);
+                Verdict::Done
+            }
+            Command::Begin(..)
+            | Command::BeginFor(..)
+            | Command::Enqueue(..)
+            | Command::ShardReport(..)
+            | Command::WorkerReport(..) => unreachable!("these are encoded as views"),
+        }
+    }
+
+    fn take_shard_report(&mut self, report: ShardReportView, ahead: &mut Lookahead) -> Verdict {
+        let is_believed = self.hear_shard(&report);
+        for vote in report.votes.iter() {
+            ahead.next_part(self);
+            if is_believed && let Some(part) = self.shards.part(report.shard, vote.part) {
+                self.take_vote(part, &vote);
+            }
+        }
+        for number in report.applied.iter() {
+            ahead.next_part(self);
+            if is_believed && let Some(part) = self.shards.part(report.shard, number) {
+                self.take_acknowledgement(part);
+            }
+        }
+        Verdict::Done
+    }
+
+    fn take_worker_report(&mut self, report: WorkerReportView, ahead: &mut Lookahead) -> Verdict {
+        for ending in report.endings.iter() {
+            ahead.next_attempt(self);
+            // Only the current attempt is here to be found, so a late or repeated ending changes nothing.
+            if let Some(job) = self.workers.job_of(report.session, ending.dispatch) {
+                let ending = ending.to_ending(|result| self.results.copy(result)).expect(READABLE);
+                self.end_attempt(job, ending);
+            }
+        }
+        if report.goodbye {
+            self.end_worker(report.session, Dismissal::Expired(report.session));
+        }
+        Verdict::Done
+    }
+}

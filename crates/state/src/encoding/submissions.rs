@@ -1,0 +1,219 @@
+//! Transactions and jobs as they lie in an entry, and in the rows that keep those bytes.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use gavel_types::{
+    Completion, Fingerprint, JobSpec, KeyId, Keyed, PartSpec, Retries, Spelling, Token, Trace, TransactionSpec,
+};
+
+use super::{Decode, Encode, List, Section, Text, encode_as, encode_fields, write_list, write_section};
+
+/// All of a [`Keyed`] but its spec.
+#[derive(Clone)]
+pub(crate) struct Header<'a> {
+    pub(crate) id: KeyId,
+    pub(crate) fingerprint: Fingerprint,
+    pub(crate) key: Text<'a>,
+    pub(crate) trace: Option<Trace>,
+}
+
+pub(crate) struct TransactionView<'a> {
+    pub(crate) header: Header<'a>,
+    pub(crate) body: Section<'a, TransactionBody<'a>>,
+}
+
+/// What a transaction's row keeps until the decision.
+pub(crate) struct TransactionBody<'a> {
+    pub(crate) terms: Terms<'a>,
+    pub(crate) parts: List<'a, PartView<'a>>,
+}
+
+/// The start of a body, which can be read without touching its parts.
+pub(crate) struct Terms<'a> {
+    pub(crate) vote_timeout: Duration,
+    pub(crate) completes: Option<CompletionView<'a>>,
+    pub(crate) jobs: List<'a, Section<'a, JobView<'a>>>,
+}
+
+pub(crate) struct PartView<'a> {
+    pub(crate) shard: Text<'a>,
+    pub(crate) payload: &'a [u8],
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct CompletionView<'a> {
+    pub(crate) job: KeyId,
+    pub(crate) token: Token,
+    pub(crate) result: &'a [u8],
+}
+
+#[derive(Clone)]
+pub(crate) struct JobView<'a> {
+    pub(crate) header: Header<'a>,
+    /// Whether its key is a UUID or a ULID in an unusual letter case. The writer works that out, to spare every replica.
+    pub(crate) has_unusual_case: bool,
+    pub(crate) queue: Text<'a>,
+    pub(crate) priority: i32,
+    pub(crate) delay: Duration,
+    pub(crate) timeout: Option<Duration>,
+    pub(crate) retries: Retries,
+    pub(crate) retry_of: Option<Text<'a>>,
+    pub(crate) payload: &'a [u8],
+}
+
+encode_fields!(Header<'a> { id, fingerprint, key, trace });
+encode_fields!(Trace { id, parent, flags });
+encode_fields!(TransactionView<'a> { header, body });
+encode_fields!(TransactionBody<'a> { terms, parts });
+encode_fields!(Terms<'a> { vote_timeout, completes, jobs });
+encode_fields!(PartView<'a> { shard, payload });
+encode_fields!(CompletionView<'a> { job, token, result });
+encode_fields!(JobView<'a> { header, has_unusual_case, queue, priority, delay, timeout, retries, retry_of, payload });
+encode_as!(
+    Retries,
+    Option<(u32, Duration)>,
+    |retries| match retries {
+        Retries::AtMostOnce => None,
+        Retries::UpTo { attempts, backoff } => Some((attempts, backoff)),
+    },
+    |limit| Some(limit.map_or(Retries::AtMostOnce, |(attempts, backoff)| Retries::UpTo { attempts, backoff }))
+);
+
+/// What admission reads of a transaction, which a handler has as a spec, and the state as a view.
+pub(crate) trait Contents {
+    fn payloads(&self) -> impl Iterator<Item = &[u8]>;
+    fn jobs(&self) -> impl Iterator<Item = JobView<'_>>;
+    fn completes(&self) -> Option<CompletionView<'_>>;
+}
+
+impl Contents for TransactionSpec {
+    fn payloads(&self) -> impl Iterator<Item = &[u8]> {
+        self.parts.iter().map(|part| &part.payload[..])
+    }
+
+    fn jobs(&self) -> impl Iterator<Item = JobView<'_>> {
+        self.jobs.iter().map(JobView::of)
+    }
+
+    fn completes(&self) -> Option<CompletionView<'_>> {
+        self.completes.as_deref().map(CompletionView::of)
+    }
+}
+
+impl Contents for TransactionBody<'_> {
+    fn payloads(&self) -> impl Iterator<Item = &[u8]> {
+        self.parts.iter().map(|part| part.payload)
+    }
+
+    fn jobs(&self) -> impl Iterator<Item = JobView<'_>> {
+        self.terms.jobs.iter().map(Section::open)
+    }
+
+    fn completes(&self) -> Option<CompletionView<'_>> {
+        self.terms.completes
+    }
+}
+
+/// A view that starts with a [`Header`].
+pub(crate) trait Submission {}
+impl Submission for TransactionView<'_> {}
+impl Submission for JobView<'_> {}
+
+impl<T: Submission> Section<'_, T> {
+    pub(crate) fn id(self) -> KeyId {
+        Section::<KeyId>::of(self.bytes).open()
+    }
+}
+
+impl<'a> Header<'a> {
+    fn of<T>(Keyed { key, id, fingerprint, trace, spec: _ }: &'a Keyed<T>) -> Self {
+        Self { id: *id, fingerprint: *fingerprint, key: key.as_str().into(), trace: trace.as_deref().cloned() }
+    }
+
+    fn with<T>(self, spec: T) -> Option<Keyed<T>> {
+        let Self { id, fingerprint, key, trace } = self;
+        Some(Keyed { key: key.checked()?.into(), id, fingerprint, spec, trace: trace.map(Box::new) })
+    }
+}
+
+impl<'a> CompletionView<'a> {
+    pub(crate) fn of(Completion { job, token, result }: &'a Completion) -> Self {
+        Self { job: *job, token: *token, result }
+    }
+}
+
+impl<'a> JobView<'a> {
+    pub(crate) fn of(job: &'a Keyed<JobSpec>) -> Self {
+        let JobSpec { ref queue, ref payload, priority, delay, timeout, retries, ref retry_of } = job.spec;
+        Self {
+            header: Header::of(job),
+            has_unusual_case: Spelling::Standard.of(&job.key) != job.key.as_str(),
+            queue: queue.as_str().into(),
+            priority,
+            delay,
+            timeout,
+            retries,
+            retry_of: retry_of.as_ref().map(|key| key.as_str().into()),
+            payload,
+        }
+    }
+
+    /// For a job that no entry holds in this form.
+    pub(crate) fn to_bytes(&self) -> Bytes {
+        let mut out = Vec::new();
+        self.write(&mut out);
+        out.into_boxed_slice().into()
+    }
+
+    /// `keep` copies or shares the payload.
+    pub(crate) fn into_owned(self, keep: impl FnOnce(&[u8]) -> Bytes) -> Option<Keyed<JobSpec>> {
+        let Self { header, queue, priority, delay, timeout, retries, retry_of, payload, .. } = self;
+        let retry_of = match retry_of {
+            Some(key) => Some(Box::new(key.checked()?.into())),
+            None => None,
+        };
+        let queue = queue.checked()?.into();
+        header.with(JobSpec { queue, payload: keep(payload), priority, delay, timeout, retries, retry_of })
+    }
+}
+
+impl TransactionView<'_> {
+    pub(super) fn write_from(transaction: &Keyed<TransactionSpec>, out: &mut Vec<u8>) {
+        Header::of(transaction).write(out);
+        write_section(out, |out| TransactionBody::write_from(&transaction.spec, out));
+    }
+
+    pub(super) fn into_owned(self) -> Option<Keyed<TransactionSpec>> {
+        let TransactionBody { terms: Terms { vote_timeout, completes, jobs }, parts } = self.body.checked()?;
+        let parts = parts.checked_items().map(|part| {
+            let PartView { shard, payload } = part?;
+            Some(PartSpec { shard: shard.checked()?.into(), payload: Bytes::copy_from_slice(payload) })
+        });
+        let jobs = jobs.checked_items().map(|job| job?.checked()?.into_owned(Bytes::copy_from_slice));
+        let completes = completes.map(|CompletionView { job, token, result }| {
+            Box::new(Completion { job, token, result: Bytes::copy_from_slice(result) })
+        });
+        let (parts, jobs) = (parts.collect::<Option<_>>()?, jobs.collect::<Option<_>>()?);
+        self.header.with(TransactionSpec { parts, jobs, completes, vote_timeout })
+    }
+}
+
+impl TransactionBody<'_> {
+    pub(crate) fn write_from(
+        TransactionSpec { parts, jobs, completes, vote_timeout }: &TransactionSpec,
+        out: &mut Vec<u8>,
+    ) {
+        vote_timeout.write(out);
+        completes.as_deref().map(CompletionView::of).write(out);
+        write_section(out, |out| {
+            for job in jobs {
+                write_section(out, |out| JobView::of(job).write(out));
+            }
+        });
+        write_list(
+            out,
+            parts.iter().map(|part| PartView { shard: part.shard.as_str().into(), payload: &part.payload }),
+        );
+    }
+}

@@ -1,0 +1,155 @@
+//! Prefetches the memory that an entry's later commands will need, so that their cache misses overlap.
+//!
+//! A miss takes about as long as a whole command, and one leads to the next: a vote's number gives a cell in its shard's
+//! ring, that gives a row, and the row gives its parts. So the entry is scanned first, and while one item is applied,
+//! each link of that chain is fetched for an item further on (software pipelining). It only reads, so it cannot change
+//! what an entry means. Commands are still applied strictly in order.
+
+use gavel_types::{KeyId, Kind, Sequence, SessionId};
+
+use super::{
+    ShardId, State,
+    collections::prefetch,
+    encoding::{CommandView, List, Section, Terms},
+    transactions::PartRef,
+};
+
+/// How many items pass between the fetching of one link and its use. They must take as long as a miss.
+const KEY_STRIDE: usize = 4;
+const PART_STRIDE: usize = 6;
+const ATTEMPT_STRIDE: usize = 2;
+/// How far the entry itself is fetched ahead of the scan. Another core wrote it.
+const SCAN_AHEAD_BYTES: usize = 2048;
+
+#[derive(Debug, Default)]
+pub(super) struct Lookahead {
+    keys: Pipeline<KeyId>,
+    parts: Pipeline<ReportedPart>,
+    attempts: Pipeline<(SessionId, Sequence)>,
+}
+
+#[derive(Debug)]
+struct ReportedPart {
+    shard: ShardId,
+    number: Sequence,
+    found: Option<PartRef>,
+}
+
+/// The entry's items of one kind, in order.
+#[derive(Debug)]
+struct Pipeline<T> {
+    items: Vec<T>,
+    /// How many have entered the first stage.
+    started: usize,
+}
+
+impl<T> Default for Pipeline<T> {
+    fn default() -> Self {
+        Self { items: Vec::new(), started: 0 }
+    }
+}
+
+impl<T> Pipeline<T> {
+    fn clear(&mut self) {
+        self.items.clear();
+        self.started = 0;
+    }
+
+    /// The item that entered the first stage so many advances ago.
+    fn behind(&mut self, advances: usize) -> Option<&mut T> {
+        self.items.get_mut(self.started.wrapping_sub(advances))
+    }
+}
+
+impl Lookahead {
+    /// Lists an entry's items, and fills the pipelines.
+    pub(super) fn scan<'a>(&mut self, parcels: impl Iterator<Item = List<'a, CommandView<'a>>>, state: &State) {
+        self.keys.clear();
+        self.parts.clear();
+        self.attempts.clear();
+        for mut commands in parcels {
+            let mut unfetched = commands.bytes;
+            loop {
+                let fetched_ahead = commands.bytes.len().saturating_sub(unfetched.len());
+                let from = commands.bytes.get(fetched_ahead..).unwrap_or_default();
+                let due;
+                (due, unfetched) = from.split_at(from.len().min(SCAN_AHEAD_BYTES - fetched_ahead));
+                prefetch(due);
+                let Some(command) = commands.pop() else { break };
+                self.list(command);
+            }
+        }
+
+        (0..KEY_STRIDE).for_each(|_| self.next_key(state));
+        (0..3 * PART_STRIDE).for_each(|_| self.next_part(state));
+        (0..3 * ATTEMPT_STRIDE).for_each(|_| self.next_attempt(state));
+    }
+
+    #[inline(always)]
+    fn list(&mut self, command: CommandView) {
+        match command {
+            CommandView::Begin(transaction, ..) => {
+                self.keys.items.push(transaction.id());
+                let terms: Terms = Section::of(transaction.open().body.bytes).open();
+                self.keys.items.extend(terms.jobs.iter().map(Section::id));
+            }
+            CommandView::Enqueue(job, _) => self.keys.items.push(job.id()),
+            CommandView::ShardReport(report) => {
+                let mut add = |number| self.parts.items.push(ReportedPart { shard: report.shard, number, found: None });
+                report.votes.iter().for_each(|vote| add(vote.part));
+                report.applied.iter().for_each(add);
+            }
+            CommandView::WorkerReport(report) => {
+                self.attempts.items.extend(report.endings.iter().map(|ending| (report.session, ending.dispatch)));
+            }
+            CommandView::Rare(_) => {}
+        }
+    }
+
+    /// How many keys, votes, acknowledgements and endings the entry has.
+    pub(super) fn items(&self) -> usize {
+        self.keys.items.len() + self.parts.items.len() + self.attempts.items.len()
+    }
+
+    /// Comes before each submitted key is checked.
+    pub(super) fn next_key(&mut self, state: &State) {
+        if let Some(&mut id) = self.keys.behind(0) {
+            state.transactions.prefetch_key(id);
+            if id.kind() == Kind::Job {
+                state.jobs.rows().prefetch_key(id);
+            }
+        }
+        self.keys.started += 1;
+    }
+
+    /// Comes before each vote and acknowledgement.
+    pub(super) fn next_part(&mut self, state: &State) {
+        if let Some(part) = self.parts.behind(0) {
+            state.shards.prefetch_delivery(part.shard, part.number);
+        }
+        if let Some(part) = self.parts.behind(PART_STRIDE) {
+            part.found = state.shards.part(part.shard, part.number);
+            part.found.inspect(|at| state.transactions.prefetch_row(at.slot));
+        }
+        if let Some(&mut ReportedPart { found: Some(at), .. }) = self.parts.behind(2 * PART_STRIDE) {
+            state.prefetch_beyond_row(at);
+        }
+        self.parts.started += 1;
+    }
+
+    /// Comes before each ending.
+    pub(super) fn next_attempt(&mut self, state: &State) {
+        if let Some(entry) = self.attempts.behind(0).and_then(|(session, _)| state.workers.entry_if_kept(*session)) {
+            prefetch(entry);
+        }
+        if let Some(&mut (session, dispatch)) = self.attempts.behind(ATTEMPT_STRIDE) {
+            state.workers.prefetch_attempt(session, dispatch);
+        }
+        if let Some(&mut (session, dispatch)) = self.attempts.behind(2 * ATTEMPT_STRIDE)
+            && let Some(slot) = state.workers.job_of(session, dispatch)
+        {
+            state.jobs.prefetch_row(slot);
+        }
+        self.attempts.started += 1;
+    }
+}

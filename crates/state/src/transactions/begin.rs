@@ -1,0 +1,187 @@
+//! Checks a submitted transaction, and makes its row.
+
+use bytes::Bytes;
+use gavel_types::{AbortCause, Code, Decision, Few, Names, Refusal, Status, TransactionStatus, Vote, derived_job_key};
+use smallvec::SmallVec;
+
+use super::row::{Body, Part, PartOffset, Phase, Transaction, Voting};
+use crate::{
+    DeliveryKind, Effect, KeyCheck, KeyOrigin, ROW_BYTES, ShardId, State, Verdict,
+    encoding::{Contents, Header, Terms, TransactionBody, TransactionView},
+    jobs::{Pinning, submission_bytes},
+    key_bytes,
+    keys::{NotFree, check_form},
+};
+
+/// The shards of a transaction's parts.
+pub(crate) type PartShards = SmallVec<[ShardId; 8]>;
+
+/// A transaction in the entry being applied, which may yet be refused.
+pub(crate) struct Candidate<'a> {
+    header: Header<'a>,
+    body: TransactionBody<'a>,
+    body_bytes: &'a [u8],
+    entry: &'a Bytes,
+}
+
+impl<'a> Candidate<'a> {
+    #[inline]
+    pub(crate) fn new(TransactionView { header, body }: TransactionView<'a>, entry: &'a Bytes) -> Self {
+        Self { header, body: body.open(), body_bytes: body.bytes, entry }
+    }
+
+    /// How many keys it uses: its own, and its jobs'.
+    pub(crate) fn keys(&self) -> usize {
+        1 + self.body.terms.jobs.iter().count()
+    }
+}
+
+/// The memory that is set aside for a transaction until it is decided.
+pub(crate) fn voting_bytes(transaction: &impl Contents) -> usize {
+    let part_bytes: usize = transaction.payloads().map(|payload| payload.len() + ROW_BYTES + Vote::DETAIL_BYTES).sum();
+    // A job's key is held twice: with the job, and in the list that outlasts the decision.
+    let job_bytes: usize = transaction.jobs().map(|job| submission_bytes(&job) + key_bytes(job.header.key)).sum();
+    part_bytes + job_bytes + transaction.completes().map_or(0, |completion| completion.result.len() + ROW_BYTES)
+}
+
+impl State {
+    pub(crate) fn begin(&mut self, candidate: &Candidate, check: KeyCheck, by: Option<&Names>) -> Verdict {
+        let Candidate { header, body, .. } = candidate;
+        if let Err(verdict) = self.check_keys(header, &body.terms, check) {
+            return verdict;
+        }
+        let mut shards = PartShards::new();
+        if let Err(refusal) = self.find_shards(body, &mut shards).and_then(|()| self.admit(body, &shards)) {
+            return Verdict::Refused(refusal);
+        }
+
+        self.note_accepted(header.id);
+        body.terms.jobs.iter().for_each(|job| self.note_accepted(job.id()));
+        match body.terms.completes.as_ref().map(|completion| self.pin_attempt(completion, by)) {
+            None | Some(Pinning::Pinned) => self.start_voting(candidate, &shards),
+            Some(Pinning::Stale) => self.abort_unasked(candidate),
+            Some(Pinning::Foreign) => {
+                let detail = "that attempt was given to another worker; only its own worker's token can complete it";
+                return Verdict::Refused(Refusal::new(Code::Forbidden, detail));
+            }
+            Some(Pinning::Taken) => {
+                let detail =
+                    "another transaction that would complete this attempt is not decided yet; try again shortly";
+                return Verdict::Refused(Refusal::new(Code::Conflict, detail));
+            }
+        }
+        Verdict::Accepted
+    }
+
+    fn completes_attempt(&self, terms: &Terms) -> bool {
+        terms.completes.as_ref().is_some_and(|completion| self.jobs.running(completion).is_some())
+    }
+
+    /// Its own key is checked first: a retry must find its transaction, whatever else has changed since.
+    fn check_keys(&self, header: &Header, terms: &Terms, check: KeyCheck) -> Result<(), Verdict> {
+        // Only this lineage has had the attempt's token, so no other can have taken the request.
+        let completes_attempt = self.completes_attempt(terms);
+        let origin = if completes_attempt { KeyOrigin::New } else { check.origin };
+        let key = header.key.as_str();
+        self.check_free(header.id, key, check.through, origin)?;
+        check_form(key)?;
+
+        // An origin matters only after a restore, and deriving a key takes an allocation.
+        let passes_on_origin = origin == KeyOrigin::New && self.restoration().is_some();
+        for (position, job) in terms.jobs.iter().enumerate() {
+            let (id, job_key) = (job.id(), job.open().header.key.as_str());
+            // Two open jobs with one id would break an invariant, so this does not rest on the handler's check.
+            let is_repeat = terms.jobs.iter().take(position).any(|earlier| earlier.id() == id);
+            let known = if is_repeat || check.taken_job == Some(position) { Err(NotFree::OnRecord) } else { Ok(()) };
+            let is_new = passes_on_origin && (completes_attempt || derived_job_key(key, position) == job_key);
+            let origin = if is_new { KeyOrigin::New } else { KeyOrigin::Unknown };
+            let is_free = known.and_then(|()| self.check_free(id, job_key, check.through, origin));
+            is_free.and_then(|()| check_form(job_key)).map_err(|why| match why {
+                NotFree::OnRecord => Verdict::Refused(Refusal::job_key_taken(job_key)),
+                why => why.into(),
+            })?;
+        }
+        Ok(())
+    }
+
+    fn find_shards(&self, body: &TransactionBody, found: &mut PartShards) -> Result<(), Refusal> {
+        for part in body.parts.iter() {
+            let (code, trouble) = match self.shards.named(part.shard) {
+                Some(shard) if !self.shards.owes_inventory(shard) => {
+                    found.push(shard);
+                    continue;
+                }
+                Some(_) => (Code::ShardUnavailable, "has not said what it holds since the restore; start it"),
+                // The job's work is done. `invalid` would fail it for good, although the shard may be about to join.
+                None if self.completes_attempt(&body.terms) => {
+                    (Code::ShardUnavailable, "has not joined; check its name, or start it")
+                }
+                None => (Code::Invalid, "has never joined; check its name, or start it"),
+            };
+            return Err(Refusal::new(code, format!("shard {:?} {trouble}", part.shard)));
+        }
+        Ok(())
+    }
+
+    fn start_voting(&mut self, Candidate { header, body, body_bytes, entry }: &Candidate, shards: &[ShardId]) {
+        let mut listed = body.parts;
+        let mut parts = Few::with_capacity(shards.len());
+        for &shard in shards {
+            let parts_on_shard = shards.iter().filter(|&&other| other == shard).count() as u8;
+            parts.push(Part::new(
+                shard,
+                parts_on_shard,
+                self.shards.next_number(shard),
+                PartOffset::of_next(&mut listed),
+            ));
+            self.out.effects.push(Effect::Deliver(shard, DeliveryKind::Prepare));
+        }
+
+        let Terms { vote_timeout, completes, jobs } = &body.terms;
+        let mut job_keys = Vec::with_capacity(jobs.iter().count());
+        job_keys.extend(jobs.iter().map(|job| job.open().header.key.as_str().into()));
+        let deadline = self.head.outages.deadline(self.time() + *vote_timeout);
+        let voting = Voting {
+            deadline,
+            due: deadline.at,
+            body: Body(entry.slice_ref(body_bytes)),
+            affects_jobs: completes.is_some() || !job_keys.is_empty(),
+            missing_yeses: shards.len() as u8,
+            has_no: false,
+        };
+        let serial = self.next_operation();
+        let slot = self.transactions.rows.insert(Transaction {
+            serial,
+            key: header.key.as_str().into(),
+            id: header.id,
+            fingerprint: header.fingerprint,
+            epoch: self.epoch(),
+            saved: self.saved_now(),
+            bytes: key_bytes(header.key) + voting_bytes(body),
+            parts,
+            job_keys: job_keys.into(),
+            phase: Phase::Voting(voting),
+            trace: header.trace.clone().map(Box::new),
+        });
+        self.index_transaction(slot);
+
+        if shards.is_empty() {
+            self.decide(slot, Decision::Commit);
+            self.retire_if_applied(slot);
+        }
+    }
+
+    /// Records the abort of a transaction that cannot commit, without troubling its shards.
+    fn abort_unasked(&mut self, Candidate { header, body, .. }: &Candidate) {
+        self.next_operation();
+        let status = TransactionStatus {
+            decision: Some(Decision::Abort(AbortCause::StaleAttempt)),
+            epoch: self.epoch(),
+            applied: true,
+            parts: body.parts.iter().map(|part| (part.shard.as_str().into(), None)).collect(),
+            jobs: body.terms.jobs.iter().map(|job| job.open().header.key.as_str().into()).collect(),
+        };
+        self.head.annals.tally.stale_attempt += 1;
+        self.finish(header.id, header.fingerprint, Status::Transaction(status), self.saved_now(), self.wall());
+    }
+}
