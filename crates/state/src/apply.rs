@@ -27,7 +27,7 @@ impl State {
         self.watch_idle_shards();
         self.decision_budget = Budget::new(self.head.settings.steps_per_entry);
         let mut ahead = std::mem::take(&mut self.lookahead);
-        ahead.scan(batch.parcels.iter().map(|parcel| List::of(parcel.commands)), self);
+        ahead.scan(&batch.parcels, self);
         for parcel in batch.parcels {
             self.out.steps += parcel.steps as usize;
             let mut verdicts = (parcel.origin == listener).then(|| Vec::with_capacity(parcel.steps as usize));

@@ -6,6 +6,7 @@
 mod arena;
 mod key_index;
 mod lanes;
+mod places;
 mod ranking;
 mod rows;
 mod sequence_map;
@@ -20,6 +21,7 @@ use smallvec::SmallVec;
 pub(crate) use arena::Arena;
 pub(crate) use key_index::KeyIndex;
 pub(crate) use lanes::{Lane, Lanes, Rank};
+pub(crate) use places::Places;
 pub(crate) use ranking::Ranking;
 pub(crate) use rows::{Row, Rows};
 pub(crate) use sequence_map::{Cell, SequenceMap};
@@ -39,9 +41,15 @@ pub(crate) fn prefetch_line<T>(address: *const T) {
 /// Starts to fetch all of a value.
 #[inline(always)]
 pub(crate) fn prefetch<T: ?Sized>(value: &T) {
+    prefetch_start(value, size_of_val(value));
+}
+
+/// Starts to fetch the first so many bytes of a value.
+#[inline(always)]
+pub(crate) fn prefetch_start<T: ?Sized>(value: &T, bytes: usize) {
     let start = std::ptr::from_ref(value).cast::<u8>();
     // A value that is not aligned to a line may reach into one more.
-    let reach = size_of_val(value) + CACHE_LINE_BYTES.saturating_sub(align_of_val(value));
+    let reach = bytes.min(size_of_val(value)) + CACHE_LINE_BYTES.saturating_sub(align_of_val(value));
     for line in 0..reach.div_ceil(CACHE_LINE_BYTES) {
         prefetch_line(start.wrapping_add(line * CACHE_LINE_BYTES));
     }

@@ -2,6 +2,11 @@
 
 use gavel_types::{ArchiveFormat, Index, KeyId, Record};
 
+use crate::collections::prefetch;
+
+/// The room for a record is fetched this many records ahead, since another thread had it last.
+const PREFETCH_DISTANCE: usize = 4;
+
 /// Transactions and jobs that have finished, in that order. Their records are made by whoever asks for them.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Finished {
@@ -12,7 +17,9 @@ pub struct Finished {
 }
 
 impl Finished {
+    #[inline]
     pub(super) fn push(&mut self, id: KeyId, record: Record) {
+        self.rows.spare_capacity_mut().get(PREFETCH_DISTANCE).inspect(|&later| prefetch(later));
         self.bytes += record.status.bytes();
         self.rows.push((id, record));
     }

@@ -128,6 +128,7 @@ impl State {
         let mut job = Job::new(view, body, queue, self.next_operation(), self.saved_now(), phase);
         amend(&mut job);
         let slot = self.jobs.rows.insert(job);
+        self.jobs.rows.table().soon_filled().inspect(|&soon| self.jobs.lanes.prefetch(soon));
         self.enter_phase(slot);
         slot
     }

@@ -100,30 +100,31 @@ impl Leases {
     pub fn check(&mut self, state: &State, time: LogTime, directives: &mut Vec<Directive>) {
         self.failure_at.get_or_insert(time);
         let heard_early = std::mem::take(&mut self.heard_early);
-        let mut renewed = HashMap::with_capacity_and_hasher(self.sessions.len(), Default::default());
         for session in state.worker_sessions() {
-            let mut lease = self.sessions.get(&session).copied().unwrap_or_else(|| {
+            let lease = self.sessions.entry(session).or_insert_with(|| {
                 let news = if heard_early.contains(&session) { News::Heard } else { News::None };
                 Some(Lease { since: time, is_heard: false, news })
             });
             if directives.len() < state.settings().steps_per_entry
-                && let Some(running) = &mut lease
-                && let Some(directive) = self.judge(session, running, state, time)
+                && let Some(running) = *lease
+                && let Some(directive) = self.judge(session, &running, state, time)
             {
-                match directive {
-                    Directive::MissWorker(..) => running.news = News::MarkProposed,
-                    Directive::HearWorker(_) => running.news = News::UnmarkProposed,
+                let news = match directive {
+                    Directive::MissWorker(..) => Some(News::MarkProposed),
+                    Directive::HearWorker(_) => Some(News::UnmarkProposed),
                     _ => {
                         let worker = state.worker_name(session).map(|name| name.as_str());
                         tracing::warn!(worker, "a worker has fallen silent, so its jobs move on");
-                        lease = None;
+                        None
                     }
-                }
+                };
+                self.sessions.insert(session, news.map(|news| Lease { news, ..running }));
                 directives.push(directive);
             }
-            renewed.insert(session, lease);
         }
-        self.sessions = renewed;
+        if self.sessions.len() > state.worker_count() {
+            self.sessions.retain(|&session, _| state.worker_name(session).is_some());
+        }
     }
 
     fn judge(&self, session: SessionId, lease: &Lease, state: &State, time: LogTime) -> Option<Directive> {

@@ -10,7 +10,8 @@ use gavel_types::{KeyId, Kind, Sequence, SessionId};
 use super::{
     ShardId, State,
     collections::prefetch,
-    encoding::{CommandView, List, Section, Terms},
+    encoding::{CommandView, List, Section},
+    parcel::ParcelView,
     transactions::PartRef,
 };
 
@@ -20,12 +21,25 @@ const PART_STRIDE: usize = 6;
 const ATTEMPT_STRIDE: usize = 2;
 /// How far the entry itself is fetched ahead of the scan. Another core wrote it.
 const SCAN_AHEAD_BYTES: usize = 2048;
+/// Prefetching this many shards' names costs about what one step of an entry loses by missing one.
+const SHARDS_PER_STEP: usize = 4;
 
 #[derive(Debug, Default)]
 pub(super) struct Lookahead {
     keys: Pipeline<KeyId>,
     parts: Pipeline<ReportedPart>,
-    attempts: Pipeline<(SessionId, Sequence)>,
+    attempts: Pipeline<ReportedAttempt>,
+    /// The shards that the entry names, without repeats, and whether each shard is among them.
+    shards: Vec<ShardId>,
+    is_named: Vec<bool>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct ReportedAttempt {
+    session: SessionId,
+    dispatch: Sequence,
+    /// That of its worker.
+    place: Option<usize>,
 }
 
 #[derive(Debug)]
@@ -63,11 +77,17 @@ impl<T> Pipeline<T> {
 
 impl Lookahead {
     /// Lists an entry's items, and fills the pipelines.
-    pub(super) fn scan<'a>(&mut self, parcels: impl Iterator<Item = List<'a, CommandView<'a>>>, state: &State) {
+    pub(super) fn scan(&mut self, parcels: &[ParcelView], state: &State) {
         self.keys.clear();
         self.parts.clear();
         self.attempts.clear();
-        for mut commands in parcels {
+        self.is_named.resize(state.shards.len(), false);
+        // A hash table does not tell where a name is. But a large entry will read most of it anyway.
+        if parcels.iter().map(|parcel| parcel.steps as usize).sum::<usize>() * SHARDS_PER_STEP >= state.shards.len() {
+            state.shards.prefetch_names();
+        }
+        for parcel in parcels {
+            let mut commands = List::of(parcel.commands);
             let mut unfetched = commands.bytes;
             loop {
                 let fetched_ahead = commands.bytes.len().saturating_sub(unfetched.len());
@@ -76,33 +96,58 @@ impl Lookahead {
                 (due, unfetched) = from.split_at(from.len().min(SCAN_AHEAD_BYTES - fetched_ahead));
                 prefetch(due);
                 let Some(command) = commands.pop() else { break };
-                self.list(command);
+                self.list(command, state);
             }
         }
 
+        for shard in self.shards.drain(..) {
+            self.is_named[shard.0] = false;
+            state.shards.prefetch_next_delivery(shard);
+        }
+        // In a loop this short, the processor overlaps the misses by itself.
+        for attempt in &mut self.attempts.items {
+            attempt.place = state.workers.place_of(attempt.session);
+        }
         (0..KEY_STRIDE).for_each(|_| self.next_key(state));
-        (0..3 * PART_STRIDE).for_each(|_| self.next_part(state));
+        (0..4 * PART_STRIDE).for_each(|_| self.next_part(state));
         (0..3 * ATTEMPT_STRIDE).for_each(|_| self.next_attempt(state));
     }
 
     #[inline(always)]
-    fn list(&mut self, command: CommandView) {
+    fn list(&mut self, command: CommandView, state: &State) {
         match command {
             CommandView::Begin(transaction, ..) => {
                 self.keys.items.push(transaction.id());
-                let terms: Terms = Section::of(transaction.open().body.bytes).open();
-                self.keys.items.extend(terms.jobs.iter().map(Section::id));
+                let body = transaction.open().body.open();
+                self.keys.items.extend(body.terms.jobs.iter().map(Section::id));
+                for shard in body.parts.iter().filter_map(|part| state.shards.named(part.shard)) {
+                    self.list_shard(shard, state);
+                }
             }
             CommandView::Enqueue(job, _) => self.keys.items.push(job.id()),
             CommandView::ShardReport(report) => {
+                self.list_shard(report.shard, state);
                 let mut add = |number| self.parts.items.push(ReportedPart { shard: report.shard, number, found: None });
                 report.votes.iter().for_each(|vote| add(vote.part));
                 report.applied.iter().for_each(add);
             }
             CommandView::WorkerReport(report) => {
-                self.attempts.items.extend(report.endings.iter().map(|ending| (report.session, ending.dispatch)));
+                self.attempts.items.extend(report.endings.iter().map(|ending| ReportedAttempt {
+                    session: report.session,
+                    dispatch: ending.dispatch,
+                    place: None,
+                }));
             }
             CommandView::Rare(_) => {}
+        }
+    }
+
+    /// Leaves out one that joins in this entry.
+    fn list_shard(&mut self, shard: ShardId, state: &State) {
+        if let Some(is_named @ false) = self.is_named.get_mut(shard.0) {
+            *is_named = true;
+            self.shards.push(shard);
+            state.shards.prefetch_shard(shard);
         }
     }
 
@@ -134,18 +179,21 @@ impl Lookahead {
         if let Some(&mut ReportedPart { found: Some(at), .. }) = self.parts.behind(2 * PART_STRIDE) {
             state.prefetch_beyond_row(at);
         }
+        if let Some(&mut ReportedPart { found: Some(at), .. }) = self.parts.behind(3 * PART_STRIDE) {
+            state.prefetch_decision(at);
+        }
         self.parts.started += 1;
     }
 
     /// Comes before each ending.
     pub(super) fn next_attempt(&mut self, state: &State) {
-        if let Some(entry) = self.attempts.behind(0).and_then(|(session, _)| state.workers.entry_if_kept(*session)) {
-            prefetch(entry);
+        if let Some(place) = self.attempts.behind(0).and_then(|attempt| attempt.place) {
+            state.workers.prefetch_entry(place);
         }
-        if let Some(&mut (session, dispatch)) = self.attempts.behind(ATTEMPT_STRIDE) {
-            state.workers.prefetch_attempt(session, dispatch);
+        if let Some(&mut ReportedAttempt { place: Some(place), dispatch, .. }) = self.attempts.behind(ATTEMPT_STRIDE) {
+            state.workers.prefetch_attempt(place, dispatch);
         }
-        if let Some(&mut (session, dispatch)) = self.attempts.behind(2 * ATTEMPT_STRIDE)
+        if let Some(&mut ReportedAttempt { session, dispatch, .. }) = self.attempts.behind(2 * ATTEMPT_STRIDE)
             && let Some(slot) = state.workers.job_of(session, dispatch)
         {
             state.jobs.prefetch_row(slot);

@@ -156,6 +156,7 @@ impl State {
             };
             round.note_run(worker);
             self.start_attempt(job, worker.session());
+            self.workers.prefetch_least_busy(round.pool);
             match place(self, position) {
                 Some(later) => *first = later,
                 None => _ = PeekMut::pop(first),

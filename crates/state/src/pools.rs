@@ -40,18 +40,23 @@ impl PoolId {
 pub(super) struct Load(u128);
 
 impl Load {
-    /// The lowest bits say where the worker's entry is. They never decide, since the bits above them are unique.
-    const PLACE_BITS: u32 = 31;
+    /// The lowest bits are the worker's seat and place. They never decide, since the bits above them are unique.
+    const NUMBER_BITS: u32 = limits::WORKER_SESSIONS.ilog2() + 1;
 
     /// Those that have had no job go first, by their sessions.
-    pub(super) fn new(running: usize, latest_token: Token, session: SessionId, place: usize) -> Self {
+    pub(super) fn new(running: usize, latest_token: Token, session: SessionId, seat: usize, place: usize) -> Self {
         let waiting_since =
             if latest_token == Token(0) { u128::from(session.0) } else { 1 << 64 | u128::from(latest_token.0) };
-        Self((running as u128) << 96 | waiting_since << Self::PLACE_BITS | place as u128)
+        let order = (running as u128) << 65 | waiting_since;
+        Self((order << Self::NUMBER_BITS | seat as u128) << Self::NUMBER_BITS | place as u128)
+    }
+
+    fn seat(self) -> usize {
+        (self.0 >> Self::NUMBER_BITS) as usize % (1 << Self::NUMBER_BITS)
     }
 
     fn place(self) -> usize {
-        (self.0 % (1 << Self::PLACE_BITS)) as usize
+        self.0 as usize % (1 << Self::NUMBER_BITS)
     }
 }
 
@@ -206,6 +211,18 @@ impl Pools {
         }
         self.listed_queues -= pool.queues.len();
         1 + pool.queues.len()
+    }
+
+    pub(super) fn prefetch_rank(&self, id: PoolId, seat: usize) {
+        self.by_id[&id].with_room.prefetch(seat);
+    }
+
+    /// Fetches the rank of the least busy worker, and returns its place.
+    pub(super) fn prefetch_least_busy(&self, id: PoolId) -> Option<usize> {
+        let with_room = &self.by_id[&id].with_room;
+        let load = Load(with_room.ascending().next()?);
+        with_room.prefetch(load.seat());
+        Some(load.place())
     }
 
     /// Follows a change to one worker, whose load is ranked only while it has a free slot.

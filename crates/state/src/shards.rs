@@ -31,17 +31,19 @@ use super::{
 
 /// A shard that misses a vote is sent the abort. If it stays silent for this long too, it is taken to be gone.
 const GONE_AFTER: Duration = Duration::from_secs(5);
+/// A shard is usually sent no more than this at once.
+const PREFETCHED_DELIVERIES: usize = 8;
 
+/// The fields before `claimed` are those that every part touches. They are kept together, and the rare ones boxed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[repr(C, align(64))]
 pub(super) struct Shard {
     name: Name,
     holder: Holder,
-    /// When a claim was last granted.
-    claimed: LogTime,
     /// When it last claimed or reported.
     last_seen: LogTime,
     /// It has let a transaction time out since then, and is taken to be gone once this has passed.
-    gone_at: Option<Deadline>,
+    gone_at: Option<Box<Deadline>>,
     /// The number of its latest delivery.
     issued: Sequence,
     /// The furthest that it has said its disk had got.
@@ -51,26 +53,29 @@ pub(super) struct Shard {
     /// Set if that disk was ahead of the cluster. Later numbers have not been sent, so no sound disk has one.
     #[serde(default)]
     issued_before_quarantine: Option<Sequence>,
+    /// The latest claim that it had saved when it reported new work. Absent if its library sends no receipts.
+    #[serde(default)]
+    reported_claim: Option<SavedClaim>,
+    /// After a restore, it is sent nothing until it has listed what it holds.
+    inventory: Option<Box<Listing>>,
+    /// After it has accepted a loss of data, it is sent nothing until what it was sent before has been written off.
+    write_off: Option<Box<WriteOff>>,
+    heard: Heard,
+
+    /// When a claim was last granted.
+    claimed: LogTime,
     /// The epoch in which a claim was last granted.
     #[serde(default)]
     claimed_in: Epoch,
     /// Set for a shard without receipts, once a later epoch has work for it. It is sent no more until it claims again.
     #[serde(default)]
     issued_before_challenge: Option<Sequence>,
-    /// The latest claim that it had saved when it reported new work. Absent if its library sends no receipts.
-    #[serde(default)]
-    reported_claim: Option<SavedClaim>,
     /// Its latest delivery when it last accepted a loss. Absent in a row from format 4, until the shard claims.
     #[serde(default)]
     written_off: Option<Sequence>,
-    /// After a restore, it is sent nothing until it has listed what it holds.
-    inventory: Option<Listing>,
     listed: Option<Listed>,
-    /// After it has accepted a loss of data, it is sent nothing until what it was sent before has been written off.
-    write_off: Option<WriteOff>,
     /// How many deliveries it had seen that the backup did not have.
     lost_deliveries: u64,
-    heard: Heard,
 }
 
 /// The deliveries that have yet to be dealt with after a shard has accepted a loss.
@@ -252,7 +257,7 @@ impl Shards {
     pub(super) fn await_inventories(&mut self) {
         for shard in &mut self.rows {
             shard.holder = Holder::NOBODY;
-            shard.inventory = Some(Listing::default());
+            shard.inventory = Some(Box::default());
             shard.listed = None;
             shard.write_off = None;
             shard.issued_before_quarantine = None;
@@ -325,7 +330,7 @@ impl State {
                 reported_claim: None,
                 written_off: None,
                 // It may have joined the lost cluster after the backup.
-                inventory: self.restoration().map(|_| Listing::default()),
+                inventory: self.restoration().map(|_| Box::default()),
                 listed: None,
                 write_off: None,
                 lost_deliveries: 0,
@@ -379,7 +384,7 @@ impl State {
         // The position stands still while a shard recovers, so a write-off that has begun covers this one.
         let Shard { write_off, issued, .. } = &mut self.shards.rows[id.0];
         if write_off.is_none() {
-            *write_off = Some(WriteOff { next: Sequence(0), skipped_through, last: *issued });
+            *write_off = Some(Box::new(WriteOff { next: Sequence(0), skipped_through, last: *issued }));
             self.head.recovering_shards.push_back(id);
         }
     }
@@ -393,7 +398,7 @@ impl State {
             return Some(1);
         };
 
-        self.shards.rows[id.0].write_off = Some(WriteOff { next: number.next(), ..write_off });
+        self.shards.rows[id.0].write_off = Some(Box::new(WriteOff { next: number.next(), ..*write_off }));
         let is_skipped = number <= write_off.skipped_through;
         match kind {
             DeliveryKind::Prepare => return Some(self.write_off_prepare(part, is_skipped)),
@@ -453,12 +458,12 @@ impl State {
 
     pub(super) fn note_missed_vote(&mut self, id: ShardId) {
         let gone_at = self.head.outages.deadline(self.time() + GONE_AFTER);
-        self.shards.rows[id.0].gone_at.get_or_insert(gone_at);
+        self.shards.rows[id.0].gone_at.get_or_insert_with(|| Box::new(gone_at));
     }
 
     pub(super) fn is_shard_gone(&self, id: ShardId) -> bool {
-        let gone_at = self.shards.rows[id.0].gone_at;
-        gone_at.is_some_and(|due| self.head.outages.has_passed(due, GONE_AFTER, self.time()))
+        let gone_at = self.shards.rows[id.0].gone_at.as_deref();
+        gone_at.is_some_and(|&due| self.head.outages.has_passed(due, GONE_AFTER, self.time()))
     }
 
     /// The numbers issued to the shard for its unfinished parts, in order, from `first` on. Each comes with its
@@ -468,6 +473,9 @@ impl State {
         shard: ShardId,
         first: Sequence,
     ) -> impl Iterator<Item = (Sequence, Option<Delivery>)> {
+        for (.., part) in self.shards.issued_from(shard, first).take(PREFETCHED_DELIVERIES) {
+            self.transactions.rows().table().prefetch(part.slot);
+        }
         let issued = (!self.shards.rows[shard.0].is_recovering()).then(|| self.shards.issued_from(shard, first));
         issued
             .into_iter()

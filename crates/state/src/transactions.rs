@@ -20,7 +20,7 @@ pub(super) use row::{PartRef, Transaction};
 use super::{
     DeliveryKind, Effect, State,
     budget::Budget,
-    collections::{KeyIndex, Lane, Lanes, Rank, Rows, Slot, Table, prefetch},
+    collections::{KeyIndex, Lane, Lanes, Rank, Rows, Slot, Table, prefetch, prefetch_start},
     encoding::VoteView,
 };
 
@@ -94,6 +94,7 @@ impl State {
     fn index_transaction(&mut self, slot: Slot) {
         let Transactions { rows, lanes, deadlines, doubts, reserved_job_keys, bytes, stray_bytes } =
             &mut self.transactions;
+        rows.table().soon_filled().inspect(|&soon| lanes.prefetch(soon));
         let transaction = &rows[slot];
         *bytes += transaction.bytes;
         *stray_bytes += if transaction.is_stray() { transaction.bytes } else { 0 };
@@ -126,12 +127,28 @@ impl State {
     pub(super) fn prefetch_beyond_row(&self, at: PartRef) {
         let Some(transaction) = self.transactions.rows.table().peek(at.slot) else { return };
         if let Some(Body(body)) = transaction.body_with_jobs() {
-            prefetch(&body[..body.len().min(PREFETCHED_BODY_BYTES)]);
+            prefetch_start(&body[..], PREFETCHED_BODY_BYTES);
+        }
+        if let Phase::Voting(_) = transaction.phase {
+            self.transactions.lanes.prefetch_neighbours(at.slot);
+        }
+        if !transaction.job_keys.is_empty() {
+            self.jobs.prefetch_hold(transaction.id);
         }
         if transaction.parts.len() > PREFETCHED_PARTS {
             transaction.parts.get(usize::from(at.position)).inspect(|&part| prefetch(part));
         } else if transaction.parts.spilled() {
             prefetch(&transaction.parts[..]);
+        }
+    }
+
+    /// Fetches the cell of a part's decision, which its acknowledgement clears.
+    pub(super) fn prefetch_decision(&self, at: PartRef) {
+        let row = self.transactions.rows.table().peek(at.slot);
+        if let Some(part) = row.and_then(|row| row.parts.get(usize::from(at.position)))
+            && let Some(number) = part.decision()
+        {
+            self.shards.prefetch_delivery(part.shard(), number);
         }
     }
 

@@ -7,14 +7,13 @@ use std::{collections::BTreeSet, time::Duration};
 
 use gavel_types::{ClientKeyedMap, Code, HashMap, LogTime, Name, Names, Refusal, Sequence, SessionId, Token};
 use serde::{Deserialize, Serialize};
-use slab::Slab;
 
 use health::Health;
 
 use super::{
     Dismissal, Dispatch, Effect, Ending, OpenWorker, Participant, State, Verdict, WorkerReview,
     budget::Budget,
-    collections::{SequenceMap, Slot},
+    collections::{Places, SequenceMap, Slot},
     jobs::Job,
     limits,
     pools::{Load, PoolId, Pools, Standing},
@@ -76,7 +75,7 @@ pub(super) struct WorkerEntry {
 
 #[derive(Debug, Default)]
 pub(super) struct Workers {
-    entries: Slab<WorkerEntry>,
+    entries: Places<WorkerEntry>,
     /// Where each is among those. Places differ from replica to replica.
     places: HashMap<SessionId, usize>,
     /// The open sessions.
@@ -123,7 +122,8 @@ impl WorkerEntry {
     }
 
     fn load(&self, place: usize) -> Option<Load> {
-        (self.free_slots() > 0).then(|| Load::new(self.running(), self.worker.latest_token, self.session(), place))
+        (self.free_slots() > 0)
+            .then(|| Load::new(self.running(), self.worker.latest_token, self.session(), self.seat, place))
     }
 }
 
@@ -137,7 +137,7 @@ impl Workers {
     }
 
     pub(super) fn rows(&self) -> Vec<Worker> {
-        let mut rows: Vec<_> = self.entries.iter().map(|(_, entry)| entry.worker.clone()).collect();
+        let mut rows: Vec<_> = self.entries.iter().map(|entry| entry.worker.clone()).collect();
         rows.sort_by_key(|worker| worker.holder.session);
         rows
     }
@@ -192,11 +192,24 @@ impl Workers {
         self.open(session)?.running.get(dispatch)
     }
 
-    pub(super) fn prefetch_attempt(&self, session: SessionId, dispatch: Sequence) {
-        if let Some(entry) = self.entry_if_kept(session) {
+    pub(super) fn place_of(&self, session: SessionId) -> Option<usize> {
+        self.places.get(&session).copied()
+    }
+
+    pub(super) fn prefetch_entry(&self, place: usize) {
+        self.entries.prefetch(place);
+    }
+
+    pub(super) fn prefetch_attempt(&self, place: usize, dispatch: Sequence) {
+        if let Some(entry) = self.entries.get(place) {
             entry.running.prefetch(dispatch);
             entry.worker.health.prefetch();
+            self.pools.prefetch_rank(entry.worker.pool, entry.seat);
         }
+    }
+
+    pub(super) fn prefetch_least_busy(&self, pool: PoolId) {
+        self.pools.prefetch_least_busy(pool).inspect(|&place| self.entries.prefetch(place));
     }
 
     /// See [`Pools::with_room`].
@@ -205,7 +218,7 @@ impl Workers {
     }
 
     fn all_open(&self) -> impl Iterator<Item = &WorkerEntry> {
-        self.entries.iter().map(|(_, entry)| entry).filter(|entry| entry.worker.life == Life::Open)
+        self.entries.iter().filter(|entry| entry.worker.life == Life::Open)
     }
 
     /// Changes an entry, if it is still there, and keeps its pool's ranking true.

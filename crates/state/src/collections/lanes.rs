@@ -62,6 +62,11 @@ pub(crate) struct Lanes {
 }
 
 impl Lane {
+    /// Some row near the front, as a hint for prefetching.
+    pub(crate) fn early_row(&self) -> Option<Slot> {
+        self.runs.first().map(|run| run.first)
+    }
+
     pub(crate) fn len(&self) -> usize {
         self.len
     }
@@ -78,6 +83,12 @@ impl Lanes {
 
     pub(crate) fn prefetch(&self, slot: Slot) {
         prefetch_line(self.links.as_ptr().wrapping_add(slot.index()));
+    }
+
+    pub(crate) fn prefetch_neighbours(&self, slot: Slot) {
+        let Link { previous, next, .. } = self.links[slot.index()];
+        self.prefetch(previous.unwrap_or(slot));
+        self.prefetch(next.unwrap_or(slot));
     }
 
     /// Some row that is soon after this one in its lane, as a hint for prefetching.

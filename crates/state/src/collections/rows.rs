@@ -5,7 +5,7 @@ use std::ops::{Index, IndexMut};
 use bytes::Bytes;
 use gavel_types::KeyId;
 
-use super::{KeyIndex, Slot, Table, prefetch};
+use super::{KeyIndex, Slot, Table, prefetch_start};
 use crate::budget::Budget;
 
 /// Copying this much counts as a step.
@@ -110,7 +110,7 @@ impl<T: Row> Rows<T> {
             let slots = set_bits(older).map(|bit| Slot::at(first + bit));
             slots.clone().for_each(|slot| self.table.prefetch(slot));
             for body in slots.clone().filter_map(|slot| self.table.peek(slot)?.body()) {
-                prefetch(&body[..body.len().min(PREFETCHED_BODY_BYTES)]);
+                prefetch_start(&body[..], PREFETCHED_BODY_BYTES);
             }
 
             for slot in slots {

@@ -10,7 +10,7 @@ use std::{
 
 use gavel_types::Sequence;
 
-use super::prefetch_line;
+use super::{CACHE_LINE_BYTES, prefetch_line};
 
 /// The window has about this many cells for each that is in use, at most, and `SLACK` more.
 const SPARSENESS: usize = 8;
@@ -43,6 +43,15 @@ pub(crate) struct SequenceMap<C> {
     stragglers: BTreeMap<Sequence, C>,
 }
 
+/// Fetches the next line too, since a removal or an insertion goes on to the following cells.
+#[inline]
+fn prefetch_from<C>(cell: Option<&C>) {
+    if let Some(cell) = cell {
+        prefetch_line(cell);
+        prefetch_line(std::ptr::from_ref(cell).wrapping_byte_add(CACHE_LINE_BYTES));
+    }
+}
+
 impl<C: Cell> SequenceMap<C> {
     /// How many numbers are in use.
     pub(crate) fn len(&self) -> usize {
@@ -61,9 +70,13 @@ impl<C: Cell> SequenceMap<C> {
 
     #[inline]
     pub(crate) fn prefetch(&self, number: Sequence) {
-        if let Some(cell) = self.window.get(self.offset(number)) {
-            prefetch_line(cell);
-        }
+        prefetch_from(self.window.get(self.offset(number)));
+    }
+
+    /// Fetches where the next numbers will go.
+    #[inline]
+    pub(crate) fn prefetch_end(&self) {
+        prefetch_from(self.window.back());
     }
 
     #[inline]
@@ -77,7 +90,7 @@ impl<C: Cell> SequenceMap<C> {
     }
 
     /// Changes a number's cell, which may be vacant before or after.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn update<T>(&mut self, number: Sequence, change: impl FnOnce(&mut C) -> T) -> T {
         let offset = self.offset(number);
         if let Some(cell) = self.window.get_mut(offset).filter(|cell| !cell.is_vacant()) {
@@ -101,6 +114,7 @@ impl<C: Cell> SequenceMap<C> {
         result
     }
 
+    #[inline(always)]
     fn insert(&mut self, number: Sequence, cell: C) {
         for _ in 0..EVICTIONS_PER_INSERTION {
             if number.0.saturating_sub(self.start) <= (SPARSENESS * self.used_in_window + SLACK) as u64 {
@@ -114,10 +128,7 @@ impl<C: Cell> SequenceMap<C> {
 
         let offset = self.offset(number);
         if offset == self.window.len() {
-            // The line after this cell's will be written soon.
-            prefetch_line(
-                std::ptr::from_ref(self.window.push_back_mut(cell)).wrapping_byte_add(super::CACHE_LINE_BYTES),
-            );
+            self.window.push_back(cell);
         } else if offset < self.window.len() + SLACK {
             self.window.resize(self.window.len().max(offset + 1), C::default());
             self.window[offset] = cell;

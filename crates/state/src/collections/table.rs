@@ -84,6 +84,11 @@ impl<T> Table<T> {
         prefetch(self.cell(slot));
     }
 
+    /// The slot that a few more insertions would reach, as a hint for prefetching.
+    pub(crate) fn soon_filled(&self) -> Option<Slot> {
+        self.free.iter().nth_back(2).copied()
+    }
+
     pub(crate) fn iter(&self) -> impl Iterator<Item = (Slot, &T)> {
         let cells = self.pages.iter().flat_map(|page| page.iter());
         (0..).zip(cells).filter_map(|(slot, cell)| Some((Slot::at(slot), cell.as_ref()?))).inspect(|_| count_access())
@@ -102,7 +107,7 @@ impl<T: Clone> Table<T> {
         if self.free.is_empty() {
             self.add_page();
         }
-        if let Some(&soon) = self.free.iter().nth_back(2) {
+        if let Some(soon) = self.soon_filled() {
             self.prefetch(soon);
         }
         self.free.pop().expect("a page was just added")

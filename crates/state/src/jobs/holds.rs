@@ -54,6 +54,10 @@ impl Holds {
 }
 
 impl Jobs {
+    pub(crate) fn prefetch_hold(&self, transaction: KeyId) {
+        self.holds.by_transaction.prefetch(transaction);
+    }
+
     fn first_held_by(&self, transaction: KeyId) -> Option<Slot> {
         let (_, lane) = &self.holds.lanes[self.holds.find(transaction)?.index()];
         self.lanes.first(lane).map(|(_, slot)| slot)
@@ -86,7 +90,8 @@ impl State {
     }
 
     fn end_hold(&mut self, release: Release) {
-        if self.jobs.first_held_by(release.transaction).is_some() {
+        if let Some(at) = self.jobs.holds.find(release.transaction) {
+            self.jobs.holds.lanes[at.index()].1.early_row().inspect(|&job| self.jobs.prefetch_row(job));
             self.head.job_releases.push_back(release);
         }
     }

@@ -2,10 +2,10 @@
 
 use gavel_types::Sequence;
 
-use super::Shards;
+use super::{Shard, Shards};
 use crate::{
     DeliveryKind, ShardId,
-    collections::{Cell, SequenceMap},
+    collections::{Cell, SequenceMap, Slot, prefetch, prefetch_line, prefetch_start},
     transactions::PartRef,
 };
 
@@ -24,15 +24,39 @@ pub(super) struct Backlog {
 /// What has a number, by [`DeliveryKind`]. It is both only while an inventory is gone through, when a decision may get
 /// the number of a prepare that the shard never saw.
 #[derive(Clone, Copy, Debug, Default)]
-struct Issued([Option<PartRef>; 2]);
+struct Issued {
+    slots: [Option<Slot>; 2],
+    positions: [u8; 2],
+}
+
+impl Issued {
+    #[inline]
+    fn get(self, kind: DeliveryKind) -> Option<PartRef> {
+        Some(PartRef { slot: self.slots[kind as usize]?, position: self.positions[kind as usize] })
+    }
+}
 
 impl Cell for Issued {
+    #[inline]
     fn is_vacant(&self) -> bool {
-        self.0[0].is_none() & self.0[1].is_none()
+        self.slots == [None; 2]
     }
 }
 
 impl Shards {
+    pub(crate) fn prefetch_names(&self) {
+        self.by_name.keys().for_each(|name| prefetch_line(name));
+    }
+
+    pub(crate) fn prefetch_shard(&self, shard: ShardId) {
+        prefetch_start(&self.rows[shard.0], std::mem::offset_of!(Shard, claimed));
+        prefetch(&self.backlogs[shard.0]);
+    }
+
+    pub(crate) fn prefetch_next_delivery(&self, shard: ShardId) {
+        self.backlogs[shard.0].deliveries.prefetch_end();
+    }
+
     /// The shard need not exist yet.
     pub(crate) fn prefetch_delivery(&self, shard: ShardId, number: Sequence) {
         if let Some(backlog) = self.backlogs.get(shard.0) {
@@ -43,18 +67,18 @@ impl Shards {
     /// The unfinished part whose prepare has this number. The shard need not exist yet.
     #[inline]
     pub(crate) fn part(&self, shard: ShardId, number: Sequence) -> Option<PartRef> {
-        self.backlogs.get(shard.0)?.deliveries.get(number).0[DeliveryKind::Prepare as usize]
+        self.backlogs.get(shard.0)?.deliveries.get(number).get(DeliveryKind::Prepare)
     }
 
     /// Its unfinished parts, by the numbers of their prepares, from `first` on.
     pub(crate) fn parts_from(&self, shard: ShardId, first: Sequence) -> impl Iterator<Item = (Sequence, PartRef)> {
         let cells = self.backlogs[shard.0].deliveries.iter_from(first);
-        cells.filter_map(|(number, issued)| Some((number, issued.0[DeliveryKind::Prepare as usize]?)))
+        cells.filter_map(|(number, issued)| Some((number, issued.get(DeliveryKind::Prepare)?)))
     }
 
     /// The number of its newest unfinished part.
     pub(crate) fn last_part(&self, shard: ShardId) -> Option<Sequence> {
-        self.backlogs[shard.0].deliveries.last_where(|issued| issued.0[DeliveryKind::Prepare as usize].is_some())
+        self.backlogs[shard.0].deliveries.last_where(|issued| issued.get(DeliveryKind::Prepare).is_some())
     }
 
     /// The prepares and decisions of the shard's unfinished parts, in order, from `first` on. Of two with one
@@ -64,21 +88,24 @@ impl Shards {
         shard: ShardId,
         first: Sequence,
     ) -> impl Iterator<Item = (Sequence, DeliveryKind, PartRef)> {
-        self.backlogs[shard.0].deliveries.iter_from(first).map(|(number, Issued([prepare, decision]))| {
-            let kind = if prepare.is_some() { DeliveryKind::Prepare } else { DeliveryKind::Decision };
-            (number, kind, prepare.or(decision).expect("the cell is in use"))
+        self.backlogs[shard.0].deliveries.iter_from(first).map(|(number, issued)| {
+            let of_kind = |kind| Some((number, kind, issued.get(kind)?));
+            of_kind(DeliveryKind::Prepare).or(of_kind(DeliveryKind::Decision)).expect("the cell is in use")
         })
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn add_delivery(&mut self, shard: ShardId, number: Sequence, kind: DeliveryKind, part: PartRef) {
-        let earlier = self.backlogs[shard.0].deliveries.update(number, |issued| issued.0[kind as usize].replace(part));
+        let earlier = self.backlogs[shard.0].deliveries.update(number, |issued| {
+            issued.positions[kind as usize] = part.position;
+            issued.slots[kind as usize].replace(part.slot)
+        });
         assert!(earlier.is_none(), "a number is issued once");
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn remove_delivery(&mut self, shard: ShardId, number: Sequence, kind: DeliveryKind) {
-        let removed = self.backlogs[shard.0].deliveries.update(number, |issued| issued.0[kind as usize].take());
+        let removed = self.backlogs[shard.0].deliveries.update(number, |issued| issued.slots[kind as usize].take());
         assert!(removed.is_some(), "an unfinished part's deliveries are indexed");
     }
 

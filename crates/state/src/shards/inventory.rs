@@ -183,7 +183,7 @@ impl State {
             Some(highest)
         };
         let highest = self.shards.change_listing(id, collect).flatten();
-        let parts = self.shards.rows[id.0].inventory.as_ref().map_or(0, Listing::len);
+        let parts = self.shards.rows[id.0].inventory.as_deref().map_or(0, Listing::len);
         self.shards.set_listed(id, inventory.token.map(|token| Listed { token, parts }));
         let Some(highest) = highest else { return Verdict::Done };
 

@@ -94,12 +94,10 @@ pub(super) enum Stage {
     Applied,
 }
 
-/// Packed, since each delivery has room for two.
 #[derive(Clone, Copy, Debug)]
-#[repr(C, packed)]
 pub(crate) struct PartRef {
     pub(crate) slot: Slot,
-    pub(super) position: u8,
+    pub(crate) position: u8,
 }
 
 impl Body {
