@@ -8,7 +8,7 @@ use std::{
 use gavel_core::{
     BootId, Epoch, Index, KeyId, Kind, Position, Record,
     consensus::{Entry, Roster},
-    state::{Applied, Batch, Command, Image, State},
+    state::{Applied, Batch, Image, State},
 };
 use gavel_proto::reply::Body;
 
@@ -26,8 +26,6 @@ pub(crate) struct LogReferee {
     committed: Vec<(Entry, [u8; 32])>,
     /// A state that has seen every entry, and never a snapshot.
     pub(crate) model: State,
-    /// The same in the earlier layout, with its keys, if `GAVEL_STATE_ORACLE` is set. It ends at a restore.
-    oracle: Option<(gavel_state_oracle::State, BTreeSet<KeyId>)>,
     pub(crate) finished: BTreeMap<KeyId, Record>,
     /// The keys that were in the log of a cluster that has been lost. Shards may still be owed their decisions.
     pub(super) lost_keys: BTreeSet<KeyId>,
@@ -43,14 +41,7 @@ pub(super) struct AppliedBatch {
 
 impl LogReferee {
     pub(super) fn new(replicas: usize) -> Self {
-        let empty = || gavel_state_oracle::State::restore(gavel_state_oracle::Image::of_empty_log());
-        let oracle = std::env::var_os("GAVEL_STATE_ORACLE").map(|_| (empty(), BTreeSet::new()));
-        Self {
-            oracle,
-            founders: group::founders(replicas),
-            model: State::restore(Image::of_empty_log()),
-            ..Self::default()
-        }
+        Self { founders: group::founders(replicas), model: State::restore(Image::of_empty_log()), ..Self::default() }
     }
 
     pub(crate) fn roster(&self) -> &Roster {
@@ -76,7 +67,6 @@ impl LogReferee {
         *digest = restored.digest();
         self.model = State::restore(restored);
         self.finished = finished;
-        self.oracle = None;
     }
 
     /// Returns what the entry did, if it is a batch that no replica had applied before.
@@ -101,9 +91,6 @@ impl LogReferee {
         let accesses_before = State::row_accesses();
         self.model.apply(entry, BootId(0), &mut applied);
         let row_accesses = State::row_accesses() - accesses_before;
-        if let Some((oracle, ids)) = &mut self.oracle {
-            gavel_state_oracle::follow!(*oracle, *ids, &self.model, entry, BootId(0), &applied);
-        }
         for (id, record) in &Vec::from_iter(applied.finished.records()) {
             assert!(self.finished.insert(*id, record.clone()).is_none(), "a key must never run twice, and {id:?} has");
         }

@@ -149,7 +149,6 @@ fn a_restored_cluster_that_is_restored_under_a_slow_clock_reuses_no_token() {
 
     // A day at 15,000 attempts a second.
     log.wait(seconds(86_400));
-    log.oracle = None;
     log.state.head.counters.token.0 += 15_000 * 86_400;
     let (lost_token, right_clock) = (next_token(&mut log), plan(&log));
 

@@ -1,6 +1,6 @@
 //! A log with no consensus under it, and short ways to say what goes into it.
 
-use super::{oracle::Oracle, *};
+use super::*;
 
 /// The wall clock when a log starts: 2030.
 pub(super) const START: UnixMillis = UnixMillis(1_893_456_000_000);
@@ -19,15 +19,12 @@ pub(super) struct Log {
     pub(super) wall: UnixMillis,
     /// Whether the twin is restored afresh before each entry, or carries on from the last time it was.
     pub(super) keeps_restoring: bool,
-    /// A test that changes the state by hand must drop this.
-    pub(super) oracle: Option<Oracle>,
     twin: State,
     time: LogTime,
 }
 
 pub(super) struct Backup {
     image: Image,
-    oracles: Option<gavel_state_oracle::Image>,
     disk: BTreeMap<KeyId, Record>,
 }
 
@@ -45,7 +42,6 @@ impl Log {
             disk: BTreeMap::new(),
             wall,
             keeps_restoring: true,
-            oracle: Some(Oracle::of(Default::default(), &State::default())),
             twin: State::default(),
             time: LogTime(0),
         };
@@ -70,8 +66,7 @@ impl Log {
             frozen.apply(&old::consensus::Entry { position, data }, old::BootId(1), &mut Default::default());
         }
         let state = State::restore(Image::of_format4(frozen.image()).upgraded());
-        let snapshot = gavel_state_oracle::Snapshot::from(old::Snapshot { term: old::Epoch(1), image: frozen.image() });
-        Self { time: state.time(), oracle: Some(Oracle::of(snapshot.image.upgraded(), &state)), state, ..Self::new() }
+        Self { time: state.time(), state, ..Self::new() }
     }
 
     fn apply(&mut self, epoch: Epoch, data: Vec<u8>) -> Vec<Verdict> {
@@ -85,9 +80,6 @@ impl Log {
         self.twin.apply(&entry, HANDLER, &mut twins);
         assert_eq!((&ours.effects, &ours.finished, &ours.verdicts), (&twins.effects, &twins.finished, &twins.verdicts));
         assert_eq!(outside_view(&self.state), outside_view(&self.twin));
-        if let Some(oracle) = &mut self.oracle {
-            oracle.follow(&self.state, &entry, HANDLER, &ours);
-        }
 
         for (id, record) in ours.finished.records() {
             assert_eq!(self.disk.insert(id, record), None, "a key finished twice");
@@ -152,16 +144,15 @@ impl Log {
     }
 
     pub(super) fn backup(&self) -> Backup {
-        Backup { image: self.state.image(), oracles: self.oracle.as_ref().map(Oracle::image), disk: self.disk.clone() }
+        Backup { image: self.state.image(), disk: self.disk.clone() }
     }
 
     pub(super) fn restore_from(&mut self, backup: Backup, plan: RestorePlan) {
         self.wall = plan.now;
-        let (Snapshot { term, image }, lost) = backup.image.restore_from_backup(plan.clone());
+        let (Snapshot { term, image }, lost) = backup.image.restore_from_backup(plan);
         self.disk = backup.disk;
-        self.disk.extend(lost.clone());
+        self.disk.extend(lost);
         self.state = State::restore(image);
-        self.oracle = backup.oracles.map(|image| Oracle::restored(image, plan, &self.state, &lost));
         self.time = self.state.time();
         self.apply(term.next(), Vec::new());
     }

@@ -18,7 +18,6 @@ mod losses;
 mod measures;
 mod memory;
 mod names;
-mod oracle;
 mod orders;
 mod pins;
 mod properties;

@@ -263,7 +263,6 @@ fn a_group_from_format_4_grows_only_if_its_smallest_size_can_be_worked_out() {
         let members = Vec::from_iter((1..=size).map(voter));
         let lineage = Lineage::of_founders(members[..founders].iter().map(|member| member.name.as_str()));
         let mut log = Log::new();
-        log.oracle = None;
         log.state.head.roster =
             Some(Roster { lineage, members, removed: Vec::from_iter(has_removed.then_some(ReplicaId(77))) });
         log.state.head.bound_growth_of_format_4();
