@@ -179,9 +179,9 @@ const BUGS: &[Bug] = &[
     Bug { name: "pages of keys that are not checked", file: "archive/src/pages.rs", sound: "if !is_intact(page, self.seed(number)) {", broken: "if !PLANTED && !is_intact(page, self.seed(number)) {", caught_by: SEEDS },
     Bug {
         name: "recent keys left out of snapshots",
-        file: "state/src/keys.rs",
-        sound: "ids.iter().copied()",
-        broken: "ids.iter().copied().filter(|_| !PLANTED)",
+        file: "state/src/keys/recent.rs",
+        sound: "covers_after } = rows;",
+        broken: "covers_after } = if PLANTED { KeyRows { covers_after: rows.covers_after, ..KeyRows::default() } } else { rows };",
         caught_by: SEEDS,
     },
     Bug {

@@ -104,9 +104,9 @@ pub enum Verdict {
     Done,
     /// The submission is on record from now on.
     Accepted,
-    /// The key was on record already.
+    /// The key is open already.
     Duplicate,
-    /// The handler's look at its disk is too old to rely on. It must look again.
+    /// The handler's look at its disk is too old: the key may have finished since. It must look again.
     CheckAgain,
     /// The job to be cancelled had finished, or had not been submitted. One that is submitted later is not affected.
     NotOpen,

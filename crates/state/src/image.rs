@@ -9,7 +9,7 @@ use super::{
     Head, State,
     collections::{Row, Table},
     jobs::{Job, OldJob},
-    keys::{KeyRows, Keys},
+    keys::{KeyRows, OldKeyRows, RecentKeys},
     pools::{PendingChecks, PoolId},
     shards::{Shard, Shards},
     transactions::{OldTransaction, Transaction},
@@ -40,11 +40,11 @@ pub struct Image {
     pub(super) format4: Option<Arc<gavel_format4::state::Image>>,
 }
 
-/// Format 4's image. Its fields are matched by name, and only its open work differs in more than added fields.
+/// Format 4's image. Its fields are matched by name, and only its open work and its keys differ in more than added fields.
 #[derive(Deserialize)]
 pub(super) struct OldImage {
     head: Head,
-    keys: KeyRows,
+    keys: OldKeyRows,
     shards: Vec<Shard>,
     pools: Vec<Arc<[Name]>>,
     workers: Vec<Worker>,
@@ -57,6 +57,7 @@ pub(super) struct OldImage {
 impl From<OldImage> for Image {
     fn from(old: OldImage) -> Self {
         let OldImage { head, keys, shards, pools, workers, pending_checks, queues, transactions, jobs } = old;
+        let keys = keys.convert(head.applied.index, head.time);
         let transactions: Table<_> = transactions.into_iter().map(Transaction::from).collect();
         let unapplied = transactions.iter().flat_map(|(_, row)| row.enqueued_jobs()).collect();
         let jobs = jobs.into_iter().map(|job| job.convert(&unapplied)).collect();
@@ -123,7 +124,7 @@ impl State {
         }
         Image {
             head: self.head.clone(),
-            keys: self.keys.rows.clone(),
+            keys: self.keys.rows(),
             shards: self.shards.rows(),
             pools: self.workers.pools().rows(),
             workers: self.workers.rows(),
@@ -142,7 +143,7 @@ impl State {
             return Self { head, format4: Some(Box::new(frozen)), ..Self::default() };
         }
         let shards = Shards::restore(shards, head.applied.epoch);
-        let mut state = Self { head, keys: Keys::restore(keys), shards, ..Self::default() };
+        let mut state = Self { head, keys: RecentKeys::restore(keys), shards, ..Self::default() };
         for queues in pools {
             state.workers.pools_mut().ensure(PoolId::of(&queues), queues, &mut state.queues);
         }

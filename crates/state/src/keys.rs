@@ -1,69 +1,24 @@
 //! Decides whether a key is new, without reading the disk.
 //!
-//! The handler has looked on its disk as of some entry. What finished after that entry is among the recent keys here;
-//! if the entry is too old for them to cover, the handler is asked to look again.
+//! The handler has looked on its disk as of some entry. What finished after that entry is among the recent keys here.
+//! If the key may be one of them, or the entry is too old for them to cover, the handler is asked to look again.
 //!
 //! A key that is on no record may have been used all the same: it may have expired, or have been lost in a restore.
 //! A key that is dated ahead is kept for good, so its time never shows that it is absent, even once that time has come.
 
-use std::{mem, sync::Arc};
+mod recent;
 
-use gavel_types::{ClientKeyedSet, Code, Index, KeyId, Kind, LogTime, Refusal, Spelling, UnixMillis, names_a_group};
-use serde::{Deserialize, Serialize};
+use gavel_types::{Code, Index, KeyId, Kind, LogTime, Refusal, Spelling, UnixMillis, names_a_group};
+
+pub(super) use recent::{KeyRows, OldKeyRows, RecentKeys};
 
 use super::{Head, KeyOrigin, State, Verdict};
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct KeyRows {
-    /// Two generations, so that forgetting is one sweep of memory and not a search for each key.
-    newer: Vec<KeyId>,
-    older: Arc<Vec<KeyId>>,
-    /// When the last of `older` finished.
-    older_through: Index,
-    /// Every key that finished after this entry is in one of them.
-    covers_after: Index,
-}
-
-#[derive(Debug, Default)]
-pub(super) struct Keys {
-    pub(super) rows: KeyRows,
-    newer: ClientKeyedSet<KeyId>,
-    older: ClientKeyedSet<KeyId>,
-}
 
 /// Why a key cannot be used for new work.
 pub(super) enum NotFree {
     OnRecord,
     Unchecked,
     Refused(Refusal),
-}
-
-impl Keys {
-    pub(super) fn restore(rows: KeyRows) -> Self {
-        let index = |ids: &[KeyId]| ids.iter().copied().collect();
-        Self { newer: index(&rows.newer), older: index(&rows.older), rows }
-    }
-
-    pub(super) fn has_just_finished(&self, id: KeyId) -> bool {
-        self.newer.contains(&id) || self.older.contains(&id)
-    }
-
-    /// Whether every key that finished after this entry is among the recent ones.
-    pub(super) fn covers(&self, through: Index) -> bool {
-        through >= self.rows.covers_after
-    }
-
-    pub(super) fn note_finished(&mut self, id: KeyId, at: Index, capacity: usize) {
-        assert!(self.newer.insert(id), "a key finishes once");
-        let rows = &mut self.rows;
-        rows.newer.push(id);
-        if rows.newer.len() >= capacity {
-            rows.older = Arc::new(mem::replace(&mut rows.newer, Vec::with_capacity(capacity)));
-            rows.covers_after = mem::replace(&mut rows.older_through, at);
-            mem::swap(&mut self.newer, &mut self.older);
-            self.newer.clear();
-        }
-    }
 }
 
 impl Head {
@@ -87,9 +42,9 @@ impl State {
     }
 
     pub(super) fn check_free(&self, id: KeyId, key: &str, through: Index, origin: KeyOrigin) -> Result<(), NotFree> {
-        if self.open(id).is_some() || self.keys.has_just_finished(id) {
+        if self.open(id).is_some() {
             Err(NotFree::OnRecord)
-        } else if !self.keys.covers(through) {
+        } else if self.keys.may_have_finished_after(id, through) {
             Err(NotFree::Unchecked)
         } else if self.is_reserved(id) {
             let detail = format!("job key {key:?} is held by a transaction that is not decided yet; try again shortly");

@@ -132,7 +132,7 @@ struct Counters {
 #[derive(Debug, Default)]
 pub struct State {
     head: Head,
-    keys: keys::Keys,
+    keys: keys::RecentKeys,
     transactions: transactions::Transactions,
     shards: shards::Shards,
     jobs: jobs::Jobs,
@@ -207,7 +207,7 @@ impl State {
             made.max(*self.earliest_expiry.get_or_insert_with(note_finish))
         });
         let times = Times { saved_in: saved.epoch, saved: saved.at, underway, finished: self.head.wall }.pack(expires);
-        self.keys.note_finished(id, finished_at, self.head.settings.recent_keys);
+        self.keys.note_finished(id, finished_at, self.head.time, self.head.settings.recent_keys);
         self.out.finished.push(id, Record { expires, finished_at, fingerprint, status, times });
     }
 

@@ -5,12 +5,12 @@
 //! each link of that chain is fetched for an item further on (software pipelining). It only reads, so it cannot change
 //! what an entry means. Commands are still applied strictly in order.
 
-use gavel_types::{KeyId, Kind, Sequence, SessionId};
+use gavel_types::{Index, KeyId, Kind, Sequence, SessionId};
 
 use super::{
     ShardId, State,
     collections::prefetch,
-    encoding::{CommandView, List, Section},
+    encoding::{CommandView, List},
     parcel::ParcelView,
     transactions::PartRef,
 };
@@ -26,7 +26,8 @@ const SHARDS_PER_STEP: usize = 4;
 
 #[derive(Debug, Default)]
 pub(super) struct Lookahead {
-    keys: Pipeline<KeyId>,
+    /// Each with the entry as of which it was looked up.
+    keys: Pipeline<(KeyId, Index)>,
     parts: Pipeline<ReportedPart>,
     attempts: Pipeline<ReportedAttempt>,
     /// The shards that the entry names, without repeats, and whether each shard is among them.
@@ -116,15 +117,15 @@ impl Lookahead {
     #[inline(always)]
     fn list(&mut self, command: CommandView, state: &State) {
         match command {
-            CommandView::Begin(transaction, ..) => {
-                self.keys.items.push(transaction.id());
+            CommandView::Begin(transaction, check, _) => {
+                self.keys.items.push((transaction.id(), check.through));
                 let body = transaction.open().body.open();
-                self.keys.items.extend(body.terms.jobs.iter().map(Section::id));
+                self.keys.items.extend(body.terms.jobs.iter().map(|job| (job.id(), check.through)));
                 for shard in body.parts.iter().filter_map(|part| state.shards.named(part.shard)) {
                     self.list_shard(shard, state);
                 }
             }
-            CommandView::Enqueue(job, _) => self.keys.items.push(job.id()),
+            CommandView::Enqueue(job, check) => self.keys.items.push((job.id(), check.through)),
             CommandView::ShardReport(report) => {
                 self.list_shard(report.shard, state);
                 let mut add = |number| self.parts.items.push(ReportedPart { shard: report.shard, number, found: None });
@@ -158,7 +159,8 @@ impl Lookahead {
 
     /// Comes before each submitted key is checked.
     pub(super) fn next_key(&mut self, state: &State) {
-        if let Some(&mut id) = self.keys.behind(0) {
+        if let Some(&mut (id, through)) = self.keys.behind(0) {
+            state.keys.prefetch(id, through);
             state.transactions.prefetch_key(id);
             if id.kind() == Kind::Job {
                 state.jobs.rows().prefetch_key(id);

@@ -25,7 +25,8 @@ pub struct Settings {
     pub key_retention: Duration,
     /// How far a new key's time may be ahead of the cluster's, and still count. Reopening after a restore waits this out.
     pub key_lead: Duration,
-    /// How many of the latest finished keys stay in memory, at least, to cover the time between a look-up and its entry.
+    /// Keys stay in memory for 2 s after they finish, to cover the time between a look-up and its entry, but only about
+    /// this many. Each takes 16 bytes, and 8 in a snapshot.
     pub recent_keys: usize,
     /// How many steps each kind of due work may take in one entry, a step being about a microsecond. At least 1.
     pub steps_per_entry: usize,
@@ -107,7 +108,7 @@ impl Default for Settings {
             failover_lease: Duration::from_secs(4),
             key_retention: Duration::from_secs(24 * 3600),
             key_lead: Duration::from_secs(10),
-            recent_keys: 100_000,
+            recent_keys: 4_000_000,
             steps_per_entry: 4096,
             snapshot_every_bytes: 128 << 20,
             shortcut_operations: 50_000,

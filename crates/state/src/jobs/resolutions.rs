@@ -13,8 +13,11 @@ impl State {
         if let Err(why) = is_free.and_then(|()| if is_stored { Ok(()) } else { check_form(&job.key) }) {
             return why.into();
         }
-        if check.taken_job.is_some() || self.keys.has_just_finished(resolution.id()) {
+        if check.taken_job.is_some() {
             return Verdict::Refused(Refusal::new(Code::Conflict, "that job has just been retried; try again"));
+        }
+        if self.keys.may_have_finished_after(resolution.id(), check.through) {
+            return Verdict::CheckAgain;
         }
         if let Err(refusal) = self.admit_job(&job.spec) {
             return Verdict::Refused(refusal);
@@ -30,9 +33,7 @@ impl State {
 
     /// Starts no work, so it is taken even where a restore has left new keys in doubt.
     pub(crate) fn resolve(&mut self, resolution: Resolution, check: KeyCheck) -> Verdict {
-        if self.keys.has_just_finished(resolution.id()) {
-            Verdict::Duplicate
-        } else if !self.keys.covers(check.through) {
+        if self.keys.may_have_finished_after(resolution.id(), check.through) {
             Verdict::CheckAgain
         } else {
             self.record_resolution(resolution);

@@ -18,10 +18,10 @@ fn a_copy_that_was_checked_before_the_original_finished_never_runs() {
     let mut log = Log::new();
     log.configure(|settings| settings.recent_keys = 1);
     let delayed = Command::Enqueue(keyed("job", job_in("q")), log.check(&[]));
-    for (finishing, expected) in [("job", Verdict::Duplicate), ("another", Verdict::CheckAgain)] {
+    for finishing in ["job", "another"] {
         log.enqueue(finishing, job_in("q"));
         log.cancel(finishing);
-        assert_eq!(log.run(delayed.clone()), expected);
+        assert_eq!(log.run(delayed.clone()), Verdict::CheckAgain);
     }
     assert_eq!(log.enqueue("fresh", job_in("q")), Verdict::Accepted);
 }

@@ -46,11 +46,19 @@ fn one_of_format_4_is_kept_if_it_had_not_expired_by_the_upgrade() {
 fn of_two_retries_of_one_job_only_the_first_is_enqueued() {
     let (mut log, _) = failed("ship");
     let verdicts = log.entry(Vec::new(), &["one", "one", "two"].map(|key| retry(&log, key)));
-    assert_eq!(verdicts[..2], [Verdict::Accepted, Verdict::Duplicate]);
-    assert_eq!(refused(verdicts[2].clone()), Code::Conflict);
+    assert_eq!(verdicts, [Verdict::Accepted, Verdict::Duplicate, Verdict::CheckAgain]);
     let dispatches = log.dispatched();
     let [Dispatch { first_job, attempt, .. }] = &dispatches[..] else { panic!("{dispatches:?}") };
     assert_eq!((first_job.as_ref().map(|key| key.as_str()), *attempt), (Some("ship"), 2));
+
+    // The second look finds the first one's resolution.
+    let Command::Retry(job, resolution, check) = retry(&log, "two") else { unreachable!() };
+    assert!(log.disk.contains_key(&resolution.id()));
+    assert_eq!(
+        refused(log.run(Command::Retry(job, resolution, KeyCheck { taken_job: Some(0), ..check }))),
+        Code::Conflict
+    );
+    assert_eq!(log.job("two"), None);
 }
 
 #[test]
