@@ -9,6 +9,8 @@ pub struct Mix {
     pub job_share: f64,
     pub has_timed_keys: bool,
     pub repeat_share: f64,
+    /// From this time on, every report takes as much longer as a failover lasts.
+    pub late_from_ms: u64,
 
     pub parts: Shares,
     pub part_bytes: Shares,
@@ -32,6 +34,7 @@ pub const TALLOWBROOK: Mix = Mix {
     job_share: 1.0 / 3.0,
     has_timed_keys: true,
     repeat_share: 0.01,
+    late_from_ms: u64::MAX,
     parts: &[(2, 1.0)],
     part_bytes: &[(64, 0.95), (512, 0.05)],
     shard_skew: 0.5,
@@ -52,6 +55,7 @@ pub const MIXED: Mix = Mix {
     job_share: 1.0 / 6.0,
     has_timed_keys: false,
     repeat_share: 0.03,
+    late_from_ms: u64::MAX,
     parts: &[(1, 0.1), (2, 0.6), (3, 0.25), (8, 0.048), (64, 0.002)],
     part_bytes: &[(128, 0.9), (1024, 0.1)],
     shard_skew: 0.8,

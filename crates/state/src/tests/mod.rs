@@ -6,6 +6,7 @@ mod bounds;
 mod clocks;
 mod crowds;
 mod deadlines;
+mod details;
 mod divergence;
 mod entries;
 mod harness;

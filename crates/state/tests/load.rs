@@ -1,4 +1,4 @@
-//! Counts the allocations of applying, under the traffic of `examples/apply`.
+//! The state under the traffic of `examples/apply`.
 
 #[path = "../examples/apply/mix.rs"]
 mod mix;
@@ -42,4 +42,16 @@ fn an_ordinary_operation_needs_no_allocation() {
 fn other_operations_need_few() {
     let each = allocations_per_operation(MIXED);
     assert!(each < 1.0, "{each} allocations for each operation");
+}
+
+/// The traffic itself checks that every submission is accepted.
+#[test]
+fn a_million_operations_a_second_meet_no_bound_even_through_a_failover() {
+    let (mut traffic, _) =
+        Traffic::start(Mix { operations_per_ms: 1000, worker_slots: 128, late_from_ms: 700, ..TALLOWBROOK });
+    for _ in 0..1200 {
+        traffic.next_entry();
+        assert!(!traffic.state.has_due_work(), "an entry's budgets must be enough");
+    }
+    assert!(traffic.state.open_transactions() > 250_000);
 }
