@@ -52,21 +52,16 @@ impl State {
         if self.is_regrowing() { Err(Refusal::new(Code::Recovering, detail)) } else { Ok(()) }
     }
 
-    fn free_transaction_bytes(&self) -> usize {
-        self.head.settings.backlog_bytes.saturating_sub(self.submitted_transaction_bytes())
-    }
-
-    /// Whether a shard that has `held` so much may hold `more`. The last quarter is guaranteed.
-    pub(super) fn has_room_on_shard(&self, held: usize, more: impl FnOnce() -> usize) -> bool {
-        let (limit, free) = (self.head.settings.backlog_bytes, self.free_transaction_bytes());
-        (free > limit / 4 && held <= free / 2) || (free > 0 && held + more() <= limit / 4 / self.shards.len().max(1))
-    }
-
+    /// The last quarter is guaranteed.
     fn check_shards(&self, transaction: &impl Contents, shards: &[ShardId]) -> Result<(), Refusal> {
-        if self.free_transaction_bytes() == 0 {
+        let limit = self.head.settings.backlog_bytes;
+        let free = limit.saturating_sub(self.submitted_transaction_bytes());
+        if free == 0 {
             return Err(Refusal::overloaded("too many transactions are waiting for their shards"));
         }
-        let has_room = |held| self.has_room_on_shard(held, || voting_bytes(transaction, self.detail_room(shards)));
+        let guaranteed = || limit / 4 / self.shards.len().max(1);
+        let has_room =
+            |held| (free > limit / 4 && held <= free / 2) || held + voting_bytes(transaction) <= guaranteed();
 
         let spans_shards = shards.windows(2).any(|pair| pair[0] != pair[1]);
         for &shard in shards {

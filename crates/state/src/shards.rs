@@ -27,7 +27,6 @@ use super::{
     encoding::ShardReportView,
     limits,
     session::{Holder, Ruling, judge},
-    transactions::DetailRoom,
 };
 
 /// A shard that misses a vote is sent the abort. If it stays silent for this long too, it is taken to be gone.
@@ -51,8 +50,6 @@ pub(super) struct Shard {
     position: Sequence,
     /// The latest process to claim the name had a disk that cannot be trusted.
     quarantined: bool,
-    #[serde(default)]
-    detail_room: DetailRoom,
     /// Set if that disk was ahead of the cluster. Later numbers have not been sent, so no sound disk has one.
     #[serde(default)]
     issued_before_quarantine: Option<Sequence>,
@@ -239,14 +236,6 @@ impl Shards {
         &self.rows[shard.0].name
     }
 
-    pub(super) fn detail_room(&self, shard: ShardId) -> DetailRoom {
-        self.rows[shard.0].detail_room
-    }
-
-    pub(super) fn observe_detail(&mut self, shard: ShardId, bytes: usize) {
-        self.rows[shard.0].detail_room.observe(bytes);
-    }
-
     pub(super) fn holder(&self, shard: ShardId) -> Holder {
         self.rows[shard.0].holder
     }
@@ -335,7 +324,6 @@ impl State {
                 issued: last_number,
                 position: last_number,
                 quarantined: false,
-                detail_room: DetailRoom::default(),
                 issued_before_quarantine: None,
                 claimed_in: self.epoch(),
                 issued_before_challenge: None,

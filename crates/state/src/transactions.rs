@@ -1,7 +1,6 @@
 //! Two-phase commit: count votes, decide, and retire once every shard has applied the decision.
 
 mod begin;
-mod details;
 mod doubts;
 mod format4;
 mod queries;
@@ -12,7 +11,6 @@ use std::mem;
 use gavel_types::{AbortCause, Decision, Few, KeyId, Kind, LogTime, Status, TransactionStatus, Vote};
 
 pub(super) use begin::{Candidate, PartShards, voting_bytes};
-pub(super) use details::DetailRoom;
 pub(super) use doubts::Finding;
 pub use doubts::{Doubt, Evidence};
 pub(super) use format4::OldTransaction;
@@ -155,16 +153,10 @@ impl State {
     }
 
     pub(super) fn take_vote(&mut self, at: PartRef, vote: &VoteView) {
-        let transaction = &self.transactions.rows[at.slot];
-        let (Some(_), Phase::Voting(voting)) = (transaction.part(at).payload, &transaction.phase) else { return };
-        self.shards.observe_detail(transaction.part(at).shard(), vote.detail.len());
-        let fits = vote.detail.len() <= voting.detail_room.bytes() || self.widen_detail_room(at.slot);
-
         let transaction = &mut self.transactions.rows[at.slot];
         let part = &mut transaction.parts[usize::from(at.position)];
-        let Phase::Voting(voting) = &mut transaction.phase else { unreachable!("it is still voting") };
-        part.payload = None;
-        voting.count(part.vote.insert(if fits { vote.to_vote() } else { details::vote_without_room() }));
+        let (Some(_), Phase::Voting(voting)) = (part.payload.take(), &mut transaction.phase) else { return };
+        voting.count(part.vote.insert(vote.to_vote()));
         self.shards.discharge(part.shard(), part.share_of(transaction.bytes));
 
         let transaction = &self.transactions.rows[at.slot];

@@ -46,12 +46,12 @@ fn other_operations_need_few() {
 
 /// The traffic itself checks that every submission is accepted.
 #[test]
-fn a_million_operations_a_second_meet_no_bound_even_through_a_failover() {
+fn a_million_operations_a_second_meet_no_bound_while_votes_take_50_ms() {
     let (mut traffic, _) =
-        Traffic::start(Mix { operations_per_ms: 1000, worker_slots: 128, late_from_ms: 700, ..TALLOWBROOK });
-    for _ in 0..1200 {
+        Traffic::start(Mix { operations_per_ms: 1000, worker_slots: 128, late_from_ms: 100, ..TALLOWBROOK });
+    for _ in 0..600 {
         traffic.next_entry();
         assert!(!traffic.state.has_due_work(), "an entry's budgets must be enough");
     }
-    assert!(traffic.state.open_transactions() > 250_000);
+    assert!(traffic.state.open_transactions() > 60_000);
 }

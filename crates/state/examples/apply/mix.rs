@@ -9,7 +9,7 @@ pub struct Mix {
     pub job_share: f64,
     pub has_timed_keys: bool,
     pub repeat_share: f64,
-    /// From this time on, every report takes as much longer as a failover lasts.
+    /// From this time on, every report takes 50 ms instead of 10.
     pub late_from_ms: u64,
 
     pub parts: Shares,

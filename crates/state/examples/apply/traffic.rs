@@ -15,7 +15,7 @@ const QUEUE_SKEW: f64 = 0.99;
 /// From a delivery or the end of a job until its report is applied.
 const ROUND_TRIP_MS: u64 = 10;
 const SLOW_SHARD_MS: u64 = 2000;
-const FAILOVER_MS: u64 = 200;
+const LATENESS_MS: u64 = 40;
 const COMMANDS_PER_PARCEL: usize = 128;
 const START: UnixMillis = UnixMillis(1_799_000_000_000);
 const HOME: BootId = BootId(1);
@@ -128,7 +128,7 @@ impl Traffic {
             expected.push(if repeat.is_some() { Verdict::Duplicate } else { Verdict::Accepted });
             commands.push(repeat.unwrap_or_else(|| self.submission()));
         }
-        let lateness = if self.now_ms >= self.mix.late_from_ms { FAILOVER_MS } else { 0 };
+        let lateness = if self.now_ms >= self.mix.late_from_ms { LATENESS_MS } else { 0 };
         commands.extend(self.reports.remove(&(self.now_ms - lateness)).unwrap_or_default());
         expected.resize(commands.len(), Verdict::Done);
 

@@ -6,7 +6,6 @@ mod bounds;
 mod clocks;
 mod crowds;
 mod deadlines;
-mod details;
 mod divergence;
 mod entries;
 mod harness;

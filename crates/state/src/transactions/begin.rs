@@ -1,13 +1,10 @@
 //! Checks a submitted transaction, and makes its row.
 
 use bytes::Bytes;
-use gavel_types::{AbortCause, Code, Decision, Few, Names, Refusal, Status, TransactionStatus, derived_job_key};
+use gavel_types::{AbortCause, Code, Decision, Few, Names, Refusal, Status, TransactionStatus, Vote, derived_job_key};
 use smallvec::SmallVec;
 
-use super::{
-    DetailRoom,
-    row::{Body, Part, PartOffset, Phase, Transaction, Voting},
-};
+use super::row::{Body, Part, PartOffset, Phase, Transaction, Voting};
 use crate::{
     DeliveryKind, Effect, KeyCheck, KeyOrigin, ROW_BYTES, ShardId, State, Verdict,
     encoding::{Contents, Header, Terms, TransactionBody, TransactionView},
@@ -40,8 +37,8 @@ impl<'a> Candidate<'a> {
 }
 
 /// The memory that is set aside for a transaction until it is decided.
-pub(crate) fn voting_bytes(transaction: &impl Contents, detail_room: DetailRoom) -> usize {
-    let part_bytes: usize = transaction.payloads().map(|payload| payload.len() + ROW_BYTES + detail_room.bytes()).sum();
+pub(crate) fn voting_bytes(transaction: &impl Contents) -> usize {
+    let part_bytes: usize = transaction.payloads().map(|payload| payload.len() + ROW_BYTES + Vote::DETAIL_BYTES).sum();
     // A job's key is held twice: with the job, and in the list that outlasts the decision.
     let job_bytes: usize = transaction.jobs().map(|job| submission_bytes(&job) + key_bytes(job.header.key)).sum();
     part_bytes + job_bytes + transaction.completes().map_or(0, |completion| completion.result.len() + ROW_BYTES)
@@ -144,9 +141,7 @@ impl State {
         let mut job_keys = Vec::with_capacity(jobs.iter().count());
         job_keys.extend(jobs.iter().map(|job| job.open().header.key.as_str().into()));
         let deadline = self.head.outages.deadline(self.time() + *vote_timeout);
-        let detail_room = self.detail_room(shards);
         let voting = Voting {
-            detail_room,
             deadline,
             due: deadline.at,
             body: Body(entry.slice_ref(body_bytes)),
@@ -162,7 +157,7 @@ impl State {
             fingerprint: header.fingerprint,
             epoch: self.epoch(),
             saved: self.saved_now(),
-            bytes: key_bytes(header.key) + voting_bytes(body, detail_room),
+            bytes: key_bytes(header.key) + voting_bytes(body),
             parts,
             job_keys: job_keys.into(),
             phase: Phase::Voting(voting),

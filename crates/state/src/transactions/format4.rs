@@ -9,10 +9,7 @@ use gavel_types::{
 };
 use serde::Deserialize;
 
-use super::{
-    DetailRoom,
-    row::{Body, Part, PartOffset, Phase, Stage, Transaction, Voting},
-};
+use super::row::{Body, Part, PartOffset, Phase, Stage, Transaction, Voting};
 use crate::{
     Saved, ShardId,
     deadline::Deadline,
@@ -107,15 +104,7 @@ fn convert_voting(old: OldVoting, old_parts: &[OldPart], parts: &mut [Part]) -> 
     for (part, old) in parts.iter_mut().zip(old_parts) {
         part.payload = PartOffset::of_next(&mut listed).filter(|_| old.payload.is_some());
     }
-    let mut voting = Voting {
-        deadline,
-        due,
-        body,
-        detail_room: DetailRoom::MOST,
-        affects_jobs,
-        missing_yeses: parts.len() as u8,
-        has_no: false,
-    };
+    let mut voting = Voting { deadline, due, body, affects_jobs, missing_yeses: parts.len() as u8, has_no: false };
     parts.iter().flat_map(|part| &part.vote).for_each(|vote| voting.count(vote));
     voting
 }

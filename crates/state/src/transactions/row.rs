@@ -11,7 +11,6 @@ use gavel_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::DetailRoom;
 use crate::{
     ROW_BYTES, Saved, ShardId,
     collections::{Row, Slot},
@@ -32,7 +31,7 @@ pub(crate) struct Transaction {
     /// When it was decided or, until then, begun.
     pub(super) epoch: Epoch,
     pub(super) saved: Saved,
-    /// The memory that counts as backlog. Until the decision, that includes room for every vote's detail.
+    /// The memory that counts as backlog. Until the decision, that includes room for the longest detail in every vote.
     pub(super) bytes: usize,
     pub(super) parts: Few<Part>,
     pub(super) job_keys: Box<[Key]>,
@@ -56,7 +55,6 @@ pub(super) struct Voting {
     /// When it is next looked at: at its deadline, or sooner if there may be a decision to make.
     pub(super) due: LogTime,
     pub(super) body: Body,
-    pub(super) detail_room: DetailRoom,
     /// Whether it has jobs or completes one. Otherwise the decision need not read the body, which is no longer cached.
     pub(super) affects_jobs: bool,
     /// A count of the votes, so that each does not read all the others.
