@@ -74,6 +74,9 @@ impl Decode<'_> for u64 {
     #[inline(always)]
     fn read(input: &mut &[u8]) -> Option<Self> {
         let mut byte = u8::read(input)?;
+        if byte < CONTINUES {
+            return Some(byte.into());
+        }
         let mut number = u64::from(byte & !CONTINUES);
         let mut shift = 0;
         while byte >= CONTINUES {
@@ -259,7 +262,7 @@ impl<'a, T: Decode<'a>> Section<'a, T> {
         T::read(&mut self.bytes)
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn open(self) -> T {
         self.checked().expect(READABLE)
     }
@@ -289,11 +292,20 @@ impl<'a, T: Decode<'a>> List<'a, T> {
         if self.bytes.is_empty() { None } else { Some(T::read(&mut self.bytes).expect(READABLE)) }
     }
 
-    pub(crate) fn iter(mut self) -> impl Iterator<Item = T> + Clone {
-        std::iter::from_fn(
-            #[inline(always)]
-            move || self.pop(),
-        )
+    pub(crate) fn iter(self) -> Items<'a, T> {
+        Items(self)
+    }
+}
+
+/// A type of its own, so that decoding is inlined, and whatever the caller ignores is skipped.
+pub(crate) struct Items<'a, T>(List<'a, T>);
+
+impl<'a, T: Decode<'a>> Iterator for Items<'a, T> {
+    type Item = T;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<T> {
+        self.0.pop()
     }
 }
 

@@ -109,7 +109,7 @@ impl State {
 
     pub(super) fn enqueue<'a>(&mut self, encoded: Section<'a, JobView<'a>>, entry: &Bytes, check: KeyCheck) -> Verdict {
         let job = encoded.open();
-        let (id, key) = (job.header.id, job.header.key.as_str());
+        let (id, key) = (job.header.id, job.header.key);
         if let Err(why) = self.check_free(id, key, check.through, check.origin).and_then(|()| keys::check_form(key)) {
             return why.into();
         }

@@ -12,7 +12,7 @@ use gavel_types::{Code, Index, KeyId, Kind, LogTime, Refusal, Spelling, UnixMill
 
 pub(super) use recent::{KeyRows, OldKeyRows, RecentKeys};
 
-use super::{Head, KeyOrigin, State, Verdict};
+use super::{Head, KeyOrigin, State, Verdict, encoding::Text};
 
 /// Why a key cannot be used for new work.
 pub(super) enum NotFree {
@@ -41,7 +41,7 @@ impl State {
         self.head.retention.horizon()
     }
 
-    pub(super) fn check_free(&self, id: KeyId, key: &str, through: Index, origin: KeyOrigin) -> Result<(), NotFree> {
+    pub(super) fn check_free(&self, id: KeyId, key: Text, through: Index, origin: KeyOrigin) -> Result<(), NotFree> {
         if self.open(id).is_some() {
             Err(NotFree::OnRecord)
         } else if self.keys.may_have_finished_after(id, through) {
@@ -50,7 +50,7 @@ impl State {
             let detail = format!("job key {key:?} is held by a transaction that is not decided yet; try again shortly");
             Err(NotFree::Refused(Refusal::new(Code::Conflict, detail)))
         } else {
-            self.check_unused(id, key, origin).map_err(NotFree::Refused)
+            self.check_past(id, key, origin).map_err(NotFree::Refused)
         }
     }
 
@@ -61,22 +61,27 @@ impl State {
 
     /// Fails if a key that is not on record may have been used all the same.
     pub fn check_unused(&self, id: KeyId, key: &str, origin: KeyOrigin) -> Result<(), Refusal> {
+        self.check_past(id, key.into(), origin)
+    }
+
+    #[inline]
+    fn check_past(&self, id: KeyId, key: Text, origin: KeyOrigin) -> Result<(), Refusal> {
         let made = id.time().filter(|&made| made >= self.timed_from());
         // Even a new key is refused here, since this may be a late copy of a request that has run and been forgotten.
         if made.is_some_and(|made| made < self.head.retention.oldest_key()) {
-            return Err(Refusal::key_expired(key));
+            return Err(Refusal::key_expired(key.as_str()));
         } else if origin == KeyOrigin::OtherLineage {
-            return Err(Refusal::key_of_another_lineage(key));
+            return Err(Refusal::key_of_another_lineage(key.as_str()));
         }
 
         let Some(restoration) = self.restoration() else { return Ok(()) };
-        if restoration.has_doubted(id.kind(), key) {
-            return Err(Refusal::key_of_another_lineage(key));
+        if restoration.has_doubted(id.kind(), key.as_str()) {
+            return Err(Refusal::key_of_another_lineage(key.as_str()));
         } else if origin == KeyOrigin::New {
             return Ok(());
         }
-        let cut_off = restoration.cut_off().ok_or_else(|| Refusal::closed(key))?;
-        if made.is_some_and(|made| made < cut_off) { Err(Refusal::key_expired(key)) } else { Ok(()) }
+        let cut_off = restoration.cut_off().ok_or_else(|| Refusal::closed(key.as_str()))?;
+        if made.is_some_and(|made| made < cut_off) { Err(Refusal::key_expired(key.as_str())) } else { Ok(()) }
     }
 
     /// A key that is dated before this is taken for one with no time.
@@ -125,8 +130,8 @@ pub(super) fn imported_ids(id: KeyId, key: &str, imported_through: Option<UnixMi
 }
 
 /// Refuses a key for new work if it is among those that are set aside.
-pub(super) fn check_form(key: &str) -> Result<(), NotFree> {
-    if !names_a_group(key) {
+pub(super) fn check_form(key: Text) -> Result<(), NotFree> {
+    if !(key.0.starts_with(b"~") && names_a_group(key.as_str())) {
         return Ok(());
     }
     let detail =

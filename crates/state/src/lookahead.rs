@@ -10,7 +10,7 @@ use gavel_types::{Index, KeyId, Kind, Sequence, SessionId};
 use super::{
     ShardId, State,
     collections::prefetch,
-    encoding::{CommandView, List},
+    encoding::{CommandView, List, Section, Terms},
     parcel::ParcelView,
     transactions::PartRef,
 };
@@ -30,7 +30,8 @@ pub(super) struct Lookahead {
     keys: Pipeline<(KeyId, Index)>,
     parts: Pipeline<ReportedPart>,
     attempts: Pipeline<ReportedAttempt>,
-    /// The shards that the entry names, without repeats, and whether each shard is among them.
+    /// The shards that report in the entry, without repeats, and whether each shard is among them. Those that its
+    /// transactions name are mostly the same, and finding them would cost more than it saves.
     shards: Vec<ShardId>,
     is_named: Vec<bool>,
 }
@@ -119,11 +120,8 @@ impl Lookahead {
         match command {
             CommandView::Begin(transaction, check, _) => {
                 self.keys.items.push((transaction.id(), check.through));
-                let body = transaction.open().body.open();
-                self.keys.items.extend(body.terms.jobs.iter().map(|job| (job.id(), check.through)));
-                for shard in body.parts.iter().filter_map(|part| state.shards.named(part.shard)) {
-                    self.list_shard(shard, state);
-                }
+                let terms: Terms = Section::of(transaction.open().body.bytes).open();
+                self.keys.items.extend(terms.jobs.iter().map(|job| (job.id(), check.through)));
             }
             CommandView::Enqueue(job, check) => self.keys.items.push((job.id(), check.through)),
             CommandView::ShardReport(report) => {

@@ -1,6 +1,6 @@
 //! Orders a set of members whose keys keep changing, from either end: a tournament tree in an array.
 
-use std::iter;
+use std::{hint::select_unpredictable, iter};
 
 use super::prefetch_line;
 
@@ -28,7 +28,8 @@ pub(crate) struct Ranking {
 }
 
 fn winners(left: Node, right: Node) -> Node {
-    [left[0].min(right[0]), left[1].min(right[1])]
+    let lower = |side: usize| select_unpredictable(left[side] < right[side], left[side], right[side]);
+    [lower(0), lower(1)]
 }
 
 impl Ranking {

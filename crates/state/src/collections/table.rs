@@ -20,8 +20,9 @@ thread_local! {
     static ROW_ACCESSES: Cell<u64> = const { Cell::new(0) };
 }
 
+#[inline]
 fn count_access() {
-    ROW_ACCESSES.set(ROW_ACCESSES.get() + 1);
+    ROW_ACCESSES.with(|count| count.set(count.get() + 1));
 }
 
 impl State {

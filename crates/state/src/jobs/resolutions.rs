@@ -9,8 +9,8 @@ impl State {
     pub(crate) fn retry(&mut self, job: &Keyed<JobSpec>, resolution: Resolution, check: KeyCheck) -> Verdict {
         // A stored job can be retried under a key that is made from its own, whatever that begins with.
         let is_stored = job.spec.retry_of.as_ref().is_some_and(|original| job.key.starts_with(original.as_str()));
-        let is_free = self.check_free(job.id, &job.key, check.through, check.origin);
-        if let Err(why) = is_free.and_then(|()| if is_stored { Ok(()) } else { check_form(&job.key) }) {
+        let is_free = self.check_free(job.id, job.key.as_str().into(), check.through, check.origin);
+        if let Err(why) = is_free.and_then(|()| if is_stored { Ok(()) } else { check_form(job.key.as_str().into()) }) {
             return why.into();
         }
         if check.taken_job.is_some() {

@@ -82,22 +82,23 @@ impl State {
         // Only this lineage has had the attempt's token, so no other can have taken the request.
         let completes_attempt = self.completes_attempt(terms);
         let origin = if completes_attempt { KeyOrigin::New } else { check.origin };
-        let key = header.key.as_str();
+        let key = header.key;
         self.check_free(header.id, key, check.through, origin)?;
         check_form(key)?;
 
         // An origin matters only after a restore, and deriving a key takes an allocation.
         let passes_on_origin = origin == KeyOrigin::New && self.restoration().is_some();
         for (position, job) in terms.jobs.iter().enumerate() {
-            let (id, job_key) = (job.id(), job.open().header.key.as_str());
+            let (id, job_key) = (job.id(), job.open().header.key);
             // Two open jobs with one id would break an invariant, so this does not rest on the handler's check.
             let is_repeat = terms.jobs.iter().take(position).any(|earlier| earlier.id() == id);
             let known = if is_repeat || check.taken_job == Some(position) { Err(NotFree::OnRecord) } else { Ok(()) };
-            let is_new = passes_on_origin && (completes_attempt || derived_job_key(key, position) == job_key);
+            let is_new =
+                passes_on_origin && (completes_attempt || derived_job_key(key.as_str(), position) == job_key.as_str());
             let origin = if is_new { KeyOrigin::New } else { KeyOrigin::Unknown };
             let is_free = known.and_then(|()| self.check_free(id, job_key, check.through, origin));
             is_free.and_then(|()| check_form(job_key)).map_err(|why| match why {
-                NotFree::OnRecord => Verdict::Refused(Refusal::job_key_taken(job_key)),
+                NotFree::OnRecord => Verdict::Refused(Refusal::job_key_taken(job_key.as_str())),
                 why => why.into(),
             })?;
         }

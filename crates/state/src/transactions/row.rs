@@ -167,7 +167,7 @@ impl Part {
 
     /// How much of its transaction's memory it counts against its shard, which is to be charged for the whole once.
     pub(super) fn share_of(&self, bytes: usize) -> usize {
-        bytes / usize::from(self.parts_on_shard)
+        if self.parts_on_shard > 1 { bytes / usize::from(self.parts_on_shard) } else { bytes }
     }
 
     /// Whether it waits for its own shard.
