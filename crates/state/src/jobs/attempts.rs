@@ -198,7 +198,7 @@ impl State {
     }
 
     pub(crate) fn unpin_attempt(&mut self, completion: &CompletionView, committed: bool) {
-        let slot = self.jobs.completed_by(&completion).expect("a pinned attempt stays");
+        let slot = self.jobs.completed_by(completion).expect("a pinned attempt stays");
         let mut pin = None;
         self.change_attempt(slot, |attempt| pin = attempt.pin.take());
         let ending = match *pin.expect("a pinned attempt stays") {
