@@ -1,7 +1,7 @@
 //! A whole cluster in one thread, where one seed decides everything.
 //!
-//! It runs the production core, gateway, log format, recovery, request validation, connection planner, shard ledger and
-//! worker desk. What it replaces is sockets, threads, clocks, the file system and the key store. A `referee` checks the
+//! It runs the production core, gateway, log format, archive, recovery, request validation, connection planner, shard ledger and
+//! worker desk. What it replaces is sockets, threads, clocks and the file system. A `referee` checks the
 //! promises after every step, and panics at the first that is broken.
 //!
 //! [`run_seed`] throws random faults at a [`World`]. The tests also drive one by hand, to tell particular stories.
@@ -10,7 +10,7 @@
 //! seed's settings), `referee`, `env` (the agenda) and `network`, `gateway`, `machine` and `party` (the actors), `world`
 //! (the loop), `scripting` (for scenarios), `saboteur` (which faults come), `burst` (load that comes all at once),
 //! `operator` and `restore` (going back to a backup) and `campaign` (one seed's run). `divergence` is a smaller world
-//! of its own, for a cluster and a shard whose pasts differ.
+//! of its own, for a cluster and a shard whose pasts differ. `history` is no simulation: it prepares real replicas.
 
 mod burst;
 mod campaign;
@@ -21,6 +21,7 @@ mod env;
 mod fault;
 mod gateway;
 mod group;
+mod history;
 mod machine;
 mod network;
 mod operator;
@@ -41,6 +42,7 @@ pub use campaign::{
 pub use clock::ms;
 pub use fault::{Fault, File, Loss, Move, Part, Slowness, Substitute};
 pub use group::Change;
+pub use history::found_with_history;
 pub use party::Answer;
 pub use work::Order;
 pub use world::World;

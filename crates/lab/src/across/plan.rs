@@ -45,6 +45,7 @@ impl Plan {
         }
         let count = workload.cluster.replicas;
         ensure!(workload.cluster.replica_packets_per_s.is_none(), "only `gavel-lab run` can limit packets");
+        ensure!(workload.cluster.history_keys == 0, "only `gavel-lab run` can write a history");
         ensure!(replicas.len() == count as usize, "--replicas must name all {count} replicas");
         let count = workload.processes(Kind::Gateway);
         ensure!(

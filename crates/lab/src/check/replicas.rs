@@ -23,12 +23,13 @@ pub fn check(workload: &Workload, observations: &Observations, group: &Group, ta
 
     // This catches a key that no client knows of. After any other violation, the count would only be an echo of it.
     let keys_may_expire = workload.cluster.server_flags.iter().any(|flag| flag.starts_with("--key-retention"));
+    let expected = tally.counts.keys_on_record + workload.cluster.history_keys;
     if let Some(&(_, &Audit::Digests { key_count, .. })) = audits.first()
-        && key_count != tally.counts.keys_on_record
+        && key_count != expected
         && tally.violations.is_empty()
         && !keys_may_expire
     {
-        let detail = format!("they hold {key_count} keys, and the clients found {}", tally.counts.keys_on_record);
+        let detail = format!("they hold {key_count} keys, and the clients found {expected}");
         tally.violate(Promise::ReplicasAgree, "(all)", detail);
     }
 

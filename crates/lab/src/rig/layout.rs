@@ -165,7 +165,22 @@ impl Layout {
         Ok(command)
     }
 
-    pub fn format_replica(&self, replica: Node) -> Result<()> {
+    pub fn format_founders(&self) -> Result<()> {
+        let keys = self.workload.cluster.history_keys;
+        if keys == 0 {
+            return self.founders().try_for_each(|founder| self.format_replica(founder));
+        }
+        let now_ms = std::time::UNIX_EPOCH.elapsed()?.as_millis() as u64;
+        let found =
+            |it: Node| gavel_sim::found_with_history(&self.data(it), &self.cluster, &it.to_string(), keys, now_ms);
+        std::thread::scope(|scope| {
+            let threads = Vec::from_iter(self.founders().map(|founder| scope.spawn(move || found(founder))));
+            threads.into_iter().try_for_each(|thread| thread.join().expect("the history is read back"))
+        })
+        .context("cannot write the history")
+    }
+
+    fn format_replica(&self, replica: Node) -> Result<()> {
         let mut command = Command::new(&self.gavel);
         command.args([
             "cluster",

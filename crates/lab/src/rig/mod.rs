@@ -93,7 +93,7 @@ impl Rig {
             let slowdowns = Slowdowns::prepare(&layout.workload, node.kind, layout.outgoing_packets(node))?;
             members.entry(node).or_default().slowdowns = slowdowns;
         }
-        layout.founders().try_for_each(|founder| layout.format_replica(founder))?;
+        layout.format_founders()?;
         Ok(Self {
             group: layout.founders().collect(),
             layout,
