@@ -166,7 +166,11 @@ impl KeyStore {
             let staged = self.pin_current()?;
             set = self.open_set(SetId { secret: format.secret, is_provisional: false })?;
             set.set_version(format.version)?;
-            import::import(&staged, &set, format.import_horizon)?;
+            match import::import(&staged, &set, format.import_horizon) {
+                // No other replica has these pages to repair them with.
+                Err(Error::Unavailable(_)) => return damaged("some keys of format 4 were damaged before their import"),
+                imported => imported?,
+            }
             if staged.marks.keys() > 0 {
                 tracing::info!(keys = set.marks()?.keys(), "imported the keys of format 4");
             }

@@ -203,6 +203,14 @@ fn staged_keys_are_deleted_only_once_a_later_snapshot_is_saved() {
 }
 
 #[test]
+fn damage_to_staged_keys_calls_for_a_rebuild() {
+    let (directory, store) = store_with(TINY);
+    store.append(assorted(50), None).unwrap();
+    fs::read_dir(directory.path()).unwrap().for_each(|file| fs::write(file.unwrap().path(), []).unwrap());
+    assert!(matches!(store.append([], Some(FORMAT)), Err(Error::Damaged(_))));
+}
+
+#[test]
 fn a_damaged_page_gives_no_answer_until_it_is_repaired() {
     let ([(directory, store), (_other, peer)], records) = ([TINY; 2].map(store_with), assorted(100));
     [&store, &peer].iter().for_each(|it| it.append(records.clone(), Some(FORMAT)).unwrap());
