@@ -228,7 +228,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The disk of {{ $labels.instance }} is nearly full, or will be within six hours"
-          description: "A replica stops when its disk is full, and all of them fill at the same rate."
+          description: "All replicas fill at the same rate. New work is refused once no majority has 5% or 4 GiB free."
           runbook_url: docs/operations.md#a-full-disk
 
       - alert: GavelKeyFiltersFull

@@ -95,6 +95,8 @@ pub struct LookUp {
     pub ticket: Ticket,
     pub caller: CallerId,
     pub is_for_read: bool,
+    /// If the key is absent, the call adds work and ends none. It may then be declined for lack of disk.
+    pub is_for_new_work: bool,
     pub key: KeyId,
     /// The keys of the jobs that a transaction would enqueue.
     pub job_keys: Vec<KeyId>,

@@ -236,7 +236,13 @@ impl Handler {
         let pending = &mut self.calls.table[ticket];
         pending.phase = phase;
         let (caller, is_for_read, key) = (pending.caller, pending.is_read(), pending.call.id);
-        self.calls.look_ups.push(LookUp { ticket, caller, is_for_read, key, job_keys, after: as_of });
+        let adds_work = match &pending.call.action {
+            Action::Begin(transaction) => transaction.spec.completes.is_none(),
+            Action::Enqueue(_) | Action::Retry(..) => true,
+            Action::Read | Action::Cancel | Action::Resolve(_) => false,
+        };
+        let is_for_new_work = adds_work && matches!(pending.phase, Phase::Checking);
+        self.calls.look_ups.push(LookUp { ticket, caller, is_for_read, is_for_new_work, key, job_keys, after: as_of });
     }
 
     fn forward(&mut self, ticket: Ticket, command: &Outgoing) {

@@ -91,6 +91,13 @@ impl KeyKeeper {
         self.reads.look_up(look_ups, later)
     }
 
+    /// While it is set, only keys that are on record get through, and calls that end work.
+    pub(crate) fn refuse_new_work(&self, are_disks_full: bool) {
+        if self.reads.are_disks_full.swap(are_disks_full, SeqCst) != are_disks_full {
+            tracing::warn!(are_disks_full, "the room on the replicas' disks has changed whether new work is taken");
+        }
+    }
+
     /// The keys that go with an image of the last entry stored. There is no answer while the replica is catching up.
     pub(crate) fn mark(&self, image: Image) -> oneshot::Receiver<(Image, Pinned)> {
         let (reply, answer) = oneshot::channel();

@@ -4,7 +4,10 @@
 
 use std::{
     collections::VecDeque,
-    sync::{Arc, Condvar, Mutex},
+    sync::{
+        Arc, Condvar, Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use foldhash::HashMap;
@@ -24,6 +27,8 @@ const SMALL_BYTES: usize = 1 << 10;
 /// request can name a large record.
 const SHARE_BYTES: usize = 32 << 20;
 const OVER_SHARE: &str = "this token has asked for too many large records at once";
+const DISKS_FULL: &str = "the replicas' disks are nearly full, so new work is refused while old work finishes. Make \
+                          room under --data";
 const POISONED: &str = "nothing panics under this lock";
 
 /// Takes the answers that could not be given at once. It must not block.
@@ -91,12 +96,20 @@ pub(super) struct Reads {
     queue: Mutex<Queue>,
     has_work: Condvar,
     room: Arc<Semaphore>,
+    pub(super) are_disks_full: AtomicBool,
 }
 
 impl Reads {
     pub(super) fn new(store: KeyStore) -> Self {
         let room = Arc::new(Semaphore::new(ANSWER_BYTES));
-        Self { store, early: Mutex::default(), queue: Mutex::default(), has_work: Condvar::new(), room }
+        Self {
+            store,
+            early: Mutex::default(),
+            queue: Mutex::default(),
+            has_work: Condvar::new(),
+            are_disks_full: false.into(),
+            room,
+        }
     }
 
     pub(super) fn look_up(&self, mut look_ups: Vec<LookUp>, later: &Later) -> Vec<Found> {
@@ -105,6 +118,12 @@ impl Reads {
             let mut early = self.early.lock().expect(POISONED);
             let waiting = look_ups.extract_if(.., |look_up| !self.store.is_ready_for(look_up));
             early.push((waiting.collect(), later.clone()));
+        }
+        if self.are_disks_full.load(Relaxed) {
+            let mut new_work = Vec::from_iter(look_ups.extract_if(.., |look_up| look_up.is_for_new_work));
+            let declined = self.store.rule_out(&mut new_work).iter().map(|found| (found.ticket, DISKS_FULL)).collect();
+            later(Answers { declined, ..Answers::default() });
+            look_ups.append(&mut new_work);
         }
         let absent = self.store.rule_out(&mut look_ups);
         let readers = look_ups.len().min(READERS);
@@ -152,7 +171,11 @@ impl Reads {
         if let Some(share) = self.queue.lock().expect(POISONED).shares.get_mut(&(look_up.caller, look_up.is_for_read)) {
             share.bytes_read += bytes_read;
         }
-        found
+        let found = found?;
+        if look_up.is_for_new_work && found.record.is_none() && self.are_disks_full.load(Relaxed) {
+            return Err(Error::Unavailable(DISKS_FULL));
+        }
+        Ok(found)
     }
 }
 
@@ -174,7 +197,15 @@ mod tests {
 
     fn look_up(ticket: u64, job: u64, is_for_read: bool) -> LookUp {
         let (caller, key) = (CallerId::default(), finished_job(job, 0).0);
-        LookUp { ticket: Ticket(ticket), caller, is_for_read, key, job_keys: Vec::new(), after: Index(0) }
+        LookUp {
+            ticket: Ticket(ticket),
+            caller,
+            is_for_read,
+            is_for_new_work: !is_for_read,
+            key,
+            job_keys: Vec::new(),
+            after: Index(0),
+        }
     }
 
     #[test]
@@ -189,6 +220,18 @@ mod tests {
         }
         assert_eq!(found[..3], [0, 40, 1]);
         assert_eq!(declined, Vec::from_iter((32..40).map(|n| (Ticket(n), OVER_SHARE))));
+    }
+
+    #[test]
+    fn on_full_disks_only_new_work_is_declined() {
+        let (_directory, reads, later, answers) = set_up();
+        reads.are_disks_full.store(true, Relaxed);
+        let found = reads.look_up(vec![look_up(0, 3, false), look_up(1, 3, true), look_up(2, 2, false)], &later);
+        assert!(matches!(found[..], [Found { ticket: Ticket(1), .. }]));
+        assert_eq!(answers.recv().unwrap().declined, [(Ticket(0), DISKS_FULL)]);
+        assert!(matches!(reads.read(&look_up(3, 3, false)), Err(Error::Unavailable(DISKS_FULL))));
+        std::thread::spawn(move || reads.serve());
+        assert!(answers.recv().unwrap().found[0].record.is_some());
     }
 
     #[test]

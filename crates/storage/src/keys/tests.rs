@@ -89,7 +89,15 @@ fn listed(store: &KeyStore, kind: Attention, page: Option<Page>) -> Vec<KeyId> {
 }
 
 fn look_up(key: KeyId, job_keys: Vec<KeyId>) -> LookUp {
-    LookUp { ticket: Ticket(1), caller: CallerId(0), is_for_read: false, key, job_keys, after: Index(0) }
+    LookUp {
+        ticket: Ticket(1),
+        caller: CallerId(0),
+        is_for_read: false,
+        is_for_new_work: false,
+        key,
+        job_keys,
+        after: Index(0),
+    }
 }
 
 #[test]

@@ -5,6 +5,7 @@
 
 mod activity;
 mod bulletin;
+mod disks;
 pub(super) mod gateways;
 mod history;
 mod listings;
@@ -169,7 +170,8 @@ impl Monitor {
         let glance = self.glance().await?;
         let heard = self.bulletins(&glance);
         self.service.core.send(Input::Announce(heard[0].bulletin.encode_to_vec().into()));
-        self.memory().roster.update(&glance, &heard);
+        let replicas = self.memory().roster.update(&glance, &heard);
+        self.service.keys.refuse_new_work(disks::are_too_full(&replicas));
         let peers = heard[1..].iter().filter(|peer| peer.is_in_touch);
         self.memory().gateways_elsewhere = peers.flat_map(|peer| peer.bulletin.gateways.clone()).collect();
         if is_sampled {

@@ -27,7 +27,7 @@ pub(super) fn list<T: AsRef<str>>(names: impl IntoIterator<Item = T>) -> String 
 
 pub(super) struct Quorum {
     pub(super) voters: usize,
-    in_touch: usize,
+    pub(super) in_touch: usize,
     /// In touch, and sure of their disks.
     pub(super) counted: usize,
     pub(super) needed: usize,
