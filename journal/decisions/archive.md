@@ -1,6 +1,6 @@
 # The archive: finished keys in blocks that are the same on every replica
 
-`crates/archive` is built and measured alone. The replica does not use it yet.
+`crates/archive` is measured alone here. [Another entry](archive-in-the-replica.md) joins it to the replica.
 
 ## The problem
 
