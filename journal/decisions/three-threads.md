@@ -28,7 +28,13 @@ Handlers use the monotonic clock, and only the replica leaves pauses out. That c
 - **A message for each parcel.** Parcels had been limited to four in flight. Paced by time there are more, and the leader drops any that overtakes another.
   On the simulator's reordering network each resend got only one or two through, so votes were 2 s late, and 3 seeds in 400 missed their 5 s. Small parcels now share a message.
 - **A window that grew with the rate alone** ignored an operator's small setting, and the overload scenario saw no refusals. It now grows to at most eight times the setting.
+- **A worker's going was logged by the applier,** so a later job on the same link could overtake it, and be given to that worker. An end-to-end test found it. The handler now logs it in order, and screens submissions while a departure is being checked.
 - **Tokio's timers** count in milliseconds, and frames are spaced by less. Short waits use a timerfd.
+
+## What it gained
+
+It has not been timed on a quiet machine. It landed as one commit, f4265202, to be compared with a3026c6f, so calls and consensus were not timed apart.
+The spacing of frames and parcels in `crates/core/src/tuning.rs` is reasoned, and not tuned.
 
 ## What it still costs
 

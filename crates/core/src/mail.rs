@@ -124,7 +124,7 @@ pub enum HandlerToApplier {
     /// Asks for the state so far, unless the call has been answered meanwhile.
     EndWait(Ticket, KeyId),
     Unwatch(Ticket, KeyId),
-    /// The participant with this id has gone.
+    /// The participant with this id has gone. Its handler logs that.
     HangUp(u64, Grant),
     /// It may be sent its next page of work.
     More(u64),
@@ -230,8 +230,8 @@ pub enum ApplierToHandler {
     Resuming(u64, SessionId),
     /// A worker must claim again.
     RepeatEndings(u64),
-    /// A departure has been checked.
-    Departed(u64, CallerId, Grant),
+    /// A departure has been checked, and has a grant if it counts.
+    Departed(u64, CallerId, Option<Grant>),
     /// So many bytes were copied for large answers.
     Copied(usize),
     Serve(Service),

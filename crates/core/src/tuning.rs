@@ -33,7 +33,7 @@ pub(crate) const CATCHING_UP_LAG: Duration = Duration::from_millis(500);
 pub(crate) const LEAVE_WITHIN: Duration = Duration::from_millis(1250);
 
 /// The time between two of a handler's parcels, while several are on their way. A longer one saves packets and
-/// wake-ups, and adds half its length to each round of consensus. Metric: `gavel_stage_seconds{stage="gather"}`.
+/// wake-ups, and adds half its length to each round of consensus. Metric: `gavel_stage_seconds_bucket{stage="gather"}`.
 pub(crate) const PARCEL_SPACING: Duration = Duration::from_micros(500);
 
 /// Handlers measure their traffic over periods of this length.
@@ -50,7 +50,7 @@ pub(crate) const LARGEST_GROWN_WINDOW: usize = 32 << 20;
 pub(crate) const LOOK_UP_STALL: Duration = Duration::from_millis(100);
 
 /// Frames are not spaced while all links together carry no more requests and replies than this in a [`RATE_PERIOD`].
-/// A lone caller makes fewer, and has nobody to share a frame with. Metric: `gavel_stage_seconds{stage="reply"}`.
+/// A lone caller makes fewer, and has nobody to share a frame with. Metric: `gavel_stage_seconds_bucket{stage="reply"}`.
 pub(crate) const UNSPACED_ITEMS: usize = 400;
 
 /// Beyond that, the time between two frames on a link, for each link that carries any. Frames acknowledge the gateway's

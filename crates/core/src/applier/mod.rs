@@ -191,7 +191,7 @@ impl Applier {
             }
             HandlerToApplier::EndWait(ticket, id) => self.end_wait(stream, ticket, id),
             HandlerToApplier::Unwatch(ticket, id) => _ = self.watchers.remove(id, stream, ticket),
-            HandlerToApplier::HangUp(id, grant) => self.hang_up(at(id), grant),
+            HandlerToApplier::HangUp(id, grant) => self.take_hang_up(at(id), grant),
             HandlerToApplier::More(id) => self.participants.allow_more(at(id)),
             HandlerToApplier::Resume(id, name, session) => self.check_resumption(at(id), &name, session),
             HandlerToApplier::CheckDeparture(id, caller, departure) => self.check_departure(at(id), caller, &departure),

@@ -163,9 +163,8 @@ impl Applier {
 
     pub(super) fn check_departure(&mut self, from: Address, caller: CallerId, departure: &Departure) {
         let worker = self.state.worker_name(departure.session);
-        if departure.on_behalf_of.as_ref().zip(worker).is_some_and(|(names, worker)| names.include(worker)) {
-            self.links.tell(from.stream, ApplierToHandler::Departed(from.id, caller, departure.grant()));
-        }
+        let counts = departure.on_behalf_of.as_ref().zip(worker).is_some_and(|(names, worker)| names.include(worker));
+        self.links.tell(from.stream, ApplierToHandler::Departed(from.id, caller, counts.then(|| departure.grant())));
     }
 
     pub(super) fn take_claim_verdict(&mut self, from: Address, received: Sequence, verdict: Verdict) {
@@ -194,7 +193,7 @@ impl Applier {
     /// If the participant has gone meanwhile, its handler hangs up. Returns how many dispatches it has announced.
     fn attach(&mut self, address: Address, grant: Grant, received: Sequence) -> usize {
         if let Some(earlier) = self.participants.at(address) {
-            self.hang_up(address, earlier);
+            self.hang_up(earlier);
         }
         let mut line = Line::new(address, grant, received, &self.state);
         let (opened, has_work) = (line.announce(&self.state), line.has_work(&self.state));
@@ -228,18 +227,22 @@ impl Applier {
     }
 
     /// The session may have been claimed again since the handler last heard, and then stays attached.
-    pub(super) fn hang_up(&mut self, address: Address, grant: Grant) {
+    pub(super) fn take_hang_up(&mut self, address: Address, grant: Grant) {
         if self.participants.at(address) == Some(grant) {
             self.detach(grant.session);
-            self.report_detached(grant);
         }
+    }
+
+    fn hang_up(&mut self, grant: Grant) {
+        self.detach(grant.session);
+        self.report_detached(grant);
     }
 
     pub(super) fn hang_up_all(&mut self, stream: StreamId) {
         let Participants { by_address, lines, .. } = &self.participants;
         let on_link = by_address.range(Address { stream, id: 0 }..=Address { stream, id: u64::MAX });
-        for (address, grant) in Vec::from_iter(on_link.map(|(&address, session)| (address, lines[session].grant))) {
-            self.hang_up(address, grant);
+        for grant in Vec::from_iter(on_link.map(|(_, session)| lines[session].grant)) {
+            self.hang_up(grant);
         }
     }
 
@@ -281,7 +284,7 @@ impl Applier {
             }
             Effect::RepeatEndings(session) => {
                 if let Some(&Line { address, grant, .. }) = participants.lines.get(&session) {
-                    self.hang_up(address, grant);
+                    self.hang_up(grant);
                     self.links.tell(address.stream, ApplierToHandler::RepeatEndings(address.id));
                 }
             }

@@ -270,7 +270,10 @@ impl Handler {
                 self.cut_off(id, "there was no room to keep a job's result, and it is needed now")
             }
             ApplierToHandler::Departed(id, caller, grant) => {
-                self.report_departure(participants::Reporter { id, caller }, grant);
+                self.calls.screen.departures_ahead -= 1;
+                if let Some(grant) = grant {
+                    self.report_departure(participants::Reporter { id, caller }, grant);
+                }
                 self.limit_waiting_reports();
             }
             ApplierToHandler::Copied(bytes) => self.frames.copied_bytes += bytes,

@@ -120,6 +120,7 @@ impl Handler {
 
     pub(super) fn take_departure(&mut self, from: Reporter, departure: Departure) {
         if departure.on_behalf_of.is_some() {
+            self.calls.screen.departures_ahead += 1;
             self.to_applier.push(HandlerToApplier::CheckDeparture(from.id, from.caller, departure));
         } else {
             self.report_departure(from, departure.grant());
@@ -138,7 +139,7 @@ impl Handler {
             }
             (Some(claimant), None) => claimant.grant = None,
             // It went while its claim was in the log.
-            (None, Some(grant)) => self.to_applier.push(HandlerToApplier::HangUp(id, grant)),
+            (None, Some(grant)) => self.detach(id, grant),
             (None, None) => {}
         }
     }
@@ -152,7 +153,16 @@ impl Handler {
 
     pub(super) fn hang_up(&mut self, id: u64) {
         if let Some(Claimant { grant: Some(grant), .. }) = self.participants.claimants.remove(&id) {
-            self.to_applier.push(HandlerToApplier::HangUp(id, grant));
+            self.detach(id, grant);
+        }
+    }
+
+    /// A worker's going is logged from here, so that no later job on this link overtakes it.
+    fn detach(&mut self, id: u64, grant: Grant) {
+        self.to_applier.push(HandlerToApplier::HangUp(id, grant));
+        if grant.participant == Participant::Worker {
+            let command = Outgoing::DetachWorker(grant.session, grant.serial);
+            self.proposals.push_report(|draft| draft.push(&command), FollowUp::Departure(grant));
         }
     }
 

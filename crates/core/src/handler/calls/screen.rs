@@ -17,6 +17,8 @@ const LARGE_BYTES: u32 = 16 << 10;
 pub(in crate::handler) struct Screen {
     until: Duration,
     owed: usize,
+    /// Departures that the applier is checking. A job that overtook one could be given to the worker that has gone.
+    pub(in crate::handler) departures_ahead: usize,
 }
 
 impl Screen {
@@ -32,6 +34,6 @@ impl Screen {
     pub(super) fn takes(&mut self, bytes: u32, now: Duration) -> bool {
         let is_owed = self.owed > 0;
         self.owed = self.owed.saturating_sub(1);
-        is_owed || now < self.until || bytes >= LARGE_BYTES
+        is_owed || self.departures_ahead > 0 || now < self.until || bytes >= LARGE_BYTES
     }
 }

@@ -107,3 +107,25 @@ fn one_long_wait_does_not_keep_a_gateways_window_or_later_releases_from_working(
     [long, unsaved].into_iter().for_each(|call| fixture.send(call, Request::Release));
     assert_eq!((fixture.calls(), fixture.handler().calls.first_unsaved()), (0, None));
 }
+
+#[test]
+fn a_job_does_not_overtake_the_word_that_its_worker_has_gone() {
+    let departure = Departure { session: SessionId(1), serial: 101, on_behalf_of: Some(crate::Names("*".into())) };
+    for word in [Request::Release, Request::Departure(departure)] {
+        let mut fixture = Fixture::new(Settings::default());
+        fixture.claim_worker();
+        fixture.settle();
+        // Nothing is screened by then.
+        fixture.monotonic += Duration::from_secs(2);
+        fixture.send(WORKER, word);
+        fixture.enqueue("j", 0, Milestone::Saved);
+        fixture.look_ups = fixture.handler().take_look_ups().unwrap_or_default();
+        fixture.answer_look_ups();
+        fixture.flush();
+        for parcel in mem::take(&mut fixture.parcels) {
+            fixture.parcels = vec![parcel];
+            fixture.commit();
+        }
+        assert_eq!(fixture.state().open(KeyId::new(Kind::Job, "j")).unwrap().milestone, Milestone::Saved);
+    }
+}
