@@ -30,7 +30,8 @@ pub struct Writer<C> {
     table_start: u64,
     table_keys: usize,
     /// Pages from a peer that are on the disk and not yet adopted, and the last one's checksum.
-    received: Option<(Range<u64>, u64)>,
+    /// There is a range for each transfer, in order, since one may end while another still waits to be adopted.
+    received: Vec<(Range<u64>, u64)>,
     failed: bool,
 }
 
@@ -45,7 +46,7 @@ impl<C: Codec> Writer<C> {
             unwritten: Vec::new(),
             unpublished: Vec::new(),
             unpublished_times: Times::NONE,
-            received: None,
+            received: Vec::new(),
             failed: false,
         }
     }
@@ -183,8 +184,10 @@ impl<C: Codec> Writer<C> {
     /// The pages to receive before `target` can be adopted.
     pub fn missing(&self, target: &Mark) -> Range<u64> {
         let mut next = self.mark.pages.end.max(target.pages.start);
-        if let Some((pages, _)) = self.received.as_ref().filter(|(pages, _)| pages.start <= next) {
-            next = next.max(pages.end);
+        for (pages, _) in &self.received {
+            if pages.contains(&next) {
+                next = pages.end;
+            }
         }
         next.min(target.pages.end)..target.pages.end
     }
@@ -205,13 +208,13 @@ impl<C: Codec> Writer<C> {
         let bytes = &bytes[(pages.start - first) as usize * self.mark.layout.page_bytes..];
 
         // There is nothing to chain to only if the peer has expired everything that is here.
-        let (start, previous) = match &self.received {
+        let (start, previous) = match self.received.iter().find(|(earlier, _)| earlier.end == pages.start) {
             _ if pages.start == self.mark.pages.end => (pages.start, Some(self.mark.checksum)),
-            Some((earlier, last)) if earlier.end == pages.start => (earlier.start, Some(*last)),
+            Some((earlier, last)) => (earlier.start, Some(*last)),
             _ => (pages.start, None),
         };
         if previous.is_some_and(|previous| previous != previous_checksum(bytes)) {
-            self.received = None;
+            self.received.clear();
             return Err(Error::Diverged { page: pages.start });
         }
 
@@ -219,7 +222,10 @@ impl<C: Codec> Writer<C> {
         if self.shared.pages.unsynced_segments() >= MAX_UNSYNCED_SEGMENTS {
             self.shared.pages.sync()?;
         }
-        self.received = Some((start..pages.end, checksum(&bytes[bytes.len() - self.mark.layout.page_bytes..])));
+        let is_superseded = |earlier: &Range<u64>| earlier.end <= self.mark.pages.end || earlier.start == start;
+        self.received.retain(|(earlier, _)| !is_superseded(earlier));
+        self.received.push((start..pages.end, checksum(&bytes[bytes.len() - self.mark.layout.page_bytes..])));
+        self.received.sort_by_key(|(pages, _)| pages.start);
         Ok(())
     }
 
@@ -248,7 +254,9 @@ impl<C: Codec> Writer<C> {
             target.checksum
         } else {
             let page = self.shared.pages.read_if_intact(end - 1)?;
-            self.received.take_if(|_| page.as_ref().is_none_or(|page| checksum(page) != target.checksum));
+            if page.as_ref().is_none_or(|page| checksum(page) != target.checksum) {
+                self.received.clear();
+            }
             checksum(&page.ok_or(Error::Invalid("a received page has been damaged, and is missing again"))?)
         };
         if last != target.checksum {
@@ -270,7 +278,8 @@ impl<C: Codec> Writer<C> {
             view.first_held = target.pages.start;
         }
         drop(view);
-        *self = Self::new(self.shared.clone(), target.clone(), codec);
+        let received = std::mem::take(&mut self.received);
+        *self = Self { received, ..Self::new(self.shared.clone(), target.clone(), codec) };
         Ok(())
     }
 }
