@@ -37,7 +37,9 @@ fn a_run_is_reported_and_can_be_checked_again() {
         assert!(figure(path) > 0.0, "{path}");
     }
 
-    for path in ["/us_per_operation/replica", "/us_per_operation/shard", "/threads/0/us_per_operation"] {
+    for path in
+        ["/us_per_operation/replica", "/us_per_operation/shard", "/threads/0/us_per_operation", "/stages/0/count"]
+    {
         assert!(figure(path) > 0.0, "{path}");
     }
     let worst = (0..3).map(|second| figure(&format!("/seconds/{second}/transactions/decided_ms/p99")));
