@@ -51,6 +51,8 @@ No group carried 450,000 yet. So eight runs of an eighth of the workload, each w
 | reading 29.3 million keys back | 51 s |
 | checking one run's 3.7 million keys alone | 2.1 s, 21 s of processor time, and 2.8 GiB on 32 threads. Its history was 418 MB |
 
+Each load process there had 56,000 a second to send, which needs 0.7 of a core: too little to spare on a full machine. So the default went back from 100,000 a second for each process to 40,000. That was not timed.
+
 ## 1ceb87d's servers under the new lab
 
 One run each, of 6 s; C had 4 s.

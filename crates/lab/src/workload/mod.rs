@@ -20,7 +20,7 @@ pub use mix::Mix;
 /// over ten times as much as one in a batch, and batches form only where a few clients send a great deal.
 const CLIENTS_PER_LOAD_PROCESS: u32 = 2_000;
 const UNBATCHED_RATE_PER_LOAD_PROCESS: f64 = 3_000.0;
-const BATCHED_RATE_PER_LOAD_PROCESS: f64 = 100_000.0;
+const BATCHED_RATE_PER_LOAD_PROCESS: f64 = 40_000.0;
 const CLIENTS_THAT_BATCH: u32 = 8;
 /// The sizing rule of `docs/operations.md`.
 const MOST_CONNECTIONS_WITHOUT_GATEWAYS: u32 = 1_000;
