@@ -7,6 +7,7 @@ use crate::{
     Name,
     handler::{Directory, GatewayId},
     state::View,
+    tuning::PART_HUNG,
 };
 
 pub struct Board {
@@ -14,6 +15,22 @@ pub struct Board {
     pub advice: Arc<Advice>,
     /// Of all handlers together.
     pub usage: Usage,
+    /// When the replica last began a step, by the handlers' clock. It takes one at each heartbeat at least.
+    pub replica_stepped_at: Option<Duration>,
+    /// When the replica first woke the applier since that last ended a step.
+    pub applier_woken_at: Option<Duration>,
+}
+
+impl Board {
+    pub(crate) fn new(notice: Notice) -> Self {
+        let (advice, usage, replica_stepped_at, applier_woken_at) = Default::default();
+        Self { notice, advice, usage, replica_stepped_at, applier_woken_at }
+    }
+
+    /// Whether the replica or the applier has stopped running. A closing would then reach no handler.
+    pub(crate) fn has_hung_part(&self, now: Duration) -> bool {
+        [self.replica_stepped_at, self.applier_woken_at].into_iter().flatten().any(|at| now > at + PART_HUNG)
+    }
 }
 
 /// What the applier posts.

@@ -49,6 +49,10 @@ pub(crate) const LARGEST_GROWN_WINDOW: usize = 32 << 20;
 /// A handler tells the replica when the key store has answered none of its look-ups for this long. Metric: `gavel_serving`.
 pub(crate) const LOOK_UP_STALL: Duration = Duration::from_millis(100);
 
+/// Handlers answer no ping once the replica or the applier has not run for this long, so that gateways give the replica
+/// up. Their timeout comes on top, within the 2 s that are promised. Metric: `gavel_gateway_link_delay_seconds`.
+pub(crate) const PART_HUNG: Duration = Duration::from_millis(250);
+
 /// Frames are not spaced while all links together carry no more requests and replies than this in a [`RATE_PERIOD`].
 /// A lone caller makes fewer, and has nobody to share a frame with. Metric: `gavel_stage_seconds_bucket{stage="reply"}`.
 pub(crate) const UNSPACED_ITEMS: usize = 400;

@@ -19,6 +19,8 @@ use crate::{
 const LEAST_WINDOW_BYTES: usize = 64 << 10;
 /// The replica reviews its gateways with each heartbeat, so it need not hear of every ping.
 const PASS_PINGS_ON_EVERY: Duration = Duration::from_millis(10);
+/// How often a handler that withholds its status looks whether it still must.
+const WITHHELD_STATUS_POLL: Duration = Duration::from_millis(2);
 
 struct Gateway {
     id: GatewayId,
@@ -136,7 +138,17 @@ impl Handler {
         spacing.min(LONGEST_FRAME_SPACING)
     }
 
+    /// It says that the replica serves only while it would hear of the opposite.
+    fn withholds_status(&self) -> bool {
+        self.has_hung_part
+            && self.service.is_open()
+            && self.frames.gateway.as_ref().is_some_and(|gateway| gateway.interruption.is_none())
+    }
+
     pub(super) fn frame_due_at(&self) -> Option<Duration> {
+        if self.withholds_status() && self.frames.replies.is_empty() {
+            return self.frames.has_news.then_some(self.now + WITHHELD_STATUS_POLL);
+        }
         let last = self.frames.gateway.as_ref().zip(self.frames.sent_at);
         let due_at = || last.map_or(Duration::ZERO, |(gateway, sent_at)| sent_at + self.frame_spacing(gateway));
         self.frames.is_due().then(due_at)
@@ -156,8 +168,9 @@ impl Handler {
             return None;
         }
 
+        let withholds_status = self.withholds_status();
         let frames = &mut self.frames;
-        frames.has_news = false;
+        frames.has_news &= withholds_status;
         frames.sent_at = Some(now);
         frames.items_since_frame = 0;
         self.timings.extend(frames.held_since.take().map(|since| (Measure::Stage(Stage::Reply), now - since)));
@@ -166,6 +179,9 @@ impl Handler {
         }
         let room = Vec::with_capacity(frames.replies.len().min(1024));
         let items = mem::replace(&mut frames.replies, room);
+        if withholds_status {
+            return Some(Frame { items, ..Frame::default() });
+        }
         Some(Frame { directory: self.take_directory(), status: self.take_status(), items })
     }
 

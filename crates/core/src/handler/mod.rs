@@ -58,6 +58,7 @@ pub struct Handler {
     /// What the board has of this handler, and of all the others.
     posted: Usage,
     others: Usage,
+    has_hung_part: bool,
 
     service: Service,
     closing: u64,
@@ -126,6 +127,7 @@ impl Handler {
             advice: board.advice.clone(),
             posted: Usage::default(),
             others: Usage::default(),
+            has_hung_part: false,
             service,
             closing,
             life: Life::Linked,
@@ -148,6 +150,7 @@ impl Handler {
         self.view.clone_from(&board.notice.view);
         self.advice.clone_from(&board.advice);
         self.others = board.usage - self.posted;
+        self.has_hung_part = board.has_hung_part(now);
         self.saved_bytes.advance(now);
         self.frames.items.advance(now);
     }

@@ -73,7 +73,7 @@ impl Fixture {
             handlers: BTreeMap::new(),
             link: LINK,
             intake: Intake::new(BOOT),
-            board: Board { notice: applier.notice(), advice: Arc::default(), usage: Usage::default() },
+            board: Board::new(applier.notice()),
             applier,
             monotonic: Duration::ZERO,
             look_ups: vec![],

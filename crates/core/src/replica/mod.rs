@@ -105,7 +105,7 @@ impl Replica {
         let image = snapshot.map_or_else(Image::of_empty_log, |snapshot| snapshot.image);
         let consensus = Consensus::new(identity, &settings, log, image.outline());
         let applier = Applier::new(identity.boot, settings.clone(), State::restore(image));
-        let board = Board { notice: applier.notice(), advice: Arc::default(), usage: Usage::default() };
+        let board = Board::new(applier.notice());
         let view = board.notice.view.clone();
         let replica = Self {
             id: identity.id,

@@ -40,6 +40,7 @@ impl Host {
                 }
             }
             self.applier.drain(self.shared.started.elapsed(), &mut |output| perform(output, &self.shared, &self.links));
+            self.shared.board().applier_woken_at = None;
         }
     }
 

@@ -49,7 +49,10 @@ impl Host {
         // Counted before the clock is read, so that nothing is stamped with a time from before it arrived.
         let waiting = events.len();
         let now = now(self.outputs.shared.started);
-        self.replica.advance(now, &self.outputs.shared.board());
+        let mut board = self.outputs.shared.board();
+        board.replica_stepped_at = Some(now.monotonic);
+        self.replica.advance(now, &board);
+        drop(board);
         for event in events.try_iter().take(waiting.min(EVENTS_PER_STEP)) {
             match event {
                 Event::Input(input) => self.replica.handle(input),
@@ -84,6 +87,9 @@ impl Outputs {
             Output::Post(advice) => self.shared.board().advice = advice,
             Output::ToApplier(mail) => {
                 let wakes = mail.is_urgent;
+                if wakes {
+                    self.shared.board().applier_woken_at.get_or_insert_with(|| self.shared.started.elapsed());
+                }
                 self.shared.core.applier.post_with(ApplierEvent::Input(applier::Input::FromReplica(mail), None), wakes);
             }
             Output::Write(number, write) => self.log.send(log::Task::Write(number, write)),

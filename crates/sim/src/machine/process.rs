@@ -337,6 +337,7 @@ impl Process {
 
     fn step_replica(&mut self, now: Now, env: &mut Env) {
         let Threads { replica, board, .. } = &mut self.threads;
+        board.replica_stepped_at = Some(env.now);
         replica.part.advance(now, board);
         for input in replica.take_inbox() {
             if let Input::Peer(Envelope { message: Message::ToLeader(epoch, Relay::Alive(sessions)), .. }) = &input
@@ -380,6 +381,7 @@ impl Process {
         let checked = applier.part.state().applied();
         applier.part.drain(now, &mut |output| self.outputs.push_back((time_reached(), output)));
         self.busy_until = time_reached();
+        self.threads.board.applier_woken_at = None;
         applier.sleep_until(applier.part.due_at(), now);
 
         let applied = applier.part.state().applied();
@@ -493,6 +495,9 @@ impl Process {
             Output::Post(advice) => self.threads.board.advice = advice,
             Output::ToApplier(mail) => {
                 let is_urgent = mail.is_urgent;
+                if is_urgent {
+                    self.threads.board.applier_woken_at.get_or_insert(env.now);
+                }
                 self.threads.applier.post(applier::Input::FromReplica(mail), is_urgent, env);
             }
             Output::Write(number, write) if self.sync_time.is_some() || !self.late_writes.is_empty() => {

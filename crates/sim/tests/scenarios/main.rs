@@ -4,6 +4,7 @@ mod budgets;
 mod cancellation;
 mod congestion;
 mod disks;
+mod hung_threads;
 mod large_frames;
 mod leadership;
 mod leases;
