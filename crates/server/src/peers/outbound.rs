@@ -117,39 +117,54 @@ impl<T: Serialize> Outbound<T> {
 mod tests {
     use std::{
         net::{TcpListener, TcpStream},
+        path::Path,
         sync::Arc,
         thread::{self, JoinHandle},
     };
 
     use bytes::Bytes;
+    use gavel_trust::{Authority, Holder};
 
     use super::{super::pipe::Pipe, *};
+    use crate::trust::{Security, Trust};
 
     const PATIENCE: Duration = Duration::from_secs(60);
 
     type Numbered = (usize, Bytes);
 
-    fn connect() -> (Arc<Outbound<Numbered>>, Link, JoinHandle<io::Result<()>>) {
-        let link = |socket| {
-            let mut pipe = Pipe::answer(socket, None).unwrap();
+    fn trust(folder: &Path) -> Trust {
+        let mut authority = Authority::create(folder, "test").unwrap();
+        authority.issue_certificate("a", &[], 100 * PATIENCE).unwrap();
+        let security = Security { certs: Some(authority.folder_of("a")), insecure: false };
+        security.watch(Holder::Replica, "a").unwrap().unwrap()
+    }
+
+    fn connect(trust: Option<&Trust>) -> (Arc<Outbound<Numbered>>, Link, JoinHandle<io::Result<()>>) {
+        let link = |pipe: io::Result<Pipe>| {
+            let mut pipe = pipe.unwrap();
+            pipe.write_all(&[]).unwrap();
             pipe.end_greeting(PATIENCE).unwrap();
             Link::new(pipe)
         };
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let sending = link(TcpStream::connect(listener.local_addr().unwrap()).unwrap());
+        let socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (sending, receiving) = thread::scope(|scope| {
+            let answering = scope.spawn(|| link(Pipe::answer(listener.accept().unwrap().0, trust)));
+            (link(Pipe::dial(socket, trust, "a")), answering.join().unwrap())
+        });
         let outbound = Arc::new(Outbound::new());
         let served = outbound.clone();
         let thread = thread::spawn(move || served.serve(sending, None, || None, PATIENCE));
         while outbound.state().idle.is_none() {
             thread::yield_now();
         }
-        (outbound, link(listener.accept().unwrap().0), thread)
+        (outbound, receiving, thread)
     }
 
     /// The short ones alone fill the socket, so one of them is left half sent.
     #[test]
     fn a_peer_that_does_not_read_holds_nobody_up_and_later_gets_everything_in_order() {
-        let (outbound, mut receiving, _) = connect();
+        let (outbound, mut receiving, _) = connect(None);
         let bytes = Bytes::from(vec![7; 2 * SHORT_BYTES]);
         let is_long = |number: usize| number > 1000 && number.is_multiple_of(3);
         let message = |number| (number, if is_long(number) { bytes.clone() } else { bytes.slice(..20_001) });
@@ -162,9 +177,32 @@ mod tests {
         }
     }
 
+    /// With TLS its rest is inside the session, and the link itself seems to have nothing to send.
+    #[test]
+    fn a_message_that_is_left_half_sent_arrives_although_none_follows_it() {
+        let folder = tempfile::tempdir().unwrap();
+        for trust in [None, Some(trust(folder.path()))] {
+            let (outbound, mut receiving, _) = connect(trust.as_ref());
+            let message = |number| (number, Bytes::from(vec![number as u8; 20_001]));
+            let is_left_to_thread = || {
+                let state = outbound.state();
+                state.idle.is_none() || !state.queued.is_empty()
+            };
+            let mut sent = 0;
+            while !is_left_to_thread() {
+                assert!(sent < 10_000, "the thread was not told");
+                outbound.send(vec![message(sent)], None);
+                sent += 1;
+            }
+            (0..sent).for_each(|number| assert!(receiving.receive::<Numbered>().unwrap() == message(number)));
+            outbound.send(vec![message(sent)], None);
+            assert!(receiving.receive::<Numbered>().unwrap() == message(sent));
+        }
+    }
+
     #[test]
     fn a_failure_that_the_caller_meets_makes_the_thread_dial_again() {
-        let (outbound, receiving, thread) = connect();
+        let (outbound, receiving, thread) = connect(None);
         drop(receiving);
         let started = std::time::Instant::now();
         while !thread.is_finished() {
