@@ -154,11 +154,12 @@ impl SimDisk {
     pub(crate) fn flip_bit(&self, random: &mut fastrand::Rng) {
         let directory = self.directory.lock();
         // The newest file matters most.
-        let files = directory.cached.values();
-        let Some(inode) = (if random.bool() { files.last() } else { random.choice(files) }) else { return };
+        let files = directory.cached.iter();
+        let Some((name, inode)) = (if random.bool() { files.last() } else { random.choice(files) }) else { return };
         let Inode { cached, durable, .. } = &mut *inode.lock();
-        // A flip among the zeros that follow a segment's frames would harm nothing.
-        let (at, bit) = (random.usize(..frame::without_padding(cached).len().max(1)), 1 << random.u8(..8));
+        // A flip among the zeros or old frames that follow a segment's own would harm nothing.
+        let live = if name.ends_with(".log") { frame::without_padding(cached) } else { &cached[..] };
+        let (at, bit) = (random.usize(..live.len().max(1)), 1 << random.u8(..8));
         for byte in [cached.get_mut(at), durable.get_mut(at)].into_iter().flatten() {
             *byte ^= bit;
         }

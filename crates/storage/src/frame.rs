@@ -50,13 +50,13 @@ pub(crate) fn reseed(frame: &mut [u8], seed: u32) {
     header[8..].copy_from_slice(&checksum(seed, body).to_le_bytes());
 }
 
-/// The frames at the start of `bytes`, by their lengths alone, without any zeros that follow them.
+/// The frames at the start of `bytes`, by their lengths alone, up to a header of zeros if there is one.
 pub fn without_padding(bytes: &[u8]) -> &[u8] {
     let mut rest = bytes;
     while let Some(length) = rest.first_chunk().and_then(length).filter(|&length| length > HEADER_BYTES) {
         rest = rest.get(length..).unwrap_or_default();
     }
-    if rest.iter().all(|&byte| byte == 0) { &bytes[..bytes.len() - rest.len()] } else { bytes }
+    if rest.iter().take(HEADER_BYTES).all(|&byte| byte == 0) { &bytes[..bytes.len() - rest.len()] } else { bytes }
 }
 
 /// Takes the first frame off `bytes`, if it is whole and intact. Returns its value and its checksum.

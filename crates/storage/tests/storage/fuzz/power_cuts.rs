@@ -2,9 +2,12 @@
 
 use std::{cell::RefCell, collections::BTreeMap, io, rc::Rc};
 
-use gavel_core::consensus::{RecoveredLog, Standing, Write};
+use gavel_core::{
+    Index,
+    consensus::{RecoveredLog, Standing, Write},
+};
 use gavel_storage::{
-    Disk, DiskFile, Error, Recovered, Result, Start, frame,
+    Disk, DiskFile, Error, Folder, Recovered, Result, Start, frame,
     log::{Limits, Log},
     recover,
 };
@@ -297,6 +300,102 @@ fn a_crash_at_any_step_of_recovery_does_not_hide_the_damage() {
             let disk = Recorder::holding(files);
             assert_eq!(reboot(&disk).unwrap().hard.standing, Standing::Stale, "step {step}");
             assert!(disk.list().unwrap().iter().any(|(name, _)| name.ends_with(".cut")), "step {step}");
+        }
+    }
+}
+
+#[test]
+fn a_persist_record_that_is_itself_torn_costs_nothing_in_a_new_file() {
+    let (disk, mut log) = log_through(20);
+    let old = newest(&mut disk.disk.0.borrow().clone()).clone();
+    log.set_intents(true);
+    log.append(&samples::write(21..=21));
+    log.sync().unwrap();
+    let record_bytes = frame::length(old.first_chunk().unwrap()).unwrap();
+    for at in 0..record_bytes {
+        let mut files = disk.synced();
+        newest(&mut files)[at..record_bytes].copy_from_slice(&old[at..record_bytes]);
+        let log = reboot(&Recorder::holding(files)).unwrap();
+        assert_eq!((log.hard.standing, log.entries), (Standing::Confirmed, samples::entries(1..=21)), "torn at {at}");
+    }
+}
+
+/// One sync of a log in a real folder, in whole blocks, over an old segment's frames.
+struct SyncOverOldFrames {
+    before: Files,
+    after: Files,
+    snapshot: u64,
+    /// The last entry before the sync, and after it.
+    acknowledged: u64,
+    last: u64,
+}
+
+impl SyncOverOldFrames {
+    /// It begins `offset` bytes into the segment, or just beyond.
+    fn at(offset: usize) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let folder = Folder::new(directory.path().into());
+        let read = |(name, _): (String, u64)| (name.clone(), folder.read(&name, u64::MAX).unwrap());
+        let files = || Files::from_iter(folder.list().unwrap().into_iter().map(read));
+        let limits = Limits { segment_bytes: 10 << 10, budget_bytes: 40 << 10 };
+        let mut log = recover(folder.clone(), MemoryWitness::default(), limits, None, &Start::default()).unwrap().log;
+        log.set_intents(true);
+
+        let is_ready = |segment: &[u8]| {
+            let live = frame::without_padding(segment).len();
+            live >= offset && segment[live..].iter().any(|&byte| byte != 0)
+        };
+        let mut acknowledged = 0;
+        while !is_ready(newest(&mut files())) {
+            log.append(&samples::write(acknowledged + 1..=acknowledged + 4));
+            log.sync().unwrap();
+            let trimmed = log.trim(Index(acknowledged), Index(acknowledged));
+            log.reuse(trimmed).into_iter().for_each(|segment| segment.remove(&folder).unwrap());
+            acknowledged += 4;
+        }
+        let (before, last) = (files(), acknowledged + 30);
+        (acknowledged + 1..=last).for_each(|index| log.append(&samples::write(index..=index)));
+        log.sync().unwrap();
+        let after = files();
+        assert!(before.keys().eq(after.keys()), "the sync must stay within the segment");
+        Self { before, after, snapshot: acknowledged - 4, acknowledged, last }
+    }
+
+    /// The standing that a start finds, and whether the log has every entry through `last`.
+    fn reboot(&self, files: Files, last: u64) -> Result<(Standing, bool)> {
+        let (snapshot, trusting) = (samples::snapshot(self.snapshot), Start { trust_disk: true, ..Start::default() });
+        let log = recover(Recorder::holding(files).disk, MemoryWitness::default(), LIMITS, Some(&snapshot), &trusting)?;
+        Ok((log.contents.hard.standing, log.contents.entries.starts_with(&samples::entries(self.snapshot + 1..=last))))
+    }
+}
+
+#[test]
+fn a_torn_write_of_whole_blocks_over_old_frames_harms_nothing_that_was_acknowledged() {
+    for offset in [300, 3500, 4200] {
+        let mut sync = SyncOverOldFrames::at(offset);
+        let (old, new) = (newest(&mut sync.before).clone(), newest(&mut sync.after).clone());
+        let sectors = (0..old.len()).step_by(SECTOR).map(|at| at..at + SECTOR);
+        let changed = Vec::from_iter(sectors.filter(|sector| old[sector.clone()] != new[sector.clone()]));
+        assert!(changed.len() > 2 && changed[0].start == 0);
+        for lost in 0..1 << changed.len() {
+            let mut files = sync.after.clone();
+            for (_, sector) in changed.iter().enumerate().filter(|(nth, _)| lost & 1 << nth != 0) {
+                newest(&mut files)[sector.clone()].copy_from_slice(&old[sector.clone()]);
+            }
+            let has_overtaken = lost & 1 == 0 && !newest(&mut files).starts_with(frame::without_padding(&new));
+            let expected = if has_overtaken { Standing::Unvouched } else { Standing::Confirmed };
+            assert_eq!(sync.reboot(files, sync.acknowledged).unwrap(), (expected, true), "sectors {lost:b} were lost");
+        }
+    }
+}
+
+#[test]
+fn no_harm_to_a_reused_segment_loses_a_write_silently() {
+    let sync = SyncOverOldFrames::at(300);
+    for (harm, files) in harms(sync.after.clone()) {
+        match sync.reboot(files, sync.last) {
+            Ok((standing, is_whole)) => assert!(is_whole || standing != Standing::Confirmed, "{harm} went unnoticed"),
+            Err(error) => assert!(matches!(error, Error::Damaged(_)), "{harm}: {error}"),
         }
     }
 }
