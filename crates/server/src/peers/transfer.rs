@@ -37,9 +37,9 @@ pub(super) enum Reply {
     /// One of a span's pieces, or some of the snapshot.
     Bytes(Bytes),
     EndOfSnapshot,
-    /// It has expired, or was never here.
+    /// There is no snapshot yet, or the pages never will be here.
     NotHeld,
-    /// The sender's own copy is damaged.
+    /// The sender's own copy is damaged, or is yet to be written.
     Unavailable,
 }
 
@@ -94,7 +94,7 @@ fn send_snapshot(link: &mut Link, keys: &KeyKeeper, core: &Handle) -> io::Result
 fn refused(reply: &Reply) -> io::Error {
     io::Error::other(match reply {
         Reply::NotHeld => "it has no snapshot yet, or no longer has those keys",
-        Reply::Unavailable => "its own keys are damaged, and are being repaired",
+        Reply::Unavailable => "its own keys are being repaired, or it is catching up",
         _ => "its answer makes no sense",
     })
 }

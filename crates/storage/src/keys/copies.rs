@@ -7,7 +7,7 @@ use gavel_core::Record;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    KeyStore, POISONED,
+    CATCHING_UP, KeyStore, POISONED,
     codec::Item,
     set::{Marks, Part, Set, SetId},
 };
@@ -147,15 +147,23 @@ impl KeyStore {
         Ok(Pinned::new(self.open_set(marks.set)?, marks))
     }
 
-    /// The bytes of one of a span's [pieces](Span::pieces). [`Error::Unusable`] means that they are not held.
+    /// The bytes of one of a span's [pieces](Span::pieces). [`Error::Unusable`] means that they never will be held.
     pub fn pages(&self, Span { set, part, pages }: &Span) -> Result<Vec<u8>> {
         let set = self.set_with(*set)?;
-        set.checked(*part, set.of(*part).archive.pages(pages.clone()))
+        match set.of(*part).archive.pages(pages.clone()) {
+            Err(gavel_archive::Error::OutOfRange { held, .. }) if pages.start < held.start => {
+                Err(Error::Unusable("those keys have expired".into()))
+            }
+            read => set.checked(*part, read),
+        }
     }
 
     fn set_with(&self, id: SetId) -> Result<Arc<Set>> {
         let found = self.0.sets.lock().expect(POISONED).iter().find(|set| set.id == id).cloned();
-        found.ok_or_else(|| Error::Unusable("this replica does not have that archive".into()))
+        found.ok_or_else(|| match id.is_provisional {
+            true => Error::Unusable("this replica does not have that archive".into()),
+            false => CATCHING_UP,
+        })
     }
 
     /// Checks some more of the pages or the index. Returns true at the end of each round.

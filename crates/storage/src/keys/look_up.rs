@@ -5,10 +5,10 @@ use std::{iter, sync::atomic::Ordering::SeqCst};
 use gavel_core::{Found, Index, KeyId, LookUp, Record, UnixMillis};
 
 use super::{
-    KeyStore,
+    CATCHING_UP, KeyStore,
     set::{Part, key_of},
 };
-use crate::{Error, Result};
+use crate::Result;
 
 impl KeyStore {
     /// Whether the look-up can be answered now. If not, it can after some later [`store`](Self::store).
@@ -60,7 +60,7 @@ impl KeyStore {
         }
         let record = read(look_up.key)?.map(Box::new);
         if !self.could_answer(look_up, through) {
-            return Err(Error::Unavailable("this replica is catching up"));
+            return Err(CATCHING_UP);
         }
         Ok(Found { ticket: look_up.ticket, record, taken_job, through })
     }

@@ -36,6 +36,7 @@ pub use set::{Marks, Part, SetId};
 use crate::{Disk, Error, Result, Seal, damaged, snapshot};
 
 const POISONED: &str = "nothing panics under this lock";
+const CATCHING_UP: Error = Error::Unavailable("this replica is catching up");
 
 #[derive(Clone, Copy, Debug)]
 pub struct KeySizes {
@@ -191,15 +192,17 @@ impl KeyStore {
         self.pin_current().map(Some)
     }
 
-    /// Jumps to the marks of a peer's snapshot, whose pages have been received. `None` if the store is that far already.
+    /// Jumps to the marks of a peer's snapshot, whose pages have been received. `None` if the store is that far already,
+    /// or if another fetch has since made it lose track of those pages.
     pub fn adopt(&self, received: Pinned, image: &Image) -> Result<Option<Pinned>> {
         let index = image.position().index;
-        if index <= self.through() {
+        let writers = Part::ALL.map(|part| (received.set.of(part).writer(), received.marks.of(part)));
+        if index <= self.through() || writers.iter().any(|(writer, mark)| !writer.missing(mark).is_empty()) {
             return Ok(None);
         }
         self.0.adopted.store(index.0, SeqCst);
-        for part in Part::ALL {
-            received.set.of(part).writer().adopt(received.marks.of(part))?;
+        for (mut writer, mark) in writers {
+            writer.adopt(mark)?;
         }
         *self.0.current.write().expect(POISONED) = received.set.clone();
         self.0.through.store(index.0, SeqCst);

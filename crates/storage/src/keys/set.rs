@@ -14,7 +14,7 @@ use gavel_core::{Fingerprint, KeyId, Record, Secret};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    KeyFolder, POISONED,
+    CATCHING_UP, KeyFolder, POISONED,
     attention::{Listed, Unresolved},
     codec::{Item, ItemCodec},
 };
@@ -146,7 +146,7 @@ impl From<gavel_archive::Error> for Error {
         match error {
             Io(error) => Self::Io(error),
             Stopped => Self::Io(io::Error::other(error)),
-            Damaged { .. } => Self::Unavailable("this replica is fetching a damaged block of keys from another"),
+            Damaged { .. } => Self::Unavailable("a block of this replica's keys is damaged, and awaits a good copy"),
             Indexing => Self::Unavailable("this replica is rebuilding its index of keys"),
             OutOfRange { .. } | Diverged { .. } | UnknownVersion { .. } | Invalid(_) => {
                 Self::Unusable(error.to_string())
@@ -193,8 +193,12 @@ impl Set {
 
     /// Passes on the result of a read, and notes any damage that it has met, to be repaired.
     pub(super) fn checked<T>(&self, part: Part, result: gavel_archive::Result<T>) -> Result<T> {
-        if let Err(gavel_archive::Error::Damaged { page }) = result {
-            self.damage.lock().expect(POISONED).insert((part, page), true);
+        use gavel_archive::Error::{Damaged, OutOfRange};
+        match result {
+            Err(Damaged { page }) => _ = self.damage.lock().expect(POISONED).insert((part, page), true),
+            // The pages are yet to be written, or a fetched snapshot has passed over them.
+            Err(OutOfRange { .. }) => return Err(CATCHING_UP),
+            _ => {}
         }
         Ok(result?)
     }

@@ -2,6 +2,7 @@
 
 mod copies;
 mod directory;
+mod fetching;
 mod fuzz;
 mod machine;
 mod samples;
