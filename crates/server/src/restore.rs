@@ -16,8 +16,8 @@ use gavel_core::{
     state::{Restoration, RestorePlan, State},
 };
 use gavel_storage::{
-    DataDirectory, KeyStore, Owner,
-    backup::{self, Backup},
+    DataDirectory, Owner,
+    backup::{self, Backup, Destination},
 };
 use serde::Serialize;
 
@@ -130,7 +130,7 @@ fn cannot_use(path: &Path) -> String {
 }
 
 /// Reads backups of which each continues the last, as if they were one.
-fn read_chain(paths: &[PathBuf], into: Option<&KeyStore>) -> anyhow::Result<Backup> {
+fn read_chain(paths: &[PathBuf], into: Option<Destination>) -> anyhow::Result<Backup> {
     let read = |path: &Path| (|| backup::read(open(path)?, into))().with_context(|| cannot_use(path));
     let mut chain = read(&paths[0])?;
     for (earlier, path) in paths.iter().zip(&paths[1..]) {
@@ -228,7 +228,9 @@ impl Restore {
         let (first, listed) = listed_group(&self.name, &self.peers)?;
         ensure!(listed.members.len() <= 7, "--peers lists {} replicas; list 7 at most", listed.members.len());
         let slow_by = self.check_time(listed.members.len())?;
-        let verified = verify_backup(&self.backup)?;
+        let chain = read_chain(&self.backup, None)?;
+        let newest = chain.header.as_ref().map(|header| header.marks.clone());
+        let verified = Contents::of(chain);
         ensure!(
             !verified.incremental,
             "{} was made with --since; give the whole backup first, and then each that followed",
@@ -260,7 +262,7 @@ impl Restore {
             DataDirectory::lock(&self.data, Owner { cluster: verified.cluster.clone(), replica: self.name })?;
         let keys = directory.create_keys()?;
         let Backup { header, label, snapshot: Snapshot { image, .. }, keys: count } =
-            read_chain(&self.backup, Some(&keys))?;
+            read_chain(&self.backup, Some(Destination { store: &keys, newest: newest.as_ref() }))?;
         if let Some(header) = header {
             keys.adopt(keys.expect(header.marks)?, &image)?;
         }

@@ -57,6 +57,14 @@ pub struct Backup {
     pub keys: u64,
 }
 
+/// Where a restore puts a backup's keys.
+#[derive(Clone, Copy)]
+pub struct Destination<'a> {
+    pub store: &'a KeyStore,
+    /// The marks of the chain's last backup, unless that is in format 4. Pages that had expired by then are skipped.
+    pub newest: Option<&'a Marks>,
+}
+
 pub struct Writer<W> {
     out: W,
     checksum: u32,
@@ -132,11 +140,11 @@ pub fn read_header(from: impl Read) -> Result<Option<Header>> {
     Ok(Reader::start(from)?.1)
 }
 
-/// Reads and checks a whole backup. A store receives its pages, and can then adopt its marks or a later backup's.
-pub fn read(from: impl Read, into: Option<&KeyStore>) -> Result<Backup> {
+/// Reads and checks a whole backup. Once a store has been given the whole chain, it can adopt the newest marks.
+pub fn read(from: impl Read, into: Option<Destination>) -> Result<Backup> {
     let (mut reader, header) = Reader::start(from)?;
-    let Some(header) = header else { return read_format4(reader, into) };
-    let incoming = into.map(|store| store.expect(header.marks.clone())).transpose()?;
+    let Some(header) = header else { return read_format4(reader, into.map(|into| into.store)) };
+    let incoming = into.map(|into| into.store.expect(into.newest.unwrap_or(&header.marks).clone())).transpose()?;
     let mut encoded = Vec::new();
     loop {
         match reader.take()? {

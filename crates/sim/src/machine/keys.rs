@@ -33,8 +33,10 @@ impl Storage {
     ) -> Result<()> {
         self.open_keys(None, random)?;
         let store = self.key_store.take().expect("it has just been opened");
-        let read = backups.iter().map(|file| backup::read(&file[..], Some(&store))).collect::<Result<Vec<_>>>()?;
-        let header = read.into_iter().last().and_then(|last| last.header).expect("there is a backup");
+        let header = backup::read_header(&backups[backups.len() - 1][..])?.expect("it is in this format");
+        for file in backups {
+            backup::read(&file[..], Some(backup::Destination { store: &store, newest: Some(&header.marks) }))?;
+        }
         store.adopt(store.expect(header.marks)?, &snapshot.image)?;
         store.append(lost_jobs, snapshot.image.archive_format())?;
         store.save_first(&self.root, snapshot)

@@ -4,7 +4,7 @@ use gavel_core::*;
 use tempfile::TempDir;
 
 use super::*;
-use crate::Folder;
+use crate::{Folder, backup};
 
 const NOW: u64 = 1_800_000_000_000;
 const FORMAT: ArchiveFormat =
@@ -109,6 +109,36 @@ fn every_record_comes_back_whether_staged_or_not() {
         assert!(records.iter().all(|record| holds(&store, record)));
         assert_eq!(store.pin_current().unwrap().count(|_| true).unwrap(), 3000);
     }
+}
+
+#[test]
+fn awkward_texts_and_numbers_come_back() {
+    const PIECES: [&str; 9] = ["", "0", "00", "7", "999999999999999999", "18446744073709551616", "-", "é", "\0"];
+    let mut random = fastrand::Rng::with_seed(1);
+    let records = Vec::from_iter((0..5000).map(|nth| {
+        let texts = [(); 5].map(|()| String::from_iter((0..random.u8(..4)).map(|_| random.choice(PIECES).unwrap())));
+        let numbers = [(); 6].map(|()| random.choice([0, 1, NOW, 1 << 63, u64::MAX]).unwrap());
+        let vote = Vote {
+            yes: random.bool(),
+            detail: texts[0].as_str().into(),
+            retryable: random.bool(),
+            truncated: random.choice([None, Some(false), Some(true)]).unwrap(),
+        };
+        let parts = texts[1..random.usize(1..=5)].iter().map(|it| (it.into(), random.bool().then(|| vote.clone())));
+        let (parts, jobs) = (parts.collect(), texts[random.usize(..=5)..].iter().map(|it| it[..].into()).collect());
+        let status = match random.bool() {
+            true => Status::Transaction(TransactionStatus { parts, jobs, ..order(nth) }),
+            false => job(JobState::Succeeded(texts[0].repeat(random.choice([1, 1, 300]).unwrap()).into())),
+        };
+        let [saved, underway, end, expiry, ..] = numbers.map(UnixMillis);
+        let expires = random.bool().then_some(expiry);
+        let times = Times { saved_in: Epoch(numbers[4]), saved, underway, finished: end }.pack(expires);
+        let (id, record) = finished(nth, status);
+        (id, Record { expires, times, finished_at: Index(numbers[5]), ..record })
+    }));
+    let (_directory, store) = store_with(Layout::new(0));
+    store.append(records.clone(), Some(FORMAT)).unwrap();
+    assert!(records.iter().all(|record| holds(&store, record)));
 }
 
 /// If this fails, replicas of two builds would write different pages. Add a version instead.
@@ -251,6 +281,55 @@ fn a_backup_continues_only_its_own_history() {
     let spans = |own: &Pinned, base: &Pinned| own.spans_after(Some(base.marks.extent())).unwrap();
     assert!(spans(&later, &shared).unwrap().iter().all(|it| it.pages.start == shared.span(it.part).pages.end));
     assert_eq!([spans(&later, &forked), spans(&shared, &later)], [None, None]);
+}
+
+/// Finishes more keys, and forgets those that expire before the last of them.
+fn finish_and_expire(store: &KeyStore, records: &[(KeyId, Record)]) -> Pinned {
+    store.append(records.to_vec(), Some(FORMAT)).unwrap();
+    let horizon = records.last().unwrap().1.times().finished;
+    store.current().of(Part::Expiring).writer().expire(horizon.0).unwrap();
+    store.pin_current().unwrap()
+}
+
+/// Any other error would stop the replica.
+#[test]
+fn a_scan_that_a_fetched_snapshot_overtakes_is_only_declined() {
+    let ([(_one, store), (_other, peer)], records) = ([TINY; 2].map(store_with), assorted(1200));
+    let scanned = finish_and_expire(&store, &records[..100]);
+    let incoming = store.expect(finish_and_expire(&peer, &records).marks).unwrap();
+    incoming.missing().iter().for_each(|span| incoming.receive(span, &peer.pages(span).unwrap()).unwrap());
+    store.current().of(Part::Expiring).writer().adopt(incoming.marks.of(Part::Expiring)).unwrap();
+    assert!(matches!(scanned.count(|_| true), Err(Error::Unavailable(_))));
+    assert!(matches!(store.pages(&scanned.span(Part::Expiring)), Err(Error::Unusable(_))), "they are gone for good");
+}
+
+#[test]
+fn restoring_a_chain_takes_no_room_for_keys_that_had_expired_by_its_end() {
+    let ([(_one, store), (directory, restored)], records) = ([TINY; 2].map(store_with), assorted(2000));
+    let snapshot = Snapshot { term: Epoch(1), image: Image::default() };
+    let label = backup::Label { cluster: "c".into(), is_complete: true, horizon: UnixMillis(0), time_by_caller: None };
+    let (mut chain, mut base) = (Vec::new(), None);
+    // The second backup holds none of the first's timed keys, and the fourth needs some of the second's.
+    for range in [0..200, 200..1600, 1600..1700, 1700..2000] {
+        let (keys, mut file) = (finish_and_expire(&store, &records[range]), Vec::new());
+        let mut writer = backup::Writer::new(&mut file, &backup::Header { marks: keys.marks.clone(), base }).unwrap();
+        for piece in keys.spans_after(base).unwrap().unwrap().iter().flat_map(Span::pieces) {
+            writer.add(piece.clone(), store.pages(&piece).unwrap()).unwrap();
+        }
+        writer.finish(&snapshot, label.clone()).unwrap();
+        chain.push(file);
+        base = Some(keys.marks.extent());
+    }
+
+    let newest = store.pin_current().unwrap().marks;
+    for file in chain {
+        backup::read(&file[..], Some(backup::Destination { store: &restored, newest: Some(&newest) })).unwrap();
+    }
+    let live = newest.of(Part::Expiring).pages();
+    let names = fs::read_dir(directory.path()).unwrap().map(|file| file.unwrap().file_name());
+    let files = names.filter(|name| name.to_string_lossy().contains("expiring")).count() as u64;
+    assert!(live.start > 0 && restored.expect(newest).unwrap().missing().is_empty());
+    assert_eq!(files, live.end.div_ceil(TINY.segment_pages) - live.start / TINY.segment_pages);
 }
 
 /// Damage has the replica's data discarded and rebuilt, which a full disk must not cause.
