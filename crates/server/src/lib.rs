@@ -158,11 +158,13 @@ fn open(directory: &DataDirectory, config: &Config) -> gavel_storage::Result<Ope
     let witness = WitnessPlace { path: config.witness(), is_lasting: config.lasting_witness };
     let open = || directory.open(&witness, config.tuning.log_limits(), config.trust_disk, machine::wall_clock());
     match open() {
-        Err(Error::Damaged(what)) if directory.is_indispensable() => Err(Error::Damaged(format!(
-            "{what}. The other replicas that it knows of are too few to rebuild it, and this may be the only copy, so \
+        Err(Error::Damaged(what)) if gavel_storage::is_indispensable(&directory.root()) => {
+            Err(Error::Damaged(format!(
+                "{what}. The other replicas that it knows of are too few to rebuild it, and this may be the only copy, so \
              it is left as it is. Move it away, and then restore a backup, or start on an empty directory if the group \
              has other copies"
-        ))),
+            )))
+        }
         Err(Error::Damaged(what)) => {
             tracing::error!(what, "the data is damaged; setting it aside, to be rebuilt from the other replicas");
             directory.set_aside()?;

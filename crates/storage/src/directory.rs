@@ -140,11 +140,6 @@ impl DataDirectory {
         Err(Error::Unusable(format!("its cluster's replicas are {recorded}; list exactly those in --peers")))
     }
 
-    /// See [`note_indispensable`].
-    pub fn is_indispensable(&self) -> bool {
-        self.path.join(INDISPENSABLE).exists()
-    }
-
     /// Makes sure that a file says what is expected, or returns what it says instead.
     fn settle(&self, name: &str, expected: &str) -> Result<Option<String>> {
         let found = disk::read_if_present(&self.root(), name)?.unwrap_or_default();
@@ -308,6 +303,11 @@ pub fn bytes_under(path: &Path) -> u64 {
         return metadata.blocks() * 512;
     }
     fs::read_dir(path).into_iter().flatten().flatten().map(|entry| bytes_under(&entry.path())).sum()
+}
+
+/// See [`note_indispensable`].
+pub fn is_indispensable(root: &Folder) -> bool {
+    root.path.join(INDISPENSABLE).exists()
 }
 
 /// Records whether the other replicas are too few to rebuild this one. The log knows too, but may be what is damaged.

@@ -21,7 +21,7 @@ mod witness;
 
 use std::io;
 
-pub use directory::{DataDirectory, Opened, bytes_under, note_indispensable};
+pub use directory::{DataDirectory, Opened, bytes_under, is_indispensable, note_indispensable};
 pub use disk::{Disk, DiskFile, Folder};
 pub use gavel_archive::Stats;
 pub use identity::Owner;

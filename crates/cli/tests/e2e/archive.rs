@@ -1,6 +1,6 @@
 //! The archive of finished keys: damage to it, and backups of only what is new.
 
-use std::{fs, ops::Range};
+use std::{fs, ops::Range, os::unix::fs::FileExt, path::PathBuf};
 
 use gavel_sdk::{JobSpec, JobWait};
 use nix::sys::signal::Signal::SIGTERM;
@@ -25,6 +25,11 @@ async fn run_jobs(client: gavel_sdk::Client, jobs: Range<u8>) -> usize {
     duplicates
 }
 
+fn largest_file_of_keys(cluster: &Cluster, replica: &str) -> PathBuf {
+    let files = fs::read_dir(cluster.data(replica).join("keys")).unwrap().map(|file| file.unwrap().path());
+    files.max_by_key(|path| path.metadata().unwrap().len()).unwrap()
+}
+
 #[tokio::test]
 async fn a_hundred_flipped_bits_are_mended_from_a_peer_with_no_wrong_answer_and_no_rebuild() {
     let mut cluster = Cluster::start("--replicas 3 --shards 0 --workers 1 -- --snapshot-every-mib 1").await;
@@ -32,8 +37,7 @@ async fn a_hundred_flipped_bits_are_mended_from_a_peer_with_no_wrong_answer_and_
     cluster.until_converged().await;
     cluster.kill("replica-2").await;
 
-    let files = fs::read_dir(cluster.data("replica-2").join("keys")).unwrap().map(|file| file.unwrap().path());
-    let pages = files.max_by_key(|path| path.metadata().unwrap().len()).unwrap();
+    let pages = largest_file_of_keys(&cluster, "replica-2");
     let intact = fs::read(&pages).unwrap();
     let mut damaged = intact.clone();
     (0..100).for_each(|nth| damaged[nth * 9001] ^= 1 << (nth % 8));
@@ -48,6 +52,25 @@ async fn a_hundred_flipped_bits_are_mended_from_a_peer_with_no_wrong_answer_and_
     assert!(fs::read(&pages).unwrap().starts_with(&intact));
     assert!(!cluster.data("replica-2").join("damaged").exists());
     cluster.until_converged().await;
+}
+
+#[tokio::test]
+async fn a_lone_replica_refuses_only_the_keys_on_a_damaged_page_until_that_is_put_back() {
+    let cluster = Cluster::start("--replicas 1 --shards 0 --workers 1").await;
+    run_jobs(cluster.client(), 0..10).await;
+    cluster.until_converged().await;
+    let pages = largest_file_of_keys(&cluster, "replica-1");
+    let (intact, file) = (fs::read(&pages).unwrap()[0], fs::File::options().write(true).open(pages).unwrap());
+    file.write_all_at(&[intact ^ 1], 0).unwrap();
+
+    let http = cluster.http("replica-1");
+    assert_mentions(&http.get("/v1/jobs/job-0").await.text, &["overloaded", "damaged"]);
+    until("it is reported", async || http.get("/metrics").await.text.contains("gavel_key_pages_damaged 1\n")).await;
+    assert_mentions(&http.put("/v1/jobs/job-0", r#"{"queue":"default","payload":1}"#).await.text, &["damaged"]);
+    assert_eq!(run_jobs(cluster.client(), 1..20).await, 9);
+
+    file.write_all_at(&[intact], 0).unwrap();
+    assert_eq!(run_jobs(cluster.client(), 0..20).await, 20);
 }
 
 #[tokio::test]

@@ -78,7 +78,7 @@ impl Peers {
         let acceptor = shared.clone();
         spawn("peer-accept", move || acceptor.accept(&listener));
         let mender = shared.clone();
-        spawn("archive-scrub", move || _ = mender.core.check(repair::run(&mender.keys.store, &mender.group)));
+        spawn("archive-scrub", move || _ = mender.core.check(repair::run(&mender.keys, &mender.group)));
         Ok(Self { shared, outbound: BTreeMap::new() })
     }
 

@@ -8,37 +8,37 @@ use std::{
     time::{Duration, Instant},
 };
 
-use gavel_storage::{Damage, Error, KeyStore, Part, Result};
+use gavel_storage::{Damage, Error, Part, Result, is_indispensable};
 
 use super::{
     link::{Link, Purpose},
     transfer::{Reply, Request},
 };
-use crate::{group::Group, meters::METERS};
+use crate::{disk::KeyKeeper, group::Group, meters::METERS};
 
 /// A step of the scrub reads a megabyte, so it covers 800 GB a day.
 const STEP_EVERY: Duration = Duration::from_millis(100);
 const REST_BETWEEN_SCRUBS: Duration = Duration::from_secs(60);
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
-pub(super) fn run(store: &KeyStore, group: &Group) -> Result<()> {
+pub(super) fn run(keys: &KeyKeeper, group: &Group) -> Result<()> {
     loop {
         for part in Part::ALL {
-            while !store.scrub(part)? {
-                repair_and_rest(store, group)?;
+            while !keys.store.scrub(part)? {
+                repair_and_rest(keys, group)?;
             }
         }
         let scrubbed_at = Instant::now();
         while scrubbed_at.elapsed() < REST_BETWEEN_SCRUBS {
-            repair_and_rest(store, group)?;
+            repair_and_rest(keys, group)?;
         }
     }
 }
 
-fn repair_and_rest(store: &KeyStore, group: &Group) -> Result<()> {
-    let (found, mut unrepaired) = (store.damage()?, 0);
+fn repair_and_rest(keys: &KeyKeeper, group: &Group) -> Result<()> {
+    let (found, mut unrepaired) = (keys.store.damage()?, 0);
     for damage in &found {
-        if !repair(damage, store, group)? {
+        if !repair(damage, keys, group)? {
             unrepaired += damage.span.pages.end - damage.span.pages.start;
         }
     }
@@ -52,8 +52,8 @@ fn repair_and_rest(store: &KeyStore, group: &Group) -> Result<()> {
     Ok(())
 }
 
-/// Returns whether a peer had the pages. Fails if they are needed, and waiting cannot bring them.
-fn repair(Damage { span, is_needed }: &Damage, store: &KeyStore, group: &Group) -> Result<bool> {
+/// Returns whether a peer had the pages. Fails if they are needed, and only a rebuild can do without them.
+fn repair(Damage { span, is_needed }: &Damage, keys: &KeyKeeper, group: &Group) -> Result<bool> {
     let others = group.others();
     let mut lacking = 0;
     for &peer in &others {
@@ -62,7 +62,7 @@ fn repair(Damage { span, is_needed }: &Damage, store: &KeyStore, group: &Group) 
             link.receive()
         });
         match asked {
-            Ok(Reply::Bytes(bytes)) => match store.repair(span, &bytes) {
+            Ok(Reply::Bytes(bytes)) => match keys.store.repair(span, &bytes) {
                 Err(Error::Unusable(why)) => {
                     tracing::warn!(from = %group.name(peer), why, "a copy of keys was refused")
                 }
@@ -77,7 +77,8 @@ fn repair(Damage { span, is_needed }: &Damage, store: &KeyStore, group: &Group) 
             _ => {}
         }
     }
-    if *is_needed && lacking == others.len() {
+    // One that cannot be rebuilt would stop for good, with its open work and all its other keys.
+    if *is_needed && lacking == others.len() && !is_indispensable(&keys.folder) {
         return Err(Error::Damaged("a block of finished keys fails its checksum, and no other replica has it".into()));
     }
     Ok(false)
