@@ -3,6 +3,7 @@
 import contextlib
 import socket
 import subprocess
+import sys
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -13,6 +14,13 @@ from rig.cluster import claim_ports, is_ready
 
 GAVEL = str(BUILT / "gavel")
 DARK, LIVE = ["127.0.0.1", "127.0.0.2"], "127.0.0.9"
+SILENT_NAME_SERVER = """
+import os, socket, sys
+server = socket.socket(type=socket.SOCK_DGRAM)
+server.bind(("127.0.0.1", 53))
+server.set_inheritable(True)
+os.execv(sys.argv[1], sys.argv[1:])
+"""
 
 
 @pytest.fixture
@@ -72,3 +80,26 @@ def test_replicas_gateways_and_commands_find_it_too(
         for node in nodes:
             node.kill()
             node.wait()
+
+
+def test_a_name_in_the_hosts_file_needs_no_name_server(sdk: Sdk, tmp_path: Path) -> None:
+    """The cluster has a network of its own, whose name server reads nothing."""
+    files = {"hosts": "127.0.0.1 gavel.test", "resolv.conf": "nameserver 127.0.0.1"}
+    for file, text in files.items():
+        (tmp_path / file).write_text(f"{text}\n")
+    mounts = [f"mount --bind {file} /etc/{file}" for file in files]
+    steps = ["PATH=$PATH:/usr/sbin ip link set lo up", *mounts, 'exec "$@"']
+    isolated = ["unshare", "--map-root-user", "--mount", "--net", "sh", "-c", " && ".join(steps), "-"]
+    options = "dev --dir dev --port 7000 --replicas 1 --shards 0 --workers 0"
+    dev = subprocess.Popen([*isolated, sys.executable, "-c", SILENT_NAME_SERVER, GAVEL, *options.split()], cwd=tmp_path)
+    try:
+        until("the cluster has started", (tmp_path / "dev/cluster.json").exists)
+        sdk.launcher = ["nsenter", f"--target={dev.pid}", "--user", "--preserve-credentials", "--mount", "--net"]
+        sdk.learns = False
+        assert sdk.client(["gavel.test:7000"]).call("get_job", key="none")["code"] == "not_found"
+        sockets = [line.split() for line in Path(f"/proc/{dev.pid}/net/udp").read_text().splitlines()[1:]]
+        unread = [int(queues.split(":")[1], 16) for _, address, _, _, queues, *_ in sockets if address[-4:] == "0035"]
+        assert unread == [0], "the name server was asked"
+    finally:
+        dev.terminate()
+        dev.wait()

@@ -3,15 +3,17 @@
 import asyncio
 from collections import deque
 from collections.abc import Callable
+from typing import TypeAlias
 
 import grpc
-from google.protobuf.message import DecodeError
+from google.protobuf.message import DecodeError, Message
 
 from .. import _thread, _wire
 from ..credentials import Credentials
 from ..errors import Denied, Error
 from ..v1 import exchange_pb2 as pb
 from .planner import unreachable
+from .resolver import target_of
 
 _FRAME_TARGET_BYTES = 256 << 10
 _LARGEST_FRAME_BYTES = 2 * _wire.FRAME_BYTES
@@ -22,11 +24,12 @@ _CHECK_CAS_EVERY = 1.0
 LARGEST_REQUEST = _wire.FRAME_BYTES - 2 * _FRAME_TARGET_BYTES
 """Leaves room in a frame for the items before it."""
 
+_Call: TypeAlias = "grpc.aio.StreamStreamCall[Message, pb.Replies]"
 Respond = Callable[[int, pb.Reply | None], None]
 """Takes a request's id and its reply, or None if the stream is closed first."""
 
 
-def _connect(endpoint: str, ca: bytes | None) -> grpc.aio.Channel:
+def _connect(endpoint: str, target: str, ca: bytes | None) -> grpc.aio.Channel:
     options: list[tuple[str, int | str]] = [
         ("grpc.max_receive_message_length", _LARGEST_FRAME_BYTES),
         ("grpc.enable_http_proxy", 0),
@@ -44,9 +47,9 @@ def _connect(endpoint: str, ca: bytes | None) -> grpc.aio.Channel:
         ("grpc.use_local_subchannel_pool", 1),
     ]
     if ca is None:
-        return grpc.aio.insecure_channel(endpoint, options)
+        return grpc.aio.insecure_channel(target, [*options, ("grpc.default_authority", endpoint)])
     options.append(("grpc.ssl_target_name_override", _wire.TLS_NAME))
-    return grpc.aio.secure_channel(endpoint, grpc.ssl_channel_credentials(ca), options)
+    return grpc.aio.secure_channel(target, grpc.ssl_channel_credentials(ca), options)
 
 
 class _Frame:
@@ -79,12 +82,8 @@ class Stream:
         self._has_news = asyncio.Event()
         """Wakes the writer."""
         ca, token = credentials._read_files()
-        self._channel = _connect(address, ca)
-        exchange = self._channel.stream_stream(
-            "/gavel.v1.Gavel/Exchange", pb.Requests.SerializeToString, pb.Replies.FromString
-        )
-        self._call = exchange(metadata=[("authorization", f"Bearer {token}")] if token else None)
-        self._tasks = [_thread.spawn(self._write()), _thread.spawn(self._read())]
+        self._connection: tuple[grpc.aio.Channel, _Call] | None = None
+        self._tasks = [_thread.spawn(self._open(ca, token))]
         if ca:
             self._tasks.append(_thread.spawn(self._end_when_distrusted(credentials, ca)))
         self.send(pb.Request(hello=hello))
@@ -115,8 +114,10 @@ class Stream:
     def close(self) -> None:
         for task in self._tasks:
             task.cancel()
-        self._call.cancel()
-        _thread.spawn(self._channel.close())
+        if self._connection:
+            channel, call = self._connection
+            call.cancel()
+            _thread.spawn(channel.close())
         for request_id, respond in self.calls.items():
             respond(request_id, None)
         self.calls.clear()
@@ -125,17 +126,30 @@ class Stream:
         if respond := self.calls.pop(request_id := reply.id, None):
             respond(request_id, reply)
 
+    async def _open(self, ca: bytes | None, token: str | None) -> None:
+        try:
+            channel = _connect(self.address, await target_of(self.address), ca)
+            exchange = channel.stream_stream(
+                "/gavel.v1.Gavel/Exchange", pb.Requests.SerializeToString, pb.Replies.FromString
+            )
+            call = exchange(metadata=[("authorization", f"Bearer {token}")] if token else None)
+        except Exception as error:  # Whatever it is, the link must hear why this attempt has ended.
+            self._on_news(self, unreachable(self.address, str(error)))
+            return
+        self._connection = channel, call
+        self._tasks += _thread.spawn(self._write(call)), _thread.spawn(self._read(call))
+
     async def _end_when_distrusted(self, credentials: Credentials, ca: bytes) -> None:
         """A CA that leaves the file may be the one that vouched for the other end, and a thief would never hang up."""
         while credentials._still_trusts(ca):
             await asyncio.sleep(_CHECK_CAS_EVERY)
         self._on_news(self, unreachable(self.address, "a CA has left the CA file since this connection was made"))
 
-    async def _read(self) -> None:
+    async def _read(self, call: _Call) -> None:
         ending: Error = unreachable(self.address, "it closed the stream")
         pieces = bytearray()
         try:
-            while isinstance(frame := await self._call.read(), pb.Replies):
+            while isinstance(frame := await call.read(), pb.Replies):
                 pieces += frame.piece
                 if len(pieces) > _LARGEST_FRAME_BYTES:
                     raise DecodeError("its frame is too large")
@@ -151,7 +165,7 @@ class Stream:
                 ending = Denied("unauthenticated", error.details() or "")
         self._on_news(self, ending)
 
-    async def _write(self) -> None:
+    async def _write(self, call: _Call) -> None:
         """Sends whatever has queued up as one frame, so batches grow with the load and cost nothing without it.
 
         Neither a ping nor a full frame waits for the spacing.
@@ -168,9 +182,9 @@ class Stream:
             while True:
                 if self._owes_ping:
                     self._owes_ping = False
-                    await self._call.write(pb.Requests())
+                    await call.write(pb.Requests())
                 elif self._unsent and (self._unsent[0].is_full or not spacing):
-                    await self._call.write(self._unsent.popleft().message)
+                    await call.write(self._unsent.popleft().message)
                     if spacing:
                         spacing.cancel()
                     spacing = loop.call_later(self._frame_spacing, end_spacing) if self._frame_spacing else None
