@@ -1,8 +1,10 @@
-//! `gavel job batch` and `gavel txn batch`.
+//! `gavel job batch` and `gavel txn batch`, and the Rust batch under them.
 
-use std::{collections::BTreeMap, fs};
+use std::{collections::BTreeMap, fs, time::Duration};
 
+use gavel_sdk::Code;
 use serde_json::Value;
+use tokio::time::{Instant, sleep_until};
 
 use crate::harness::*;
 
@@ -63,4 +65,19 @@ async fn a_batch_of_transactions_that_is_run_twice_takes_effect_once() {
         assert_eq!(fates(&run), (1..=5000).map(|line| (line, "committed".into())).collect());
         assert_eq!(cluster.stock(0).await, (5000, 0));
     }
+}
+
+#[tokio::test]
+async fn a_call_that_waited_for_a_gateway_is_not_sent_if_its_batch_is_polled_after_the_deadline() {
+    let mut cluster = Cluster::start("--replicas 1 --shards 0 --workers 0").await;
+    cluster.kill("replica-1").await;
+    let (client, deadline) = (cluster.client(), Instant::now() + Duration::from_millis(200));
+    let mut batch = client.batch().until(deadline);
+    batch.push((), job("late"));
+    sleep_until(deadline).await;
+    cluster.restart("replica-1");
+    client.enqueue(job("other")).await.unwrap();
+
+    assert_eq!(batch.next().await.unwrap().1.unwrap_err().code(), Code::Overloaded);
+    assert_eq!(client.get_job("late").await.unwrap_err().code(), Code::NotFound);
 }

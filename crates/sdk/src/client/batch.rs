@@ -203,11 +203,7 @@ impl<T> Batch<T> {
                 self.start(call, now);
                 continue;
             }
-            let problem = if self.client.connection.is_up() {
-                Problem::new(Code::Overloaded, "the deadline passed before this call's turn came; allow more time")
-            } else {
-                self.client.connection.trouble()
-            };
+            let problem = if self.client.connection.is_up() { too_late() } else { self.client.connection.trouble() };
             self.report(call.tag, call.completes, Err(Error { key: call.request.key().into(), problem }));
         }
     }
@@ -244,6 +240,8 @@ impl<T> Batch<T> {
         self.readiness = None;
         for slot in mem::take(&mut self.unsent).into_values() {
             match &outcome {
+                // Nobody has polled the batch in time.
+                Ok(()) if now >= self.calls[slot].retries.deadline => self.take_problem(slot, too_late(), now),
                 Ok(()) => self.send(slot, now),
                 Err(problem) => self.take_problem(slot, problem.clone(), now),
             }
@@ -435,6 +433,10 @@ impl<T> Drop for Batch<T> {
             }
         }
     }
+}
+
+fn too_late() -> Problem {
+    Problem::new(Code::Overloaded, "the deadline passed before this call's turn came; allow more time")
 }
 
 fn unknown(why: &str) -> Problem {
