@@ -7,7 +7,7 @@ use std::{
 
 use gavel_sdk::{
     Code, JobSpec, JobState, TransactionSpec, TransactionState, TransactionWait,
-    proto::{Evidence, Membership, Status},
+    proto::{BackupRequest, Evidence, Membership, Status, gavel_client::GavelClient},
 };
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 use tokio::task::JoinSet;
@@ -397,6 +397,31 @@ async fn a_restored_cluster_denies_no_key_and_starts_no_delayed_job_until_it_is_
     assert_eq!(http.put("/v1/jobs/order-2", &job).await.with_status(200)["duplicate"], false);
     http.get("/v1/jobs/order-3").await.with_status(404);
     assert_eq!(http.get("/v1/jobs/next-week").await.with_status(200)["state"], "waiting");
+}
+
+#[tokio::test]
+async fn a_delayed_job_is_lost_if_it_was_due_by_the_clock_that_asked_for_the_backup() {
+    let mut cluster = Cluster::start("--replicas 3 --shards 0 --workers 0").await;
+    cluster.cli("job submit tomorrow --delay 1d").await.exits(0);
+    cluster.cli("job submit next-week --delay 7d").await.exits(0);
+
+    let by_caller = SystemTime::UNIX_EPOCH.elapsed().unwrap() - Duration::from_secs(2 * 86_400);
+    let request = BackupRequest { now_ms: Some(by_caller.as_millis() as u64), ..BackupRequest::default() };
+    let mut grpc = GavelClient::connect(cluster.http("replica-1").0).await.unwrap();
+    let (mut chunks, mut file) = (grpc.backup(request).await.unwrap().into_inner(), Vec::new());
+    while let Some(chunk) = chunks.message().await.unwrap() {
+        file.extend(chunk.bytes);
+    }
+    let backup = cluster.site.arg("backup");
+    fs::write(&backup, file).unwrap();
+    for name in cluster.replicas() {
+        cluster.kill(&name).await;
+    }
+
+    restore(&mut cluster, &backup).await;
+    for (key, state) in [("tomorrow", JobState::Lost), ("next-week", JobState::Waiting)] {
+        assert_eq!(cluster.client().get_job(key).await.unwrap().state(), state, "{key}");
+    }
 }
 
 #[tokio::test]
