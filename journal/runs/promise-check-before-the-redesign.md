@@ -48,5 +48,5 @@ What was changed between two runs:
 - **Snoozing jobs** broke the shared rule that a job starts at most `max_attempts` times, which is not promised for them. They are now judged by their own trial alone, which demands four attempts.
 - **A result that is not UTF-8** made the Python agent, not its SDK, drop an answer. Those jobs now go over HTTP.
 - **The Python SDK took 11 to 14 s to connect to a name from `/etc/hosts`,** even with nothing paused, where Rust and Go took 0.5 s at most. The name server cannot be reached from an incident's namespace.
-  With one that refuses at once, no save took over 0.9 s. We infer that gRPC's resolver waits for the name server although the file has the name. That could delay a real failover too, and is not fixed.
+  With one that refuses at once, no save took over 0.9 s. We infer that gRPC's resolver waits for the name server although the file has the name. That could delay a real failover too, and was [fixed later](../reviews/state-and-batches.md).
 - **Eight final reads of shards** timed out while the recorder stalled for 2.7 s. They are now repeated, as a scenario's are.
