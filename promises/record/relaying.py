@@ -28,8 +28,6 @@ class Replica:
 
     def __init__(self, name):
         self.name, self.link, self.address, self.addresses = name, None, None, []
-        # Each lane of the gateway has a link, with its own pings. `link` is the one that the last request came on.
-        self.pings = {}
         self.is_silent = False
         self.status, self.refusal = {"window_bytes": 1 << 20, "applied_index": 1, "follows": True}, None
         self.requests, self.released, self.mores = [], set(), 0
@@ -39,19 +37,14 @@ class Replica:
         self.address = "{}:{}".format(*self.server.sockets[0].getsockname())
 
     def reply(self, id_, *bodies, **flags):
-        items = [{"reply": {"id": id_} | body} | flags for body in bodies]
-        self.link.send({"status": self._status_on(self.link), "items": items})
-
-    def _status_on(self, link):
-        return self.status | {"ping": self.pings[link]}
+        self.link.send({"status": self.status, "items": [{"reply": {"id": id_} | body} | flags for body in bodies]})
 
     def asked(self, kind):
         return [(id_, request[kind]) for id_, request in self.requests if kind in request]
 
     def die(self):
         self.server.close()
-        for link in self.pings:
-            link.close()
+        self.link.close()
 
     def fall_silent(self):
         self.is_silent = True
@@ -68,7 +61,6 @@ class Replica:
 
     def _take(self, link, item):
         if "request" in item:
-            self.link = link
             self.requests.append((item["id"], proto.decode("Request", item["request"])))
             if self.refusal:
                 self.reply(item["id"], {"problem": {"code": self.refusal}})
@@ -77,12 +69,12 @@ class Replica:
         elif "more" in item:
             self.mores += 1
         elif "hello" in item and not self.is_silent:
-            self.pings[link] = 0
+            self.link, self.status["ping"] = link, 0
             directory = {"version": item["hello"]["highest_version"], "replica": self.name, "replicas": self.addresses}
-            link.send({"status": self._status_on(link), "directory": directory})
+            link.send({"status": self.status, "directory": directory})
         elif "ping" in item and not self.is_silent:
-            self.pings[link] = item["id"]
-            link.send({"status": self._status_on(link)})
+            self.status["ping"] = item["id"]
+            link.send({"status": self.status})
 
 
 class Rig:
@@ -102,7 +94,7 @@ class Rig:
         argv += ["--replicas", ",".join(self.replicas[0].addresses)]
         self.process = await asyncio.create_subprocess_exec(self.gavel, *argv, stderr=asyncio.subprocess.DEVNULL)
         try:
-            await until(lambda: all(each.pings for each in self.replicas))
+            await until(lambda: all(each.link for each in self.replicas))
             self.stream = await self.open()
         except BaseException:
             await self.__aexit__()

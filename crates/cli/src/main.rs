@@ -152,8 +152,8 @@ fn run(command: Command, log_format: logging::Format) -> anyhow::Result<Exit> {
     }
     logging::start(log_format, matches!(command, Command::Server(_) | Command::Gateway(_)))?;
     let mut runtime = match command {
+        Command::Server(_) | Command::Gateway(_) => runtime::Builder::new_multi_thread(),
         Command::Shard(ref shard) if shard.is_concurrent() => runtime::Builder::new_multi_thread(),
-        // A replica or a gateway starts a thread for each of its lanes.
         _ => runtime::Builder::new_current_thread(),
     };
     // More threads than this only wake each other up, and each keeps a heap of its own.

@@ -38,9 +38,7 @@ impl Gateway {
         let has_idle_link = link.urgent_bytes < DIRECT_BYTES;
         let Some(stream) = self.streams.live(from) else { return };
         self.backlog.messages.push(stream.token.clone(), from, OVERHEAD_BYTES + message.len(), (own_id, message));
-        let others = &self.streams.other_lanes;
-        let room = others.leaves(BACKLOG_BYTES, others.backlog_bytes);
-        while self.backlog.messages.bytes() > room {
+        while self.backlog.messages.bytes() > BACKLOG_BYTES {
             let (fullest, (own_id, oldest)) = self.backlog.messages.remove_fullest().expect("there is too much");
             // Or a burst that always outruns the link would be repeated for ever, and leave the link idle.
             if self.backlog.messages.is_empty() && has_idle_link {

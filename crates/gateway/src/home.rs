@@ -4,8 +4,6 @@
 //! about as quick as the quickest, and among those the one with the fewest gateways. A home that fails is left at once;
 //! one that is merely worse is left when that has lasted. A replica that is slow only under load looks quick once it has
 //! been left, so it is remembered, by every gateway that saw it late, and it says so itself if its peers found it slow.
-//!
-//! The first lane chooses for the gateway. Another goes elsewhere only while its own link to that replica fails.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -43,8 +41,6 @@ pub enum Cause {
 struct Drawbacks {
     is_failing: bool,
     is_leaving: bool,
-    /// It is not the first lane's home, or the replica that would follow that one.
-    is_apart: [bool; 2],
     is_against_policy: bool,
     is_slow: bool,
     /// A slow leader makes its followers late by turns, so the replicas' verdict outranks what a gateway remembers.
@@ -52,10 +48,6 @@ struct Drawbacks {
     was_slow: bool,
     other_gateways: u32,
 }
-
-/// The names of a lane's home, and of the replica that it would choose if that failed now. A lane that is first to notice
-/// a failure goes there, and so need not move twice.
-pub(crate) type Choice = [Option<String>; 2];
 
 /// A replica that was left for being slow or late.
 struct Avoided {
@@ -67,10 +59,6 @@ struct Avoided {
 pub(crate) struct Home {
     policy: HomePolicy,
     pub(crate) link: Option<LinkId>,
-    successor: Option<LinkId>,
-    /// The first lane's, if this is another, and whether this one has yet to move there.
-    followed: Choice,
-    must_follow: bool,
     /// When to move, if a better replica stays better.
     move_at: Option<Duration>,
     /// When it last left a home for being late, and how late the next must be until that is long ago.
@@ -89,9 +77,6 @@ impl Home {
         Self {
             policy,
             link: None,
-            successor: None,
-            followed: Choice::default(),
-            must_follow: false,
             move_at: None,
             backoff: None,
             slow: BTreeSet::new(),
@@ -99,15 +84,6 @@ impl Home {
             seen_late: None,
             random: fastrand::Rng::with_seed(seed),
         }
-    }
-
-    pub(crate) fn choice(&self, links: &BTreeMap<LinkId, Link>) -> Choice {
-        [self.link, self.successor].map(|id| Some(links.get(&id?)?.directory.replica.clone()))
-    }
-
-    pub(crate) fn follow(&mut self, choice: &Choice) {
-        self.must_follow |= choice[0] != self.followed[0];
-        self.followed.clone_from(choice);
     }
 
     /// Changes the home if that is due, and says why.
@@ -119,9 +95,6 @@ impl Home {
         let rated = self.rate(links, now);
         let current = rated.iter().find(|&&(id, _)| Some(id) == self.link).map(|&(_, drawbacks)| drawbacks);
         let best = rated.iter().map(|&(_, drawbacks)| drawbacks).min();
-        let others = rated.iter().filter(|&&(id, _)| Some(id) != self.link);
-        self.successor = draw_best(others, &mut self.random.clone());
-        self.must_follow &= current.is_none_or(|current| current.is_apart[0]);
         if current == best && current.is_some() == self.link.is_some() {
             self.move_at = None;
             return None;
@@ -138,7 +111,8 @@ impl Home {
             }
             None => Cause::Failed,
         };
-        self.link = draw_best(rated.iter(), &mut self.random);
+        let equals: Vec<_> = rated.iter().filter(|&&(_, drawbacks)| Some(drawbacks) == best).collect();
+        self.link = self.random.choice(equals).map(|&(id, _)| id);
         self.move_at = None;
         Some(cause)
     }
@@ -152,9 +126,6 @@ impl Home {
         }
         if current.is_leaving && !best.is_leaving {
             return Some(Cause::Failed);
-        }
-        if self.must_follow && !best.is_apart[0] {
-            return Some(Cause::Balance);
         }
         let move_at = *self.move_at.get_or_insert_with(|| now + MOVE_AFTER.mul_f64(1.0 + self.random.f64()));
         (now >= move_at).then_some(if current.is_slow { Cause::Slow } else { Cause::Balance })
@@ -209,7 +180,6 @@ impl Home {
             Drawbacks {
                 is_failing: is_failing(link, links, now),
                 is_leaving: status.is_leaving,
-                is_apart: self.followed.each_ref().map(|name| name.as_ref() != Some(&link.directory.replica)),
                 is_against_policy: self.is_against_policy(link),
                 is_slow: self.slow.contains(&id),
                 was_found_slow: self.link != Some(id) && is_shunned(link, links, now),
@@ -219,14 +189,6 @@ impl Home {
         };
         links.iter().filter(|(_, link)| link.is_serving(now)).map(|(&id, link)| (id, rate(id, link))).collect()
     }
-}
-
-fn draw_best<'a>(
-    rated: impl Iterator<Item = &'a (LinkId, Drawbacks)> + Clone,
-    random: &mut fastrand::Rng,
-) -> Option<LinkId> {
-    let best = rated.clone().map(|&(_, drawbacks)| drawbacks).min()?;
-    random.choice(Vec::from_iter(rated.filter(|&&(_, drawbacks)| drawbacks == best))).map(|&(id, _)| id)
 }
 
 /// Whether a replica is so much later than another that its work should be sent there instead. When all are late, the

@@ -7,7 +7,7 @@ use gavel_proto::{Directory, LinkPing, LinkRequest, LinkRequests, LinkStatus, Pr
 use crate::{
     MovingAverage,
     call::Call,
-    tuning::{FRAMES_IN_FLIGHT, LINK_TIMEOUT, OVERDUE_AFTER, RESTING_PING_EVERY},
+    tuning::{FRAMES_IN_FLIGHT, LINK_TIMEOUT, OVERDUE_AFTER},
 };
 
 /// Enough to measure a delay of a second. A replica that is further behind is measured by its oldest pings alone.
@@ -69,12 +69,7 @@ pub(crate) struct Link {
     /// The id of each frame's ping, and when it was sent.
     unacknowledged: VecDeque<(u64, Duration)>,
     unmet: VecDeque<Ping>,
-    pinged_at: Duration,
     pub(crate) next_ping_at: Duration,
-    /// Another lane watches this replica, so pings may be few.
-    pub(crate) is_resting: bool,
-    /// Since its last ping. The replica sends only so much work before the next.
-    pub(crate) has_had_items: bool,
     pub(crate) next_frame_at: Duration,
     /// How long the oldest of the pings that were met last took, and the shortest that any has.
     last_delay: Duration,
@@ -195,13 +190,9 @@ impl Link {
         self.unsaved.iter().filter(move |call| now > call.since + OVERDUE_AFTER).map(|call| call.id)
     }
 
-    pub(crate) fn ping_due_at(&self) -> Duration {
-        if self.is_resting && !self.has_had_items { self.pinged_at + RESTING_PING_EVERY } else { self.next_ping_at }
-    }
-
     /// Whether a frame should be sent now, given whether the gateway has more for this link than it holds.
     pub(crate) fn wants_frame(&self, has_more: bool, now: Duration) -> bool {
-        let has_news = !self.urgent.is_empty() || has_more || now >= self.ping_due_at();
+        let has_news = !self.urgent.is_empty() || has_more || now >= self.next_ping_at;
         has_news && now >= self.next_frame_at && self.unacknowledged.len() < FRAMES_IN_FLIGHT
     }
 
@@ -248,7 +239,6 @@ impl Link {
         now: Duration,
     ) -> LinkRequests {
         frame.items.push(LinkRequest { id, body: Some(Body::Ping(ping)), ..LinkRequest::default() });
-        (self.pinged_at, self.has_had_items) = (now, false);
         self.unacknowledged.push_back((id, now));
         if self.unmet.len() < PINGS_TRACKED {
             self.unmet.push_back(Ping { id, sent_at: now, needs_index: newest_index });

@@ -5,17 +5,13 @@ use std::{collections::VecDeque, time::Duration};
 use gavel_proto::{Addresses, Code, GoAway, Hello, PROTOCOL_VERSION, Problem, Unavailable, Welcome, reply::Body};
 
 use crate::{
-    Gateway, Life, StreamId, TICK,
-    lanes::SearchNews,
-    link::Link,
-    retry_later,
+    Gateway, Life, StreamId, TICK, retry_later,
     shared_search::{Conditions, Terms},
     streams::{Greeting, Told},
     tuning::{
         CONGESTION_TARGET, DRAIN_WITHIN, EMBEDDED_OUTAGE_NOTICE, LONGEST_OUTAGE_NOTICE, MOVE_AFTER, MOVE_SPACING,
         RETRY_AFTER,
     },
-    watch::Searcher,
 };
 
 /// In an outage every stream tries the other gateways in vain, at a dozen packets a time, so it must do that seldom.
@@ -30,7 +26,7 @@ const WAIT_FOR_A_FRAME: Duration = Duration::from_millis(20);
 
 /// Sends streams away a few at a time, so that the other gateways see no storm of connections.
 pub(crate) struct Drain {
-    pub(crate) reason: &'static str,
+    reason: &'static str,
     untold: VecDeque<StreamId>,
     /// The gateways that were underused when it began, for streams to try in turn. Streams that chose at random would
     /// pile up, in a rolling restart, on the gateways that are restarted last.
@@ -178,7 +174,7 @@ impl Gateway {
             is_serving,
             is_provisional: self.is_settling(),
             is_congested: self.congestion.is_congested(),
-            streams: self.streams.sharing_search.len() + self.streams.other_lanes.sharing_search,
+            streams: self.streams.sharing_search.len(),
         };
         let has_new_terms = self.shared_search.review(conditions, self.now);
         let is_home_silent = self.is_home_silent();
@@ -187,7 +183,7 @@ impl Gateway {
             return;
         }
         self.waiting_for_news.clear();
-        let is_paced = self.congestion.is_congested() && self.streams.in_all_lanes() > TOLD_AT_ONCE;
+        let is_paced = self.congestion.is_congested() && self.streams.greeted.len() > TOLD_AT_ONCE;
         for id in self.streams.greeted.clone() {
             let has_participants = self.streams.live(id).is_some_and(|stream| stream.has_participants);
             if has_participants || !is_paced {
@@ -255,14 +251,9 @@ impl Gateway {
         self.next_news_at += spread / self.streams.greeted.len() as u32;
     }
 
-    pub(crate) fn note_move(&mut self) {
-        self.news_for_lanes.has_one_moved = true;
-        self.hurry_search();
-    }
-
     /// As an outage ends this gateway may only be a little later than another, and its streams should then stay.
     /// One that is not embedded need not wait, since the other has welcomed nobody for a while.
-    fn hurry_search(&mut self) {
+    pub(crate) fn note_move(&mut self) {
         let wait = if self.settings.is_embedded { EMBEDDED_NEWS_WAITS_FOR } else { Duration::ZERO };
         self.shared_search.hurry_from(self.now + wait);
     }
@@ -270,29 +261,8 @@ impl Gateway {
     pub(crate) fn note_reached(&mut self, address: String, by: StreamId) {
         if !self.search_terms_of(by).spacing.is_zero() {
             let is_listed = self.addresses.contains(&address);
-            let searcher = self.streams.searcher(by);
-            if self.shared_search.watch.note_reached(address.clone(), is_listed, searcher, self.now) {
-                self.news_for_lanes.reached.entry((address, searcher.token.cloned())).or_insert(by);
-            }
+            self.shared_search.watch.note_reached(address, is_listed, self.streams.searcher(by), self.now);
         }
-    }
-
-    /// Acts on what the other lanes' streams have reported.
-    pub(crate) fn take_search_news(&mut self) {
-        let SearchNews { has_one_moved, reached } = std::mem::take(&mut self.news_from_lanes);
-        if has_one_moved {
-            self.hurry_search();
-        }
-        for ((address, token), stream) in reached {
-            let (is_listed, by) = (self.addresses.contains(&address), Searcher { stream, token: token.as_ref() });
-            self.shared_search.watch.note_reached(address, is_listed, by, self.now);
-        }
-    }
-
-    /// A crowd can fill the network within a few ticks, and must be told as soon as that shows.
-    pub(crate) fn may_have_notices_due(&self) -> bool {
-        let is_pacing = !self.waiting_for_news.is_empty() || !self.with_old_addresses.is_empty();
-        is_pacing || self.streams.in_all_lanes() > TOLD_AT_ONCE || self.drain.is_some() || self.rebalance_to().is_some()
     }
 
     fn search_terms_of(&self, stream: StreamId) -> Terms {
@@ -314,7 +284,7 @@ impl Gateway {
     /// Tells a few streams at each tick. A packet for every stream at once would crowd out the links' packets, and so
     /// change the home, whose list may differ again.
     pub(crate) fn send_addresses(&mut self) {
-        for _ in 0..(TICK.div_duration_f64(MOVE_SPACING) as usize).div_ceil(self.streams.other_lanes.sharers()) {
+        for _ in 0..TICK.div_duration_f64(MOVE_SPACING) as usize {
             let Some(id) = self.with_old_addresses.pop_first() else { return };
             self.streams.send(id, 0, Body::Addresses(Addresses { addresses: self.addresses.clone() }));
         }
@@ -323,18 +293,15 @@ impl Gateway {
     fn reason_to_drain(&mut self) -> Option<&'static str> {
         let home = self.home_status();
         let is_replica_leaving = self.settings.is_embedded && home.is_some_and(|status| status.is_leaving);
-        // What a stalled home said last is from before the stall, and a link that replaces it has yet to be judged.
-        let is_marked = |link: &&Link| link.status.as_ref().is_some_and(|status| status.is_outlier);
-        let latest = self.links.values().filter(is_marked).max_by_key(|link| link.status_since);
+        // What a stalled home said last is from before the stall.
+        let latest = self.links.values().max_by_key(|link| link.status_since);
         let judge = if self.stall.length().is_some() { latest } else { self.home_link() };
-        let marked = judge.filter(is_marked);
+        let marked = judge.filter(|link| link.status.as_ref().is_some_and(|status| status.is_outlier));
         let marked_at = marked.map(|link| link.status_since);
         self.outlier_since = marked_at.map(|at| self.outlier_since.unwrap_or(at));
 
         if self.life != Life::Running || is_replica_leaving {
             Some("it is stopping")
-        } else if !self.is_first_lane() {
-            self.verdicts.reason_to_drain
         } else if self.outlier_since.zip(marked_at).is_some_and(|(since, latest)| latest > since + MOVE_AFTER) {
             Some("it is much slower than the others")
         } else {
@@ -354,20 +321,10 @@ impl Gateway {
         let drain = self.drain.get_or_insert_with(|| {
             let underused = home.iter().flat_map(|link| &link.directory.underused);
             let destinations = underused.filter(|&address| *address != self.settings.address).cloned().collect();
-            let (streams, lanes) = (self.streams.greeted.len() as u32, self.streams.other_lanes.sharers() as u32);
-            if self.settings.lane == 0 {
-                tracing::info!(
-                    streams = self.streams.in_all_lanes(),
-                    reason,
-                    "asking streams to move to other gateways"
-                );
-            }
+            let streams = self.streams.greeted.len() as u32;
+            tracing::info!(streams, reason, "asking streams to move to other gateways");
             // With no other gateway to go to, most streams would only dial this one again and again.
-            let spacing = if is_alone {
-                SEARCH_SPACING * lanes
-            } else {
-                (MOVE_SPACING * lanes).min(DRAIN_WITHIN / 2 / streams.max(1))
-            };
+            let spacing = if is_alone { SEARCH_SPACING } else { MOVE_SPACING.min(DRAIN_WITHIN / 2 / streams.max(1)) };
             Drain { reason, untold: self.streams.by_urgency().into(), destinations, spacing, next_at: self.now }
         });
         while drain.next_at <= self.now

@@ -17,21 +17,15 @@ pub(crate) struct Rebalance {
 }
 
 impl Gateway {
-    pub(crate) fn rebalance_to(&self) -> Option<&String> {
-        if self.is_first_lane() { &self.home_status()?.rebalance_to } else { &self.verdicts.rebalance_to }.as_ref()
-    }
-
     pub(crate) fn rebalance(&mut self) {
-        let Some(try_first) = self.rebalance_to().cloned() else { return };
+        let Some(try_first) = self.home_status().and_then(|status| status.rebalance_to.clone()) else { return };
         if self.now < self.rebalance.next_at || self.drain.is_some() {
             return;
         }
-        let lanes = self.streams.other_lanes.sharers();
-        self.rebalance.next_at = self.now + REBALANCE_SPACING * lanes as u32;
+        self.rebalance.next_at = self.now + REBALANCE_SPACING;
         let asked = &mut self.rebalance.asked;
         asked.retain(|id| self.streams.greeted.contains(id));
-        let Some(id) =
-            self.streams.clients().find(|id| !asked.contains(id)).filter(|_| asked.len() < MOST_ASKED / lanes)
+        let Some(id) = self.streams.clients().find(|id| !asked.contains(id)).filter(|_| asked.len() < MOST_ASKED)
         else {
             return;
         };

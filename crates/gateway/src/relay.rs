@@ -6,7 +6,7 @@
 //! - Replies are passed on unchanged and in order. Those for a participant are discarded once its link is no longer home.
 //! - The gateway never claims a session, and never repeats a participant's message. It tells the participant to claim.
 
-use std::{collections::hash_map::Entry, mem, sync::Arc};
+use std::{mem, sync::Arc};
 
 use bytes::Bytes;
 use gavel_proto::{
@@ -18,9 +18,8 @@ use gavel_proto::{
 use crate::{
     Gateway, LinkId, StreamId,
     call::Call,
-    lanes::Tally,
     link::{Frame, Link, Outgoing, Progress},
-    retry_later, sorted,
+    retry_later,
     tuning::{FAILOVER_DELAY, RESEND_WITHIN, STANDSTILL},
 };
 
@@ -34,15 +33,15 @@ const MOST_PARTICIPANTS: usize = 1 << 15;
 #[derive(Default)]
 pub(crate) struct CallBytes {
     pub(crate) all: usize,
-    pub(crate) reads: usize,
+    reads: usize,
 }
 
 impl CallBytes {
     /// Returns whether there was room. The call is counted either way, until it is answered.
-    fn add(&mut self, call: &Call, others: &Tally) -> bool {
+    fn add(&mut self, call: &Call) -> bool {
         self.all += call.bytes;
         self.reads += if call.is_read { call.bytes } else { 0 };
-        self.all + others.call_bytes <= CALL_BYTES && (!call.is_read || self.reads + others.read_bytes <= READ_BYTES)
+        self.all <= CALL_BYTES && self.reads <= READ_BYTES
     }
 
     fn remove(&mut self, call: &Call) {
@@ -54,7 +53,7 @@ impl CallBytes {
 /// A call that a replica has yet to answer.
 pub(crate) struct Forwarded {
     link: LinkId,
-    call: Box<Call>,
+    call: Call,
 }
 
 /// A shard or worker, by its stream and its own id there.
@@ -65,8 +64,8 @@ pub(crate) struct Participant {
 }
 
 impl Gateway {
-    pub(crate) fn take_call(&mut self, call: Box<Call>) {
-        let has_room = self.call_bytes.add(&call, &self.streams.other_lanes);
+    pub(crate) fn take_call(&mut self, call: Call) {
+        let has_room = self.call_bytes.add(&call);
         // The replica checks this too, but by then a padded read has had the room and the turns of thousands.
         if call.is_read && call.request.len() > limits::READ_BYTES {
             self.refuse(call, Problem::read_too_large());
@@ -77,7 +76,7 @@ impl Gateway {
         }
     }
 
-    fn enqueue(&mut self, call: Box<Call>) {
+    fn enqueue(&mut self, call: Call) {
         match self.unavailable() {
             Some(why) => self.refuse(call, why),
             None => {
@@ -88,12 +87,12 @@ impl Gateway {
     }
 
     /// Answers a call with a problem that the gateway itself has found.
-    pub(crate) fn refuse(&mut self, call: Box<Call>, why: Problem) {
+    pub(crate) fn refuse(&mut self, call: Call, why: Problem) {
         self.refusals.push(call.honest(why.clone()));
         self.fail(call, why);
     }
 
-    fn fail(&mut self, mut call: Box<Call>, why: Problem) {
+    fn fail(&mut self, mut call: Call, why: Problem) {
         // An SDK waits on elsewhere. Any other caller is better served by the state so far than by an error.
         let is_unary = self.streams.get(call.stream).is_some_and(|stream| stream.greeting.is_none());
         let answer = match call.state_so_far.take().filter(|_| is_unary) {
@@ -103,7 +102,7 @@ impl Gateway {
         self.answer(call, answer);
     }
 
-    fn answer(&mut self, call: Box<Call>, answer: reply::Body) {
+    fn answer(&mut self, call: Call, answer: reply::Body) {
         self.call_bytes.remove(&call);
         self.streams.send(call.stream, call.id, answer);
     }
@@ -144,14 +143,7 @@ impl Gateway {
             id
         });
         link.push_urgent(Outgoing { id, body: link_request::Body::Request(message), token });
-        if known.is_none() {
-            self.keep_participants_within_room();
-        }
-    }
-
-    pub(crate) fn keep_participants_within_room(&mut self) {
-        let others = &self.streams.other_lanes;
-        if self.participants.len() > others.leaves(MOST_PARTICIPANTS, others.participants) {
+        if self.participants.len() > MOST_PARTICIPANTS {
             let detail = "this gateway has too many shards and workers, and this stream has most; add gateways";
             let fullest = self.streams.with_most_participants();
             self.streams.end(fullest, Problem::new(Code::OutcomeUnknown, detail));
@@ -184,11 +176,9 @@ impl Gateway {
         }
     }
 
-    fn take_forwarded(&mut self, link: LinkId, id: u64) -> Option<Box<Call>> {
-        let Forwarded { call, .. } = match self.forwarded.entry(id) {
-            Entry::Occupied(found) if found.get().link == link => found.remove(),
-            _ => return None,
-        };
+    fn take_forwarded(&mut self, link: LinkId, id: u64) -> Option<Call> {
+        self.forwarded.get(&id).filter(|forwarded| forwarded.link == link)?;
+        let Forwarded { call, .. } = self.forwarded.remove(&id)?;
         if let Some(link) = self.links.get_mut(&link) {
             link.calls -= 1;
         }
@@ -198,7 +188,7 @@ impl Gateway {
         Some(call)
     }
 
-    fn take_answer(&mut self, from: LinkId, mut call: Box<Call>, answer: EncodedBody, is_interrupted: bool) {
+    fn take_answer(&mut self, from: LinkId, mut call: Call, answer: EncodedBody, is_interrupted: bool) {
         let needs_reading = is_interrupted || call.has_earlier_copy();
         let Some(mut answer) =
             (if needs_reading { answer.decoded() } else { answer.problem().map(reply::Body::Problem) })
@@ -236,7 +226,9 @@ impl Gateway {
     /// Gives up waiting for a link's answers, and sends its calls elsewhere.
     pub(crate) fn recall_calls(&mut self, link: LinkId, progress: Progress) {
         let on_link = self.forwarded.iter().filter(|(_, forwarded)| forwarded.link == link);
-        for id in sorted(on_link.map(|(&id, _)| id)) {
+        let mut ids: Vec<_> = on_link.map(|(&id, _)| id).collect();
+        ids.sort_unstable();
+        for id in ids {
             let mut call = self.withdraw(link, id).expect("it was just listed");
             if id <= progress.acknowledged {
                 call.undelivered_since = self.now;
@@ -270,7 +262,7 @@ impl Gateway {
     }
 
     /// Takes a call back from a replica, which may yet save it.
-    fn withdraw(&mut self, link: LinkId, id: u64) -> Option<Box<Call>> {
+    fn withdraw(&mut self, link: LinkId, id: u64) -> Option<Call> {
         let mut call = self.take_forwarded(link, id)?;
         call.doubt();
         self.release(link, id);
@@ -283,8 +275,8 @@ impl Gateway {
         if let Some(link) = self.links.get_mut(&old_home) {
             link.drop_participant_messages();
         }
-        for (id, stream) in sorted(self.participants.drain().map(|(id, participant)| (id, participant.stream))) {
-            if let Some(stream) = self.streams.get(stream) {
+        for (id, participant) in mem::take(&mut self.participants) {
+            if let Some(stream) = self.streams.get(participant.stream) {
                 stream.participants.clear();
             }
             self.release(old_home, id);
@@ -300,7 +292,7 @@ impl Gateway {
         if stream.has_participants {
             self.backlog.messages.remove(token.clone(), id);
         }
-        for id in sorted(mem::take(&mut stream.forwarded)) {
+        for id in mem::take(&mut stream.forwarded) {
             let link = self.forwarded[&id].link;
             let call = self.take_forwarded(link, id).expect("a stream lists only forwarded calls");
             self.call_bytes.remove(&call);
@@ -309,7 +301,7 @@ impl Gateway {
         for (id, departure) in workers.into_values() {
             self.note_departure(departure, token.clone(), self.participants.contains_key(&id));
         }
-        for id in sorted(participants.into_values()) {
+        for id in participants.into_values() {
             self.participants.remove(&id);
             self.release(self.home.link.expect("participants are known only while there is a home"), id);
         }

@@ -15,7 +15,6 @@ pub struct Counters {
 
 #[derive(Clone, Debug)]
 pub struct Stats {
-    pub lanes: usize,
     pub is_serving: bool,
     pub is_draining: bool,
     pub is_shedding: bool,
@@ -54,27 +53,6 @@ impl Counters {
     }
 }
 
-impl Stats {
-    /// Adds another lane's to the first's, which has those of the home, the network and the links' delays.
-    pub fn with_lane(mut self, lane: Self) -> Self {
-        self.lanes += lane.lanes;
-        self.is_serving &= lane.is_serving || lane.streams == 0;
-        self.is_draining |= lane.is_draining;
-        self.is_shedding |= lane.is_shedding;
-        self.streams += lane.streams;
-        self.participants += lane.participants;
-        self.queued_calls += lane.queued_calls;
-        self.forwarded_calls += lane.forwarded_calls;
-        self.queue_delay = self.queue_delay.max(lane.queue_delay);
-        self.counters.frames += lane.counters.frames;
-        for link in &mut self.links {
-            let same = lane.links.iter().filter(|other| other.replica == link.replica);
-            link.unsaved_bytes += same.map(|other| other.unsaved_bytes).sum::<usize>();
-        }
-        self
-    }
-}
-
 impl Gateway {
     pub fn stats(&self) -> Stats {
         let links = self.links.iter().filter_map(|(&id, link)| {
@@ -88,7 +66,6 @@ impl Gateway {
             })
         });
         Stats {
-            lanes: 1,
             is_serving: self.unavailable().is_none(),
             is_draining: self.drain.is_some(),
             is_shedding: self.queue.is_shedding(self.now),

@@ -6,10 +6,6 @@ use std::time::Duration;
 /// Metric: `gavel_gateway_link_delay_seconds`.
 pub const PING_EVERY: Duration = Duration::from_millis(20);
 
-/// The same for an idle link of any lane but the first, while nothing is late. It is half of the time after which a
-/// replica takes a link's streams for lost. Metric: `gavel_gateway_frames_total`.
-pub const RESTING_PING_EVERY: Duration = Duration::from_millis(200);
-
 /// How many frames a link may have unacknowledged. What arrives meanwhile goes in the next, as in group commit, so
 /// frames grow with the load. One would add half a round trip to every request. Metric: `gavel_gateway_frames_total`.
 pub const FRAMES_IN_FLIGHT: usize = 2;

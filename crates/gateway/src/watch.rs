@@ -72,12 +72,11 @@ pub(crate) struct Watch {
 }
 
 impl Watch {
-    /// Returns whether there was room for the address.
-    pub(crate) fn note_reached(&mut self, address: String, is_listed: bool, by: Searcher, now: Duration) -> bool {
+    pub(crate) fn note_reached(&mut self, address: String, is_listed: bool, by: Searcher, now: Duration) {
         let unlisted_bytes = if is_listed { 0 } else { address.len() + OVERHEAD_BYTES };
         let taken: usize = self.posts.values().map(|post| post.unlisted_bytes).sum();
         if taken + unlisted_bytes > UNLISTED_BYTES && !self.posts.contains_key(&address) {
-            return false;
+            return;
         }
         let witnesses = &mut self.posts.entry(address).or_insert(Post { witnesses: vec![], unlisted_bytes }).witnesses;
         let (token, until) = (by.token.cloned(), now + WATCHED_FOR);
@@ -89,7 +88,6 @@ impl Watch {
         } else {
             witnesses.push(Witness { token, until, scout: self.announced.as_ref().map(|_| by.stream) });
         }
-        true
     }
 
     pub(crate) fn review(&mut self, now: Duration) {
@@ -145,8 +143,7 @@ mod tests {
     fn addresses_that_are_made_up_are_bounded_and_leave_room_for_those_that_are_listed() {
         let mut watch = Watch::default();
         let stream = |id| Searcher { stream: StreamId(id), token: None };
-        (0..10_000)
-            .for_each(|number| _ = watch.note_reached(format!("{number:100}"), false, stream(1), Duration::ZERO));
+        (0..10_000).for_each(|number| watch.note_reached(format!("{number:100}"), false, stream(1), Duration::ZERO));
         watch.note_reached("listed".repeat(40), true, stream(2), Duration::ZERO);
         watch.review(Duration::ZERO);
         let Watched { addresses } = watch.watched_for(stream(3)).unwrap();

@@ -114,10 +114,6 @@ pub struct Tuning {
     #[arg(long, default_value_t = 8192, value_parser = value_parser!(u32).range(1..))]
     pub max_connections: u32,
 
-    /// How many threads serve connections [default: half of the cores, up to 4, and more while those are busy]
-    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=gavel_proto::limits::LANES as i64))]
-    pub lanes: Option<u32>,
-
     /// How much log is applied between snapshots
     #[arg(long, default_value_t = Settings::default().snapshot_every_bytes as u64 / MIB, value_parser = value_parser!(u64).range(1..=1 << 20))]
     pub snapshot_every_mib: u64,

@@ -3,8 +3,8 @@
 //! - `host` runs the parts of [`gavel_core`] on their threads, which everything else reaches through its `handle`;
 //! - `disk` does its disk work on others;
 //! - `peers` connects it to the other replicas, on threads of their own, so that no number of clients can delay a heartbeat;
-//! - `gateway` runs a [`gavel_gateway::Gateway`] on the thread of each lane, in a replica or `standalone`;
-//! - `api` serves gRPC and HTTP on those threads, and takes connections on the caller's Tokio runtime;
+//! - `gateway` runs a [`gavel_gateway::Gateway`], in a replica or `standalone`;
+//! - `api` serves gRPC and HTTP on the caller's Tokio runtime;
 //! - `trust` holds the certificate and the keys that those two check others by;
 //! - `meters` holds what the process counts and times;
 //! - [`wire`] validates the public protocol, and translates it to and from the core's types.

@@ -41,10 +41,6 @@ pub struct GatewayConfig {
     #[arg(long, value_name = "N", default_value_t = 16_384, value_parser = value_parser!(u32).range(1..))]
     pub max_connections: u32,
 
-    /// How many threads serve connections [default: half of the cores, up to 4, and more while those are busy]
-    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=gavel_proto::limits::LANES as i64))]
-    pub lanes: Option<u32>,
-
     /// Which replicas it would rather send its work to
     #[arg(long, value_enum, default_value_t = Home::Follower)]
     pub home: Home,
@@ -74,7 +70,6 @@ impl GatewayConfig {
             name: self.name.clone(),
             address: address.context("--listen is every address, so give the one that clients use as --advertise")?,
             is_embedded: false,
-            lane: 0,
             home_policy: match self.home {
                 Home::Follower => HomePolicy::Follower,
                 Home::Leader => HomePolicy::Leader,
@@ -109,7 +104,7 @@ pub async fn run_gateway(config: GatewayConfig, shutdown: impl Future<Output = (
     config.security.check_exposure(config.listen)?;
     let trust = config.security.watch(Holder::Gateway, &config.name)?;
     let socket = api::bind(config.listen)?;
-    let gateway = GatewayHandle::start(config.settings()?, config.lanes);
+    let gateway = GatewayHandle::start(config.settings()?);
     // Links come from the address that is listened on, so that a firewall sees one address for a gateway.
     let source = Some(config.listen.ip()).filter(|ip| !ip.is_unspecified());
     let dialer = Dialer::start(gateway.clone(), config.replicas.clone(), config.credentials()?, source)?;

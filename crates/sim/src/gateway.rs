@@ -1,72 +1,302 @@
-//! One run of the real gateway, in a replica's process or in its own. Its lanes take turns, as threads would.
+//! One run of the real gateway, in a replica's process or in its own, with what the server does around it.
 
-mod lane;
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    task::Poll,
+    time::Duration,
+};
 
-use std::{collections::BTreeMap, time::Duration};
-
-use gavel_gateway::{Board, Stats};
+use gavel_gateway::{Gateway, HomePolicy, LinkId, Settings, StreamId, TICK};
+use gavel_proto::{LinkReplies, Request};
 
 use crate::{
     clock::ms,
     env::{Env, Event},
     fault::{Fault, Loss},
-    network::{ConnectionId, Payload},
+    group::CLUSTER,
+    network::{Caller, ConnectionId, Direction, Payload, address},
+    referee::RelayReferee,
 };
-use lane::Lane;
+
+/// The mean pause before connecting again to a replica that was lost.
+const RECONNECT_AFTER: Duration = ms(100);
+/// How often silent links are looked for.
+const CHECK_LINKS_EVERY: Duration = ms(250);
+/// How long a replica takes to notice that a gateway's machine has gone.
+const KEEPALIVE_FAILS_AFTER: Duration = ms(10_000);
+
+struct Stream {
+    connection: ConnectionId,
+    /// Frames that are not read while the stream's replies pile up.
+    unread: VecDeque<Vec<Request>>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Link {
+    Open(LinkId, ConnectionId),
+    ClosedUntil(Duration),
+}
 
 pub(crate) struct GatewayProcess {
-    lanes: Vec<Lane>,
-    board: Board,
-    /// The lane of each connection that is not a link. They are dealt out in turn, and as in the server, to lanes that serve.
-    seats: BTreeMap<ConnectionId, usize>,
+    node: usize,
+    is_embedded: bool,
+    pub(crate) gateway: Gateway,
+    referee: RelayReferee,
+    inbox: VecDeque<(ConnectionId, Payload)>,
+    tick_at: Duration,
+    check_links_at: Duration,
+    stream_ids: BTreeMap<ConnectionId, StreamId>,
+    streams: BTreeMap<StreamId, Stream>,
+    /// The streams that have frames to be read, and those that have frames to be written.
+    readable: BTreeSet<StreamId>,
+    writable: BTreeSet<StreamId>,
+    /// By the replica's machine.
+    links: BTreeMap<usize, Link>,
 }
 
 impl GatewayProcess {
     pub(crate) fn new(node: usize, env: &mut Env) -> Self {
         env.powered_off.remove(&node);
-        let lanes = (0..env.profile.lanes).map(|lane| Lane::new(node, lane, env)).collect();
-        Self { lanes, board: Board::default(), seats: Default::default() }
+        let is_embedded = node < env.profile.machines();
+        let settings = Settings {
+            cluster: CLUSTER.into(),
+            name: address(node),
+            address: address(node),
+            is_embedded,
+            home_policy: if is_embedded { HomePolicy::default() } else { env.profile.home_policy },
+        };
+        let replicas = if is_embedded { node..node + 1 } else { 0..env.profile.machines() };
+        Self {
+            node,
+            is_embedded,
+            gateway: Gateway::new(settings, env.random.u64(..), env.now),
+            referee: RelayReferee::default(),
+            inbox: VecDeque::new(),
+            tick_at: env.now,
+            check_links_at: env.now,
+            stream_ids: BTreeMap::new(),
+            streams: BTreeMap::new(),
+            readable: BTreeSet::new(),
+            writable: BTreeSet::new(),
+            links: replicas.map(|machine| (machine, Link::ClosedUntil(env.now))).collect(),
+        }
     }
 
     pub(crate) fn wake_at(&self) -> Duration {
-        self.lanes.iter().map(Lane::wake_at).min().expect("there is a lane")
+        if self.inbox.is_empty() { self.tick_at } else { Duration::ZERO }
     }
 
     pub(crate) fn receive(&mut self, connection: ConnectionId, payload: Payload) {
-        let turns = (self.seats.len()..).take(self.lanes.len()).map(|turn| turn % self.lanes.len());
-        let next = || turns.min_by_key(|&lane| self.lanes[lane].home().is_none()).expect("there is a lane");
-        let linked = self.lanes.iter().position(|lane| lane.has_link(connection));
-        // Any lane ignores what comes on a link that has been closed.
-        let lane = linked.unwrap_or_else(|| *self.seats.entry(connection).or_insert_with(next));
-        self.lanes[lane].receive(connection, payload);
+        self.inbox.push_back((connection, payload));
     }
 
-    /// The connections of its lanes' links to a replica.
-    pub(crate) fn links_to(&self, machine: usize) -> Vec<ConnectionId> {
-        self.lanes.iter().filter_map(|lane| lane.link_to(machine)).collect()
+    /// The connection of its link to a replica.
+    pub(crate) fn link_to(&self, machine: usize) -> Option<ConnectionId> {
+        match self.links.get(&machine)? {
+            Link::Open(_, connection) => Some(*connection),
+            Link::ClosedUntil(_) => None,
+        }
     }
 
     /// The machine of its home replica.
     pub(crate) fn home(&self) -> Option<usize> {
-        self.lanes[0].home()
-    }
-
-    pub(crate) fn stats(&self) -> Stats {
-        self.lanes.iter().map(|lane| lane.gateway.stats()).reduce(Stats::with_lane).expect("there is a lane")
+        let home = self.gateway.best_link().filter(|_| self.gateway.unavailable().is_none())?;
+        let is_home = |link: &Link| matches!(*link, Link::Open(id, _) if id == home);
+        self.links.iter().find(|(_, link)| is_home(link)).map(|(&machine, _)| machine)
     }
 
     pub(crate) fn wake(&mut self, env: &mut Env) {
-        let (count, first) = (self.lanes.len(), env.random.usize(..self.lanes.len()));
-        for number in first..first + count {
-            let lane = &mut self.lanes[number % count];
-            if lane.wake_at() <= env.now {
-                lane.wake(&mut self.board, env);
+        self.gateway.set_time(env.now);
+        // After a pause, nothing says whether the server's timer or its readers run first.
+        let ticks_first = self.tick_at <= env.now && env.random.bool();
+        if ticks_first {
+            self.tick(env);
+        }
+        while let Some((connection, payload)) = self.inbox.pop_front() {
+            match env.connection(connection).caller {
+                Caller::Party(_) => self.take_from_stream(connection, payload),
+                Caller::Gateway(_) => self.take_from_link(connection, payload, env),
+            }
+        }
+        self.read_streams();
+        if self.tick_at <= env.now {
+            self.tick(env);
+        }
+        self.write_streams(env);
+        self.write_links(env);
+        for refusal in self.gateway.take_refusals() {
+            env.referee.note_gateway_refusal(&refusal);
+        }
+    }
+
+    fn tick(&mut self, env: &mut Env) {
+        self.tick_at = env.now + TICK;
+        let before = self.gateway.best_link();
+        self.gateway.tick();
+        self.count_home_change(before, env);
+
+        let checks_links = !self.is_embedded && env.now >= self.check_links_at;
+        if checks_links {
+            self.check_links_at = env.now + CHECK_LINKS_EVERY;
+            tracing::debug!(stats = ?self.gateway.stats());
+        }
+        let is_due = |link: &Link| match *link {
+            Link::Open(id, _) => checks_links && self.gateway.has_timed_out(id),
+            Link::ClosedUntil(at) => at <= env.now,
+        };
+        let due = self.links.iter().filter(|(_, link)| is_due(link)).map(|(&machine, &link)| (machine, link));
+        for (machine, link) in due.collect::<Vec<_>>() {
+            if let Link::Open(..) = link {
+                env.referee.count("links timed out");
+                self.close_link(machine, env);
+            } else {
+                let connection = env.connect(Caller::Gateway(self.node), machine);
+                self.links.insert(machine, Link::Open(self.gateway.open_link(), connection));
             }
         }
     }
 
+    fn count_home_change(&self, before: Option<LinkId>, env: &mut Env) {
+        if before.is_some() && self.gateway.best_link() != before && self.gateway.unavailable().is_none() {
+            env.referee.count("homes changed");
+        }
+    }
+
+    fn close_link(&mut self, machine: usize, env: &mut Env) {
+        let pause = RECONNECT_AFTER / 2 + env.up_to(RECONNECT_AFTER);
+        if let Some(Link::Open(id, connection)) = self.links.insert(machine, Link::ClosedUntil(env.now + pause)) {
+            let before = self.gateway.best_link();
+            self.gateway.close_link(id);
+            self.count_home_change(before, env);
+            env.send(connection, Direction::FromCaller, Payload::Close);
+        }
+    }
+
+    fn take_from_link(&mut self, connection: ConnectionId, payload: Payload, env: &mut Env) {
+        let machine = env.connection(connection).node;
+        match (self.links[&machine], payload) {
+            (Link::Open(_, current), _) if current != connection => {}
+            (Link::Open(id, _), Payload::LinkReplies(frame)) => self.take_frame(id, *frame, env),
+            (Link::Open(..), _) => self.close_link(machine, env),
+            (Link::ClosedUntil(_), _) => {}
+        }
+    }
+
+    fn take_frame(&mut self, link: LinkId, frame: LinkReplies, env: &mut Env) {
+        let work = RelayReferee::work_in(&frame);
+        let before = self.gateway.best_link();
+        self.gateway.take_frame(link, frame);
+        self.count_home_change(before, env);
+        if self.gateway.best_link() == Some(link) {
+            self.referee.note_work_from_home(work);
+        } else if !work.is_empty() {
+            env.referee.count("frames of work from an old home");
+        }
+    }
+
+    fn take_from_stream(&mut self, connection: ConnectionId, payload: Payload) {
+        let Payload::Requests(requests) = payload else {
+            // What came before the end of the stream is still read.
+            self.read_streams();
+            return self.close_stream(connection);
+        };
+        let id = *self.stream_ids.entry(connection).or_insert_with(|| {
+            let id = self.gateway.open_stream(None);
+            self.streams.insert(id, Stream { connection, unread: VecDeque::new() });
+            self.referee.note_stream(id);
+            id
+        });
+        if let Some(stream) = self.streams.get_mut(&id) {
+            stream.unread.push_back(requests);
+            self.readable.insert(id);
+        }
+    }
+
+    fn close_stream(&mut self, connection: ConnectionId) {
+        if let Some(id) = self.stream_ids.remove(&connection) {
+            self.streams.remove(&id);
+            self.gateway.close_stream(id);
+        }
+    }
+
+    fn read_streams(&mut self) {
+        for id in std::mem::take(&mut self.readable) {
+            let Some(stream) = self.streams.get_mut(&id) else { continue };
+            while !self.gateway.is_backlogged(id)
+                && let Some(requests) = stream.unread.pop_front()
+            {
+                if requests.is_empty() {
+                    self.gateway.take_ping(id);
+                }
+                for request in requests {
+                    self.referee.note_request(id, &request);
+                    self.gateway.take_request(id, request);
+                }
+            }
+            if !stream.unread.is_empty() {
+                self.readable.insert(id);
+            }
+        }
+    }
+
+    fn write_streams(&mut self, env: &mut Env) {
+        self.writable.extend(self.gateway.take_ready_streams());
+        for id in std::mem::take(&mut self.writable) {
+            while let Some(&Stream { connection, .. }) = self.streams.get(&id) {
+                if !env.is_writable(connection) {
+                    self.writable.insert(id);
+                    break;
+                }
+                match self.gateway.poll_stream(id) {
+                    Poll::Pending => break,
+                    Poll::Ready(Ok(frame)) => {
+                        let frame = frame.decoded().expect("a gateway must send only frames that can be read");
+                        self.referee.check_replies(id, &frame);
+                        env.send(connection, Direction::ToCaller, Payload::Replies(frame));
+                    }
+                    Poll::Ready(Err(_)) => {
+                        env.referee.count("streams closed by gateways");
+                        env.send(connection, Direction::ToCaller, Payload::Close);
+                        // Its id is kept, so that what is still on its way opens no new stream.
+                        self.streams.remove(&id);
+                        self.gateway.close_stream(id);
+                    }
+                }
+            }
+        }
+    }
+
+    fn write_links(&mut self, env: &mut Env) {
+        for link in self.links.values() {
+            while let Link::Open(id, connection) = *link
+                && let Some(frame) = self.gateway.poll_link(id)
+            {
+                self.referee.check_requests(&frame);
+                env.send(connection, Direction::FromCaller, Payload::LinkRequests(frame));
+            }
+        }
+    }
+
+    /// The kernel closes a dead process's sockets, unless it has gone too.
     pub(crate) fn close_sockets(self, loss: Loss, env: &mut Env) {
-        self.lanes.into_iter().for_each(|lane| lane.close_sockets(loss, env));
+        for link in self.links.into_values() {
+            if let Link::Open(_, connection) = link {
+                if loss == Loss::Power {
+                    env.connection(connection).hung_until = env.now + KEEPALIVE_FAILS_AFTER;
+                }
+                env.send(connection, Direction::FromCaller, Payload::Close);
+            }
+        }
+        if loss == Loss::Power {
+            env.powered_off.insert(self.node);
+            return;
+        }
+        let unaccepted = self.inbox.into_iter().map(|(connection, _)| connection);
+        for connection in self.stream_ids.into_keys().chain(unaccepted) {
+            if matches!(env.connection(connection).caller, Caller::Party(_)) {
+                env.send(connection, Direction::ToCaller, Payload::Close);
+            }
+        }
     }
 }
 
@@ -89,7 +319,7 @@ impl GatewayMachine {
     pub(crate) fn wake(&mut self, env: &mut Env) {
         let Some(process) = &mut self.process else { return };
         process.wake(env);
-        if process.lanes.iter().all(|lane| lane.gateway.has_stopped()) {
+        if process.gateway.has_stopped() {
             env.referee.count("gateways stopped gracefully");
             self.crash(Loss::Nothing, env);
             let at = env.now + env.up_to(ms(300));
@@ -107,7 +337,7 @@ impl GatewayMachine {
 
     pub(crate) fn stop(&mut self) {
         if let Some(process) = &mut self.process {
-            process.lanes.iter_mut().for_each(|lane| lane.gateway.stop());
+            process.gateway.stop();
         }
     }
 

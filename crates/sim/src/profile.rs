@@ -29,10 +29,6 @@ pub(crate) struct Profile {
     pub(crate) idle_clients: usize,
     /// Standalone gateways.
     pub(crate) gateways: usize,
-    /// Of each gateway, embedded or not.
-    pub(crate) lanes: usize,
-    /// The chance that a fault of a link harms only one lane's, and not all that lead to that replica.
-    pub(crate) lone_link_faults: f64,
     pub(crate) home_policy: HomePolicy,
     /// The chance that a party is pointed at the replicas although there are standalone gateways.
     pub(crate) embedded_share: f64,
@@ -122,8 +118,6 @@ impl Profile {
             http_clients: 0,
             idle_clients: 0,
             gateways: 0,
-            lanes: 2,
-            lone_link_faults: 0.0,
             home_policy: HomePolicy::Follower,
             embedded_share: 0.0,
             largest_window_bytes: u32::MAX,
@@ -172,8 +166,6 @@ impl Profile {
             http_clients: random.usize(0..=1),
             idle_clients: 0,
             gateways: 0,
-            lanes: pick(random, &[1, 2, 2, 4]),
-            lone_link_faults: 0.5,
             home_policy: pick(random, &[HomePolicy::Follower, HomePolicy::Leader]),
             embedded_share: pick(random, &[0.0, 0.3]),
             largest_window_bytes: pick(random, &[u32::MAX, u32::MAX, 4 << 10]),

@@ -160,7 +160,7 @@ impl World {
     }
 
     pub fn gateway_stats(&self, node: usize) -> Stats {
-        self.gateway(node).expect("the gateway is running").stats()
+        self.gateway(node).expect("the gateway is running").gateway.stats()
     }
 
     /// Keeps every fetch of a snapshot waiting, as a source with a stalled disk does.

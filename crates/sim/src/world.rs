@@ -230,15 +230,6 @@ impl World {
         }
     }
 
-    fn links_to_harm(&mut self, gateway: usize, machine: usize) -> Vec<ConnectionId> {
-        let mut links = self.gateway(gateway).map(|gateway| gateway.links_to(machine)).unwrap_or_default();
-        if self.env.random.f64() < self.env.profile.lone_link_faults {
-            self.env.random.shuffle(&mut links);
-            links.truncate(1);
-        }
-        links
-    }
-
     fn gateway_mut(&mut self, node: usize) -> Option<&mut GatewayProcess> {
         match node.checked_sub(self.machines.len()) {
             None => self.machines[node].process.as_mut().map(|process| &mut process.gateway),
@@ -369,13 +360,13 @@ impl World {
             Fault::SlowDown(node, slowness) => self.slow_down(node, slowness),
             Fault::SpeedUp(node) => self.speed_up(node),
             Fault::BreakLink(gateway, machine) => {
-                for link in self.links_to_harm(gateway, machine) {
+                if let Some(link) = self.gateway(gateway).and_then(|gateway| gateway.link_to(machine)) {
                     self.env.send(link, Direction::FromCaller, Payload::Close);
                     self.env.send(link, Direction::ToCaller, Payload::Close);
                 }
             }
             Fault::HangLink(gateway, machine, span) => {
-                for link in self.links_to_harm(gateway, machine) {
+                if let Some(link) = self.gateway(gateway).and_then(|gateway| gateway.link_to(machine)) {
                     self.env.connection(link).hung_until = now + span;
                 }
             }

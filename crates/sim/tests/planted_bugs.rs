@@ -610,7 +610,7 @@ const BUGS: &[Bug] = &[
         broken: "if !PLANTED && standing_delay > CONGESTION_TARGET {",
         caught_by: Tests { filter: "short_of_packets", verdict: "every read must be served", ..SCENARIOS },
     },
-    Bug { name: "a stream's buffer without a bound", file: "gateway/src/streams.rs", sound: "if borrowed > SHARED_BYTES", broken: "if !PLANTED && borrowed > SHARED_BYTES", caught_by: Tests { filter: "reads_nothing", verdict: "must be closed", ..SCENARIOS } },
+    Bug { name: "a stream's buffer without a bound", file: "gateway/src/streams.rs", sound: "if self.shared_bytes + borrowed > SHARED_BYTES {", broken: "if !PLANTED && self.shared_bytes + borrowed > SHARED_BYTES {", caught_by: Tests { filter: "reads_nothing", verdict: "must be closed", ..SCENARIOS } },
     Bug { name: "an overflow that closes the neighbours too", file: "gateway/src/streams.rs", sound: "            return self.end(to,", broken: "if PLANTED { for other in self.greeted.clone() { self.end(other, Problem::new(Code::OutcomeUnknown, detail)); } }
             return self.end(to,", caught_by: Tests { filter: "reads_nothing", verdict: "must", ..SCENARIOS } },
 ];

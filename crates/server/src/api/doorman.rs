@@ -92,7 +92,7 @@ impl Doorman {
         let (mut twin, mut has_warned) = (None, false);
         loop {
             tokio::time::sleep(TURN).await;
-            let (stats, is_embedded) = (gateway.stats(), gateway.is_embedded());
+            let (stats, is_embedded) = gateway.with(|gateway| (gateway.stats(), gateway.is_embedded()));
             let share = self.door().end_turn(Strain::of(&stats, is_embedded), stats.network_delay);
             if let Err(error) = self.let_in(share, listener, &mut twin)
                 && !std::mem::replace(&mut has_warned, true)

@@ -18,13 +18,13 @@ use super::{
     decode::Frame,
     progress::{Cutter, Progress},
 };
-use crate::gateway::{Lane, Stream};
+use crate::gateway::{GatewayHandle, Stream};
 
 /// How long a stream may go on sending requests while it leaves its replies unread.
 const READ_WITHIN: Duration = Duration::from_secs(5);
 
-pub(super) fn open(lane: Lane, caller: Caller, buffer: Charge, requests: Streaming<Frame>) -> Frames {
-    let stream = lane.open_stream(caller.token());
+pub(super) fn open(gateway: GatewayHandle, caller: Caller, buffer: Charge, requests: Streaming<Frame>) -> Frames {
+    let stream = gateway.open_stream(caller.token());
     let (id, progress) = (stream.id, Arc::new(Progress::default()));
     let cutter = Cutter::new(progress.clone(), buffer);
     let reader = tokio::spawn(async move {
@@ -32,9 +32,9 @@ pub(super) fn open(lane: Lane, caller: Caller, buffer: Charge, requests: Streami
             biased;
             why = caller.lapse() => why,
             // Without an error, the sender has no more to say, but may be waiting for answers.
-            Err(status) = read(&lane, id, &caller, &progress, requests) => garbled(status),
+            Err(status) = read(&gateway, id, &caller, &progress, requests) => garbled(status),
         };
-        lane.with(|gateway| gateway.end_stream(id, why));
+        gateway.with(|gateway| gateway.end_stream(id, why));
     });
     Frames { stream, cutter, _reader: AbortOnDropHandle::new(reader) }
 }
@@ -49,20 +49,20 @@ pub(super) fn garbled(status: Status) -> Problem {
 }
 
 async fn read(
-    lane: &Lane,
+    gateway: &GatewayHandle,
     stream: StreamId,
     caller: &Caller,
     progress: &Progress,
     mut requests: Streaming<Frame>,
 ) -> Result<(), Status> {
-    let answer = || lane.with(|gateway| gateway.take_ping(stream));
+    let answer = || gateway.with(|gateway| gateway.take_ping(stream));
     while let Some(mut frame) = progress.read(requests.message(), answer).await? {
         if frame.items() == 0 {
             answer();
         }
         while frame.items() > 0 {
             let requests = frame.take_batch()?.read_items(EncodedRequest::read)?;
-            let is_backlogged = lane.with(|gateway| {
+            let is_backlogged = gateway.with(|gateway| {
                 for request in requests {
                     if let RequestKind::Hello(hello) = &request.kind {
                         progress.want_pieces(hello.wants_pieces);
@@ -79,7 +79,7 @@ async fn read(
                 gateway.is_backlogged(stream)
             });
             if is_backlogged {
-                wait_until_read(lane, stream).await?;
+                wait_until_read(gateway, stream).await?;
             }
             tokio::task::consume_budget().await;
         }
@@ -88,9 +88,9 @@ async fn read(
 }
 
 /// Backpressure: a client that does not read its replies is not read either.
-async fn wait_until_read(lane: &Lane, stream: StreamId) -> Result<(), Problem> {
+async fn wait_until_read(gateway: &GatewayHandle, stream: StreamId) -> Result<(), Problem> {
     let wait = async {
-        while lane.with(|gateway| gateway.is_backlogged(stream)) {
+        while gateway.with(|gateway| gateway.is_backlogged(stream)) {
             sleep(TICK).await;
         }
     };

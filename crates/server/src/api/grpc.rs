@@ -67,7 +67,7 @@ impl gavel_server::Gavel for Grpc {
 
     async fn exchange(&self, request: Request<Streaming<Frame>>) -> Answer<exchange::Frames> {
         let buffer = request.extensions().get::<Visit>().expect("the gate adds it").open_buffer();
-        answer(Ok(exchange::open(self.gateway.own_lane().clone(), caller(&request), buffer, request.into_inner())))
+        answer(Ok(exchange::open(self.gateway.clone(), caller(&request), buffer, request.into_inner())))
     }
 
     async fn link(&self, request: Request<Streaming<Frame>>) -> Answer<link::Frames> {

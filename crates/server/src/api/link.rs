@@ -35,7 +35,7 @@ use super::{
     service::Service,
 };
 use crate::{
-    gateway::Lane,
+    gateway::GatewayHandle,
     handle::Stream,
     meters::METERS,
     unread::{Replies, Unread},
@@ -145,13 +145,13 @@ pub(super) fn open(service: Arc<Service>, policy: Policy, gateway: Caller, reque
     frames
 }
 
-/// Serves a lane of this replica's own gateway, whose frames are never encoded. Never returns.
-pub(super) async fn serve_embedded(service: Arc<Service>, policy: Policy, lane: Lane) {
+/// Serves this replica's own gateway, whose frames are never encoded. Never returns.
+pub(super) async fn serve_embedded(service: Arc<Service>, policy: Policy, gateway: GatewayHandle) {
     loop {
         let (mut reader, mut replies) = connect(service.clone(), policy.clone(), None);
-        let link = lane.open_link();
+        let link = gateway.open_link();
         let mut requests = link.frames();
-        // A task of its own, so that replies are read while it waits for room.
+        // A task of its own, so that the two directions can use two cores.
         let _reader = AbortOnDropHandle::new(tokio::spawn(async move {
             let mut checked_at = Instant::now();
             while let Some(frame) = requests.next().await {

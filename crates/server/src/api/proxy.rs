@@ -68,7 +68,7 @@ impl Proxy {
         for _ in 0..ATTEMPTS {
             let Some(replica) = self.dialer.best_replica() else { break };
             let has_moved_on = async {
-                while self.gateway.first_lane().with(|gateway| gateway.best_link()) == Some(replica.link) {
+                while self.gateway.with(|gateway| gateway.best_link()) == Some(replica.link) {
                     sleep(TICK).await;
                 }
             };
@@ -102,7 +102,7 @@ impl Proxy {
         let answer = timeout(STATUS_WITHIN, self.ask(send)).await.ok().and_then(|outcome| outcome.answer);
         let unknown = || Status { cluster: self.cluster.clone(), role: Role::Recovering.into(), ..Status::default() };
         let status = answer.transpose()?.unwrap_or_else(unknown);
-        let unavailable = self.gateway.find_trouble(gavel_gateway::Gateway::unavailable);
+        let unavailable = self.gateway.with(|gateway| gateway.unavailable());
         Ok(Status { gateway: self.name.clone(), unavailable, ..status })
     }
 }

@@ -1,4 +1,4 @@
-//! Keeps each lane's link to every replica open, so that changing its home needs no new connection.
+//! Keeps a gateway's link to every replica open, so that changing its home needs no new connection.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,7 +14,7 @@ use gavel_sdk::{Credentials, Options};
 use tokio::{net::TcpStream, sync::watch, time::sleep};
 use tonic::transport::Channel;
 
-use super::{GatewayHandle, Lane, Link};
+use super::{GatewayHandle, Link};
 use crate::tcp;
 
 /// The mean pause before connecting again to a replica that was lost.
@@ -42,13 +42,7 @@ struct Addresses {
     listed: Vec<String>,
     /// What any replica has listed, newest first.
     remembered: Vec<String>,
-    /// By lane.
-    lanes: Vec<LaneLinks>,
-}
-
-struct LaneLinks {
-    lane: Lane,
-    /// The addresses that have a task.
+    /// Those that have a task.
     dialed: BTreeSet<String>,
     /// The link that is up to each replica, by the replica's name.
     linked: BTreeMap<String, Linked>,
@@ -89,11 +83,7 @@ impl Dialer {
             options.grpc(address, LINK_TIMEOUT)?;
         }
         let dialer = Arc::new(Self { gateway, options, addresses: Mutex::default(), revoked: Default::default() });
-        let linker = dialer.clone();
-        dialer.gateway.link_lanes(move |lane| {
-            linker.addresses().lanes.push(LaneLinks { lane: lane.clone(), dialed: [].into(), linked: [].into() });
-            linker.dial_new();
-        });
+        dialer.dial_new(&dialer.options.endpoints);
         Ok(dialer)
     }
 
@@ -101,39 +91,33 @@ impl Dialer {
         self.addresses.lock().expect("nothing panics under this lock")
     }
 
-    /// The replica of the first lane's [`gavel_gateway::Gateway::best_link`].
+    /// The replica of [`gavel_gateway::Gateway::best_link`].
     pub(crate) fn best_replica(&self) -> Option<Linked> {
-        let best = self.gateway.first_lane().with(|gateway| gateway.best_link())?;
-        self.addresses().lanes[0].linked.values().find(|linked| linked.link == best).cloned()
+        let best = self.gateway.with(|gateway| gateway.best_link())?;
+        self.addresses().linked.values().find(|linked| linked.link == best).cloned()
     }
 
-    fn dial_new(self: &Arc<Self>) {
-        let Addresses { remembered, lanes, .. } = &mut *self.addresses();
-        for (number, LaneLinks { lane, dialed, .. }) in lanes.iter_mut().enumerate() {
-            for address in self.options.endpoints.iter().chain(&*remembered).filter(|&it| dialed.insert(it.clone())) {
-                lane.runtime().spawn(self.clone().keep_linked(number, lane.clone(), address.clone()));
-            }
+    fn dial_new(self: &Arc<Self>, addresses: &[String]) {
+        for address in addresses.iter().filter(|&address| self.addresses().dialed.insert(address.clone())) {
+            tokio::spawn(self.clone().keep_linked(address.clone()));
         }
     }
 
-    async fn keep_linked(self: Arc<Self>, number: usize, lane: Lane, address: String) {
+    async fn keep_linked(self: Arc<Self>, address: String) {
         let mut last_complaint = None;
         loop {
-            let link = lane.open_link();
+            let link = self.gateway.open_link();
             let Err(problem) = tokio::select! {
-                ended = self.relay(number, &link, &address) => ended,
-                timed_out = Self::time_out(&lane, link.id) => Err(timed_out),
+                ended = self.relay(&link, &address) => ended,
+                timed_out = self.time_out(link.id) => Err(timed_out),
             };
             link.close();
-            if self.forget(number, link.id, &address) {
+            if self.forget(link.id, &address) {
                 return;
             }
 
             let is_refusal = !problem.code().is_retryable();
-            let is_news = last_complaint.replace(problem.code()) != Some(problem.code());
-            // The other lanes would only repeat what the first says of a replica that is down.
-            let is_own = number == 0 || problem.code() == Code::Overloaded;
-            if is_news && is_own && problem.code() != Code::Conflict {
+            if last_complaint.replace(problem.code()) != Some(problem.code()) && problem.code() != Code::Conflict {
                 tracing::warn!(address, why = problem.detail, "no link to a replica");
             }
             let pause = if is_refusal || problem.code() == Code::Conflict {
@@ -148,56 +132,44 @@ impl Dialer {
     }
 
     /// Notes the end of a link. Returns whether its address is no longer wanted.
-    fn forget(&self, lane: usize, link: LinkId, address: &String) -> bool {
+    fn forget(&self, link: LinkId, address: &String) -> bool {
         let mut addresses = self.addresses();
-        addresses.lanes[lane].linked.retain(|_, linked| linked.link != link);
+        addresses.linked.retain(|_, linked| linked.link != link);
         let is_wanted = self.options.endpoints.contains(address) || addresses.remembered.contains(address);
-        !is_wanted && addresses.lanes[lane].dialed.remove(address)
+        !is_wanted && addresses.dialed.remove(address)
     }
 
     /// TCP's own retries back off for minutes, and a new connection notices a healed network much sooner.
-    async fn time_out(lane: &Lane, link: LinkId) -> Problem {
-        while !lane.with(|gateway| gateway.has_timed_out(link)) {
+    async fn time_out(&self, link: LinkId) -> Problem {
+        while !self.gateway.with(|gateway| gateway.has_timed_out(link)) {
             sleep(LINK_TIMEOUT / 4).await;
         }
         Problem::new(Code::NoQuorum, "it has fallen silent")
     }
 
-    async fn relay(
-        self: &Arc<Self>,
-        lane: usize,
-        link: &Arc<Link>,
-        address: &str,
-    ) -> Result<std::convert::Infallible, Problem> {
+    async fn relay(self: &Arc<Self>, link: &Arc<Link>, address: &str) -> Result<std::convert::Infallible, Problem> {
         let mut client = self.options.grpc(address, LINK_TIMEOUT)?.max_decoding_message_size(4 * limits::FRAME_BYTES);
         let mut frames = client.link(link.frames()).await?.into_inner();
         while let Some(frame) = frames.message().await? {
             if let Some(directory) = &frame.directory {
-                self.take_directory(lane, link.id, address, directory)?;
+                self.take_directory(link.id, address, directory)?;
             }
             link.take_frame(frame);
         }
         Err(Problem::new(Code::NoQuorum, "it has closed the link"))
     }
 
-    fn take_directory(
-        self: &Arc<Self>,
-        lane: usize,
-        link: LinkId,
-        address: &str,
-        directory: &Directory,
-    ) -> Result<(), Problem> {
+    fn take_directory(self: &Arc<Self>, link: LinkId, address: &str, directory: &Directory) -> Result<(), Problem> {
         {
             let mut addresses = self.addresses();
             let channel = self.options.channel(address, PROXIED_REQUEST_TIMEOUT)?;
-            let first =
-                addresses.lanes[lane].linked.entry(directory.replica.clone()).or_insert(Linked { link, channel });
+            let first = addresses.linked.entry(directory.replica.clone()).or_insert(Linked { link, channel });
             if first.link != link {
                 return Err(Problem::new(Code::Conflict, "another address leads to the same replica"));
             }
             addresses.take_list(&directory.replicas);
         }
-        self.dial_new();
+        self.dial_new(&directory.replicas);
         self.revoked.send_if_modified(|revoked| {
             let known = revoked.len();
             revoked.extend(directory.revoked.iter().map(Name::from));

@@ -1,156 +1,106 @@
-//! Runs a gateway as several lanes, each a thread with its own connections. Nothing that is relayed leaves its lane.
+//! Runs a [`gavel_gateway::Gateway`] among the tasks that read and write its streams and links.
+//!
+//! There is no thread of its own to hop through: each task takes the lock for a moment, and wakes those that its change
+//! has given something to send. A writer takes its frame only when its socket can, so frames grow with the load.
 
 pub(crate) mod dialer;
-mod lane;
-mod placement;
 mod recent_keys;
 
 use std::{
-    cell::Cell,
-    sync::{Arc, Mutex, MutexGuard, OnceLock, atomic::Ordering::Relaxed},
-    time::{Duration, Instant},
+    future::poll_fn,
+    pin::Pin,
+    sync::{Arc, Mutex, MutexGuard},
+    task::{Context, Poll, Waker},
+    time::Instant,
 };
 
-use gavel_gateway::{Board, Gateway, Settings, Stats, TICK};
-use gavel_proto::{Code, Problem, Request, reply, request};
-use tokio::{task::AbortHandle, time::sleep};
+use foldhash::HashMap;
+use gavel_gateway::{Gateway, LinkId, Settings, StreamId, TICK};
+use gavel_proto::{Code, EncodedReplies, LinkReplies, LinkRequests, Problem, Request, reply, request};
+use smallvec::SmallVec;
+use tokio::time::{MissedTickBehavior, interval, sleep};
 
-pub(crate) use lane::{Lane, Link, Stream};
-use placement::{Load, REVIEW_EVERY, Seat, lane_counts};
+use crate::{machine::random, meters::METERS};
 use recent_keys::{Digest, RecentKeys};
-
-thread_local! {
-    /// The number of the lane that this thread is. Any other thread uses the first.
-    static OWN_LANE: Cell<usize> = const { Cell::new(0) };
-}
 
 #[derive(Clone)]
 pub(crate) struct GatewayHandle(Arc<Shared>);
 
 struct Shared {
-    settings: Settings,
-    /// A place for each lane that there may be. They are filled in order, and never emptied.
-    lanes: Box<[OnceLock<Running>]>,
-    board: Mutex<Board>,
+    started: Instant,
+    locked: Mutex<Locked>,
     /// An embedded gateway has none, since it outlives no restore.
     recent_keys: Option<Mutex<RecentKeys>>,
 }
 
-#[derive(Clone)]
-struct Running {
-    lane: Lane,
-    load: Arc<Load>,
+struct Locked {
+    gateway: Gateway,
+    /// The writers that are waiting for something to send.
+    streams: HashMap<StreamId, Waker>,
+    links: HashMap<LinkId, Waker>,
 }
 
 impl GatewayHandle {
-    /// Without a number of `lanes`, that follows the cores and the load. They have no links until [`Self::link_lanes`].
-    pub(crate) fn start(settings: Settings, lanes: Option<u32>) -> Self {
-        let (at_first, most) = lane_counts(lanes, std::thread::available_parallelism().map_or(1, usize::from));
+    /// Must be called within the runtime that serves the streams.
+    pub(crate) fn start(settings: Settings) -> Self {
         let recent_keys = (!settings.is_embedded).then(Mutex::default);
-        let lanes = (0..most).map(|_| OnceLock::new()).collect();
-        let handle = Self(Arc::new(Shared { settings, lanes, board: Mutex::default(), recent_keys }));
-        (0..at_first).for_each(|number| _ = handle.add_lane(number));
+        let gateway = Gateway::new(settings, random(), Default::default());
+        let locked = Mutex::new(Locked { gateway, streams: HashMap::default(), links: HashMap::default() });
+        let handle = Self(Arc::new(Shared { started: Instant::now(), locked, recent_keys }));
+        tokio::spawn(handle.clone().keep_ticking());
         handle
     }
 
-    fn add_lane(&self, number: usize) -> &Lane {
-        let start = || {
-            let lane = Lane::start(Settings { lane: number, ..self.0.settings.clone() }, move || OWN_LANE.set(number));
-            let running = Running { lane, load: Arc::default() };
-            running.lane.runtime().spawn(self.clone().keep_ticking(running.clone()));
-            running
-        };
-        &self.0.lanes[number].get_or_init(start).lane
-    }
-
-    async fn keep_ticking(self, Running { lane, load }: Running) {
+    async fn keep_ticking(self) {
+        let mut ticks = interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
-            let wait = lane.with(|gateway| {
-                let wait = gateway.tick();
-                gateway.confer(&mut self.0.board.lock().expect("a panic ends the process"));
-                load.is_linked.store(gateway.best_link().is_some(), Relaxed);
-                load.is_serving.store(gateway.unavailable().is_none(), Relaxed);
-                wait
-            });
-            sleep(wait).await;
+            ticks.tick().await;
+            self.with(Gateway::tick);
         }
     }
 
-    /// Calls `link` with each lane, in order: now, and whenever one is added.
-    pub(crate) fn link_lanes(&self, link: impl Fn(&Lane) + Send + 'static) {
-        self.running().for_each(|running| link(&running.lane));
-        tokio::spawn(self.clone().add_lanes_while_busy(link));
+    /// Runs `change` under the lock. It must be quick.
+    pub(crate) fn with<T>(&self, change: impl FnOnce(&mut Gateway) -> T) -> T {
+        self.with_wakers(|locked| change(&mut locked.gateway))
     }
 
-    async fn add_lanes_while_busy(self, link: impl Fn(&Lane)) {
-        let mut busy_so_far = vec![Duration::ZERO; self.0.lanes.len()];
-        loop {
-            let began = Instant::now();
-            sleep(REVIEW_EVERY).await;
-            for (Running { lane, load }, before) in self.running().zip(&mut busy_so_far) {
-                let total = lane.runtime().metrics().worker_total_busy_duration(0);
-                let share = (total - std::mem::replace(before, total)).div_duration_f64(began.elapsed());
-                load.busy_percent.store((100.0 * share) as usize, Relaxed);
-            }
-            let next = self.running().count();
-            if next < self.0.lanes.len() && self.running().all(|running| running.load.is_busy()) {
-                link(self.add_lane(next));
-            }
+    fn with_wakers<T>(&self, change: impl FnOnce(&mut Locked) -> T) -> T {
+        let mut locked = self.0.locked.lock().expect("a panic ends the process");
+        locked.gateway.set_time(self.0.started.elapsed());
+        let result = change(&mut locked);
+
+        let Locked { gateway, streams, links } = &mut *locked;
+        let mut ready: SmallVec<[Waker; 4]> = gateway.ready_links().filter_map(|link| links.remove(&link)).collect();
+        ready.extend(gateway.take_ready_streams().filter_map(|stream| streams.remove(&stream)));
+        for refusal in gateway.take_refusals() {
+            METERS.note_refusal(&refusal);
         }
+        drop(locked);
+
+        ready.into_iter().for_each(Waker::wake);
+        result
     }
 
-    fn running(&self) -> impl Iterator<Item = &Running> {
-        self.0.lanes.iter().map_while(OnceLock::get)
+    pub(crate) fn open_stream(&self, token: Option<Arc<str>>) -> Stream {
+        Stream { gateway: self.clone(), id: self.with(|gateway| gateway.open_stream(token)) }
     }
 
-    /// Runs a connection in the lane that has most room for it.
-    pub(crate) fn spawn_connection(&self, connection: impl Future<Output = ()> + Send + 'static) -> AbortHandle {
-        let Running { lane, load } = self.running().min_by_key(|it| it.load.reluctance()).expect("there is a lane");
-        let (seat, connection) = (Seat::take(load), Box::pin(connection));
-        let task = lane.runtime().spawn(async move {
-            connection.await;
-            drop(seat);
-        });
-        task.abort_handle()
-    }
-
-    fn lane(&self, number: usize) -> &Lane {
-        &self.0.lanes[number].wait().lane
-    }
-
-    /// That of the connection whose task this is.
-    pub(crate) fn own_lane(&self) -> &Lane {
-        self.lane(OWN_LANE.get())
-    }
-
-    /// The one that chooses the home.
-    pub(crate) fn first_lane(&self) -> &Lane {
-        self.lane(0)
-    }
-
-    pub(crate) fn is_embedded(&self) -> bool {
-        self.0.settings.is_embedded
-    }
-
-    pub(crate) fn stats(&self) -> Stats {
-        let stats = self.running().map(|running| running.lane.with(|gateway| gateway.stats()));
-        stats.reduce(Stats::with_lane).expect("there is a lane")
-    }
-
-    /// What `look` finds in the first lane, or else in any other that has a connection.
-    pub(crate) fn find_trouble(&self, look: fn(&Gateway) -> Option<Problem>) -> Option<Problem> {
-        let others = self.running().skip(1).filter(|it| it.load.has_connections()).map(|it| &it.lane);
-        [self.first_lane()].into_iter().chain(others).find_map(|lane| lane.with(|gateway| look(gateway)))
+    pub(crate) fn open_link(&self) -> Arc<Link> {
+        Arc::new(Link { gateway: self.clone(), id: self.with(Gateway::open_link) })
     }
 
     /// Relays one unary or HTTP call.
     pub(crate) async fn call(&self, token: Option<Arc<str>>, body: request::Body) -> Result<reply::Body, Problem> {
         let key = self.recent_keys().and_then(|keys| keys.digest(&body));
         let lineage = key.and_then(|key| self.recent_keys()?.lineage_of(key)).unwrap_or(0);
-        let request = Request { id: 0, lineage, is_key_new: false, body: Some(body) };
-        let (sent_to, frame) = self.own_lane().call(token, request.into());
+        let stream = self.open_stream(token);
+        let sent_to = self.with(|gateway| {
+            gateway.take_request(stream.id, Request { id: 0, lineage, is_key_new: false, body: Some(body) });
+            gateway.latest_lineage()
+        });
         let mut write = Write { gateway: self, key, sent_to };
-        let frame = frame.await?;
+        let frame = poll_fn(|cx| stream.poll_frame(cx)).await?;
         let detail = "the replica's answer could not be read; try again with the same key";
         let answer = frame.decoded().ok().and_then(|mut frame| frame.items.pop()?.body);
         match answer.ok_or_else(|| Problem::new(Code::OutcomeUnknown, detail))? {
@@ -169,8 +119,8 @@ impl GatewayHandle {
 
     /// Returns once its streams have moved and its calls have been answered, or their time has run out.
     pub(crate) async fn stop(&self) {
-        self.running().for_each(|running| running.lane.with(Gateway::stop));
-        while !self.running().all(|running| running.lane.with(|gateway| gateway.has_stopped())) {
+        self.with(Gateway::stop);
+        while !self.with(|gateway| gateway.has_stopped()) {
             sleep(TICK).await;
         }
     }
@@ -187,10 +137,80 @@ struct Write<'a> {
 impl Drop for Write<'_> {
     fn drop(&mut self) {
         let Some(key) = self.key else { return };
-        let lineage =
-            if self.sent_to == 0 { self.gateway.own_lane().with(|it| it.latest_lineage()) } else { self.sent_to };
+        let lineage = if self.sent_to == 0 { self.gateway.with(|it| it.latest_lineage()) } else { self.sent_to };
         if let Some(mut keys) = self.gateway.recent_keys().filter(|_| lineage != 0) {
             keys.note(key, lineage);
         }
+    }
+}
+
+/// Dropping it closes the stream.
+pub(crate) struct Stream {
+    gateway: GatewayHandle,
+    pub(crate) id: StreamId,
+}
+
+impl Stream {
+    /// The next frame, or why the stream has ended.
+    pub(crate) fn poll_frame(&self, cx: &mut Context<'_>) -> Poll<Result<EncodedReplies, Problem>> {
+        self.gateway.with_wakers(|locked| {
+            let frame = locked.gateway.poll_stream(self.id);
+            if frame.is_pending() {
+                locked.streams.insert(self.id, cx.waker().clone());
+            }
+            frame
+        })
+    }
+}
+
+impl Drop for Stream {
+    fn drop(&mut self) {
+        self.gateway.with_wakers(|locked| {
+            locked.streams.remove(&self.id);
+            locked.gateway.close_stream(self.id);
+        });
+    }
+}
+
+/// The gateway's end of one connection to a replica.
+pub(crate) struct Link {
+    gateway: GatewayHandle,
+    pub(crate) id: LinkId,
+}
+
+impl Link {
+    pub(crate) fn take_frame(&self, frame: LinkReplies) {
+        self.gateway.with(|gateway| gateway.take_frame(self.id, frame));
+    }
+
+    pub(crate) fn frames(self: &Arc<Self>) -> LinkFrames {
+        LinkFrames(self.clone())
+    }
+
+    /// Ends [`Link::frames`], and sends the link's work elsewhere.
+    pub(crate) fn close(&self) {
+        let writer = self.gateway.with_wakers(|locked| {
+            locked.gateway.close_link(self.id);
+            locked.links.remove(&self.id)
+        });
+        writer.into_iter().for_each(Waker::wake);
+    }
+}
+
+/// The frames that the gateway sends on a link.
+pub(crate) struct LinkFrames(Arc<Link>);
+
+impl tokio_stream::Stream for LinkFrames {
+    type Item = LinkRequests;
+
+    fn poll_next(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<LinkRequests>> {
+        let Link { gateway, id } = &*self.0;
+        gateway.with_wakers(|locked| match locked.gateway.poll_link(*id) {
+            None if locked.gateway.has_link(*id) => {
+                locked.links.insert(*id, cx.waker().clone());
+                Poll::Pending
+            }
+            frame => Poll::Ready(frame),
+        })
     }
 }

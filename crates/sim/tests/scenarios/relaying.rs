@@ -39,14 +39,12 @@ fn doubt_survives_a_refusal_by_the_next_home() {
 #[test]
 fn doubt_survives_being_shed() {
     gateway_story(|world, home| {
-        let crowds = Vec::from_iter((0..world.gateway_stats(GATEWAY).lanes).map(|_| world.add_client(GATEWAY)));
+        let crowd = world.add_client(GATEWAY);
         world.run(ms(10));
         let caller = save_unheard(world, home);
-        // These fill the next home's window in every lane, and the call queues behind them.
+        // These fill the next home's window, and the call queues behind them.
         world.all(REPLICAS.map(|replica| StallKeys(replica, ms(1000))));
-        for crowd in crowds {
-            world.submit(crowd, (0..300).map(|n| Order::job(&format!("key-{crowd}-{n}"))));
-        }
+        world.submit(crowd, (0..300).map(|n| Order::job(&format!("key-{n}"))));
         expect_doubt(world, caller, "faster than it can be saved");
     });
 }

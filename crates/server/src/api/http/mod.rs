@@ -68,11 +68,10 @@ pub(super) fn standalone_routes(proxy: Arc<Proxy>, metrics: GatewayMetrics) -> R
     let scrape = async |State(metrics): State<Arc<GatewayMetrics>>| {
         ([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], metrics.render().await)
     };
-    let readiness =
-        async |State(proxy): State<Arc<Proxy>>| match proxy.gateway.find_trouble(gavel_gateway::Gateway::unready) {
-            None => Ok("ok\n"),
-            Some(why) => Err(Failure::from(why)),
-        };
+    let readiness = async |State(proxy): State<Arc<Proxy>>| match proxy.gateway.with(|gateway| gateway.unready()) {
+        None => Ok("ok\n"),
+        Some(why) => Err(Failure::from(why)),
+    };
     Router::new()
         .route("/v1/status", get(status))
         .route("/metrics", get(scrape).with_state(Arc::new(metrics)))

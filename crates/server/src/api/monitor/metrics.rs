@@ -60,7 +60,7 @@ impl Monitor {
             tokio::try_join!(self.glance(), self.survey_shards(), self.queues(), self.survey_workers(), usage)?;
         let heard = self.bulletins(&glance);
         let attached = attachments(&heard);
-        let gateway = self.gateway.stats();
+        let gateway = self.gateway.with(|gateway| gateway.stats());
         let mut memory = self.memory();
         let scrape = Scrape {
             replicas: memory.roster.update(&glance, &heard),

@@ -45,7 +45,7 @@ impl GatewayMetrics {
         render(Scrape {
             cluster: self.cluster.clone(),
             name: self.name.clone(),
-            stats: self.gateway.stats(),
+            stats: self.gateway.with(|gateway| gateway.stats()),
             process: Process::new(usage, self.started_at_ms, self.trust.as_ref()),
         })
     }
@@ -67,7 +67,6 @@ pub(super) fn encode(stats: &Stats, page: &mut Page) -> fmt::Result {
     page.gauge("gavel_gateway_serving", "Whether the gateway takes requests.", u64::from(stats.is_serving))?;
     page.gauge("gavel_gateway_draining", "Whether it is sending its streams to other gateways.", u64::from(stats.is_draining))?;
     page.gauge("gavel_gateway_shedding", "Whether it is shedding load.", u64::from(stats.is_shedding))?;
-    page.gauge("gavel_gateway_lanes", "Its threads, each with its own connections and links.", stats.lanes as u64)?;
     page.gauge("gavel_gateway_streams", "Streams connected to it.", stats.streams as u64)?;
     page.gauge("gavel_gateway_participants", "Shards and workers that it relays for.", stats.participants as u64)?;
     page.gauge("gavel_gateway_queued_calls", "Calls in its admission queue.", stats.queued_calls as u64)?;
