@@ -22,6 +22,7 @@ use crate::{
 };
 
 type Token = Option<Arc<str>>;
+type Calls = Vec<Box<Call>>;
 
 #[derive(Default)]
 pub(crate) struct AdmissionQueue {
@@ -43,7 +44,7 @@ pub(crate) struct AdmissionQueue {
 
 #[derive(Default)]
 struct Line {
-    /// Oldest first, each with when it joined. Boxed, or a flood would be copied as its queue grew or was sorted.
+    /// Oldest first, each with when it joined.
     calls: VecDeque<(Duration, Box<Call>)>,
     last_empty_at: Duration,
 }
@@ -53,8 +54,8 @@ impl AdmissionQueue {
         self.unsorted.len() + self.writes.calls.len() + self.waiting_reads
     }
 
-    pub(crate) fn push(&mut self, call: Call, token: impl FnOnce() -> Token, now: Duration) {
-        let (token, call) = (call.is_read.then(token).flatten(), Box::new(call));
+    pub(crate) fn push(&mut self, call: Box<Call>, token: impl FnOnce() -> Token, now: Duration) {
+        let token = call.is_read.then(token).flatten();
         self.unsaved_since = self.unsaved_since.min(call.unsaved_since);
         if self.len() == 0 {
             self.last_empty_at = now;
@@ -96,10 +97,10 @@ impl AdmissionQueue {
     }
 
     /// The next call to forward.
-    pub(crate) fn admit(&mut self, now: Duration) -> Option<Call> {
+    pub(crate) fn admit(&mut self, now: Duration) -> Option<Box<Call>> {
         self.sort_if_standing(now);
         if let Some((_, call, _)) = self.unsorted.pop_front() {
-            return Some(*call);
+            return Some(call);
         }
         if self.reads.is_empty() || self.writes.calls.is_empty() {
             self.lead_of_reads = 0;
@@ -110,7 +111,7 @@ impl AdmissionQueue {
         Some(call)
     }
 
-    fn admit_read(&mut self, now: Duration) -> Option<Call> {
+    fn admit_read(&mut self, now: Duration) -> Option<Box<Call>> {
         let later = self.reads.range((Bound::Excluded(&self.last_reader), Bound::Unbounded));
         self.last_reader = later.chain(&self.reads).next()?.0.clone();
         let line = self.reads.get_mut(&self.last_reader)?;
@@ -123,7 +124,7 @@ impl AdmissionQueue {
     }
 
     /// The calls to refuse for having waited too long.
-    pub(crate) fn shed(&mut self, now: Duration) -> Vec<Call> {
+    pub(crate) fn shed(&mut self, now: Duration) -> Calls {
         self.sort_if_standing(now);
         let mut overdue = Vec::new();
         self.reads.retain(|_, line| {
@@ -136,7 +137,7 @@ impl AdmissionQueue {
     }
 
     /// Removes the calls that have been unsaved for [`OVERDUE_AFTER`], wherever they stand.
-    pub(crate) fn take_overdue(&mut self, now: Duration) -> Vec<Call> {
+    pub(crate) fn take_overdue(&mut self, now: Duration) -> Calls {
         let mut overdue = Vec::new();
         if now <= self.unsaved_since + OVERDUE_AFTER {
             return overdue;
@@ -144,7 +145,7 @@ impl AdmissionQueue {
         self.unsaved_since = now;
         let mut keep = |call: Box<Call>| {
             if now > call.unsaved_since + OVERDUE_AFTER {
-                overdue.push(*call);
+                overdue.push(call);
                 return None;
             }
             self.unsaved_since = self.unsaved_since.min(call.unsaved_since);
@@ -170,13 +171,13 @@ impl Line {
         self.calls.front().map_or(Duration::ZERO, |&(joined_at, _)| now - joined_at)
     }
 
-    fn admit(&mut self, now: Duration, slack: Duration) -> Option<Call> {
+    fn admit(&mut self, now: Duration, slack: Duration) -> Option<Box<Call>> {
         let next = if self.is_shedding(now, slack) { self.calls.pop_back() } else { self.calls.pop_front() };
-        next.map(|(_, call)| *call)
+        next.map(|(_, call)| call)
     }
 
-    fn shed(&mut self, now: Duration, slack: Duration) -> Option<Call> {
+    fn shed(&mut self, now: Duration, slack: Duration) -> Option<Box<Call>> {
         let is_overdue = self.is_shedding(now, slack) && self.delay(now) > QUEUE_TARGET;
-        self.calls.pop_front_if(|_| is_overdue).map(|(_, call)| *call)
+        self.calls.pop_front_if(|_| is_overdue).map(|(_, call)| call)
     }
 }

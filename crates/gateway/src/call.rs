@@ -31,8 +31,13 @@ pub(crate) struct Call {
 }
 
 impl Call {
-    pub(crate) fn new(stream: StreamId, EncodedRequest { id, kind, bytes }: EncodedRequest, now: Duration) -> Self {
-        Self {
+    /// It stays in its box, so that queues and tables move and touch only a pointer.
+    pub(crate) fn new(
+        stream: StreamId,
+        EncodedRequest { id, kind, bytes }: EncodedRequest,
+        now: Duration,
+    ) -> Box<Self> {
+        Box::new(Self {
             stream,
             id,
             // A copy, or a small call in a long wait would keep the whole of its frame in memory.
@@ -45,7 +50,7 @@ impl Call {
             is_in_doubt: false,
             lineage: 0,
             state_so_far: None,
-        }
+        })
     }
 
     pub(crate) fn waited(&self, now: Duration) -> Duration {
@@ -118,7 +123,7 @@ mod tests {
         ] {
             let request = EncodedRequest { id: 1, kind: RequestKind::Read, bytes: Bytes::new() };
             let call = Call::new(StreamId(1), request, Duration::ZERO);
-            let mut call = Call { is_in_doubt, state_so_far: state_so_far.map(Box::new), ..call };
+            let mut call = Call { is_in_doubt, state_so_far: state_so_far.map(Box::new), ..*call };
             let mut answer = answer;
             call.qualify_duplicate(&mut answer);
             assert_eq!(answer, told);

@@ -6,7 +6,7 @@
 //! - Replies are passed on unchanged and in order. Those for a participant are discarded once its link is no longer home.
 //! - The gateway never claims a session, and never repeats a participant's message. It tells the participant to claim.
 
-use std::{mem, sync::Arc};
+use std::{collections::hash_map::Entry, mem, sync::Arc};
 
 use bytes::Bytes;
 use gavel_proto::{
@@ -19,7 +19,7 @@ use crate::{
     Gateway, LinkId, StreamId,
     call::Call,
     link::{Frame, Link, Outgoing, Progress},
-    retry_later,
+    retry_later, sorted,
     tuning::{FAILOVER_DELAY, RESEND_WITHIN, STANDSTILL},
 };
 
@@ -53,7 +53,7 @@ impl CallBytes {
 /// A call that a replica has yet to answer.
 pub(crate) struct Forwarded {
     link: LinkId,
-    call: Call,
+    call: Box<Call>,
 }
 
 /// A shard or worker, by its stream and its own id there.
@@ -64,7 +64,7 @@ pub(crate) struct Participant {
 }
 
 impl Gateway {
-    pub(crate) fn take_call(&mut self, call: Call) {
+    pub(crate) fn take_call(&mut self, call: Box<Call>) {
         let has_room = self.call_bytes.add(&call);
         // The replica checks this too, but by then a padded read has had the room and the turns of thousands.
         if call.is_read && call.request.len() > limits::READ_BYTES {
@@ -76,7 +76,7 @@ impl Gateway {
         }
     }
 
-    fn enqueue(&mut self, call: Call) {
+    fn enqueue(&mut self, call: Box<Call>) {
         match self.unavailable() {
             Some(why) => self.refuse(call, why),
             None => {
@@ -87,12 +87,12 @@ impl Gateway {
     }
 
     /// Answers a call with a problem that the gateway itself has found.
-    pub(crate) fn refuse(&mut self, call: Call, why: Problem) {
+    pub(crate) fn refuse(&mut self, call: Box<Call>, why: Problem) {
         self.refusals.push(call.honest(why.clone()));
         self.fail(call, why);
     }
 
-    fn fail(&mut self, mut call: Call, why: Problem) {
+    fn fail(&mut self, mut call: Box<Call>, why: Problem) {
         // An SDK waits on elsewhere. Any other caller is better served by the state so far than by an error.
         let is_unary = self.streams.get(call.stream).is_some_and(|stream| stream.greeting.is_none());
         let answer = match call.state_so_far.take().filter(|_| is_unary) {
@@ -102,7 +102,7 @@ impl Gateway {
         self.answer(call, answer);
     }
 
-    fn answer(&mut self, call: Call, answer: reply::Body) {
+    fn answer(&mut self, call: Box<Call>, answer: reply::Body) {
         self.call_bytes.remove(&call);
         self.streams.send(call.stream, call.id, answer);
     }
@@ -176,9 +176,11 @@ impl Gateway {
         }
     }
 
-    fn take_forwarded(&mut self, link: LinkId, id: u64) -> Option<Call> {
-        self.forwarded.get(&id).filter(|forwarded| forwarded.link == link)?;
-        let Forwarded { call, .. } = self.forwarded.remove(&id)?;
+    fn take_forwarded(&mut self, link: LinkId, id: u64) -> Option<Box<Call>> {
+        let Forwarded { call, .. } = match self.forwarded.entry(id) {
+            Entry::Occupied(found) if found.get().link == link => found.remove(),
+            _ => return None,
+        };
         if let Some(link) = self.links.get_mut(&link) {
             link.calls -= 1;
         }
@@ -188,7 +190,7 @@ impl Gateway {
         Some(call)
     }
 
-    fn take_answer(&mut self, from: LinkId, mut call: Call, answer: EncodedBody, is_interrupted: bool) {
+    fn take_answer(&mut self, from: LinkId, mut call: Box<Call>, answer: EncodedBody, is_interrupted: bool) {
         let needs_reading = is_interrupted || call.has_earlier_copy();
         let Some(mut answer) =
             (if needs_reading { answer.decoded() } else { answer.problem().map(reply::Body::Problem) })
@@ -226,9 +228,7 @@ impl Gateway {
     /// Gives up waiting for a link's answers, and sends its calls elsewhere.
     pub(crate) fn recall_calls(&mut self, link: LinkId, progress: Progress) {
         let on_link = self.forwarded.iter().filter(|(_, forwarded)| forwarded.link == link);
-        let mut ids: Vec<_> = on_link.map(|(&id, _)| id).collect();
-        ids.sort_unstable();
-        for id in ids {
+        for id in sorted(on_link.map(|(&id, _)| id)) {
             let mut call = self.withdraw(link, id).expect("it was just listed");
             if id <= progress.acknowledged {
                 call.undelivered_since = self.now;
@@ -262,7 +262,7 @@ impl Gateway {
     }
 
     /// Takes a call back from a replica, which may yet save it.
-    fn withdraw(&mut self, link: LinkId, id: u64) -> Option<Call> {
+    fn withdraw(&mut self, link: LinkId, id: u64) -> Option<Box<Call>> {
         let mut call = self.take_forwarded(link, id)?;
         call.doubt();
         self.release(link, id);
@@ -275,8 +275,8 @@ impl Gateway {
         if let Some(link) = self.links.get_mut(&old_home) {
             link.drop_participant_messages();
         }
-        for (id, participant) in mem::take(&mut self.participants) {
-            if let Some(stream) = self.streams.get(participant.stream) {
+        for (id, stream) in sorted(self.participants.drain().map(|(id, participant)| (id, participant.stream))) {
+            if let Some(stream) = self.streams.get(stream) {
                 stream.participants.clear();
             }
             self.release(old_home, id);
@@ -292,7 +292,7 @@ impl Gateway {
         if stream.has_participants {
             self.backlog.messages.remove(token.clone(), id);
         }
-        for id in mem::take(&mut stream.forwarded) {
+        for id in sorted(mem::take(&mut stream.forwarded)) {
             let link = self.forwarded[&id].link;
             let call = self.take_forwarded(link, id).expect("a stream lists only forwarded calls");
             self.call_bytes.remove(&call);
@@ -301,7 +301,7 @@ impl Gateway {
         for (id, departure) in workers.into_values() {
             self.note_departure(departure, token.clone(), self.participants.contains_key(&id));
         }
-        for id in participants.into_values() {
+        for id in sorted(participants.into_values()) {
             self.participants.remove(&id);
             self.release(self.home.link.expect("participants are known only while there is a home"), id);
         }
