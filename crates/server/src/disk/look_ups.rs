@@ -50,11 +50,14 @@ struct Share {
     waiting: VecDeque<(LookUp, Later)>,
     left_in_round: usize,
     bytes_read: usize,
+    /// How many of its look-ups the readers have in hand.
+    reading: usize,
+    has_turn: bool,
 }
 
 #[derive(Default)]
 struct Queue {
-    /// Only those that have something waiting.
+    /// Only those that have something waiting or being read.
     shares: HashMap<Caller, Share>,
     turns: VecDeque<Caller>,
 }
@@ -62,11 +65,8 @@ struct Queue {
 impl Queue {
     fn push(&mut self, look_up: LookUp, later: &Later) {
         let caller = (look_up.caller, look_up.is_for_read);
-        let share = self.shares.entry(caller).or_default();
-        if share.waiting.is_empty() {
-            self.turns.push_back(caller);
-        }
-        share.waiting.push_back((look_up, later.clone()));
+        self.shares.entry(caller).or_default().waiting.push_back((look_up, later.clone()));
+        self.offer_turn(caller);
     }
 
     /// The next look-up, and whether it is within its caller's share.
@@ -80,12 +80,35 @@ impl Queue {
         share.left_in_round -= 1;
         let (look_up, later) = share.waiting.pop_front()?;
         let is_within_share = share.bytes_read < SHARE_BYTES;
-        if share.waiting.is_empty() {
+        share.reading += 1;
+        share.has_turn = false;
+        self.offer_turn(caller);
+        Some((look_up, later, is_within_share))
+    }
+
+    /// Charges a look-up that was popped. Returns whether its caller had been waiting for that.
+    fn finish(&mut self, look_up: &LookUp, bytes_read: usize) -> bool {
+        let caller = (look_up.caller, look_up.is_for_read);
+        let share = self.shares.get_mut(&caller).expect("it was being read");
+        share.reading -= 1;
+        share.bytes_read += bytes_read;
+        if share.reading == 0 && share.waiting.is_empty() {
             self.shares.remove(&caller);
-        } else {
+        }
+        self.offer_turn(caller)
+    }
+
+    /// A record's size is not known until it has been read. So a caller waits while its reads in hand could use up
+    /// its share, if each were as large as an answer can be.
+    fn offer_turn(&mut self, caller: Caller) -> bool {
+        let Some(share) = self.shares.get_mut(&caller) else { return false };
+        let is_decided = share.reading == 0 || share.bytes_read + share.reading * ANSWER_BYTES < SHARE_BYTES;
+        let gets_turn = is_decided && !share.has_turn && !share.waiting.is_empty();
+        if gets_turn {
+            share.has_turn = true;
             self.turns.push_back(caller);
         }
-        Some((look_up, later, is_within_share))
+        gets_turn
     }
 }
 
@@ -149,8 +172,16 @@ impl Reads {
         loop {
             let queue = self.has_work.wait_while(self.queue.lock().expect(POISONED), |queue| queue.turns.is_empty());
             let (look_up, later, is_within_share) = queue.expect(POISONED).pop().expect("somebody has a turn");
-            let mut answers = Answers::default();
-            match if is_within_share { self.read(&look_up) } else { Err(Error::Unavailable(OVER_SHARE)) } {
+            let (mut answers, mut bytes_read) = (Answers::default(), 0);
+            let found = if is_within_share {
+                self.read(&look_up, &mut bytes_read)
+            } else {
+                Err(Error::Unavailable(OVER_SHARE))
+            };
+            if self.queue.lock().expect(POISONED).finish(&look_up, bytes_read) {
+                self.has_work.notify_all();
+            }
+            match found {
                 Ok(found) => {
                     let bytes = found.record.as_ref().map_or(0, |record| record.status.bytes()).min(ANSWER_BYTES);
                     if bytes > SMALL_BYTES {
@@ -165,13 +196,8 @@ impl Reads {
         }
     }
 
-    fn read(&self, look_up: &LookUp) -> Result<Found> {
-        let mut bytes_read = 0;
-        let found = METERS.key_look_ups.time(|| self.store.look_up(look_up, &mut bytes_read));
-        if let Some(share) = self.queue.lock().expect(POISONED).shares.get_mut(&(look_up.caller, look_up.is_for_read)) {
-            share.bytes_read += bytes_read;
-        }
-        let found = found?;
+    fn read(&self, look_up: &LookUp, bytes_read: &mut usize) -> Result<Found> {
+        let found = METERS.key_look_ups.time(|| self.store.look_up(look_up, bytes_read))?;
         if look_up.is_for_new_work && found.record.is_none() && self.are_disks_full.load(Relaxed) {
             return Err(Error::Unavailable(DISKS_FULL));
         }
@@ -223,13 +249,29 @@ mod tests {
     }
 
     #[test]
+    fn many_readers_read_no_more_than_the_share() {
+        let (mut queue, later): (_, Later) = (Queue::default(), Arc::new(drop));
+        (0..100).for_each(|n| queue.push(look_up(n, 1, false), &later));
+        let mut waves = Vec::new();
+        while !queue.shares.is_empty() {
+            let in_hand = Vec::from_iter(std::iter::from_fn(|| queue.pop()).take(READERS));
+            assert!(!in_hand.is_empty());
+            waves.push(in_hand.iter().filter(|(.., is_read)| *is_read).count());
+            for (look_up, _, is_read) in in_hand {
+                queue.finish(&look_up, usize::from(is_read) << 20);
+            }
+        }
+        assert_eq!((waves[0], waves.iter().sum()), (READERS, 32));
+    }
+
+    #[test]
     fn on_full_disks_only_new_work_is_declined() {
         let (_directory, reads, later, answers) = set_up();
         reads.are_disks_full.store(true, Relaxed);
         let found = reads.look_up(vec![look_up(0, 3, false), look_up(1, 3, true), look_up(2, 2, false)], &later);
         assert!(matches!(found[..], [Found { ticket: Ticket(1), .. }]));
         assert_eq!(answers.recv().unwrap().declined, [(Ticket(0), DISKS_FULL)]);
-        assert!(matches!(reads.read(&look_up(3, 3, false)), Err(Error::Unavailable(DISKS_FULL))));
+        assert!(matches!(reads.read(&look_up(3, 3, false), &mut 0), Err(Error::Unavailable(DISKS_FULL))));
         std::thread::spawn(move || reads.serve());
         assert!(answers.recv().unwrap().found[0].record.is_some());
     }
