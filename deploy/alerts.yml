@@ -238,7 +238,7 @@ groups:
         annotations:
           summary: "The keys that {{ $labels.instance }} keeps for good are outgrowing --key-filter-mib"
           description: "Beyond it, each new key that carries no time costs disk reads. Raise it, or use UUIDv7 keys."
-          runbook_url: docs/keys.md#memory
+          runbook_url: docs/operations.md#the-key-filters-are-full
 
       - alert: GavelKeysDamaged
         expr: gavel_key_pages_damaged > 0 or increase(gavel_key_pages_repaired_total[1h]) > 0
@@ -247,7 +247,7 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} has damaged some finished keys"
           description: "They are fetched from another replica, if one that has them is up. Check the disk."
-          runbook_url: docs/keys.md#damage
+          runbook_url: docs/operations.md#finished-keys-are-damaged
 
       - alert: GavelSlowDisk
         expr: histogram_quantile(0.99, rate(gavel_log_sync_duration_seconds_bucket[5m])) > 0.1
