@@ -155,8 +155,10 @@ def each_call_ends_by_its_deadline(history, expect):
 
 SAFETY_TRIALS = {
     "aborts": "an_abort_says_whether_its_cause_will_pass",
+    "archives": "a_finished_key_keeps_its_result",
     "backups": "the_last_good_backup_stays_good",
     "batches": "a_transaction_enqueues_all_its_jobs_or_none",
+    "bulk": "each_call_of_a_batch_has_its_own_result",
     "chains": "a_chain_of_retries_has_one_key_and_one_open_job",
     "deployments": "a_deployment_costs_no_attempt",
     "durability": "no_save_outruns_its_sync",
@@ -187,6 +189,7 @@ TIMING_TRIALS = {
     "gone": "a_shard_that_is_gone_locks_nothing",
     "names": "a_name_with_several_addresses_gives_failover",
     "payloads": "the_largest_payload_gets_through",
+    "room": "full_disks_refuse_only_new_work",
     "slots": "slow_jobs_leave_slots_to_other_queues",
     "stops": "a_node_stops_cleanly_when_asked",
 }

@@ -5,6 +5,8 @@ An incident is a function of a `Cluster` and a `Load`. It only acts and records:
 
 from . import (
     aborts,
+    archives,
+    batches,
     clocks,
     combined,
     disks,
@@ -31,5 +33,5 @@ from . import (
 # The longest come first, so that the others run beside them.
 SUBJECTS = [combined, power, reopening, upgrades, restores, reverts, workers, retries, follow_ups, keys]
 SUBJECTS += [leases, clocks, disks, links, requests, jobs, participants, operators]
-SUBJECTS += [aborts, endings, surroundings, newer_requests]
+SUBJECTS += [archives, batches, aborts, endings, surroundings, newer_requests]
 INCIDENTS = {incident.__name__: incident for subject in SUBJECTS for incident in subject.INCIDENTS}

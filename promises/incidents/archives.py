@@ -1,0 +1,128 @@
+"""The archive of finished keys: copied in parts, rotting everywhere at once, and short of room."""
+
+import json
+import os
+import shutil
+from pathlib import Path
+
+from ..record import ending
+from ..record.load import Work
+from ..record.site import command
+from .clocks import serve_again
+from .disks import SMALL_LOG, flip_bit
+from .rig.cluster import Cluster
+from .rig.load import Load
+from .rig.scene import NotAsPlanned, need, until
+
+PAGE, MIB = 4096, 1 << 20
+
+
+async def _finish_jobs(load: Load, count: int) -> list[Work]:
+    """Their keys carry no time, and their results take from a few bytes to several pages."""
+    sizes = (load.rng.choice([4, 500, 10_000]) for _ in range(count))
+    jobs = [load.job(payload={"text": load.rng.randbytes(size).hex()}) for size in sizes]
+    await ending.each((("submit", job, "finished") for job in jobs), load.call, 16)
+    return jobs
+
+
+async def _send_again(load: Load, jobs: list[Work]) -> None:
+    async def send(job: Work) -> None:
+        order = {"do": "enqueue", "key": job.key, "wait": "finished", "deadline_ms": 20_000} | job.body
+        answer = await load.rng.choice(list(load.clients.values())).ask(order)
+        is_same = answer.get("result") == json.dumps(job.body["payload"]["text"])
+        found = [answer.get("code"), answer.get("duplicate"), is_same]
+        load.site.trial("archives", f"the error, `duplicate` and sameness of {job.key}", found, [None, True, True])
+
+    await ending.each(((job,) for job in jobs), send, 16)
+
+
+async def chain_of_backups_is_restored(cluster: Cluster, load: Load) -> None:
+    """Each backup is asked of another replica. Two are taken under load, one of them from a replica that was rebuilt."""
+    site = cluster.site
+    first, rebuilt, last = await cluster.found(3, *SMALL_LOG)
+    whole, second, third = (site.data / name for name in ("backup", "second", "third"))
+    await load.start()
+
+    async def back_up(name: str, *argv: Path | str) -> None:
+        await need("a backup", lambda: cluster.admin("cluster", "backup", *argv, through=[name]))
+
+    jobs = await _finish_jobs(load, 100)
+    await back_up(first, whole)
+    await cluster[rebuilt].wipe()
+    jobs += await _finish_jobs(load, 300)
+    await cluster.start(rebuilt)
+    await cluster.await_ready(rebuilt)
+    await back_up(rebuilt, second, "--since", whole)
+    await cluster.fail_over()
+    jobs += await _finish_jobs(load, 100)
+    async with load.at_rest():
+        await back_up(last, third, "--since", second)
+        is_replaced = await cluster.admin("cluster", "backup", whole, "--since", second)
+        site.trial("backups", "an incremental backup replaces an earlier one", is_replaced, False)
+        for *chain, wanted in (
+            (whole, second, third, "whole"),
+            (second, third, "incremental"),
+            (whole, third, "refused"),
+            (whole, third, second, "refused"),
+        ):
+            code, output = await command(site.options.gavel, "cluster", "verify", "--json", *chain, check=False)
+            said = "refused" if code else "incremental" if json.loads(output)["incremental"] else "whole"
+            site.trial("backups", f"what `verify` says of {chain}", said, wanted)
+        whole.rename(aside := site.data / "aside")
+        shutil.copy(second, whole)
+        site.trial("restores", "a chain with no whole backup is restored", await cluster.restore(0, third), False)
+        aside.rename(whole)
+        site.trial("restores", "a chain with a gap is restored", await cluster.restore(0, third), False)
+        site.trial("restores", "a whole chain is restored", await cluster.restore(0, second, third), True)
+        site.trial("restores", "the shards serve the restored cluster", await serve_again(cluster, load), True)
+        await _send_again(load, jobs)
+
+
+async def keys_rot_on_every_replica(cluster: Cluster, load: Load) -> None:
+    """Neighbouring pages rot, each on another replica, so none has a sound copy of all. Then each is restarted in turn."""
+    names = await cluster.found(3, *SMALL_LOG)
+    await load.start()
+    jobs = await _finish_jobs(load, 400)
+    for place, name in enumerate(names):
+        path = max(cluster[name].files("keys"), key=os.path.getsize)
+        if len(pages := range(place, path.stat().st_size // PAGE - 1, 20)) < 10:
+            raise NotAsPlanned("too few pages were written")
+        for page in pages:
+            flip_bit(path, page * PAGE + cluster.site.rng.randrange(PAGE))
+    for name in names:
+        await cluster.kill(name)
+        await cluster.start(name)
+        await cluster.await_ready(name)
+    await _send_again(load, jobs)
+
+
+async def every_disk_is_nearly_full(cluster: Cluster, load: Load) -> None:
+    """Under a twentieth of each is free, and then there is room again."""
+    site, names = cluster.site, cluster.plan(3, *SMALL_LOG)
+    disks = [site.disk / f"small-{name}" for name in names]
+    for name, disk in zip(names, disks, strict=True):
+        await command("mount", "--mkdir", "-t", "tmpfs", "-o", "size=512m", "tmpfs", disk)
+        cluster[name].data = disk / name
+    await cluster.format(*names)
+    await cluster.start(*names)
+    await cluster.open()
+    await load.start()
+    jobs = await _finish_jobs(load, 20)
+
+    async def new_work_gets(code: str) -> bool:
+        return (await load.try_at(cluster.door, load.transaction()))["code"] == code
+
+    async with load.at_rest():
+        await load.call("submit", waiting := load.job("later"))
+        for disk in disks:
+            await command("fallocate", "--length", shutil.disk_usage(disk).free - 22 * MIB, disk / "ballast")
+        site.trial("room", "new work is refused", await until(lambda: new_work_gets("overloaded"), 10), True)
+        await _send_again(load, jobs)
+        await load.worker("go", "later")
+        site.trial("room", "the end of an open job", (await load.await_end(waiting)).get("state"), "succeeded")
+        for disk in disks:
+            (disk / "ballast").unlink()
+        site.trial("room", "new work is taken again", await until(lambda: new_work_gets("ok"), 10), True)
+
+
+INCIDENTS = [chain_of_backups_is_restored, keys_rot_on_every_replica, every_disk_is_nearly_full]
