@@ -37,7 +37,7 @@ async def _send_again(load: Load, jobs: list[Work]) -> None:
 
 
 async def chain_of_backups_is_restored(cluster: Cluster, load: Load) -> None:
-    """Each backup is asked of another replica. Two are taken under load, one of them from a replica that was rebuilt."""
+    """Each backup is asked of another replica. Two are taken under load, one of them from a rebuilt replica."""
     site = cluster.site
     first, rebuilt, last = await cluster.found(3, *SMALL_LOG)
     whole, second, third = (site.data / name for name in ("backup", "second", "third"))
@@ -79,7 +79,7 @@ async def chain_of_backups_is_restored(cluster: Cluster, load: Load) -> None:
 
 
 async def keys_rot_on_every_replica(cluster: Cluster, load: Load) -> None:
-    """Neighbouring pages rot, each on another replica, so none has a sound copy of all. Then each is restarted in turn."""
+    """Neighbouring pages rot, each on another replica, so none has a sound copy of all. Then each is restarted."""
     names = await cluster.found(3, *SMALL_LOG)
     await load.start()
     jobs = await _finish_jobs(load, 400)
