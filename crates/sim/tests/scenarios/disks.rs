@@ -227,12 +227,13 @@ fn a_replica_whose_generations_are_missing_or_old_does_not_help_a_directory_that
         story(|world, [a, b, c, d, e]| {
             world.all([BackUp(d), Partition(vec![e]), Move(c, How::ToEmptyDisk), Start(c), StallLog(c, ms(500))]);
             world.run(ms(500));
-            world.inject(Partition(vec![d, e]));
+            world.all([Partition(vec![d, e]), Cut(d, e)]);
             world.await_service(c);
             world.save(a, "x");
             world.all([Crash(c, Loss::SinceMove), Crash(d, Loss::File(File::Generations, by))]);
             world.all([Partition(vec![c, d, e]), Start(c), Start(d), TrustDisk(d, OriginalIsGone)]);
             world.expect_no_service(&[c, d, e]);
+            assert!(world.is_confirmed(c), "the story shows nothing if C has been told of the move");
 
             world.inject(Heal);
             world.await_service(b);
