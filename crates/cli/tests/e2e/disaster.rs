@@ -103,8 +103,11 @@ async fn a_restored_cluster_contradicts_no_shard_and_lists_what_it_cannot_know()
     cluster.signal("shard-1", SIGSTOP);
     client.submit_transaction(traceable("stray"), TransactionWait::Saved).await.unwrap();
     tokio::time::sleep(Duration::from_millis(200)).await;
-    let stray = async || cluster.http("shard-0").get("/stock/stray").await.with_status(200);
-    until("the other shard holds its part", async || stray().await["incoming"] == 1).await;
+    until("the other shard has voted for its part", async || {
+        let open = cluster.admin("replica-1").list_transactions(Default::default()).await.unwrap_or_default();
+        open.transactions.iter().any(|open| open.key == "stray" && open.waits_for == ["shard-1"])
+    })
+    .await;
     for name in cluster.replicas() {
         cluster.kill(&name).await;
     }
