@@ -24,8 +24,6 @@ pub const INVENTORY_PARTS: usize = 1 << 20;
 pub const FRAME_BYTES: usize = 4 << 20;
 /// One frame from a gateway, which may add the largest request to a frame that is nearly full.
 pub const LINK_FRAME_BYTES: usize = FRAME_BYTES + 2 * FRAME_TARGET_BYTES;
-/// The most lanes that a gateway has.
-pub const LANES: usize = 32;
 /// The most requests in one frame.
 pub const FRAME_ITEMS: usize = 4096;
 /// The most entries in all the lists of one request on a stream, numbers aside. More are refused without being decoded.

@@ -43,12 +43,9 @@ pub struct GatewayId {
     /// Where clients reach it.
     pub address: Name,
     pub is_embedded: bool,
-    /// Each of its lanes has a link. That of lane 0 speaks for the whole gateway.
-    pub lane: usize,
 }
 
 impl GatewayId {
-    /// Whatever their lanes.
     pub(crate) fn is_same_gateway(&self, other: &Self) -> bool {
         (&self.name, self.is_embedded) == (&other.name, other.is_embedded)
     }

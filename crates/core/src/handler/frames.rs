@@ -83,7 +83,7 @@ impl Frames {
     }
 
     pub(super) fn speaks_for_busy_gateway(&self) -> bool {
-        self.gateway.as_ref().is_some_and(|gateway| gateway.is_busy_here() && gateway.id.lane == 0)
+        self.gateway.as_ref().is_some_and(|gateway| gateway.is_busy_here())
     }
 }
 
@@ -210,7 +210,6 @@ impl Handler {
 
         let unavailable = if let Service::Closed(why) = &self.service { Some(why.clone()) } else { None };
         self.frames.has_news |= gateway.interruption.is_some() && gateway.interruption != unavailable;
-        let is_counted_by_another_lane = gateway.is_busy_here() && gateway.id.lane > 0;
         let destination = advice.moves.iter().find(|(id, _)| id.is_same_gateway(&gateway.id));
         Some(LinkStatus {
             ping: gateway.ping,
@@ -223,7 +222,7 @@ impl Handler {
             was_found_slow: advice.was_found_slow,
             leads: advice.leadership == Leadership::Leads,
             follows: advice.leadership == Leadership::Follows,
-            other_gateways: self.others.busy_gateways.saturating_sub(is_counted_by_another_lane.into()),
+            other_gateways: self.others.busy_gateways,
             is_outlier: advice.outliers.iter().any(|id| id.is_same_gateway(&gateway.id)),
             rebalance_to: destination.map(|(_, address)| address.clone()),
             network_delay: advice.network_delay,

@@ -40,7 +40,6 @@ struct Gateway {
 
 #[derive(Default)]
 pub(super) struct Gateways {
-    /// One for each lane.
     links: BTreeMap<StreamId, Gateway>,
     pub(super) directory: Arc<Directory>,
     relist_at: Duration,
@@ -65,8 +64,7 @@ impl Gateway {
 impl Gateways {
     pub(super) fn greet(&mut self, stream: StreamId, id: GatewayId, now: Duration) {
         // A gateway's earlier link may still be open, and the gateway must not be compared with, or listed beside, itself.
-        let is_same = |other: &GatewayId| other.is_same_gateway(&id) && other.lane == id.lane;
-        for earlier in self.links.values_mut().filter(|gateway| is_same(&gateway.linked.id)) {
+        for earlier in self.links.values_mut().filter(|gateway| gateway.linked.id.is_same_gateway(&id)) {
             earlier.heard_at = now.saturating_sub(HOLD);
         }
         let linked = LinkedGateway { id, report: GatewayReport::default(), is_outlier: false, is_silent: false };
@@ -84,7 +82,7 @@ impl Gateways {
     }
 
     pub(super) fn linked(&self) -> impl Iterator<Item = &LinkedGateway> {
-        self.links.values().map(|gateway| &gateway.linked).filter(|gateway| gateway.id.lane == 0)
+        self.links.values().map(|gateway| &gateway.linked)
     }
 
     /// How many streams the gateways have whose home this is.
@@ -98,7 +96,7 @@ impl Gateways {
 
     /// Those that should pass on streams, and where to.
     pub(super) fn moves(&self) -> Vec<(GatewayId, Name)> {
-        let heard = self.links.values().filter(|gateway| gateway.linked.id.lane == 0 && !gateway.linked.is_silent);
+        let heard = self.links.values().filter(|gateway| !gateway.linked.is_silent);
         heard.filter_map(|gateway| Some((gateway.linked.id.clone(), gateway.rebalance_to.clone()?))).collect()
     }
 
@@ -146,9 +144,7 @@ impl Gateways {
     ///
     /// The embedded gateway has no other home to go to, so it is marked when this replica is slow.
     pub(super) fn find_outlier(&mut self, is_replica_slow: bool, now: Duration) {
-        let is_comparable = |gateway: &Gateway| {
-            gateway.linked.id.lane == 0 && !gateway.linked.id.is_embedded && now < gateway.heard_at + HOLD
-        };
+        let is_comparable = |gateway: &Gateway| !gateway.linked.id.is_embedded && now < gateway.heard_at + HOLD;
         let comparable = || self.links.values().filter(|gateway| is_comparable(gateway)).map(|gateway| &gateway.linked);
         let mut delays: Vec<_> = comparable().map(|gateway| gateway.report.delay).collect();
         delays.sort_unstable();
@@ -196,11 +192,7 @@ mod tests {
         let mut links = Gateways::default();
         let now = Duration::from_secs(10);
         for (stream, delay_ms) in [(StreamId(1), 1), (StreamId(2), 500)] {
-            links.greet(
-                stream,
-                GatewayId { name: "g".into(), address: "g:1".into(), is_embedded: false, lane: 0 },
-                now,
-            );
+            links.greet(stream, GatewayId { name: "g".into(), address: "g:1".into(), is_embedded: false }, now);
             let report = GatewayReport { delay: Duration::from_millis(delay_ms), ..GatewayReport::default() };
             links.take_ping(stream, report, now);
         }

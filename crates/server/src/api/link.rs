@@ -210,7 +210,8 @@ impl Reader {
                         call.wait = call.wait.saturating_sub(Duration::from_millis(waited_ms.into()));
                     }
                     if let (Request::Hello(hello), Some(gateway)) = (&request, &self.gateway) {
-                        self.place = Some(self.service.links.take(hello, gateway.token(), &self.presence).await);
+                        self.place =
+                            Some(self.service.links.take(hello.name.clone(), gateway.token(), &self.presence).await);
                     }
                     let caller = self.caller_of(id, &request);
                     if let Some(caller) = caller.filter(|&caller| caller != batch.caller) {

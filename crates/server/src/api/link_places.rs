@@ -8,13 +8,12 @@ use std::{
 };
 
 use foldhash::HashMap;
-use gavel_core::{Name, handler::GatewayId};
+use gavel_core::Name;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
-/// From gateways' first lanes, and from their further lanes, which so take no place from another gateway.
-const MOST_LINKS: [usize; 2] = [256, 768];
+const MOST_LINKS: usize = 256;
 /// A gateway may know a replica by several addresses, and links that it has given up may still seem open.
-const LINKS_PER_LANE: usize = 4;
+const LINKS_PER_NAME: usize = 4;
 /// Each link may have this many participants, and all share [`SHARED_PARTICIPANTS`] more.
 pub(super) const OWN_PARTICIPANTS: usize = 4096;
 const SHARED_PARTICIPANTS: usize = 1 << 19;
@@ -22,13 +21,12 @@ const SHARED_PARTICIPANTS: usize = 1 << 19;
 pub(super) struct LinkPlaces {
     /// Those that have a place, or will as soon as the links that were told to make way have gone.
     holders: Mutex<Vec<Holder>>,
-    places: [Arc<Semaphore>; 2],
+    places: Arc<Semaphore>,
     pub(super) participants: Arc<Semaphore>,
 }
 
 struct Holder {
     name: Name,
-    lane: usize,
     token: Option<Arc<str>>,
     presence: Weak<Presence>,
 }
@@ -55,50 +53,39 @@ impl Presence {
 
 impl Default for LinkPlaces {
     fn default() -> Self {
-        let room = |count| Arc::new(Semaphore::new(count));
-        Self { holders: Mutex::default(), places: MOST_LINKS.map(room), participants: room(SHARED_PARTICIPANTS) }
+        let [places, participants] = [MOST_LINKS, SHARED_PARTICIPANTS].map(|count| Arc::new(Semaphore::new(count)));
+        Self { holders: Mutex::default(), places, participants }
     }
 }
 
 impl LinkPlaces {
-    pub(super) async fn take(
-        &self,
-        from: &GatewayId,
-        token: Option<Arc<str>>,
-        link: &Arc<Presence>,
-    ) -> OwnedSemaphorePermit {
+    pub(super) async fn take(&self, name: Name, token: Option<Arc<str>>, link: &Arc<Presence>) -> OwnedSemaphorePermit {
         {
             let mut holders = self.holders.lock().expect("nothing panics under this lock");
             holders.retain(|holder| holder.presence.strong_count() > 0);
-            if let Some(presence) = must_make_way(&holders, from).and_then(|at| holders.remove(at).presence.upgrade()) {
+            if let Some(presence) = must_make_way(&holders, &name).and_then(|at| holders.remove(at).presence.upgrade())
+            {
                 presence.must_leave.notify_one();
             }
-            holders.push(Holder { name: from.name.clone(), lane: from.lane, token, presence: Arc::downgrade(link) });
+            holders.push(Holder { name, token, presence: Arc::downgrade(link) });
         }
-        self.places[pool(from.lane)].clone().acquire_owned().await.expect("it is never closed")
+        self.places.clone().acquire_owned().await.expect("it is never closed")
     }
 }
 
-fn pool(lane: usize) -> usize {
-    lane.min(1)
-}
-
-/// The link that has been silent longest: of the same lane if that has its fill, or else of the token that has most.
-fn must_make_way(holders: &[Holder], from: &GatewayId) -> Option<usize> {
-    let is_rival = |holder: &Holder| pool(holder.lane) == pool(from.lane);
-    let is_same = |holder: &Holder| (&holder.name, holder.lane) == (&from.name, from.lane);
-    let rivals = || holders.iter().filter(|holder| is_rival(holder));
+/// The link that has been silent longest: of the same name if that has its fill, or else of the token that has most.
+fn must_make_way(holders: &[Holder], name: &str) -> Option<usize> {
     let quietest = |is_candidate: &dyn Fn(&Holder) -> bool| {
-        let candidates = (0..holders.len()).filter(|&at| is_rival(&holders[at]) && is_candidate(&holders[at]));
+        let candidates = (0..holders.len()).filter(|&at| is_candidate(&holders[at]));
         candidates.min_by_key(|&at| holders[at].presence.upgrade().map(|presence| presence.heard_at()))
     };
-    if rivals().filter(|holder| is_same(holder)).count() >= LINKS_PER_LANE {
-        return quietest(&is_same);
-    } else if rivals().count() < MOST_LINKS[pool(from.lane)] {
+    if holders.iter().filter(|holder| holder.name == name).count() >= LINKS_PER_NAME {
+        return quietest(&|holder| holder.name == name);
+    } else if holders.len() < MOST_LINKS {
         return None;
     }
     let mut links = HashMap::<_, usize>::default();
-    rivals().for_each(|holder| *links.entry(&holder.token).or_default() += 1);
+    holders.iter().for_each(|holder| *links.entry(&holder.token).or_default() += 1);
     let most = links.values().max();
     quietest(&|holder| links.get(&holder.token) == most)
 }

@@ -33,12 +33,8 @@ pub fn link_hello(hello: LinkHello, cluster: &str) -> Result<GatewayId, Problem>
         return Err(Problem::new(Code::Invalid, detail));
     }
     same_cluster(&hello.cluster, cluster)?;
-    let lane = hello.lane as usize;
-    if lane >= proto::limits::LANES {
-        return Err(Problem::new(Code::Invalid, format!("a gateway has {} lanes at most", proto::limits::LANES)));
-    }
     let address = text("a gateway's address", &hello.address, ADDRESS_BYTES)?;
-    Ok(GatewayId { name: name("a gateway's name", &hello.name)?, address, is_embedded: false, lane })
+    Ok(GatewayId { name: name("a gateway's name", &hello.name)?, address, is_embedded: false })
 }
 
 pub fn link_ping(LinkPing { is_home, streams, delay_us, is_draining, is_congested }: LinkPing) -> Request {
