@@ -229,6 +229,10 @@ impl Env {
             pipe.delivered += 1;
             ready.push(payload);
         }
+        // An emptied map keeps its node, and connections are never dropped. A run can make millions over HTTP.
+        if pipe.early.is_empty() {
+            pipe.early = BTreeMap::new();
+        }
         ready
     }
 }
