@@ -209,6 +209,28 @@ fn the_only_gateway_restarts_while_it_is_congested_and_its_replicas_come_and_go(
     }
 }
 
+/// The spacing suits the streams that are busy, and decays while none is. The news of an outage goes to all.
+#[test]
+#[should_panic(expected = "the news must be spread out")]
+fn known_issue_news_of_an_outage_fills_the_network_of_a_gateway_whose_spacing_has_decayed() {
+    let mut world = World::calm_with_gateways(3, 1, HomePolicy::Follower, 0);
+    let gateway = 3;
+    let clients = Vec::from_iter((0..1000).map(|_| world.add_client(gateway)));
+    world.run(ms(1000));
+    world.inject(SlowDown(gateway, Slowness::Packets(4000)));
+    read_for(&mut world, &clients[..300], "before", ms(3000));
+    assert!(world.run_until(ms(10_000), |world| world.gateway_stats(gateway).frame_spacing < ms(100)));
+
+    let counts =
+        |world: &World| (world.count("streams told of an outage"), world.count("packets dropped by full queues"));
+    let (told_before, dropped_before) = counts(&world);
+    world.all([0, 1].map(|replica| Crash(replica, Loss::Nothing)));
+    world.run(ms(1000));
+    let (told, dropped) = counts(&world);
+    assert_eq!(dropped - dropped_before, 0, "the news must be spread out");
+    assert!(told - told_before >= clients.len() as u64, "every stream must be told");
+}
+
 /// The empty one starts last, so that no stream has gone to it by chance as the shortage began.
 #[test]
 fn congested_gateways_share_their_streams_with_an_empty_one() {

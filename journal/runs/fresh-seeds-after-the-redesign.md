@@ -1,0 +1,32 @@
+# The simulator and its planted bugs after the redesign
+
+The first whole run of the scenarios and the planted bugs on the new state, threads, log and archive, at 2508c996. The machine's load average was 170 to 690 on 32 cores, so wall times mean nothing.
+
+| Run | Result |
+|---|---|
+| Scenarios | 181 of 181 pass |
+| The control, with no bug on | passes |
+| Planted bugs | 95 of 97 caught; one missed; one stopped by hand |
+| Fresh seeds | **none run**, for lack of processor time |
+
+Seeds from 300,000,000 above each base are therefore still fresh. Seeds 1083 and 1000000585, which found overlapping fetches in the archive, are now among those that once failed.
+
+## A planted bug that was no longer caught
+
+"Not noticing a missing or old file of generations" needs D to be the only one of C, D and E to have heard of C's move. The story cut D and E off *together*, so D could tell E, and E then exposed C whatever D's recovery did. It had worked only by its timing.
+
+The first guess, that messages in flight reached the restarted C, was wrong: a pause before the restart changed nothing. The story now cuts D from E too, and asserts that C has not been told, so it cannot go blunt unnoticed. The bug then commits two entries at one index.
+
+## A planted bug that took gigabytes
+
+With "a roll call that waits for a listed replica that never joined", one seed went on after the others had stopped, and the process passed 6.7 GB. Its profile showed a client repeating refused calls over HTTP with no backoff. The simulator keeps every connection, and each kept its emptied maps' nodes. Those are now freed, which changes no seed's course.
+
+A backoff of 500 ms after 100,000 refusals in a row also works: the bug was then caught at seed 37, in 51 s. It may redraw seeds.
+
+## Two scenarios that were said to pass by luck
+
+**`the_only_gateway_restarts_while_it_is_congested_and_its_replicas_come_and_go`** failed on 1 of seeds 0 to 23: seed 11 dropped 14 packets. The fault is the gateway's. It spreads the news of an outage over the frames' spacing, which suits the 300 busy streams and decays while they are idle. The news goes to all 1,000. By the second outage the spacing was 247 ms, which is 4,000 notices a second, the network's whole limit. Waiting for a spacing under 100 ms makes it plain: 467 and 464 packets were dropped on two seeds, and that is now a scenario.
+
+The remedy is for `give_turn` to take `LONGEST_OUTAGE_NOTICE` whenever the gateway is congested. With it every scenario passed, the new one too. It redraws the seeds of congested gateways.
+
+**`gateways_that_are_short_of_packets_carry_their_load_within_five_seconds`** passed on all of seeds 0 to 59, so the reported failures (2 of 24, before the parts were merged) were not reproduced, and their cause is not known. That run left out the scenario's last step, the end of the shortage. A trace of seed 9 shows two thin margins: the last stream moved 4.3 s after the shortage began, and each time that the spacing decays too far the queueing delay returns to 100 to 144 ms, where the interface holds 128 ms.
