@@ -5,6 +5,7 @@ The first whole run of the scenarios and the planted bugs on the new state, thre
 | Run | Result |
 |---|---|
 | Scenarios | 181 of 181 pass |
+| `seeds.rs`, with its tallies | 7 of 7 pass |
 | The control, with no bug on | passes |
 | Planted bugs | 95 of 97 caught; one missed; one stopped by hand |
 | Fresh seeds | **none run**, for lack of processor time |
@@ -19,9 +20,9 @@ The first guess, that messages in flight reached the restarted C, was wrong: a p
 
 ## A planted bug that took gigabytes
 
-With "a roll call that waits for a listed replica that never joined", one seed went on after the others had stopped, and the process passed 6.7 GB. Its profile showed a client repeating refused calls over HTTP with no backoff. The simulator keeps every connection, and each kept its emptied maps' nodes. Those are now freed, which changes no seed's course.
+With "a roll call that waits for a listed replica that never joined", one seed went on after the others had stopped, and the process passed 6.7 GB. Its profile showed a client repeating refused calls over HTTP with no backoff. The simulator keeps every connection, and each kept its emptied maps' nodes. Those are now freed, which changes no seed's course. The run then held 0.7 GB when sampled late on, and caught the bug at seed 37, in 172 s.
 
-A backoff of 500 ms after 100,000 refusals in a row also works: the bug was then caught at seed 37, in 51 s. It may redraw seeds.
+A backoff of 500 ms after 100,000 refusals in a row also works: the bug was then caught at seed 37, in 51 s. It may redraw seeds, so it was left out.
 
 ## Two scenarios that were said to pass by luck
 
