@@ -41,17 +41,18 @@ fn a_peer_that_is_behind_does_not_say_that_it_will_never_have_a_page() {
 
 /// A second fetch begins when the source of the first falls silent, and both may then finish.
 #[test]
-fn a_fetch_that_another_has_disturbed_is_only_made_again() {
+fn overlapping_fetches_are_both_adopted_and_one_that_lacks_pages_is_only_made_again() {
     let [(_one, peer), (_other, own)] = [store(), store()];
-    let [earlier, later] = [0..20, 20..50].map(|keys| finish(&peer, keys).marks);
-    let [first, second] = [earlier, later.clone()].map(|marks| fetch(marks, &peer, &own));
+    let [earlier, later, last] = [0..20, 20..50, 50..80].map(|keys| finish(&peer, keys).marks);
+    let [first, second] = [earlier, later].map(|marks| fetch(marks, &peer, &own));
     let adopt = |fetched, index| {
         let is_adopted = own.adopt(fetched, &snapshot(index).image).unwrap().is_some();
         own.warm_up().unwrap();
-        let known = (0..50).filter(|nth| own.get(record(&nth.to_string()).0).unwrap().is_some());
+        let known = (0..80).filter(|nth| own.get(record(&nth.to_string()).0).unwrap().is_some());
         (is_adopted, own.through().0, known.count())
     };
     assert_eq!(adopt(first, 2), (true, 2, 20));
-    assert_eq!(adopt(second, 5), (false, 2, 20));
-    assert_eq!(adopt(fetch(later, &peer, &own), 5), (true, 5, 50));
+    assert_eq!(adopt(second, 5), (true, 5, 50));
+    assert_eq!(adopt(own.expect(last.clone()).unwrap(), 8), (false, 5, 50));
+    assert_eq!(adopt(fetch(last, &peer, &own), 8), (true, 8, 80));
 }
