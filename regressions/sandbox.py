@@ -27,7 +27,7 @@ def end(code, line):
 
 def watch_limits():
     while True:
-        if sum(resident_mib(path.name) for path in Path("/proc").glob("[0-9]*")) > MEMORY_LIMIT_MIB:
+        if resident_mib(path.name for path in Path("/proc").glob("[0-9]*")) > MEMORY_LIMIT_MIB:
             end(NO_RESULT, f"its processes took over {MEMORY_LIMIT_MIB} MiB of memory")
         if os.statvfs(".").f_bavail == 0:
             end(NO_RESULT, f"its files took {DISK_LIMIT_MIB} MiB")

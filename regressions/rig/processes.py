@@ -27,8 +27,13 @@ def spawn(name, *arguments, program=GAVEL, cores=None, **variables):
         return subprocess.Popen([*pinned, program, *map(str, arguments)], stdout=log, stderr=log, env=environment)
 
 
-def resident_mib(pid):
-    try:
-        return int(Path(f"/proc/{pid}/statm").read_text().split()[1]) * os.sysconf("SC_PAGE_SIZE") >> 20
-    except (OSError, IndexError):
-        return 0
+def resident_mib(pids):
+    """Mapped files count once, since hundreds of processes may share the one binary."""
+    private = mapped = 0
+    for pid in pids:
+        try:
+            resident, shared = map(int, Path(f"/proc/{pid}/statm").read_text().split()[1:3])
+        except (OSError, ValueError):
+            continue
+        private, mapped = private + resident - shared, max(mapped, shared)
+    return (private + mapped) * os.sysconf("SC_PAGE_SIZE") >> 20
