@@ -44,7 +44,7 @@ A recorder that waits for a core still takes a prompt error for a late one, and 
 | The conformance suite tried a block's ports before it claimed the block, and so could hold another test's | It claims first |
 | Two tests run `strace`, which nothing installed | `scripts/test` does |
 | The lab's load ends at a fixed time, so very late faults fail the run | Left |
-| `disaster.rs` gives a shard 200 ms to receive a part | Left |
+| `disaster.rs` gives a shard 200 ms to receive a part | It now waits for the vote |
 | The check's mute worker waits four leases, which is just what a lease lasts under congestion | Left. It failed here only with the disks frozen two thirds of the time |
 | `fixtures/run` compiles the old SDK while other lanes run clusters | Left |
 
