@@ -11,32 +11,42 @@ with `*Superseded` or `*Partly superseded`, and link to what replaced it.
 
 | decision | status |
 | --- | --- |
+| [A lab that leaves the cores to Gavel](decisions/a-cheap-lab.md) | current |
 | [A hundred machines](decisions/a-hundred-machines.md) | partly superseded |
+| [A second clock in a backup](decisions/a-second-clock-in-a-backup.md) | current |
 | [A thin leader: votes, reads and time all go through the log](decisions/a-thin-leader.md) | current |
+| [The promise check's timetable waits for whatever is late](decisions/a-timetable-that-waits.md) | current |
 | [An outage in a crowd](decisions/an-outage-in-a-crowd.md) | partly superseded |
+| [The archive as the replica's store of keys](decisions/archive-in-the-replica.md) | current |
 | [The archive: finished keys in blocks that are the same on every replica](decisions/archive.md) | current |
 | [Backup and restore](decisions/backup-and-restore.md) | partly superseded |
+| [Batches, and what the SDKs cost](decisions/batches.md) | current |
 | [One entry must not be able to stop the cluster](decisions/bounded-entries.md) | current |
 | [Bounding a group's growth](decisions/bounding-growth.md) | current |
 | [Bounds: what one bad neighbour can take](decisions/bounds.md) | current |
 | [Catching up](decisions/catching-up.md) | current |
 | [Changing the group](decisions/changing-the-group.md) | current |
+| [What it costs to check a request](decisions/checking-a-request.md) | current |
 | [What clients, shards and workers cost](decisions/client-cost.md) | current |
 | [A restored cluster is closed until it is reopened](decisions/closed-after-a-restore.md) | current |
 | [Congestion control](decisions/congestion-control.md) | current |
+| [In containers, a script founds the cluster, and no pod that serves can](decisions/containers.md) | current |
 | [Fencing](decisions/fencing.md) | current |
 | [What makes two requests the same](decisions/fingerprints.md) | current |
 | [fjall or RocksDB for the finished keys](decisions/fjall-or-rocksdb.md) | current |
+| [The gateway passes bytes; lanes were built, and lost](decisions/gateway-bytes-and-lanes.md) | current |
 | [Gateways: the first attempt](decisions/gateways-first-attempt.md) | superseded |
 | [Gateways](decisions/gateways.md) | current |
 | [How workers end attempts](decisions/how-workers-end-attempts.md) | current |
 | [Ignoring dials](decisions/ignoring-dials.md) | superseded |
+| [Keeping supervisors between attempts](decisions/keeping-supervisors.md) | current |
 | [Idempotency keys](decisions/keys.md) | current |
 | [The lab across machines](decisions/lab-across-machines.md) | current |
 | [The lab: how to record a history that can be believed](decisions/lab-design.md) | current |
 | [Learning addresses](decisions/learning-addresses.md) | partly superseded |
 | [Nothing is dropped at the edge](decisions/nothing-is-dropped-at-the-edge.md) | current |
 | [Old and empty disks](decisions/old-disks.md) | current |
+| [One sync for each write](decisions/one-sync.md) | current |
 | [Opening format 4](decisions/opening-format-4.md) | current |
 | [Operating gateways](decisions/operating-gateways.md) | current |
 | [Overload](decisions/overload.md) | partly superseded |
@@ -48,14 +58,19 @@ with `*Superseded` or `*Partly superseded`, and link to what replaced it.
 | [SDKs for Python and Go](decisions/sdks.md) | current |
 | [Security](decisions/security.md) | current |
 | [Seeing into a cluster without slowing it](decisions/seeing.md) | current |
+| [Sending the log](decisions/sending-the-log.md) | current |
 | [One list of settings](decisions/settings.md) | current |
 | [Telling that a shard and the cluster have the same past](decisions/shard-receipts.md) | current |
 | [A shard's storage](decisions/shard-storage.md) | current |
 | [The simulator's blind spots](decisions/simulator-blind-spots.md) | current |
+| [Spacing entries by time](decisions/spacing-entries.md) | current |
+| [The state's layout](decisions/state-layout.md) | current |
+| [The released binary is linked statically with glibc](decisions/static-binary.md) | current |
 | [Carrying the peak through a failover](decisions/surviving-a-failover.md) | partly superseded |
 | [Running the tests in lanes](decisions/tests-in-lanes.md) | current |
 | [Following the bottleneck](decisions/the-bottleneck.md) | current |
 | [The SDKs' rules for gateways](decisions/thin-sdks.md) | current |
+| [Calls, consensus and applying on threads of their own](decisions/three-threads.md) | current |
 | [Carrying a trace](decisions/traces.md) | current |
 | [Two trade-offs: where to connect, and how soon to give up on a replica](decisions/trade-offs.md) | current |
 | [Truncation](decisions/truncation.md) | current |
@@ -65,6 +80,7 @@ with `*Superseded` or `*Partly superseded`, and link to what replaced it.
 | [What a key's shape means](decisions/what-a-keys-shape-means.md) | current |
 | [What becomes of a job](decisions/what-becomes-of-a-job.md) | current |
 | [What surrounds a node cannot stop it](decisions/what-surrounds-a-node-cannot-stop-it.md) | current |
+| [Writing the log](decisions/writing-the-log.md) | current |
 
 ## Runs
 
@@ -77,14 +93,18 @@ Measurements and checks, as they came.
 - [What the fixes of 8 January 2027 cost](runs/cost-of-closing-the-wrong-answers.md)
 - [What the fixes cost, and how they did at full size](runs/cost-of-the-fixes.md)
 - [Fresh seeds after the changes to old disks, restores, shards and jobs](runs/fresh-seeds-after-format-4.md)
+- [The simulator and its planted bugs after the redesign](runs/fresh-seeds-after-the-redesign.md)
 - [Fresh seeds over the old-disk families](runs/fresh-seeds.md)
 - [What the lab found when it first ran gateways](runs/gateways-in-the-lab.md)
 - [The lab: what it found, and what it got wrong](runs/lab-findings.md)
 - [Merging the fixes for wrong answers](runs/merging-the-fixes.md)
+- [The tests, after the redesign was merged](runs/merging-the-redesign.md)
 - [Mutation testing of consensus, the key store and the state machine](runs/mutation-testing.md)
 - [Trying the runbooks](runs/operations.md)
 - [The scripts that first showed the bugs](runs/original-scripts.md)
 - [Performance before gateways](runs/performance-before-gateways.md)
+- [The promise check after the redesign for speed](runs/promise-check-after-the-redesign.md)
+- [The promise check before the redesign for speed](runs/promise-check-before-the-redesign.md)
 - [The promise check on 1ceb87d, before the fixes to wrong answers](runs/promise-check-on-1ceb87d.md)
 - [The promise check on the fixes to wrong answers](runs/promise-check-on-the-fixes.md)
 - [Every run of the promise check](runs/promise-check-runs.md)
@@ -93,6 +113,9 @@ Measurements and checks, as they came.
 - [What the simulator found once its tests were restored](runs/simulating-congestion.md)
 - [What the simulator found](runs/simulator.md)
 - [Faults that leave a machine slow, and what they cost today](runs/slow-faults.md)
+- [The log's path, change by change](runs/the-logs-path.md)
+- [The redesign, merged](runs/the-redesign-merged.md)
+- [Where the redesign spends its time](runs/where-the-redesign-spends-its-time.md)
 
 ## Reviews
 
@@ -120,6 +143,9 @@ Reviews of the code, and of tests that were changed.
 - [A review of backup and restore](reviews/review-of-restore.md)
 - [Review of the changed checks](reviews/review-of-the-changed-checks.md)
 - [Review of the shards' receipts, the PostgreSQL shard, and what surrounds a node](reviews/shards-and-edges.md)
+- [Review of the state's rewrite, of two fixes, and of the SDKs' batches](reviews/state-and-batches.md)
+- [Review of the archive](reviews/the-archive.md)
+- [Review: the three threads, and the log](reviews/three-threads-and-the-log.md)
 - [Review: what becomes of a job](reviews/what-becomes-of-a-job.md)
 
 ## Bugs
