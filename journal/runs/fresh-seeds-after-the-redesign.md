@@ -31,3 +31,5 @@ A backoff of 500 ms after 100,000 refusals in a row also works: the bug was then
 The remedy is for `give_turn` to take `LONGEST_OUTAGE_NOTICE` whenever the gateway is congested. With it every scenario passed, the new one too. It redraws the seeds of congested gateways.
 
 **`gateways_that_are_short_of_packets_carry_their_load_within_five_seconds`** passed on all of seeds 0 to 59, so the reported failures (2 of 24, before the parts were merged) were not reproduced, and their cause is not known. That run left out the scenario's last step, the end of the shortage. A trace of seed 9 shows two thin margins: the last stream moved 4.3 s after the shortage began, and each time that the spacing decays too far the queueing delay returns to 100 to 144 ms, where the interface holds 128 ms.
+
+The fix for the news of an outage is b1adb9d4. It is not in the product, since it redraws the seeds, and their run had not finished.

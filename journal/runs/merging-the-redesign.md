@@ -24,3 +24,11 @@ So a token gets another reader only while its reads in hand, at 4 MiB each, coul
 **A race.** `disaster.rs` gave a shard 200 ms to receive a part. It now also waits for that shard's vote.
 Our first attempt polled a field that the shard does not serve, and was merged before it had been run. It is the one failure of `e2e` in the second row.
 The other fragile places in [the timetable's entry](../decisions/a-timetable-that-waits.md) are as they were.
+
+## The four runs that are short of packets
+
+They missed their p50 of 2 s three times: twice on a machine with a load average over 300, and once in the whole test run on e6af3797, while the outside check ran beside it. Each time the load's own thread was late,
+and in the report that we read it was queued for a core 71% of the time. Given priority and all the cores, they passed.
+
+We feared that the redesign had made light loads dearer. It has not: one run of each, in release builds, took 2,694 µs an operation before and 2,678 after, with p50s of 219 and 209 ms.
+But that is six cores, and the tests allowed each run four. These four now take two turns on the machine. Their limits, workloads and seeds are unchanged.

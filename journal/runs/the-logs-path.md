@@ -44,3 +44,5 @@ These had four cores, a lightly optimised build, and a disk that other work was 
 | fewer heartbeats (`d5162cc`): the cores of three idle replicas | 0.23; 0.31 | 0.33; 0.30 |
 
 Neither of the last two shows a gain. The first was far below the rate at which the old bounds bind. In the second, the busiest thread was the one that still woke every 4 ms.
+
+The build with the switches is 00989729.

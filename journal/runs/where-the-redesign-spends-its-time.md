@@ -43,3 +43,7 @@ A read of a finished key decoded half a block, which was most of the readers' pr
 - **Snapshots may cause the stalls.** With `--snapshot-every-mib=2048`, 260,000 took 28 / 162 with no refusal, against 51 / 1,609 with 138,000. At 330,000 it was 56 / 1,015 against 134 / 4,461. That is one run of each.
   Of the shorter runs at 260,000, the two with many refusals were the two in which the snapshots' thread cost over 1, where it usually costs 0.3. A backlog also makes snapshots larger, so the cause may run either way.
 - **Tokio's threads wake each other.** At 45,000 a second they cost 93 with one thread and 129 with two, where four had cost about 170. One thread was 92% busy, so the number would have to follow the load.
+
+## The code
+
+Gathering is 34e56d2f, and skipping records 32c9dbc3. The spacings that lost are fc3fda23 and be717c7f. None is in the product.

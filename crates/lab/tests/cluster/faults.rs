@@ -9,12 +9,22 @@ pub fn passes(name: &str, flags: &[&str]) {
     passes_in(Lab::new(), name, flags);
 }
 
-fn passes_in(lab: Lab, name: &str, flags: &[&str]) {
+pub fn passes_in(lab: Lab, name: &str, flags: &[&str]) {
     let output = lab.run(&workload(name), flags).output().unwrap();
     if !lacked_privileges(&text(&output)) {
         assert!(output.status.success(), "{}", text(&output));
         assert!(lab.report()["keys_checked"].as_u64() > Some(1000));
     }
+}
+
+#[test]
+fn short_of_packets() {
+    passes_in(Lab::for_a_crowd(), "faults/short-of-packets", &[]);
+}
+
+#[test]
+fn short_of_packets_and_replicas() {
+    passes_in(Lab::for_a_crowd(), "faults/short-of-packets-and-replicas", &[]);
 }
 
 #[test]
@@ -106,8 +116,6 @@ workloads!(
     leader_signals,
     participants_lose_disks,
     participants_restart,
-    short_of_packets,
-    short_of_packets_and_replicas,
     three_killed,
     total_power_loss,
     worker_wakes_late,

@@ -1,7 +1,7 @@
 //! The failures that gateways are meant to hide, with gateways of their own and with only the embedded ones.
 
 use crate::{
-    faults::{SMALL, passes},
+    faults::{SMALL, passes, passes_in},
     lab::{Lab, lacked_privileges, text, workload},
 };
 
@@ -40,14 +40,14 @@ fn a_rolling_restart_gives_no_caller_an_error() {
 
 #[test]
 fn a_shortage_of_packets_breaks_no_promise_without_gateways() {
-    passes("faults/short-of-packets", &["--set", "cluster.gateways=0"]);
+    passes_in(Lab::for_a_crowd(), "faults/short-of-packets", &["--set", "cluster.gateways=0"]);
 }
 
 /// The probes dial from the crowd's own address, so the survivors ignore them with the rest. How many depends on the
 /// machine, so `known_issue_a_crowded_replica_that_cannot_serve_ignores_a_callers_dials` marks that bug, and not this.
 #[test]
 fn a_shortage_of_packets_and_replicas_breaks_only_the_two_seconds_without_gateways() {
-    let (lab, workload) = (Lab::new(), workload("faults/short-of-packets-and-replicas"));
+    let (lab, workload) = (Lab::for_a_crowd(), workload("faults/short-of-packets-and-replicas"));
     let output = lab.run(&workload, &["--set", "cluster.gateways=0"]).output().unwrap();
     if lacked_privileges(&text(&output)) {
         return;

@@ -47,6 +47,11 @@ impl Lab {
         Self::with_turns(1)
     }
 
+    /// For a run with over a thousand connections, which uses about six cores.
+    pub fn for_a_crowd() -> Self {
+        Self::with_turns(all_turns().min(2))
+    }
+
     /// For a run whose limits are so tight that another cluster's burst of work would break them.
     pub fn alone() -> Self {
         Self::with_turns(all_turns())
