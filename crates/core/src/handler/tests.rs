@@ -927,3 +927,58 @@ fn a_call_that_was_sent_only_in_an_epoch_that_is_over_is_no_longer_in_doubt() {
     fixture.flush();
     assert!(matches!(fixture.answer_to(call), Some(Reply::Refused(why)) if why.code == Code::NoQuorum));
 }
+
+#[test]
+fn prepares_share_messages_under_heavy_load_and_only_then() {
+    let mut fixture = Fixture::new(Settings::default());
+    (0..100).for_each(|shard| fixture.send(shard + 1, shard_claim(&shard.to_string(), 1)));
+    fixture.settle();
+    // Submits a transaction on each of so many shards.
+    let submit = |fixture: &mut Fixture, shards: u64| {
+        for shard in 0..shards {
+            let part = PartSpec { shard: shard.to_string().into(), payload: Default::default() };
+            let (parts, vote_timeout) = ([part].into_iter().collect(), Duration::from_secs(1));
+            let spec = TransactionSpec { parts, jobs: vec![], completes: None, vote_timeout };
+            let key = format!("t{}", fixture.last_id);
+            let begin = Action::Begin(Box::new(Keyed::new(Kind::Transaction, key[..].into(), spec)));
+            fixture.call(Kind::Transaction, &key, begin, Milestone::Saved);
+        }
+        fixture.flush();
+    };
+    let sent = |fixture: &mut Fixture| {
+        fixture.step_handlers();
+        let count = |(_, reply)| if let Reply::Deliveries { items, .. } = reply { items.len() } else { 0 };
+        fixture.replies.drain(..).map(count).sum::<usize>()
+    };
+    // Applies two entries, of one prepare each, at the same moment.
+    let apply_two = |fixture: &mut Fixture| {
+        (0..2).for_each(|_| submit(fixture, 1));
+        fixture.monotonic += crate::tuning::LONGEST_WORK_SPACING;
+        fixture.replies.clear();
+        for parcel in mem::take(&mut fixture.parcels) {
+            let parcels = vec![parcel];
+            fixture.apply(Batch { time: LogTime(0), wall: UnixMillis(0), directives: vec![], parcels }.encode());
+        }
+    };
+    let sweep_after = |fixture: &mut Fixture, millis| {
+        fixture.monotonic += Duration::from_millis(millis);
+        fixture.step_applier();
+    };
+
+    sweep_after(&mut fixture, 100);
+    (0..4).for_each(|_| submit(&mut fixture, 100));
+    sweep_after(&mut fixture, 100);
+    fixture.commit();
+    sweep_after(&mut fixture, 20);
+    apply_two(&mut fixture);
+    let due_at = fixture.applier.due_at().unwrap();
+    assert!(due_at <= fixture.monotonic + crate::tuning::LONGEST_WORK_SPACING);
+    assert_eq!(sent(&mut fixture), 1);
+    fixture.monotonic = fixture.monotonic.max(due_at);
+    fixture.step_applier();
+    assert_eq!(sent(&mut fixture), 1);
+
+    sweep_after(&mut fixture, 20);
+    apply_two(&mut fixture);
+    assert_eq!(sent(&mut fixture), 2);
+}
