@@ -68,6 +68,12 @@ pub(crate) const CONGESTED_FRAME_SPACING: Duration = Duration::from_micros(500);
 pub(crate) const FULL_FRAME_ITEMS: usize = 64;
 pub(crate) const FULL_FRAME_SPACING: Duration = Duration::from_micros(500);
 
+/// Under heavy load, frames and parcels are at least this far apart for each request and reply that all links together
+/// carry in a [`RATE_PERIOD`], up to the time after it. Each wakes several threads, whatever its size.
+/// Metric: `gavel_stage_seconds_bucket{stage="reply"}`.
+pub(crate) const SPACING_PER_ITEM: Duration = Duration::from_nanos(125);
+pub(crate) const LONGEST_SPACING_FOR_LOAD: Duration = Duration::from_millis(2);
+
 /// The longest time between two frames to a gateway, however many say that they are busy. It is their interval between
 /// pings, and far from what makes them give a replica up. Metric: `gavel_gateway_link_delay_seconds`.
 pub(crate) const LONGEST_FRAME_SPACING: Duration = Duration::from_millis(20);

@@ -11,7 +11,7 @@ use crate::{
     mail::{HandlerToApplier, HandlerToReplica, Service},
     tuning::{
         CONGESTED_FRAME_SPACING, FRAME_SPACING, FULL_FRAME_ITEMS, FULL_FRAME_SPACING, LONGEST_FRAME_SPACING,
-        UNSPACED_ITEMS,
+        LONGEST_SPACING_FOR_LOAD, SPACING_PER_ITEM, UNSPACED_ITEMS,
     },
 };
 
@@ -121,19 +121,26 @@ impl Handler {
         }
     }
 
+    /// The requests and replies of all links together.
+    fn recent_items(&self) -> usize {
+        self.frames.items.recent() + self.others.recent_items
+    }
+
+    pub(super) fn spacing_for_load(&self) -> Duration {
+        (SPACING_PER_ITEM * self.recent_items() as u32).min(LONGEST_SPACING_FOR_LOAD)
+    }
+
     /// The least time between two frames. Frames acknowledge the gateway's own, so this caps the packets both ways.
     fn frame_spacing(&self, gateway: &Gateway) -> Duration {
         let links = self.others.active_links as u32 + 1;
         let spacing = if gateway.report.is_congested && gateway.is_busy_here() {
             CONGESTED_FRAME_SPACING * links.max(self.others.busy_gateways as u32 + 1)
-        } else if self.frames.items.recent() == 0
-            || self.frames.items.recent() + self.others.recent_items <= UNSPACED_ITEMS
-        {
+        } else if self.frames.items.recent() == 0 || self.recent_items() <= UNSPACED_ITEMS {
             Duration::ZERO
         } else if self.frames.items_since_frame >= FULL_FRAME_ITEMS {
-            FULL_FRAME_SPACING.min(FRAME_SPACING * links)
+            FULL_FRAME_SPACING.min(FRAME_SPACING * links).max(self.spacing_for_load())
         } else {
-            FRAME_SPACING * links
+            (FRAME_SPACING * links).max(self.spacing_for_load())
         };
         spacing.min(LONGEST_FRAME_SPACING)
     }

@@ -55,6 +55,8 @@ pub(super) struct Proposals {
     draft_receipt: Receipt,
     /// When the draft was first held back.
     held_since: Option<Duration>,
+    /// As of the last flush.
+    spacing_for_load: Duration,
     sealed: Vec<(Parcel, Waiters, Receipt)>,
     in_flight: VecDeque<Receipt>,
     /// Of all three kinds together.
@@ -118,7 +120,9 @@ impl Proposals {
         }
         let spacing = PARCEL_SPACING * (1 + self.in_flight.len() as u32 / PARCELS_PER_SPACING);
         let last = self.in_flight.back().filter(|_| self.in_flight.len() >= UNSPACED_PARCELS);
-        Some(last.map_or(Duration::ZERO, |last| last.proposed_at + spacing.min(LONGEST_GATHERING)))
+        Some(last.map_or(Duration::ZERO, |last| {
+            last.proposed_at + spacing.max(self.spacing_for_load).min(LONGEST_GATHERING)
+        }))
     }
 
     /// The workers whose departures have not been applied.
@@ -130,6 +134,7 @@ impl Proposals {
 
 impl Handler {
     pub(super) fn flush_proposals(&mut self) {
+        self.proposals.spacing_for_load = self.spacing_for_load();
         let (proposals, now) = (&mut self.proposals, self.now);
         if proposals.due_at().is_some_and(|at| at <= now) {
             proposals.seal();
