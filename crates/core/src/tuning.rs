@@ -82,6 +82,10 @@ pub(crate) const LONGEST_FRAME_SPACING: Duration = Duration::from_millis(20);
 /// only as fast as it reads the answers, so those never queue behind much. Metric: `gavel_gateway_link_delay_seconds`.
 pub(crate) const WORK_BYTES_PER_PING: usize = 512 << 10;
 
+/// The longest that prepares and dispatches gather, under the heaviest load, so that each message and its report carry
+/// several. Metric: `gavel_stage_seconds_bucket{stage="outcome"}`.
+pub(crate) const LONGEST_WORK_SPACING: Duration = Duration::from_millis(6);
+
 /// The longest that a decision waits for a prepare to travel with, while shards are busy. Sharing saves a packet each
 /// way and one of the shard's syncs. Metric: `gavel_undelivered_decisions`.
 pub(crate) const DECISION_DELAY: Duration = Duration::from_millis(40);

@@ -19,7 +19,7 @@ use crate::{
     handler::{Departure, Reply},
     mail::{ApplierToHandler, ApplierToReplica},
     state::{DeliveryKind, Effect, Grant, Participant, ShardId, Verdict},
-    tuning::DECISION_DELAY,
+    tuning::{DECISION_DELAY, LONGEST_WORK_SPACING},
 };
 
 /// One flush reads about this much from the state for all participants together. A shard that attaches may be owed a
@@ -30,6 +30,10 @@ const ANNOUNCED_DISPATCHES_PER_FLUSH: usize = 1 << 16;
 /// Participants are busy if they are sent more messages than this between two sweeps. Only then is a decision held.
 const BUSY_MESSAGES: usize = 50;
 const SWEEP_EVERY: Duration = DECISION_DELAY.checked_div(2).expect("two is not zero");
+/// Up to this many prepares between two sweeps, few would share a message, so work is sent at once.
+const UNSPACED_PREPARES: u32 = 250;
+/// Each further one adds this much to the time between two flushes.
+const SPACING_PER_PREPARE: Duration = Duration::from_micros(6);
 /// How often participants are sent what only lets them forget things, if it has found no other message to travel with.
 const TIDY_EVERY: Duration = Duration::from_millis(400);
 
@@ -51,12 +55,18 @@ pub(super) struct Participants {
     tidy_at: Duration,
     messages_since_sweep: usize,
     is_busy: bool,
+    prepares_since_sweep: u32,
+    /// The least time between two flushes.
+    spacing: Duration,
+    flushed_at: Duration,
 }
 
 impl Participants {
     pub(super) fn due_at(&self) -> Option<Duration> {
         if self.has_more || !self.granted.is_empty() {
             Some(Duration::ZERO)
+        } else if !self.due.is_empty() {
+            Some(self.flushed_at + self.spacing)
         } else if self.holds_decisions || self.is_busy {
             Some(self.sweep_at)
         } else {
@@ -94,6 +104,9 @@ impl Participants {
     fn sweep(&mut self, now: Duration) {
         // A sweep that comes late follows a quiet spell.
         self.is_busy = mem::take(&mut self.messages_since_sweep) > BUSY_MESSAGES && now < self.sweep_at + SWEEP_EVERY;
+        let excess = mem::take(&mut self.prepares_since_sweep).saturating_sub(UNSPACED_PREPARES);
+        self.spacing =
+            if self.is_busy { (SPACING_PER_PREPARE * excess).min(LONGEST_WORK_SPACING) } else { Duration::ZERO };
         self.sweep_at = now + SWEEP_EVERY;
         if self.holds_decisions {
             let mut holds_decisions = false;
@@ -107,6 +120,7 @@ impl Participants {
 
     fn deliver(&mut self, shard: ShardId, kind: DeliveryKind) {
         let Some(&session) = self.by_shard.get(&shard) else { return };
+        self.prepares_since_sweep += u32::from(kind == DeliveryKind::Prepare);
         if self.is_busy && kind == DeliveryKind::Decision {
             self.lines.get_mut(&session).expect("an attached shard has a line").has_held_decisions = true;
             self.holds_decisions = true;
@@ -308,6 +322,11 @@ impl Applier {
             participants.wake_all(|line| line.is_untidy(state));
         }
 
+        let is_finishing_a_flush = participants.has_more || !participants.stalled.is_empty();
+        if !is_finishing_a_flush && now < participants.flushed_at + participants.spacing {
+            return;
+        }
+
         let mut bytes = 0;
         while bytes < WORK_BYTES_PER_FLUSH
             && let Some(line) = participants.next_due(&self.links)
@@ -320,6 +339,7 @@ impl Applier {
                 bytes += load.bytes();
             }
             participants.messages_since_sweep += 1;
+            participants.flushed_at = now;
         }
         participants.has_more = bytes >= WORK_BYTES_PER_FLUSH;
     }
