@@ -106,7 +106,7 @@ impl Participants {
         self.is_busy = mem::take(&mut self.messages_since_sweep) > BUSY_MESSAGES && now < self.sweep_at + SWEEP_EVERY;
         let excess = mem::take(&mut self.prepares_since_sweep).saturating_sub(UNSPACED_PREPARES);
         self.spacing =
-            if self.is_busy { (SPACING_PER_PREPARE * excess).min(LONGEST_WORK_SPACING) } else { Duration::ZERO };
+            if self.is_busy { (SPACING_PER_PREPARE * excess).min(LONGEST_WORK_SPACING) * crate::x!("XG",1) as u32 } else { Duration::ZERO };
         self.sweep_at = now + SWEEP_EVERY;
         if self.holds_decisions {
             let mut holds_decisions = false;

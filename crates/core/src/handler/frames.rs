@@ -127,7 +127,7 @@ impl Handler {
     }
 
     pub(super) fn spacing_for_load(&self) -> Duration {
-        (SPACING_PER_ITEM * self.recent_items() as u32).min(LONGEST_SPACING_FOR_LOAD)
+        (SPACING_PER_ITEM * self.recent_items() as u32).min(LONGEST_SPACING_FOR_LOAD) * crate::x!("XF",1) as u32
     }
 
     /// The least time between two frames. Frames acknowledge the gateway's own, so this caps the packets both ways.

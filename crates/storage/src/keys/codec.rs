@@ -184,6 +184,7 @@ impl Codec for ItemCodec {
     }
 
     fn skip(&mut self, bytes: &mut &[u8]) -> Option<()> {
+if gavel_core::x!("XS",1) == 0 { return self.decode(bytes).map(drop); }
         let (&head, rest) = bytes.split_first()?;
         let Some(&Shape::Finished { expiry, ref status, .. }) = self.shapes.get(usize::from(head >> 1)) else {
             return self.decode(bytes).map(drop);
