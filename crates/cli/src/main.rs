@@ -157,7 +157,7 @@ fn run(command: Command, log_format: logging::Format) -> anyhow::Result<Exit> {
         _ => runtime::Builder::new_current_thread(),
     };
     // More threads than this only wake each other up, and each keeps a heap of its own.
-    runtime.worker_threads(std::thread::available_parallelism().map_or(1, usize::from).min(4));
+    runtime.worker_threads(std::thread::available_parallelism().map_or(1, usize::from).min(std::env::var("XT").map_or(4, |v| v.parse().unwrap())));
     if matches!(command, Command::Server(_)) {
         // Or it starts another whenever work arrives just before the last one is idle.
         runtime.max_blocking_threads(16);

@@ -30,7 +30,7 @@ pub(crate) struct Spacing {
 impl Spacing {
     /// Ends a period of a few dozen milliseconds.
     pub(crate) fn review(&mut self, is_congested: bool) {
-        self.for_load = (SPACING_PER_OVERLAP * std::mem::take(&mut self.overlaps)).min(ENTRY_SPACING);
+        self.for_load = (SPACING_PER_OVERLAP * std::mem::take(&mut self.overlaps)).min(Duration::from_micros(crate::x!("XE", 1000)));
         self.is_congested = is_congested;
     }
 

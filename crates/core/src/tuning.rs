@@ -75,3 +75,6 @@ pub(crate) const WORK_BYTES_PER_PING: usize = 512 << 10;
 /// The longest that a decision waits for a prepare to travel with, while shards are busy. Sharing saves a packet each
 /// way and one of the shard's syncs. Metric: `gavel_undelivered_decisions`.
 pub(crate) const DECISION_DELAY: Duration = Duration::from_millis(40);
+
+#[macro_export]
+macro_rules! x { ($n:literal, $d:expr) => {{ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |v| v.parse().unwrap())); *V }} }

@@ -51,13 +51,16 @@ pub(super) struct Participants {
     tidy_at: Duration,
     messages_since_sweep: usize,
     is_busy: bool,
+    send_at: Duration,
 }
 
 impl Participants {
     pub(super) fn due_at(&self) -> Option<Duration> {
         if self.has_more || !self.granted.is_empty() {
             Some(Duration::ZERO)
-        } else if self.holds_decisions || self.is_busy {
+        } else if !self.due.is_empty() {
+ Some(self.send_at)
+ } else if self.holds_decisions || self.is_busy {
             Some(self.sweep_at)
         } else {
             (!self.lines.is_empty()).then_some(self.tidy_at)
@@ -308,6 +311,10 @@ impl Applier {
             participants.wake_all(|line| line.is_untidy(state));
         }
 
+if !participants.has_more && participants.stalled.is_empty() {
+if now < participants.send_at || participants.due.is_empty() { return; }
+participants.send_at = now + Duration::from_micros(crate::x!("XG", 0));
+}
         let mut bytes = 0;
         while bytes < WORK_BYTES_PER_FLUSH
             && let Some(line) = participants.next_due(&self.links)

@@ -129,9 +129,9 @@ impl Handler {
         {
             Duration::ZERO
         } else if self.frames.items_since_frame >= FULL_FRAME_ITEMS {
-            FULL_FRAME_SPACING.min(FRAME_SPACING * links)
+            FULL_FRAME_SPACING.min(FRAME_SPACING * links).max(Duration::from_micros(crate::x!("XF", 0)))
         } else {
-            FRAME_SPACING * links
+(FRAME_SPACING * links).max(Duration::from_micros(crate::x!("XF", 0)))
         };
         spacing.min(LONGEST_FRAME_SPACING)
     }

@@ -116,7 +116,7 @@ impl Proposals {
         if self.draft_commands == 0 {
             return None;
         }
-        let spacing = PARCEL_SPACING * (1 + self.in_flight.len() as u32 / PARCELS_PER_SPACING);
+        let spacing = Duration::from_micros(crate::x!("XP", 500)) * (1 + self.in_flight.len() as u32 / PARCELS_PER_SPACING);
         let last = self.in_flight.back().filter(|_| self.in_flight.len() >= UNSPACED_PARCELS);
         Some(last.map_or(Duration::ZERO, |last| last.proposed_at + spacing.min(LONGEST_GATHERING)))
     }
