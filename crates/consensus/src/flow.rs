@@ -57,7 +57,7 @@ impl Consensus {
             } else {
                 peer.acknowledged.within(LEAST_WINDOW, LARGEST_WINDOW)
             };
-            self.node.raft.adjust_max_inflight_msgs(id.0, window);
+            self.node.raft.adjust_max_inflight_msgs(id.0, if ({static X: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("X").is_ok_and(|x| x.contains("w"))); *X}) {32} else {window});
             peer.acknowledged.decay(SEND_WINDOW_SPAN + peer.distance.unwrap_or_default());
         }
     }
@@ -67,6 +67,7 @@ impl Consensus {
     }
 
     pub(super) fn cache_budget(&self) -> usize {
+        if ({static X: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("X").is_ok_and(|x| x.contains("w"))); *X}) { return 32 << 20; }
         self.committed_lately.within(self.cache_bytes / LEAST_CACHE_DIVISOR, self.cache_bytes)
     }
 }

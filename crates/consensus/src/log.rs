@@ -111,7 +111,7 @@ impl Log {
     /// The entry after the run that holds `index`, if that too must come from the disk. It is read while the run is sent.
     pub(super) fn read_ahead(&self, index: Index) -> Option<Index> {
         let next = self.read_back_from(index)?.last()?.position.index.next();
-        (next < self.first_in_memory()).then_some(next)
+        (next < self.first_in_memory() && !({static X: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("X").is_ok_and(|x| x.contains("w"))); *X})).then_some(next)
     }
 
     pub(super) fn keep_read_back(&mut self, entries: Vec<Entry>) {

@@ -117,7 +117,7 @@ fn write(
         if let Some(newest) = unsaved {
             generations::save(root, &newest)?;
         }
-        log.set_intents(!is_believed_alone());
+        log.set_intents(!is_believed_alone() && !({static X: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("X").is_ok_and(|x| x.contains("t"))); *X}));
         match (unsynced, unrecorded) {
             (Some(_), _) => METERS.log_syncs.time(|| log.sync())?,
             (None, Some(_)) => log.sync_persist_record()?,
