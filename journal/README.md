@@ -114,6 +114,7 @@ Measurements and checks, as they came.
 - [What the simulator found](runs/simulator.md)
 - [Faults that leave a machine slow, and what they cost today](runs/slow-faults.md)
 - [The log's path, change by change](runs/the-logs-path.md)
+- [The redesign against 0.1.0](runs/the-redesign-against-0-1-0.md)
 - [The redesign, merged](runs/the-redesign-merged.md)
 - [Where the redesign spends its time](runs/where-the-redesign-spends-its-time.md)
 
