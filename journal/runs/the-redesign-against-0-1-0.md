@@ -99,3 +99,13 @@ cores 6.24+7.05+11.7 lab 72+129+58.9us | violations 0 elections 5 refused 0 | 12
 
 So there is no alternated comparison. Earlier, under its own lab, 0.1.0 had a p50 of 64 to 83 ms and a p99 of 181 to 250 over this workload. The new p50 is a little better, and the p99 is worse.
 The generator's own p99 was 188 ms, and in row E the p99 rose with it on both commits. These runs cannot tell the servers' share of the tail from the lab's.
+
+## Row B with its own drain
+
+The drain of 10 s was our mistake: B delays some jobs by 20 s. With the workload's own drain, on the same product code, three runs had no violation and no election. The host was busy in the first two.
+
+| carried a second | decided, p50 / p99 | saved, p99 | refused |
+| --: | --: | --: | --: |
+| 112,700 | 789 / 8,561 | 8,046 | 1,694,300 |
+| 139,200 | 167 / 3,724 | 3,647 | 378,200 |
+| 148,300 | 70 / 376 | 140 | 11,400 |
