@@ -33,3 +33,10 @@ The remedy is for `give_turn` to take `LONGEST_OUTAGE_NOTICE` whenever the gatew
 **`gateways_that_are_short_of_packets_carry_their_load_within_five_seconds`** passed on all of seeds 0 to 59, so the reported failures (2 of 24, before the parts were merged) were not reproduced, and their cause is not known. That run left out the scenario's last step, the end of the shortage. A trace of seed 9 shows two thin margins: the last stream moved 4.3 s after the shortage began, and each time that the spacing decays too far the queueing delay returns to 100 to 144 ms, where the interface holds 128 ms.
 
 The fix for the news of an outage is b1adb9d4. It is not in the product, since it redraws the seeds, and their run had not finished.
+
+## 3,000 fresh seeds, on 8576a4ac
+
+600 of each kind, from 300,000,000 past its base. 2,998 passed. Neither failure has been diagnosed, or has a test yet.
+
+- **3300000175: "a key from after the backup must not run again".** It has two restores, and replicas whose clocks differ by a second or two, against a retention of 1.5 s. Until the checker is shown to be wrong, take it for work that ran twice.
+- **2300000035:** open transactions did not finish within 5 s, with 885 streams on one replica.
