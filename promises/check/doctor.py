@@ -202,13 +202,24 @@ def a_commit_loses_its_job(h):
     )
 
 
-@forges(effects.attempts_start_once_with_rising_tokens)
-def a_job_gets_an_attempt_too_many(h):
+def _charged_and_run_again(h):
     for job in h.jobs:
         if len(job.starts) == 2 and not job.work.get("at_most_once") and job.work.get("max_attempts") != 1:
             starts = sorted(job.starts, key=lambda start: start["attempt"])
             if not effects.may_have_lost_its_worker(h, *starts):
-                yield [(job.work, {"max_attempts": 1})]
+                yield job, *starts
+
+
+@forges(effects.attempts_start_once_with_rising_tokens)
+def a_job_gets_an_attempt_too_many(h):
+    return ([(job.work, {"max_attempts": 1})] for job, _, _ in _charged_and_run_again(h))
+
+
+@forges(effects.attempts_start_once_with_rising_tokens)
+def an_attempt_too_many_comes_a_lease_later(h):
+    for job, first, second in _charged_and_run_again(h):
+        if first["token"] in h.sessions.places:
+            yield [(job.work, {"max_attempts": 1}), (second, {"at": second["at"] + 2 * timing.LEASE_S})]
 
 
 @forges(effects.no_job_starts_before_a_shard_hears_of_its_commit)

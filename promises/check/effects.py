@@ -148,9 +148,12 @@ def fences_never_fall(history, expect):
 
 
 def may_have_lost_its_worker(history, start, following):
-    """Such an attempt need not count against `max_attempts`. A lease can also run out with no fault on its worker."""
+    """Such an attempt need not count against `max_attempts`. A lease can also run out with no fault on its worker.
+    Only a probe records its sessions, so other workers are judged by the time."""
+    if start["token"] in history.sessions.places:
+        return history.sessions.may_have_ended_under(start["token"], following["token"])
     begin, end = start["at"] - LEASE_S, following["at"] + SKEW_S
-    ends = (e for e in history.events["exit"] + history.events["session_ended"] if e["node"] == start["worker"])
+    ends = (e for e in history.events["exit"] if e["node"] == start["worker"])
     faults = (f for f in faults_on_workers(history) if f["machine"] == plan.number(start["worker"]))
     return (
         following["at"] - start["at"] > LEASE_S

@@ -7,8 +7,10 @@ import contextlib
 import gzip
 import json
 from collections import defaultdict
+from functools import cached_property
 
 from .. import plan
+from .sessions import Sessions
 
 SKEW_S = 0.25
 FINISHED = {"committed", "aborted", "succeeded", "failed", "cancelled", "lost"}
@@ -112,6 +114,10 @@ class History:
                     c["state"] in FINISHED and c["at"] < backup_at for c in key.answers
                 ):
                     key.shake(backup_at, lost_at)
+
+    @cached_property
+    def sessions(self) -> Sessions:
+        return Sessions(self.events)
 
     def steps_begun(self):
         """Each step that was reached, and when."""

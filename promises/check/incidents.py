@@ -3,8 +3,11 @@
 A call here is an SDK's, with all of its own retries, so the checks of single tries do not apply.
 """
 
+from collections.abc import Callable
+
 from . import doctor, effects, keys
-from .history import REFUSALS
+from .history import REFUSALS, History
+from .sessions import Event
 from .timing import REFUSE_S, RESUME_S
 
 # What a deadline may be overrun by, for the answer to pass through two processes.
@@ -153,6 +156,21 @@ def each_call_ends_by_its_deadline(history, expect):
             expect(call["at"] - call["began"] <= call["deadline_s"] + DEADLINE_SLACK_S, "it went on", call)
 
 
+def undisturbed_bad_calls(history: History) -> list[Event]:
+    """Those in batches during which no node was killed."""
+    return [
+        call
+        for call in history.events["bad_call"]
+        if not any(kill["began"] < call["at"] and call["began"] < kill["at"] for kill in history.events["kill"])
+    ]
+
+
+def only_a_fault_leaves_a_bad_call_in_doubt(history: History, expect: Callable[..., None]) -> None:
+    """This is about timing, since an SDK also loses its tries when it leaves a gateway that is starved."""
+    for call in undisturbed_bad_calls(history):
+        expect(call["code"] == "invalid", f"{call['code']} with no fault", call)
+
+
 SAFETY_TRIALS = {
     "aborts": "an_abort_says_whether_its_cause_will_pass",
     "archives": "a_finished_key_keeps_its_result",
@@ -228,6 +246,7 @@ GROUPS = {
         each_write_in_an_outage_fails_within_2_s,
         each_call_ends_by_its_deadline,
         healthy_workers_keep_their_jobs,
+        only_a_fault_leaves_a_bad_call_in_doubt,
         *map(TRIALS.get, TIMING_TRIALS),
     ],
 }
@@ -310,6 +329,11 @@ def a_minority_saves_a_write(h):
 @forges(each_call_ends_by_its_deadline)
 def a_call_outlives_its_deadline(h):
     return ([(call, {"deadline_s": -2 * DEADLINE_SLACK_S})] for call in owed_calls(h) if call["code"] == "ok")
+
+
+@forges(only_a_fault_leaves_a_bad_call_in_doubt)
+def an_sdk_reports_doubt_for_a_plain_refusal(h):
+    return ([(call, {"code": "outcome_unknown"})] for call in undisturbed_bad_calls(h) if call["code"] == "invalid")
 
 
 for _promise, _check in TRIALS.items():

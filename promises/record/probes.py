@@ -119,8 +119,8 @@ class Probe:
         if reason == "held" and "resume" not in self.intent:
             self.intent = {"replace": session}
         elif reason == "expired" and self.intent.get("resume", session) == session:
-            self.intent, self.session = {}, None
             self.end_session()
+            self.intent, self.session = {}, None
         elif reason != "challenged":
             if reason not in ("held", "expired"):
                 self.site.note("exit", node=self.name, code=reason, expected=False)
@@ -199,7 +199,7 @@ class ProbeWorker(Probe):
         self.stream.tell({"worker_report": {}})
 
     def end_session(self):
-        self.site.note("session_ended", node=self.name)
+        self.site.note("session_ended", node=self.name, session=self.session)
         self.held, self.announced, self.position = {}, set(), 0
 
     def opened(self, opened):
@@ -221,6 +221,8 @@ class ProbeWorker(Probe):
                 "trace": trace_of(each["traceparent"]),
             }
             self.site.note("dispatch", worker=self.name, place=[assignments["session"], each["number"]], **facts)
+        if numbers := assignments["settled"]:
+            self.site.note("settled", worker=self.name, session=assignments["session"], numbers=numbers)
 
     def take(self, assignments):
         if assignments["session"] != self.session:
