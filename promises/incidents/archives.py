@@ -1,12 +1,15 @@
-"""The archive of finished keys: copied in parts, rotting everywhere at once, and short of room."""
+"""The archive of finished keys: copied in parts, rotting everywhere at once, short of room, and expiring."""
 
+import asyncio
 import json
 import os
 import shutil
+import time
+from contextlib import suppress
 from pathlib import Path
 
 from ..record import ending
-from ..record.load import Work
+from ..record.load import Work, timed_key
 from ..record.site import command
 from .clocks import serve_again
 from .disks import SMALL_LOG, flip_bit
@@ -15,6 +18,8 @@ from .rig.load import Load
 from .rig.scene import NotAsPlanned, need, until
 
 PAGE, MIB = 4096, 1 << 20
+# Expired keys are deleted a file at a time.
+FILE_BYTES = 64 * MIB
 
 
 async def _finish_jobs(load: Load, count: int) -> list[Work]:
@@ -125,4 +130,58 @@ async def every_disk_is_nearly_full(cluster: Cluster, load: Load) -> None:
         site.trial("room", "new work is taken again", await until(lambda: new_work_gets("ok"), 10), True)
 
 
-INCIDENTS = [chain_of_backups_is_restored, keys_rot_on_every_replica, every_disk_is_nearly_full]
+async def expired_keys_leave_the_disk(cluster: Cluster, load: Load) -> None:
+    """Timed keys fill three files, with a failover after each. Among them are keys and failed jobs that must stay."""
+    site, names = cluster.site, await cluster.found(3, "--snapshot-every-mib", 8, "--log-mib", 64, key_retention_s=5)
+    load.uses_timed_keys = False
+    await load.start()
+    await load.worker("go", "bulky")
+    largest: dict[Path, int] = {}
+
+    async def finish(payload: dict[str, str]) -> Work:
+        job = load.job("bulky", timed_key(time.time(), load.rng), declared=False, payload=payload)
+        await load.call("submit", job, "finished")
+        return job
+
+    async def fill(count: int) -> None:
+        await ending.each((({"text": load.rng.randbytes(30_000).hex()},) for _ in range(count)), finish, 8)
+
+    def size_of(name: str) -> int:
+        sizes = {}
+        for path in cluster[name].files("keys"):
+            with suppress(FileNotFoundError):
+                sizes[path] = path.stat().st_size
+        largest.update(sizes)
+        return sum(sizes.values())
+
+    async def have_shrunk() -> bool:
+        await fill(10)
+        await asyncio.sleep(0.5)
+        return max(map(size_of, names)) < 1.25 * FILE_BYTES
+
+    kept, failed, expired = [], [], await finish({"text": "first"})
+    for _ in range(3):
+        await fill(570)
+        kept += await _finish_jobs(load, 20)
+        failed.append(await finish({"do": "give_up"}))
+        await fill(570)
+        for name in names:
+            size_of(name)
+        await cluster.fail_over()
+    if sum(largest.values()) < 2.5 * FILE_BYTES * len(names):
+        raise NotAsPlanned(f"only {sum(largest.values())} bytes of keys were seen")
+    site.trial("retention", "every replica is down to about one file", await until(have_shrunk, 60), True)
+    await cluster.crash()
+    await _send_again(load, kept)
+    for name in names:
+        states = [(await load.read_at(name, job)).get("state") for job in failed]
+        site.trial("failures", f"their states at {name}", states, ["failed"] * len(failed))
+    site.trial("retention", "a repeat of a deleted key", (await load.call("submit", expired))["code"], "key_expired")
+
+
+INCIDENTS = [
+    expired_keys_leave_the_disk,
+    chain_of_backups_is_restored,
+    keys_rot_on_every_replica,
+    every_disk_is_nearly_full,
+]
