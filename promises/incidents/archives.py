@@ -6,6 +6,7 @@ import os
 import shutil
 import time
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 from ..record import ending
@@ -159,6 +160,10 @@ async def expired_keys_leave_the_disk(cluster: Cluster, load: Load) -> None:
         await asyncio.sleep(0.5)
         return max(map(size_of, names)) < 1.25 * FILE_BYTES
 
+    async def state_at(name: str, job: Work) -> str | None:
+        answer = await load.read_at(name, job)
+        return answer["code"] if answer["code"] in ("not_found", "key_expired") else answer.get("state")
+
     kept, failed, expired = [], [], await finish({"text": "first"})
     for _ in range(3):
         await fill(570)
@@ -174,7 +179,7 @@ async def expired_keys_leave_the_disk(cluster: Cluster, load: Load) -> None:
     await cluster.crash()
     await _send_again(load, kept)
     for name in names:
-        states = [(await load.read_at(name, job)).get("state") for job in failed]
+        states = [await need("an answer", partial(state_at, name, job)) for job in failed]
         site.trial("failures", f"their states at {name}", states, ["failed"] * len(failed))
     site.trial("retention", "a repeat of a deleted key", (await load.call("submit", expired))["code"], "key_expired")
 

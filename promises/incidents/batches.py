@@ -19,7 +19,7 @@ async def _send(load: Load, client: Agent, works: list[Work]) -> None:
     began = time.time()
     results = (await client.ask(order | {"deadline_ms": DEADLINE_S * 1000}))["results"]
     code = results.pop(place).get("code")
-    # An SDK must report a refusal as `outcome_unknown` if an earlier try was lost. The check decides whether one can have been.
+    # An SDK must report a refusal as `outcome_unknown` if an earlier try was lost. A check looks for the cause.
     load.site.trial("bulk", f"a bad call on {client.sdk}", code, "invalid", "outcome_unknown")
     load.site.note("bad_call", via=client.sdk, began=began, code=code)
     for work, result in zip(works, results, strict=True):
@@ -35,7 +35,7 @@ def _send_from_every_sdk(load: Load, group: asyncio.TaskGroup) -> None:
 
 
 async def batches_across_failovers(cluster: Cluster, load: Load) -> None:
-    """All three SDKs send the same keys in different orders, while the leader or an endpoint is killed, and then with no fault."""
+    """All three SDKs send the same keys in different orders, while leaders and endpoints are killed, and afterwards."""
     await cluster.found(3)
     await load.start()
     for turn in range(6):
