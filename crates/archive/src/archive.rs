@@ -10,8 +10,10 @@ use std::{
 use crate::{
     Codec, Digest, Disk, Error, Key, Mark, POISONED, Result, Settings,
     block::{Block, Times},
+    catalog::Catalog,
     index::{self, Entries, Part, filter::Line, run::Run, table::Table},
     pages::{Pages, checksum, previous_checksum},
+    reclaim::Needed,
 };
 
 /// Keys are probed this many at a time: enough for their cache misses to overlap, and few enough to hold a lock for.
@@ -33,18 +35,41 @@ pub(crate) struct View {
     pub table: Table,
     /// Oldest first.
     pub parts: Vec<Part>,
-    /// The pages of the newest saved mark.
-    pub saved: Range<u64>,
+    /// That of the newest saved mark.
+    pub saved: Arc<Needed>,
+    /// If the archive is sparse, the blocks that have not been freed.
+    pub live: Option<Catalog>,
+    /// Those, and the blocks that were freed after the newest saved mark. A restart may need any, so all are indexed.
+    pub retained: Option<Catalog>,
     /// Where the pages start again, if catching up has skipped some that had expired.
     pub first_held: u64,
-    /// The first page of each [`Hold`].
-    holds: Vec<u64>,
+    /// One for each [`Hold`].
+    holds: Vec<Arc<Needed>>,
 }
 
 impl View {
-    /// Segments before this page may be deleted.
-    pub fn first_needed(&self) -> u64 {
-        self.holds.iter().copied().fold(self.saved.start, u64::min)
+    /// That of the oldest mark that is held, or else of the newest saved.
+    pub fn needed(&self) -> &Arc<Needed> {
+        self.holds.iter().min_by_key(|needed| needed.serial).unwrap_or(&self.saved)
+    }
+
+    /// Shows look-ups the pages of a later mark.
+    pub fn move_to(&mut self, mark: &Mark) {
+        if let Some((retained, catalog)) = self.retained.as_mut().zip(mark.catalog()) {
+            retained.extend_from(catalog, self.pages.end);
+            self.live = Some(catalog.clone());
+        }
+        self.pages = mark.pages();
+        self.checksum = mark.checksum;
+    }
+
+    fn is_live(&self, page: u64) -> bool {
+        page >= self.pages.start && self.live.as_ref().is_none_or(|live| live.has_any(page..page + 1))
+    }
+
+    /// Whether all of these pages were freed before the newest saved mark.
+    pub fn is_freed(&self, pages: Range<u64>) -> bool {
+        self.retained.as_ref().is_some_and(|retained| !retained.has_any(pages))
     }
 
     pub fn unwritten_tables(&self) -> usize {
@@ -52,16 +77,16 @@ impl View {
     }
 }
 
-/// Keeps expired segments on the disk while it lives, so that a long copy or scan can finish.
+/// Keeps expired segments and freed blocks on the disk while it lives, so that a long copy or scan can finish.
 pub struct Hold {
     shared: Arc<Shared>,
-    first: u64,
+    serial: u64,
 }
 
 impl Drop for Hold {
     fn drop(&mut self) {
         let holds = &mut self.shared.view_mut().holds;
-        let at = holds.iter().position(|&first| first == self.first).expect("each hold is listed");
+        let at = holds.iter().position(|needed| needed.serial == self.serial).expect("each hold is listed");
         holds.swap_remove(at);
     }
 }
@@ -79,7 +104,9 @@ impl Shared {
             tail,
             table,
             parts,
-            saved: mark.pages(),
+            saved: Needed::by(mark, 0),
+            live: mark.catalog().cloned(),
+            retained: mark.catalog().cloned(),
             first_held: 0,
             holds: Vec::new(),
         };
@@ -102,6 +129,13 @@ pub(crate) fn table_of_tail(mark: &Mark, settings: &Settings) -> Table {
     table
 }
 
+/// The block that starts at the first of these pages. Giving all of its pages saves a read.
+pub(crate) fn block_at(store: &Pages, pages: Range<u64>) -> Result<Block> {
+    let mut found = None;
+    store.scan(pages, |_, block| found = Some(block))?;
+    found.ok_or(Error::Invalid("the index names a page where no block starts"))
+}
+
 /// Somewhere that a key may be.
 enum Place {
     Tail(u64, Arc<Block>),
@@ -122,6 +156,8 @@ pub struct Probe {
 pub struct Stats {
     /// The pages that have been written and have not expired.
     pub pages: Range<u64>,
+    /// What those take, without any holes.
+    pub bytes: u64,
     pub runs: usize,
     pub index_disk_bytes: u64,
     pub table_bytes: u64,
@@ -137,7 +173,7 @@ pub struct Stats {
 
 /// A handle that any number of threads may share.
 pub struct Archive<C> {
-    shared: Arc<Shared>,
+    pub(crate) shared: Arc<Shared>,
     codec: PhantomData<fn() -> C>,
 }
 
@@ -166,6 +202,9 @@ impl<C: Codec> Archive<C> {
 
     /// Gives `found` the position of each key that may be here, at least once. It uses memory only.
     pub fn may_hold(&self, keys: &[Key], mut found: impl FnMut(usize)) {
+        if self.shared.view().live.as_ref().is_some_and(|live| live.blocks == 0) {
+            return;
+        }
         for (first, keys) in (0..).step_by(PROBE_BATCH).zip(keys.chunks(PROBE_BATCH)) {
             probe_batch(&self.shared, keys, |nth, _| found(first + nth));
         }
@@ -177,13 +216,18 @@ impl<C: Codec> Archive<C> {
     }
 
     fn read_with_page(&self, probe: &Probe) -> Result<Option<(C::Record, u64)>> {
+        self.search(probe, |page, block| Ok(block.find::<C>(&probe.digest)?.map(|record| (record, page))))
+    }
+
+    /// Gives `find` each block that may have the key, with its page, newest first, until it finds something.
+    pub(crate) fn search<T>(&self, probe: &Probe, find: impl Fn(u64, Block) -> Result<Option<T>>) -> Result<Option<T>> {
         for place in probe.places.iter().rev() {
             let record = match place {
-                Place::Tail(page, block) => block.find::<C>(&probe.digest)?.map(|record| (record, *page)),
-                Place::Block(page) => self.read_newest(&[*page], &probe.digest)?,
+                Place::Tail(page, block) => find(*page, Block::clone(block))?,
+                Place::Block(page) => self.read_newest(&[*page], &find)?,
                 Place::Run(run) => {
                     let pages = run.find(index::hash(&probe.digest, self.shared.pages.layout.secret))?;
-                    self.read_newest(&pages, &probe.digest)?
+                    self.read_newest(&pages, &find)?
                 }
                 Place::Gap => return Err(Error::Indexing),
             };
@@ -194,18 +238,13 @@ impl<C: Codec> Archive<C> {
         Ok(None)
     }
 
-    fn read_newest(&self, pages: &[u64], digest: &Digest) -> Result<Option<(C::Record, u64)>> {
-        for &page in pages.iter().rev() {
-            let mut found = None;
-            let result = self.shared.pages.scan(page..page + 1, |_, block| found = Some(block));
+    fn read_newest<T>(&self, pages: &[u64], find: impl Fn(u64, Block) -> Result<Option<T>>) -> Result<Option<T>> {
+        for &page in pages.iter().rev().filter(|&&page| self.shared.view().is_live(page)) {
+            let read = block_at(&self.shared.pages, page..page + 1);
             // Asked after the read, since the segment may be deleted at any moment once it has expired.
-            if page < self.shared.view().pages.start {
-                break;
-            }
-            result?;
-            let block = found.ok_or(Error::Invalid("the index names a page where no block starts"))?;
-            if let Some(record) = block.find::<C>(digest)? {
-                return Ok(Some((record, page)));
+            let is_live = self.shared.view().is_live(page);
+            if is_live && let Some(found) = find(page, read?)? {
+                return Ok(Some(found));
             }
         }
         Ok(None)
@@ -227,11 +266,16 @@ impl<C: Codec> Archive<C> {
     }
 
     /// Says that the archive will never be opened at an earlier mark than this one, which is now durable.
+    /// Marks must be saved in the order in which they were taken.
     pub fn saved(&self, mark: &Mark) {
         let mut view = self.shared.view_mut();
         let is_past = mark.pages.start <= view.pages.start && mark.pages.end <= view.pages.end;
-        if is_past {
-            view.saved = view.saved.start.max(mark.pages.start)..view.saved.end.max(mark.pages.end);
+        if is_past && mark.pages.start >= view.saved.pages.start && mark.pages.end >= view.saved.pages.end {
+            view.saved = Needed::by(mark, view.saved.serial + 1);
+            if let Some((retained, catalog)) = view.retained.as_mut().zip(mark.catalog()) {
+                let before = std::mem::replace(retained, catalog.clone());
+                retained.extend_from(&before, mark.pages.end);
+            }
         }
         drop(view);
         assert!(is_past, "a saved mark is one that the writer has taken or adopted");
@@ -240,9 +284,9 @@ impl<C: Codec> Archive<C> {
     /// Keeps the pages of the newest saved mark, and all later ones.
     pub fn hold(&self) -> Hold {
         let mut view = self.shared.view_mut();
-        let first = view.saved.start;
-        view.holds.push(first);
-        Hold { shared: self.shared.clone(), first }
+        let saved = view.saved.clone();
+        view.holds.push(saved);
+        Hold { shared: self.shared.clone(), serial: view.saved.serial }
     }
 
     /// The records of the blocks that start in these pages, and the first page after those blocks.
@@ -264,11 +308,12 @@ impl<C: Codec> Archive<C> {
         Ok((records, page))
     }
 
-    /// The unbroken run of damaged pages from `first`, up to `most` of them. Expired pages do not count.
+    /// The unbroken run of damaged pages from `first`, up to `most` of them. Expired and freed pages do not count.
     pub fn damaged_from(&self, first: u64, most: u64) -> Result<Range<u64>> {
         let live = self.shared.view().pages.clone();
         let mut end = first;
-        while end - first < most && live.contains(&end) && self.shared.pages.read_if_intact(end)?.is_none() {
+        let is_held = |page| live.contains(&page) && !self.shared.view().is_freed(page..page + 1);
+        while end - first < most && is_held(end) && self.shared.pages.read_if_intact(end)?.is_none() {
             end += 1;
         }
         Ok(first..end)
@@ -286,7 +331,7 @@ impl<C: Codec> Archive<C> {
 
     fn check_held(&self, wanted: &Range<u64>) -> Result<Range<u64>> {
         let view = self.shared.view();
-        let held = view.first_needed().max(view.first_held)..view.pages.end;
+        let held = view.needed().pages.start.max(view.first_held)..view.pages.end;
         if wanted.start < held.start || wanted.end > held.end || wanted.start > wanted.end {
             return Err(Error::OutOfRange { wanted: wanted.clone(), held });
         }
@@ -298,7 +343,11 @@ impl<C: Codec> Archive<C> {
         self.check_held(&pages)?;
         let result = self.shared.pages.read(pages.clone());
         self.check_held(&pages)?;
-        result
+        match result {
+            // A freed block that is still intact, as under a hold, is as good as ever.
+            Err(Error::Damaged { page }) if self.shared.view().is_freed(page..page + 1) => Err(Error::Freed { page }),
+            result => result,
+        }
     }
 
     /// What [`Mark::checksum`] was while this page was the last.
@@ -341,6 +390,8 @@ impl<C: Codec> Archive<C> {
     pub fn stats(&self) -> Stats {
         let view = self.shared.view();
         let mut stats = Stats { pages: view.pages.clone(), table_bytes: view.table.bytes(), ..Stats::default() };
+        let held = view.live.as_ref().map_or(view.pages.end - view.pages.start, |live| live.pages);
+        stats.bytes = held * self.shared.pages.layout.page_bytes as u64;
         stats.filter_limit_bytes = self.shared.settings.filter_bytes;
         for part in &view.parts {
             stats.filter_bytes += part.filter.bytes();

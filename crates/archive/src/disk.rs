@@ -8,6 +8,8 @@ use std::{
     sync::Arc,
 };
 
+use rustix::{fs::FallocateFlags, io::Errno};
+
 /// A flat directory. A file's contents are durable once it is synced, and its name once the directory is.
 pub trait Disk: Send + Sync {
     /// Each file's name.
@@ -31,6 +33,8 @@ pub trait DiskFile: Send + Sync {
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     /// Makes the file no longer than `length`.
     fn truncate(&self, length: u64) -> io::Result<()>;
+    /// Gives back the room of these bytes, which may then read as zeros. The file keeps its length.
+    fn punch_hole(&self, offset: u64, length: u64) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
 }
 
@@ -93,6 +97,14 @@ impl DiskFile for File {
 
     fn truncate(&self, length: u64) -> io::Result<()> {
         self.set_len(length.min(self.metadata()?.len()))
+    }
+
+    fn punch_hole(&self, offset: u64, length: u64) -> io::Result<()> {
+        match rustix::fs::fallocate(self, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, offset, length) {
+            // A file system that has no holes gets the room back when the whole segment is deleted.
+            Ok(()) | Err(Errno::OPNOTSUPP) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -62,6 +62,13 @@
 //!   failed [`Maintainer::step`] loses nothing and can be repeated. A merge waits until 16 bytes are free for each key in it.
 //! - **A new record format.** See [`Codec`].
 //!
+//! # Sparse archives
+//!
+//! An archive that starts from [`Mark::sparse`] is for records that leave in no order. Its caller makes each block, of
+//! some keys and any bytes, and numbers it: see [`Writer::append_block`], [`Writer::free_blocks`], [`Archive::block`]
+//! and [`Archive::find_block`]. Its mark lists the blocks that are left. Once a saved mark lacks one, the maintainer
+//! punches a hole in its place and later drops its keys from the index, and copies leave it out.
+//!
 //! # What to watch
 //!
 //! [`Stats::unfiltered_keys`] rises once an archive of untimed keys outgrows [`Settings::filter_bytes`], and each new
@@ -71,10 +78,12 @@
 //! # Limits
 //!
 //! Every record of a key stays in the index, so a key should be written a few times and not thousands. An old timed key
-//! costs a read in each unfiltered run whose range of times includes it. Only whole segments are freed, from the front.
+//! costs a read in each unfiltered run whose range of times includes it. Unless it is sparse, only whole segments
+//! are freed, from the front.
 
 mod archive;
 mod block;
+mod catalog;
 mod codec;
 mod disk;
 mod index;
@@ -82,6 +91,8 @@ mod maintainer;
 mod mark;
 pub mod pack;
 mod pages;
+mod reclaim;
+mod sparse;
 mod writer;
 
 use std::{io, ops::Range, sync::Arc};
@@ -91,6 +102,7 @@ pub use codec::{Codec, Raw};
 pub use disk::{Disk, DiskFile, Folder};
 pub use maintainer::Maintainer;
 pub use mark::{Layout, Mark};
+pub use sparse::FoundBlock;
 pub use writer::Writer;
 
 /// The version of pages, marks and index files. Records have their own: see [`Codec`].
@@ -152,6 +164,8 @@ pub enum Error {
     Indexing,
     #[error("pages {wanted:?} were wanted, and the archive has {held:?}")]
     OutOfRange { wanted: Range<u64>, held: Range<u64> },
+    #[error("page {page} of the archive has been freed")]
+    Freed { page: u64 },
     #[error("page {page} belongs to another history than this archive's, such as the other side of a restore")]
     Diverged { page: u64 },
     #[error("the archive uses version {version} of {what}, which this program does not know; run a newer one")]
@@ -170,7 +184,8 @@ pub type Result<T> = std::result::Result<T, Error>;
 pub fn has_segments(disk: &dyn Disk, mark: &Mark) -> Result<bool> {
     let (names, size) = (std::collections::BTreeSet::from_iter(disk.list()?), mark.layout.segment_pages);
     let mut segments = mark.pages.start / size..mark.pages.end.div_ceil(size);
-    Ok(segments.all(|segment| names.contains(&pages::segment_name(segment))))
+    let is_needed = |segment| mark.catalog().is_none_or(|it| it.has_any(segment * size..(segment + 1) * size));
+    Ok(segments.all(|segment| !is_needed(segment) || names.contains(&pages::segment_name(segment))))
 }
 
 /// Opens the archive as it was at `mark`, and deletes whatever came later. No other handle may be using the directory.

@@ -6,6 +6,7 @@ use crate::{
     Error, Result,
     archive::Shared,
     block::Times,
+    catalog::first_run,
     disk::remove_if_present,
     index::{
         self, Entries, Part,
@@ -14,6 +15,7 @@ use crate::{
         run::{Run, Shape},
         table::Table,
     },
+    reclaim::Needed,
 };
 
 /// Indexing a gap pauses while this many tables wait to be written, which bounds its memory.
@@ -31,11 +33,14 @@ pub struct Maintainer {
     flush: Option<Merge>,
     /// Merges under way. The smallest goes first, so that a long one does not let small runs pile up.
     merges: Vec<Merge>,
-    /// The table that is being filled from the start of a gap, and the next page for it.
-    rebuild: Option<(Table, u64)>,
-    /// Segments before this page are deleted, or are in `garbage`.
-    released: u64,
+    /// The table that is being filled from the start of a gap, the next page for it, and how many it skipped as holes.
+    rebuild: Option<(Table, u64, u64)>,
+    /// What this does not need has been freed, or is in `garbage` or `holes`. Opening an archive punches no holes.
+    released: Option<Arc<Needed>>,
     garbage: Vec<String>,
+    holes: Vec<Range<u64>>,
+    /// The pages of the runs in which most keys are of freed blocks. Each is written again without those.
+    stale_runs: Vec<Range<u64>>,
     scrub: Scrub,
 }
 
@@ -52,9 +57,11 @@ enum Scrub {
 
 impl Maintainer {
     pub(crate) fn new(shared: Arc<Shared>) -> Self {
-        let released = shared.view().saved.start;
-        let scrub = Scrub::Page(0);
-        Self { shared, flush: None, merges: Vec::new(), rebuild: None, released, garbage: Vec::new(), scrub }
+        let view = shared.view();
+        let released = view.live.is_none().then(|| view.saved.clone());
+        drop(view);
+        let (merges, garbage, holes, stale_runs) = Default::default();
+        Self { shared, flush: None, merges, rebuild: None, released, garbage, holes, stale_runs, scrub: Scrub::Page(0) }
     }
 
     /// Does the most urgent piece of work, and returns false if there was none.
@@ -84,15 +91,16 @@ impl Maintainer {
         failure.map_or(Ok(false), Err)
     }
 
-    /// Takes a damaged or expired run out of the index.
+    /// Takes a damaged, expired or wholly freed run out of the index.
     fn discard(&mut self) -> Result<bool> {
         let view = self.shared.view();
-        let expired = view.saved.start;
+        let is_obsolete = |part: &Part| part.pages.end <= view.saved.pages.start || view.is_freed(part.pages.clone());
         let is_damaged = |part: &Part| part.run().is_some_and(|run| run.is_damaged());
-        let Some(at) = view.parts.iter().position(|part| part.pages.end <= expired || is_damaged(part)) else {
+        let Some(at) = view.parts.iter().position(|part| is_obsolete(part) || is_damaged(part)) else {
             return Ok(false);
         };
         let (pages, entries) = (view.parts[at].pages.clone(), view.parts[at].entries.clone());
+        let is_obsolete = is_obsolete(&view.parts[at]);
         drop(view);
 
         // Deleted now, since the run that replaces it may have the same name.
@@ -102,7 +110,7 @@ impl Maintainer {
         let uses_it = |merge: &mut Merge| merge.shape().pages.contains(&pages.start);
         let abandoned = self.merges.extract_if(.., uses_it).chain(self.flush.take_if(uses_it));
         self.garbage.extend(abandoned.map(|merge| merge.shape().draft_name()));
-        if pages.end <= expired {
+        if is_obsolete {
             let part = self.shared.view_mut().parts.remove(at);
             drop(part);
         } else {
@@ -112,20 +120,33 @@ impl Maintainer {
         Ok(true)
     }
 
-    /// Deletes an expired segment, a run that has been merged, or an abandoned draft.
+    /// Deletes an expired segment, a run that has been merged, or an abandoned draft, or punches a hole.
     fn delete(&mut self) -> Result<bool> {
-        let expired = self.shared.view().first_needed();
-        if self.released < expired {
+        let needed = self.shared.view().needed().clone();
+        if self.holes.is_empty() && self.released.as_ref().is_none_or(|released| needed.frees_more_than(released)) {
             let segments = self.shared.pages.segments()?.into_iter();
-            self.garbage.extend(segments.filter(|(_, pages)| pages.end <= expired).map(|(name, _)| name));
+            self.garbage.extend(segments.filter(|(_, pages)| needed.frees(pages.clone())).map(|(name, _)| name));
             self.garbage.sort();
             self.garbage.dedup();
-            self.released = expired;
+            self.holes = needed.holes_since(self.released.as_deref());
+            self.stale_runs = self.find_stale_runs();
+            self.released = Some(needed);
         }
-        let Some(name) = self.garbage.last() else { return Ok(false) };
-        remove_if_present(&*self.shared.pages.disk, name)?;
-        self.garbage.pop();
-        Ok(true)
+        if let Some(name) = self.garbage.last() {
+            remove_if_present(&*self.shared.pages.disk, name)?;
+            return Ok(self.garbage.pop().is_some());
+        }
+        self.holes.last().map(|hole| self.shared.pages.punch_hole(hole.clone())).transpose()?;
+        Ok(self.holes.pop().is_some())
+    }
+
+    fn find_stale_runs(&self) -> Vec<Range<u64>> {
+        let view = self.shared.view();
+        let Some(retained) = view.retained.clone() else { return Vec::new() };
+        let runs = Vec::from_iter(view.parts.iter().filter_map(Part::run).cloned());
+        drop(view);
+        let is_stale = |shape: &&Shape| retained.keys_within(shape.pages.clone()) * 2 < shape.keys;
+        runs.iter().map(|run| &run.shape).filter(is_stale).map(|shape| shape.pages.clone()).collect()
     }
 
     /// Gives the filters' budget to the newest runs: frees what is over it, or else loads one chunk.
@@ -168,18 +189,27 @@ impl Maintainer {
             return Ok(false);
         };
         let gap = view.parts[at].pages.start.max(view.pages.start)..view.parts[at].pages.end;
+        let retained = view.retained.clone();
         drop(view);
+        let run_from = |page| first_run(retained.as_ref(), page..gap.end, settings.step_pages);
+        let gap = run_from(gap.start).start..gap.end;
         if gap.is_empty() {
             let part = self.shared.view_mut().parts.remove(at);
             drop(part);
             return Ok(true);
         }
 
-        self.rebuild.take_if(|(table, _)| table.first_page != gap.start);
-        let (table, next) = self.rebuild.get_or_insert_with(|| (Table::new(gap.start, settings), gap.start));
-        let is_full = |table: &Table, next: u64| Table::is_full(table.keys, next - gap.start, settings, &store.layout);
+        self.rebuild.take_if(|(table, ..)| table.first_page != gap.start);
+        let (table, next, skipped) =
+            self.rebuild.get_or_insert_with(|| (Table::new(gap.start, settings), gap.start, 0));
+        // Past a long hole, the pages' numbers would not fit in this table.
+        let run = Some(run_from(*next)).filter(|run| !run.is_empty() && run.start - gap.start <= index::MAX_SPAN / 2);
+        let run = run.unwrap_or(*next..*next);
+        *skipped += run.start - mem::replace(next, run.start);
+        let is_full =
+            |table: &Table, next: u64| Table::is_full(table.keys, next - gap.start - *skipped, settings, &store.layout);
         let mut full_at = None;
-        let scanned = store.scan(*next..gap.end.min(next.saturating_add(settings.step_pages)), |pages, block| {
+        let scanned = store.scan(run.clone(), |pages, block| {
             if full_at.is_none() {
                 let entry = |digest| (index::hash(digest, store.layout.secret), pages.start);
                 table.insert(&block.digests.iter().map(entry).collect::<Vec<_>>(), block.times);
@@ -188,12 +218,12 @@ impl Maintainer {
             }
         })?;
         *next = full_at.unwrap_or(scanned);
-        if full_at.is_none() && *next < gap.end {
+        if full_at.is_none() && *next < gap.end && !run.is_empty() {
             return Ok(true);
         }
 
         // A part holds the blocks that start in it. Where expiry chose the next part's start, the last can run past.
-        let (table, next) = self.rebuild.take().expect("it was just used");
+        let (table, next, _) = self.rebuild.take().expect("it was just used");
         let end = next.min(gap.end);
         let mut view = self.shared.view_mut();
         view.parts[at].pages.start = end;
@@ -221,7 +251,8 @@ impl Maintainer {
     }
 
     fn merge(&mut self) -> Result<bool> {
-        if let Some(parts) = self.choose_merge().filter(|parts| self.has_room_for(parts.clone())) {
+        let chosen = self.choose_merge().or_else(|| self.choose_stale_run());
+        if let Some(parts) = chosen.filter(|parts| self.has_room_for(parts.clone())) {
             let merge = self.start(parts)?;
             self.merges.push(merge);
             self.merges.sort_by_key(|merge| std::cmp::Reverse(merge.shape().keys));
@@ -231,6 +262,20 @@ impl Maintainer {
         let unfinished = self.advance(merge)?;
         self.merges.extend(unfinished);
         Ok(true)
+    }
+
+    fn choose_stale_run(&mut self) -> Option<Range<usize>> {
+        loop {
+            let pages = self.stale_runs.pop()?;
+            let at = self.shared.view().parts.iter().position(|part| part.pages == pages && part.run().is_some());
+            if let Some(at) = at.filter(|_| !self.is_merging(pages.start)) {
+                return Some(at..at + 1);
+            }
+        }
+    }
+
+    fn is_merging(&self, page: u64) -> bool {
+        self.merges.iter().any(|merge| merge.shape().pages.contains(&page))
     }
 
     /// A merge that filled the disk would stop the log, and putting one off only makes look-ups a little slower.
@@ -249,18 +294,18 @@ impl Maintainer {
         for (at, part) in view.parts.iter().enumerate().rev() {
             let Some(run) = part.run() else { continue };
             tier = tier.max((run.shape.keys / settings.table_keys as u64).max(1).ilog(FAN_IN as u64));
-            let is_busy = self.merges.iter().any(|merge| merge.shape().pages.contains(&part.pages.start));
             // A start deletes any run that reaches past its mark, and a long one would take long to make again.
-            if !is_busy && part.pages.end <= view.saved.end {
+            if !self.is_merging(part.pages.start) && part.pages.end <= view.saved.pages.end {
                 tiers[at] = Some(tier);
             }
         }
 
+        let holds_nothing = |pages: Range<u64>| pages.start == pages.end || view.is_freed(pages);
         let span = |parts: &[Part]| parts[FAN_IN - 1].pages.end - parts[0].pages.start;
         let windows = view.parts.windows(FAN_IN).zip(tiers.windows(FAN_IN)).enumerate();
         let eligible = windows.filter(|(_, (parts, tiers))| {
             tiers.iter().all(|tier| tier.is_some() && *tier == tiers[0])
-                && parts.windows(2).all(|pair| pair[0].pages.end == pair[1].pages.start)
+                && parts.windows(2).map(|pair| pair[0].pages.end..pair[1].pages.start).all(holds_nothing)
                 && span(parts) <= settings.run_pages
         });
         eligible.min_by_key(|(_, (parts, _))| span(parts)).map(|(at, _)| at..at + FAN_IN)
@@ -272,11 +317,14 @@ impl Maintainer {
         let pages = parts[0].pages.start..parts[parts.len() - 1].pages.end;
         let times = parts.iter().fold(Times::NONE, |times, part| times.union(part.times));
         let inputs: Vec<_> = parts.iter().map(|part| part.entries.clone()).collect();
+        let retained = view.retained.clone();
         drop(view);
 
-        let shape = Shape::new(pages, times, inputs.iter().map(Entries::keys).sum(), &self.shared.pages.layout);
+        let all_keys = inputs.iter().map(Entries::keys).sum();
+        let keys = retained.as_ref().map_or(all_keys, |retained| retained.keys_within(pages.clone()));
+        let shape = Shape::new(pages, times, keys, &self.shared.pages.layout);
         self.garbage.retain(|name| *name != shape.name() && *name != shape.draft_name());
-        Ok(Merge::start(&self.shared.pages, shape, &inputs)?)
+        Ok(Merge::start(&self.shared.pages, shape, &inputs, retained.as_ref())?)
     }
 
     /// Steps a merge, and gives it back if it is unfinished. One that fails is deleted, and starts again later.
@@ -318,9 +366,13 @@ impl Maintainer {
             part.filter.inherited = view.parts[first..end].iter_mut().map(|old| mem::take(&mut old.filter)).collect();
         }
         let replaced: Vec<_> = view.parts.splice(first..end, [part]).collect();
+        let is_sparse = view.live.is_some();
         drop(view);
-        assert_eq!(replaced.iter().map(|old| old.entries.keys()).sum::<u64>(), run.shape.keys, "a merge loses no key");
-        self.garbage.extend(replaced.iter().filter_map(Part::run).map(|old| old.shape.name()));
+        let keys: u64 = replaced.iter().map(|old| old.entries.keys()).sum();
+        assert!(keys == run.shape.keys || (is_sparse && keys > run.shape.keys), "a merge drops only freed keys");
+        // A run that was written again has kept its name.
+        let names = replaced.iter().filter_map(Part::run).map(|old| old.shape.name());
+        self.garbage.extend(names.filter(|name| *name != run.shape.name()));
     }
 
     /// Checks the next slice of the pages or the index, and returns true when it has been through everything.
@@ -330,15 +382,23 @@ impl Maintainer {
         let step = self.shared.settings.step_pages;
         match self.scrub {
             Scrub::Page(next) => {
-                let held = self.shared.view().pages.clone();
-                let start = next.max(held.start);
-                let end = held.end.min(start.saturating_add(step));
-                self.scrub = if end < held.end { Scrub::Page(end) } else { Scrub::Run { after: 0, slice: 0 } };
-                let result = self.shared.pages.read(start..end);
-                if let Err(Error::Damaged { page }) = result {
-                    self.scrub = Scrub::Page(page + 1);
+                let view = self.shared.view();
+                let (held, live) = (view.pages.clone(), view.live.clone());
+                drop(view);
+                let (mut next, mut left) = (next.max(held.start), step);
+                loop {
+                    let run = first_run(live.as_ref(), next..held.end, left);
+                    next = run.end;
+                    left -= run.end - run.start;
+                    self.scrub = if next < held.end { Scrub::Page(next) } else { Scrub::Run { after: 0, slice: 0 } };
+                    let result = self.shared.pages.read(run);
+                    if let Err(Error::Damaged { page }) = result {
+                        self.scrub = Scrub::Page(page + 1);
+                    }
+                    if result.is_err() || left == 0 || next == held.end {
+                        return result.map(|_| false);
+                    }
                 }
-                result.map(|_| false)
             }
             Scrub::Run { after, slice } => {
                 let view = self.shared.view();

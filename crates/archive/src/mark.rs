@@ -8,6 +8,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{
     Codec, Error, FORMAT, Result,
     block::{Block, Times},
+    catalog::{Catalog, first_run},
 };
 
 /// What every copy of an archive must agree on. It is fixed when the archive is made.
@@ -39,7 +40,7 @@ impl Layout {
 /// An archive at one point in the log. Equal marks mean equal archives, so replicas can audit each other by them.
 ///
 /// It holds the unfinished block, so taking one changes no file. It takes up to a page, and about 16 bytes for each
-/// segment that will expire.
+/// segment that will expire, or five for each block of a sparse archive.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mark {
     pub(crate) layout: Layout,
@@ -56,6 +57,14 @@ pub struct Mark {
     pub(crate) expiries: VecDeque<(u64, u64, u64)>,
     /// The records that have not expired, numbered in the order of appending.
     pub(crate) records: Range<u64>,
+    pub(crate) sparse: Option<Sparse>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Sparse {
+    pub catalog: Catalog,
+    /// Holes break the chain of checksums, so this tells histories apart. See [`Writer::fork`](crate::Writer::fork).
+    pub history: u64,
 }
 
 impl Mark {
@@ -63,21 +72,47 @@ impl Mark {
     pub fn empty(layout: Layout, version: u8) -> Result<Self> {
         layout.check()?;
         let (tail, expiries) = (Block::new(version), VecDeque::new());
-        Ok(Self { layout, pages: 0..0, checksum: 0, tail, times: Times::NONE, expires: 0, expiries, records: 0..0 })
+        let (pages, records) = (0..0, 0..0);
+        Ok(Self { layout, pages, checksum: 0, tail, times: Times::NONE, expires: 0, expiries, records, sparse: None })
+    }
+
+    /// The mark of a new sparse archive.
+    pub fn sparse(layout: Layout, version: u8) -> Result<Self> {
+        Ok(Self { sparse: Some(Sparse::default()), expires: u64::MAX, ..Self::empty(layout, version)? })
+    }
+
+    pub(crate) fn catalog(&self) -> Option<&Catalog> {
+        self.sparse.as_ref().map(|sparse| &sparse.catalog)
+    }
+
+    /// The numbers of a sparse archive's blocks, in order.
+    pub fn blocks(&self) -> impl Iterator<Item = u64> {
+        self.catalog().into_iter().flat_map(|catalog| catalog.within(self.pages())).map(|place| place.number)
+    }
+
+    /// What the last [`Writer::fork`](crate::Writer::fork) of a sparse archive was given, or 0.
+    pub fn history(&self) -> Option<u64> {
+        self.sparse.as_ref().map(|sparse| sparse.history)
+    }
+
+    /// The unbroken runs of pages that it holds, from `first` on.
+    pub fn runs(&self, first: u64) -> impl Iterator<Item = Range<u64>> {
+        let from = |page: u64| first_run(self.catalog(), page.max(self.pages.start)..self.pages.end, u64::MAX);
+        std::iter::successors(Some(from(first)), move |run| Some(from(run.end))).take_while(|run| !run.is_empty())
     }
 
     pub fn layout(&self) -> Layout {
         self.layout
     }
 
-    /// The pages that have been written and have not expired.
+    /// The pages that have been written and have not expired, with any holes among them.
     pub fn pages(&self) -> Range<u64> {
         self.pages.clone()
     }
 
     /// How many records it holds, with those whose segments have yet to expire.
     pub fn record_count(&self) -> u64 {
-        self.records.end - self.records.start
+        self.catalog().map_or(self.records.end - self.records.start, |catalog| catalog.keys)
     }
 
     /// It depends on every page that was ever written.
@@ -91,7 +126,7 @@ impl Mark {
         self.tail.decode::<C>(&mut records).map(|()| records)
     }
 
-    /// A hash of everything that was ever appended. Expiry does not change it.
+    /// A hash of everything that was ever appended. Neither expiry nor freeing changes it.
     pub fn digest(&self) -> u64 {
         xxh3_64(&[&self.checksum.to_le_bytes()[..], &self.tail.to_bytes()].concat())
     }

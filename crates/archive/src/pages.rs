@@ -237,6 +237,14 @@ impl Pages {
         Ok(())
     }
 
+    /// Frees the pages that share a segment with others. Whole segments are left to be deleted.
+    pub fn punch_hole(&self, pages: Range<u64>) -> io::Result<()> {
+        let mut ends = self.pieces(pages).filter(|(_, _, piece)| piece.end - piece.start < self.layout.segment_pages);
+        ends.try_for_each(|(segment, offset, piece)| {
+            self.disk.create(&segment_name(segment))?.punch_hole(offset, self.bytes_in(&piece) as u64)
+        })
+    }
+
     pub fn unsynced_segments(&self) -> usize {
         self.unsynced.lock().expect(POISONED).len()
     }

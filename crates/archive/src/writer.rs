@@ -1,11 +1,12 @@
 //! Appending, expiring and catching up: everything that moves the mark.
 
-use std::{mem, ops::Range, sync::Arc};
+use std::{collections::BTreeMap, mem, ops::Range, sync::Arc};
 
 use crate::{
-    Codec, Digest, Entry, Error, Mark, Result,
+    Codec, Digest, Entry, Error, Key, Mark, Result,
     archive::{Shared, table_of_tail},
     block::{MAX_RECORD_BYTES, Times, new_codec},
+    catalog::{Catalog, Place, first_run},
     index::{self, Part, table::Table},
     pages::{self, checksum, previous_checksum},
 };
@@ -29,9 +30,9 @@ pub struct Writer<C> {
     /// Where the view's table starts, and its keys, the unpublished ones included.
     table_start: u64,
     table_keys: usize,
-    /// Pages from a peer that are on the disk and not yet adopted, and the last one's checksum.
-    /// There is a range for each transfer, in order, since one may end while another still waits to be adopted.
-    received: Vec<(Range<u64>, u64)>,
+    /// Runs of pages from a peer that are on the disk and not yet adopted: by the first, the end and the last checksum.
+    /// Even without holes there may be several, since one transfer may end while another still waits to be adopted.
+    received: BTreeMap<u64, (u64, u64)>,
     failed: bool,
 }
 
@@ -46,7 +47,7 @@ impl<C: Codec> Writer<C> {
             unwritten: Vec::new(),
             unpublished: Vec::new(),
             unpublished_times: Times::NONE,
-            received: Vec::new(),
+            received: BTreeMap::new(),
             failed: false,
         }
     }
@@ -84,19 +85,62 @@ impl<C: Codec> Writer<C> {
             return Err(Error::Invalid("a record is longer than 256 MiB"));
         }
 
+        self.add_key(&entry.key);
         let mark = &mut self.mark;
-        mark.records.end += 1;
-        mark.tail.digests.push(entry.key.digest);
-        mark.tail.times = mark.tail.times.union(Times::of(&entry.key));
         mark.expires = mark.expires.max(entry.expires.unwrap_or(NEVER));
-        self.unpublished.push((index::hash(&entry.key.digest, mark.layout.secret), mark.pages.end));
-        self.unpublished_times = self.unpublished_times.union(Times::of(&entry.key));
-        self.table_keys += 1;
         // A large record has a block to itself, and never stays in a mark.
         if mark.tail.bytes() > room {
             self.seal()?;
         }
         Ok(())
+    }
+
+    #[inline]
+    fn add_key(&mut self, key: &Key) {
+        let mark = &mut self.mark;
+        mark.records.end += 1;
+        mark.tail.digests.push(key.digest);
+        mark.tail.times = mark.tail.times.union(Times::of(key));
+        self.unpublished.push((index::hash(&key.digest, mark.layout.secret), mark.pages.end));
+        self.unpublished_times = self.unpublished_times.union(Times::of(key));
+        self.table_keys += 1;
+    }
+
+    fn catalog(&mut self) -> Result<&mut Catalog> {
+        Ok(&mut self.mark.sparse.as_mut().ok_or(Error::Invalid("the archive is not sparse"))?.catalog)
+    }
+
+    /// Appends a block to a sparse archive. Its number must be higher than any before. Any error stops the writer.
+    pub fn append_block(&mut self, number: u64, keys: &[Key], bytes: &[u8]) -> Result<()> {
+        self.change(|writer| {
+            let is_in_order = writer.catalog()?.last().is_none_or(|last| last.number < number);
+            if !is_in_order || !(1..=u16::MAX.into()).contains(&keys.len()) || bytes.len() > MAX_RECORD_BYTES {
+                return Err(Error::Invalid("a block has a new number, 1 to 65,535 keys, and up to 256 MiB"));
+            }
+            keys.iter().for_each(|key| writer.add_key(key));
+            let Mark { tail, pages: written, layout, .. } = &mut writer.mark;
+            tail.records.extend_from_slice(bytes);
+            let page_count = tail.bytes().div_ceil(layout.page_bytes - pages::HEADER_BYTES) as u32;
+            let place = Place { number, first_page: written.end, page_count, keys: keys.len() as u32 };
+            writer.catalog()?.push(place);
+            writer.seal()
+        })
+    }
+
+    /// Forgets blocks of a sparse archive. It touches no file: their room is freed once a later mark is saved.
+    pub fn free_blocks(&mut self, numbers: impl IntoIterator<Item = u64>) -> Result<()> {
+        self.change(|writer| {
+            let catalog = writer.catalog()?;
+            match numbers.into_iter().all(|number| catalog.remove(number)) {
+                true => Ok(()),
+                false => Err(Error::Invalid("only a block that is held can be freed")),
+            }
+        })
+    }
+
+    /// Starts another history of a sparse archive, as a restore does. `history` must differ from that of any other.
+    pub fn fork(&mut self, history: u64) {
+        self.mark.sparse.iter_mut().for_each(|sparse| sparse.history = history);
     }
 
     /// Finishes the tail, and starts another block.
@@ -140,8 +184,7 @@ impl<C: Codec> Writer<C> {
             view.table = larger;
         }
         view.table.insert(&self.unpublished, mem::replace(&mut self.unpublished_times, Times::NONE));
-        view.pages = self.mark.pages();
-        view.checksum = self.mark.checksum;
+        view.move_to(&self.mark);
         view.tail = tail;
         self.unpublished.clear();
         Ok(())
@@ -181,36 +224,49 @@ impl<C: Codec> Writer<C> {
         Ok(self.mark.clone())
     }
 
-    /// The pages to receive before `target` can be adopted.
+    /// The first run of the pages to receive before `target` can be adopted. Only a sparse archive may lack more.
     pub fn missing(&self, target: &Mark) -> Range<u64> {
-        let mut next = self.mark.pages.end.max(target.pages.start);
-        for (pages, _) in &self.received {
-            if pages.contains(&next) {
-                next = pages.end;
-            }
-        }
-        next.min(target.pages.end)..target.pages.end
+        self.missing_among(target, target.pages())
     }
 
-    /// Stores a peer's pages from `first`, which is no later than [`Self::missing`] said. Look-ups do not see them yet,
-    /// and appending can go on, and overtake them. After an error, the same pages can be offered again.
+    /// The same among some of its pages. If none is missing, the run is empty, and at their end.
+    pub fn missing_among(&self, target: &Mark, pages: Range<u64>) -> Range<u64> {
+        let run_from = |page: u64, most| first_run(target.catalog(), page.min(pages.end)..pages.end, most);
+        let mut next = run_from(pages.start.max(self.mark.pages.end).max(target.pages.start), 0).start;
+        while let Some((_, end, _)) = self.received_before(next + 1).filter(|&(_, end, _)| next < end.min(pages.end)) {
+            next = run_from(end, 0).start;
+        }
+        run_from(next, u64::MAX)
+    }
+
+    /// The last run that was received and starts before this page: its first page, its end and its last checksum.
+    fn received_before(&self, page: u64) -> Option<(u64, u64, u64)> {
+        self.received.range(..page).next_back().map(|(&start, &(end, checksum))| (start, end, checksum))
+    }
+
+    /// Stores a peer's pages from `first`, which is no later than [`Self::missing`] said, unless the archive is sparse.
+    /// Look-ups do not see them yet, and appending can go on, and overtake them. After an error, the same pages can be
+    /// offered again.
     pub fn receive(&mut self, target: &Mark, first: u64, bytes: &[u8]) -> Result<()> {
         self.check_target(target)?;
-        let missing = self.missing(target);
         let offered = self.shared.pages.check_copy(first, bytes)?;
-        if offered.start > missing.start || offered.end > missing.end {
-            return Err(Error::OutOfRange { wanted: offered, held: missing });
+        if offered.end > target.pages.end || (target.sparse.is_none() && offered.start > self.missing(target).start) {
+            return Err(Error::OutOfRange { wanted: offered, held: self.missing(target) });
         }
-        let pages = missing.start..offered.end;
-        if pages.is_empty() {
-            return Ok(());
+        let offset = |page: u64| (page - first) as usize * target.layout.page_bytes;
+        let mut pages = self.missing_among(target, offered.clone());
+        while !pages.is_empty() {
+            self.receive_run(pages.clone(), &bytes[offset(pages.start)..offset(pages.end)])?;
+            pages = self.missing_among(target, pages.end..offered.end);
         }
-        let bytes = &bytes[(pages.start - first) as usize * self.mark.layout.page_bytes..];
+        Ok(())
+    }
 
-        // There is nothing to chain to only if the peer has expired everything that is here.
-        let (start, previous) = match self.received.iter().find(|(earlier, _)| earlier.end == pages.start) {
+    fn receive_run(&mut self, pages: Range<u64>, bytes: &[u8]) -> Result<()> {
+        // There is nothing to chain to only after a hole, or if the peer has expired everything that is here.
+        let (start, previous) = match self.received_before(pages.start).filter(|&(_, end, _)| end == pages.start) {
             _ if pages.start == self.mark.pages.end => (pages.start, Some(self.mark.checksum)),
-            Some((earlier, last)) => (earlier.start, Some(*last)),
+            Some((start, _, last)) => (start, Some(last)),
             _ => (pages.start, None),
         };
         if previous.is_some_and(|previous| previous != previous_checksum(bytes)) {
@@ -222,10 +278,9 @@ impl<C: Codec> Writer<C> {
         if self.shared.pages.unsynced_segments() >= MAX_UNSYNCED_SEGMENTS {
             self.shared.pages.sync()?;
         }
-        let is_superseded = |earlier: &Range<u64>| earlier.end <= self.mark.pages.end || earlier.start == start;
-        self.received.retain(|(earlier, _)| !is_superseded(earlier));
-        self.received.push((start..pages.end, checksum(&bytes[bytes.len() - self.mark.layout.page_bytes..])));
-        self.received.sort_by_key(|(pages, _)| pages.start);
+        let own = (pages.end, checksum(&bytes[bytes.len() - self.mark.layout.page_bytes..]));
+        let furthest = self.received.extract_if(start..pages.end, |_, _| true).map(|(_, end)| end).fold(own, Ord::max);
+        self.received.insert(start, furthest);
         Ok(())
     }
 
@@ -234,6 +289,9 @@ impl<C: Codec> Writer<C> {
         let position = |mark: &Mark| (mark.pages.end, mark.tail.digests.len());
         if target.layout != self.mark.layout {
             return Err(Error::Invalid("the mark is another archive's"));
+        }
+        if target.history() != self.mark.history() && self.mark.pages.end > 0 {
+            return Err(Error::Diverged { page: self.mark.pages.end - 1 });
         }
         if position(target) < position(&self.mark) || target.pages.start < self.mark.pages.start {
             return Err(Error::Invalid("the mark is behind this archive"));
@@ -250,7 +308,7 @@ impl<C: Codec> Writer<C> {
         let end = target.pages.end;
         let last = if end == self.mark.pages.end {
             self.mark.checksum
-        } else if target.pages.is_empty() {
+        } else if target.runs(end - 1).next().is_none() {
             target.checksum
         } else {
             let page = self.shared.pages.read_if_intact(end - 1)?;
@@ -269,8 +327,7 @@ impl<C: Codec> Writer<C> {
         if self.table_start < end {
             view.parts.push(Part::gap(self.table_start..end, target.times));
         }
-        view.pages = target.pages();
-        view.checksum = target.checksum;
+        view.move_to(target);
         view.tail = tail;
         view.table = table;
         // The pages in between were never here, and must not be offered to a peer.
@@ -278,7 +335,8 @@ impl<C: Codec> Writer<C> {
             view.first_held = target.pages.start;
         }
         drop(view);
-        let received = std::mem::take(&mut self.received);
+        let mut received = mem::take(&mut self.received);
+        received.retain(|_, (its_end, _)| *its_end > end);
         *self = Self { received, ..Self::new(self.shared.clone(), target.clone(), codec) };
         Ok(())
     }

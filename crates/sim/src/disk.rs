@@ -281,6 +281,11 @@ impl gavel_archive::DiskFile for SimFile {
         DiskFile::truncate(&mut self.clone(), length)
     }
 
+    fn punch_hole(&self, offset: u64, length: u64) -> io::Result<()> {
+        let length = length.min((self.inode.lock().cached.len() as u64).saturating_sub(offset));
+        if length == 0 { Ok(()) } else { DiskFile::write(&mut self.clone(), offset, &vec![0; length as usize]) }
+    }
+
     fn sync(&self) -> io::Result<()> {
         DiskFile::sync(&mut self.clone())
     }

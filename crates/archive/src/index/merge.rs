@@ -10,12 +10,30 @@ use super::{
 };
 use crate::{
     DiskFile, Result,
+    catalog::Catalog,
     pages::{Pages, put_checksum},
 };
 
 pub const FAN_IN: usize = 4;
 /// Syncing as it goes keeps a large run from holding up the log's syncs behind one huge flush.
 const SYNC_EVERY_BYTES: usize = 8 << 20;
+
+/// A bit for each page of a run, set where a block starts whose entries are kept.
+struct Kept(Vec<u64>);
+
+impl Kept {
+    fn new(catalog: &Catalog, shape: &Shape) -> Self {
+        let mut bits = vec![0; (shape.pages.end - shape.pages.start).div_ceil(64) as usize];
+        for page in catalog.within(shape.pages.clone()).map(|place| place.first_page - shape.pages.start) {
+            bits[page as usize / 64] |= 1 << (page % 64);
+        }
+        Self(bits)
+    }
+
+    fn filter(&self, entries: &mut Vec<u64>) {
+        entries.retain(|entry| self.0[(entry & PAGE_MASK) as usize / 64] >> (entry % 64) & 1 == 1);
+    }
+}
 
 /// One input's next entries.
 #[derive(Default)]
@@ -30,7 +48,7 @@ struct Cursor {
 }
 
 impl Cursor {
-    fn refill(&mut self, buckets: u64) -> Result<()> {
+    fn refill(&mut self, buckets: u64, kept: Option<&Kept>) -> Result<()> {
         while self.at == self.entries.len() {
             self.at = 0;
             self.entries.clear();
@@ -39,6 +57,7 @@ impl Cursor {
                     let end = run.buckets.min(self.next_bucket + buckets);
                     run.read_entries(self.next_bucket..end, &mut self.entries)?;
                     self.entries.iter_mut().for_each(|entry| *entry += self.shift);
+                    kept.inspect(|kept| kept.filter(&mut self.entries));
                     self.next_bucket = end;
                 }
                 None => self.entries.push(NO_ENTRY),
@@ -51,23 +70,29 @@ impl Cursor {
 pub struct Merge {
     cursors: [Cursor; FAN_IN],
     keys_left: u64,
+    kept: Option<Kept>,
     output: Output,
 }
 
 impl Merge {
-    /// The inputs must cover the shape's pages, and hold its keys.
-    pub fn start(pages: &Pages, shape: Shape, inputs: &[Entries]) -> io::Result<Self> {
+    /// The inputs must cover the shape's pages, and hold its keys. Entries of blocks that `catalog` lacks are dropped.
+    pub fn start(pages: &Pages, shape: Shape, inputs: &[Entries], catalog: Option<&Catalog>) -> io::Result<Self> {
+        let kept = catalog.map(|catalog| Kept::new(catalog, &shape));
         let file = pages.disk.create(&shape.draft_name())?;
         file.truncate(0)?;
         let cursors = std::array::from_fn(|nth| match inputs.get(nth) {
-            Some(Entries::Table(table)) => Cursor { entries: table.sorted(), ..Cursor::default() },
+            Some(Entries::Table(table)) => {
+                let mut entries = table.sorted();
+                kept.as_ref().inspect(|kept| kept.filter(&mut entries));
+                Cursor { entries, ..Cursor::default() }
+            }
             Some(Entries::Run(run)) => {
                 Cursor { run: Some(run.clone()), shift: run.shape.pages.start - shape.pages.start, ..Cursor::default() }
             }
             Some(Entries::Gap) => unreachable!("a gap is never merged"),
             None => Cursor::default(),
         });
-        Ok(Self { cursors, keys_left: shape.keys, output: Output::new(shape, file) })
+        Ok(Self { cursors, keys_left: shape.keys, kept, output: Output::new(shape, file) })
     }
 
     pub fn shape(&self) -> &Shape {
@@ -81,7 +106,8 @@ impl Merge {
         self.keys_left -= quota;
         let mut merged = Vec::with_capacity(SLICE as usize);
         while quota > 0 {
-            self.cursors.iter_mut().try_for_each(|cursor| cursor.refill(buckets.div_ceil(FAN_IN as u64)))?;
+            let share = buckets.div_ceil(FAN_IN as u64);
+            self.cursors.iter_mut().try_for_each(|cursor| cursor.refill(share, self.kept.as_ref()))?;
             self.take_least(quota.min(SLICE) as usize, &mut merged);
             assert!(merged.last().is_some_and(|&last| last != NO_ENTRY), "the inputs hold the keys that they claim");
             self.output.extend(&merged)?;

@@ -206,6 +206,13 @@ impl DiskFile for MemoryFile {
         Ok(())
     }
 
+    fn punch_hole(&self, offset: u64, length: u64) -> io::Result<()> {
+        let mut state = self.0.state();
+        state.change()?;
+        state.files[self.1].now.iter_mut().skip(offset as usize).take(length as usize).for_each(|byte| *byte = 0);
+        Ok(())
+    }
+
     fn sync(&self) -> io::Result<()> {
         let mut state = self.0.state();
         state.change()?;

@@ -7,4 +7,5 @@ mod encoding;
 mod faults;
 mod model;
 mod replica;
+mod sparse;
 mod threads;
