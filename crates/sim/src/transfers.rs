@@ -88,8 +88,7 @@ impl World {
         for store in &stores[1..] {
             let other = store.pin_current()?;
             assert_eq!(first.marks.digest(), other.marks.digest(), "replicas' archives must be equal");
-            for mut span in Part::ALL.map(|part| first.span(part)) {
-                span.pages.start = span.pages.start.max(other.span(span.part).pages.start);
+            for span in Part::ALL.into_iter().flat_map(|part| first.spans(part, other.span(part).pages.start)) {
                 assert!(stores[0].pages(&span)? == store.pages(&span)?, "replicas' pages must be equal");
             }
         }

@@ -19,6 +19,8 @@ use crate::{disk::KeyKeeper, handle::Handle};
 const CHUNK_BYTES: usize = 1 << 20;
 /// Syncing as it goes keeps a long copy from holding up the log's syncs behind one huge flush.
 const SYNC_EVERY_BYTES: usize = 16 << 20;
+/// A shelf with many holes has many short spans. The requests for this many fit in any socket's buffer.
+const SPANS_AT_ONCE: usize = 64;
 /// The snapshot is taken after a round of pages that was smaller than this.
 const LAST_ROUND_BYTES: usize = 64 << 20;
 /// Reading must not look like silence. Only progress is reported, so that a fetch from a hung disk does time out.
@@ -134,9 +136,9 @@ pub(super) fn receive(mut link: Link, keys: &KeyKeeper, core: &Handle) -> io::Re
 /// Returns how many bytes were missing.
 fn receive_pages(link: &mut Link, incoming: &Pinned, core: &Handle) -> io::Result<usize> {
     let (mut received, mut synced) = (0, 0);
-    for span in incoming.missing() {
-        link.send(&Request::Pages(span.clone()))?;
-        for piece in span.pieces() {
+    for spans in incoming.missing().chunks(SPANS_AT_ONCE) {
+        spans.iter().try_for_each(|span| link.send(&Request::Pages(span.clone())))?;
+        for piece in spans.iter().flat_map(Span::pieces) {
             let bytes = match link.receive()? {
                 Reply::Bytes(bytes) => bytes,
                 other => return Err(refused(&other)),
@@ -144,7 +146,7 @@ fn receive_pages(link: &mut Link, incoming: &Pinned, core: &Handle) -> io::Resul
             checked(incoming.receive(&piece, &bytes), core)?;
             received += bytes.len();
             if received >= synced + SYNC_EVERY_BYTES {
-                checked(incoming.sync(span.part), core)?;
+                checked(incoming.sync(piece.part), core)?;
                 synced = received;
             }
         }

@@ -33,7 +33,8 @@ impl Span {
     }
 }
 
-/// How far each archive had got, and a checksum of all its pages. It says what an incremental backup leaves out.
+/// How far each archive had got, and a checksum of all its pages or, for the shelf, its history.
+/// It says what an incremental backup leaves out.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Extent {
     set: u64,
@@ -42,7 +43,7 @@ pub struct Extent {
 
 impl Marks {
     pub fn extent(&self) -> Extent {
-        let ends = self.parts.each_ref().map(|mark| (mark.pages().end, mark.checksum()));
+        let ends = self.parts.each_ref().map(|mark| (mark.pages().end, mark.history().unwrap_or(mark.checksum())));
         Extent { set: self.set.derive("gavel archive extents", 0), ends }
     }
 }
@@ -68,9 +69,13 @@ impl Pinned {
 
     /// The pages that must be received before the marks can be adopted.
     pub fn missing(&self) -> Vec<Span> {
-        let span =
-            |part| Span { set: self.set.id, part, pages: self.set.of(part).writer().missing(self.marks.of(part)) };
-        Part::ALL.into_iter().map(span).filter(|span| !span.pages.is_empty()).collect()
+        let missing = |Span { set, part, pages }| Span {
+            set,
+            part,
+            pages: self.set.of(part).writer().missing_among(self.marks.of(part), pages),
+        };
+        let all = Part::ALL.into_iter().flat_map(|part| self.spans(part, 0));
+        all.map(missing).filter(|span| !span.pages.is_empty()).collect()
     }
 
     /// Stores some missing pages. They count for later marks too, until the process ends.
@@ -82,24 +87,38 @@ impl Pinned {
         Ok(self.set.of(part).archive.sync()?)
     }
 
-    /// All of its pages.
+    /// The pages that it holds, from `first` on. Only the shelf has more than one span.
+    pub fn spans(&self, part: Part, first: u64) -> impl Iterator<Item = Span> {
+        self.marks.of(part).runs(first).map(move |pages| Span { set: self.set.id, part, pages })
+    }
+
+    /// All of its pages, with any holes among them.
     pub fn span(&self, part: Part) -> Span {
         Span { set: self.set.id, part, pages: self.marks.of(part).pages() }
     }
 
     /// Its pages from `base` on. `None` if they do not continue that: it is later, or from another history.
-    pub fn spans_after(&self, base: Option<Extent>) -> Result<Option<[Span; Part::ALL.len()]>> {
-        let mut spans = Part::ALL.map(|part| self.span(part));
-        let Some(base) = base else { return Ok(Some(spans)) };
-        let mut continues = base.set == self.marks.extent().set;
-        for (Span { part, pages, .. }, (end, checksum)) in spans.iter_mut().zip(base.ends) {
-            continues &= end <= pages.end;
-            if continues && end > pages.start {
-                continues = self.set.checked(*part, self.set.of(*part).archive.checksum_of(end - 1))? == checksum;
-                pages.start = end;
+    pub fn spans_after(&self, base: Option<Extent>) -> Result<Option<Vec<Span>>> {
+        let own = self.marks.extent();
+        let base = base.unwrap_or(Extent { ends: Default::default(), ..own });
+        let mut spans = Vec::new();
+        for (part, (end, check)) in Part::ALL.into_iter().zip(base.ends) {
+            if base.set != own.set || !self.continues(part, end, check)? {
+                return Ok(None);
             }
+            spans.extend(self.spans(part, end));
         }
-        Ok(continues.then_some(spans))
+        Ok(Some(spans))
+    }
+
+    /// Whether the pages that it holds below `end` are those of an [`Extent`] with this checksum or history.
+    fn continues(&self, part: Part, end: u64, check: u64) -> Result<bool> {
+        let mark = self.marks.of(part);
+        if end > mark.pages().end || mark.runs(0).next().is_none_or(|first| end <= first.start) {
+            return Ok(end <= mark.pages().end);
+        }
+        let checksum = || self.set.checked(part, self.set.of(part).archive.checksum_of(end - 1));
+        Ok(mark.history().map_or_else(checksum, Ok)? == check)
     }
 
     pub(super) fn scan(&self, part: Part, mut visit: impl FnMut(Vec<Item>) -> Result<()>) -> Result<()> {

@@ -1,5 +1,7 @@
 //! The records of finished transactions and jobs, by key, in archives whose bytes are the same on every replica.
 //!
+//! One more archive is the *shelf*, which holds pages of waiting jobs.
+//!
 //! The replicated log is their journal. A snapshot holds the archives' [`Marks`] at exactly its entry, a start cuts the
 //! archives back to those, and replaying the log writes the same bytes again.
 //!
@@ -13,6 +15,7 @@ pub(crate) mod format4;
 mod import;
 mod look_up;
 mod set;
+mod shelf;
 
 use std::{
     io::ErrorKind,
@@ -92,6 +95,7 @@ struct Shared {
     adopted: AtomicU64,
     /// That of the saved snapshot. Expired records stay until their file goes, and this hides them.
     horizon: AtomicU64,
+    random: u64,
 }
 
 impl KeyStore {
@@ -114,6 +118,7 @@ impl KeyStore {
             through: through.0.into(),
             adopted: 0.into(),
             horizon: horizon.0.into(),
+            random,
         })))
     }
 
@@ -226,6 +231,7 @@ impl KeyStore {
     /// Saves a snapshot whose keys did not come through the log, but from format 4's store or from a backup.
     pub fn save_first(&self, root: &impl Disk, snapshot: &Snapshot) -> Result<()> {
         self.0.through.store(snapshot.image.position().index.0, SeqCst);
+        self.current().of(Part::Shelf).writer().fork(self.0.random);
         self.save(root, snapshot, self.mark(&snapshot.image)?.expect("nothing later has been adopted"))
     }
 

@@ -37,10 +37,12 @@ pub enum Part {
     Kept,
     /// The ids of the failed and lost jobs, so that listing them is no scan of every key.
     Listed,
+    /// Pages of waiting jobs, each a block of a sparse archive.
+    Shelf,
 }
 
 impl Part {
-    pub const ALL: [Self; 3] = [Self::Expiring, Self::Kept, Self::Listed];
+    pub const ALL: [Self; 4] = [Self::Expiring, Self::Kept, Self::Listed, Self::Shelf];
     pub(super) const WITH_RECORDS: [Self; 2] = [Self::Expiring, Self::Kept];
 
     fn name(self) -> &'static str {
@@ -48,6 +50,7 @@ impl Part {
             Self::Expiring => "expiring",
             Self::Kept => "kept",
             Self::Listed => "listed",
+            Self::Shelf => "shelf",
         }
     }
 }
@@ -75,7 +78,7 @@ impl SetId {
     }
 }
 
-/// The finished keys as of one entry: what a snapshot holds of them.
+/// The finished keys and the shelf as of one entry: what a snapshot holds of them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Marks {
     pub set: SetId,
@@ -86,7 +89,8 @@ impl Marks {
     pub(super) fn empty(set: SetId, folder: &KeyFolder) -> Self {
         let parts = Part::ALL.map(|part| {
             let layout = Layout { secret: set.derive("gavel archive checksums", part as u32), ..folder.sizes.layout };
-            Mark::empty(layout, FIRST_VERSION).expect("the sizes are valid")
+            let empty = if part == Part::Shelf { Mark::sparse } else { Mark::empty };
+            empty(layout, FIRST_VERSION).expect("the sizes are valid")
         });
         Self { set, parts }
     }
@@ -148,7 +152,7 @@ impl From<gavel_archive::Error> for Error {
             Stopped => Self::Io(io::Error::other(error)),
             Damaged { .. } => Self::Unavailable("a block of this replica's keys is damaged, and awaits a good copy"),
             Indexing => Self::Unavailable("this replica is rebuilding its index of keys"),
-            OutOfRange { .. } | Diverged { .. } | UnknownVersion { .. } | Invalid(_) => {
+            OutOfRange { .. } | Freed { .. } | Diverged { .. } | UnknownVersion { .. } | Invalid(_) => {
                 Self::Unusable(error.to_string())
             }
         }
@@ -167,7 +171,7 @@ impl Set {
             let settings = folder.sizes.settings;
             let flat = Settings::expiring();
             let settings = match part {
-                Part::Kept => settings,
+                Part::Kept | Part::Shelf => settings,
                 Part::Expiring | Part::Listed => Settings {
                     filter_bytes: flat.filter_bytes.min(settings.filter_bytes),
                     run_pages: flat.run_pages.min(settings.run_pages),
@@ -264,9 +268,12 @@ impl Set {
         if entries.is_empty() {
             return Ok(());
         }
-        let member = self.of(part);
-        member.writer().append(entries)?;
-        while member.archive.unwritten_tables() > MOST_UNWRITTEN_TABLES {
+        self.of(part).writer().append(entries)?;
+        self.limit_tables(part)
+    }
+
+    pub(super) fn limit_tables(&self, part: Part) -> Result<()> {
+        while self.of(part).archive.unwritten_tables() > MOST_UNWRITTEN_TABLES {
             self.tidy(part)?;
         }
         Ok(())
@@ -305,8 +312,8 @@ impl Set {
     }
 
     pub(super) fn marks(&self) -> Result<Marks> {
-        let [expiring, kept, listed] = Part::ALL.map(|part| self.of(part).writer().mark());
-        Ok(Marks { set: self.id, parts: [expiring?, kept?, listed?] })
+        let [expiring, kept, listed, shelf] = Part::ALL.map(|part| self.of(part).writer().mark());
+        Ok(Marks { set: self.id, parts: [expiring?, kept?, listed?, shelf?] })
     }
 }
 
