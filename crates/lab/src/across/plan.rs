@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, net::SocketAddrV4, path::PathBuf};
 
 use anyhow::{Result, ensure};
 
-use crate::workload::{Action, Kind, Node, Workload};
+use crate::workload::{Action, Kind, Node, WaitsFor, Workload};
 
 #[derive(clap::Args)]
 pub struct PlanArgs {
@@ -46,6 +46,7 @@ impl Plan {
         let count = workload.cluster.replicas;
         ensure!(workload.cluster.replica_packets_per_s.is_none(), "only `gavel-lab run` can limit packets");
         ensure!(workload.cluster.history_keys == 0, "only `gavel-lab run` can write a history");
+        ensure!(workload.release_s(WaitsFor::Workers).is_none(), "only `gavel-lab run` can start workers late");
         ensure!(replicas.len() == count as usize, "--replicas must name all {count} replicas");
         let count = workload.processes(Kind::Gateway);
         ensure!(

@@ -4,10 +4,10 @@ use gavel_sdk::JobState;
 
 use super::{Promise::*, submission, trail::Trail};
 use crate::{
-    clock::{MILLISECOND, Micros, SECOND},
-    history::{Act, Answer, JobStatus, Step},
+    clock::{self, MILLISECOND, Micros, SECOND},
+    history::{Act, Answer, JobStatus, Purpose, Step},
     script::JobPlan,
-    workload::{Action, ConnectTo, Kind, Node},
+    workload::{Action, ConnectTo, Kind, Node, WaitsFor},
 };
 
 /// The cluster keeps time in whole milliseconds.
@@ -43,6 +43,11 @@ pub fn check_enqueued(trail: &mut Trail, enqueued: Option<bool>, applied_at: Opt
 pub fn check(trail: &mut Trail, is_on_record: bool) {
     let saved = trail.calls().find(|call| call.purpose.is_original() && call.answer.is_saved());
     trail.tally.saved.extend(trail.timing(trail.original.due, saved.map(|call| call.returned)));
+    for read in trail.calls().filter(|call| call.purpose == Purpose::Read) {
+        if matches!(read.answer, Answer::Job(status) if status.state() == JobState::Waiting) {
+            trail.tally.reads.extend(trail.timing(read.sent, Some(read.returned)));
+        }
+    }
     check_attempts(trail, is_on_record);
 }
 
@@ -60,14 +65,18 @@ fn check_attempts(trail: &mut Trail, is_on_record: bool) {
     }
     trail.require(!plan.at_most_once || starts.clone().count() <= 1, AtMostOnce, "it was started a second time");
 
+    let (script, began) = (trail.court.script, trail.court.began);
+    let moment = |since_began_s| began + clock::from_seconds(since_began_s);
     let not_before = trail.original.due + Micros::from(plan.delay_ms) * MILLISECOND;
+    let not_before = script.delayed_until_s(trail.op).map_or(not_before, moment);
+    let has_workers_from = script.workload.release_s(WaitsFor::Workers).map_or(Micros::MIN, moment);
     let started_at = starts.clone().map(|(at, _)| at).next();
     if let Some(at) = started_at.filter(|&at| trail.precedes(at + ROUNDING, not_before)) {
         trail.violate(DelaysAreHonoured, format!("it started at least {} µs early", not_before - at));
     }
     let ending = ending(trail).filter(|_| is_on_record);
     if ending.is_none_or(|status| status.state() != JobState::Lost) || started_at.is_some() {
-        trail.tally.started.extend(trail.timing(not_before, started_at));
+        trail.tally.started.extend(trail.timing(not_before.max(has_workers_from), started_at));
     }
     if let Some(status) = ending {
         let last_ran = starts.clone().any(|(_, attempt)| attempt == status.attempts);

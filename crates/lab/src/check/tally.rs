@@ -90,6 +90,8 @@ pub struct Tally {
     pub started: Vec<Timing>,
     /// From each submission that ended in an error until that error.
     pub errors: Vec<Timing>,
+    /// Reads of jobs that found them waiting.
+    pub reads: Vec<Timing>,
 }
 
 /// Declares the counters once, so that adding them up cannot miss one.
@@ -130,8 +132,9 @@ impl Tally {
         }
     }
 
-    fn series(&mut self) -> [&mut Vec<Timing>; 6] {
-        [&mut self.late, &mut self.decided, &mut self.applied, &mut self.saved, &mut self.started, &mut self.errors]
+    fn series(&mut self) -> [&mut Vec<Timing>; 7] {
+        let Self { late, decided, applied, saved, started, errors, reads, .. } = self;
+        [late, decided, applied, saved, started, errors, reads]
     }
 
     pub(super) fn absorb_all(&mut self, others: Vec<Self>) {

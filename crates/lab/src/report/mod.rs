@@ -2,6 +2,7 @@
 //!
 //! Every time in a report counts from the end of the warm-up.
 
+mod backlog;
 mod costs;
 mod expect;
 mod faults;
@@ -17,6 +18,7 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 use self::{
+    backlog::BacklogReport,
     costs::{Processor, Stage},
     expect::Verdict,
     faults::FaultReport,
@@ -52,6 +54,7 @@ pub struct Report {
     generator_late_ms: Latency,
     transactions: Transactions,
     jobs: Jobs,
+    backlog: Option<BacklogReport>,
     worst_second_p99: WorstSecond,
     errors: Errors,
     faults: Vec<FaultReport>,
@@ -82,6 +85,7 @@ struct Jobs {
     per_s: f64,
     saved_ms: Latency,
     started_ms: Latency,
+    read_waiting_ms: Latency,
 }
 
 /// Of each wait, the highest p99 among the operations that were due in one second.
@@ -174,6 +178,7 @@ impl Report {
             stages: costs::stages(&observations.stages),
             transactions,
             jobs,
+            backlog: figures.backlog(),
             worst_second_p99: WorstSecond::among(&seconds),
             errors: Errors {
                 count: due_in(&tally.errors, measured).len(),
@@ -269,6 +274,7 @@ impl<'a> Figures<'a> {
             per_s: Self::per_s(&self.done_before[1], span),
             saved_ms: Latency::of(&self.tally.saved, span),
             started_ms: Latency::of(&self.tally.started, span),
+            read_waiting_ms: Latency::of(&self.tally.reads, span),
         }
     }
 

@@ -83,6 +83,10 @@ impl Report {
             lines
                 .push(format!("jobs: {:.0}/s; {saved}, {:.1} in the worst second; {started}", jobs.per_s, worst.saved));
         }
+        lines.extend(self.backlog.as_ref().map(|backlog| {
+            let decided = waits("meanwhile decided", backlog.decided_ms_while_draining);
+            format!("a backlog of {} jobs drained at {:.0}/s; {decided}", backlog.jobs, backlog.drained_per_s)
+        }));
         lines.push(format!(
             "{} unanswered, {} unforced aborts, {} leader changes, {} reconnects in {} attempts, {} messages fenced; {}",
             counts.unanswered,

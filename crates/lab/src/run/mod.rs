@@ -26,7 +26,7 @@ use crate::{
         monitor::{audit_until_agreed, is_idle},
         sandbox,
     },
-    workload::{Kind, Workload},
+    workload::{Kind, WaitsFor, Workload},
 };
 
 /// Leaves the histories and observations in `out`. Must be called from the main thread, before any other exists.
@@ -108,11 +108,19 @@ fn exercise(rig: &mut Rig, progress: &Progress, observations: &mut Observations)
 
     progress.stage("under load");
     let mut timetable = Timetable::start(&workload, measured_from);
-    while clock::now() < end {
-        progress.advance(start);
-        timetable.act(rig, progress)?;
-        rig.tick()?;
+    let mut run_until = |rig: &mut Rig, moment| {
+        while clock::now() < moment {
+            progress.advance(start);
+            timetable.act(rig, progress)?;
+            rig.tick()?;
+        }
+        anyhow::Ok(())
+    };
+    if let Some(release_s) = workload.release_s(WaitsFor::Workers) {
+        run_until(rig, start + clock::from_seconds(release_s))?;
+        rig.start_all(Kind::Worker)?;
     }
+    run_until(rig, end)?;
     observations.faults = timetable.finish(rig, end)?;
 
     drain(rig, progress, end + clock::from_seconds(workload.drain_s))?;
@@ -160,9 +168,12 @@ fn bring_up(rig: &mut Rig, progress: &Progress) -> Result<()> {
 
     progress.stage("starting the shards and workers");
     rig.start_all(Kind::Shard)?;
-    rig.start_all(Kind::Worker)?;
+    let has_workers = rig.layout.workload.release_s(WaitsFor::Workers).is_none();
+    if has_workers {
+        rig.start_all(Kind::Worker)?;
+    }
     let cluster = &rig.layout.workload.cluster;
-    let expected = (cluster.shards.into(), cluster.workers.into());
+    let expected = (cluster.shards.into(), if has_workers { cluster.workers.into() } else { 0 });
     let joined = |rig: &mut Rig| every_replica(rig, |status| (status.shards, status.workers) == expected);
     await_start(rig, joined).context("some shards or workers did not join")?;
 

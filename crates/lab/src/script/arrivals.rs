@@ -45,6 +45,13 @@ mod tests {
     use super::*;
 
     #[test]
+    fn only_transactions_go_on_once_a_backlog_is_full() {
+        let text = "warmup_s = 1\nduration_s = 4\njobs.rate = 100\ntransactions.rate = 10
+            backlog = { fill_s = 2, release_at_s = 3 }\nphase = [{ at_s = 1, rate_factor = 2 }, { at_s = 3 }]";
+        assert_eq!(Workload::parse(text, &[], 1.0).unwrap().expected_operations(), 220.0 + 220.0 + 20.0 + 10.0);
+    }
+
+    #[test]
     fn phases_scale_the_rate() {
         let text = "warmup_s = 1\nduration_s = 3\njobs.rate = 10000\ncluster.load_processes = 1
             phase = [{ at_s = 1, rate_factor = 0 }, { at_s = 2, rate_factor = 3 }]";

@@ -14,7 +14,7 @@ use rand_distr::Zipf;
 pub use arrivals::Arrivals;
 pub use key::{KeyCodec, Op, Origin};
 
-use crate::workload::{Kind, Mix, Workload};
+use crate::workload::{Kind, Mix, WaitsFor, Workload};
 
 /// What every item starts with: more than any run can take from it.
 pub const INITIAL_STOCK: u64 = 1 << 40;
@@ -135,6 +135,11 @@ impl Script {
             Origin::Load => plan,
             Origin::Preload | Origin::Probe => JobPlan { run_ms: 0, delay_ms: 0, fails_first: false, ..plan },
         }
+    }
+
+    /// When a job's delay ends, counted from the warm-up's start, if it is of a backlog that waits for that.
+    pub fn delayed_until_s(&self, op: Op) -> Option<f64> {
+        self.workload.release_s(WaitsFor::Delay).filter(|_| op.origin() == Origin::Load && op.submitted().is_job())
     }
 
     /// It has no key yet. With `changed`, the body differs from the true one, as in a misuse of the key.

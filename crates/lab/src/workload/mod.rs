@@ -38,6 +38,7 @@ pub struct Workload {
     pub cluster: Cluster,
     pub transactions: Transactions,
     pub jobs: Jobs,
+    pub backlog: Option<Backlog>,
     pub keys: Keys,
     pub phase: Vec<Phase>,
     pub fault: Vec<Fault>,
@@ -112,6 +113,24 @@ pub struct Jobs {
     pub delay_ms: Mix,
     pub fail_first: f64,
     pub at_most_once: f64,
+}
+
+/// Jobs pile up, and are then all released at once. Transactions go on throughout.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Backlog {
+    /// No job is submitted after this.
+    pub fill_s: f64,
+    pub release_at_s: f64,
+    pub waits_for: WaitsFor,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum WaitsFor {
+    #[default]
+    Delay,
+    Workers,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -199,7 +218,26 @@ impl Workload {
     pub fn stretches(&self) -> impl Iterator<Item = (f64, f64)> {
         let ends = self.phase.iter().map(|phase| self.warmup_s + phase.at_s).chain([f64::MAX]);
         let factors = [1.0].into_iter().chain(self.phase.iter().map(|phase| phase.rate_factor));
-        ends.zip(factors).map(|(end, factor)| (end.clamp(0.0, self.load_s()), self.rate() * factor))
+        let (mut stretches, mut start) = (Vec::new(), 0.0);
+        for (end, factor) in ends.map(|end| end.clamp(0.0, self.load_s())).zip(factors) {
+            let jobs_end = self.jobs_end_s().clamp(start, end);
+            stretches.push((jobs_end, self.rate() * factor));
+            if jobs_end < end {
+                stretches.push((end, self.transactions.rate * factor));
+            }
+            start = end;
+        }
+        stretches.into_iter()
+    }
+
+    /// When the last job is submitted, counted from the warm-up's start.
+    pub fn jobs_end_s(&self) -> f64 {
+        self.backlog.as_ref().map_or(f64::MAX, |backlog| self.warmup_s + backlog.fill_s)
+    }
+
+    /// When the backlog is released, counted likewise, if there is one that waits for this.
+    pub fn release_s(&self, waits_for: WaitsFor) -> Option<f64> {
+        self.backlog.as_ref().filter(|it| it.waits_for == waits_for).map(|it| self.warmup_s + it.release_at_s)
     }
 
     /// About how many operations the schedule holds.
@@ -286,6 +324,7 @@ impl Default for Workload {
             cluster: Cluster::default(),
             transactions: Transactions::default(),
             jobs: Jobs::default(),
+            backlog: None,
             keys: Keys::default(),
             phase: Vec::new(),
             fault: Vec::new(),

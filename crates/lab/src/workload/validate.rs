@@ -63,6 +63,10 @@ pub(super) fn validate(workload: &Workload) -> Result<()> {
     }
     let has_jobs = jobs.rate > 0.0 || transactions.rate * transactions.with_job > 0.0;
     ensure!(!has_jobs || cluster.workers > 0, "there are jobs, so cluster.workers must be at least 1");
+    if let Some(backlog) = &workload.backlog {
+        let is_in_order = [0.0, backlog.fill_s, backlog.release_at_s, workload.duration_s].is_sorted();
+        ensure!(is_in_order, "backlog.fill_s must be from 0 to backlog.release_at_s, and that duration_s at most");
+    }
     if cluster.connect_to == ConnectTo::Links {
         let is_plain = workload.fault.is_empty() && !cluster.tls && workload.processes(Kind::Gateway) == 0;
         ensure!(is_plain, "with connect_to = \"links\", there can be no faults, gateways or TLS");
@@ -157,6 +161,7 @@ mod tests {
             ("[[fault]]\ndo = 'full_disk'\ntarget = 'worker'", &[], "nothing to a worker"),
             ("[[fault]]\ndo = 'wipe'\ntarget = 'gateway'", &["cluster.gateways=2"], "nothing to a gateway"),
             ("[[fault]]", &["cluster.connect_to=links"], "no faults"),
+            ("[backlog]\nfill_s = 2\nrelease_at_s = 1", &[], "backlog.fill_s"),
             ("[[phase]]\nevery_s = 0", &[], "every_s"),
             ("[[phase]]\nevery_s = 1e-9", &[], "every_s"),
             ("[[fault]]\none_every_s = 1", &[], "one_every_s"),

@@ -40,7 +40,12 @@ impl Load {
     pub(super) fn submission(&self, sent: Sent, purpose: Purpose) -> sdk::Call {
         let (script, key, changed) = (&self.host.script, self.key(sent), purpose == Purpose::Misuse);
         if sent.op.is_job() {
-            script.job_spec(sent.op, changed).key(key).into()
+            let job = script.job_spec(sent.op, changed).key(key);
+            let Some((until_s, began)) = script.delayed_until_s(sent.op).zip(self.began.get()) else {
+                return job.into();
+            };
+            let delay_us = (began + clock::from_seconds(until_s) - sent.due).max(0) as u64;
+            job.delay(Duration::from_millis(delay_us.div_ceil(1000))).into()
         } else {
             script.transaction_spec(sent.op, changed).key(key).into()
         }

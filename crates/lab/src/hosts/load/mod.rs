@@ -12,7 +12,7 @@ mod submissions;
 mod sweep;
 
 use std::sync::{
-    Arc, Mutex, MutexGuard,
+    Arc, Mutex, MutexGuard, OnceLock,
     atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
 };
 
@@ -87,6 +87,8 @@ struct Load {
     /// A bit for each of those that has been replaced.
     replaced: AtomicU32,
     serial: AtomicU64,
+    /// When the warm-up starts.
+    began: OnceLock<Micros>,
     register: Mutex<Register>,
     tasks: TaskTracker,
 }
@@ -152,14 +154,14 @@ impl Load {
             Ok(Client::new(Connection::with_options(options)?).retry_budget(RetryBudget::default()))
         };
         let pinned = host.args.endpoints.iter().map(pin).collect::<Result<_>>()?;
-        let (serial, replaced) = Default::default();
+        let (serial, replaced, began) = Default::default();
         // Room to spare, because copying millions of keys to a larger list would make the load late.
         let workload = &host.script.workload;
         let room = 1.1 * workload.expected_operations() / f64::from(workload.processes(Kind::Client));
         let register =
             Register { saved: Vec::with_capacity((room as usize).min(MOST_KEYS_RESERVED)), ..Register::default() }
                 .into();
-        Ok((Self { host, callers, pinned, replaced, serial, register, tasks: TaskTracker::new() }, queues))
+        Ok((Self { host, callers, pinned, replaced, serial, began, register, tasks: TaskTracker::new() }, queues))
     }
 
     fn register(&self) -> MutexGuard<'_, Register> {
@@ -171,7 +173,9 @@ impl Load {
         let (workload, process) = (&self.host.script.workload, self.host.args.process);
         let serial = self.serial.fetch_add(1, Relaxed);
         let mut rng = Random::seed_from_u64(Op::new(origin, process, serial, false).hash(!workload.seed));
-        let is_job = rng.random_bool(workload.jobs.rate / workload.rate());
+        let is_filled = self.began.get().is_some_and(|began| clock::to_seconds(due - began) > workload.jobs_end_s());
+        let must_be_transaction = is_filled && workload.transactions.rate > 0.0;
+        let is_job = rng.random_bool(workload.jobs.rate / workload.rate()) && !must_be_transaction;
         (Sent { op: Op::new(origin, process, serial, is_job), due }, rng)
     }
 
@@ -186,6 +190,7 @@ impl Load {
         let end = start + clock::from_seconds(workload.load_s());
         let deadlines = Deadlines { load: end, drain: end + clock::from_seconds(workload.drain_s) };
         self.host.history.record(Record::Began(start));
+        self.began.set(start).expect("the load is sent once");
         for (place, queue) in queues.into_iter().enumerate() {
             if self.host.uses_links() {
                 tokio::spawn(self.send_on_link(place, queue, deadlines.drain));
