@@ -6,6 +6,7 @@
 //! Memory is divided as a network switch divides its buffer (Choudhury and Hahne, 1998). Most is shared, and a queue or
 //! a shard may hold only so much of what is still *free*, so that one which is stuck soon stops growing. The rest is
 //! guaranteed in equal parts, so that any number which are stuck leave room for those that keep up.
+//! The shelf is divided among queues in the same way: its room on disk, and the memory that its pages still take.
 
 use gavel_types::{Code, JobSpec, Refusal, TransactionSpec};
 
@@ -96,16 +97,37 @@ impl State {
             return Err(Refusal::overloaded(&what));
         }
 
-        let limit = self.head.settings.backlog_bytes;
-        let free = limit.saturating_sub(self.job_bytes() + self.queues.reserved_bytes());
-        let held = id.map_or(0, |id| self.queues.bytes(id));
-        let is_within_share = free > limit / 4 && held < free;
-        let has_room_to_follow_up = is_served && is_follow_up && free > limit / 8;
-        let is_within_guarantee = is_served && free > 0 && held <= limit / 8 / self.workers.pools().served_queues();
-        if is_within_share || has_room_to_follow_up || is_within_guarantee {
-            return Ok(());
-        }
-        Err(Refusal::overloaded(&format!("too many jobs are waiting for workers on queue {queue:?}")))
+        let has_room = |limit: u64, used: u64, held: u64| {
+            let free = limit.saturating_sub(used);
+            let is_within_share = free > limit / 4 && held < free;
+            let has_room_to_follow_up = is_served && is_follow_up && free > limit / 8;
+            let guaranteed = || limit / 8 / self.workers.pools().served_queues() as u64;
+            is_within_share || has_room_to_follow_up || (is_served && free > 0 && held <= guaranteed())
+        };
+        let memory = self.head.settings.backlog_bytes as u64;
+        let in_memory = (self.job_bytes() + self.queues.reserved_bytes()) as u64;
+        let shelf = self.jobs.shelf.usage();
+        let shelved = id.and_then(|id| self.queues.shelved(id)).map(|shelved| shelved.usage);
+
+        let setting =
+            if shelved.is_some_and(|own| !has_room(self.head.settings.shelf_bytes, shelf.disk_bytes, own.disk_bytes)) {
+                "--shelf-gib"
+            } else if !has_room(memory, in_memory, id.map_or(0, |id| self.queues.bytes(id) as u64))
+                || shelved.is_some_and(|own| !has_room(memory, shelf.memory_bytes, own.memory_bytes))
+            {
+                "--backlog-mib"
+            } else {
+                return Ok(());
+            };
+        let what =
+            format!("too many jobs are waiting for workers on queue {queue:?}, which has used its share of {setting}");
+        Err(Refusal::overloaded(&what))
+    }
+
+    /// Whether a queue that has no pages yet must stay in memory.
+    pub(super) fn is_shelf_full(&self) -> bool {
+        let (usage, settings) = (self.jobs.shelf.usage(), &self.head.settings);
+        usage.disk_bytes >= settings.shelf_bytes || usage.memory_bytes >= settings.backlog_bytes as u64
     }
 }
 

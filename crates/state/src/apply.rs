@@ -18,6 +18,7 @@ impl State {
         self.head.time = before.max(batch.time);
         self.head.wall = batch.wall;
         self.head.annals.note_batch(self.epoch(), batch.wall);
+        let jobs_before = self.jobs.rows().len();
         for directive in batch.directives {
             self.obey(directive, before);
         }
@@ -28,6 +29,7 @@ impl State {
         self.decision_budget = Budget::new(self.head.settings.steps_per_entry);
         let mut ahead = std::mem::take(&mut self.lookahead);
         ahead.scan(&batch.parcels, self);
+        self.sweep(ahead.items() + self.jobs.rows().len().saturating_sub(jobs_before), entry.len());
         for parcel in batch.parcels {
             self.out.steps += parcel.steps as usize;
             let mut verdicts = (parcel.origin == listener).then(|| Vec::with_capacity(parcel.steps as usize));
@@ -58,6 +60,7 @@ impl State {
                 self.end_worker(session, Dismissal::Expired(session));
             }
             Directive::MissWorker(session, overdue) => self.miss_worker(session, overdue),
+            Directive::Unshelve(page) => self.unshelve(&page),
             Directive::HearWorker(session) => self.hear_worker(session),
             Directive::Introduce(leader) => self.head.annals.crown(self.epoch(), leader, self.head.wall),
             Directive::FormatArchive(secret, version) => {
@@ -93,6 +96,11 @@ impl State {
             Command::OpenWorker(open) => self.open_worker(open),
             Command::Order(order) => self.take_order(order),
             Command::Cancel(job) => self.cancel(job),
+            Command::CancelShelved(job) => self.cancel_shelved(&job),
+            Command::Recall(job) => {
+                self.recall(&job);
+                Verdict::Done
+            }
             Command::Barrier => Verdict::Done,
             Command::Inventory(shard, session, inventory) => self.take_inventory(shard, session, inventory),
             Command::DetachWorker(session, serial) => {

@@ -45,6 +45,8 @@ impl State {
             Self::release_held_jobs,
             Self::end_holds,
             Self::run_job_timers,
+            Self::run_wall_timers,
+            Self::end_throttles,
             // Last, so that every dispatch of an entry still stands when the entry's effects are read.
             Self::assign_jobs,
         ];
@@ -62,6 +64,7 @@ impl State {
             || self.transactions.has_verdicts_to_apply()
             || self.has_jobs_to_release()
             || !self.head.job_releases.is_empty()
+            || self.is_sweeping()
             || self.workers.has_ended_sessions()
             || (self.workers.pools().has_pending() && !self.is_regrowing())
             || self.next_timer().is_some_and(|due| due <= self.time())

@@ -10,7 +10,7 @@ use gavel_types::{
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use super::{Parcel, parcel::ParcelView};
+use super::{Page, Parcel, QueueChange, ShelvedJob, parcel::ParcelView};
 
 /// Tells a batch from the entries that consensus writes for itself, and from format 4's, which start with `B`.
 const MARK: u8 = b'C';
@@ -85,6 +85,8 @@ pub enum Directive {
     HearWorker(SessionId),
     /// Offers the archive's secret and version, in the leader's first batch. The first offer stands.
     FormatArchive(Secret, u8),
+    /// Brings a page of the shelf back to memory, unless it is back already.
+    Unshelve(Page),
 }
 
 pub type Command = CommandOf<Keyed<TransactionSpec>, Keyed<JobSpec>>;
@@ -113,6 +115,10 @@ pub enum CommandOf<T, J> {
     Retry(J, Box<Resolution>, KeyCheck),
     /// Takes a job off its list.
     Resolve(Box<Resolution>, KeyCheck),
+    /// Brings one job back from the shelf, unless its row is stale. It is a barrier too.
+    Recall(ShelvedJob),
+    /// Recalls a job and cancels it.
+    CancelShelved(ShelvedJob),
 }
 
 impl<T, J> CommandOf<T, J> {
@@ -149,6 +155,7 @@ pub enum Order {
     },
     /// Has a restored cluster take unknown keys again. With the operator's own time, if that is to be compared.
     Reopen(Option<UnixMillis>),
+    LimitQueue(Name, QueueChange),
 }
 
 /// A handler's word on what its disk held, which spares every replica from reading its own while it applies.

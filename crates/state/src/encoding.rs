@@ -9,7 +9,7 @@ mod submissions;
 
 use std::{fmt, marker::PhantomData, time::Duration};
 
-use gavel_types::{Fingerprint, Index, KeyId, Sequence, SessionId, Token};
+use gavel_types::{Fingerprint, Index, KeyId, Sequence, SessionId, Token, UnixMillis};
 use serde::{Serialize, de::DeserializeOwned};
 
 pub(crate) use commands::*;
@@ -55,6 +55,7 @@ encode_fields!(Sequence { 0 });
 encode_fields!(SessionId { 0 });
 encode_fields!(ShardId { 0 });
 encode_fields!(Token { 0 });
+encode_fields!(UnixMillis { 0 });
 
 /// Set in each byte of a number but its last.
 const CONTINUES: u8 = 0x80;
@@ -309,8 +310,27 @@ impl<'a, T: Decode<'a>> Iterator for Items<'a, T> {
     }
 }
 
+/// An optional last field of a [`Section`]. It takes no bytes when it is absent.
+#[derive(Clone, Copy)]
+pub(crate) struct Trailer<T>(Option<T>);
+
+impl<T: Encode> Encode for Trailer<T> {
+    fn write(&self, out: &mut Vec<u8>) {
+        if let Some(value) = &self.0 {
+            value.write(out);
+        }
+    }
+}
+
+impl<'a, T: Decode<'a>> Decode<'a> for Trailer<T> {
+    #[inline(always)]
+    fn read(input: &mut &'a [u8]) -> Option<Self> {
+        Some(Self(if input.is_empty() { None } else { Some(T::read(input)?) }))
+    }
+}
+
 /// Writes a [`Section`] whose length is not known beforehand.
-fn write_section(out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
+pub(crate) fn write_section(out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
     let start = out.len();
     out.push(0);
     write(out);

@@ -6,11 +6,12 @@ use gavel_types::{ArchiveFormat, Epoch, Name, Outline, Position, Record, Roster,
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Head, State,
+    Head, LivePages, State,
     collections::{Row, Table},
-    jobs::{Job, OldJob},
+    jobs::{ConcurrencyRows, Job, OldJob, shelf::ShelfRows},
     keys::{KeyRows, OldKeyRows, RecentKeys},
     pools::{PendingChecks, PoolId},
+    queues::QueueDetails,
     shards::{Shard, Shards},
     transactions::{OldTransaction, Transaction},
     workers::Worker,
@@ -35,6 +36,9 @@ pub struct Image {
     queues: BTreeMap<Name, Token>,
     transactions: Table<Transaction>,
     jobs: Table<Job>,
+    queue_details: BTreeMap<Name, QueueDetails>,
+    concurrency: ConcurrencyRows,
+    shelf: ShelfRows,
     /// Before the log's [`Upgrade`](super::Upgrade), this holds the work, and only the head is filled in beside it.
     #[serde(default)]
     pub(super) format4: Option<Arc<gavel_format4::state::Image>>,
@@ -61,7 +65,7 @@ impl From<OldImage> for Image {
         let transactions: Table<_> = transactions.into_iter().map(Transaction::from).collect();
         let unapplied = transactions.iter().flat_map(|(_, row)| row.enqueued_jobs()).collect();
         let jobs = jobs.into_iter().map(|job| job.convert(&unapplied)).collect();
-        Self { head, keys, shards, pools, workers, pending_checks, queues, transactions, jobs, format4: None }
+        Self { head, keys, shards, pools, workers, pending_checks, queues, transactions, jobs, ..Self::default() }
     }
 }
 
@@ -96,6 +100,10 @@ impl Image {
         self.head.archive_format
     }
 
+    pub fn live_pages(&self) -> LivePages {
+        self.shelf.pages.clone()
+    }
+
     /// See [`State::has_forgotten`].
     pub fn has_forgotten(&self, record: &Record) -> bool {
         self.head.has_forgotten(record)
@@ -112,6 +120,7 @@ impl Image {
         } = &self.head;
         let head = (counters, roster, orders, restoration, recovering_shards, returned_shards, forgotten_shards);
         let head = (head, &self.head.job_releases);
+        let jobs = (jobs, &self.queue_details, self.concurrency.in_order(), &self.shelf.pages);
         let work = (head, &self.shards, &self.workers, &self.pending_checks, &self.queues, transactions, jobs);
         postcard::to_io(&work, blake3::Hasher::new()).expect("rows always encode").finalize().into()
     }
@@ -132,12 +141,16 @@ impl State {
             queues: self.queues.rows(),
             transactions: self.transactions.rows().table().clone(),
             jobs: self.jobs.rows().table().clone(),
+            queue_details: self.queues.details(),
+            concurrency: self.jobs.concurrency.rows(),
+            shelf: self.jobs.shelf.rows(),
             format4: None,
         }
     }
 
     pub fn restore(image: Image) -> Self {
-        let Image { head, keys, shards, pools, workers, pending_checks, queues, transactions, jobs, format4 } = image;
+        let Image { head, keys, shards, pools, workers, pending_checks, queues, transactions, jobs, format4, .. } =
+            image;
         if let Some(image) = format4 {
             let frozen = gavel_format4::state::State::restore(Arc::unwrap_or_clone(image));
             return Self { head, format4: Some(Box::new(frozen)), ..Self::default() };
@@ -154,9 +167,10 @@ impl State {
             state.queues.open(queue.as_str().into(), served);
         }
         state.restore_transactions(transactions);
-        state.restore_jobs(jobs);
+        state.restore_jobs(jobs, image.concurrency, image.shelf);
         // Last, since rebuilding the indexes asks for checks of its own.
         state.workers.pools_mut().set_pending_checks(pending_checks, &mut state.queues);
+        state.queues.restore_details(image.queue_details);
         state
     }
 }

@@ -1,45 +1,52 @@
-//! A job's life: held, delayed, ready, running, and then finished or delayed again.
+//! A job's life: held, delayed, in line for its key, ready, running, and then finished or delayed again.
 
 mod attempts;
+mod catalog;
+mod concurrency;
 mod format4;
 mod holds;
 pub(crate) mod resolutions;
 mod row;
 mod setbacks;
-
-use std::time::Duration;
+pub(crate) mod shelf;
+mod timers;
 
 use bytes::Bytes;
-use gavel_types::{HashMap, JobState, JobStatus, KeyId, LogTime, Milestone, Retries, Status, Token};
+use gavel_types::{HashMap, JobSpec, JobState, JobStatus, KeyId, Keyed, LogTime, Name, PageNumber, Status, Token};
 use smol_str::SmolStr;
 
 pub(super) use attempts::{Pinning, shorten};
+pub use catalog::{JobCatalog, JobFilter, JobScan, ListedJob};
+use concurrency::ConcurrencyKeys;
+pub(super) use concurrency::ConcurrencyRows;
 pub(super) use format4::OldJob;
 use holds::Holds;
 pub(super) use holds::Release;
 use row::{Attempt, Phase};
 pub(super) use row::{Job, submission_bytes};
 pub(super) use setbacks::{Circumstances, Setbacks};
+use shelf::{Shelf, ShelfRows};
+pub(super) use timers::Due;
 
 use super::{
     Awaited, Ending, KeyCheck, Open, Progress, Saved, State, Verdict,
-    budget::Budget,
     collections::{Lane, Lanes, Rank, Rows, Slot, Table},
     encoding::{JobView, Section},
     keys,
-    queues::NotReady,
+    queues::{Clock, LaneKind, NotReady},
+    restoration::NEVER,
 };
-
-/// How long after an election or a stall an attempt has at least, to report a result that could not be heard meanwhile.
-const GRACE: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Default)]
 pub(super) struct Jobs {
+    /// Those in memory.
     rows: Rows<Job>,
-    /// Every job that waits is in one of them: its queue's, its transaction's, or that of the timers.
+    /// Every job that waits is in one of its queue's lanes, or in its transaction's.
     lanes: Lanes,
-    /// The ends of delays, and the deadlines of attempts.
-    timers: Lane,
+    /// The running jobs that have timeouts.
+    deadlines: Lane,
+    pub(super) concurrency: ConcurrencyKeys,
+    pub(super) shelf: Shelf,
     holds: Holds,
     /// The running jobs that a completion cannot find by their ids: see [`Job::has_alias`].
     by_token: HashMap<Token, Slot>,
@@ -67,44 +74,56 @@ impl Jobs {
     }
 
     pub(super) fn open(&self, id: KeyId) -> Option<Open> {
-        let job = self.rows.get(id)?;
-        let milestone = if job.attempts > 0 { Milestone::Underway } else { Milestone::Saved };
-        Some(Open { fingerprint: job.fingerprint, milestone })
+        self.rows.get(id).map(Job::open)
     }
+}
 
-    pub(super) fn delayed_until(&self, slot: Slot) -> Option<LogTime> {
-        if let Phase::Delayed { until } = self.rows[slot].phase { Some(until) } else { None }
-    }
-
-    pub(super) fn next_timer(&self) -> Option<LogTime> {
-        self.lanes.first(&self.timers).map(|(rank, _)| rank.due())
-    }
+fn lane_of_delay(until: LogTime) -> LaneKind {
+    if until == NEVER { LaneKind::Restored } else { LaneKind::Timers(Clock::Log) }
 }
 
 impl State {
     pub(super) fn job_status(&self, id: KeyId) -> Option<JobStatus> {
-        let job = self.jobs.rows.get(id)?;
+        self.jobs.rows.get(id).map(|job| self.status_of(job, self.queues.name(job.queue)))
+    }
+
+    fn status_of(&self, job: &Job, queue: &Name) -> JobStatus {
         let state = match job.phase {
-            Phase::Delayed { .. } | Phase::Ready => JobState::Waiting,
+            Phase::Delayed { .. } | Phase::Scheduled { .. } | Phase::Blocked(_) | Phase::Ready => JobState::Waiting,
             Phase::Running(_) => JobState::Running,
             Phase::Held { transaction, .. } => JobState::Held(self.shards_awaited_by(transaction)),
         };
-        Some(job.status(state, self.queues.name(job.queue), job.error.clone()))
+        job.status(state, queue, job.error.clone())
     }
 
     pub(super) fn job_progress(&self, id: KeyId) -> Option<Progress> {
-        let job = self.jobs.rows.get(id)?;
-        let waits_for = match &job.phase {
-            Phase::Delayed { until } => match self.due_after_reopening(job.serial) {
-                Some(due) => Awaited::Reopening(due),
-                None => Awaited::Time(self.wall() + until.since(self.time())),
-            },
+        self.jobs.rows.get(id).map(|job| self.progress_of(job, None))
+    }
+
+    /// The row need not be the state's own: it may be an earlier copy, or come from a `page`.
+    fn progress_of(&self, job: &Job, page: Option<PageNumber>) -> Progress {
+        let status = Status::Job(self.status_of(job, &job.view().queue.as_str().into()));
+        let waits_for = self.awaited_after_restore(job, page).unwrap_or_else(|| self.awaited_by(job));
+        Progress { status, saved: job.saved, underway: job.started, waits_for }
+    }
+
+    fn awaited_by(&self, job: &Job) -> Awaited {
+        match &job.phase {
+            Phase::Delayed { until } => Awaited::Time(self.wall() + until.since(self.time())),
+            Phase::Scheduled { at } => Awaited::Time(*at),
             Phase::Held { transaction, .. } => Awaited::Shards(self.shards_awaited_by(*transaction)),
-            Phase::Ready if job.company_limit().is_some() => Awaited::QuietWorker,
-            Phase::Ready => Awaited::FreeSlot,
+            Phase::Blocked(_) => {
+                let (key, _) = job.view().concurrency().expect("only a job with a key is in a line");
+                Awaited::ConcurrencyKey(key.as_str().into())
+            }
+            Phase::Ready => match self.queues.find(job.view().queue).filter(|&id| self.queues.is_held_back(id)) {
+                Some(queue) if self.queues.limits(queue).paused => Awaited::QueuePaused,
+                Some(_) => Awaited::QueueLimit,
+                None if job.company_limit().is_some() => Awaited::QuietWorker,
+                None => Awaited::FreeSlot,
+            },
             Phase::Running(attempt) => Awaited::Attempt(self.worker_name(attempt.worker).cloned(), attempt.token),
-        };
-        Some(Progress { status: Status::Job(self.job_status(id)?), saved: job.saved, underway: job.started, waits_for })
+        }
     }
 
     pub(super) fn enqueue<'a>(&mut self, encoded: Section<'a, JobView<'a>>, entry: &Bytes, check: KeyCheck) -> Verdict {
@@ -118,15 +137,44 @@ impl State {
         }
 
         self.note_accepted(id);
-        self.insert_job(&job, entry.slice_ref(encoded.bytes), self.waiting(job.delay), |_| {});
+        self.insert_job(&job, entry.slice_ref(encoded.bytes), None, |_| {});
         Verdict::Accepted
     }
 
+    /// Enqueues a job that no entry holds, and checks nothing.
+    pub(super) fn add_job(&mut self, job: &Keyed<JobSpec>) -> Slot {
+        let view = JobView::of(job);
+        self.insert_job(&view, view.to_bytes(), None, |_| {})
+    }
+
     /// `body` is the bytes of `view`. `amend` changes the row before it is counted.
-    fn insert_job(&mut self, view: &JobView, body: Bytes, phase: Phase, amend: impl FnOnce(&mut Job)) -> Slot {
+    fn insert_job(
+        &mut self,
+        view: &JobView,
+        body: Bytes,
+        held_by: Option<KeyId>,
+        amend: impl FnOnce(&mut Job),
+    ) -> Slot {
+        let wait = self.first_wait(view.delay, view.run_at());
+        let key = view.concurrency_id().filter(|_| matches!(wait, Phase::Ready));
+        let phase = match (held_by, key.map(|key| self.jobs.concurrency.join(key))) {
+            (Some(transaction), place) => Phase::Held { transaction, until: self.time() + view.delay, place },
+            (None, Some(place)) => Phase::Blocked(place),
+            (None, None) => wait,
+        };
+
         let queue = self.queues.open(view.queue, self.head.counters.token);
         let mut job = Job::new(view, body, queue, self.next_operation(), self.saved_now(), phase);
         amend(&mut job);
+        let slot = self.add_row(job);
+        if let Some(key) = key {
+            self.advance_line(key);
+        }
+        slot
+    }
+
+    #[inline(always)]
+    fn add_row(&mut self, job: Job) -> Slot {
         let slot = self.jobs.rows.insert(job);
         self.jobs.rows.table().soon_filled().inspect(|&soon| self.jobs.lanes.prefetch(soon));
         self.enter_phase(slot);
@@ -136,8 +184,7 @@ impl State {
     /// It dates from when its transaction was `saved`, or a retry would be late by however long that was in doubt.
     pub(super) fn add_lost_job<'a>(&mut self, encoded: Section<'a, JobView<'a>>, source: &Bytes, saved: Saved) {
         let job = encoded.open();
-        let slot =
-            self.insert_job(&job, source.slice_ref(encoded.bytes), self.waiting(job.delay), |row| row.saved = saved);
+        let slot = self.insert_job(&job, source.slice_ref(encoded.bytes), None, |row| row.saved = saved);
         self.lose_job(slot);
     }
 
@@ -149,37 +196,35 @@ impl State {
 
     /// After a restore, any job may have run, unless its delay has yet to end.
     pub(super) fn lose_open_jobs(&mut self, rerun: bool) {
+        let point = self.add_restore_point(rerun);
+        self.refile_pages(&point);
         for slot in self.jobs.rows.slots_by_age() {
-            let job = &self.jobs.rows[slot];
-            // A job that was waiting may have had an attempt since.
-            let made = job.charged_attempts().saturating_add(u32::from(!matches!(job.phase, Phase::Running(_))));
-            let may_rerun = rerun && matches!(job.view().retries, Retries::UpTo { attempts, .. } if made < attempts);
-            if self.hold_if_not_due(slot, may_rerun) {
+            let may_rerun = point.may_rerun(&self.jobs.rows[slot]);
+            if self.hold_if_not_due(slot, &point, may_rerun) {
                 continue;
             }
             match self.jobs.rows[slot].phase {
-                Phase::Ready if may_rerun => {}
+                Phase::Ready | Phase::Blocked(_) if may_rerun => {}
                 Phase::Running(Attempt { pin: None, .. }) if may_rerun => self.set_phase(slot, Phase::Ready),
                 _ => self.lose_job(slot),
             }
         }
     }
 
-    fn waiting(&self, delay: Duration) -> Phase {
-        if delay.is_zero() { Phase::Ready } else { Phase::Delayed { until: self.time() + delay } }
-    }
-
-    pub(super) fn restore_jobs(&mut self, table: Table<Job>) {
+    pub(super) fn restore_jobs(&mut self, table: Table<Job>, keys: ConcurrencyRows, shelf: ShelfRows) {
+        self.queues.set_closed(&self.jobs.lanes, self.is_closed());
+        self.jobs.concurrency = ConcurrencyKeys::restore(keys);
         self.jobs.rows = Rows::restore(table);
         for slot in self.jobs.rows.slots_by_age() {
             let job = &mut self.jobs.rows[slot];
             job.queue = self.queues.open(job.view().queue, self.head.counters.token);
             self.enter_phase(slot);
         }
+        self.restore_shelf(shelf);
     }
 
     fn enter_phase(&mut self, slot: Slot) {
-        let Jobs { rows, lanes, timers, holds, by_token, bytes, error_bytes } = &mut self.jobs;
+        let Jobs { rows, lanes, deadlines, concurrency, holds, by_token, bytes, error_bytes, .. } = &mut self.jobs;
         let job = &rows[slot];
         *bytes += job.bytes();
         *error_bytes += job.error_bytes();
@@ -194,7 +239,7 @@ impl State {
                 self.queues.count_in(job.queue, NotReady::Running);
                 self.workers.occupy(attempt.worker, attempt.dispatch, slot, job.company_limit());
                 if let Some(deadline) = attempt.deadline {
-                    lanes.put(timers, Rank::by_time(deadline.at, job.serial), slot);
+                    lanes.put(deadlines, Rank::by_time(deadline.at, job.serial), slot);
                 }
                 if job.has_alias() {
                     by_token.insert(attempt.token, slot);
@@ -202,9 +247,21 @@ impl State {
             }
             Phase::Delayed { until } => {
                 self.queues.count_in(job.queue, NotReady::Delayed);
-                lanes.put(timers, Rank::by_time(*until, job.serial), slot);
+                self.queues.put(lanes, job.queue, lane_of_delay(*until), Rank::by_time(*until, job.serial), slot);
             }
-            Phase::Held { transaction, .. } => {
+            Phase::Scheduled { at } => {
+                self.queues.count_in(job.queue, NotReady::Delayed);
+                self.queues.put(lanes, job.queue, LaneKind::Timers(Clock::Wall), Rank::by_wall(*at, job.serial), slot);
+            }
+            Phase::Blocked(place) => {
+                self.queues.count_in(job.queue, NotReady::Blocked);
+                self.queues.put(lanes, job.queue, LaneKind::Blocked, place.rank(), slot);
+                concurrency.in_line.insert(*place, slot);
+            }
+            Phase::Held { transaction, place, .. } => {
+                if let Some(place) = place {
+                    concurrency.in_line.insert(*place, slot);
+                }
                 self.queues.count_in(job.queue, NotReady::Delayed);
                 holds.add(lanes, *transaction, job.serial, slot);
             }
@@ -212,7 +269,7 @@ impl State {
     }
 
     fn leave_phase(&mut self, slot: Slot) {
-        let Jobs { rows, lanes, timers, holds, by_token, bytes, error_bytes } = &mut self.jobs;
+        let Jobs { rows, lanes, deadlines, concurrency, holds, by_token, bytes, error_bytes, .. } = &mut self.jobs;
         let job = &rows[slot];
         *bytes -= job.bytes();
         *error_bytes -= job.error_bytes();
@@ -224,20 +281,34 @@ impl State {
         match &job.phase {
             Phase::Ready => self.queues.remove_ready(lanes, job, slot),
             Phase::Running(attempt) => {
-                self.queues.count_out(job.queue, NotReady::Running);
+                if self.queues.count_out(job.queue, NotReady::Running) {
+                    self.workers.pools_mut().check_queue_later(job.queue, &mut self.queues);
+                }
                 self.workers.vacate(attempt.worker, attempt.dispatch, job.company_limit());
                 if attempt.deadline.is_some() {
-                    lanes.remove(timers, slot);
+                    lanes.remove(deadlines, slot);
                 }
                 if job.has_alias() {
                     by_token.remove(&attempt.token);
                 }
             }
-            Phase::Delayed { .. } => {
+            Phase::Delayed { until } => {
                 self.queues.count_out(job.queue, NotReady::Delayed);
-                lanes.remove(timers, slot);
+                self.queues.remove(lanes, job.queue, lane_of_delay(*until), slot);
             }
-            Phase::Held { transaction, .. } => {
+            Phase::Scheduled { .. } => {
+                self.queues.count_out(job.queue, NotReady::Delayed);
+                self.queues.remove(lanes, job.queue, LaneKind::Timers(Clock::Wall), slot);
+            }
+            Phase::Blocked(place) => {
+                self.queues.count_out(job.queue, NotReady::Blocked);
+                self.queues.remove(lanes, job.queue, LaneKind::Blocked, slot);
+                concurrency.in_line.remove(place);
+            }
+            Phase::Held { transaction, place, .. } => {
+                if let Some(place) = place {
+                    concurrency.in_line.remove(place);
+                }
                 self.queues.count_out(job.queue, NotReady::Delayed);
                 holds.remove(lanes, *transaction, slot);
             }
@@ -251,10 +322,6 @@ impl State {
         self.enter_phase(slot);
     }
 
-    pub(super) fn delay_until(&mut self, slot: Slot, until: LogTime) {
-        self.set_phase(slot, Phase::Delayed { until });
-    }
-
     fn set_phase(&mut self, slot: Slot, phase: Phase) {
         self.change_job(slot, |job| job.phase = phase);
     }
@@ -264,12 +331,19 @@ impl State {
         self.head.annals.tally.count_job(&state);
         let job = &self.jobs.rows[slot];
         let Job { serial, id, fingerprint, queue, saved, started, .. } = *job;
+        let key_use = job.key_use();
+        if state.dead_letter().is_some() {
+            self.queues.failures_mut(queue).jobs += 1;
+        }
         let status = job.status(state, self.queues.name(queue), error);
 
         self.jobs.rows.remove(slot);
         self.stop_holding(serial);
         self.queues.close_if_empty(queue);
         self.finish(id, fingerprint, Status::Job(status), saved, started);
+        if let Some((key, key_use)) = key_use {
+            self.leave_key(key, key_use);
+        }
     }
 
     fn finish_as_cancelled(&mut self, slot: Slot) {
@@ -281,36 +355,17 @@ impl State {
         let Some(slot) = self.jobs.rows.find(id) else { return Verdict::NotOpen };
         match self.jobs.rows[slot].phase {
             Phase::Running(_) => self.end_attempt(slot, Ending::Cancelled),
-            Phase::Delayed { .. } | Phase::Ready | Phase::Held { .. } => self.finish_as_cancelled(slot),
+            _ => self.finish_as_cancelled(slot),
         }
         Verdict::Done
     }
 
-    pub(super) fn run_job_timers(&mut self, budget: &mut Budget) {
-        while budget.has_room()
-            && let Some((rank, slot)) = self.jobs.lanes.first(&self.jobs.timers)
-            && rank.due() <= self.time()
-        {
-            budget.spend(1);
-            let job = &self.jobs.rows[slot];
-            let Some(deadline) = job.attempt().and_then(|attempt| attempt.deadline) else {
-                self.set_phase(slot, Phase::Ready);
-                continue;
-            };
-            let grace = job.timeout.unwrap_or_default().min(GRACE);
-            let later = self.head.outages.put_back(deadline, grace);
-            // A pinned attempt outlives its deadline, which must not fire again.
-            self.change_attempt(slot, |attempt| attempt.deadline = later);
-            if later.is_none() {
-                self.end_attempt(slot, Ending::TimedOut);
-            }
-        }
-    }
-
+    /// In memory and on the shelf.
     pub fn open_jobs(&self) -> usize {
-        self.jobs.rows.len()
+        self.jobs.rows.len() + self.shelved_jobs()
     }
 
+    /// The memory of those that are not on the shelf.
     pub fn job_bytes(&self) -> usize {
         self.jobs.bytes
     }

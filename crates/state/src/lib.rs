@@ -2,7 +2,8 @@
 //!
 //! Applying an entry reads nothing but the entry and the state: no disk, clock or setting. Even decisions and the
 //! choice of a worker for each job are made here, from votes and times in the log, so a new leader has nothing to
-//! recover. Finished work leaves as [`Record`]s, and memory holds only what is open.
+//! recover. Finished work leaves as [`Record`]s, and memory holds only what is open. A long backlog leaves too, as
+//! [`Page`]s, and comes back through the log.
 //!
 //! What one entry can cost is bounded: see `budget`.
 //!
@@ -66,9 +67,13 @@ pub use deadline::COUNTED_OF_AN_OUTAGE;
 pub use effect::*;
 pub use finished::Finished;
 pub use image::{Image, Snapshot};
+pub use jobs::{
+    JobCatalog, JobFilter, JobScan, ListedJob,
+    shelf::{LivePages, Page, ShelvedJob, Whereabouts},
+};
 pub use orders::{Group, Wish};
 pub use parcel::{Parcel, ParcelWriter};
-pub use queues::{QueueCounts, QueueSummary};
+pub use queues::{Failures, QueueChange, QueueCounts, QueueLimits, QueueSummary};
 pub use restoration::{Restoration, RestorePlan};
 pub use shards::ShardSummary;
 pub use survey::*;
@@ -253,7 +258,7 @@ impl State {
 
     /// When an entry is next needed for a deadline or a delay to take effect.
     pub fn next_timer(&self) -> Option<LogTime> {
-        [self.transactions.next_deadline(), self.jobs.next_timer(), self.workers.pools().next_stall_check()]
+        [self.transactions.next_deadline(), self.next_job_timer(), self.workers.pools().next_stall_check()]
             .into_iter()
             .flatten()
             .min()

@@ -10,6 +10,8 @@ pub(super) const WORKER_SESSIONS: usize = 1 << 16;
 pub(super) const LISTED_QUEUES: usize = 1 << 17;
 /// The queues that have jobs. The second half of them are only for queues that have workers.
 pub(super) const QUEUES: usize = 1 << 16;
+/// The queues that are paused or have limits.
+pub(super) const LIMITED_QUEUES: usize = 1 << 14;
 pub(super) const SHARDS: usize = 1 << 14;
 /// A shard that has never had a delivery may be forgotten this long after its last claim, if its place is needed.
 /// Otherwise one flood of names would keep every new shard out for good.

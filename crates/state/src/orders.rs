@@ -72,6 +72,7 @@ impl State {
     pub(super) fn take_order(&mut self, order: Order) -> Verdict {
         let outcome = match order {
             Order::Revoke(credential) => return self.revoke(credential),
+            Order::LimitQueue(queue, change) => return self.limit_queue(&queue, change),
             Order::Reopen(operators_time) => return self.reopen(operators_time),
             Order::Add { newcomer, replaces } => self.wish_to_add(newcomer, replaces),
             Order::Remove(id) => self.wish_to_remove(id),

@@ -1,13 +1,20 @@
-//! Each queue's record: its open jobs, the order of those that are ready, and the pools of workers that serve it.
+//! Each queue's record: its open jobs, the order in which they wait, its limits, and the pools of workers that serve it.
+
+mod lanes;
+mod limits;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
 
-use gavel_types::{Name, Token};
+use gavel_types::{LogTime, Name, Token};
+use serde::{Deserialize, Serialize};
 use slab::Slab;
-use smallvec::SmallVec;
+
+pub(crate) use lanes::{Clock, LaneKind};
+pub(crate) use limits::Limiter;
+pub use limits::{QueueChange, QueueLimits};
 
 use super::{
     State,
@@ -18,11 +25,17 @@ use super::{
 };
 
 /// Where a queue's record is. It differs from replica to replica, so nothing replicated may depend on it.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct QueueId(u32);
 
+impl QueueId {
+    fn index(self) -> usize {
+        self.0 as usize
+    }
+}
+
 /// Ready jobs are kept apart by which workers may have them, so that those which must wait hide no others.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Class {
     Fresh,
     /// It has failed, or lost a worker.
@@ -57,22 +70,28 @@ pub(super) enum NotReady {
     /// Or held.
     Delayed,
     Running,
+    /// It waits for its concurrency key.
+    Blocked,
 }
 
 /// A queue's place in line for a free slot: the one with the fewest jobs running goes first, or slow jobs would soon
 /// hold every slot. Among equals it is the one served least recently.
 pub(super) type Turn = (usize, Token);
 
-/// It is kept while the queue has open or reserved jobs, workers, or a pending check.
+/// It is kept while the queue has open or reserved jobs, workers, limits, or a pending check.
 #[derive(Debug, Default)]
 struct Queue {
     name: Name,
-    /// By class, and then by priority and age.
-    ready: [Lane; 4],
-    /// By [`NotReady`].
-    not_ready: [usize; 2],
-    /// The jobs that undecided transactions would add. They count in `bytes` already.
-    reserved: usize,
+    /// The jobs in memory that wait, by [`LaneKind`].
+    lanes: [Lane; LaneKind::ALL.len()],
+    /// The jobs in memory, by [`NotReady`].
+    not_ready: [usize; 3],
+    shelved: Option<Box<lanes::Shelved>>,
+    limiter: Option<Box<Limiter>>,
+    /// Its entries in [`Queues::timers`].
+    first_timers: [Option<(Rank, Slot)>; 2],
+    failures: Failures,
+    /// The memory of its jobs, and of those that undecided transactions would add.
     bytes: usize,
     /// While it has jobs: the token of its latest attempt or, before it has one, the latest token when the first came.
     served: Option<Token>,
@@ -84,12 +103,45 @@ struct Queue {
 #[derive(Debug, Default)]
 pub(super) struct Queues {
     records: Slab<Queue>,
-    /// How many ready jobs each has. They are apart from the records, since a pool reads those of all its queues.
-    ready_counts: Vec<u32>,
+    /// These are apart from the records, since a pool reads those of all its queues.
+    readiness: Vec<Readiness>,
     by_name: NameMap<QueueId>,
     with_jobs: usize,
     ready: usize,
     reserved_bytes: usize,
+    /// By [`Clock`], each queue's first timer, unless a page is ahead of that.
+    timers: [BTreeSet<(Rank, Slot)>; 2],
+    /// How many have limits, and those that wait for their rates.
+    limited: usize,
+    throttled: BTreeSet<(LogTime, Name)>,
+    with_pages: BTreeSet<QueueId>,
+    /// The lanes that may need more of their pages read. Only a leader takes any out.
+    lanes_to_plan: BTreeSet<(QueueId, LaneKind)>,
+    /// See [`State::is_closed`].
+    is_closed: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Readiness {
+    /// The ready jobs in memory.
+    jobs: u32,
+    is_held_back: bool,
+}
+
+/// Counts since the queue last had no jobs, workers or limits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Failures {
+    /// Those that ended with an error.
+    pub attempts: u64,
+    /// Those that failed for good, or were lost.
+    pub jobs: u64,
+}
+
+/// What a snapshot holds of a queue that has limits or failures.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct QueueDetails {
+    limiter: Option<Limiter>,
+    failures: Failures,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -97,7 +149,26 @@ pub struct QueueSummary {
     pub ready: usize,
     pub delayed: usize,
     pub running: usize,
+    /// They wait for their concurrency keys.
+    pub blocked: usize,
+    /// How many of the ready, delayed and blocked jobs are on the shelf.
+    pub shelved: usize,
     pub workers: usize,
+    pub limits: QueueLimits,
+    pub failures: Failures,
+}
+
+impl QueueSummary {
+    fn count_shelved(&mut self, shelved: &lanes::Shelved) {
+        self.shelved = shelved.usage.jobs;
+        for kind in LaneKind::ALL {
+            *match kind {
+                LaneKind::Ready(_) => &mut self.ready,
+                LaneKind::Blocked => &mut self.blocked,
+                LaneKind::Timers(_) | LaneKind::Restored | LaneKind::Lost => &mut self.delayed,
+            } += shelved.lane(kind).jobs;
+        }
+    }
 }
 
 /// A plain copy, which is quick to take on the core's thread. Sorting and merging it is not.
@@ -108,7 +179,7 @@ pub struct QueueCounts {
 }
 
 impl QueueCounts {
-    /// The queues that have jobs or workers.
+    /// The queues that have jobs, workers or limits.
     pub fn by_name(&self) -> BTreeMap<Name, QueueSummary> {
         let mut summaries: BTreeMap<_, _> = self.jobs.iter().cloned().collect();
         for (queues, workers) in &self.workers {
@@ -122,15 +193,36 @@ impl QueueCounts {
 
 impl Queues {
     fn record(&self, id: QueueId) -> &Queue {
-        &self.records[id.0 as usize]
+        &self.records[id.index()]
     }
 
     fn record_mut(&mut self, id: QueueId) -> &mut Queue {
-        &mut self.records[id.0 as usize]
+        &mut self.records[id.index()]
     }
 
     pub(super) fn rows(&self) -> BTreeMap<Name, Token> {
         self.records.iter().filter_map(|(_, queue)| Some((queue.name.clone(), queue.served?))).collect()
+    }
+
+    pub(super) fn details(&self) -> BTreeMap<Name, QueueDetails> {
+        let details = |Queue { name, limiter, failures, .. }: &Queue| {
+            let has_any = limiter.is_some() || *failures != Failures::default();
+            has_any.then(|| (name.clone(), QueueDetails { limiter: limiter.as_deref().cloned(), failures: *failures }))
+        };
+        self.records.iter().filter_map(|(_, queue)| details(queue)).collect()
+    }
+
+    pub(super) fn restore_details(&mut self, details: BTreeMap<Name, QueueDetails>) {
+        for (name, QueueDetails { limiter, failures }) in details {
+            let id = self.find_or_add(name.as_str().into());
+            self.record_mut(id).failures = failures;
+            self.set_limiter(id, limiter);
+            self.forget_if_unused(id);
+        }
+    }
+
+    pub(super) fn failures_mut(&mut self, id: QueueId) -> &mut Failures {
+        &mut self.record_mut(id).failures
     }
 
     pub(super) fn find(&self, name: impl AsRef<[u8]>) -> Option<QueueId> {
@@ -140,7 +232,7 @@ impl Queues {
     pub(super) fn find_or_add(&mut self, name: Text) -> QueueId {
         self.find(name).unwrap_or_else(|| {
             let id = QueueId(self.records.insert(Queue { name: name.as_str().into(), ..Queue::default() }) as u32);
-            self.ready_counts.resize(self.records.capacity(), 0);
+            self.readiness.resize(self.records.capacity(), Readiness::default());
             self.by_name.insert(name.0.into(), id);
             id
         })
@@ -148,8 +240,9 @@ impl Queues {
 
     fn forget_if_unused(&mut self, id: QueueId) {
         let queue = self.record(id);
-        if queue.pools.is_empty() && queue.served.is_none() && queue.first_untried.is_none() {
-            self.by_name.remove(self.records.remove(id.0 as usize).name.as_bytes());
+        if queue.pools.is_empty() && queue.served.is_none() && queue.first_untried.is_none() && queue.limiter.is_none()
+        {
+            self.by_name.remove(self.records.remove(id.index()).name.as_bytes());
         }
     }
 
@@ -167,7 +260,7 @@ impl Queues {
 
     pub(super) fn close_if_empty(&mut self, id: QueueId) {
         let queue = self.record(id);
-        if queue.not_ready == [0; 2] && queue.reserved == 0 && !self.has_ready_job(id) {
+        if queue.bytes == 0 && queue.shelved.is_none() {
             self.record_mut(id).served = None;
             self.with_jobs -= 1;
             self.forget_if_unused(id);
@@ -183,8 +276,10 @@ impl Queues {
         self.record(id).served.is_some()
     }
 
+    /// Whether it has a ready job in memory, and its limits allow a start.
     pub(super) fn has_ready_job(&self, id: QueueId) -> bool {
-        self.ready_counts[id.0 as usize] > 0
+        let Readiness { jobs, is_held_back } = self.readiness[id.index()];
+        jobs > 0 && !is_held_back
     }
 
     pub(super) fn any_has_ready_job(&self) -> bool {
@@ -196,6 +291,11 @@ impl Queues {
         self.record(id).bytes
     }
 
+    /// In an order that differs between replicas.
+    pub(super) fn larger_than(&self, bytes: usize) -> impl Iterator<Item = QueueId> {
+        self.records.iter().filter(move |(_, queue)| queue.bytes > bytes).map(|(id, _)| QueueId(id as u32))
+    }
+
     pub(super) fn reserved_bytes(&self) -> usize {
         self.reserved_bytes
     }
@@ -203,14 +303,12 @@ impl Queues {
     /// Counts the job of an undecided transaction against its queue, since a commit cannot be refused.
     pub(super) fn reserve(&mut self, job: &JobView, latest_token: Token) {
         let id = self.open(job.queue, latest_token);
-        self.record_mut(id).reserved += 1;
         self.charge(id, submission_bytes(job));
         self.reserved_bytes += submission_bytes(job);
     }
 
     pub(super) fn release(&mut self, job: &JobView) {
         let id = self.find(job.queue).expect("a reserved job's queue exists");
-        self.record_mut(id).reserved -= 1;
         self.discharge(id, submission_bytes(job));
         self.reserved_bytes -= submission_bytes(job);
         self.close_if_empty(id);
@@ -224,53 +322,54 @@ impl Queues {
         self.record_mut(id).bytes -= bytes;
     }
 
-    pub(super) fn note_served(&mut self, id: QueueId, token: Token) {
-        self.record_mut(id).served = Some(token);
+    /// Follows the start of an attempt.
+    pub(super) fn note_served(&mut self, id: QueueId, token: Token, now: LogTime) {
+        let queue = self.record_mut(id);
+        queue.served = Some(token);
+        if queue.limiter.is_some() {
+            self.take_slot(id, now);
+        }
     }
 
+    #[inline]
     pub(super) fn count_in(&mut self, id: QueueId, kind: NotReady) {
-        self.record_mut(id).not_ready[kind as usize] += 1;
+        let queue = self.record_mut(id);
+        queue.not_ready[kind as usize] += 1;
+        if matches!(kind, NotReady::Running) && queue.limiter.is_some() {
+            self.review_limits(id);
+        }
     }
 
-    pub(super) fn count_out(&mut self, id: QueueId, kind: NotReady) {
-        self.record_mut(id).not_ready[kind as usize] -= 1;
+    /// Returns whether the queue's limits allow a start that they did not before.
+    #[inline]
+    pub(super) fn count_out(&mut self, id: QueueId, kind: NotReady) -> bool {
+        let queue = self.record_mut(id);
+        queue.not_ready[kind as usize] -= 1;
+        matches!(kind, NotReady::Running) && queue.limiter.is_some() && self.review_limits(id)
     }
 
     /// Returns whether the job is so near the front that a worker with a free slot may have had none to take.
     pub(super) fn add_ready(&mut self, lanes: &mut Lanes, job: &Job, rank: Rank, slot: Slot) -> bool {
         self.ready += 1;
-        self.ready_counts[job.queue().0 as usize] += 1;
+        self.readiness[job.queue().index()].jobs += 1;
         let class = Class::of(job);
-        let lane = &mut self.record_mut(job.queue()).ready[class as usize];
-        lanes.put(lane, rank, slot);
-        lane.len() <= class.depth()
+        self.put(lanes, job.queue(), LaneKind::Ready(class), rank, slot);
+        // Any number of others may be behind a page.
+        let queue = self.record(job.queue());
+        queue.lanes[class as usize].len() <= class.depth() || queue.shelved.is_some()
     }
 
     pub(super) fn remove_ready(&mut self, lanes: &mut Lanes, job: &Job, slot: Slot) {
         self.ready -= 1;
-        self.ready_counts[job.queue().0 as usize] -= 1;
-        lanes.remove(&mut self.record_mut(job.queue()).ready[Class::of(job) as usize], slot);
+        self.readiness[job.queue().index()].jobs -= 1;
+        self.remove(lanes, job.queue(), LaneKind::Ready(Class::of(job)), slot);
     }
 
-    /// `None` unless it has a ready job of one of these classes.
+    /// `None` unless it has a ready job of one of these classes, and its limits allow a start.
     pub(super) fn turn(&self, id: QueueId, classes: &[Class]) -> Option<Turn> {
         let queue = self.record(id);
-        let has_job = classes.iter().any(|&class| !queue.ready[class as usize].is_empty());
+        let has_job = classes.iter().any(|&class| !queue.lanes[class as usize].is_empty()) && !self.is_held_back(id);
         Some((queue.not_ready[NotReady::Running as usize], queue.served.filter(|_| has_job)?))
-    }
-
-    /// The jobs at the front of these classes, in order.
-    #[inline]
-    pub(super) fn offers(&self, lanes: &Lanes, id: QueueId, classes: &[Class]) -> SmallVec<[Slot; 9]> {
-        let mut offers = SmallVec::new();
-        for &class in classes {
-            let lane = &self.record(id).ready[class as usize];
-            if !lane.is_empty() {
-                lanes.iter(lane).take(class.depth()).for_each(|(_, slot)| offers.push(slot));
-            }
-        }
-        offers.sort_unstable_by_key(|&slot| lanes.ranked(slot));
-        offers
     }
 
     pub(super) fn pools(&self, id: QueueId) -> &BTreeSet<PoolId> {
@@ -299,6 +398,11 @@ impl Queues {
 }
 
 impl State {
+    /// Notes that the queue may have a job for a slot that is free.
+    pub(super) fn check_queue_later(&mut self, id: QueueId) {
+        self.workers.pools_mut().check_queue_later(id, &mut self.queues);
+    }
+
     /// The memory that a queue's open and reserved jobs hold.
     pub fn queue_bytes(&self, name: &str) -> usize {
         self.queues.find(name).map_or(0, |id| self.queues.bytes(id))
@@ -306,9 +410,23 @@ impl State {
 
     pub fn count_queues(&self) -> QueueCounts {
         let summarise = |(id, queue): (usize, &Queue)| {
-            let (ready, [delayed, running]) = (self.queues.ready_counts[id] as usize, queue.not_ready);
-            let summary = QueueSummary { ready, delayed, running, workers: 0 };
-            (ready + delayed + running > 0).then(|| (queue.name.clone(), summary))
+            let [delayed, running, blocked] = queue.not_ready;
+            let mut summary = QueueSummary {
+                ready: self.queues.readiness[id].jobs as usize,
+                delayed,
+                running,
+                blocked,
+                shelved: 0,
+                workers: 0,
+                limits: self.queues.limits(QueueId(id as u32)),
+                failures: queue.failures,
+            };
+            if let Some(shelved) = &queue.shelved {
+                summary.count_shelved(shelved);
+            }
+            let has_jobs = summary.ready + summary.delayed + summary.running + summary.blocked > 0;
+            let has_failures = queue.failures != Failures::default() && !queue.pools.is_empty();
+            (has_jobs || has_failures || queue.limiter.is_some()).then(|| (queue.name.clone(), summary))
         };
         let jobs = self.queues.records.iter().filter_map(summarise).collect();
         QueueCounts { jobs, workers: self.workers.pools().count_members() }

@@ -7,6 +7,7 @@
 //! The restoring machine cannot tell whether its clock is right. So which epochs, keys and tokens the lost cluster may have used
 //! is decided later, by the time on which the new replicas agree. A group of one has the operator's word instead.
 
+mod points;
 mod reopening;
 
 use std::{sync::Arc, time::Duration};
@@ -16,6 +17,9 @@ use gavel_types::{
 };
 use rpds::{RedBlackTreeMapSync, RedBlackTreeSetSync};
 use serde::{Deserialize, Serialize};
+
+pub(crate) use points::RestorePoint;
+pub(crate) use reopening::NEVER;
 
 use super::{Head, Image, State, Wish};
 use crate::Snapshot;
@@ -70,6 +74,9 @@ pub struct Restoration {
     /// The delayed jobs that wait for the reopening, by their places in the order of arrival.
     #[serde(default)]
     held: RedBlackTreeMapSync<u64, reopening::HeldJob>,
+    /// This restore, last, and the earlier ones that some page of the shelf is older than.
+    #[serde(default)]
+    points: Vec<RestorePoint>,
     /// Its tokens began at a thousand times this, and so did its epochs, roughly.
     numbered_from: u64,
     /// How far the lost cluster's numbers were ahead of its time. It is taken once the new replicas have all joined.
@@ -263,6 +270,9 @@ impl State {
         // A start long after the restore looks just like a restore under a slow clock.
         if !restoration.is_time_checked {
             restoration.lost_by = restoration.time.max(started.saturating_sub(Restoration::CLOCK_TOLERANCE));
+            if let Some(point) = restoration.points.last_mut() {
+                point.lost_by = restoration.lost_by;
+            }
         }
     }
 

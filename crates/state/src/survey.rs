@@ -38,10 +38,15 @@ pub struct Progress {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Awaited {
     Shards(Few<Name>),
-    /// The end of a delay or a backoff.
+    /// The end of a delay or a backoff, or its `run_at`.
     Time(UnixMillis),
     /// The reopening of a restored cluster, and then this time.
     Reopening(UnixMillis),
+    /// The end of earlier jobs that have this concurrency key.
+    ConcurrencyKey(Key),
+    QueuePaused,
+    /// Its queue's `max_running` or `max_per_s`.
+    QueueLimit,
     FreeSlot,
     /// The job has lost two workers, and needs one that runs few others or none.
     QuietWorker,

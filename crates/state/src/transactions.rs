@@ -220,7 +220,7 @@ impl State {
             }
         }
         if let Some(completion) = body.terms().and_then(|terms| terms.completes) {
-            self.unpin_attempt(&completion, commit);
+            self.unpin_attempt(&completion, self.transactions.rows[slot].id, commit);
         }
     }
 
@@ -323,6 +323,7 @@ impl State {
         if !jobs.is_empty() {
             self.release_jobs_of(id);
         }
+        self.release_key_of(id);
         let status = TransactionStatus { decision, epoch, applied: true, parts, jobs };
         self.finish(id, fingerprint, Status::Transaction(status), saved, decided);
     }

@@ -35,6 +35,8 @@ pub struct View {
     pub open_jobs: usize,
     pub transaction_bytes: usize,
     pub job_bytes: usize,
+    pub shelved_jobs: usize,
+    pub shelf_bytes: u64,
     pub shard_count: usize,
     pub worker_count: usize,
     /// Only the last two.
@@ -79,6 +81,8 @@ impl State {
             open_jobs: self.open_jobs(),
             transaction_bytes: self.transaction_bytes(),
             job_bytes: self.job_bytes(),
+            shelved_jobs: self.shelved_jobs(),
+            shelf_bytes: self.shelf_bytes(),
             shard_count: self.shards().len(),
             worker_count: self.worker_count(),
             reigns: reigns[reigns.len().saturating_sub(2)..].into(),

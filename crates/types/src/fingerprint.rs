@@ -126,7 +126,7 @@ impl Keyed<TransactionSpec> {
 
 impl Fingerprinted for JobSpec {
     fn fingerprint(&self) -> Fingerprint {
-        let Self { queue, payload, priority, timeout, retries, retry_of, delay: _ } = self;
+        let Self { queue, payload, priority, timeout, retries, retry_of, run_at, concurrency, delay: _ } = self;
         let mut fields = Fields::new();
         fields.add(queue);
         fields.add_payload(payload);
@@ -134,6 +134,10 @@ impl Fingerprinted for JobSpec {
         fields.add(timeout);
         fields.add(retries);
         fields.add(retry_of);
+        // A request without these has the fingerprint that format 4 stored for it.
+        if run_at.is_some() || concurrency.is_some() {
+            fields.add(&(run_at, concurrency));
+        }
         fields.finish()
     }
 }
@@ -174,7 +178,7 @@ mod tests {
     use std::{collections::HashSet, time::Duration};
 
     use super::*;
-    use crate::{Retries, Token, Trace};
+    use crate::{Concurrency, Retries, Token, Trace, UnixMillis};
 
     const SECOND: Duration = Duration::from_secs(1);
 
@@ -190,6 +194,8 @@ mod tests {
             timeout: None,
             retries: Retries::UpTo { attempts: 2, backoff: SECOND },
             retry_of: None,
+            run_at: None,
+            concurrency: None,
         };
         let part = |shard: &str| PartSpec { shard: shard.into(), payload: "[1,2]".into() };
         let completion = Completion { job: KeyId::new(Kind::Job, "done"), token: Token(1), result: "{}".into() };
@@ -240,6 +246,10 @@ mod tests {
             |spec| spec.jobs[0].spec.retries = Retries::UpTo { attempts: 3, backoff: SECOND },
             |spec| spec.jobs[0].spec.retries = Retries::UpTo { attempts: 2, backoff: 2 * SECOND },
             |spec| spec.jobs[0].spec.retry_of = Some(Box::new("failed".into())),
+            |spec| spec.jobs[0].spec.run_at = Some(UnixMillis(1)),
+            |spec| spec.jobs[0].spec.concurrency = Some(Box::new(Concurrency { key: "a".into(), limit: 1 })),
+            |spec| spec.jobs[0].spec.concurrency = Some(Box::new(Concurrency { key: "a".into(), limit: 2 })),
+            |spec| spec.jobs[0].spec.concurrency = Some(Box::new(Concurrency { key: "b".into(), limit: 1 })),
             |spec| spec.completes = None,
             |spec| spec.completes.as_mut().unwrap().job = KeyId::new(Kind::Job, "other"),
             |spec| spec.completes.as_mut().unwrap().token = Token(2),

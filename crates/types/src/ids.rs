@@ -44,6 +44,8 @@ number! {
     Token;
     /// A delivery to a shard or a dispatch to a worker session, counted from 1 for each.
     Sequence;
+    /// A page of the shelf, counted from 0 in the order of shelving.
+    PageNumber;
     /// A connection to this replica.
     StreamId;
     /// A request that this replica is working on.
@@ -77,7 +79,7 @@ impl Add<Duration> for LogTime {
     }
 }
 
-/// Milliseconds since 1970, by somebody's wall clock. Only restores and the expiry of keys depend on it.
+/// Milliseconds since 1970, by somebody's wall clock. Only `run_at`, restores and the expiry of keys depend on it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct UnixMillis(pub u64);
 

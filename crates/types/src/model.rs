@@ -59,6 +59,18 @@ pub struct JobSpec {
     pub timeout: Option<Duration>,
     pub retries: Retries,
     pub retry_of: Option<Box<Key>>,
+    /// The job does not start before this time on the cluster's wall clock. It takes the place of `delay`.
+    #[serde(default)]
+    pub run_at: Option<UnixMillis>,
+    #[serde(default)]
+    pub concurrency: Option<Box<Concurrency>>,
+}
+
+/// Jobs that share a `key`, on any queue, start in the order saved, each once fewer than its `limit` hold the key.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Concurrency {
+    pub key: Key,
+    pub limit: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

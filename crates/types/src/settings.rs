@@ -38,8 +38,14 @@ pub struct Settings {
     pub log_cache_bytes: usize,
     /// The most unfinished parts that one shard may have.
     pub shard_backlog: usize,
-    /// The memory that open transactions may take, and likewise open jobs.
+    /// The memory that open transactions may take, and likewise open jobs, and what is kept of shelved ones.
     pub backlog_bytes: usize,
+    /// The room on disk for waiting jobs that do not fit in memory: the *shelf*. With 0, all jobs stay in memory.
+    pub shelf_bytes: u64,
+    /// Jobs are shelved once they take this much memory, or a quarter of `backlog_bytes` if that is less.
+    pub hot_job_bytes: usize,
+    /// The most jobs in a page of the shelf, from 1 to 128.
+    pub page_jobs: usize,
     /// The most requests that this replica works on at once.
     pub max_calls: usize,
     /// How much of their calls all gateways together may have on its way to the log through this replica. It must
@@ -61,6 +67,12 @@ pub struct ClusterSettings {
     pub job_error_bytes: usize,
     pub shard_backlog: usize,
     pub backlog_bytes: usize,
+    #[serde(default)]
+    pub shelf_bytes: u64,
+    #[serde(default)]
+    pub hot_job_bytes: usize,
+    #[serde(default)]
+    pub page_jobs: usize,
 }
 
 impl From<&Settings> for ClusterSettings {
@@ -74,6 +86,9 @@ impl From<&Settings> for ClusterSettings {
             job_error_bytes: settings.backlog_bytes / 8,
             shard_backlog: settings.shard_backlog,
             backlog_bytes: settings.backlog_bytes,
+            shelf_bytes: settings.shelf_bytes,
+            hot_job_bytes: settings.hot_job_bytes,
+            page_jobs: settings.page_jobs,
         }
     }
 }
@@ -115,6 +130,9 @@ impl Default for Settings {
             log_cache_bytes: 256 << 20,
             shard_backlog: 50_000,
             backlog_bytes: 512 << 20,
+            shelf_bytes: 0,
+            hot_job_bytes: 128 << 20,
+            page_jobs: 128,
             max_calls: 100_000,
             window_bytes: 4 << 20,
         }

@@ -56,6 +56,8 @@ fn job(key: &str, payload_bytes: usize) -> Keyed<JobSpec> {
         timeout: None,
         retries: Retries::AtMostOnce,
         retry_of: None,
+        run_at: None,
+        concurrency: None,
     };
     Keyed::new(Kind::Job, key.into(), spec)
 }

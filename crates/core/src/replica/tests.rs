@@ -99,6 +99,8 @@ fn enqueue(n: u64, until: Milestone, wait: Duration) -> Request {
         timeout: None,
         retries: Retries::AtMostOnce,
         retry_of: None,
+        run_at: None,
+        concurrency: None,
     };
     let key = n.to_string();
     let action = Action::Enqueue(Box::new(Keyed::new(Kind::Job, key.as_str().into(), spec)));

@@ -121,6 +121,8 @@ mod tests {
             timeout: None,
             retries: Retries::AtMostOnce,
             retry_of: None,
+            run_at: None,
+            concurrency: None,
         };
         let (id, mut record) = finished_job(nth, 0);
         let Status::Job(job) = &mut record.status else { unreachable!() };

@@ -234,6 +234,8 @@ fn job(key: Key, spec: proto::JobSpec) -> Result<Keyed<JobSpec>> {
         timeout: timeout("timeout_ms", spec.timeout_ms)?,
         retries,
         retry_of: None,
+        run_at: None,
+        concurrency: None,
     };
     let mut job = Keyed { trace, ..Keyed::new(Kind::Job, key, spec) };
     if retries == Retries::AtMostOnce && backoff != DEFAULT_BACKOFF {

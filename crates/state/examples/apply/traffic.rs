@@ -236,6 +236,8 @@ impl Traffic {
             timeout: None,
             retries: Retries::UpTo { attempts: 5, backoff: Duration::from_millis(10) },
             retry_of: None,
+            run_at: None,
+            concurrency: None,
         };
         let job = Keyed::new(Kind::Job, key, spec);
         if will_run {

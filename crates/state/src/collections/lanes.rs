@@ -6,7 +6,8 @@
 
 use std::{collections::BTreeSet, iter};
 
-use gavel_types::LogTime;
+use gavel_types::{LogTime, UnixMillis};
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::{Slot, prefetch_line};
@@ -15,7 +16,7 @@ use super::{Slot, prefetch_line};
 const MOST_RUNS: usize = 8;
 
 /// A row's place in its lane. The lowest is first.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Rank(u128);
 
 impl Rank {
@@ -25,7 +26,20 @@ impl Rank {
     }
 
     pub(crate) fn by_time(due: LogTime, serial: u64) -> Self {
-        Self(u128::from(due.0) << 64 | u128::from(serial))
+        Self::in_group(due.0, serial)
+    }
+
+    pub(crate) fn by_wall(due: UnixMillis, serial: u64) -> Self {
+        Self::in_group(due.0, serial)
+    }
+
+    pub(crate) fn in_group(group: u64, position: u64) -> Self {
+        Self(u128::from(group) << 64 | u128::from(position))
+    }
+
+    /// For a rank [by the wall clock](Self::by_wall).
+    pub(crate) fn wall(self) -> UnixMillis {
+        UnixMillis((self.0 >> 64) as u64)
     }
 
     /// For a rank [by time](Self::by_time).
@@ -149,6 +163,10 @@ impl Lanes {
 
     pub(crate) fn first(&self, lane: &Lane) -> Option<(Rank, Slot)> {
         lane.runs.iter().map(|run| self.ranked(run.first)).chain(lane.others.first().copied()).min()
+    }
+
+    pub(crate) fn last(&self, lane: &Lane) -> Option<(Rank, Slot)> {
+        lane.runs.iter().map(|run| self.ranked(run.last)).chain(lane.others.last().copied()).max()
     }
 
     /// The lane's rows in order.

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use gavel_types::{
-    Completion, Fingerprint, JobSpec, KeyId, Keyed, PartSpec, Retries, Spelling, Token, Trace, TransactionSpec,
+    Completion, Concurrency, Fingerprint, JobSpec, KeyId, Keyed, PartSpec, Retries, Spelling, Token, Trace,
+    TransactionSpec, UnixMillis,
 };
 
-use super::{Decode, Encode, List, Section, Text, encode_as, encode_fields, write_list, write_section};
+use super::{Decode, Encode, List, Section, Text, Trailer, encode_as, encode_fields, write_list, write_section};
 
 /// All of a [`Keyed`] but its spec.
 #[derive(Clone)]
@@ -60,8 +61,17 @@ pub(crate) struct JobView<'a> {
     pub(crate) retries: Retries,
     pub(crate) retry_of: Option<Text<'a>>,
     pub(crate) payload: &'a [u8],
+    controls: Trailer<Controls<'a>>,
 }
 
+/// The options that few jobs have.
+#[derive(Clone, Copy)]
+struct Controls<'a> {
+    run_at: Option<UnixMillis>,
+    concurrency: Option<(Text<'a>, u32)>,
+}
+
+encode_fields!(Controls<'a> { run_at, concurrency });
 encode_fields!(Header<'a> { id, fingerprint, key, trace });
 encode_fields!(Trace { id, parent, flags });
 encode_fields!(TransactionView<'a> { header, body });
@@ -69,7 +79,9 @@ encode_fields!(TransactionBody<'a> { terms, parts });
 encode_fields!(Terms<'a> { vote_timeout, completes, jobs });
 encode_fields!(PartView<'a> { shard, payload });
 encode_fields!(CompletionView<'a> { job, token, result });
-encode_fields!(JobView<'a> { header, has_unusual_case, queue, priority, delay, timeout, retries, retry_of, payload });
+encode_fields!(JobView<'a> {
+    header, has_unusual_case, queue, priority, delay, timeout, retries, retry_of, payload, controls
+});
 encode_as!(
     Retries,
     Option<(u32, Duration)>,
@@ -145,7 +157,19 @@ impl<'a> CompletionView<'a> {
 
 impl<'a> JobView<'a> {
     pub(crate) fn of(job: &'a Keyed<JobSpec>) -> Self {
-        let JobSpec { ref queue, ref payload, priority, delay, timeout, retries, ref retry_of } = job.spec;
+        let JobSpec {
+            ref queue,
+            ref payload,
+            priority,
+            delay,
+            timeout,
+            retries,
+            ref retry_of,
+            run_at,
+            ref concurrency,
+        } = job.spec;
+        let concurrency = concurrency.as_ref().map(|it| (it.key.as_str().into(), it.limit));
+        let controls = (run_at.is_some() || concurrency.is_some()).then_some(Controls { run_at, concurrency });
         Self {
             header: Header::of(job),
             has_unusual_case: Spelling::Standard.of(&job.key) != job.key.as_str(),
@@ -156,7 +180,17 @@ impl<'a> JobView<'a> {
             retries,
             retry_of: retry_of.as_ref().map(|key| key.as_str().into()),
             payload,
+            controls: Trailer(controls),
         }
+    }
+
+    pub(crate) fn run_at(&self) -> Option<UnixMillis> {
+        self.controls.0?.run_at
+    }
+
+    /// The job's concurrency key and limit.
+    pub(crate) fn concurrency(&self) -> Option<(Text<'a>, u32)> {
+        self.controls.0?.concurrency
     }
 
     /// For a job that no entry holds in this form.
@@ -168,13 +202,19 @@ impl<'a> JobView<'a> {
 
     /// `keep` copies or shares the payload.
     pub(crate) fn into_owned(self, keep: impl FnOnce(&[u8]) -> Bytes) -> Option<Keyed<JobSpec>> {
+        let run_at = self.run_at();
+        let concurrency = match self.concurrency() {
+            Some((key, limit)) => Some(Box::new(Concurrency { key: key.checked()?.into(), limit })),
+            None => None,
+        };
         let Self { header, queue, priority, delay, timeout, retries, retry_of, payload, .. } = self;
         let retry_of = match retry_of {
             Some(key) => Some(Box::new(key.checked()?.into())),
             None => None,
         };
         let queue = queue.checked()?.into();
-        header.with(JobSpec { queue, payload: keep(payload), priority, delay, timeout, retries, retry_of })
+        let payload = keep(payload);
+        header.with(JobSpec { queue, payload, priority, delay, timeout, retries, retry_of, run_at, concurrency })
     }
 }
 

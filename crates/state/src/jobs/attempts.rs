@@ -115,8 +115,11 @@ impl State {
         });
 
         let job = &self.jobs.rows[slot];
-        self.queues.note_served(job.queue, token);
+        self.queues.note_served(job.queue, token, self.head.time);
         self.out.effects.extend([Effect::Dispatch(worker, dispatch), Effect::Underway(job.id)]);
+        if let Some(key) = job.concurrency_id().filter(|_| job.attempts == 1) {
+            self.note_key_started(key);
+        }
     }
 
     pub(crate) fn end_attempt(&mut self, slot: Slot, ending: Ending) {
@@ -134,11 +137,15 @@ impl State {
         match ending {
             Ending::Succeeded(result) => self.finish_job(slot, JobState::Succeeded(result), None),
             Ending::Cancelled => self.finish_as_cancelled(slot),
-            ending => match job.fate(&ending, self.circumstances(job, worker, &ending)) {
-                Fate::Failed => self.finish_job(slot, JobState::Failed(job.for_the_record()), ending.error()),
-                Fate::Lost => self.finish_job(slot, JobState::Lost(job.for_the_record()), ending.error()),
-                Fate::Again(wait, setbacks) => self.retry_later(slot, wait, setbacks, ending.error()),
-            },
+            ending => {
+                self.queues.failures_mut(job.queue).attempts +=
+                    u64::from(!matches!(ending, Ending::Snoozed(_) | Ending::HandedBack(_)));
+                match job.fate(&ending, self.circumstances(job, worker, &ending)) {
+                    Fate::Failed => self.finish_job(slot, JobState::Failed(job.for_the_record()), ending.error()),
+                    Fate::Lost => self.finish_job(slot, JobState::Lost(job.for_the_record()), ending.error()),
+                    Fate::Again(wait, setbacks) => self.retry_later(slot, wait, setbacks, ending.error()),
+                }
+            }
         }
     }
 
@@ -197,8 +204,11 @@ impl State {
         Pinning::Pinned
     }
 
-    pub(crate) fn unpin_attempt(&mut self, completion: &CompletionView, committed: bool) {
+    pub(crate) fn unpin_attempt(&mut self, completion: &CompletionView, transaction: KeyId, committed: bool) {
         let slot = self.jobs.completed_by(completion).expect("a pinned attempt stays");
+        if committed {
+            self.pass_key_to(transaction, slot);
+        }
         let mut pin = None;
         self.change_attempt(slot, |attempt| pin = attempt.pin.take());
         let ending = match *pin.expect("a pinned attempt stays") {

@@ -1,11 +1,11 @@
 //! Holds a transaction's jobs until every shard has applied its commit, so that a handler finds the transaction's rows.
 
 use bytes::Bytes;
-use gavel_types::{JobState, KeyId, Name, Trace};
+use gavel_types::{JobState, KeyId, LogTime, Name, Trace};
 use serde::{Deserialize, Serialize};
 use slab::Slab;
 
-use super::{Jobs, Phase};
+use super::{Jobs, Phase, concurrency::Place};
 use crate::{
     State,
     budget::Budget,
@@ -74,9 +74,8 @@ impl State {
         trace: Option<&Trace>,
     ) {
         let job = encoded.open();
-        let phase = Phase::Held { transaction, until: self.time() + job.delay };
         let trace = trace.cloned().map(Box::new);
-        self.insert_job(&job, source.slice_ref(encoded.bytes), phase, |row| row.inherited_trace = trace);
+        self.insert_job(&job, source.slice_ref(encoded.bytes), Some(transaction), |row| row.inherited_trace = trace);
     }
 
     /// Every shard has applied the transaction.
@@ -96,6 +95,16 @@ impl State {
         }
     }
 
+    fn release_with_controls(&mut self, slot: Slot, until: LogTime, place: Option<Place>) {
+        let view = self.jobs.rows[slot].view();
+        if let Some((place, key)) = place.zip(view.concurrency_id()) {
+            self.set_phase(slot, Phase::Blocked(place));
+            return self.advance_line(key);
+        }
+        // Even one that is overdue goes by its timer, behind those that fell due before it.
+        self.set_phase(slot, view.run_at().map_or(Phase::Delayed { until }, |at| Phase::Scheduled { at }));
+    }
+
     /// Releases are taken in order, so an acknowledgement that follows a loss finds no job left to release.
     pub(crate) fn end_holds(&mut self, budget: &mut Budget) {
         while budget.has_room()
@@ -104,12 +113,14 @@ impl State {
             budget.spend(1);
             let Some(slot) = self.jobs.first_held_by(release.transaction) else { continue };
             let job = &self.jobs.rows[slot];
-            let Phase::Held { until, .. } = job.phase else { unreachable!("it is indexed as held") };
+            let Phase::Held { until, place, .. } = job.phase else { unreachable!("it is indexed as held") };
             if let Some(shard) = &release.lost_by {
                 let error = format!(
                     "shard {shard:?} lost data before it had applied this job's transaction; the job has not run"
                 );
                 self.finish_job(slot, JobState::Lost(job.for_the_record()), Some(error.into()));
+            } else if job.has_controls {
+                self.release_with_controls(slot, until, place);
             } else {
                 self.set_phase(slot, self.waiting(until.since(self.time())));
             }

@@ -2,7 +2,7 @@
 
 use gavel_types::{Code, Fingerprint, JobSpec, Keyed, Record, Refusal, Resolution, Status, UnixMillis};
 
-use crate::{Head, KeyCheck, State, Verdict, encoding::JobView, keys::check_form};
+use crate::{Head, KeyCheck, State, Verdict, keys::check_form};
 
 impl State {
     /// Enqueues `job` in place of the one that `resolution` is about, unless another has taken that place.
@@ -24,9 +24,9 @@ impl State {
         }
 
         self.note_accepted(job.id);
-        let view = JobView::of(job);
         let chain = resolution.retry.as_ref().map(|retry| Box::new(retry.chain.clone()));
-        self.insert_job(&view, view.to_bytes(), self.waiting(view.delay), |row| row.chain = chain);
+        let slot = self.add_job(job);
+        self.change_job(slot, |row| row.chain = chain);
         self.record_resolution(resolution);
         Verdict::Accepted
     }

@@ -4,15 +4,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use gavel_types::{
-    Chain, Fingerprint, JobSpec, JobState, JobStatus, KeyId, Keyed, LogTime, Name, Sequence, SessionId, Token, Trace,
-    UnixMillis,
+    Chain, Fingerprint, JobSpec, JobState, JobStatus, KeyId, Keyed, LogTime, Milestone, Name, Sequence, SessionId,
+    Token, Trace, UnixMillis,
 };
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use super::{Setbacks, attempts::Pin};
+use super::{Due, Setbacks, attempts::Pin, concurrency::Place};
 use crate::{
-    Dispatch, ROW_BYTES, Saved,
+    Dispatch, Open, ROW_BYTES, Saved,
     collections::{Rank, Row},
     deadline::Deadline,
     encoding::{JobView, READABLE, Section},
@@ -30,16 +30,18 @@ pub(crate) struct Job {
     /// Its place in the order of arrival.
     pub(super) serial: u64,
     /// The bytes of its [`JobView`]. The fields after it repeat what the rules read often, since they are seldom cached.
-    body: Bytes,
+    pub(super) body: Bytes,
     pub(super) id: KeyId,
     pub(super) fingerprint: Fingerprint,
     #[serde(skip)]
     pub(super) queue: QueueId,
-    priority: i32,
+    pub(super) priority: i32,
     pub(super) timeout: Option<Duration>,
-    submission_bytes: u32,
-    has_unusual_case: bool,
-    is_retry: bool,
+    pub(super) submission_bytes: u32,
+    pub(super) has_unusual_case: bool,
+    pub(super) is_retry: bool,
+    /// It has a `run_at` or a concurrency key.
+    pub(super) has_controls: bool,
 
     pub(super) saved: Saved,
     /// How often it has been dispatched, whether or not that counted against its limit.
@@ -69,7 +71,15 @@ pub(super) enum Phase {
     Held {
         transaction: KeyId,
         until: LogTime,
+        /// In the line for its concurrency key, if it has one and no delay.
+        place: Option<Place>,
     },
+    /// It waits for a time on the cluster's wall clock.
+    Scheduled {
+        at: UnixMillis,
+    },
+    /// It is due, and waits for its concurrency key.
+    Blocked(Place),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -100,6 +110,7 @@ impl Job {
             submission_bytes: submission_bytes(view) as u32,
             has_unusual_case: view.has_unusual_case,
             is_retry: view.retry_of.is_some(),
+            has_controls: view.run_at().is_some() || view.concurrency().is_some(),
             saved,
             attempts: 0,
             started: saved.at,
@@ -117,6 +128,29 @@ impl Job {
 
     pub(crate) fn queue(&self) -> QueueId {
         self.queue
+    }
+
+    pub(super) fn open(&self) -> Open {
+        let milestone = if self.attempts > 0 { Milestone::Underway } else { Milestone::Saved };
+        Open { fingerprint: self.fingerprint, milestone }
+    }
+
+    /// The time that it waits for, if that is all.
+    pub(crate) fn due(&self) -> Option<Due> {
+        match self.phase {
+            Phase::Delayed { until } => Some(Due::Log(until)),
+            Phase::Scheduled { at } => Some(Due::Wall(at)),
+            _ => None,
+        }
+    }
+
+    /// When the latest delay or backoff of a job that is due ended, given both clocks' readings now.
+    pub(super) fn due_since(&self, time: LogTime, wall: UnixMillis) -> UnixMillis {
+        if let Some(setbacks) = self.setbacks() {
+            return wall.saturating_sub(time.since(setbacks.ready_at));
+        }
+        let view = self.view();
+        view.run_at().unwrap_or_default().max(self.saved.at + view.delay)
     }
 
     #[cfg(test)]

@@ -95,6 +95,12 @@ impl Job {
         }
     }
 
+    /// Whether it would have an attempt left after its current one or, if it waits, after one that a backup lacks.
+    pub(crate) fn can_spare_an_attempt(&self) -> bool {
+        let made = self.charged_attempts().saturating_add(u32::from(self.attempt().is_none()));
+        matches!(self.view().retries, Retries::UpTo { attempts, .. } if made < attempts)
+    }
+
     pub(crate) fn company_limit(&self) -> Option<u32> {
         self.setbacks()?.company_limit
     }

@@ -6,31 +6,30 @@
 
 use std::time::Duration;
 
-use gavel_types::{Code, KeyId, LogTime, Refusal, UnixMillis};
+use gavel_types::{Code, KeyId, LogTime, PageNumber, Refusal, UnixMillis};
 use serde::{Deserialize, Serialize};
 
-use super::Restoration;
+use super::{Restoration, RestorePoint};
 use crate::{
-    State, Verdict,
+    Awaited, State, Verdict,
     budget::Budget,
     collections::{Row, Slot},
+    jobs::{Due, Job},
 };
 
 /// The end of a held job's delay. Its real one is worked out once the cluster's time has been checked.
-const NEVER: LogTime = LogTime(u64::MAX);
-/// Wall clocks count whole milliseconds, and a job must never start early.
-const ROUNDING: Duration = Duration::from_millis(2);
+pub(crate) const NEVER: LogTime = LogTime(u64::MAX);
 
 /// A delayed job from the backup.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct HeldJob {
-    id: KeyId,
-    /// By the later of the backup's two clocks. The log's time would not count the backup's age.
-    due: UnixMillis,
+pub(crate) struct HeldJob {
+    pub(super) id: KeyId,
+    /// By the later of the backup's two clocks.
+    pub(super) due: UnixMillis,
     /// By the earlier. If the lost cluster lived until then, it may have started the job.
-    soonest: UnixMillis,
+    pub(super) soonest: UnixMillis,
     /// The operator has allowed it to run although it may have run already.
-    may_rerun: bool,
+    pub(super) may_rerun: bool,
 }
 
 impl Restoration {
@@ -52,12 +51,19 @@ impl State {
 
     /// Whether this is a delayed job that waits for the reopening.
     pub fn is_held(&self, id: KeyId) -> bool {
-        self.jobs.rows().find(id).is_some_and(|slot| self.jobs.delayed_until(slot) == Some(NEVER))
+        self.jobs.rows().get(id).is_some_and(|job| job.due() == Some(Due::Log(NEVER)))
     }
 
     /// When a job is due, if it is held. Its phase does not say.
-    pub(crate) fn due_after_reopening(&self, serial: u64) -> Option<UnixMillis> {
+    fn due_after_reopening(&self, serial: u64) -> Option<UnixMillis> {
         self.restoration()?.held.get(&serial).map(|job| job.due)
+    }
+
+    /// What a delayed job from a backup waits for, unless its phase says so again. It is in memory, or on a `page`.
+    pub(crate) fn awaited_after_restore(&self, job: &Job, page: Option<PageNumber>) -> Option<Awaited> {
+        let Some(page) = page else { return self.due_after_reopening(job.serial()).map(Awaited::Reopening) };
+        let due = self.restoration()?.hold_on(page, job)?.due;
+        Some(if self.is_closed() { Awaited::Reopening(due) } else { Awaited::Time(due) })
     }
 
     /// For a job that ends, as a held one does when it is cancelled.
@@ -68,20 +74,13 @@ impl State {
     }
 
     /// Holds a delayed job, unless it may have run and must be lost for that. Returns whether it is held.
-    pub(crate) fn hold_if_not_due(&mut self, slot: Slot, may_rerun: bool) -> bool {
+    pub(crate) fn hold_if_not_due(&mut self, slot: Slot, point: &RestorePoint, may_rerun: bool) -> bool {
         let job = &self.jobs.rows()[slot];
-        let Some(until) = self.jobs.delayed_until(slot) else { return false };
+        let Some(due) = job.due() else { return false };
         let (serial, id) = (job.serial(), job.id());
-        let Restoration { backup_time, backup_time_by_caller, time: now, ref held, .. } =
-            *self.restoration().expect("it is being restored");
-
-        // If the backup's time is still to come, the lost cluster's clocks were fast, and say nothing of its age.
-        let is_age_known = backup_time <= now;
-        let by_clock = |taken: UnixMillis| taken.min(now) + until.since(self.time()) + ROUNDING;
-        let (by_cluster, by_caller) = (by_clock(backup_time), by_clock(backup_time_by_caller.unwrap_or(backup_time)));
-        let by_both = (by_cluster.min(by_caller), by_cluster.max(by_caller));
-        let (soonest, due) = held.get(&serial).map_or(by_both, |earlier| (earlier.soonest, earlier.due));
-        let is_held = may_rerun || (is_age_known && soonest > now);
+        let earlier = self.restoration().expect("it is being restored").held.get(&serial);
+        let (soonest, due) = earlier.map_or(point.by_the_clocks(due), |earlier| (earlier.soonest, earlier.due));
+        let is_held = point.keeps(soonest, may_rerun);
         if is_held {
             self.restoration_mut().held.insert_mut(serial, HeldJob { id, due, soonest, may_rerun });
             self.delay_until(slot, NEVER);
@@ -92,8 +91,15 @@ impl State {
         is_held
     }
 
-    fn make_due_at(&mut self, slot: Slot, due: UnixMillis) {
-        self.delay_until(slot, self.time() + due.since(self.wall()));
+    /// Holds a job that has come back from the shelf or, if the cluster has been reopened, gives it its timer.
+    pub(crate) fn resume_hold(&mut self, slot: Slot, held: HeldJob) {
+        if self.is_closed() {
+            let serial = self.jobs.rows()[slot].serial();
+            self.restoration_mut().held.insert_mut(serial, held);
+            self.delay_until(slot, NEVER);
+        } else {
+            self.make_due_at(slot, held.due);
+        }
     }
 
     /// `operators_time` is a second opinion, since too early a cut-off runs keys again, and a late one cannot be undone.
@@ -107,6 +113,7 @@ impl State {
         let by_restore = restoration.is_time_checked.then(|| restoration.time + running_for);
         let cut_off = Some(self.wall()).max(operators_time).max(by_restore);
         self.restoration_mut().cut_off = cut_off;
+        self.queues.set_closed(self.jobs.lanes(), false);
         Verdict::Done
     }
 

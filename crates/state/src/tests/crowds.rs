@@ -70,6 +70,8 @@ impl Crowd {
             timeout: self.chance(0.3).then(|| self.span()),
             retries: self.pick(&[limited, limited, limited, Retries::AtMostOnce]),
             retry_of: None,
+            run_at: None,
+            concurrency: None,
         };
         self.submit(Kind::Job, key, spec)
     }

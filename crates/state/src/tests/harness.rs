@@ -16,6 +16,10 @@ pub(super) struct Log {
     pub(super) steps: usize,
     pub(super) successor: Option<ReplicaId>,
     pub(super) disk: BTreeMap<KeyId, Record>,
+    /// Every page that has been shelved, by its number.
+    pub(super) pages: Vec<Page>,
+    /// When each job was first shelved.
+    pub(super) first_shelved: BTreeMap<KeyId, Index>,
     pub(super) wall: UnixMillis,
     /// Whether the twin is restored afresh before each entry, or carries on from the last time it was.
     pub(super) keeps_restoring: bool,
@@ -40,6 +44,8 @@ impl Log {
             steps: 0,
             successor: None,
             disk: BTreeMap::new(),
+            pages: Vec::new(),
+            first_shelved: BTreeMap::new(),
             wall,
             keeps_restoring: true,
             twin: State::default(),
@@ -84,6 +90,13 @@ impl Log {
         for (id, record) in ours.finished.records() {
             assert_eq!(self.disk.insert(id, record), None, "a key finished twice");
         }
+        for page in ours.finished.pages() {
+            assert_eq!(page.number.0, self.pages.len() as u64);
+            self.pages.push(page.clone());
+            for id in page.ids() {
+                self.first_shelved.entry(id).or_insert(entry.position.index);
+            }
+        }
         self.effects = ours.effects;
         self.steps = ours.steps;
         self.successor = ours.successor;
@@ -121,10 +134,52 @@ impl Log {
     /// Appends entries, as a leader does, until no work is due. Returns how many that took.
     pub(super) fn finish_due_work(&mut self) -> usize {
         let before = self.state.applied();
-        while self.state.has_due_work() {
-            self.entry(Vec::new(), &[]);
-        }
+        while self.take_due_step() {}
         (self.state.applied().0 - before.0) as usize
+    }
+
+    /// Appends an entry if work is due or pages are wanted. Returns whether it did.
+    pub(super) fn take_due_step(&mut self) -> bool {
+        let pages = self.wanted_pages(3);
+        let is_due = self.state.has_due_work() || !pages.is_empty();
+        if is_due {
+            self.entry(pages, &[]);
+        }
+        is_due
+    }
+
+    /// What a leader would read next. While the twin keeps being restored, that leader has only just started.
+    pub(super) fn wanted_pages(&mut self, most: usize) -> Vec<Directive> {
+        let is_new = self.keeps_restoring && !self.pages.is_empty();
+        let leader = if is_new { &mut State::restore(self.state.image()) } else { &mut self.state };
+        let wanted = leader.wanted_pages().take(most);
+        wanted.map(|(number, _)| Directive::Unshelve(self.pages[number.0 as usize].clone())).collect()
+    }
+
+    /// The newest row that a job has had on the shelf.
+    pub(super) fn shelved(&self, id: KeyId) -> Option<ShelvedJob> {
+        self.pages.iter().rev().find_map(|page| page.find(id))
+    }
+
+    pub(super) fn cancellation(&self, id: KeyId) -> Command {
+        let row = self.shelved(id).filter(|_| !self.disk.contains_key(&id));
+        row.map_or(Command::Cancel(id), Command::CancelShelved)
+    }
+
+    /// The keys of all the jobs that match, from scans for so many at a time.
+    pub(super) fn list(&self, filter: &JobFilter, limit: usize) -> Vec<Key> {
+        let (mut keys, mut cursor) = (Vec::new(), Some(0));
+        while let Some(after) = cursor {
+            let mut scan = self.state.job_catalog().scan(filter.clone(), after, limit);
+            while let Some(number) = scan.next_page() {
+                scan.add_page(&self.pages[number.0 as usize]);
+            }
+            let (jobs, next) = scan.finish();
+            assert!(jobs.len() == limit || next.is_none());
+            keys.extend(jobs.iter().map(|job| job.submission().key));
+            cursor = next;
+        }
+        keys
     }
 
     /// A new leader opens its epoch, and restarts the deadlines with its first batch.
@@ -152,6 +207,7 @@ impl Log {
         let (Snapshot { term, image }, lost) = backup.image.restore_from_backup(plan);
         self.disk = backup.disk;
         self.disk.extend(lost);
+        self.pages.truncate(image.live_pages().end().0 as usize);
         self.state = State::restore(image);
         self.time = self.state.time();
         self.apply(term.next(), Vec::new());
@@ -191,8 +247,15 @@ impl Log {
         self.run(Command::Enqueue(keyed(key, spec), self.check(&[])))
     }
 
+    /// In one entry, under the keys `prefix-0`, `prefix-1` and so on.
+    pub(super) fn enqueue_many(&mut self, prefix: &str, count: usize, spec: impl Fn(usize) -> JobSpec) {
+        let enqueue = |number| Command::Enqueue(keyed(&format!("{prefix}-{number}"), spec(number)), self.check(&[]));
+        let verdicts = self.entry(Vec::new(), &Vec::from_iter((0..count).map(enqueue)));
+        assert!(verdicts.iter().all(|verdict| *verdict == Verdict::Accepted));
+    }
+
     pub(super) fn cancel(&mut self, key: &str) -> Verdict {
-        self.run(Command::Cancel(KeyId::new(Kind::Job, key)))
+        self.run(self.cancellation(KeyId::new(Kind::Job, key)))
     }
 
     pub(super) fn shard(&mut self, name: &str) -> Grant {
@@ -267,8 +330,18 @@ pub(super) fn usual_settings() -> ClusterSettings {
         key_retention: RETENTION,
         key_lead: Duration::ZERO,
         recent_keys: 100,
+        shelf_bytes: 0,
         ..ClusterSettings::default()
     }
+}
+
+/// Settings under which about so many small jobs stay in memory.
+pub(super) fn with_shelf(hot_jobs: usize, page_jobs: usize) -> ClusterSettings {
+    ClusterSettings { shelf_bytes: 1 << 40, hot_job_bytes: hot_jobs * ROW_BYTES, page_jobs, ..usual_settings() }
+}
+
+pub(super) fn sharing(key: &str, limit: u32) -> Option<Box<Concurrency>> {
+    Some(Box::new(Concurrency { key: key.into(), limit }))
 }
 
 /// Every delivery to the shard that has no answer in the log, in order.
@@ -282,7 +355,7 @@ fn outside_view(state: &State) -> String {
     let workers: BTreeMap<_, _> = state.worker_sessions().map(|session| (session, state.dispatches(session))).collect();
     let totals = (state.transaction_bytes(), state.job_bytes(), state.undelivered_decisions(), state.next_timer());
     let totals = (totals, state.submitted_transaction_bytes(), state.has_due_work(), Vec::from_iter(state.doubts()));
-    let totals = (totals, state.shards.listed_by_token());
+    let totals = (totals, state.shards.listed_by_token(), state.jobs.shelf.usage());
     let shards: Vec<_> = shards.zip(state.shards()).collect();
     format!("{:?}", (state.image().digest(), state.horizon(), totals, shards, workers, state.count_queues().by_name()))
 }
@@ -337,6 +410,8 @@ pub(super) fn job_in(queue: &str) -> JobSpec {
         timeout: None,
         retries: Retries::UpTo { attempts: 3, backoff: seconds(10) },
         retry_of: None,
+        run_at: None,
+        concurrency: None,
     }
 }
 

@@ -53,8 +53,23 @@ fn job() -> impl Strategy<Value = Keyed<JobSpec>> {
         retries.map_or(Retries::AtMostOnce, up_to)
     });
     let fields = (key(), select(&QUEUES), select(&[i32::MIN, 0, i32::MAX]), option::weighted(0.2, span()));
-    (fields, option::of(span()), retries).prop_map(|((key, queue, priority, delay), timeout, retries)| {
-        keyed(&key, JobSpec { priority, delay: delay.unwrap_or_default(), timeout, retries, ..job_in(queue) })
+    let controls = (option::weighted(0.1, span()), option::weighted(0.4, (select(&["x", "y"]), 1..3u32)));
+    (fields, option::of(span()), retries, controls).prop_map(|(fields, timeout, retries, (run_after, shared))| {
+        let (key, queue, priority, delay) = fields;
+        let run_at = run_after.map(|span| START + span);
+        let concurrency = shared.and_then(|(key, limit)| sharing(key, limit));
+        keyed(
+            &key,
+            JobSpec {
+                priority,
+                delay: delay.unwrap_or_default(),
+                timeout,
+                retries,
+                run_at,
+                concurrency,
+                ..job_in(queue)
+            },
+        )
     })
 }
 
@@ -77,6 +92,11 @@ fn any_claim() -> impl Strategy<Value = Claim> {
         .prop_map(|(name, incarnation, serial, intent)| claim(name, incarnation, serial, intent))
 }
 
+fn limit(queue: &str, paused: bool, max_running: Option<u32>, max_per_s: Option<f64>) -> Command {
+    let change = QueueChange { paused: Some(paused), max_running: Some(max_running), max_per_s: Some(max_per_s) };
+    Command::Order(Order::LimitQueue(queue.into(), change))
+}
+
 fn any_move() -> impl Strategy<Value = Move> {
     let permanent = Ending::Failed { error: "hopeless".into(), permanent: true };
     let why = || "why".into();
@@ -87,6 +107,7 @@ fn any_move() -> impl Strategy<Value = Move> {
         2 => (any_claim(), select(&[0, 1, 5, u64::MAX])).prop_map(|(claim, position)| open_shard(claim, position)),
         5 => (any_claim(), proptest::sample::subsequence(&QUEUES, 1..=3), 0..4u32)
             .prop_map(|(claim, queues, slots)| open_worker(claim, &queues, slots)),
+        1 => (select(&QUEUES), any::<bool>(), option::of(1..3u32), option::of(0.1..50.0)).prop_map(|(queue, paused, most, rate)| limit(queue, paused, most, rate)),
         1 => (session(), 0..5u64).prop_map(|(session, serial)| Command::DetachWorker(session, serial)),
         1 => session().prop_map(|session| Command::WorkerReport(session, WorkerReport { endings: smallvec![], goodbye: true })),
     ];
@@ -104,9 +125,11 @@ fn any_move() -> impl Strategy<Value = Move> {
 
 fn moment() -> impl Strategy<Value = Moment> {
     let after = prop_oneof![30 => (0..3u64).prop_map(seconds), 1 => Just(RETENTION)];
-    let settings = (0..6usize, select(&[1, 2, 5, 4096])).prop_map(|(recent_keys, steps_per_entry)| {
-        Directive::Configure(ClusterSettings { recent_keys, steps_per_entry, ..usual_settings() })
-    });
+    let settings =
+        (0..6usize, select(&[1, 2, 5, 4096]), any::<bool>()).prop_map(|(recent_keys, steps_per_entry, shelves)| {
+            let others = if shelves { with_shelf(0, 2) } else { usual_settings() };
+            Directive::Configure(ClusterSettings { recent_keys, steps_per_entry, ..others })
+        });
     let directive = prop_oneof![session().prop_map(Directive::ExpireWorker), settings];
     let rarely = || prop::bool::weighted(0.1);
     (
@@ -141,7 +164,10 @@ fn running(log: &Log) -> Vec<(SessionId, Dispatch)> {
 /// What a handler found on its disk `age` entries ago. It would not have passed on a key that was there.
 fn check(log: &Log, id: KeyId, jobs: &[Keyed<JobSpec>], age: u64) -> Option<KeyCheck> {
     let through = Index(log.state.applied().0.saturating_sub(age));
-    let was_there = |id| log.disk.get(&id).is_some_and(|record| record.finished_at <= through);
+    let was_there = |id| {
+        log.disk.get(&id).is_some_and(|record| record.finished_at <= through)
+            || log.first_shelved.get(&id).is_some_and(|&at| at <= through)
+    };
     (!was_there(id)).then(|| KeyCheck {
         origin: Default::default(),
         through,
@@ -178,12 +204,13 @@ fn command(log: &Log, step: Move) -> Option<Command> {
                 WorkerReport { endings: smallvec![(dispatch.number, ending)], goodbye: false },
             )
         }
+        Move::Literal(Command::Cancel(id)) => log.cancellation(id),
         Move::Literal(command) => command,
     })
 }
 
-/// Only a setback, the job's or the worker's, or a suspect's need for room, may keep a job from a free slot. Even then
-/// the pair must be looked at again.
+/// Only a setback, the job's or the worker's, a suspect's need for room, or a page may keep a job from a free slot.
+/// Even then the pair must be looked at again.
 fn has_job_beside_free_slot(state: &State) -> bool {
     let jobs = Vec::from_iter(state.jobs.rows().table().iter().map(|(_, job)| job));
     let has_suspect = jobs.iter().any(|job| job.company_limit().is_some());
@@ -191,8 +218,11 @@ fn has_job_beside_free_slot(state: &State) -> bool {
     let workers = state.review_workers();
     let free = workers.iter().filter(|worker| worker.running < worker.slots as usize);
     free.flat_map(|worker| jobs.iter().map(move |job| (worker, job))).any(|(worker, job)| {
-        let could_start = job.is_ready() && worker.queues.contains(state.queues.name(job.queue()));
-        let has_excuse = has_suspect || worker.failed > 0 || job.setbacks().is_some();
+        let could_start = job.is_ready()
+            && !state.queues.is_held_back(job.queue())
+            && worker.queues.contains(state.queues.name(job.queue()));
+        let has_pages = state.queues.shelved(job.queue()).is_some();
+        let has_excuse = has_pages || has_suspect || worker.failed > 0 || job.setbacks().is_some();
         could_start && !(has_excuse && will_look_again)
     })
 }
@@ -204,10 +234,19 @@ struct Told {
     decisions: HashMap<Key, Step>,
     attempts: HashMap<Key, u32>,
     token: Token,
+    jobs_with_keys: usize,
 }
 
 impl Told {
     fn hear(&mut self, log: &Log, commands: &[Command]) {
+        for command in commands {
+            let jobs = match command {
+                Command::Enqueue(job, _) => std::slice::from_ref(job),
+                Command::Begin(transaction, _) => &transaction.spec.jobs,
+                _ => &[],
+            };
+            self.jobs_with_keys += jobs.iter().filter(|job| job.spec.concurrency.is_some()).count();
+        }
         for effect in &log.effects {
             match effect {
                 Effect::Deliver(shard, kind) => {
@@ -250,7 +289,13 @@ fn heal(log: &mut Log, told: &mut Told) {
     told.hear(log, &[]);
     log.worker("healthy", &QUEUES, 1000);
     told.hear(log, &[]);
-    for _ in 0..4 {
+    log.entry(Vec::new(), &QUEUES.map(|queue| limit(queue, false, None, None)));
+    told.hear(log, &[]);
+    // Jobs that share a concurrency key take a round each.
+    for _ in 0..4 + told.jobs_with_keys {
+        while log.take_due_step() {
+            told.hear(log, &[]);
+        }
         let answers = (0..SHARDS.len()).flat_map(|shard| {
             let parts = 0..unanswered(&log.state, ShardId(shard)).len() as u64;
             parts.map(move |part| Move::Answer { shard, part, yes: true, acknowledge: true })
@@ -277,7 +322,8 @@ fn play(moments: Vec<Moment>) -> (Log, Told) {
             told.hear(&log, &[]);
         }
         let commands: Vec<_> = moment.moves.into_iter().filter_map(|step| command(&log, step)).collect();
-        log.entry(moment.directives, &commands);
+        let pages = log.wanted_pages(usize::from(moment.after.is_zero()));
+        log.entry([moment.directives, pages].concat(), &commands);
         told.hear(&log, &commands);
         assert!(log.state.has_due_work() || !has_job_beside_free_slot(&log.state));
     }

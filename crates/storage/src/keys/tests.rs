@@ -35,7 +35,17 @@ fn job(state: JobState) -> Status {
 
 fn submission() -> Box<Keyed<JobSpec>> {
     let (queue, payload, retries) = ("parcels".into(), "box".into(), Retries::AtMostOnce);
-    let spec = JobSpec { queue, payload, priority: 0, delay: Duration::ZERO, timeout: None, retries, retry_of: None };
+    let spec = JobSpec {
+        queue,
+        payload,
+        priority: 0,
+        delay: Duration::ZERO,
+        timeout: None,
+        retries,
+        retry_of: None,
+        run_at: None,
+        concurrency: None,
+    };
     Box::new(Keyed::new(Kind::Job, "job".into(), spec))
 }
 

@@ -87,6 +87,8 @@ fn job(key: &str) -> Keyed<JobSpec> {
         timeout: Some(Duration::from_secs(60)),
         retries: Retries::UpTo { attempts: 3, backoff: Duration::from_secs(1) },
         retry_of: None,
+        run_at: None,
+        concurrency: None,
     };
     Keyed::new(Kind::Job, key.into(), spec)
 }

@@ -140,6 +140,8 @@ fn jobs_are_written_as_the_protocol_has_them() {
         timeout: None,
         retries: Retries::AtMostOnce,
         retry_of: None,
+        run_at: None,
+        concurrency: None,
     };
     let spec = Keyed::new(Kind::Job, "key".into(), spec);
     for (state, sent_state, result, spec, waits_for) in [

@@ -1,0 +1,308 @@
+//! The *shelf*: waiting jobs that do not fit in memory.
+//!
+//! A `sweep` cuts the backs of long lanes into pages, which leave the state for the disk as finished records do. The state
+//! keeps a [`PageRow`] for each. When a page nears the front of its lane, the leader reads it (`read_ahead`) and puts it
+//! in the log. So applying reads no disk, and every replica has the same jobs in memory.
+
+mod page;
+mod read_ahead;
+mod restores;
+mod sweep;
+
+use std::{
+    collections::BTreeMap,
+    ops::{AddAssign, RangeInclusive, SubAssign},
+};
+
+use gavel_types::{Index, KeyId, Name, PageNumber, UnixMillis};
+use rpds::RedBlackTreeMapSync;
+use serde::{Deserialize, Serialize};
+
+pub use page::{Page, ShelvedJob};
+pub(crate) use read_ahead::Demand;
+
+use super::concurrency::Place;
+use crate::{
+    Progress, State, Verdict,
+    collections::Rank,
+    queues::{LaneKind, QueueId},
+};
+
+/// The disk pads each page to a multiple of this.
+const BLOCK_BYTES: usize = 4 << 10;
+/// Roughly the memory of a page's row and its index, and that of a concurrency key or of a line's part of a page.
+const PAGE_MEMORY_BYTES: usize = 256;
+const KEY_MEMORY_BYTES: usize = 96;
+
+/// What the state knows of a page.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct PageRow {
+    pub(super) queue: Name,
+    pub(super) lane: LaneKind,
+    /// No job in it ranks before this.
+    first: Rank,
+    rows: u8,
+    /// A bit for each row that has been recalled.
+    gone: u128,
+    bytes: u32,
+    /// The lowest and the highest, for listing.
+    pub(super) serials: [u64; 2],
+    pub(super) due_since: UnixMillis,
+    /// How many of its jobs hold concurrency keys.
+    key_holders: u8,
+    /// For each key's line that it has a part of: the place of the first job, and that job's limit.
+    lines: Box<[(Place, u32)]>,
+}
+
+/// What some pages take.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct Usage {
+    pub(crate) jobs: usize,
+    pub(crate) disk_bytes: u64,
+    pub(crate) memory_bytes: u64,
+}
+
+/// The pages that hold jobs, as of one entry. It is cheap to clone.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LivePages {
+    pub(super) rows: RedBlackTreeMapSync<PageNumber, PageRow>,
+    end: PageNumber,
+}
+
+/// What a snapshot holds.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ShelfRows {
+    pub(crate) pages: LivePages,
+    sweep: sweep::Sweep,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Shelf {
+    pages: LivePages,
+    sweep: sweep::Sweep,
+    usage: Usage,
+    /// The `lines` of all the pages.
+    lines: BTreeMap<(Place, PageNumber), u32>,
+    wanted: read_ahead::Wanted,
+}
+
+/// Where a job is that a look-up has found no record of.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Whereabouts {
+    InMemory,
+    /// The row that was found is the job.
+    Shelved,
+    /// Likewise, but a restore has lost it. Recalling it makes its record.
+    Doomed,
+    /// It may have left memory since the look-up, which must be repeated.
+    Moved,
+    Absent,
+}
+
+impl AddAssign for Usage {
+    fn add_assign(&mut self, other: Self) {
+        self.jobs += other.jobs;
+        self.disk_bytes += other.disk_bytes;
+        self.memory_bytes += other.memory_bytes;
+    }
+}
+
+impl SubAssign for Usage {
+    fn sub_assign(&mut self, other: Self) {
+        self.jobs -= other.jobs;
+        self.disk_bytes -= other.disk_bytes;
+        self.memory_bytes -= other.memory_bytes;
+    }
+}
+
+impl PageRow {
+    pub(super) fn has(&self, row: u8) -> bool {
+        row < self.rows && self.gone >> row & 1 == 0
+    }
+
+    fn usage(&self) -> Usage {
+        let keys = usize::from(self.key_holders) + self.lines.len();
+        Usage {
+            jobs: usize::from(self.rows) - self.gone.count_ones() as usize,
+            disk_bytes: (self.bytes as usize).next_multiple_of(BLOCK_BYTES) as u64,
+            memory_bytes: (PAGE_MEMORY_BYTES + keys * KEY_MEMORY_BYTES) as u64,
+        }
+    }
+}
+
+impl LivePages {
+    pub fn contains(&self, number: PageNumber) -> bool {
+        self.rows.contains_key(&number)
+    }
+
+    /// In ascending order.
+    pub fn iter(&self) -> impl Iterator<Item = PageNumber> {
+        self.rows.keys().copied()
+    }
+
+    /// The number of the next page. One before it that is not live is never needed again.
+    pub fn end(&self) -> PageNumber {
+        self.end
+    }
+
+    fn holding(&self, job: &ShelvedJob) -> Option<&PageRow> {
+        self.rows.get(&job.page).filter(|page| page.has(job.row))
+    }
+}
+
+impl Shelf {
+    pub(crate) fn rows(&self) -> ShelfRows {
+        ShelfRows { pages: self.pages.clone(), sweep: self.sweep.clone() }
+    }
+
+    pub(crate) fn usage(&self) -> Usage {
+        self.usage
+    }
+
+    /// Whether a page stands in this part of a key's line. It is asked for, unless its first job could not take the key
+    /// from so many `holders` anyway. Reading sooner would load a page for each key that is in a backoff.
+    pub(super) fn awaits_page(&mut self, places: RangeInclusive<Place>, holders: u32) -> bool {
+        let range = (*places.start(), PageNumber(0))..(*places.end(), self.pages.end);
+        let Some((&(_, number), &limit)) = self.lines.range(range).next() else { return false };
+        if holders < limit || self.pages.rows[&number].gone != 0 {
+            self.wanted.add(number, 0);
+        }
+        true
+    }
+}
+
+impl State {
+    pub fn shelved_jobs(&self) -> usize {
+        self.jobs.shelf.usage.jobs
+    }
+
+    /// The room that the live pages take on a disk.
+    pub fn shelf_bytes(&self) -> u64 {
+        self.jobs.shelf.usage.disk_bytes
+    }
+
+    pub fn live_pages(&self) -> LivePages {
+        self.jobs.shelf.pages.clone()
+    }
+
+    pub(super) fn restore_shelf(&mut self, ShelfRows { pages, sweep }: ShelfRows) {
+        self.jobs.shelf.pages = pages.clone();
+        self.jobs.shelf.sweep = sweep;
+        for (&number, page) in &pages.rows {
+            self.index_page(number, page);
+        }
+        if !self.jobs.shelf.lines.is_empty() {
+            self.want_pages_of_lines();
+        }
+    }
+
+    fn queue_of(&self, page: &PageRow) -> QueueId {
+        self.queues.find(&page.queue).expect("a queue that has pages is open")
+    }
+
+    fn index_page(&mut self, number: PageNumber, page: &PageRow) {
+        self.queues.add_page(&self.jobs.lanes, self.queue_of(page), page.lane, (page.first, number), page.usage());
+        let shelf = &mut self.jobs.shelf;
+        shelf.usage += page.usage();
+        shelf.lines.extend(page.lines.iter().map(|&(place, limit)| ((place, number), limit)));
+        // Lines may wait for it all the same, and only its bytes tell whose they are.
+        if page.usage().jobs == 0 {
+            shelf.wanted.add(number, read_ahead::WHEN_IDLE);
+        }
+    }
+
+    fn add_page(&mut self, number: PageNumber, page: PageRow) {
+        self.index_page(number, &page);
+        self.jobs.shelf.pages.rows.insert_mut(number, page);
+    }
+
+    fn remove_page(&mut self, number: PageNumber) -> Option<PageRow> {
+        let shelf = &mut self.jobs.shelf;
+        let page = shelf.pages.rows.get(&number)?.clone();
+        shelf.pages.rows.remove_mut(&number);
+        shelf.usage -= page.usage();
+        for &(place, _) in &page.lines {
+            shelf.lines.remove(&(place, number));
+        }
+        self.queues.remove_page(&self.jobs.lanes, self.queue_of(&page), page.lane, (page.first, number), page.usage());
+        Some(page)
+    }
+
+    /// Puts a page's jobs back in their lane, unless that has been done.
+    pub(crate) fn unshelve(&mut self, contents: &Page) {
+        let Some(page) = self.remove_page(contents.number) else { return };
+        assert_eq!(contents.bytes.len(), page.bytes as usize, "a page comes back as it left");
+        self.out.finished.drop_page(contents.number);
+        self.out.steps += usize::from(page.rows);
+        let queue = self.queue_of(&page);
+        self.note_read(contents.number, &page);
+
+        let jobs = contents.jobs().filter(|job| page.has(job.row));
+        let slots = Vec::from_iter(jobs.map(|job| self.add_row(job.to_row(queue))));
+        // Only now that all are back, or a line could advance past one of them.
+        for slot in slots {
+            self.catch_up_with_restores(contents.number, slot);
+        }
+        if !page.lines.is_empty() {
+            let mut keys = Vec::from_iter(contents.jobs().filter_map(|job| job.view().concurrency_id()));
+            keys.dedup();
+            keys.into_iter().for_each(|key| self.advance_line(key));
+        }
+
+        // Losing its jobs may have closed the queue.
+        if let Some(queue) = self.queues.find(&page.queue).filter(|&queue| self.queues.has_jobs(queue)) {
+            self.check_queue_later(queue);
+            self.queues.close_if_empty(queue);
+        }
+    }
+
+    /// Brings one job back to memory. Returns false if the row is stale.
+    pub(crate) fn recall(&mut self, job: &ShelvedJob) -> bool {
+        let Some(queue) = self.jobs.shelf.pages.holding(job).map(|page| self.queue_of(page)) else { return false };
+        let shelf = &mut self.jobs.shelf;
+        let page = shelf.pages.rows.get_mut(&job.page).expect("it was just found");
+        page.gone |= 1 << job.row;
+        shelf.usage.jobs -= 1;
+        let shelved = self.queues.shelved_mut(queue);
+        shelved.usage.jobs -= 1;
+        shelved.lane_mut(page.lane).jobs -= 1;
+        if page.usage().jobs == 0 {
+            shelf.wanted.add(job.page, read_ahead::WHEN_IDLE);
+        }
+
+        let slot = self.add_row(job.to_row(queue));
+        self.catch_up_with_restores(job.page, slot);
+        true
+    }
+
+    pub(crate) fn cancel_shelved(&mut self, job: &ShelvedJob) -> Verdict {
+        if self.recall(job) || self.jobs.rows.find(job.id()).is_some() {
+            self.cancel(job.id())
+        } else {
+            Verdict::CheckAgain
+        }
+    }
+
+    /// Judges a look-up that found no record as of the entry `through`. `row` is the newest that the shelf had.
+    pub fn locate(&self, id: KeyId, row: Option<&ShelvedJob>, through: Index) -> Whereabouts {
+        if self.open(id).is_some() {
+            Whereabouts::InMemory
+        } else if let Some(job) = row.filter(|job| self.jobs.shelf.pages.holding(job).is_some()) {
+            let is_lost = self.restoration().is_some_and(|it| it.has_lost(job.page, &job.to_row(QueueId::default())));
+            if is_lost { Whereabouts::Doomed } else { Whereabouts::Shelved }
+        } else if self.may_have_left_after(id, through) {
+            Whereabouts::Moved
+        } else {
+            Whereabouts::Absent
+        }
+    }
+
+    /// It is false only if the key has certainly neither finished nor been shelved after that entry.
+    pub fn may_have_left_after(&self, id: KeyId, through: Index) -> bool {
+        self.keys.may_have_finished_after(id, through)
+    }
+
+    pub fn shelved_progress(&self, job: &ShelvedJob) -> Progress {
+        self.progress_of(&job.to_row(QueueId::default()), Some(job.page))
+    }
+}

@@ -1,0 +1,163 @@
+//! Which pages the leader should read. None of this is replicated: a page may come back at any time.
+//!
+//! A lane wants the pages that start within its *window*: half of what a sweep leaves it or, as in a file system's
+//! read-ahead, as much as it has just been reading. Timers want only those that are nearly due.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use gavel_types::{HashMap, LogTime, PageNumber};
+
+use super::PageRow;
+use crate::{
+    ROW_BYTES, State,
+    collections::Rank,
+    queues::{Clock, LaneKind, QueueId},
+};
+
+/// A timer's page is read this long before it is due, which covers a slow disk and a failover.
+const TIMER_LEAD: Duration = Duration::from_secs(2);
+/// How often the timers' first pages are compared with the time.
+const TIMER_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// Demand is measured over this long. It must be more than a page takes from being wanted to being applied.
+const DEMAND_PERIOD: Duration = Duration::from_millis(100);
+/// The distance of a page that nothing waits for.
+pub(super) const WHEN_IDLE: usize = usize::MAX;
+
+#[derive(Debug, Default)]
+pub(super) struct Wanted {
+    /// Each page's *distance*: how many bytes of jobs were ahead of it in its lane.
+    distances: HashMap<PageNumber, usize>,
+    nearest_first: BTreeSet<(usize, PageNumber)>,
+    timers_checked: LogTime,
+}
+
+/// How much a queue has read back lately.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Demand {
+    period: u64,
+    bytes: usize,
+    bytes_in_last_period: usize,
+}
+
+impl Wanted {
+    pub(super) fn add(&mut self, number: PageNumber, distance: usize) {
+        let known = self.distances.entry(number).or_insert(distance);
+        self.nearest_first.remove(&(*known, number));
+        *known = distance.min(*known);
+        self.nearest_first.insert((*known, number));
+    }
+
+    fn remove(&mut self, number: PageNumber) {
+        if let Some(distance) = self.distances.remove(&number) {
+            self.nearest_first.remove(&(distance, number));
+        }
+    }
+}
+
+impl Demand {
+    fn at(self, now: LogTime) -> Self {
+        let period = now.0 / DEMAND_PERIOD.as_micros() as u64;
+        match period - self.period {
+            0 => self,
+            1 => Self { period, bytes: 0, bytes_in_last_period: self.bytes },
+            _ => Self { period, ..Self::default() },
+        }
+    }
+}
+
+impl PageRow {
+    /// Roughly the memory that its jobs will take.
+    fn loaded_bytes(&self) -> usize {
+        self.bytes as usize + self.usage().jobs * ROW_BYTES
+    }
+}
+
+impl State {
+    /// The pages that the leader should put in the log, with their sizes, the most urgent first. Each is listed until
+    /// that has been applied.
+    pub fn wanted_pages(&mut self) -> impl Iterator<Item = (PageNumber, usize)> {
+        if self.time().since(self.jobs.shelf.wanted.timers_checked) >= TIMER_CHECK_INTERVAL {
+            self.check_shelved_timers();
+        }
+        while let Some((queue, kind)) = self.queues.next_to_plan() {
+            self.plan_reads(queue, kind);
+        }
+
+        let must_wait = self.is_sweeping() && self.jobs.bytes > 2 * self.hot_bytes();
+        let shelf = &self.jobs.shelf;
+        let wanted = shelf.wanted.nearest_first.iter().take_while(move |_| !must_wait);
+        wanted.map(|&(_, number)| (number, shelf.pages.rows[&number].bytes as usize))
+    }
+
+    fn check_shelved_timers(&mut self) {
+        self.jobs.shelf.wanted.timers_checked = self.time();
+        let kinds = [LaneKind::Timers(Clock::Log), LaneKind::Timers(Clock::Wall), LaneKind::Restored];
+        let lanes = self.queues.with_pages().flat_map(|queue| kinds.map(|kind| (queue, kind)));
+        for (queue, kind) in Vec::from_iter(lanes.filter(|&(queue, kind)| self.lacks_plan(queue, kind))) {
+            self.queues.plan_later(queue, kind);
+        }
+    }
+
+    /// Whether the lane's first page may be read now, and is not wanted yet.
+    fn lacks_plan(&self, queue: QueueId, kind: LaneKind) -> bool {
+        let first = self.queues.shelved(queue).and_then(|shelved| shelved.lane(kind).pages.first());
+        first.is_some_and(|(rank, number)| {
+            self.is_nearly_due(kind, *rank) && !self.jobs.shelf.wanted.distances.contains_key(number)
+        })
+    }
+
+    fn is_nearly_due(&self, kind: LaneKind, rank: Rank) -> bool {
+        match kind {
+            LaneKind::Ready(_) | LaneKind::Lost => true,
+            LaneKind::Timers(Clock::Log) => rank.due() <= self.time() + TIMER_LEAD,
+            LaneKind::Restored if self.is_closed() => false,
+            LaneKind::Timers(Clock::Wall) | LaneKind::Restored => rank.wall() <= self.wall() + TIMER_LEAD,
+            // Each key asks for its own.
+            LaneKind::Blocked => false,
+        }
+    }
+
+    fn plan_reads(&mut self, queue: QueueId, kind: LaneKind) {
+        let shelved = self.queues.shelved(queue).expect("only lanes that have pages are planned");
+        let Demand { bytes, bytes_in_last_period, .. } = shelved.demand.at(self.time());
+        let window = bytes.max(bytes_in_last_period).min(self.hot_bytes() / 8).max(self.front_bytes() / 2).max(1);
+
+        let mut jobs = self.jobs.lanes.iter(self.queues.lane(queue, kind)).peekable();
+        let mut jobs_ahead = 0;
+        let mut distance = 0;
+        let mut wanted = Vec::new();
+        for &(first, number) in shelved.lane(kind).pages.iter().take_while(|page| self.is_nearly_due(kind, page.0)) {
+            while distance < window
+                && let Some((_, slot)) = jobs.next_if(|&(rank, _)| rank < first)
+            {
+                jobs_ahead += 1;
+                distance += self.bytes_of(slot);
+            }
+            if distance >= window {
+                break;
+            }
+            wanted.push((number, distance));
+            distance += self.jobs.shelf.pages.rows[&number].loaded_bytes();
+        }
+        drop(jobs);
+
+        for (number, distance) in wanted {
+            self.jobs.shelf.wanted.add(number, distance);
+        }
+        self.queues.shelved_mut(queue).lane_mut(kind).slack = jobs_ahead / 4;
+    }
+
+    /// Follows a page's return.
+    pub(super) fn note_read(&mut self, number: PageNumber, page: &PageRow) {
+        self.jobs.shelf.wanted.remove(number);
+        let queue = self.queue_of(page);
+        if self.queues.shelved(queue).is_some() {
+            let demand = &mut self.queues.shelved_mut(queue).demand;
+            *demand = demand.at(self.head.time);
+            demand.bytes += page.loaded_bytes();
+        }
+        if self.lacks_plan(queue, page.lane) {
+            self.queues.plan_later(queue, page.lane);
+        }
+    }
+}

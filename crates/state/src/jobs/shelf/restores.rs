@@ -1,0 +1,47 @@
+//! What a restore from a backup does to the shelf. It reads no page: each job learns its fate when it comes back.
+
+use gavel_types::PageNumber;
+
+use crate::{
+    State,
+    collections::{Rank, Slot},
+    jobs::Due,
+    queues::{Clock, LaneKind},
+    restoration::RestorePoint,
+};
+
+impl State {
+    /// Moves each page to the lane that has it read when that is needed.
+    pub(in crate::jobs) fn refile_pages(&mut self, point: &RestorePoint) {
+        for number in self.live_pages().iter() {
+            let mut page = self.remove_page(number).expect("the page is live");
+            let soonest = match page.lane {
+                LaneKind::Timers(Clock::Log) => Some(point.by_the_clocks(Due::Log(page.first.due())).0),
+                LaneKind::Timers(Clock::Wall) => Some(point.by_the_clocks(Due::Wall(page.first.wall())).0),
+                LaneKind::Restored => Some(page.first.wall()),
+                LaneKind::Ready(_) | LaneKind::Blocked | LaneKind::Lost => None,
+            };
+            match soonest {
+                Some(soonest) if point.keeps(soonest, point.rerun_jobs) => {
+                    page.lane = LaneKind::Restored;
+                    page.first = Rank::by_wall(soonest, 0);
+                }
+                None if point.rerun_jobs => {}
+                _ => page.lane = LaneKind::Lost,
+            }
+            self.add_page(number, page);
+        }
+    }
+
+    /// Does to a job that is back from this page what the restores since would have done to it in memory.
+    pub(super) fn catch_up_with_restores(&mut self, page: PageNumber, slot: Slot) {
+        let Some(restoration) = self.restoration() else { return };
+        let job = &self.jobs.rows[slot];
+        if restoration.has_lost(page, job) {
+            self.restoration_mut().lost_jobs += 1;
+            self.lose_job(slot);
+        } else if let Some(held) = restoration.hold_on(page, job) {
+            self.resume_hold(slot, held);
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! When jobs fall due, and when attempts time out.
+//!
+//! Delays, backoffs and timeouts go by the log's time, and `run_at` by the cluster's wall clock.
+
+use std::time::Duration;
+
+use gavel_types::{LogTime, UnixMillis};
+
+use super::Phase;
+use crate::{
+    Ending, State,
+    budget::Budget,
+    collections::{Rank, Slot},
+    queues::Clock,
+};
+
+/// How long after an election or a stall an attempt has at least, to report a result that could not be heard meanwhile.
+const GRACE: Duration = Duration::from_secs(2);
+
+/// The time for which a job waits.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Due {
+    Log(LogTime),
+    Wall(UnixMillis),
+}
+
+impl State {
+    #[inline]
+    pub(super) fn waiting(&self, delay: Duration) -> Phase {
+        if delay.is_zero() { Phase::Ready } else { Phase::Delayed { until: self.time() + delay } }
+    }
+
+    /// The phase of a job that has never started, leaving its concurrency key aside.
+    #[inline]
+    pub(super) fn first_wait(&self, delay: Duration, run_at: Option<UnixMillis>) -> Phase {
+        match run_at {
+            None => self.waiting(delay),
+            Some(at) if at > self.wall() => Phase::Scheduled { at },
+            Some(_) => Phase::Ready,
+        }
+    }
+
+    /// A job with a concurrency key joins its line now, unless it holds the key already.
+    pub(super) fn end_wait(&mut self, slot: Slot) {
+        let job = &self.jobs.rows[slot];
+        let Some(key) = job.concurrency_id().filter(|_| job.attempts == 0) else {
+            return self.set_phase(slot, Phase::Ready);
+        };
+        let place = self.jobs.concurrency.join(key);
+        self.set_phase(slot, Phase::Blocked(place));
+        self.advance_line(key);
+    }
+
+    pub(crate) fn delay_until(&mut self, slot: Slot, until: LogTime) {
+        self.set_phase(slot, Phase::Delayed { until });
+    }
+
+    /// Gives a job that a restore has kept its timer again.
+    pub(crate) fn make_due_at(&mut self, slot: Slot, due: UnixMillis) {
+        // On the wall clock a time can be in the past, so overdue jobs still join their keys' lines in order.
+        if self.jobs.rows[slot].has_controls {
+            self.set_phase(slot, Phase::Scheduled { at: due });
+        } else {
+            self.delay_until(slot, self.time() + due.since(self.wall()));
+        }
+    }
+
+    fn first_log_timer(&self) -> Option<(Rank, Slot)> {
+        self.jobs.lanes.first(&self.jobs.deadlines).into_iter().chain(self.queues.first_timer(Clock::Log)).min()
+    }
+
+    pub(crate) fn next_job_timer(&self) -> Option<LogTime> {
+        let by_log = self.first_log_timer().map(|(rank, _)| rank.due());
+        let by_wall =
+            self.queues.first_timer(Clock::Wall).map(|(rank, _)| self.time() + rank.wall().since(self.wall()));
+        [by_log, by_wall, self.queues.next_slot()].into_iter().flatten().min()
+    }
+
+    pub(crate) fn run_wall_timers(&mut self, budget: &mut Budget) {
+        while budget.has_room()
+            && let Some((rank, slot)) = self.queues.first_timer(Clock::Wall)
+            && rank.wall() <= self.wall()
+        {
+            budget.spend(1);
+            self.end_wait(slot);
+        }
+    }
+
+    pub(crate) fn run_job_timers(&mut self, budget: &mut Budget) {
+        while budget.has_room()
+            && let Some((rank, slot)) = self.first_log_timer()
+            && rank.due() <= self.time()
+        {
+            budget.spend(1);
+            let job = &self.jobs.rows[slot];
+            let Some(deadline) = job.attempt().and_then(|attempt| attempt.deadline) else {
+                self.end_wait(slot);
+                continue;
+            };
+            let grace = job.timeout.unwrap_or_default().min(GRACE);
+            let later = self.head.outages.put_back(deadline, grace);
+            // A pinned attempt outlives its deadline, which must not fire again.
+            self.change_attempt(slot, |attempt| attempt.deadline = later);
+            if later.is_none() {
+                self.end_attempt(slot, Ending::TimedOut);
+            }
+        }
+    }
+}

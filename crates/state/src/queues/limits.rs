@@ -1,0 +1,172 @@
+//! An operator's limits on a queue: a pause, how many of its jobs run at once, and how often they start.
+//!
+//! They count attempts as the log starts them, so they hold through a failover. The rate is kept by the generic cell rate
+//! algorithm (ITU-T I.371): each start takes the next of evenly spaced *slots* in the log's time.
+
+use std::{ops::RangeInclusive, time::Duration};
+
+use gavel_types::{Code, LogTime, Name, Refusal};
+use serde::{Deserialize, Serialize};
+
+use super::{NotReady, QueueId, Queues};
+use crate::{State, Verdict, budget::Budget, limits::LIMITED_QUEUES};
+
+/// Unused slots are kept for this long. It must cover the time between two entries, or a queue falls short of its rate.
+/// It is also the whole burst that idleness or an outage earns.
+const BURST: Duration = Duration::from_millis(100);
+const RATES: RangeInclusive<f64> = 0.001..=1e9;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct QueueLimits {
+    pub paused: bool,
+    pub max_running: Option<u32>,
+    pub max_per_s: Option<f64>,
+}
+
+/// `None` leaves a limit as it is, and `Some(None)` lifts it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct QueueChange {
+    pub paused: Option<bool>,
+    pub max_running: Option<Option<u32>>,
+    pub max_per_s: Option<Option<f64>>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Limiter {
+    pub(super) limits: QueueLimits,
+    /// The slot of the latest start, from the beginning of the log's time.
+    last_slot: Option<Duration>,
+    /// The next slot, from the start that found it in the future until its timer has been taken up.
+    throttled_until: Option<LogTime>,
+}
+
+impl QueueLimits {
+    fn with(self, change: QueueChange) -> Result<Self, Refusal> {
+        let changed = Self {
+            paused: change.paused.unwrap_or(self.paused),
+            max_running: change.max_running.unwrap_or(self.max_running),
+            max_per_s: change.max_per_s.unwrap_or(self.max_per_s),
+        };
+        if changed.max_running == Some(0) {
+            Err(Refusal::new(Code::Invalid, "max_running must be at least 1; to start no jobs, pause the queue"))
+        } else if changed.max_per_s.is_some_and(|rate| !RATES.contains(&rate)) {
+            Err(Refusal::new(Code::Invalid, format!("max_per_s must be from {} to {}", RATES.start(), RATES.end())))
+        } else {
+            Ok(changed)
+        }
+    }
+}
+
+impl Limiter {
+    fn interval(&self) -> Option<Duration> {
+        self.limits.max_per_s.map(|rate| Duration::from_nanos((1e9 / rate).ceil() as u64))
+    }
+
+    fn take_slot(&mut self, now: LogTime) {
+        let Some(interval) = self.interval() else { return };
+        let now = now.since(LogTime(0));
+        let next = self.last_slot.map(|last| last + interval).filter(|&next| next + BURST >= now);
+        let whole_slots_kept = (BURST.as_nanos() / interval.as_nanos()) as u32;
+        self.last_slot = Some(next.unwrap_or(now.saturating_sub(interval * whole_slots_kept)));
+    }
+
+    fn next_slot(&self) -> Option<LogTime> {
+        Some(LogTime((self.last_slot? + self.interval()?).as_nanos().div_ceil(1000) as u64))
+    }
+
+    fn holds_back(&self, running: usize) -> bool {
+        self.limits.paused
+            || self.throttled_until.is_some()
+            || self.limits.max_running.is_some_and(|most| running >= most as usize)
+    }
+}
+
+impl Queues {
+    pub(crate) fn limits(&self, id: QueueId) -> QueueLimits {
+        self.record(id).limiter.as_ref().map(|limiter| limiter.limits).unwrap_or_default()
+    }
+
+    /// Whether its limits allow no start now.
+    pub(crate) fn is_held_back(&self, id: QueueId) -> bool {
+        self.readiness[id.index()].is_held_back
+    }
+
+    /// Follows a change to a queue that has limits. Returns whether they have ceased to hold it back.
+    pub(super) fn review_limits(&mut self, id: QueueId) -> bool {
+        let queue = self.record(id);
+        let running = queue.not_ready[NotReady::Running as usize];
+        let is_held_back = queue.limiter.as_ref().is_some_and(|limiter| limiter.holds_back(running));
+        std::mem::replace(&mut self.readiness[id.index()].is_held_back, is_held_back) && !is_held_back
+    }
+
+    pub(super) fn set_limiter(&mut self, id: QueueId, limiter: Option<Limiter>) {
+        let queue = &mut self.records[id.index()];
+        if let Some(earlier) = queue.limiter.take() {
+            self.limited -= 1;
+            if let Some(until) = earlier.throttled_until {
+                self.throttled.remove(&(until, queue.name.clone()));
+            }
+        }
+        if let Some(limiter) = limiter {
+            self.limited += 1;
+            self.throttled.extend(limiter.throttled_until.map(|until| (until, queue.name.clone())));
+            queue.limiter = Some(Box::new(limiter));
+        }
+        self.review_limits(id);
+    }
+
+    fn change_limiter(&mut self, id: QueueId, now: LogTime, change: impl FnOnce(&mut Limiter)) {
+        let mut limiter = self.record(id).limiter.as_deref().cloned().unwrap_or_default();
+        change(&mut limiter);
+        limiter.throttled_until = limiter.next_slot().filter(|&slot| slot > now);
+        self.set_limiter(id, Some(limiter).filter(|limiter| limiter.limits != QueueLimits::default()));
+    }
+
+    #[cold]
+    pub(super) fn take_slot(&mut self, id: QueueId, now: LogTime) {
+        if self.limits(id).max_per_s.is_some() {
+            self.change_limiter(id, now, |limiter| limiter.take_slot(now));
+        }
+    }
+
+    pub(crate) fn next_slot(&self) -> Option<LogTime> {
+        self.throttled.first().map(|&(until, _)| until)
+    }
+}
+
+impl State {
+    pub fn queue_limits(&self, name: &str) -> QueueLimits {
+        self.queues.find(name).map(|id| self.queues.limits(id)).unwrap_or_default()
+    }
+
+    pub(crate) fn limit_queue(&mut self, name: &Name, change: QueueChange) -> Verdict {
+        let before = self.queue_limits(name);
+        let limits = match before.with(change) {
+            Ok(limits) if limits == before => return Verdict::Done,
+            Ok(limits) => limits,
+            Err(refusal) => return Verdict::Refused(refusal),
+        };
+        if before == QueueLimits::default() && self.queues.limited >= LIMITED_QUEUES {
+            let detail = format!("at most {LIMITED_QUEUES} queues can be paused or have limits; lift those of another");
+            return Verdict::Refused(Refusal::new(Code::Overloaded, detail));
+        }
+
+        let id = self.queues.find_or_add(name.as_str().into());
+        self.queues.change_limiter(id, self.head.time, |limiter| limiter.limits = limits);
+        self.check_queue_later(id);
+        self.queues.forget_if_unused(id);
+        Verdict::Done
+    }
+
+    /// Lets the queues whose next slots have come start jobs again.
+    pub(crate) fn end_throttles(&mut self, budget: &mut Budget) {
+        while budget.has_room()
+            && let Some((_, name)) = self.queues.throttled.first().filter(|(until, _)| *until <= self.head.time)
+        {
+            budget.spend(1);
+            let id = self.queues.find(name).expect("a queue with limits is kept");
+            self.queues.change_limiter(id, self.head.time, |_| {});
+            self.check_queue_later(id);
+        }
+    }
+}

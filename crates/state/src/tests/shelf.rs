@@ -1,0 +1,230 @@
+//! What goes on the shelf, when it is read, and what a restore makes of it. `model` checks the order of shelved jobs.
+
+use super::*;
+
+const HOT_JOBS: usize = 64;
+const HOUR: Duration = Duration::from_secs(3600);
+
+fn shelving() -> Log {
+    let mut log = Log::new();
+    log.configure(|settings| *settings = with_shelf(HOT_JOBS, 4));
+    log
+}
+
+fn backlog(count: usize, spec: impl Fn(usize) -> JobSpec) -> Log {
+    let mut log = shelving();
+    log.enqueue_many("job", count, spec);
+    log.wait(Duration::ZERO);
+    log.finish_due_work();
+    assert!(log.state.shelved_jobs() >= count - HOT_JOBS / 2);
+    log
+}
+
+fn locate(log: &Log, key: &str) -> Whereabouts {
+    let id = KeyId::new(Kind::Job, key);
+    log.state.locate(id, log.shelved(id).as_ref(), log.state.applied())
+}
+
+/// Reads pages until none is wanted. Returns what the latest entry and those have started.
+fn settle(log: &mut Log) -> Vec<Key> {
+    let mut started = log.started();
+    while log.take_due_step() {
+        started.extend(log.started());
+    }
+    started
+}
+
+fn names(numbers: impl IntoIterator<Item = usize>) -> Vec<Key> {
+    numbers.into_iter().map(|number| format!("job-{number}").into()).collect()
+}
+
+fn is_lost(log: &Log, key: &Key) -> bool {
+    matches!(log.job(key), Some(JobState::Lost(_)))
+}
+
+#[test]
+fn a_queue_that_keeps_up_is_not_shelved_beside_one_that_does_not() {
+    let mut log = shelving();
+    log.enqueue_many("short", 3, |_| job_in("short"));
+    log.enqueue_many("job", 200, |_| job_in("q"));
+    log.wait(seconds(5));
+    let summaries = log.state.count_queues().by_name();
+    assert_eq!((summaries["short"].shelved, summaries["q"].shelved, summaries["q"].ready), (0, 196, 200));
+    assert!(log.wanted_pages(1).is_empty());
+    assert_eq!(log.state.job_catalog().oldest_ready()["q"], START);
+}
+
+#[test]
+fn a_look_up_from_before_a_job_was_shelved_does_not_let_its_key_in_again() {
+    let mut log = backlog(80, |_| job_in("q"));
+    let early = KeyCheck { through: Index(log.state.applied().0 - 1), ..log.check(&[]) };
+    assert_eq!(log.run(Command::Enqueue(keyed("job-70", job_in("q")), early)), Verdict::CheckAgain);
+    assert_eq!(log.state.locate(KeyId::new(Kind::Job, "job-70"), None, early.through), Whereabouts::Moved);
+    assert_eq!(
+        ["job-0", "job-70", "other"].map(|key| locate(&log, key)),
+        [Whereabouts::InMemory, Whereabouts::Shelved, Whereabouts::Absent]
+    );
+}
+
+#[test]
+fn a_shelved_job_is_cancelled_once_and_a_page_of_cancelled_jobs_is_freed() {
+    let mut log = backlog(80, |_| JobSpec { delay: HOUR, ..job_in("q") });
+    let cancellation = log.cancellation(KeyId::new(Kind::Job, "job-70"));
+    assert_eq!(log.entry(Vec::new(), &[cancellation.clone(), cancellation]), [Verdict::Done, Verdict::CheckAgain]);
+    assert_eq!(log.job("job-70"), Some(JobState::Cancelled));
+    for key in names(0..80) {
+        log.cancel(&key);
+    }
+    log.finish_due_work();
+    assert_eq!((log.state.shelf_bytes(), log.state.queues.len()), (0, 0));
+}
+
+#[test]
+fn a_timers_page_is_read_shortly_before_it_is_due_so_that_the_job_starts_on_time() {
+    for by_wall in [false, true] {
+        let mut log = backlog(100, |number| match seconds(10 + 10 * number as u64) {
+            wait if by_wall => JobSpec { run_at: Some(START + wait), ..job_in("q") },
+            delay => JobSpec { delay, ..job_in("q") },
+        });
+        log.worker("w", &["q"], 100);
+        for key in names(0..20) {
+            log.wait(seconds(5));
+            assert!(log.wanted_pages(1).is_empty());
+            log.wait(seconds(4));
+            assert!(settle(&mut log).is_empty());
+            log.wait(seconds(1));
+            assert_eq!(log.started(), [key]);
+        }
+    }
+}
+
+#[test]
+fn a_late_page_holds_up_only_its_own_queue() {
+    let mut log = backlog(100, |_| JobSpec { delay: HOUR, ..job_in("q") });
+    log.worker("w", &["p", "q"], 200);
+    log.enqueue("behind", JobSpec { delay: HOUR + seconds(1), ..job_in("q") });
+    log.enqueue("beside", JobSpec { delay: HOUR + seconds(1), ..job_in("p") });
+    log.wait(HOUR);
+    assert_eq!(log.started(), names(0..4));
+    log.wait(seconds(1));
+    assert_eq!(log.started(), ["beside"]);
+    assert!(!log.state.has_due_work(), "no entries are spent on waiting");
+    assert_eq!(settle(&mut log)[1..], [names(4..100), vec!["behind".into()]].concat());
+}
+
+#[test]
+fn a_full_shelf_refuses_the_queue_that_filled_it_and_no_other() {
+    let mut log = Log::new();
+    let shelf_bytes = 200 << 10;
+    log.configure(|settings| *settings = ClusterSettings { shelf_bytes, ..with_shelf(8, 4) });
+    let refusal = (0..1000).find_map(|number| match log.enqueue(&format!("job-{number}"), job_in("q")) {
+        Verdict::Refused(refusal) => Some(refusal),
+        _ => None,
+    });
+    let Refusal { code, detail } = refusal.expect("the shelf is bounded");
+    assert!(code == Code::Overloaded && detail.contains("\"q\"") && detail.contains("--shelf-gib"), "{detail}");
+    assert!((shelf_bytes / 2..shelf_bytes).contains(&log.state.shelf_bytes()));
+    assert_eq!(log.enqueue("other", job_in("p")), Verdict::Accepted);
+
+    let waiting = log.state.open_jobs() - 1;
+    log.worker("w", &["q"], 1000);
+    assert_eq!(settle(&mut log), names(0..waiting));
+    assert_eq!(log.enqueue("again", job_in("q")), Verdict::Accepted);
+}
+
+#[test]
+fn a_listing_reads_only_the_pages_that_it_needs_and_can_stop_early() {
+    let log = backlog(200, |_| job_in("q"));
+    let mut scan = log.state.job_catalog().scan(JobFilter::default(), 100, 6);
+    for _ in 0..2 {
+        scan.add_page(&log.pages[scan.next_page().unwrap().0 as usize]);
+    }
+    assert_eq!(scan.next_page(), None);
+    let (jobs, next) = scan.finish();
+    assert_eq!((Vec::from_iter(jobs.iter().map(|job| job.submission().key)), next), (names(100..106), Some(106)));
+    assert_eq!(log.state.describe_job(&jobs[0]).waits_for, Awaited::FreeSlot);
+
+    let filter = JobFilter { prefix: "job-19".into(), ..Default::default() };
+    let (jobs, next) = log.state.job_catalog().scan(filter.clone(), 0, 6).finish();
+    assert_eq!((jobs.len(), next), (0, Some(4)));
+    assert_eq!(log.list(&filter, 6), names([19].into_iter().chain(190..200)));
+}
+
+#[test]
+fn a_restore_loses_ready_jobs_on_the_shelf_without_reading_them() {
+    let mut log =
+        backlog(200, |number| JobSpec { concurrency: sharing("key", 1).filter(|_| number % 2 == 0), ..job_in("q") });
+    let shelved = log.state.shelved_jobs();
+    log.restore(restores::plan(&log));
+    assert_eq!((log.state.open_jobs(), locate(&log, "job-150")), (shelved, Whereabouts::Doomed));
+    assert!(log.list(&JobFilter::default(), 10).is_empty());
+    assert_eq!(log.cancel("job-150"), Verdict::NotOpen);
+
+    log.reopen();
+    log.worker("w", &["q"], 500);
+    log.enqueue("new", job_in("q"));
+    assert_eq!(log.started(), ["new"], "lost pages are not in its way");
+    log.enqueue("keyed", JobSpec { concurrency: sharing("key", 1), ..job_in("q") });
+    assert_eq!(settle(&mut log), ["keyed"]);
+    assert!(names(0..200).iter().all(|key| is_lost(&log, key)));
+    assert_eq!((log.state.restoration().unwrap().lost_jobs, log.state.shelf_bytes()), (200, 0));
+}
+
+#[test]
+fn a_restore_that_reruns_jobs_keeps_their_order_but_not_those_that_run_at_most_once() {
+    let mut log = backlog(200, |number| match number % 2 {
+        0 => job_in("q"),
+        _ => JobSpec { retries: Retries::AtMostOnce, ..job_in("q") },
+    });
+    log.restore(RestorePlan { rerun_jobs: true, ..restores::plan(&log) });
+    assert_eq!(["job-150", "job-151"].map(|key| locate(&log, key)), [Whereabouts::Shelved, Whereabouts::Doomed]);
+    log.worker("w", &["q"], 500);
+    assert_eq!(settle(&mut log), names((0..200).step_by(2)));
+    assert!(names((1..200).step_by(2)).iter().all(|key| is_lost(&log, key)));
+}
+
+#[test]
+fn shelved_jobs_that_are_not_yet_due_keep_their_times_through_two_restores() {
+    let due_after = |number: usize| HOUR * (1 + number as u32);
+    let mut log = backlog(200, |number| match number % 2 {
+        0 => JobSpec { delay: due_after(number), ..job_in("q") },
+        _ => JobSpec { run_at: Some(START + due_after(number)), ..job_in("q") },
+    });
+    log.restore(RestorePlan { now: START + due_after(49) + HOUR / 2, ..restores::plan(&log) });
+    log.restore(RestorePlan { now: START + due_after(99) + HOUR / 2, ..restores::plan(&log) });
+    log.worker("w", &["q"], 500);
+    log.wait(20 * HOUR);
+    assert!(settle(&mut log).is_empty(), "the cluster is closed");
+    assert!(names(0..100).iter().all(|key| is_lost(&log, key)));
+    assert_eq!(log.state.open_jobs(), 100);
+    let row = log.shelved(KeyId::new(Kind::Job, "job-151")).unwrap();
+    assert_eq!(log.state.shelved_progress(&row).waits_for, Awaited::Reopening(START + due_after(151)));
+
+    log.reopen();
+    let mut overdue = settle(&mut log);
+    overdue.sort();
+    assert_eq!(overdue, names(100..120));
+    assert!(log.state.shelved_jobs() > 60, "the others are not read yet");
+    for number in 120..200 {
+        log.wait((START + due_after(number)).since(log.wall) - Duration::from_millis(1));
+        assert!(settle(&mut log).is_empty());
+        log.wait(Duration::from_millis(3));
+        assert_eq!(log.started(), names([number]));
+    }
+}
+
+#[test]
+fn jobs_of_one_key_that_fall_due_while_a_restored_cluster_is_closed_start_in_order() {
+    let spec = |number: usize| JobSpec {
+        delay: HOUR + seconds(number as u64),
+        concurrency: sharing("key", 500),
+        ..job_in("q")
+    };
+    let mut log = backlog(100, spec);
+    log.enqueue("job-100", spec(100));
+    log.restore(RestorePlan { now: START + HOUR / 2, ..restores::plan(&log) });
+    log.worker("w", &["q"], 500);
+    log.wait(HOUR);
+    log.reopen();
+    assert_eq!(settle(&mut log), names(0..=100));
+}
