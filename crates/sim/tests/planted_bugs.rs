@@ -380,14 +380,14 @@ const BUGS: &[Bug] = &[
     },
     Bug {
         name: "a restore that loses jobs that are not due",
-        file: "state/src/restoration/reopening.rs",
+        file: "state/src/restoration/points.rs",
         sound: "let is_age_known = backup_time <= now;",
         broken: "let is_age_known = backup_time <= now && !PLANTED;",
         caught_by: RESTORES,
     },
     Bug {
         name: "a restore that keeps jobs that were due",
-        file: "state/src/restoration/reopening.rs",
+        file: "state/src/restoration/points.rs",
         sound: "&& soonest > now)",
         broken: "&& (soonest > now || PLANTED))",
         caught_by: RESTORES,
