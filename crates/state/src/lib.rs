@@ -183,7 +183,7 @@ impl State {
     fn apply_entry(&mut self, entry: &Entry, listener: BootId) {
         let opens_epoch = entry.position.epoch > self.epoch();
         if self.awaits_first_epoch() {
-            self.skip_lost_sessions(entry.position.epoch);
+            self.number_from_first_epoch(entry.position.epoch);
         }
         self.head.applied = entry.position;
         if opens_epoch {

@@ -77,6 +77,9 @@ pub struct Restoration {
     /// This restore, last, and the earlier ones that some page of the shelf is older than.
     #[serde(default)]
     points: Vec<RestorePoint>,
+    /// Set by its first epoch. Format 4 had only the roster's.
+    #[serde(default)]
+    lineage: Option<Lineage>,
     /// Its tokens began at a thousand times this, and so did its epochs, roughly.
     numbered_from: u64,
     /// How far the lost cluster's numbers were ahead of its time. It is taken once the new replicas have all joined.
@@ -183,6 +186,7 @@ impl Image {
             is_time_checked: plan.is_time_checked,
             lost_by: plan.now,
             cut_off: None,
+            lineage: None,
             numbered_from: term.0,
             lost_lead: Some(lost_lead),
             ..earlier
@@ -216,7 +220,8 @@ impl State {
 
     /// What callers know this history by. The founders' own lineage is not in the state, so 1 stands for it.
     pub fn lineage(&self) -> Lineage {
-        self.restoration().and(self.head.roster.as_ref()).map_or(Lineage(1), |roster| roster.lineage)
+        let restored = self.restoration().zip(self.head.roster.as_ref());
+        restored.map_or(Lineage(1), |(restoration, roster)| restoration.lineage.unwrap_or(roster.lineage))
     }
 
     pub(super) fn restoration_mut(&mut self) -> &mut Restoration {
@@ -250,9 +255,12 @@ impl State {
         Epoch(started.0 + self.restoration().and_then(|restoration| restoration.lost_lead).unwrap_or_default())
     }
 
-    /// Sessions are numbered from the epochs that were skipped before the `first`.
-    pub(super) fn skip_lost_sessions(&mut self, first: Epoch) {
-        self.head.counters.session = self.head.counters.session.max(SessionId((first.0 - 1) * 1000));
+    /// The lineage and the sessions are numbered from the epochs that were skipped before the `first`. The roster's
+    /// lineage comes from one machine's clock, so an earlier restore may have had the same, or a higher one.
+    pub(super) fn number_from_first_epoch(&mut self, first: Epoch) {
+        let skipped = first.0 - 1;
+        self.restoration_mut().lineage = Some(Lineage(skipped));
+        self.head.counters.session = self.head.counters.session.max(SessionId(skipped * 1000));
     }
 
     /// No cluster issues a token each microsecond. So the time is past the lost cluster's last token, as soon as there

@@ -9,7 +9,7 @@ use std::{
 };
 
 use gavel_core::{
-    Epoch, JobState, JobStatus, KeyId, Kind, Record, SessionId, Snapshot, Status, Token,
+    Epoch, JobState, JobStatus, KeyId, Kind, Lineage, Record, SessionId, Snapshot, Status, Token,
     state::{Dispatch, Effect, Image, RestorePlan, State},
 };
 
@@ -51,6 +51,7 @@ pub(crate) struct RestoreReferee {
 
 #[derive(Clone, Copy, Default)]
 struct Numbers {
+    lineage: Lineage,
     epoch: Epoch,
     token: Token,
     session: SessionId,
@@ -71,6 +72,8 @@ impl RestoreReferee {
 
     pub(super) fn note_batch(&mut self, AppliedBatch { position, applied, .. }: &AppliedBatch, model: &State) {
         assert!(position.epoch > self.lost.epoch, "a restored cluster must reuse no epoch");
+        assert!(model.lineage() > self.lost.lineage, "a restored cluster's lineage must be above every earlier one");
+        self.issued.lineage = model.lineage();
         for session in model.worker_sessions() {
             assert!(session > self.lost.session, "a restored cluster must reuse no session");
             self.issued.session = self.issued.session.max(session);
