@@ -146,6 +146,11 @@ impl Referee {
             submission.is_lost |= !self.log.has(submission.order.key_id());
         }
         self.attempts.note_restore(&backup);
+        // A transaction's job is judged too, though nobody may have asked about it yet.
+        let enqueued = self.keys.by_origin.values().filter_map(|it| it.transaction()).flat_map(|spec| &spec.jobs);
+        for job in enqueued.filter(|job| backup.status(KeyId::new(Kind::Job, &job.key)).is_some()) {
+            self.keys.stories.entry(job.key.clone()).or_default();
+        }
         for key in Vec::from_iter(self.keys.stories.keys().cloned()) {
             let was_taken = taken.contains(&key);
             self.take_story_back(key, was_taken, &backup, plan, now);
