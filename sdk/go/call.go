@@ -16,6 +16,8 @@ type call struct {
 	key    string
 	build  func(waitMs *uint64) *pb.Request
 	isRead bool
+	// The key of a unary call only names it in errors, so no lineage is noted under it.
+	isUnary bool
 	// How many places it takes in a batch's window, and that window once it has them.
 	places int64
 	window *window

@@ -105,8 +105,9 @@ func optionalMillis(d time.Duration) *uint64 {
 	return new(millis(d))
 }
 
-func jobIn(reply *pb.Reply) *Job {
-	message := reply.GetJob()
+func jobIn(reply *pb.Reply) *Job { return jobOf(reply.GetJob()) }
+
+func jobOf(message *pb.Job) *Job {
 	if message == nil {
 		return nil
 	}

@@ -40,7 +40,10 @@ func (c *call) send(ctx context.Context) {
 	c.sent, c.problem = c.client.link.Call(ctx, func(latestLineage uint64) *pb.Request {
 		left := max(time.Until(deadline), 0)
 		request := c.build(new(uint64((left - min(answerMargin, left/2)).Milliseconds())))
-		c.lineage = cmp.Or(c.doubtedIn, c.client.unanswered.lineageOf(c.key), latestLineage)
+		if !c.isUnary {
+			latestLineage = cmp.Or(c.client.unanswered.lineageOf(c.key), latestLineage)
+		}
+		c.lineage = cmp.Or(c.doubtedIn, latestLineage)
 		request.Lineage = c.lineage
 		return request
 	})
@@ -66,7 +69,9 @@ func finish[T any](ctx context.Context, c *call, answerIn reader[T]) (*T, *Error
 		inDoubt = inDoubt || isUnknown
 		if isUnknown && !c.isRead {
 			c.doubtedIn = c.lineage
-			c.client.unanswered.note(c.key, c.lineage)
+			if !c.isUnary {
+				c.client.unanswered.note(c.key, c.lineage)
+			}
 		}
 		if hasFreeRetry && isUnknown && problem.RetryAfterMs == 0 && ctx.Err() == nil {
 			// The first time that a stream is lost, the wait for the next one is backoff enough.

@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use prost::{DecodeError, Message, Oneof};
 
-use crate::{Hello, Reached, Request};
+use crate::{Hello, Reached, Request, UnaryCall};
 
 #[derive(Clone, Debug)]
 pub struct EncodedRequest {
@@ -25,6 +25,8 @@ pub enum RequestKind {
     Read,
     /// Any other call, which may be of a kind that this version does not know.
     Write,
+    /// A [`UnaryCall`], which is not relayed over a link.
+    Unary,
     /// From a shard or a worker, which keeps one id for all its messages.
     ParticipantMessage,
 }
@@ -34,7 +36,7 @@ pub enum RequestKind {
 struct Outline {
     #[prost(uint64, tag = 1)]
     id: u64,
-    #[prost(oneof = "Body", tags = "2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14")]
+    #[prost(oneof = "Body", tags = "2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15")]
     body: Option<Body>,
 }
 
@@ -66,6 +68,8 @@ enum Body {
     Moved(Bytes),
     #[prost(bytes = "bytes", tag = 14)]
     Reached(Bytes),
+    #[prost(bytes = "bytes", tag = 15)]
+    Unary(Bytes),
 }
 
 impl EncodedRequest {
@@ -75,6 +79,7 @@ impl EncodedRequest {
             Some(Body::Hello(hello)) => RequestKind::Hello(Box::new(Hello::decode(hello)?)),
             Some(Body::Moved(_)) => RequestKind::Moved,
             Some(Body::Reached(reached)) => RequestKind::Reached(Reached::decode(reached)?.address.into()),
+            Some(Body::Unary(_)) => RequestKind::Unary,
             Some(Body::GetTransaction(_) | Body::GetJob(_)) => RequestKind::Read,
             Some(Body::SubmitTransaction(_) | Body::SubmitJob(_) | Body::CancelJob(_)) | None => RequestKind::Write,
             Some(
@@ -86,6 +91,13 @@ impl EncodedRequest {
             ) => RequestKind::ParticipantMessage,
         };
         Ok(Self { id, kind, bytes })
+    }
+}
+
+impl UnaryCall {
+    /// Whether its method changes nothing.
+    pub fn is_read(&self) -> bool {
+        self.method.starts_with("Get") || self.method.starts_with("List")
     }
 }
 
@@ -109,6 +121,7 @@ mod tests {
                 Some(request::Body::Hello(hello)) => RequestKind::Hello(Box::new(hello)),
                 Some(request::Body::Moved(_)) => RequestKind::Moved,
                 Some(request::Body::Reached(reached)) => RequestKind::Reached(reached.address.into()),
+                Some(request::Body::Unary(_)) => RequestKind::Unary,
                 Some(request::Body::GetJob(_) | request::Body::GetTransaction(_)) => RequestKind::Read,
                 Some(
                     request::Body::SubmitTransaction(_) | request::Body::SubmitJob(_) | request::Body::CancelJob(_),

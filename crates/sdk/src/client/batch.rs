@@ -64,7 +64,7 @@ pub struct Batch<T> {
     queued: VecDeque<Queued<T>>,
     calls: Slab<Started<T>>,
     last_serial: u64,
-    finished: VecDeque<(T, Result<Answer, Error>)>,
+    finished: VecDeque<(T, Result<reply::Body, Error>)>,
 
     mailbox: Arc<Mailbox<Response>>,
     /// Changes places with the mailbox's queue, so that neither is allocated again.
@@ -167,7 +167,22 @@ impl<T> Batch<T> {
 
     /// Another of the results that arrived with the last, if there is one.
     pub fn try_next(&mut self) -> Option<(T, Result<Answer, Error>)> {
-        self.finished.pop_front()
+        self.finished.pop_front().map(|(tag, result)| (tag, result.map(Answer::of)))
+    }
+
+    /// The next result as it came, for a call that is about neither a transaction nor a job.
+    pub(super) async fn next_reply(&mut self) -> Option<Result<reply::Body, Error>> {
+        poll_fn(|cx| self.poll_finished(cx)).await;
+        self.finished.pop_front().map(|(_, result)| result)
+    }
+
+    /// Ready once there is a result, or no call is left.
+    fn poll_finished(&mut self, cx: &mut Context<'_>) -> Poll<()> {
+        while self.finished.is_empty() && !self.calls.is_empty() {
+            ready!(self.poll_events(cx));
+        }
+        assert!(self.queued.is_empty() || !self.calls.is_empty(), "calls queue only behind others");
+        Poll::Ready(())
     }
 
     fn push_at(&mut self, tag: T, call: Call, now: Instant) {
@@ -282,7 +297,8 @@ impl<T> Batch<T> {
             None => self.take_problem(slot, unknown("the gateway was lost before it answered"), now),
             Some(reply::Body::Problem(problem)) => self.take_problem(slot, problem, now),
             Some(reply) => {
-                let answer = call.request.answer_in(reply).inspect(|_| self.client.retry_budget.record_success());
+                let answer = Some(reply).filter(|reply| call.request.is_answered_by(reply));
+                let answer = answer.inspect(|_| self.client.retry_budget.record_success());
                 self.finish(slot, answer.ok_or_else(|| unknown("the replica's answer was of the wrong kind")));
             }
         }
@@ -333,7 +349,7 @@ impl<T> Batch<T> {
         }
     }
 
-    fn finish(&mut self, slot: usize, result: Result<Answer, Problem>) {
+    fn finish(&mut self, slot: usize, result: Result<reply::Body, Problem>) {
         let call = self.calls.remove(slot);
         self.places_taken -= call.places;
         self.report(
@@ -343,9 +359,11 @@ impl<T> Batch<T> {
         );
     }
 
-    fn report(&mut self, tag: T, completes: Option<AttemptId>, result: Result<Answer, Error>) {
+    fn report(&mut self, tag: T, completes: Option<AttemptId>, result: Result<reply::Body, Error>) {
         match (completes, &result) {
-            (Some(attempt), Ok(Answer::Transaction(transaction))) => worker::note_completion(attempt, Ok(transaction)),
+            (Some(attempt), Ok(reply::Body::Transaction(transaction))) => {
+                worker::note_completion(attempt, Ok(transaction))
+            }
             (Some(attempt), Err(error)) => worker::note_completion(attempt, Err(error.code())),
             _ => {}
         }
@@ -413,11 +431,7 @@ impl<T> Stream for Batch<T> {
     type Item = (T, Result<Answer, Error>);
 
     fn poll_next(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Self::Item>> {
-        while self.finished.is_empty() && !self.calls.is_empty() {
-            ready!(self.poll_events(cx));
-        }
-        assert!(self.queued.is_empty() || !self.calls.is_empty(), "calls queue only behind others");
-        Poll::Ready(self.finished.pop_front())
+        self.poll_finished(cx).map(|()| self.try_next())
     }
 }
 

@@ -2,7 +2,7 @@
 
 use gavel_proto::{
     GetJobRequest, GetTransactionRequest, Job, JobSpec, JobWait, SubmitJobRequest, SubmitTransactionRequest,
-    Transaction, TransactionSpec, TransactionWait, request::Body,
+    Transaction, TransactionSpec, TransactionWait, reply, request::Body,
 };
 
 /// One call of a [`Batch`](super::Batch). Each is that of the [`Client`](super::Client) with a like name.
@@ -36,6 +36,14 @@ pub enum Answer {
 }
 
 impl Answer {
+    pub(super) fn of(reply: reply::Body) -> Self {
+        match reply {
+            reply::Body::Transaction(transaction) => Self::Transaction(transaction),
+            reply::Body::Job(job) => Self::Job(job),
+            _ => unreachable!("a batch checks each answer's kind"),
+        }
+    }
+
     pub fn into_transaction(self) -> Option<Transaction> {
         if let Self::Transaction(transaction) = self { Some(transaction) } else { None }
     }

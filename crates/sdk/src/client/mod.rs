@@ -2,12 +2,16 @@
 
 mod batch;
 mod call;
+mod queues;
 mod request;
 mod retries;
 
 use std::time::Duration;
 
-use gavel_proto::{Code, Job, JobSpec, JobWait, Problem, Transaction, TransactionSpec, TransactionWait};
+use gavel_proto::{
+    Code, Job, JobSpec, JobWait, Problem, Transaction, TransactionSpec, TransactionWait, UnaryCall, reply,
+};
+use prost::Message;
 use tokio::time::Instant;
 
 pub use batch::Batch;
@@ -144,6 +148,27 @@ impl Client {
         let mut batch = rest.batch();
         batch.push_request((), CallRequest::cancel_job(key)?, None, Instant::now());
         only_result(&mut batch, Answer::into_job).await
+    }
+
+    /// Calls one of the service's unary methods on the stream. `subject` is the key or name that an error is about.
+    pub(crate) async fn unary<T: Message + Default>(
+        &self,
+        method: &str,
+        subject: &str,
+        request: &impl Message,
+    ) -> Result<T, Error> {
+        let about_subject = |problem| Error { key: subject.into(), problem };
+        let call =
+            UnaryCall { method: method.into(), request: request.encode_to_vec().into(), idempotency_key: new_key() };
+        let mut batch = self.batch();
+        batch.push_request((), CallRequest::unary(&call)?, None, Instant::now());
+
+        let reply = batch.next_reply().await.expect("each call has a result");
+        let reply::Body::Unary(response) = reply.map_err(|error| about_subject(error.problem))? else {
+            unreachable!("a batch checks each answer's kind");
+        };
+        let garbled = |why| Problem::new(Code::OutcomeUnknown, format!("the answer does not parse: {why}"));
+        T::decode(response).map_err(|why| about_subject(garbled(why)))
     }
 
     async fn call<T>(&self, call: Call, kind: fn(Answer) -> Option<T>) -> Result<T, Error> {

@@ -5,15 +5,15 @@
 use std::ops::Range;
 
 use gavel_proto::{
-    CancelJobRequest, Code, EMPTY_KEY, JobSpec, JobWait, Problem, SubmitJobRequest, SubmitTransactionRequest, limits,
-    reply, request::Body,
+    CancelJobRequest, Code, EMPTY_KEY, JobSpec, JobWait, Problem, SubmitJobRequest, SubmitTransactionRequest,
+    UnaryCall, limits, reply, request::Body,
 };
 use prost::{
     Message,
     encoding::{self, WireType, encode_key, encode_varint, encoded_len_varint, key_len, uint64},
 };
 
-use super::{Answer, Call, Error, new_key};
+use super::{Call, Error, new_key};
 use crate::worker::AttemptId;
 
 /// Leaves room in a frame for the items before it.
@@ -32,6 +32,7 @@ enum Kind {
     SubmitJob = 5,
     GetJob = 6,
     CancelJob = 7,
+    Unary = 15,
 }
 
 pub(crate) struct CallRequest {
@@ -40,6 +41,7 @@ pub(crate) struct CallRequest {
     pub(crate) lineage: u64,
     wait_ms: Option<u64>,
     is_key_new: bool,
+    is_read: bool,
     kind: Kind,
     body: Vec<u8>,
     /// Where the key is in the body.
@@ -78,6 +80,11 @@ impl CallRequest {
         Self::encode(Kind::CancelJob, &CancelJobRequest { key: key.into() }, key)
     }
 
+    /// It has no key.
+    pub(super) fn unary(call: &UnaryCall) -> Result<Self, Error> {
+        Ok(Self { is_read: call.is_read(), ..Self::encode(Kind::Unary, call, "")? })
+    }
+
     fn encode(kind: Kind, body: &impl Message, key: &str) -> Result<Self, Error> {
         let length = body.encoded_len();
         if length > LARGEST_REQUEST {
@@ -94,6 +101,7 @@ impl CallRequest {
             lineage: 0,
             wait_ms: None,
             is_key_new: false,
+            is_read: matches!(kind, Kind::GetTransaction | Kind::GetJob),
             kind,
             body: encoded,
             key: start..start + key.len(),
@@ -134,19 +142,19 @@ impl CallRequest {
     }
 
     pub(crate) fn is_read(&self) -> bool {
-        matches!(self.kind, Kind::GetTransaction | Kind::GetJob)
+        self.is_read
     }
 
     pub(super) fn set_wait_ms(&mut self, millis: u64) {
-        self.wait_ms = (!matches!(self.kind, Kind::CancelJob)).then_some(millis);
+        self.wait_ms = (!matches!(self.kind, Kind::CancelJob | Kind::Unary)).then_some(millis);
     }
 
-    /// `None` if the reply is of the wrong kind.
-    pub(super) fn answer_in(&self, reply: reply::Body) -> Option<Answer> {
-        match (reply, matches!(self.kind, Kind::SubmitTransaction | Kind::GetTransaction)) {
-            (reply::Body::Transaction(transaction), true) => Some(Answer::Transaction(transaction)),
-            (reply::Body::Job(job), false) => Some(Answer::Job(job)),
-            _ => None,
+    /// Whether the reply is of the right kind.
+    pub(super) fn is_answered_by(&self, reply: &reply::Body) -> bool {
+        match self.kind {
+            Kind::SubmitTransaction | Kind::GetTransaction => matches!(reply, reply::Body::Transaction(_)),
+            Kind::SubmitJob | Kind::GetJob | Kind::CancelJob => matches!(reply, reply::Body::Job(_)),
+            Kind::Unary => matches!(reply, reply::Body::Unary(_)),
         }
     }
 }

@@ -125,7 +125,7 @@ impl Multiplexer {
     pub(super) fn abandon_call(&self, call: &CallRequest) {
         let mut users = self.users();
         users.calls.remove(&call.id);
-        if !call.is_read() {
+        if !call.is_read() && !call.key().is_empty() {
             users.unanswered.note(call.key(), call.lineage);
         }
     }

@@ -17,13 +17,20 @@ use super::{
     access::{Caller, Charge},
     decode::Frame,
     progress::{Cutter, Progress},
+    unary::UnaryCalls,
 };
 use crate::gateway::{GatewayHandle, Stream};
 
 /// How long a stream may go on sending requests while it leaves its replies unread.
 const READ_WITHIN: Duration = Duration::from_secs(5);
 
-pub(super) fn open(gateway: GatewayHandle, caller: Caller, buffer: Charge, requests: Streaming<Frame>) -> Frames {
+pub(super) fn open(
+    gateway: GatewayHandle,
+    caller: Caller,
+    buffer: Charge,
+    mut unary: UnaryCalls,
+    requests: Streaming<Frame>,
+) -> Frames {
     let stream = gateway.open_stream(caller.token());
     let (id, progress) = (stream.id, Arc::new(Progress::default()));
     let cutter = Cutter::new(progress.clone(), buffer);
@@ -32,7 +39,7 @@ pub(super) fn open(gateway: GatewayHandle, caller: Caller, buffer: Charge, reque
             biased;
             why = caller.lapse() => why,
             // Without an error, the sender has no more to say, but may be waiting for answers.
-            Err(status) = read(&gateway, id, &caller, &progress, requests) => garbled(status),
+            Err(status) = read(&gateway, id, &caller, &progress, &mut unary, requests) => garbled(status),
         };
         gateway.with(|gateway| gateway.end_stream(id, why));
     });
@@ -53,6 +60,7 @@ async fn read(
     stream: StreamId,
     caller: &Caller,
     progress: &Progress,
+    unary: &mut UnaryCalls,
     mut requests: Streaming<Frame>,
 ) -> Result<(), Status> {
     let answer = || gateway.with(|gateway| gateway.take_ping(stream));
@@ -61,7 +69,10 @@ async fn read(
             answer();
         }
         while frame.items() > 0 {
-            let requests = frame.take_batch()?.read_items(EncodedRequest::read)?;
+            let mut requests = frame.take_batch()?.read_items(EncodedRequest::read)?;
+            for call in requests.extract_if(.., |request| matches!(request.kind, RequestKind::Unary)) {
+                unary.start(gateway, stream, caller, call);
+            }
             let is_backlogged = gateway.with(|gateway| {
                 for request in requests {
                     if let RequestKind::Hello(hello) = &request.kind {

@@ -15,6 +15,7 @@ use super::{
     monitor::Monitor,
     proxy::Proxy,
     service::{self, Service},
+    unary::UnaryCalls,
 };
 use crate::gateway::GatewayHandle;
 
@@ -30,18 +31,23 @@ fn caller<T>(request: &Request<T>) -> Caller {
     request.extensions().get::<Caller>().expect("the call needs a token").clone()
 }
 
+#[derive(Clone)]
 pub(super) struct Grpc {
     pub(super) gateway: GatewayHandle,
     pub(super) process: Process,
+    /// What serves the unary calls that are made on streams.
+    pub(super) unary_routes: axum::Router,
 }
 
 /// The kind of process that the service runs in.
+#[derive(Clone)]
 pub(super) enum Process {
     Replica(ReplicaApi),
     /// The calls that it proxies are routed before they get here.
     Gateway(Arc<Proxy>),
 }
 
+#[derive(Clone)]
 pub(super) struct ReplicaApi {
     pub(super) service: Arc<Service>,
     pub(super) monitor: Arc<Monitor>,
@@ -66,8 +72,9 @@ impl gavel_server::Gavel for Grpc {
     type BackupStream = backup::Chunks;
 
     async fn exchange(&self, request: Request<Streaming<Frame>>) -> Answer<exchange::Frames> {
-        let buffer = request.extensions().get::<Visit>().expect("the gate adds it").open_buffer();
-        answer(Ok(exchange::open(self.gateway.clone(), caller(&request), buffer, request.into_inner())))
+        let visit = request.extensions().get::<Visit>().expect("the gate adds it");
+        let (buffer, unary) = (visit.open_buffer(), UnaryCalls::new(self.unary_routes.clone(), visit.clone()));
+        answer(Ok(exchange::open(self.gateway.clone(), caller(&request), buffer, unary, request.into_inner())))
     }
 
     async fn link(&self, request: Request<Streaming<Frame>>) -> Answer<link::Frames> {

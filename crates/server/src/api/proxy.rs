@@ -28,7 +28,7 @@ use super::{
 use crate::gateway::{GatewayHandle, dialer::Dialer};
 
 /// A proxied request holds a few keys and names at most.
-const REQUEST_BYTES: usize = 16 << 10;
+pub(super) const REQUEST_BYTES: usize = 16 << 10;
 /// Only these are passed on. The rest describe the caller's own connection.
 const HEADERS: [HeaderName; 4] =
     [header::AUTHORIZATION, header::CONTENT_TYPE, header::TE, HeaderName::from_static(REQUEST_ID)];

@@ -75,6 +75,7 @@ pub fn request(body: Option<Body>, cluster: &str) -> Result<Request> {
     let body = body.ok_or_else(|| invalid("this request is empty, or newer than this replica; upgrade the cluster"))?;
     Ok(match body {
         Body::Hello(_) => return Err(invalid("a hello is for the gateway, which must not relay it")),
+        Body::Unary(_) => return Err(invalid("the gateway is too old to serve this call; upgrade it")),
         Body::Moved(_) | Body::Reached(_) => {
             return Err(invalid("news of a search is for the gateway, which must not relay it"));
         }

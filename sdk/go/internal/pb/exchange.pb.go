@@ -83,7 +83,7 @@ func (x SessionRefused_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SessionRefused_Reason.Descriptor instead.
 func (SessionRefused_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{17, 0}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{18, 0}
 }
 
 type Requests struct {
@@ -232,6 +232,7 @@ type Request struct {
 	//	*Request_Inventory
 	//	*Request_Moved
 	//	*Request_Reached
+	//	*Request_Unary
 	Body isRequest_Body `protobuf_oneof:"body"`
 	// For a call: that of the Welcome under which its key was first left unanswered, or else that of the latest.
 	// A cluster of another lineage answers `key_expired` if it does not know the key. With 0, any may take it for new.
@@ -404,6 +405,15 @@ func (x *Request) GetReached() *Reached {
 	return nil
 }
 
+func (x *Request) GetUnary() *UnaryCall {
+	if x != nil {
+		if x, ok := x.Body.(*Request_Unary); ok {
+			return x.Unary
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetLineage() uint64 {
 	if x != nil {
 		return x.Lineage
@@ -474,6 +484,10 @@ type Request_Reached struct {
 	Reached *Reached `protobuf:"bytes,14,opt,name=reached,proto3,oneof"`
 }
 
+type Request_Unary struct {
+	Unary *UnaryCall `protobuf:"bytes,15,opt,name=unary,proto3,oneof"`
+}
+
 func (*Request_Hello) isRequest_Body() {}
 
 func (*Request_SubmitTransaction) isRequest_Body() {}
@@ -500,6 +514,8 @@ func (*Request_Moved) isRequest_Body() {}
 
 func (*Request_Reached) isRequest_Body() {}
 
+func (*Request_Unary) isRequest_Body() {}
+
 type Reply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -516,6 +532,7 @@ type Reply struct {
 	//	*Reply_Unavailable
 	//	*Reply_GoAway
 	//	*Reply_Addresses
+	//	*Reply_Unary
 	Body          isReply_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -664,6 +681,15 @@ func (x *Reply) GetAddresses() *Addresses {
 	return nil
 }
 
+func (x *Reply) GetUnary() []byte {
+	if x != nil {
+		if x, ok := x.Body.(*Reply_Unary); ok {
+			return x.Unary
+		}
+	}
+	return nil
+}
+
 type isReply_Body interface {
 	isReply_Body()
 }
@@ -712,6 +738,11 @@ type Reply_Addresses struct {
 	Addresses *Addresses `protobuf:"bytes,13,opt,name=addresses,proto3,oneof"`
 }
 
+type Reply_Unary struct {
+	// The encoded response to a UnaryCall.
+	Unary []byte `protobuf:"bytes,14,opt,name=unary,proto3,oneof"`
+}
+
 func (*Reply_Welcome) isReply_Body() {}
 
 func (*Reply_Problem) isReply_Body() {}
@@ -734,6 +765,72 @@ func (*Reply_GoAway) isReply_Body() {}
 
 func (*Reply_Addresses) isReply_Body() {}
 
+func (*Reply_Unary) isReply_Body() {}
+
+// One of the service's unary methods, called on the stream so that an SDK needs no second way to find a gateway.
+// It may be any that a gateway passes on to a replica, such as ListJobs. Those named Get... or List... change nothing.
+type UnaryCall struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Method string                 `protobuf:"bytes,1,opt,name=method,proto3" json:"method,omitempty"`
+	// The method's request, encoded.
+	Request []byte `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	// The same in every copy of one call, like the metadata entry "idempotency-key". ASCII.
+	IdempotencyKey string `protobuf:"bytes,3,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *UnaryCall) Reset() {
+	*x = UnaryCall{}
+	mi := &file_gavel_v1_exchange_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnaryCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnaryCall) ProtoMessage() {}
+
+func (x *UnaryCall) ProtoReflect() protoreflect.Message {
+	mi := &file_gavel_v1_exchange_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnaryCall.ProtoReflect.Descriptor instead.
+func (*UnaryCall) Descriptor() ([]byte, []int) {
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *UnaryCall) GetMethod() string {
+	if x != nil {
+		return x.Method
+	}
+	return ""
+}
+
+func (x *UnaryCall) GetRequest() []byte {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *UnaryCall) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
+}
+
 // The first item on a stream. The answer is Welcome, Unavailable, or a Problem that no other gateway would spare you.
 type Hello struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -752,7 +849,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[4]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +861,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[4]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +874,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{4}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Hello) GetProtocolVersion() uint32 {
@@ -832,7 +929,7 @@ type Welcome struct {
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[5]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -844,7 +941,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[5]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -857,7 +954,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{5}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Welcome) GetCluster() string {
@@ -898,7 +995,7 @@ type Addresses struct {
 
 func (x *Addresses) Reset() {
 	*x = Addresses{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[6]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +1007,7 @@ func (x *Addresses) String() string {
 func (*Addresses) ProtoMessage() {}
 
 func (x *Addresses) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[6]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +1020,7 @@ func (x *Addresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Addresses.ProtoReflect.Descriptor instead.
 func (*Addresses) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{6}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Addresses) GetAddresses() []string {
@@ -953,7 +1050,7 @@ type Unavailable struct {
 
 func (x *Unavailable) Reset() {
 	*x = Unavailable{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[7]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +1062,7 @@ func (x *Unavailable) String() string {
 func (*Unavailable) ProtoMessage() {}
 
 func (x *Unavailable) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[7]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +1075,7 @@ func (x *Unavailable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unavailable.ProtoReflect.Descriptor instead.
 func (*Unavailable) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{7}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Unavailable) GetProblem() *Problem {
@@ -1026,7 +1123,7 @@ type Watched struct {
 
 func (x *Watched) Reset() {
 	*x = Watched{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[8]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1135,7 @@ func (x *Watched) String() string {
 func (*Watched) ProtoMessage() {}
 
 func (x *Watched) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[8]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1148,7 @@ func (x *Watched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watched.ProtoReflect.Descriptor instead.
 func (*Watched) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{8}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Watched) GetAddresses() []string {
@@ -1072,7 +1169,7 @@ type Reached struct {
 
 func (x *Reached) Reset() {
 	*x = Reached{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[9]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1181,7 @@ func (x *Reached) String() string {
 func (*Reached) ProtoMessage() {}
 
 func (x *Reached) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[9]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1194,7 @@ func (x *Reached) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reached.ProtoReflect.Descriptor instead.
 func (*Reached) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{9}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Reached) GetAddress() string {
@@ -1116,7 +1213,7 @@ type Moved struct {
 
 func (x *Moved) Reset() {
 	*x = Moved{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[10]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1128,7 +1225,7 @@ func (x *Moved) String() string {
 func (*Moved) ProtoMessage() {}
 
 func (x *Moved) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[10]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1141,7 +1238,7 @@ func (x *Moved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moved.ProtoReflect.Descriptor instead.
 func (*Moved) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{10}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{11}
 }
 
 // The gateway is stopping, or is slow. It goes on serving while you find another.
@@ -1156,7 +1253,7 @@ type GoAway struct {
 
 func (x *GoAway) Reset() {
 	*x = GoAway{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[11]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1265,7 @@ func (x *GoAway) String() string {
 func (*GoAway) ProtoMessage() {}
 
 func (x *GoAway) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[11]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1278,7 @@ func (x *GoAway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GoAway.ProtoReflect.Descriptor instead.
 func (*GoAway) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{11}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GoAway) GetReason() string {
@@ -1217,7 +1314,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[12]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1229,7 +1326,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[12]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1242,7 +1339,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{12}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Claim) GetName() string {
@@ -1326,7 +1423,7 @@ type OpenShard struct {
 
 func (x *OpenShard) Reset() {
 	*x = OpenShard{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[13]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1435,7 @@ func (x *OpenShard) String() string {
 func (*OpenShard) ProtoMessage() {}
 
 func (x *OpenShard) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[13]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1448,7 @@ func (x *OpenShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenShard.ProtoReflect.Descriptor instead.
 func (*OpenShard) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{13}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *OpenShard) GetClaim() *Claim {
@@ -1404,7 +1501,7 @@ type Receipts struct {
 
 func (x *Receipts) Reset() {
 	*x = Receipts{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[14]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1513,7 @@ func (x *Receipts) String() string {
 func (*Receipts) ProtoMessage() {}
 
 func (x *Receipts) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[14]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,7 +1526,7 @@ func (x *Receipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipts.ProtoReflect.Descriptor instead.
 func (*Receipts) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{14}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Receipts) GetSession() uint64 {
@@ -1474,7 +1571,7 @@ type OpenWorker struct {
 
 func (x *OpenWorker) Reset() {
 	*x = OpenWorker{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[15]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1486,7 +1583,7 @@ func (x *OpenWorker) String() string {
 func (*OpenWorker) ProtoMessage() {}
 
 func (x *OpenWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[15]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1499,7 +1596,7 @@ func (x *OpenWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenWorker.ProtoReflect.Descriptor instead.
 func (*OpenWorker) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{15}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *OpenWorker) GetClaim() *Claim {
@@ -1553,7 +1650,7 @@ type SessionOpened struct {
 
 func (x *SessionOpened) Reset() {
 	*x = SessionOpened{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[16]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1662,7 @@ func (x *SessionOpened) String() string {
 func (*SessionOpened) ProtoMessage() {}
 
 func (x *SessionOpened) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[16]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1675,7 @@ func (x *SessionOpened) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionOpened.ProtoReflect.Descriptor instead.
 func (*SessionOpened) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{16}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SessionOpened) GetCluster() string {
@@ -1657,7 +1754,7 @@ type SessionRefused struct {
 
 func (x *SessionRefused) Reset() {
 	*x = SessionRefused{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[17]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1669,7 +1766,7 @@ func (x *SessionRefused) String() string {
 func (*SessionRefused) ProtoMessage() {}
 
 func (x *SessionRefused) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[17]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1682,7 +1779,7 @@ func (x *SessionRefused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRefused.ProtoReflect.Descriptor instead.
 func (*SessionRefused) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{17}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SessionRefused) GetReason() SessionRefused_Reason {
@@ -1720,7 +1817,7 @@ type Deliveries struct {
 
 func (x *Deliveries) Reset() {
 	*x = Deliveries{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[18]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1732,7 +1829,7 @@ func (x *Deliveries) String() string {
 func (*Deliveries) ProtoMessage() {}
 
 func (x *Deliveries) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[18]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1745,7 +1842,7 @@ func (x *Deliveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deliveries.ProtoReflect.Descriptor instead.
 func (*Deliveries) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{18}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Deliveries) GetCluster() string {
@@ -1801,7 +1898,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[19]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1813,7 +1910,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[19]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1826,7 +1923,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{19}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Delivery) GetNumber() uint64 {
@@ -1946,7 +2043,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[20]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1958,7 +2055,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[20]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1971,7 +2068,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{20}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ShardReport) GetPosition() uint64 {
@@ -2025,7 +2122,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[21]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2037,7 +2134,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[21]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2050,7 +2147,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{21}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Inventory) GetHighest() uint64 {
@@ -2091,7 +2188,7 @@ type Assignments struct {
 
 func (x *Assignments) Reset() {
 	*x = Assignments{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[22]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2103,7 +2200,7 @@ func (x *Assignments) String() string {
 func (*Assignments) ProtoMessage() {}
 
 func (x *Assignments) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[22]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2116,7 +2213,7 @@ func (x *Assignments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignments.ProtoReflect.Descriptor instead.
 func (*Assignments) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{22}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Assignments) GetCluster() string {
@@ -2183,7 +2280,7 @@ type Dispatch struct {
 
 func (x *Dispatch) Reset() {
 	*x = Dispatch{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[23]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2195,7 +2292,7 @@ func (x *Dispatch) String() string {
 func (*Dispatch) ProtoMessage() {}
 
 func (x *Dispatch) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[23]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2208,7 +2305,7 @@ func (x *Dispatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dispatch.ProtoReflect.Descriptor instead.
 func (*Dispatch) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{23}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Dispatch) GetNumber() uint64 {
@@ -2279,7 +2376,7 @@ type WorkerReport struct {
 
 func (x *WorkerReport) Reset() {
 	*x = WorkerReport{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[24]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2291,7 +2388,7 @@ func (x *WorkerReport) String() string {
 func (*WorkerReport) ProtoMessage() {}
 
 func (x *WorkerReport) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[24]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2304,7 +2401,7 @@ func (x *WorkerReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerReport.ProtoReflect.Descriptor instead.
 func (*WorkerReport) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{24}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *WorkerReport) GetEndings() []*WorkerReport_Ending {
@@ -2329,7 +2426,7 @@ type Delivery_Skip struct {
 
 func (x *Delivery_Skip) Reset() {
 	*x = Delivery_Skip{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[25]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2341,7 +2438,7 @@ func (x *Delivery_Skip) String() string {
 func (*Delivery_Skip) ProtoMessage() {}
 
 func (x *Delivery_Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[25]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2354,7 +2451,7 @@ func (x *Delivery_Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery_Skip.ProtoReflect.Descriptor instead.
 func (*Delivery_Skip) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{19, 0}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{20, 0}
 }
 
 type ShardReport_PartVote struct {
@@ -2367,7 +2464,7 @@ type ShardReport_PartVote struct {
 
 func (x *ShardReport_PartVote) Reset() {
 	*x = ShardReport_PartVote{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[26]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2379,7 +2476,7 @@ func (x *ShardReport_PartVote) String() string {
 func (*ShardReport_PartVote) ProtoMessage() {}
 
 func (x *ShardReport_PartVote) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[26]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2392,7 +2489,7 @@ func (x *ShardReport_PartVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport_PartVote.ProtoReflect.Descriptor instead.
 func (*ShardReport_PartVote) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{20, 0}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{21, 0}
 }
 
 func (x *ShardReport_PartVote) GetPart() uint64 {
@@ -2421,7 +2518,7 @@ type Inventory_Held struct {
 
 func (x *Inventory_Held) Reset() {
 	*x = Inventory_Held{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[27]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2433,7 +2530,7 @@ func (x *Inventory_Held) String() string {
 func (*Inventory_Held) ProtoMessage() {}
 
 func (x *Inventory_Held) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[27]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2446,7 +2543,7 @@ func (x *Inventory_Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory_Held.ProtoReflect.Descriptor instead.
 func (*Inventory_Held) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{21, 0}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{22, 0}
 }
 
 func (x *Inventory_Held) GetPart() uint64 {
@@ -2489,7 +2586,7 @@ type WorkerReport_Ending struct {
 
 func (x *WorkerReport_Ending) Reset() {
 	*x = WorkerReport_Ending{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[28]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2501,7 +2598,7 @@ func (x *WorkerReport_Ending) String() string {
 func (*WorkerReport_Ending) ProtoMessage() {}
 
 func (x *WorkerReport_Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[28]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2514,7 +2611,7 @@ func (x *WorkerReport_Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerReport_Ending.ProtoReflect.Descriptor instead.
 func (*WorkerReport_Ending) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{24, 0}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{25, 0}
 }
 
 func (x *WorkerReport_Ending) GetDispatch() uint64 {
@@ -2663,7 +2760,7 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\x10frame_spacing_ms\x18\a \x01(\rR\x0eframeSpacingMs\x12 \n" +
 	"\fis_mid_frame\x18\b \x01(\bR\n" +
 	"isMidFrame\x12\x14\n" +
-	"\x05piece\x18\t \x01(\fR\x05pieceJ\x04\b\x02\x10\x06\"\xc8\x06\n" +
+	"\x05piece\x18\t \x01(\fR\x05pieceJ\x04\b\x02\x10\x06\"\xf5\x06\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05hello\x18\x02 \x01(\v2\x0f.gavel.v1.HelloH\x00R\x05hello\x12S\n" +
@@ -2683,11 +2780,12 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\rworker_report\x18\v \x01(\v2\x16.gavel.v1.WorkerReportH\x00R\fworkerReport\x123\n" +
 	"\tinventory\x18\f \x01(\v2\x13.gavel.v1.InventoryH\x00R\tinventory\x12'\n" +
 	"\x05moved\x18\r \x01(\v2\x0f.gavel.v1.MovedH\x00R\x05moved\x12-\n" +
-	"\areached\x18\x0e \x01(\v2\x11.gavel.v1.ReachedH\x00R\areached\x12\x18\n" +
+	"\areached\x18\x0e \x01(\v2\x11.gavel.v1.ReachedH\x00R\areached\x12+\n" +
+	"\x05unary\x18\x0f \x01(\v2\x13.gavel.v1.UnaryCallH\x00R\x05unary\x12\x18\n" +
 	"\alineage\x18\x14 \x01(\x04R\alineage\x12\x1c\n" +
 	"\n" +
 	"is_key_new\x18\x15 \x01(\bR\bisKeyNewB\x06\n" +
-	"\x04body\"\xf8\x04\n" +
+	"\x04body\"\x90\x05\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\awelcome\x18\x02 \x01(\v2\x11.gavel.v1.WelcomeH\x00R\awelcome\x12-\n" +
@@ -2703,8 +2801,13 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	" \x01(\v2\x15.gavel.v1.AssignmentsH\x00R\vassignments\x129\n" +
 	"\vunavailable\x18\v \x01(\v2\x15.gavel.v1.UnavailableH\x00R\vunavailable\x12+\n" +
 	"\ago_away\x18\f \x01(\v2\x10.gavel.v1.GoAwayH\x00R\x06goAway\x123\n" +
-	"\taddresses\x18\r \x01(\v2\x13.gavel.v1.AddressesH\x00R\taddressesB\x06\n" +
-	"\x04bodyJ\x04\b\x03\x10\x04\"\xbb\x01\n" +
+	"\taddresses\x18\r \x01(\v2\x13.gavel.v1.AddressesH\x00R\taddresses\x12\x16\n" +
+	"\x05unary\x18\x0e \x01(\fH\x00R\x05unaryB\x06\n" +
+	"\x04bodyJ\x04\b\x03\x10\x04\"f\n" +
+	"\tUnaryCall\x12\x16\n" +
+	"\x06method\x18\x01 \x01(\tR\x06method\x12\x18\n" +
+	"\arequest\x18\x02 \x01(\fR\arequest\x12'\n" +
+	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\"\xbb\x01\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\tR\acluster\x12\x1f\n" +
@@ -2864,93 +2967,95 @@ func file_gavel_v1_exchange_proto_rawDescGZIP() []byte {
 }
 
 var file_gavel_v1_exchange_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_gavel_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_gavel_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_gavel_v1_exchange_proto_goTypes = []any{
 	(SessionRefused_Reason)(0),       // 0: gavel.v1.SessionRefused.Reason
 	(*Requests)(nil),                 // 1: gavel.v1.Requests
 	(*Replies)(nil),                  // 2: gavel.v1.Replies
 	(*Request)(nil),                  // 3: gavel.v1.Request
 	(*Reply)(nil),                    // 4: gavel.v1.Reply
-	(*Hello)(nil),                    // 5: gavel.v1.Hello
-	(*Welcome)(nil),                  // 6: gavel.v1.Welcome
-	(*Addresses)(nil),                // 7: gavel.v1.Addresses
-	(*Unavailable)(nil),              // 8: gavel.v1.Unavailable
-	(*Watched)(nil),                  // 9: gavel.v1.Watched
-	(*Reached)(nil),                  // 10: gavel.v1.Reached
-	(*Moved)(nil),                    // 11: gavel.v1.Moved
-	(*GoAway)(nil),                   // 12: gavel.v1.GoAway
-	(*Claim)(nil),                    // 13: gavel.v1.Claim
-	(*OpenShard)(nil),                // 14: gavel.v1.OpenShard
-	(*Receipts)(nil),                 // 15: gavel.v1.Receipts
-	(*OpenWorker)(nil),               // 16: gavel.v1.OpenWorker
-	(*SessionOpened)(nil),            // 17: gavel.v1.SessionOpened
-	(*SessionRefused)(nil),           // 18: gavel.v1.SessionRefused
-	(*Deliveries)(nil),               // 19: gavel.v1.Deliveries
-	(*Delivery)(nil),                 // 20: gavel.v1.Delivery
-	(*ShardReport)(nil),              // 21: gavel.v1.ShardReport
-	(*Inventory)(nil),                // 22: gavel.v1.Inventory
-	(*Assignments)(nil),              // 23: gavel.v1.Assignments
-	(*Dispatch)(nil),                 // 24: gavel.v1.Dispatch
-	(*WorkerReport)(nil),             // 25: gavel.v1.WorkerReport
-	(*Delivery_Skip)(nil),            // 26: gavel.v1.Delivery.Skip
-	(*ShardReport_PartVote)(nil),     // 27: gavel.v1.ShardReport.PartVote
-	(*Inventory_Held)(nil),           // 28: gavel.v1.Inventory.Held
-	(*WorkerReport_Ending)(nil),      // 29: gavel.v1.WorkerReport.Ending
-	(*SubmitTransactionRequest)(nil), // 30: gavel.v1.SubmitTransactionRequest
-	(*GetTransactionRequest)(nil),    // 31: gavel.v1.GetTransactionRequest
-	(*SubmitJobRequest)(nil),         // 32: gavel.v1.SubmitJobRequest
-	(*GetJobRequest)(nil),            // 33: gavel.v1.GetJobRequest
-	(*CancelJobRequest)(nil),         // 34: gavel.v1.CancelJobRequest
-	(*Problem)(nil),                  // 35: gavel.v1.Problem
-	(*Transaction)(nil),              // 36: gavel.v1.Transaction
-	(*Job)(nil),                      // 37: gavel.v1.Job
-	(*Vote)(nil),                     // 38: gavel.v1.Vote
+	(*UnaryCall)(nil),                // 5: gavel.v1.UnaryCall
+	(*Hello)(nil),                    // 6: gavel.v1.Hello
+	(*Welcome)(nil),                  // 7: gavel.v1.Welcome
+	(*Addresses)(nil),                // 8: gavel.v1.Addresses
+	(*Unavailable)(nil),              // 9: gavel.v1.Unavailable
+	(*Watched)(nil),                  // 10: gavel.v1.Watched
+	(*Reached)(nil),                  // 11: gavel.v1.Reached
+	(*Moved)(nil),                    // 12: gavel.v1.Moved
+	(*GoAway)(nil),                   // 13: gavel.v1.GoAway
+	(*Claim)(nil),                    // 14: gavel.v1.Claim
+	(*OpenShard)(nil),                // 15: gavel.v1.OpenShard
+	(*Receipts)(nil),                 // 16: gavel.v1.Receipts
+	(*OpenWorker)(nil),               // 17: gavel.v1.OpenWorker
+	(*SessionOpened)(nil),            // 18: gavel.v1.SessionOpened
+	(*SessionRefused)(nil),           // 19: gavel.v1.SessionRefused
+	(*Deliveries)(nil),               // 20: gavel.v1.Deliveries
+	(*Delivery)(nil),                 // 21: gavel.v1.Delivery
+	(*ShardReport)(nil),              // 22: gavel.v1.ShardReport
+	(*Inventory)(nil),                // 23: gavel.v1.Inventory
+	(*Assignments)(nil),              // 24: gavel.v1.Assignments
+	(*Dispatch)(nil),                 // 25: gavel.v1.Dispatch
+	(*WorkerReport)(nil),             // 26: gavel.v1.WorkerReport
+	(*Delivery_Skip)(nil),            // 27: gavel.v1.Delivery.Skip
+	(*ShardReport_PartVote)(nil),     // 28: gavel.v1.ShardReport.PartVote
+	(*Inventory_Held)(nil),           // 29: gavel.v1.Inventory.Held
+	(*WorkerReport_Ending)(nil),      // 30: gavel.v1.WorkerReport.Ending
+	(*SubmitTransactionRequest)(nil), // 31: gavel.v1.SubmitTransactionRequest
+	(*GetTransactionRequest)(nil),    // 32: gavel.v1.GetTransactionRequest
+	(*SubmitJobRequest)(nil),         // 33: gavel.v1.SubmitJobRequest
+	(*GetJobRequest)(nil),            // 34: gavel.v1.GetJobRequest
+	(*CancelJobRequest)(nil),         // 35: gavel.v1.CancelJobRequest
+	(*Problem)(nil),                  // 36: gavel.v1.Problem
+	(*Transaction)(nil),              // 37: gavel.v1.Transaction
+	(*Job)(nil),                      // 38: gavel.v1.Job
+	(*Vote)(nil),                     // 39: gavel.v1.Vote
 }
 var file_gavel_v1_exchange_proto_depIdxs = []int32{
 	3,  // 0: gavel.v1.Requests.items:type_name -> gavel.v1.Request
 	4,  // 1: gavel.v1.Replies.items:type_name -> gavel.v1.Reply
-	5,  // 2: gavel.v1.Request.hello:type_name -> gavel.v1.Hello
-	30, // 3: gavel.v1.Request.submit_transaction:type_name -> gavel.v1.SubmitTransactionRequest
-	31, // 4: gavel.v1.Request.get_transaction:type_name -> gavel.v1.GetTransactionRequest
-	32, // 5: gavel.v1.Request.submit_job:type_name -> gavel.v1.SubmitJobRequest
-	33, // 6: gavel.v1.Request.get_job:type_name -> gavel.v1.GetJobRequest
-	34, // 7: gavel.v1.Request.cancel_job:type_name -> gavel.v1.CancelJobRequest
-	14, // 8: gavel.v1.Request.open_shard:type_name -> gavel.v1.OpenShard
-	21, // 9: gavel.v1.Request.shard_report:type_name -> gavel.v1.ShardReport
-	16, // 10: gavel.v1.Request.open_worker:type_name -> gavel.v1.OpenWorker
-	25, // 11: gavel.v1.Request.worker_report:type_name -> gavel.v1.WorkerReport
-	22, // 12: gavel.v1.Request.inventory:type_name -> gavel.v1.Inventory
-	11, // 13: gavel.v1.Request.moved:type_name -> gavel.v1.Moved
-	10, // 14: gavel.v1.Request.reached:type_name -> gavel.v1.Reached
-	6,  // 15: gavel.v1.Reply.welcome:type_name -> gavel.v1.Welcome
-	35, // 16: gavel.v1.Reply.problem:type_name -> gavel.v1.Problem
-	36, // 17: gavel.v1.Reply.transaction:type_name -> gavel.v1.Transaction
-	37, // 18: gavel.v1.Reply.job:type_name -> gavel.v1.Job
-	17, // 19: gavel.v1.Reply.session_opened:type_name -> gavel.v1.SessionOpened
-	18, // 20: gavel.v1.Reply.session_refused:type_name -> gavel.v1.SessionRefused
-	19, // 21: gavel.v1.Reply.deliveries:type_name -> gavel.v1.Deliveries
-	23, // 22: gavel.v1.Reply.assignments:type_name -> gavel.v1.Assignments
-	8,  // 23: gavel.v1.Reply.unavailable:type_name -> gavel.v1.Unavailable
-	12, // 24: gavel.v1.Reply.go_away:type_name -> gavel.v1.GoAway
-	7,  // 25: gavel.v1.Reply.addresses:type_name -> gavel.v1.Addresses
-	35, // 26: gavel.v1.Unavailable.problem:type_name -> gavel.v1.Problem
-	9,  // 27: gavel.v1.Unavailable.watched:type_name -> gavel.v1.Watched
-	13, // 28: gavel.v1.OpenShard.claim:type_name -> gavel.v1.Claim
-	15, // 29: gavel.v1.OpenShard.receipts:type_name -> gavel.v1.Receipts
-	13, // 30: gavel.v1.OpenWorker.claim:type_name -> gavel.v1.Claim
-	0,  // 31: gavel.v1.SessionRefused.reason:type_name -> gavel.v1.SessionRefused.Reason
-	20, // 32: gavel.v1.Deliveries.items:type_name -> gavel.v1.Delivery
-	26, // 33: gavel.v1.Delivery.skip:type_name -> gavel.v1.Delivery.Skip
-	27, // 34: gavel.v1.ShardReport.votes:type_name -> gavel.v1.ShardReport.PartVote
-	28, // 35: gavel.v1.Inventory.held:type_name -> gavel.v1.Inventory.Held
-	24, // 36: gavel.v1.Assignments.dispatches:type_name -> gavel.v1.Dispatch
-	29, // 37: gavel.v1.WorkerReport.endings:type_name -> gavel.v1.WorkerReport.Ending
-	38, // 38: gavel.v1.ShardReport.PartVote.vote:type_name -> gavel.v1.Vote
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	6,  // 2: gavel.v1.Request.hello:type_name -> gavel.v1.Hello
+	31, // 3: gavel.v1.Request.submit_transaction:type_name -> gavel.v1.SubmitTransactionRequest
+	32, // 4: gavel.v1.Request.get_transaction:type_name -> gavel.v1.GetTransactionRequest
+	33, // 5: gavel.v1.Request.submit_job:type_name -> gavel.v1.SubmitJobRequest
+	34, // 6: gavel.v1.Request.get_job:type_name -> gavel.v1.GetJobRequest
+	35, // 7: gavel.v1.Request.cancel_job:type_name -> gavel.v1.CancelJobRequest
+	15, // 8: gavel.v1.Request.open_shard:type_name -> gavel.v1.OpenShard
+	22, // 9: gavel.v1.Request.shard_report:type_name -> gavel.v1.ShardReport
+	17, // 10: gavel.v1.Request.open_worker:type_name -> gavel.v1.OpenWorker
+	26, // 11: gavel.v1.Request.worker_report:type_name -> gavel.v1.WorkerReport
+	23, // 12: gavel.v1.Request.inventory:type_name -> gavel.v1.Inventory
+	12, // 13: gavel.v1.Request.moved:type_name -> gavel.v1.Moved
+	11, // 14: gavel.v1.Request.reached:type_name -> gavel.v1.Reached
+	5,  // 15: gavel.v1.Request.unary:type_name -> gavel.v1.UnaryCall
+	7,  // 16: gavel.v1.Reply.welcome:type_name -> gavel.v1.Welcome
+	36, // 17: gavel.v1.Reply.problem:type_name -> gavel.v1.Problem
+	37, // 18: gavel.v1.Reply.transaction:type_name -> gavel.v1.Transaction
+	38, // 19: gavel.v1.Reply.job:type_name -> gavel.v1.Job
+	18, // 20: gavel.v1.Reply.session_opened:type_name -> gavel.v1.SessionOpened
+	19, // 21: gavel.v1.Reply.session_refused:type_name -> gavel.v1.SessionRefused
+	20, // 22: gavel.v1.Reply.deliveries:type_name -> gavel.v1.Deliveries
+	24, // 23: gavel.v1.Reply.assignments:type_name -> gavel.v1.Assignments
+	9,  // 24: gavel.v1.Reply.unavailable:type_name -> gavel.v1.Unavailable
+	13, // 25: gavel.v1.Reply.go_away:type_name -> gavel.v1.GoAway
+	8,  // 26: gavel.v1.Reply.addresses:type_name -> gavel.v1.Addresses
+	36, // 27: gavel.v1.Unavailable.problem:type_name -> gavel.v1.Problem
+	10, // 28: gavel.v1.Unavailable.watched:type_name -> gavel.v1.Watched
+	14, // 29: gavel.v1.OpenShard.claim:type_name -> gavel.v1.Claim
+	16, // 30: gavel.v1.OpenShard.receipts:type_name -> gavel.v1.Receipts
+	14, // 31: gavel.v1.OpenWorker.claim:type_name -> gavel.v1.Claim
+	0,  // 32: gavel.v1.SessionRefused.reason:type_name -> gavel.v1.SessionRefused.Reason
+	21, // 33: gavel.v1.Deliveries.items:type_name -> gavel.v1.Delivery
+	27, // 34: gavel.v1.Delivery.skip:type_name -> gavel.v1.Delivery.Skip
+	28, // 35: gavel.v1.ShardReport.votes:type_name -> gavel.v1.ShardReport.PartVote
+	29, // 36: gavel.v1.Inventory.held:type_name -> gavel.v1.Inventory.Held
+	25, // 37: gavel.v1.Assignments.dispatches:type_name -> gavel.v1.Dispatch
+	30, // 38: gavel.v1.WorkerReport.endings:type_name -> gavel.v1.WorkerReport.Ending
+	39, // 39: gavel.v1.ShardReport.PartVote.vote:type_name -> gavel.v1.Vote
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_gavel_v1_exchange_proto_init() }
@@ -2973,6 +3078,7 @@ func file_gavel_v1_exchange_proto_init() {
 		(*Request_Inventory)(nil),
 		(*Request_Moved)(nil),
 		(*Request_Reached)(nil),
+		(*Request_Unary)(nil),
 	}
 	file_gavel_v1_exchange_proto_msgTypes[3].OneofWrappers = []any{
 		(*Reply_Welcome)(nil),
@@ -2986,18 +3092,19 @@ func file_gavel_v1_exchange_proto_init() {
 		(*Reply_Unavailable)(nil),
 		(*Reply_GoAway)(nil),
 		(*Reply_Addresses)(nil),
+		(*Reply_Unary)(nil),
 	}
-	file_gavel_v1_exchange_proto_msgTypes[12].OneofWrappers = []any{
+	file_gavel_v1_exchange_proto_msgTypes[13].OneofWrappers = []any{
 		(*Claim_Resume)(nil),
 		(*Claim_Replace)(nil),
 	}
-	file_gavel_v1_exchange_proto_msgTypes[16].OneofWrappers = []any{}
-	file_gavel_v1_exchange_proto_msgTypes[19].OneofWrappers = []any{
+	file_gavel_v1_exchange_proto_msgTypes[17].OneofWrappers = []any{}
+	file_gavel_v1_exchange_proto_msgTypes[20].OneofWrappers = []any{
 		(*Delivery_Prepare)(nil),
 		(*Delivery_Commit)(nil),
 		(*Delivery_Skip_)(nil),
 	}
-	file_gavel_v1_exchange_proto_msgTypes[28].OneofWrappers = []any{
+	file_gavel_v1_exchange_proto_msgTypes[29].OneofWrappers = []any{
 		(*WorkerReport_Ending_Result)(nil),
 		(*WorkerReport_Ending_Error)(nil),
 		(*WorkerReport_Ending_PermanentError)(nil),
@@ -3012,7 +3119,7 @@ func file_gavel_v1_exchange_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gavel_v1_exchange_proto_rawDesc), len(file_gavel_v1_exchange_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -6,7 +6,7 @@ from collections import deque
 from collections.abc import Callable
 
 from . import _wire
-from ._calls import Call, Results
+from ._calls import ANSWER_TO, CAN_WAIT, Call, Results
 from ._link import Link
 from ._retry import PROCESS_BUDGET, Retries, wait_ms
 from .errors import Error, OutcomeUnknown, Unavailable
@@ -123,7 +123,7 @@ class Batch:
         started = self._sent.pop(request_id)
         if reply is None:
             self._take_error(request_id, started, _unknown("the gateway was lost first"))
-        elif reply.HasField("job" if started.call.body.endswith("job") else "transaction"):
+        elif reply.HasField(ANSWER_TO[started.call.body]):
             PROCESS_BUDGET.record_success()
             self._finish(started, reply)
         elif reply.HasField("problem"):
@@ -149,8 +149,10 @@ class Batch:
         key, body, encoded, _ = started.call
         if (request := self._link.call(encoded, self._on_response)) is None:
             return Unavailable("overloaded", "this client has too many calls in flight; send fewer")
-        if body != "cancel_job":
+        if body in CAN_WAIT:
             getattr(request, body).wait_ms = may_wait_ms
+        elif ANSWER_TO[body] == "unary":
+            key = ""  # It only names the call in errors, so no lineage is noted under it.
         request.lineage = started.lineage = started.kept_lineage or self._link.lineage_for(key)
         self._sent[request.id] = started
         return None
@@ -173,7 +175,7 @@ class Batch:
     def _abandon(self, request_id: int, started: _Started) -> None:
         self._link.forget(request_id)
         started.kept_lineage = started.lineage
-        if not started.call.body.startswith("get_"):
+        if not started.call.is_read and started.call.body != "unary_write":
             self._link.unanswered.note(started.call.key, started.lineage)
 
     def _retry_or_fail(self, started: _Started, error: Error) -> None:

@@ -3,16 +3,31 @@
 from collections.abc import Callable
 from typing import Any, Literal, NamedTuple
 
+from google.protobuf.message import Message
+
 from . import _wire
 from ._link import LARGEST_REQUEST
 from .errors import Error, Invalid
 from .model import JobSpec, JobWait, TransactionSpec, TransactionWait, new_key
 from .v1 import exchange_pb2 as pb
 
-Body = Literal["submit_transaction", "get_transaction", "submit_job", "get_job", "cancel_job"]
+Body = Literal["submit_transaction", "get_transaction", "submit_job", "get_job", "cancel_job", "unary_read", "unary_write"]
 Results = list[tuple[int, pb.Reply | Error]]
 """Those of some calls of a batch, each with its place in the batch."""
 TakeResults = Callable[[Results], None]
+
+ANSWER_TO: dict[Body, Literal["transaction", "job", "unary"]] = {
+    "submit_transaction": "transaction",
+    "get_transaction": "transaction",
+    "submit_job": "job",
+    "get_job": "job",
+    "cancel_job": "job",
+    "unary_read": "unary",
+    "unary_write": "unary",
+}
+"""The field of a `Reply` that answers each kind of call."""
+CAN_WAIT = frozenset(["submit_transaction", "get_transaction", "submit_job", "get_job"])
+"""The kinds of call that take a `wait_ms`."""
 
 _BYTES_PER_PLACE = 1024
 """A large call takes a place in its batch's window for each so many of its bytes."""
@@ -25,6 +40,10 @@ class Call(NamedTuple):
     """A `Request`, without what each try adds: its id, its lineage and how long it may wait."""
     places: int
     """How many it takes in its batch's window."""
+
+    @property
+    def is_read(self) -> bool:
+        return self.body in ("get_transaction", "get_job", "unary_read")
 
 
 def submit_transaction(spec: TransactionSpec, wait: TransactionWait) -> Call:
@@ -58,6 +77,13 @@ def get_job(key: str, wait: JobWait) -> Call:
 
 def cancel_job(key: str) -> Call:
     return _encode(key, "cancel_job", pb.Request(cancel_job={"key": key}))
+
+
+def unary(method: str, subject: str, request: Message) -> Call:
+    """`subject` is the key or name that an error is about."""
+    call = pb.UnaryCall(method=method, request=request.SerializeToString(), idempotency_key=new_key())
+    body: Body = "unary_read" if method.startswith(("Get", "List")) else "unary_write"
+    return _encode(subject, body, pb.Request(unary=call))
 
 
 def _encode(key: str, body: Body, request: pb.Request, *, waits_for_a_worker: bool = False) -> Call:

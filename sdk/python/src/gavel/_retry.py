@@ -53,7 +53,7 @@ class Retries:
 
     def verdict(self, call: Call, last: Error) -> Error:
         """If an earlier try is in doubt, a refusal settles nothing unless it holds for every copy of the request."""
-        is_read = call.body.startswith("get_")
+        is_read = call.is_read
         holds_for_every_copy = last.code in _HOLD_FOR_EVERY_COPY or (is_read and last.code == "not_found")
         if self._is_in_doubt and (not holds_for_every_copy or (last._ends_at_reopen and not is_read)):
             detail = f"an earlier try went unanswered, and the last got {last}; try again with the same key"

@@ -7,6 +7,8 @@ import weakref
 from collections.abc import Callable, Coroutine, Iterable
 from typing import Any, Concatenate, ParamSpec, TypeVar, cast
 
+from google.protobuf.message import Message
+
 from . import _calls, _thread, _wire
 from ._batch import Batch
 from ._calls import Call, Results, TakeResults
@@ -15,8 +17,10 @@ from ._link import Link, Options
 from .credentials import Credentials
 from .errors import BatchError, Error
 from .model import Completion, Job, JobSpec, JobWait, Part, Seconds, Transaction, TransactionSpec, TransactionWait
+from .v1 import queues_pb2, types_pb2
 from .v1.exchange_pb2 import Reply
 
+M = TypeVar("M", bound=Message)
 P = ParamSpec("P")
 S = TypeVar("S")
 T = TypeVar("T")
@@ -134,6 +138,20 @@ class AsyncClient:
             return job
         return _job(await self._call(_calls.cancel_job(key), max(ends_at - time.monotonic(), 0)))
 
+    async def retry_job(self, key: str, *, new_key: str | None = None, deadline: Seconds | None = None) -> Job:
+        """Submits a failed or lost job again, as a new job whose handler is given the first job's key.
+
+        The new job is KEY.retry unless you name it. If the job has been retried already, this follows the chain, and
+        retries or returns its last job.
+        """
+        request = queues_pb2.RetryJobRequest(key=key, new_key=_wire.given_key(new_key))
+        return _wire.job(await self._unary("RetryJob", key, request, types_pb2.Job, deadline))
+
+    async def dismiss_job(self, key: str, *, deadline: Seconds | None = None) -> Job:
+        """Takes a failed or lost job off its list. It can still be read and retried."""
+        request = queues_pb2.DismissJobRequest(key=key)
+        return _wire.job(await self._unary("DismissJob", key, request, types_pb2.Job, deadline))
+
     async def enqueue_many(
         self,
         jobs: Iterable[JobSpec],
@@ -213,6 +231,12 @@ class AsyncClient:
         if isinstance(result, Error):
             raise result
         return result
+
+    async def _unary(
+        self, method: str, subject: str, request: Message, response: type[M], deadline: Seconds | None
+    ) -> M:
+        """Calls one of the service's unary methods on the stream. An error is about the key or name `subject`."""
+        return response.FromString((await self._call(_calls.unary(method, subject, request), deadline)).unary)
 
     async def _call_many(
         self,
@@ -332,6 +356,8 @@ class Client:
     enqueue = _blocking(AsyncClient.enqueue)
     get_job = _blocking(AsyncClient.get_job)
     cancel_job = _blocking(AsyncClient.cancel_job)
+    retry_job = _blocking(AsyncClient.retry_job)
+    dismiss_job = _blocking(AsyncClient.dismiss_job)
     enqueue_many = _blocking(AsyncClient.enqueue_many)
     transact_many = _blocking(AsyncClient.transact_many)
     get_jobs = _blocking(AsyncClient.get_jobs)

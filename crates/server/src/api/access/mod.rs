@@ -95,6 +95,15 @@ impl Caller {
         Ok(request)
     }
 
+    /// Checks a unary call that it makes on a stream, and returns the method's path.
+    pub(super) fn check_unary(&self, method: &str) -> Result<&'static str, Problem> {
+        let (path, need) = rules::for_unary_on_stream(method).ok_or_else(|| {
+            let detail = format!("the method {method:.100} cannot be called on a stream; upgrade the cluster");
+            Problem::new(Code::Invalid, detail)
+        })?;
+        self.allow(need).map(|()| path)
+    }
+
     /// Checks that its token is for the shard, worker or gateway that it claims to be.
     pub(super) fn check_name(&self, name: &str) -> Result<(), Problem> {
         let Some(pass) = self.0.as_ref().filter(|pass| !pass.names.include(name)) else { return Ok(()) };

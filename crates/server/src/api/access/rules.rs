@@ -132,6 +132,12 @@ pub(crate) fn proxied_routes() -> impl Iterator<Item = (&'static str, &'static s
     rules.filter(|&(_, path, need)| is_proxied(path, need)).map(|(method, path, _)| (method, path))
 }
 
+/// The path of a unary method that may be called on a stream, and what it needs.
+pub(super) fn for_unary_on_stream(method: &str) -> Option<(&'static str, Need)> {
+    let rule = GRPC.iter().find(|rule| rule.0.strip_prefix("/gavel.v1.Gavel/") == Some(method));
+    rule.copied().filter(|&(path, need)| is_proxied(path, need))
+}
+
 pub(super) fn for_http(method: &str, route: &str) -> Option<Need> {
     let method = if method == "HEAD" { "GET" } else { method };
     HTTP.iter().find(|rule| (rule.0, rule.1) == (method, route)).map(|rule| rule.2)
@@ -157,7 +163,7 @@ pub(super) fn is_streaming(path: &str) -> bool {
 /// What an item needs, and the shard's or worker's name that it lays claim to.
 pub(super) fn for_item(item: &Body) -> (Need, Option<&str>) {
     match item {
-        Body::Hello(_) | Body::Moved(_) | Body::Reached(_) => (Need::AnyToken, None),
+        Body::Hello(_) | Body::Moved(_) | Body::Reached(_) | Body::Unary(_) => (Need::AnyToken, None),
         Body::SubmitTransaction(submit) if submit.transaction.as_ref().is_some_and(|it| it.completes.is_some()) => {
             (Need::BeWorker, None)
         }

@@ -28,7 +28,7 @@ class Replies(_message.Message):
     def __init__(self, items: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., ping_after_ms: _Optional[int] = ..., frame_spacing_ms: _Optional[int] = ..., is_mid_frame: bool = ..., piece: _Optional[bytes] = ...) -> None: ...
 
 class Request(_message.Message):
-    __slots__ = ("id", "hello", "submit_transaction", "get_transaction", "submit_job", "get_job", "cancel_job", "open_shard", "shard_report", "open_worker", "worker_report", "inventory", "moved", "reached", "lineage", "is_key_new")
+    __slots__ = ("id", "hello", "submit_transaction", "get_transaction", "submit_job", "get_job", "cancel_job", "open_shard", "shard_report", "open_worker", "worker_report", "inventory", "moved", "reached", "unary", "lineage", "is_key_new")
     ID_FIELD_NUMBER: _ClassVar[int]
     HELLO_FIELD_NUMBER: _ClassVar[int]
     SUBMIT_TRANSACTION_FIELD_NUMBER: _ClassVar[int]
@@ -43,6 +43,7 @@ class Request(_message.Message):
     INVENTORY_FIELD_NUMBER: _ClassVar[int]
     MOVED_FIELD_NUMBER: _ClassVar[int]
     REACHED_FIELD_NUMBER: _ClassVar[int]
+    UNARY_FIELD_NUMBER: _ClassVar[int]
     LINEAGE_FIELD_NUMBER: _ClassVar[int]
     IS_KEY_NEW_FIELD_NUMBER: _ClassVar[int]
     id: int
@@ -59,12 +60,13 @@ class Request(_message.Message):
     inventory: Inventory
     moved: Moved
     reached: Reached
+    unary: UnaryCall
     lineage: int
     is_key_new: bool
-    def __init__(self, id: _Optional[int] = ..., hello: _Optional[_Union[Hello, _Mapping]] = ..., submit_transaction: _Optional[_Union[_types_pb2.SubmitTransactionRequest, _Mapping]] = ..., get_transaction: _Optional[_Union[_types_pb2.GetTransactionRequest, _Mapping]] = ..., submit_job: _Optional[_Union[_types_pb2.SubmitJobRequest, _Mapping]] = ..., get_job: _Optional[_Union[_types_pb2.GetJobRequest, _Mapping]] = ..., cancel_job: _Optional[_Union[_types_pb2.CancelJobRequest, _Mapping]] = ..., open_shard: _Optional[_Union[OpenShard, _Mapping]] = ..., shard_report: _Optional[_Union[ShardReport, _Mapping]] = ..., open_worker: _Optional[_Union[OpenWorker, _Mapping]] = ..., worker_report: _Optional[_Union[WorkerReport, _Mapping]] = ..., inventory: _Optional[_Union[Inventory, _Mapping]] = ..., moved: _Optional[_Union[Moved, _Mapping]] = ..., reached: _Optional[_Union[Reached, _Mapping]] = ..., lineage: _Optional[int] = ..., is_key_new: bool = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., hello: _Optional[_Union[Hello, _Mapping]] = ..., submit_transaction: _Optional[_Union[_types_pb2.SubmitTransactionRequest, _Mapping]] = ..., get_transaction: _Optional[_Union[_types_pb2.GetTransactionRequest, _Mapping]] = ..., submit_job: _Optional[_Union[_types_pb2.SubmitJobRequest, _Mapping]] = ..., get_job: _Optional[_Union[_types_pb2.GetJobRequest, _Mapping]] = ..., cancel_job: _Optional[_Union[_types_pb2.CancelJobRequest, _Mapping]] = ..., open_shard: _Optional[_Union[OpenShard, _Mapping]] = ..., shard_report: _Optional[_Union[ShardReport, _Mapping]] = ..., open_worker: _Optional[_Union[OpenWorker, _Mapping]] = ..., worker_report: _Optional[_Union[WorkerReport, _Mapping]] = ..., inventory: _Optional[_Union[Inventory, _Mapping]] = ..., moved: _Optional[_Union[Moved, _Mapping]] = ..., reached: _Optional[_Union[Reached, _Mapping]] = ..., unary: _Optional[_Union[UnaryCall, _Mapping]] = ..., lineage: _Optional[int] = ..., is_key_new: bool = ...) -> None: ...
 
 class Reply(_message.Message):
-    __slots__ = ("id", "welcome", "problem", "transaction", "job", "session_opened", "session_refused", "deliveries", "assignments", "unavailable", "go_away", "addresses")
+    __slots__ = ("id", "welcome", "problem", "transaction", "job", "session_opened", "session_refused", "deliveries", "assignments", "unavailable", "go_away", "addresses", "unary")
     ID_FIELD_NUMBER: _ClassVar[int]
     WELCOME_FIELD_NUMBER: _ClassVar[int]
     PROBLEM_FIELD_NUMBER: _ClassVar[int]
@@ -77,6 +79,7 @@ class Reply(_message.Message):
     UNAVAILABLE_FIELD_NUMBER: _ClassVar[int]
     GO_AWAY_FIELD_NUMBER: _ClassVar[int]
     ADDRESSES_FIELD_NUMBER: _ClassVar[int]
+    UNARY_FIELD_NUMBER: _ClassVar[int]
     id: int
     welcome: Welcome
     problem: _types_pb2.Problem
@@ -89,7 +92,18 @@ class Reply(_message.Message):
     unavailable: Unavailable
     go_away: GoAway
     addresses: Addresses
-    def __init__(self, id: _Optional[int] = ..., welcome: _Optional[_Union[Welcome, _Mapping]] = ..., problem: _Optional[_Union[_types_pb2.Problem, _Mapping]] = ..., transaction: _Optional[_Union[_types_pb2.Transaction, _Mapping]] = ..., job: _Optional[_Union[_types_pb2.Job, _Mapping]] = ..., session_opened: _Optional[_Union[SessionOpened, _Mapping]] = ..., session_refused: _Optional[_Union[SessionRefused, _Mapping]] = ..., deliveries: _Optional[_Union[Deliveries, _Mapping]] = ..., assignments: _Optional[_Union[Assignments, _Mapping]] = ..., unavailable: _Optional[_Union[Unavailable, _Mapping]] = ..., go_away: _Optional[_Union[GoAway, _Mapping]] = ..., addresses: _Optional[_Union[Addresses, _Mapping]] = ...) -> None: ...
+    unary: bytes
+    def __init__(self, id: _Optional[int] = ..., welcome: _Optional[_Union[Welcome, _Mapping]] = ..., problem: _Optional[_Union[_types_pb2.Problem, _Mapping]] = ..., transaction: _Optional[_Union[_types_pb2.Transaction, _Mapping]] = ..., job: _Optional[_Union[_types_pb2.Job, _Mapping]] = ..., session_opened: _Optional[_Union[SessionOpened, _Mapping]] = ..., session_refused: _Optional[_Union[SessionRefused, _Mapping]] = ..., deliveries: _Optional[_Union[Deliveries, _Mapping]] = ..., assignments: _Optional[_Union[Assignments, _Mapping]] = ..., unavailable: _Optional[_Union[Unavailable, _Mapping]] = ..., go_away: _Optional[_Union[GoAway, _Mapping]] = ..., addresses: _Optional[_Union[Addresses, _Mapping]] = ..., unary: _Optional[bytes] = ...) -> None: ...
+
+class UnaryCall(_message.Message):
+    __slots__ = ("method", "request", "idempotency_key")
+    METHOD_FIELD_NUMBER: _ClassVar[int]
+    REQUEST_FIELD_NUMBER: _ClassVar[int]
+    IDEMPOTENCY_KEY_FIELD_NUMBER: _ClassVar[int]
+    method: str
+    request: bytes
+    idempotency_key: str
+    def __init__(self, method: _Optional[str] = ..., request: _Optional[bytes] = ..., idempotency_key: _Optional[str] = ...) -> None: ...
 
 class Hello(_message.Message):
     __slots__ = ("protocol_version", "cluster", "leader_only", "shares_search", "wants_pieces")
