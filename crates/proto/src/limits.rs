@@ -4,8 +4,10 @@
 pub const KEY_BYTES: usize = 255;
 /// The longest name of a shard, worker or queue, in bytes.
 pub const NAME_BYTES: usize = 128;
-/// The most parts, and the most jobs, in one transaction.
+/// The most parts in one transaction, and the most jobs in one that has parts.
 pub const PARTS: usize = 64;
+/// The most jobs in a transaction with no parts. It commits at once, so it never holds their keys or their room in doubt.
+pub const BATCH_JOBS: usize = 1000;
 /// All the payloads of one transaction or job together.
 pub const PAYLOAD_BYTES: usize = 1 << 20;
 /// A job's result.
@@ -29,7 +31,7 @@ pub const FRAME_ITEMS: usize = 4096;
 /// The most entries in all the lists of one request on a stream, numbers aside. More are refused without being decoded.
 pub const ITEM_ENTRIES: usize = 2048;
 /// The same for a unary call.
-pub const CALL_ENTRIES: usize = 256;
+pub const CALL_ENTRIES: usize = 1024;
 /// The most numbers in all the lists of one request.
 pub const LISTED_NUMBERS: usize = 1 << 16;
 /// A sender stops adding items to a frame once it is this big.
@@ -39,3 +41,8 @@ pub const FRAME_TARGET_BYTES: usize = 256 << 10;
 pub const DEFAULT_WAIT_MS: u64 = 30_000;
 /// A transaction that has been open for this long counts as stuck.
 pub const STUCK_AFTER_MS: u64 = 5000;
+
+/// The limits on a transaction's lists, for an error's detail.
+pub fn of_transaction() -> String {
+    format!("a transaction has at most {PARTS} parts and {PARTS} jobs, or else no parts and at most {BATCH_JOBS} jobs")
+}

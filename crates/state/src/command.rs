@@ -1,6 +1,6 @@
 //! What log entries hold.
 
-use std::time::Duration;
+use std::{borrow::Borrow, time::Duration};
 
 use bytes::Bytes;
 use gavel_types::{
@@ -121,10 +121,11 @@ pub enum CommandOf<T, J> {
     CancelShelved(ShelvedJob),
 }
 
-impl<T, J> CommandOf<T, J> {
+impl<T: Borrow<Keyed<TransactionSpec>>, J> CommandOf<T, J> {
     /// How many rows it may change, where its size does not show that: a listed part is two bytes.
     pub fn steps(&self) -> usize {
         match self {
+            Self::Begin(transaction, _) | Self::BeginFor(transaction, ..) => transaction.borrow().spec.jobs.len(),
             Self::ShardReport(_, _, report) => report.votes.len() + report.applied.len(),
             Self::WorkerReport(_, report) => report.endings.len(),
             Self::Inventory(_, _, inventory) => inventory.held.len(),

@@ -183,6 +183,14 @@ fn ulid_time(key: &[u8]) -> Option<u64> {
     Some(digits.iter().filter_map(ulid_digit).fold(0, |time, d| time << 5 | d as u64))
 }
 
+/// The position of the first id that an earlier one equals. With fewer than two, as is usual, it allocates nothing.
+#[inline]
+pub fn first_repeat(mut ids: impl Iterator<Item = KeyId>) -> Option<usize> {
+    let (first, second) = (ids.next()?, ids.next()?);
+    let mut seen = crate::ClientKeyedSet::default();
+    [first, second].into_iter().chain(ids).position(|id| !seen.insert(id))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -3,6 +3,7 @@
 //! A test that fails keeps its cluster's directory, logs included, and prints where it is.
 
 mod archive;
+mod atomic_batches;
 mod backups;
 mod bad_requests;
 mod bad_setup;

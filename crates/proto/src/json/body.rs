@@ -16,8 +16,8 @@ use crate::{self as proto, Code, Problem, json, limits};
 pub struct Transaction {
     #[serde(default, deserialize_with = "even_if_null")]
     key: Option<Option<String>>,
-    parts: Option<Few<Part>>,
-    jobs: Option<Few<Job>>,
+    parts: Option<Few<Part, { limits::PARTS }>>,
+    jobs: Option<Few<Job, { limits::BATCH_JOBS }>>,
     completes: Option<Completion>,
     vote_timeout_ms: Option<u64>,
 }
@@ -59,15 +59,15 @@ pub struct Job {
 }
 
 /// Parts or jobs. Too many are refused as soon as that shows, since each takes more memory than its text.
-struct Few<T>(Vec<T>);
+struct Few<T, const MOST: usize>(Vec<T>);
 
-impl<'de, T: Deserialize<'de>> Deserialize<'de> for Few<T> {
+impl<'de, T: Deserialize<'de>, const MOST: usize> Deserialize<'de> for Few<T, MOST> {
     fn deserialize<D: Deserializer<'de>>(list: D) -> Result<Self, D::Error> {
         list.deserialize_seq(Self(Vec::new()))
     }
 }
 
-impl<'de, T: Deserialize<'de>> Visitor<'de> for Few<T> {
+impl<'de, T: Deserialize<'de>, const MOST: usize> Visitor<'de> for Few<T, MOST> {
     type Value = Self;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -76,8 +76,8 @@ impl<'de, T: Deserialize<'de>> Visitor<'de> for Few<T> {
 
     fn visit_seq<A: SeqAccess<'de>>(mut self, mut list: A) -> Result<Self, A::Error> {
         while let Some(entry) = list.next_element()? {
-            if self.0.len() == limits::PARTS {
-                return Err(Error::custom(format!("a transaction has at most {0} parts and {0} jobs", limits::PARTS)));
+            if self.0.len() == MOST {
+                return Err(Error::custom(limits::of_transaction()));
             }
             self.0.push(entry);
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use gavel_core::{
     Completion, JobSpec, Key, KeyId, Keyed, Kind, Milestone, Name, PartSpec, Resolution, Retries, Sequence, SessionId,
-    Token, TransactionSpec, UnixMillis, Vote, derived_job_key,
+    Token, TransactionSpec, UnixMillis, Vote, derived_job_key, first_repeat,
     handler::{Action, Call, Request},
     state::{
         Claim, Ending, Held, Intent, Inventory, OpenShard, OpenWorker, Receipts, SavedClaim, ShardReport, WorkerReport,
@@ -181,8 +181,9 @@ fn job_milestone(wait: i32) -> Result<Milestone> {
 
 fn transaction(spec: proto::TransactionSpec) -> Result<Keyed<TransactionSpec>> {
     let key: Key = text("key", &spec.key, limits::KEY_BYTES)?;
-    if spec.parts.len() > limits::PARTS || spec.jobs.len() > limits::PARTS {
-        return Err(invalid(format!("a transaction has at most {0} parts and {0} jobs", limits::PARTS)));
+    let most_jobs = if spec.parts.is_empty() { limits::BATCH_JOBS } else { limits::PARTS };
+    if spec.parts.len() > limits::PARTS || spec.jobs.len() > most_jobs {
+        return Err(invalid(limits::of_transaction()));
     }
     if spec.parts.is_empty() && spec.jobs.is_empty() && spec.completes.is_none() {
         return Err(invalid("this transaction is empty; give it parts, jobs, or a job that it completes"));
@@ -198,11 +199,10 @@ fn transaction(spec: proto::TransactionSpec) -> Result<Keyed<TransactionSpec>> {
             "" => derived_job_key(&key, position),
             given => text("a job's key", given, limits::KEY_BYTES)?,
         };
-        let job = job(job_key, spec)?;
-        if jobs.iter().any(|earlier| earlier.id == job.id) {
-            return Err(invalid(format!("two jobs have the key {:?}; give each its own", job.key)));
-        }
-        jobs.push(job);
+        jobs.push(job(job_key, spec)?);
+    }
+    if let Some(repeat) = first_repeat(jobs.iter().map(|job| job.id)) {
+        return Err(invalid(format!("two jobs have the key {:?}; give each its own", jobs[repeat].key)));
     }
     let completes = spec.completes.map(completion).transpose()?.map(Box::new);
     let vote_timeout = timeout("vote_timeout_ms", spec.vote_timeout_ms)?.unwrap_or(DEFAULT_VOTE_TIMEOUT);

@@ -180,6 +180,18 @@ fn jobs() {
 
 #[test]
 #[ignore = "a measurement"]
+fn batches() {
+    let mut watch = Stopwatch::new();
+    watch.run_all(1000, ENTRY_STEPS.div_ceil(1000), |n, check| {
+        let jobs = (0..1000).map(|nth| keyed(&format!("job-{n}-{nth}"), job_in(&format!("q-{nth}")))).collect();
+        let spec = TransactionSpec { jobs, ..across(&[]) };
+        Command::Begin(Keyed::new(Kind::Transaction, format!("t-{n}").into(), spec), check)
+    });
+    watch.report("a million jobs in batches of 1,000, in full entries");
+}
+
+#[test]
+#[ignore = "a measurement"]
 fn transactions() {
     for width in [1, 64] {
         let mut watch = Stopwatch::new();

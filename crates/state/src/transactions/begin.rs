@@ -1,7 +1,9 @@
 //! Checks a submitted transaction, and makes its row.
 
 use bytes::Bytes;
-use gavel_types::{AbortCause, Code, Decision, Few, Names, Refusal, Status, TransactionStatus, Vote, derived_job_key};
+use gavel_types::{
+    AbortCause, Code, Decision, Few, Names, Refusal, Status, TransactionStatus, Vote, derived_job_key, first_repeat,
+};
 use smallvec::SmallVec;
 
 use super::row::{Body, Part, PartOffset, Phase, Transaction, Voting};
@@ -88,10 +90,12 @@ impl State {
 
         // An origin matters only after a restore, and deriving a key takes an allocation.
         let passes_on_origin = origin == KeyOrigin::New && self.restoration().is_some();
+        // Two open jobs with one id would break an invariant, so this does not rest on the handler's check.
+        let repeat = first_repeat(terms.jobs.iter().map(|job| job.id()));
         for (position, job) in terms.jobs.iter().enumerate() {
-            let (id, job_key) = (job.id(), job.open().header.key);
-            // Two open jobs with one id would break an invariant, so this does not rest on the handler's check.
-            let is_repeat = terms.jobs.iter().take(position).any(|earlier| earlier.id() == id);
+            let job = job.open();
+            let (id, job_key) = (job.header.id, job.header.key);
+            let is_repeat = repeat == Some(position);
             let known = if is_repeat || check.taken_job == Some(position) { Err(NotFree::OnRecord) } else { Ok(()) };
             let is_new =
                 passes_on_origin && (completes_attempt || derived_job_key(key.as_str(), position) == job_key.as_str());

@@ -584,7 +584,7 @@ type TransactionSpec struct {
 	// At most 64. A shard may have several, each prepared and decided in its own right. With none, it commits at once.
 	Parts []*Part `protobuf:"bytes,2,rep,name=parts,proto3" json:"parts,omitempty"`
 	// Enqueued if and only if the transaction commits, and started only once every shard has applied that.
-	// A job without a key is called KEY.job-N, counting from 0.
+	// A job without a key is called KEY.job-N, counting from 0. At most 64, or 1000 if there are no parts.
 	Jobs      []*JobSpec  `protobuf:"bytes,3,rep,name=jobs,proto3" json:"jobs,omitempty"`
 	Completes *Completion `protobuf:"bytes,4,opt,name=completes,proto3" json:"completes,omitempty"`
 	// How long the shards have to vote. 30 s if absent. A retry may have another; the first to be saved stands.

@@ -119,11 +119,11 @@ pub(super) fn check(shape: Shape, bytes: &[u8], most_entries: usize) -> Result<O
     findings.add(shape, bytes)?;
     let Findings { entries, numbers, unknown } = findings;
     if entries > most_entries || numbers > limits::LISTED_NUMBERS {
-        let (parts, queues, most_numbers) = (limits::PARTS, limits::WORKER_QUEUES, limits::LISTED_NUMBERS);
+        let (transaction, queues, most_numbers) =
+            (limits::of_transaction(), limits::WORKER_QUEUES, limits::LISTED_NUMBERS);
         let detail = format!(
             "this request's lists hold {entries} entries and {numbers} numbers, and may hold {most_entries} and \
-             {most_numbers}; give a transaction at most {parts} parts and {parts} jobs, give a worker at most {queues} \
-             queues, and split a report"
+             {most_numbers}; {transaction}. Give a worker at most {queues} queues, and split a report"
         );
         return Ok(Some(Problem::new(Code::Invalid, detail)));
     }
