@@ -33,6 +33,7 @@ use super::{
     collections::{Lane, Lanes, Rank, Rows, Slot, Table},
     encoding::{JobView, Section},
     keys,
+    queue_names::check_queue_of_job,
     queues::{Clock, LaneKind, NotReady},
     restoration::NEVER,
 };
@@ -132,7 +133,7 @@ impl State {
         if let Err(why) = self.check_free(id, key, check.through, check.origin).and_then(|()| keys::check_form(key)) {
             return why.into();
         }
-        if let Err(refusal) = self.admit_to_queue(job.queue) {
+        if let Err(refusal) = check_queue_of_job(job.queue).and_then(|()| self.admit_to_queue(job.queue)) {
             return Verdict::Refused(refusal);
         }
 

@@ -34,6 +34,7 @@ mod orders;
 mod parcel;
 mod placement;
 mod pools;
+mod queue_names;
 mod queues;
 mod restoration;
 mod retention;
@@ -73,6 +74,7 @@ pub use jobs::{
 };
 pub use orders::{Group, Wish};
 pub use parcel::{Parcel, ParcelWriter};
+pub use queue_names::check_queue_name;
 pub use queues::{Failures, QueueChange, QueueCounts, QueueLimits, QueueSummary};
 pub use restoration::{Restoration, RestorePlan};
 pub use shards::ShardSummary;

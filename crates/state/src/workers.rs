@@ -334,7 +334,7 @@ impl State {
             }
             Ok(Ruling::Start) => {
                 let pool = PoolId::of(&queues);
-                if let Err(refusal) = self.workers.check_room(pool, &queues) {
+                if let Err(refusal) = self.check_queues_in_use(&queues).and(self.workers.check_room(pool, &queues)) {
                     return Verdict::Refused(refusal);
                 }
                 if let Some(earlier) = current {

@@ -118,3 +118,17 @@ async fn garbage_on_either_port_is_dropped() {
     }
     assert_untouched_and_well(&cluster).await;
 }
+
+#[tokio::test]
+async fn a_queue_whose_name_has_stray_spaces_is_refused() {
+    let cluster = Cluster::start("--replicas 1 --shards 0 --workers 0").await;
+    let http = cluster.http("replica-1");
+    for queue in [" mail", "mail ", " ", "mail\u{a0}", "\u{feff}mail"] {
+        let job = serde_json::json!({"queue": queue, "payload": 1});
+        http.put("/v1/jobs/j", &job).await.is_problem(400, "invalid", &["queue", "space"]);
+        let transaction = serde_json::json!({"jobs": [job]});
+        http.put("/v1/transactions/t", transaction).await.is_problem(400, "invalid", &["queue", "space"]);
+        assert_mentions(&run(cluster.command(["worker", "--queue", queue, "--", "true"])).await.stderr, &["space"]);
+    }
+    http.put("/v1/jobs/j", r#"{"queue": "é mail ü", "payload": 1}"#).await.with_status(200);
+}

@@ -13,6 +13,7 @@ use crate::{
     jobs::{Pinning, submission_bytes},
     key_bytes,
     keys::{NotFree, check_form},
+    queue_names::check_queue_of_job,
 };
 
 /// The shards of a transaction's parts.
@@ -105,6 +106,7 @@ impl State {
                 NotFree::OnRecord => Verdict::Refused(Refusal::job_key_taken(job_key.as_str())),
                 why => why.into(),
             })?;
+            check_queue_of_job(job.queue).map_err(Verdict::Refused)?;
         }
         Ok(())
     }
