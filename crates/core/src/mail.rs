@@ -144,7 +144,12 @@ pub enum Question {
     /// Which of the ids from format 4 the state has first: of the call's key, and of the job that it completes.
     Locate { key: Vec<KeyId>, completed_job: Vec<KeyId> },
     /// Whether a submission is worth its place in the log.
-    Screen { id: KeyId, action: Action, other_job_ids: Vec<(usize, KeyId)> },
+    Screen {
+        id: KeyId,
+        action: Action,
+        other_job_ids: Vec<(usize, KeyId)>,
+        scope: Option<std::sync::Arc<crate::QueueScope>>,
+    },
     /// What to say of a key that is neither open nor on the disk.
     Explain { id: KeyId, key: Key, origin: KeyOrigin, is_imported: bool, is_submission: bool },
 }

@@ -26,6 +26,8 @@ use crate::{
     write, write_secret,
 };
 
+/// With the longest names, a token then still fits in a request's headers.
+const TOKEN_QUEUES: usize = 32;
 const RECORD_FILE: &str = "authority.json";
 
 /// One of an authority's two kinds of key. They are apart, so that changing one leaves what the other signed alone.
@@ -146,8 +148,14 @@ impl Authority {
     }
 
     /// Makes a token, and keeps what it says, so that its id can be found when the token itself is lost.
-    pub fn issue_token(&mut self, role: Role, name: &str, lifetime: Option<Duration>) -> Result<Token> {
-        let token = self.sign_token(role, name, lifetime)?;
+    pub fn issue_token(
+        &mut self,
+        role: Role,
+        name: &str,
+        queues: &[String],
+        lifetime: Option<Duration>,
+    ) -> Result<Token> {
+        let token = self.sign_token_for_queues(role, name, queues, lifetime)?;
         self.change(|record| {
             record.tokens.push(token.claims.clone());
             Ok(token)
@@ -156,15 +164,29 @@ impl Authority {
 
     /// Makes a token without a record of it.
     pub fn sign_token(&self, role: Role, name: &str, lifetime: Option<Duration>) -> Result<Token> {
-        let stem = name.strip_suffix('*').unwrap_or(name);
-        let fits = (1..=limits::NAME_BYTES).contains(&name.len());
+        self.sign_token_for_queues(role, name, &[], lifetime)
+    }
+
+    /// The same, limited to some queues if any are given.
+    pub fn sign_token_for_queues(
+        &self,
+        role: Role,
+        name: &str,
+        queues: &[String],
+        lifetime: Option<Duration>,
+    ) -> Result<Token> {
+        check_pattern("a token's name", name)?;
         ensure!(
-            fits && !stem.contains(|c: char| c == '*' || c.is_control()),
-            "a token's name must be 1 to {} bytes of text, with no * but at its end",
-            limits::NAME_BYTES
+            queues.len() <= TOKEN_QUEUES,
+            "a token has at most {TOKEN_QUEUES} queues; end one with * to cover more"
         );
+        for queue in queues {
+            ensure!(!matches!(role, Role::Shard | Role::Gateway), "a {role} uses no queues; leave them out");
+            check_pattern("each of a token's queues", queue)?;
+            ensure!(queue.trim() == queue, "queue {queue:?} begins or ends with a space; take that off");
+        }
         let key = KeyPair::from_pem(self.record.token_keys.last().context("the authority has no token key")?)?;
-        Claims::new(self.cluster(), role, name, lifetime).sign(&key)
+        Claims { queues: queues.into(), ..Claims::new(self.cluster(), role, name, lifetime) }.sign(&key)
     }
 
     /// Adds a key, which signs from now on. What the older ones signed stays good until they are retired.
@@ -223,6 +245,17 @@ impl Authority {
         }
         Ok(())
     }
+}
+
+fn check_pattern(what: &str, pattern: &str) -> Result<()> {
+    let stem = pattern.strip_suffix('*').unwrap_or(pattern);
+    let fits = (1..=limits::NAME_BYTES).contains(&pattern.len());
+    ensure!(
+        fits && !stem.contains(|c: char| c == '*' || c.is_control()),
+        "{what} must be 1 to {} bytes of text, with no * but at its end",
+        limits::NAME_BYTES
+    );
+    Ok(())
 }
 
 fn new_token_key() -> Result<String> {

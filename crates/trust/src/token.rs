@@ -56,13 +56,23 @@ pub struct Claims {
     /// In seconds since 1970.
     #[serde(rename = "exp", default, skip_serializing_if = "Option::is_none")]
     pub expires: Option<u64>,
+    /// The only queues that it may use, each written like `name`. Empty for every queue.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub queues: Vec<String>,
 }
 
 impl Claims {
     pub(crate) fn new(cluster: &str, role: Role, name: &str, lifetime: Option<Duration>) -> Self {
         let (high, low) = uuid::Uuid::new_v4().as_u64_pair();
         let expires = lifetime.map(|lifetime| since_1970().saturating_add(lifetime).as_secs());
-        Self { id: format!("{:016x}", high ^ low), cluster: cluster.into(), role, name: name.into(), expires }
+        Self {
+            id: format!("{:016x}", high ^ low),
+            cluster: cluster.into(),
+            role,
+            name: name.into(),
+            expires,
+            queues: Vec::new(),
+        }
     }
 
     pub fn has_expired(&self) -> bool {

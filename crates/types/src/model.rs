@@ -24,6 +24,29 @@ impl Names {
     }
 }
 
+/// The queues that a token is limited to.
+#[derive(Clone, Debug, PartialEq)]
+pub struct QueueScope(pub Vec<Names>);
+
+impl QueueScope {
+    pub fn includes(&self, queue: &str) -> bool {
+        self.0.iter().any(|names| names.include(queue))
+    }
+
+    /// The refusal does not name the queue, which may be that of somebody else's job.
+    pub fn check(&self, queue: &str) -> Result<(), Refusal> {
+        if self.includes(queue) { Ok(()) } else { Err(self.refusal()) }
+    }
+
+    pub fn refusal(&self) -> Refusal {
+        let own = Vec::from_iter(self.0.iter().map(|names| names.0.as_str())).join(", ");
+        Refusal::new(
+            Code::Forbidden,
+            format!("this token is limited to the queues {own}; use one that covers this call"),
+        )
+    }
+}
+
 /// A list that usually has one or two items, and then needs no allocation. On a busy replica, each allocation that is
 /// followed later costs a cache miss, and those are what limit its rate.
 pub type Few<T> = smallvec::SmallVec<[T; 2]>;

@@ -35,7 +35,10 @@ pub fn equip(nodes: &[Node], home: &Home, cluster: &str) -> anyhow::Result<Crede
     }
     fs::create_dir_all(home.tokens())?;
     for (role, name) in tokens.into_iter().filter(|(_, name)| !home.token_of(name).exists()) {
-        gavel_trust::write_secret(&home.token_of(&name), &(authority.issue_token(role, &name, None)?.text + "\n"))?;
+        gavel_trust::write_secret(
+            &home.token_of(&name),
+            &(authority.issue_token(role, &name, &[], None)?.text + "\n"),
+        )?;
     }
     Ok(Credentials::trusting(authority.ca_file())?.token(&authority.sign_token(Role::Viewer, "dev", None)?.text)?)
 }

@@ -25,6 +25,9 @@ pub enum Command {
         /// Whose it is. A shard, worker or gateway can use only this name or, if it ends in *, one that starts with the rest
         #[arg(long)]
         name: String,
+        /// Limit it to this queue or, if it ends in *, to those that start with the rest. Repeat it for more [default: every queue]
+        #[arg(long = "queue", visible_alias = "queues", value_name = "NAME", value_delimiter = ',')]
+        queues: Vec<String>,
         /// How long it lasts [default: until it is revoked]
         #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
         valid_for: Option<Duration>,
@@ -55,8 +58,8 @@ pub enum Command {
 impl Command {
     pub async fn run(self) -> anyhow::Result<Exit> {
         match self {
-            Self::Create { role, name, valid_for, out, folder, format } => {
-                let token = folder.open()?.issue_token(role, &name, valid_for)?;
+            Self::Create { role, name, queues, valid_for, out, folder, format } => {
+                let token = folder.open()?.issue_token(role, &name, &queues, valid_for)?;
                 gavel_trust::write_secret(&out, &(token.text + "\n"))?;
                 format.print(&describe(&token.claims), |_| token.claims.id.clone());
             }
@@ -64,10 +67,15 @@ impl Command {
                 let authority = folder.open()?;
                 let row = |claims: &Claims| {
                     let Claims { id, role, name, .. } = claims;
-                    format!("{id}\t{role}\t{name}\t{}", expiry(claims).as_deref().unwrap_or("never"))
+                    let queues = if claims.queues.is_empty() { "*".into() } else { claims.queues.join(",") };
+                    format!("{id}\t{role}\t{name}\t{}\t{queues}", expiry(claims).as_deref().unwrap_or("never"))
                 };
                 format.print(&json!({"tokens": Value::from_iter(authority.tokens().iter().map(describe))}), |_| {
-                    table(["ID\tROLE\tNAME\tEXPIRES".into()].into_iter().chain(authority.tokens().iter().map(row)))
+                    table(
+                        ["ID\tROLE\tNAME\tEXPIRES\tQUEUES".into()]
+                            .into_iter()
+                            .chain(authority.tokens().iter().map(row)),
+                    )
                 });
             }
             Self::Revoke { id, common } => return common.conclude(revoke(&id, &common).await),
@@ -83,7 +91,7 @@ async fn revoke(id: &str, common: &Common) -> anyhow::Result<Exit> {
 }
 
 fn describe(claims: &Claims) -> Value {
-    json!({"id": claims.id, "role": claims.role, "name": claims.name, "expires": expiry(claims)})
+    json!({"id": claims.id, "role": claims.role, "name": claims.name, "expires": expiry(claims), "queues": claims.queues})
 }
 
 fn expiry(claims: &Claims) -> Option<String> {

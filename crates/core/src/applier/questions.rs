@@ -1,8 +1,8 @@
 //! Answers what handlers ask of the state about calls that are off the usual path.
 
 use crate::{
-    Code, Index, KeyId, Refusal,
-    handler::held_by_a_transaction,
+    Code, Index, KeyId, QueueScope, Refusal,
+    handler::{Action, held_by_a_transaction},
     mail::{ImportedJob, Outcome, Question},
     state::State,
 };
@@ -16,9 +16,10 @@ pub(super) fn answer(question: Question, state: &State, as_of: Index) -> Outcome
             as_of,
         },
         Question::Screen { id, .. } if state.open(id).is_some() => Outcome::Open,
-        Question::Screen { action, other_job_ids, .. } => {
+        Question::Screen { action, other_job_ids, scope, .. } => {
             let imported_job = find_imported_job(&other_job_ids, state);
-            Outcome::Screened { refusal: action.admit(state).err(), imported_job, as_of }
+            let is_allowed = scope.map_or(Ok(()), |scope| check_completed_queue(&action, &scope, state));
+            Outcome::Screened { refusal: is_allowed.and_then(|()| action.admit(state)).err(), imported_job, as_of }
         }
         Question::Explain { id, key, origin, is_imported, is_submission } => {
             Outcome::Refused(match state.check_unused(id, &key, origin) {
@@ -28,6 +29,12 @@ pub(super) fn answer(question: Question, state: &State, as_of: Index) -> Outcome
             })
         }
     }
+}
+
+fn check_completed_queue(action: &Action, scope: &QueueScope, state: &State) -> Result<(), Refusal> {
+    let Action::Begin(transaction) = action else { return Ok(()) };
+    let queue = transaction.spec.completes.as_ref().and_then(|completion| state.queue_completed_by(completion));
+    queue.map_or(Ok(()), |queue| scope.check(queue))
 }
 
 /// The first of these jobs' ids that the state has. What it lacks now can only be on the disk.

@@ -3,8 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use crate::{
-    CallerId, Code, Epoch, Fingerprint, Index, JobSpec, Key, KeyId, Keyed, Lineage, Milestone, Name, Names, Refusal,
-    Resolution, Sequence, SessionId, Status, TransactionSpec,
+    CallerId, Code, Epoch, Fingerprint, Index, JobSpec, Key, KeyId, Keyed, Lineage, Milestone, Name, Names, QueueScope,
+    Refusal, Resolution, Sequence, SessionId, Status, TransactionSpec,
     state::{
         Delivery, Dismissal, Dispatch, Grant, Inventory, KeyOrigin, OpenShard, OpenWorker, Order, Participant,
         ShardReport, State, View, WorkerReport,
@@ -133,6 +133,15 @@ pub struct Call {
     pub is_key_new: bool,
     /// The key in its transaction's `completes`, as it was written.
     pub completed_job: Option<Key>,
+    /// Set if its token is limited to some queues, and it names a job whose queue only the record can tell.
+    pub queue_check: Option<Box<QueueCheck>>,
+}
+
+#[derive(Clone, Debug)]
+pub struct QueueCheck {
+    pub(crate) scope: Arc<QueueScope>,
+    /// The call is a cancellation that begins as a read. A job's queue never changes, so what that finds still holds.
+    pub(crate) then_cancels: bool,
 }
 
 impl Call {
@@ -140,6 +149,18 @@ impl Call {
     pub fn bind(&mut self, lineage: u64, is_key_new: bool) {
         self.lineage = (lineage != 0).then_some(Lineage(lineage));
         self.is_key_new = is_key_new;
+    }
+
+    /// Lets it read, cancel or complete only a job of these queues.
+    pub fn limit_to(&mut self, scope: &Arc<QueueScope>) {
+        let then_cancels = matches!(self.action, Action::Cancel);
+        if then_cancels {
+            self.action = Action::Read;
+            self.until = Milestone::Saved;
+        }
+        if matches!(self.action, Action::Read) || self.completed_job.is_some() {
+            self.queue_check = Some(Box::new(QueueCheck { scope: scope.clone(), then_cancels }));
+        }
     }
 
     pub(super) fn key_origin(&self, view: &View) -> KeyOrigin {

@@ -6,6 +6,7 @@
 
 mod imported;
 mod look_ups;
+mod queue_check;
 mod screen;
 mod table;
 
@@ -202,7 +203,7 @@ impl Handler {
         }
         // Applying a submission checks only the ids that are in it.
         let has_other_ids = *is_imported || !imported::other_job_ids(call.action.jobs(), &self.view).is_empty();
-        if self.calls.screen.takes(*bytes, self.now) || has_other_ids {
+        if self.calls.screen.takes(*bytes, self.now) || has_other_ids || call.queue_check.is_some() {
             self.screen(ticket);
         } else {
             self.check(ticket, Index(0));
@@ -215,9 +216,10 @@ impl Handler {
     }
 
     fn screen(&mut self, ticket: Ticket) {
-        let Call { id, action, .. } = &self.calls.table[ticket].call;
+        let Call { id, action, queue_check, .. } = &self.calls.table[ticket].call;
+        let scope = queue_check.as_ref().map(|check| check.scope.clone());
         let other_job_ids = imported::other_job_ids(action.jobs(), &self.view);
-        self.ask(ticket, Question::Screen { id: *id, action: action.clone(), other_job_ids });
+        self.ask(ticket, Question::Screen { id: *id, action: action.clone(), other_job_ids, scope });
     }
 
     fn check(&mut self, ticket: Ticket, as_of: Index) {
@@ -435,6 +437,9 @@ impl Handler {
     }
 
     fn end_wait(&mut self, ticket: Ticket, status: Option<Status>, end: WaitEnd) {
+        if self.calls.table[ticket].call.queue_check.is_some() && self.check_queue(ticket, status.as_ref()).is_break() {
+            return;
+        }
         let pending = &self.calls.table[ticket];
         // Callers take any success for the end of the job, so a cancellation has no "state so far".
         if matches!(pending.call.action, Action::Cancel) && end != WaitEnd::Finished {

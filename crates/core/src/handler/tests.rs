@@ -232,6 +232,7 @@ impl Fixture {
                 lineage: None,
                 is_key_new: false,
                 completed_job,
+                queue_check: None,
             }),
         );
         self.last_id

@@ -116,6 +116,7 @@ fn enqueue(n: u64, until: Milestone, wait: Duration) -> Request {
         lineage: None,
         is_key_new: false,
         completed_job: None,
+        queue_check: None,
     };
     Request::Call(call)
 }

@@ -43,10 +43,16 @@ fn id_of(key: &str, job: &JobStatus) -> KeyId {
 
 impl Service {
     /// `request` is empty if the caller has given no [`REQUEST_ID`].
-    pub(super) async fn retry_job(&self, retry: proto::RetryJobRequest, request: &[u8]) -> Result<proto::Job> {
+    pub(super) async fn retry_job(
+        &self,
+        caller: &Caller,
+        retry: proto::RetryJobRequest,
+        request: &[u8],
+    ) -> Result<proto::Job> {
         let _turn = self.retries.acquire().await.expect("it is never closed");
         let request: Name = if request.is_empty() { "".into() } else { blake3::hash(request).to_hex()[..22].into() };
         let job = self.read_job(&retry.key).await?;
+        caller.check_queue(&job.queue)?;
         let mut last = self.dead_letter(&retry.key, &job, "retried").await?;
         let mut chain = self.chain_through(&last.key, job).await?;
         loop {
@@ -87,9 +93,10 @@ impl Service {
         }
     }
 
-    pub(super) async fn dismiss_job(&self, key: &str) -> Result<proto::Job> {
+    pub(super) async fn dismiss_job(&self, caller: &Caller, key: &str) -> Result<proto::Job> {
         let _turn = self.retries.acquire().await.expect("it is never closed");
         let job = self.read_job(key).await?;
+        caller.check_queue(&job.queue)?;
         self.resolve(&self.dead_letter(key, &job, "dismissed").await?, None).await?;
         Ok(wire::job(key, job))
     }

@@ -103,17 +103,18 @@ impl gavel_server::Gavel for Grpc {
     }
 
     async fn retry_job(&self, request: Request<RetryJobRequest>) -> Answer<Job> {
+        let caller = caller(&request);
         let (metadata, _, retry) = request.into_parts();
         let id = metadata.get(REQUEST_ID).map(|id| id.as_encoded_bytes()).unwrap_or_default();
-        answer(self.replica()?.service.retry_job(retry, id).await)
+        answer(self.replica()?.service.retry_job(&caller, retry, id).await)
     }
 
     async fn dismiss_job(&self, request: Request<DismissJobRequest>) -> Answer<Job> {
-        answer(self.replica()?.service.dismiss_job(&request.into_inner().key).await)
+        answer(self.replica()?.service.dismiss_job(&caller(&request), &request.into_inner().key).await)
     }
 
     async fn list_jobs(&self, request: Request<ListJobsRequest>) -> Answer<ListJobsResponse> {
-        answer(self.replica()?.service.list_jobs(request.into_inner()).await)
+        answer(self.replica()?.service.list_jobs(caller(&request), request.into_inner()).await)
     }
 
     async fn add_replica(&self, request: Request<AddReplicaRequest>) -> Answer<Status> {
@@ -155,16 +156,16 @@ impl gavel_server::Gavel for Grpc {
         })
     }
 
-    async fn list_queues(&self, _: Request<ListQueuesRequest>) -> Answer<ListQueuesResponse> {
-        answer(self.replica()?.monitor.queues().await.map(|queues| ListQueuesResponse { queues }))
+    async fn list_queues(&self, request: Request<ListQueuesRequest>) -> Answer<ListQueuesResponse> {
+        answer(self.replica()?.monitor.queues(&caller(&request)).await.map(|queues| ListQueuesResponse { queues }))
     }
 
     async fn list_shards(&self, _: Request<ListShardsRequest>) -> Answer<ListShardsResponse> {
         answer(self.replica()?.monitor.shards().await.map(|shards| ListShardsResponse { shards }))
     }
 
-    async fn list_workers(&self, _: Request<ListWorkersRequest>) -> Answer<ListWorkersResponse> {
-        answer(self.replica()?.monitor.workers().await)
+    async fn list_workers(&self, request: Request<ListWorkersRequest>) -> Answer<ListWorkersResponse> {
+        answer(self.replica()?.monitor.workers(&caller(&request)).await)
     }
 
     async fn list_transactions(&self, request: Request<ListTransactionsRequest>) -> Answer<ListTransactionsResponse> {
@@ -184,11 +185,11 @@ impl gavel_server::Gavel for Grpc {
     }
 
     async fn get_transaction_history(&self, request: Request<GetHistoryRequest>) -> Answer<History> {
-        answer(self.replica()?.monitor.history(Kind::Transaction, request.into_inner().key).await)
+        answer(self.replica()?.monitor.history(&caller(&request), Kind::Transaction, request.into_inner().key).await)
     }
 
     async fn get_job_history(&self, request: Request<GetHistoryRequest>) -> Answer<History> {
-        answer(self.replica()?.monitor.history(Kind::Job, request.into_inner().key).await)
+        answer(self.replica()?.monitor.history(&caller(&request), Kind::Job, request.into_inner().key).await)
     }
 
     async fn audit(&self, _: Request<AuditRequest>) -> Answer<AuditResponse> {

@@ -5,7 +5,10 @@ use gavel_proto::{self as proto, Code, Problem, limits};
 use gavel_storage::{Attention, KeyStore, Page};
 use prost::Message;
 
-use super::service::{Result, Service, page_size};
+use super::{
+    access::Caller,
+    service::{Result, Service, page_size},
+};
 use crate::wire;
 
 /// How much is read in one turn at the disk. A search may go through every record, and must end when its caller leaves.
@@ -16,6 +19,7 @@ const RECORD_BYTES: usize = 4 << 10;
 const MOST_COUNTED: usize = 10_000;
 
 struct Search {
+    caller: Caller,
     kind: Attention,
     /// Empty for any.
     queue: String,
@@ -37,7 +41,11 @@ impl Service {
         .await
     }
 
-    pub(super) async fn list_jobs(&self, list: proto::ListJobsRequest) -> Result<proto::ListJobsResponse> {
+    pub(super) async fn list_jobs(
+        &self,
+        caller: Caller,
+        list: proto::ListJobsRequest,
+    ) -> Result<proto::ListJobsResponse> {
         let invalid = |detail| Problem::new(Code::Invalid, detail);
         let kind = match list.state() {
             proto::JobState::Failed => Attention::Failed,
@@ -52,7 +60,8 @@ impl Service {
         // It keeps what it has found between its turns.
         let _place = self.searches.acquire().await.expect("it is never closed");
         self.catch_up().await?;
-        let mut search = Search { kind, queue: list.queue, limit, after, listed: Default::default(), listed_bytes: 0 };
+        let mut search =
+            Search { caller, kind, queue: list.queue, limit, after, listed: Default::default(), listed_bytes: 0 };
         loop {
             let is_over;
             (is_over, search) = self.read_keys(move |keys| Ok((search.take_turn(keys)?, search))).await?;
@@ -72,7 +81,9 @@ impl Search {
             let Some(record) = keys.get(id)? else { continue };
             let at = (record.finished_at, id);
             bytes_read += RECORD_BYTES + record.status.bytes();
-            let wanted = |job: &proto::Job| self.queue.is_empty() || job.queue == self.queue;
+            let wanted = |job: &proto::Job| {
+                (self.queue.is_empty() || job.queue == self.queue) && self.caller.may_use_queue(&job.queue)
+            };
             if let Some(job) = listing(record).filter(wanted) {
                 if self.listed.jobs.len() == self.limit || self.listed_bytes > limits::PAYLOAD_BYTES {
                     self.listed.next_page = self.after.map(format_page).unwrap_or_default();
@@ -139,7 +150,15 @@ mod tests {
         let mut after = None;
         for (found, turns) in [("8", 3), ("17", 2), ("30", 1)] {
             let (kind, queue) = (Attention::Failed, "rare".into());
-            let mut search = Search { kind, queue, limit: 1, after, listed: Default::default(), listed_bytes: 0 };
+            let mut search = Search {
+                caller: Caller::UNRESTRICTED,
+                kind,
+                queue,
+                limit: 1,
+                after,
+                listed: Default::default(),
+                listed_bytes: 0,
+            };
             assert_eq!((1..10).find(|_| search.take_turn(&keys).unwrap()), Some(turns));
             assert_eq!(Vec::from_iter(search.listed.jobs.iter().map(|job| &job.key)), [found]);
             after = parse_page(&search.listed.next_page);

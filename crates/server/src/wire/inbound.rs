@@ -151,6 +151,7 @@ fn call(key: Key, id: KeyId, action: Action, until: Milestone, wait_ms: Option<u
         lineage: None,
         is_key_new: false,
         completed_job: None,
+        queue_check: None,
     }
 }
 

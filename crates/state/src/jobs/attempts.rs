@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use gavel_types::{JobState, KeyId, Kind, Names, SessionId};
+use gavel_types::{Completion, JobState, KeyId, Kind, Name, Names, SessionId};
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
@@ -185,6 +185,12 @@ impl State {
             job.setbacks = Some(setbacks);
             job.phase = phase;
         });
+    }
+
+    /// The queue of the open job that a completion names, even if the attempt has yet to start.
+    pub fn queue_completed_by(&self, completion: &Completion) -> Option<&Name> {
+        let slot = self.jobs.completed_by(&CompletionView::of(completion)).or(self.jobs.rows.find(completion.job))?;
+        Some(self.queues.name(self.jobs.rows[slot].queue))
     }
 
     pub(crate) fn pin_attempt(&mut self, completion: &CompletionView, by: Option<&Names>) -> Pinning {

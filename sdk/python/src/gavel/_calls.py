@@ -11,7 +11,9 @@ from .errors import Error, Invalid
 from .model import JobSpec, JobWait, TransactionSpec, TransactionWait, new_key
 from .v1 import exchange_pb2 as pb
 
-Body = Literal["submit_transaction", "get_transaction", "submit_job", "get_job", "cancel_job", "unary_read", "unary_write"]
+Body = Literal[
+    "submit_transaction", "get_transaction", "submit_job", "get_job", "cancel_job", "unary_read", "unary_write"
+]
 Results = list[tuple[int, pb.Reply | Error]]
 """Those of some calls of a batch, each with its place in the batch."""
 TakeResults = Callable[[Results], None]

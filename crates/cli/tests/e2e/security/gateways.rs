@@ -11,11 +11,11 @@ use super::{
 };
 
 impl Cluster {
-    fn admin_at(&self, node: &str, token: &str) -> Admin {
+    pub(super) fn admin_at(&self, node: &str, token: &str) -> Admin {
         Admin::with_credentials(&self.http(node).0, PATIENCE, &self.credentials().token(token).unwrap()).unwrap()
     }
 
-    fn connect_at(&self, node: &str, token: &str) -> Connection {
+    pub(super) fn connect_at(&self, node: &str, token: &str) -> Connection {
         let credentials = self.credentials().token(token).unwrap();
         Connection::with_options(Options { credentials, ..Options::new([self.http(node).0]) }).unwrap()
     }

@@ -9,6 +9,7 @@ mod hostile;
 mod lapsing;
 mod links;
 mod peer_port;
+mod queues;
 mod roles;
 mod setup;
 mod stolen_keys;

@@ -109,7 +109,7 @@ async fn each_unary_call_takes_only_its_roles() {
 }
 
 /// Sends items on a new stream, all with one id as a participant does, and returns the first answer.
-async fn first_answer(cluster: &Cluster, token: &str, items: Vec<Body>) -> reply::Body {
+pub(super) async fn first_answer(cluster: &Cluster, token: &str, items: Vec<Body>) -> reply::Body {
     first_answer_to(cluster, token, items, false).await
 }
 
@@ -135,7 +135,7 @@ fn open_worker(claim: Option<Claim>) -> Body {
     Body::OpenWorker(OpenWorker { claim, queues: vec!["q".into()], slots: 1, received: 0 })
 }
 
-fn is_forbidden(answer: &reply::Body) -> bool {
+pub(super) fn is_forbidden(answer: &reply::Body) -> bool {
     matches!(answer, reply::Body::Problem(problem) if problem.code() == Code::Forbidden)
 }
 
@@ -148,6 +148,8 @@ async fn each_item_on_a_stream_takes_only_its_roles_and_names() {
         (Body::GetTransaction(Default::default()), READERS),
         (Body::GetJob(Default::default()), READERS),
         (Body::CancelJob(Default::default()), STEERERS),
+        (Body::Unary(UnaryCall { method: "RetryJob".into(), ..Default::default() }), STEERERS),
+        (Body::Unary(UnaryCall { method: "ListJobs".into(), ..Default::default() }), VIEWERS),
         (open_shard("s"), &[Shard]),
         (Body::ShardReport(Default::default()), &[Shard]),
         (Body::Inventory(Default::default()), &[Shard]),

@@ -17,7 +17,7 @@ use axum::{
     middleware::Next,
     response::{IntoResponse, Response},
 };
-use gavel_core::{CallerId, Names, handler};
+use gavel_core::{CallerId, Names, QueueScope, handler};
 use gavel_proto::{Code, Problem, limits, request};
 use gavel_trust::token::Role;
 
@@ -84,7 +84,11 @@ impl Caller {
         if let Some(name) = claimed {
             self.check_name(name)?;
         }
+        self.check_queues_in(item)?;
         let mut request = wire::request(body, cluster)?;
+        if let (Some(scope), handler::Request::Call(call)) = (&pass.queues, &mut request) {
+            call.limit_to(scope);
+        }
         if let (Need::BeWorker, handler::Request::Call(call)) = (need, &mut request) {
             // Whose attempt it is can be told only when the transaction is applied.
             call.on_behalf_of = Some(pass.names.clone());
@@ -101,7 +105,7 @@ impl Caller {
             let detail = format!("the method {method:.100} cannot be called on a stream; upgrade the cluster");
             Problem::new(Code::Invalid, detail)
         })?;
-        self.allow(need).map(|()| path)
+        self.allow_route(path, need).map(|()| path)
     }
 
     /// Checks that its token is for the shard, worker or gateway that it claims to be.
@@ -110,6 +114,40 @@ impl Caller {
         let (role, own) = (pass.claims.role, &pass.claims.name);
         let detail = format!("this token is for the {role} {own:?}, not {name:.200}; use that name, or another token");
         Err(Problem::new(Code::Forbidden, detail))
+    }
+
+    /// The queues that it is limited to, if it is.
+    fn queues(&self) -> Option<&QueueScope> {
+        self.0.as_ref()?.queues.as_deref()
+    }
+
+    pub(super) fn may_use_queue(&self, queue: &str) -> bool {
+        self.queues().is_none_or(|scope| scope.includes(queue))
+    }
+
+    pub(super) fn check_queue(&self, queue: &str) -> Result<(), Problem> {
+        self.queues().map_or(Ok(()), |scope| scope.check(queue).map_err(wire::problem))
+    }
+
+    /// Checks the queues that an item names. The handler checks those of jobs that it names by their keys.
+    fn check_queues_in(&self, item: &request::Body) -> Result<(), Problem> {
+        let check = |job: &gavel_proto::JobSpec| self.check_queue(&job.queue);
+        match item {
+            request::Body::SubmitJob(submit) => submit.job.iter().try_for_each(check),
+            request::Body::SubmitTransaction(submit) => {
+                submit.transaction.iter().flat_map(|transaction| &transaction.jobs).try_for_each(check)
+            }
+            request::Body::OpenWorker(open) => open.queues.iter().try_for_each(|queue| self.check_queue(queue)),
+            _ => Ok(()),
+        }
+    }
+
+    fn allow_route(&self, path: &str, need: Need) -> Result<(), Problem> {
+        self.allow(need)?;
+        match self.queues() {
+            Some(scope) if !rules::takes_limited_tokens(path, need) => Err(wire::problem(scope.refusal())),
+            _ => Ok(()),
+        }
     }
 
     pub(super) fn check_participant(&self) -> Result<(), Problem> {
@@ -185,16 +223,18 @@ async fn serve(caller: Result<Caller, Problem>, mut request: Request, buffer: Op
     let path = request.uri().path();
     let route = request.extensions().get::<MatchedPath>().map_or("", MatchedPath::as_str);
     let is_grpc = is_grpc(request.headers());
-    let Some(need) = rules::for_http(request.method().as_str(), route).or_else(|| rules::for_grpc(path)) else {
+    let http_rule = rules::for_http(request.method().as_str(), route).map(|need| (route, need));
+    let Some((ruled_path, need)) = http_rule.or_else(|| Some((path, rules::for_grpc(path)?))) else {
         return match (request.method(), request.uri()) {
             _ if is_grpc => tonic::Status::unimplemented("there is no such call").into_http::<Body>(),
             (method, uri) if rules::has_route(route) => no_such_method(method, uri).into_response(),
             (_, uri) => no_such_path(uri).into_response(),
         };
     };
+    let caller = caller.and_then(|caller| caller.allow_route(ruled_path, need).map(|()| caller));
     let is_stream = rules::is_streaming(path);
     request = request.map(|body| prompt::require(body, is_stream, buffer));
-    let problem = match caller.and_then(|caller| caller.allow(need).map(|()| caller)) {
+    let problem = match caller {
         Ok(caller) => {
             request.extensions_mut().insert(caller.clone());
             tokio::select! {

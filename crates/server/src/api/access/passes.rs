@@ -10,7 +10,7 @@ use std::{
 };
 
 use foldhash::HashMap;
-use gavel_core::{CallerId, Name, Names};
+use gavel_core::{CallerId, Name, Names, QueueScope};
 use gavel_proto::{Code, Problem};
 use gavel_trust::token::{self, Claims, PublicKey};
 use tokio::{sync::watch, time::timeout};
@@ -29,6 +29,8 @@ pub(super) struct Pass {
     pub(super) caller: CallerId,
     pub(super) claims: Claims,
     pub(super) names: Names,
+    /// Absent if it may use every queue.
+    pub(super) queues: Option<Arc<QueueScope>>,
     signed_by: PublicKey,
     pub(super) why_lapsed: OnceLock<Problem>,
     pub(super) lapsed: CancellationToken,
@@ -92,11 +94,13 @@ impl Passes {
             )));
         }
         let names = Names(claims.name.as_str().into());
+        let queues = QueueScope(claims.queues.iter().map(|queue| Names(queue.into())).collect());
         Ok(Arc::new(Pass {
             token: text.into(),
             caller: CallerId(self.last_caller.fetch_add(1, Ordering::Relaxed) + 1),
             claims,
             names,
+            queues: (!queues.0.is_empty()).then(|| Arc::new(queues)),
             signed_by,
             why_lapsed: OnceLock::new(),
             lapsed: CancellationToken::new(),
@@ -163,6 +167,7 @@ mod tests {
             caller: CallerId(1),
             claims: claims.clone(),
             names: Names("*".into()),
+            queues: None,
             signed_by: identity.token_keys[0],
             why_lapsed: OnceLock::new(),
             lapsed: CancellationToken::new(),

@@ -115,6 +115,36 @@ const GRPC: &[(&str, Need)] = &[
     ("/gavel.v1.Gavel/TrustDisk", Need::Operate),
 ];
 
+/// The routes and calls that hold a token to its queues. One that is limited to some is refused on all others, so
+/// that a new route is safe until somebody has thought about it.
+const CHECK_QUEUES: &[&str] = &[
+    "/v1/transactions/{key}",
+    "/v1/jobs",
+    "/v1/jobs/{key}",
+    "/v1/jobs/{key}/cancel",
+    "/v1/jobs/{key}/retry",
+    "/v1/jobs/{key}/dismiss",
+    "/v1/jobs/{key}/history",
+    "/v1/queues",
+    "/v1/workers",
+    "/gavel.v1.Gavel/SubmitTransaction",
+    "/gavel.v1.Gavel/GetTransaction",
+    "/gavel.v1.Gavel/SubmitJob",
+    "/gavel.v1.Gavel/GetJob",
+    "/gavel.v1.Gavel/CancelJob",
+    "/gavel.v1.Gavel/RetryJob",
+    "/gavel.v1.Gavel/DismissJob",
+    "/gavel.v1.Gavel/GetJobHistory",
+    "/gavel.v1.Gavel/ListJobs",
+    "/gavel.v1.Gavel/ListQueues",
+    "/gavel.v1.Gavel/ListWorkers",
+];
+
+/// Whether a token that is limited to some queues may use this route or call.
+pub(super) fn takes_limited_tokens(path: &str, need: Need) -> bool {
+    matches!(need, Need::Nothing | Need::AnyToken) || CHECK_QUEUES.contains(&path)
+}
+
 /// Whether a gateway that runs by itself passes this request, as it is, to a replica.
 fn is_proxied(path: &str, need: Need) -> bool {
     (need == Need::View && path != "/metrics") || is_proxied_write(path)

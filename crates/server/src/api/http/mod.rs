@@ -214,6 +214,7 @@ struct Retry {
 
 async fn retry_job(
     State(api): Api,
+    Extension(caller): Who,
     Key(key): Key,
     Params(Retry { new_key }): Params<Retry>,
     headers: HeaderMap,
@@ -222,11 +223,11 @@ async fn retry_job(
     if new_key.as_deref() == Some("") {
         return Err(gavel_proto::Problem::empty_key().into());
     }
-    ok(api.retry_job(RetryJobRequest { key, new_key: new_key.unwrap_or_default() }, id).await?)
+    ok(api.retry_job(&caller, RetryJobRequest { key, new_key: new_key.unwrap_or_default() }, id).await?)
 }
 
-async fn dismiss_job(State(api): Api, Key(key): Key) -> Answer {
-    ok(api.dismiss_job(&key).await?)
+async fn dismiss_job(State(api): Api, Extension(caller): Who, Key(key): Key) -> Answer {
+    ok(api.dismiss_job(&caller, &key).await?)
 }
 
 #[derive(Default, Deserialize)]
@@ -238,7 +239,11 @@ struct Listing {
     page: String,
 }
 
-async fn list_jobs(State(api): Api, Params(Listing { state, queue, limit, page }): Params<Listing>) -> Answer {
+async fn list_jobs(
+    State(api): Api,
+    Extension(caller): Who,
+    Params(Listing { state, queue, limit, page }): Params<Listing>,
+) -> Answer {
     let state = [JobState::Failed, JobState::Lost].into_iter().find(|known| known.name() == state).unwrap_or_default();
-    ok(api.list_jobs(ListJobsRequest { state: state.into(), queue, limit, page }).await?)
+    ok(api.list_jobs(caller, ListJobsRequest { state: state.into(), queue, limit, page }).await?)
 }

@@ -2,33 +2,39 @@
 
 use std::sync::Arc;
 
-use axum::{Router, extract::State, http::header, response::IntoResponse, routing::get};
+use axum::{Extension, Router, extract::State, http::header, response::IntoResponse, routing::get};
 use gavel_core::Kind;
 use gavel_proto::{GetActivityRequest, ListTransactionsRequest};
 use serde::Deserialize;
 use serde_json::json;
 
-use super::{Answer, Failure, Key, Params, ok};
+use super::{Answer, Failure, Key, Params, Who, ok};
 use crate::api::monitor::{Monitor, metrics};
 
 type Api = State<Arc<Monitor>>;
 
 pub(super) fn router() -> Router<Arc<Monitor>> {
-    let history = |kind| get(async move |State(api): Api, Key(key)| ok(api.history(kind, key).await?));
+    let history = |kind| {
+        get(async move |State(api): Api, Extension(caller): Who, Key(key)| ok(api.history(&caller, kind, key).await?))
+    };
     Router::new()
         .route("/v1/status", get(async |State(api): Api| ok(api.status().await?)))
         .route("/v1/cluster", get(async |State(api): Api| ok(api.cluster().await?)))
         .route("/v1/activity", get(get_activity))
         .route("/v1/epochs", get(async |State(api): Api| ok(api.epochs().await?)))
-        .route("/v1/queues", get(async |State(api): Api| ok(json!({ "queues": api.queues().await? }))))
+        .route("/v1/queues", get(list_queues))
         .route("/v1/shards", get(async |State(api): Api| ok(json!({ "shards": api.shards().await? }))))
-        .route("/v1/workers", get(async |State(api): Api| ok(api.workers().await?)))
+        .route("/v1/workers", get(async |State(api): Api, Extension(caller): Who| ok(api.workers(&caller).await?)))
         .route("/v1/transactions", get(list_transactions))
         .route("/v1/transactions/{key}/history", history(Kind::Transaction))
         .route("/v1/jobs/{key}/history", history(Kind::Job))
         .route("/metrics", get(get_metrics))
         .route("/healthz", get(async |State(api): Api| api.probe().await.map(|_| "ok\n").map_err(Failure::from)))
         .route("/readyz", get(get_readiness))
+}
+
+async fn list_queues(State(api): Api, Extension(caller): Who) -> Answer {
+    ok(json!({ "queues": api.queues(&caller).await? }))
 }
 
 async fn get_readiness(State(api): Api) -> Result<&'static str, Failure> {

@@ -42,9 +42,12 @@ fn about_job(kind: &str, text: &str, key: &str) -> Event {
 }
 
 impl Monitor {
-    pub(in crate::api) async fn history(&self, kind: Kind, key: String) -> Result<History> {
+    pub(in crate::api) async fn history(&self, caller: &Caller, kind: Kind, key: String) -> Result<History> {
         let _turn = self.service.histories.acquire().await.expect("it is never closed");
         let known = self.find(kind, &key).await?;
+        if let Status::Job(job) = &known.status {
+            caller.check_queue(&job.queue)?;
+        }
         let status = Reply::Status {
             key: key.as_str().into(),
             id: KeyId::new(kind, &key),

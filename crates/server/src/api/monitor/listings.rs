@@ -14,7 +14,10 @@ use tokio::{
 };
 
 use super::{Monitor, bulletin::Heard, survey::Survey, words::owed_for_ms};
-use crate::api::service::{Result, page_size};
+use crate::api::{
+    access::Caller,
+    service::{Result, page_size},
+};
 
 /// Workers that share a list of queues take no room for it in the state, so a listing shares this out among them.
 const LISTED_QUEUE_BYTES: usize = 32 << 20;
@@ -80,10 +83,10 @@ pub(super) fn attachments(heard: &[Heard]) -> HashMap<u64, Name> {
 }
 
 impl Monitor {
-    pub(in crate::api) async fn queues(&self) -> Result<Vec<Queue>> {
+    pub(in crate::api) async fn queues(&self, caller: &Caller) -> Result<Vec<Queue>> {
         let counts = self.listings.queues.take_from_state(&self.service, (), |state| state.count_queues()).await?;
         let queues = || {
-            counts.by_name().into_iter().map(|(name, queue)| Queue {
+            counts.by_name().into_iter().filter(|(name, _)| caller.may_use_queue(name)).map(|(name, queue)| Queue {
                 name: name.to_string(),
                 ready: queue.ready as u64,
                 delayed: queue.delayed as u64,
@@ -130,7 +133,8 @@ impl Monitor {
         self.listings.workers.take_from_state(&self.service, (), |state| state.review_workers()).await
     }
 
-    pub(in crate::api) async fn workers(&self) -> Result<proto::ListWorkersResponse> {
+    /// A caller that is limited to some queues sees those that serve no other, since a last error may be any job's.
+    pub(in crate::api) async fn workers(&self, caller: &Caller) -> Result<proto::ListWorkersResponse> {
         let (reviews, glance) = tokio::try_join!(self.survey_workers(), self.glance())?;
         let worker = |worker: &WorkerReview, attachments: &HashMap<u64, Name>| proto::WorkerView {
             name: worker.name.to_string(),
@@ -146,7 +150,8 @@ impl Monitor {
         };
         let build = || {
             let attachments = attachments(&self.bulletins(&glance));
-            let mut workers: Vec<_> = reviews.iter().map(|it| worker(it, &attachments)).collect();
+            let visible = reviews.iter().filter(|it| it.queues.iter().all(|queue| caller.may_use_queue(queue)));
+            let mut workers: Vec<_> = visible.map(|it| worker(it, &attachments)).collect();
             workers.sort_by(|a, b| natural(&a.name).cmp(&natural(&b.name)));
             proto::ListWorkersResponse { workers }
         };

@@ -20,7 +20,7 @@ use super::{
     words::{Quorum, is_stalled, owed_for_ms},
 };
 use crate::{
-    api::service::Result,
+    api::{access::Caller, service::Result},
     meters::{
         METERS, Operation, Stage,
         system::{self, Space},
@@ -56,8 +56,13 @@ impl Monitor {
     pub(in crate::api) async fn metrics(&self) -> Result<String> {
         let (core_inputs, data) = (self.service.core.waiting(), self.data.clone());
         let usage = self.service.read_disk(move || (system::usage(), system::data_bytes(&data)));
-        let (glance, shards, queues, workers, (usage, data_bytes)) =
-            tokio::try_join!(self.glance(), self.survey_shards(), self.queues(), self.survey_workers(), usage)?;
+        let (glance, shards, queues, workers, (usage, data_bytes)) = tokio::try_join!(
+            self.glance(),
+            self.survey_shards(),
+            self.queues(&Caller::UNRESTRICTED),
+            self.survey_workers(),
+            usage
+        )?;
         let heard = self.bulletins(&glance);
         let attached = attachments(&heard);
         let gateway = self.gateway.with(|gateway| gateway.stats());
