@@ -48,3 +48,14 @@ fn those_of_a_commit_that_is_not_applied_wait_for_it() {
     log.wait(seconds(60));
     assert_eq!(log.started(), ["later"]);
 }
+
+#[test]
+fn one_whose_queue_has_a_stray_space_can_be_repeated_and_served_but_no_new_one_joins_it() {
+    let stored = Command::Enqueue(as_written("stored", job_in("mail ")), check());
+    let mut log = Log::upgraded_after(std::slice::from_ref(&stored));
+    assert!(matches!(log.run(stored), Verdict::Duplicate));
+    let check = KeyCheck { through: log.state.applied(), ..check() };
+    assert!(matches!(log.run(Command::Enqueue(keyed("new", job_in("mail ")), check)), Verdict::Refused(_)));
+    log.worker("w", &["mail "], 1);
+    assert_eq!(log.started(), ["stored"]);
+}
