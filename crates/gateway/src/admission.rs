@@ -5,14 +5,13 @@
 //! in order. A queue that has not emptied for [`QUEUE_INTERVAL`] is an overload: then what is admitted is fresh, and
 //! what has waited for [`QUEUE_TARGET`] is refused.
 //!
-//! Halfway there, reads and writes get lines of their own, which take turns, so that one does not get the other shed.
-//! Each token's reads have a line, since anybody may read, and an SDK begins a cancellation with a read.
+//! Each token has such a queue, and they take turns by deficit round robin (Shreedhar and Varghese, 1995), so only a
+//! token that offers more than its share is shed. Halfway to an overload, its reads and writes get lines of their own,
+//! which take turns too, since an SDK begins a cancellation with a read.
 
 use std::{
     collections::{BTreeMap, VecDeque},
     iter, mem,
-    ops::Bound,
-    sync::Arc,
     time::Duration,
 };
 
@@ -21,25 +20,41 @@ use crate::{
     tuning::{OVERDUE_AFTER, QUEUE_INTERVAL, QUEUE_TARGET},
 };
 
-type Token = Option<Arc<str>>;
+/// What a token may send in one turn.
+const QUANTUM_BYTES: isize = 16 << 10;
+
+/// Tells tokens apart without reading their text for each call.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct TokenDigest(pub(crate) u64);
+
 type Calls = Vec<Box<Call>>;
 
 #[derive(Default)]
 pub(crate) struct AdmissionQueue {
-    /// Every call, oldest first, until they are sorted into the lines. It is not used again until those are empty.
-    unsorted: VecDeque<(Duration, Box<Call>, Token)>,
-    last_empty_at: Duration,
-    writes: Line,
-    /// None of them is empty.
-    reads: BTreeMap<Token, Line>,
-    waiting_reads: usize,
-    last_reader: Token,
-    /// How many more bytes of reads than of writes have been admitted while both were waiting.
-    lead_of_reads: isize,
+    /// An empty one stays until the next tick, so that a busy token keeps its buffers.
+    tokens: BTreeMap<TokenDigest, TokenQueue>,
+    /// Exactly those that have calls. It is the first one's turn.
+    turns: VecDeque<TokenDigest>,
+    /// The one that held most bytes at the last tick, or has passed that one since.
+    fullest: TokenDigest,
+    len: usize,
     /// No call here has been unsaved for longer. One that was taken back from a replica is older than its place shows.
     unsaved_since: Duration,
     /// Added to the interval, because a window frees more slowly across a full network.
     pub(crate) slack: Duration,
+}
+
+#[derive(Default)]
+struct TokenQueue {
+    /// Every call, until they are sorted into the lines. It is not used again until those are empty.
+    unsorted: Line,
+    writes: Line,
+    reads: Line,
+    /// How many more bytes of reads than of writes have been admitted while both were waiting.
+    lead_of_reads: isize,
+    bytes: usize,
+    /// What is left of its turn.
+    deficit: isize,
 }
 
 #[derive(Default)]
@@ -51,39 +66,29 @@ struct Line {
 
 impl AdmissionQueue {
     pub(crate) fn len(&self) -> usize {
-        self.unsorted.len() + self.writes.calls.len() + self.waiting_reads
+        self.len
     }
 
-    pub(crate) fn push(&mut self, call: Box<Call>, token: impl FnOnce() -> Token, now: Duration) {
-        let token = call.is_read.then(token).flatten();
+    pub(crate) fn push(&mut self, call: Box<Call>, now: Duration) {
         self.unsaved_since = self.unsaved_since.min(call.unsaved_since);
-        if self.len() == 0 {
-            self.last_empty_at = now;
-        } else if self.unsorted.is_empty() {
-            return self.line_up((now, call, token), now);
+        self.len += 1;
+        let token = call.token;
+        let queue = self.tokens.entry(token).or_default();
+        if queue.bytes == 0 {
+            self.turns.push_back(token);
         }
-        self.unsorted.push_back((now, call, token));
-    }
-
-    fn sort_if_standing(&mut self, now: Duration) {
-        while now > self.last_empty_at + QUEUE_INTERVAL / 2
-            && let Some(waiting) = self.unsorted.pop_front()
-        {
-            self.line_up(waiting, self.last_empty_at);
+        queue.push(call, now);
+        if token != self.fullest && queue.bytes > self.bytes_of(self.fullest) {
+            self.fullest = token;
         }
     }
 
-    fn line_up(&mut self, (joined_at, call, token): (Duration, Box<Call>, Token), last_empty_at: Duration) {
-        self.waiting_reads += usize::from(call.is_read);
-        let line = if call.is_read { self.reads.entry(token).or_default() } else { &mut self.writes };
-        if line.calls.is_empty() {
-            line.last_empty_at = last_empty_at;
-        }
-        line.calls.push_back((joined_at, call));
+    fn bytes_of(&self, token: TokenDigest) -> usize {
+        self.tokens.get(&token).map_or(0, |queue| queue.bytes)
     }
 
     fn lines(&self) -> impl Iterator<Item = &Line> {
-        self.reads.values().chain([&self.writes])
+        self.tokens.values().flat_map(|queue| [&queue.unsorted, &queue.writes, &queue.reads])
     }
 
     pub(crate) fn is_shedding(&self, now: Duration) -> bool {
@@ -92,77 +97,137 @@ impl AdmissionQueue {
 
     /// How long the oldest call has waited.
     pub(crate) fn delay(&self, now: Duration) -> Duration {
-        let unsorted = self.unsorted.front().map(|&(joined_at, ..)| now - joined_at);
-        self.lines().map(|line| line.delay(now)).chain(unsorted).max().unwrap_or_default()
+        self.lines().map(|line| line.delay(now)).max().unwrap_or_default()
     }
 
     /// The next call to forward.
     pub(crate) fn admit(&mut self, now: Duration) -> Option<Box<Call>> {
-        self.sort_if_standing(now);
-        if let Some((_, call, _)) = self.unsorted.pop_front() {
+        loop {
+            let queue = self.tokens.get_mut(self.turns.front()?).expect("a token with a turn has a queue");
+            if queue.deficit < 0 {
+                queue.deficit += QUANTUM_BYTES;
+                self.turns.rotate_left(1);
+                continue;
+            }
+            let call = queue.admit(now, self.slack).expect("a token with a turn has a call");
+            queue.deficit -= call.bytes.cast_signed();
+            queue.bytes -= call.bytes;
+            self.len -= 1;
+            if queue.bytes == 0 {
+                self.turns.pop_front();
+            }
             return Some(call);
         }
-        if self.reads.is_empty() || self.writes.calls.is_empty() {
-            self.lead_of_reads = 0;
-            return self.writes.admit(now, self.slack).or_else(|| self.admit_read(now));
-        }
-        let call = if self.lead_of_reads < 0 { self.admit_read(now) } else { self.writes.admit(now, self.slack) }?;
-        self.lead_of_reads += if call.is_read { call.bytes as isize } else { -(call.bytes as isize) };
-        Some(call)
     }
 
-    fn admit_read(&mut self, now: Duration) -> Option<Box<Call>> {
-        let later = self.reads.range((Bound::Excluded(&self.last_reader), Bound::Unbounded));
-        self.last_reader = later.chain(&self.reads).next()?.0.clone();
-        let line = self.reads.get_mut(&self.last_reader)?;
-        let call = line.admit(now, self.slack);
-        if line.calls.is_empty() {
-            self.reads.remove(&self.last_reader);
+    /// The oldest call of the token that has most waiting, if that would still be more than the newcomer's token has.
+    pub(crate) fn make_way_for(&mut self, newcomer: &Call) -> Option<Box<Call>> {
+        let own_bytes = self.bytes_of(newcomer.token) + newcomer.bytes;
+        let queue = self.tokens.get_mut(&self.fullest).filter(|queue| queue.bytes > own_bytes)?;
+        let (_, call) = queue.lines().into_iter().max_by_key(|line| line.calls.len())?.calls.pop_front()?;
+        queue.bytes -= call.bytes;
+        self.len -= 1;
+        if queue.bytes == 0 {
+            self.tidy();
         }
-        self.waiting_reads -= 1;
-        call
+        Some(call)
     }
 
     /// The calls to refuse for having waited too long.
     pub(crate) fn shed(&mut self, now: Duration) -> Calls {
-        self.sort_if_standing(now);
-        let mut overdue = Vec::new();
-        self.reads.retain(|_, line| {
-            overdue.extend(iter::from_fn(|| line.shed(now, self.slack)));
-            !line.calls.is_empty()
-        });
-        self.waiting_reads -= overdue.len();
-        overdue.extend(iter::from_fn(|| self.writes.shed(now, self.slack)));
-        overdue
+        let slack = self.slack;
+        self.tokens.values_mut().for_each(|queue| queue.sort_if_standing(now));
+        self.take_from_lines(|line, taken| taken.extend(iter::from_fn(|| line.shed(now, slack))))
     }
 
     /// Removes the calls that have been unsaved for [`OVERDUE_AFTER`], wherever they stand.
     pub(crate) fn take_overdue(&mut self, now: Duration) -> Calls {
-        let mut overdue = Vec::new();
         if now <= self.unsaved_since + OVERDUE_AFTER {
-            return overdue;
+            return Vec::new();
         }
-        self.unsaved_since = now;
-        let mut keep = |call: Box<Call>| {
-            if now > call.unsaved_since + OVERDUE_AFTER {
-                overdue.push(call);
-                return None;
+        let mut unsaved_since = now;
+        let overdue = self.take_from_lines(|line, taken| {
+            for (joined_at, call) in mem::take(&mut line.calls) {
+                if now > call.unsaved_since + OVERDUE_AFTER {
+                    taken.push(call);
+                } else {
+                    unsaved_since = unsaved_since.min(call.unsaved_since);
+                    line.calls.push_back((joined_at, call));
+                }
             }
-            self.unsaved_since = self.unsaved_since.min(call.unsaved_since);
-            Some(call)
-        };
-        let unsorted = mem::take(&mut self.unsorted).into_iter();
-        self.unsorted = unsorted.filter_map(|(at, call, token)| Some((at, keep(call)?, token))).collect();
-        for Line { calls, .. } in self.reads.values_mut().chain([&mut self.writes]) {
-            *calls = mem::take(calls).into_iter().filter_map(|(at, call)| Some((at, keep(call)?))).collect();
-        }
-        self.reads.retain(|_, line| !line.calls.is_empty());
-        self.waiting_reads = self.reads.values().map(|line| line.calls.len()).sum();
+        });
+        self.unsaved_since = unsaved_since;
         overdue
+    }
+
+    fn take_from_lines(&mut self, mut take: impl FnMut(&mut Line, &mut Calls)) -> Calls {
+        let mut taken = Vec::new();
+        for queue in self.tokens.values_mut() {
+            let before = taken.len();
+            queue.lines().into_iter().for_each(|line| take(line, &mut taken));
+            queue.bytes -= taken[before..].iter().map(|call| call.bytes).sum::<usize>();
+        }
+        self.len -= taken.len();
+        self.tidy();
+        taken
+    }
+
+    fn tidy(&mut self) {
+        self.tokens.retain(|_, queue| queue.bytes > 0);
+        self.turns.retain(|token| self.tokens.contains_key(token));
+        let fullest = self.tokens.iter().max_by_key(|(_, queue)| queue.bytes);
+        self.fullest = fullest.map(|(&token, _)| token).unwrap_or_default();
+    }
+}
+
+impl TokenQueue {
+    fn lines(&mut self) -> [&mut Line; 3] {
+        [&mut self.unsorted, &mut self.reads, &mut self.writes]
+    }
+
+    fn push(&mut self, call: Box<Call>, now: Duration) {
+        let is_sorted = self.bytes > 0 && self.unsorted.calls.is_empty();
+        self.bytes += call.bytes;
+        let line = if is_sorted { self.line_of(&call) } else { &mut self.unsorted };
+        line.push((now, call), now);
+    }
+
+    fn line_of(&mut self, call: &Call) -> &mut Line {
+        if call.is_read { &mut self.reads } else { &mut self.writes }
+    }
+
+    fn sort_if_standing(&mut self, now: Duration) {
+        let last_empty_at = self.unsorted.last_empty_at;
+        while now > last_empty_at + QUEUE_INTERVAL / 2
+            && let Some(waiting) = self.unsorted.calls.pop_front()
+        {
+            self.line_of(&waiting.1).push(waiting, last_empty_at);
+        }
+    }
+
+    fn admit(&mut self, now: Duration, slack: Duration) -> Option<Box<Call>> {
+        self.sort_if_standing(now);
+        if let Some((_, call)) = self.unsorted.calls.pop_front() {
+            return Some(call);
+        }
+        if self.reads.calls.is_empty() || self.writes.calls.is_empty() {
+            self.lead_of_reads = 0;
+            return self.writes.admit(now, slack).or_else(|| self.reads.admit(now, slack));
+        }
+        let call = if self.lead_of_reads < 0 { &mut self.reads } else { &mut self.writes }.admit(now, slack)?;
+        self.lead_of_reads += if call.is_read { call.bytes.cast_signed() } else { -call.bytes.cast_signed() };
+        Some(call)
     }
 }
 
 impl Line {
+    fn push(&mut self, waiting: (Duration, Box<Call>), last_empty_at: Duration) {
+        if self.calls.is_empty() {
+            self.last_empty_at = last_empty_at;
+        }
+        self.calls.push_back(waiting);
+    }
+
     fn is_shedding(&self, now: Duration, slack: Duration) -> bool {
         !self.calls.is_empty() && now > self.last_empty_at + QUEUE_INTERVAL + slack
     }

@@ -5,13 +5,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use gavel_proto::{Code, EncodedRequest, Problem, RequestKind, reply};
 
-use crate::StreamId;
+use crate::{StreamId, admission::TokenDigest};
 
 /// What a call is taken to cost besides its own bytes.
 const OVERHEAD_BYTES: usize = 256;
 
 pub(crate) struct Call {
     pub(crate) stream: StreamId,
+    pub(crate) token: TokenDigest,
     /// The id that the client gave it.
     pub(crate) id: u64,
     pub(crate) request: Bytes,
@@ -34,11 +35,13 @@ impl Call {
     /// It stays in its box, so that queues and tables move and touch only a pointer.
     pub(crate) fn new(
         stream: StreamId,
+        token: TokenDigest,
         EncodedRequest { id, kind, bytes }: EncodedRequest,
         now: Duration,
     ) -> Box<Self> {
         Box::new(Self {
             stream,
+            token,
             id,
             // A copy, or a small call in a long wait would keep the whole of its frame in memory.
             request: Bytes::copy_from_slice(&bytes),
@@ -122,7 +125,7 @@ mod tests {
             (true, Some(job(true, false)), job(true, false), job(true, false)),
         ] {
             let request = EncodedRequest { id: 1, kind: RequestKind::Read, bytes: Bytes::new() };
-            let call = Call::new(StreamId(1), request, Duration::ZERO);
+            let call = Call::new(StreamId(1), TokenDigest(0), request, Duration::ZERO);
             let mut call = Call { is_in_doubt, state_so_far: state_so_far.map(Box::new), ..*call };
             let mut answer = answer;
             call.qualify_duplicate(&mut answer);

@@ -37,10 +37,13 @@ pub(crate) struct CallBytes {
 }
 
 impl CallBytes {
-    /// Returns whether there was room. The call is counted either way, until it is answered.
-    fn add(&mut self, call: &Call) -> bool {
+    /// The call is counted until it is answered.
+    fn add(&mut self, call: &Call) {
         self.all += call.bytes;
         self.reads += if call.is_read { call.bytes } else { 0 };
+    }
+
+    fn fits(&self) -> bool {
         self.all <= CALL_BYTES && self.reads <= READ_BYTES
     }
 
@@ -65,24 +68,27 @@ pub(crate) struct Participant {
 
 impl Gateway {
     pub(crate) fn take_call(&mut self, call: Box<Call>) {
-        let has_room = self.call_bytes.add(&call);
+        self.call_bytes.add(&call);
         // The replica checks this too, but by then a padded read has had the room and the turns of thousands.
         if call.is_read && call.request.len() > limits::READ_BYTES {
-            self.refuse(call, Problem::read_too_large());
-        } else if has_room {
-            self.enqueue(call);
-        } else {
-            self.refuse(call, retry_later(Code::Overloaded, "this gateway has too many requests in hand"));
+            return self.refuse(call, Problem::read_too_large());
         }
+        while !self.call_bytes.fits() {
+            let why = retry_later(Code::Overloaded, "this gateway has too many requests in hand");
+            // Writes must not make way for reads that have used up their own part.
+            let may_oust = self.call_bytes.reads <= READ_BYTES;
+            match may_oust.then(|| self.queue.make_way_for(&call)).flatten() {
+                Some(ousted) => self.refuse(ousted, why),
+                None => return self.refuse(call, why),
+            }
+        }
+        self.enqueue(call);
     }
 
     fn enqueue(&mut self, call: Box<Call>) {
         match self.unavailable() {
             Some(why) => self.refuse(call, why),
-            None => {
-                let stream = call.stream;
-                self.queue.push(call, || self.streams.get(stream)?.token.clone(), self.now);
-            }
+            None => self.queue.push(call, self.now),
         }
     }
 

@@ -160,6 +160,26 @@ fn a_flood_of_reads_sheds_no_write_or_other_tokens_read_and_one_of_writes_no_rea
     }
 }
 
+/// The flood fills the gateway's memory before it has stood for long enough to be shed.
+#[test]
+fn a_token_that_offers_far_too_much_neither_sheds_nor_delays_anothers_writes() {
+    let mut fixture = Fixture::new();
+    let flooders = [(); 40].map(|()| fixture.gateway.open_stream(Some("greedy".into())));
+    let client = fixture.gateway.open_stream(Some("modest".into()));
+    let mut reasons = Vec::new();
+    for step in 1..=50 {
+        fixture.gateway.set_time(Duration::from_millis(20 * step));
+        flooders.repeat(8).into_iter().for_each(|flooder| fixture.send(flooder, RequestKind::Write, 64 << 10));
+        fixture.send(client, RequestKind::Write, 70_000);
+        fixture.gateway.tick();
+        assert!(fixture.answer_frame().contains(&70_000), "it must leave with the next frame, at step {step}");
+        reasons.extend(fixture.gateway.take_refusals().map(|why| why.detail));
+    }
+    for reason in ["too many requests in hand", "arriving faster"] {
+        assert!(reasons.iter().any(|why| why.contains(reason)), "the flood is never refused for {reason:?}");
+    }
+}
+
 #[test]
 fn padded_reads_take_neither_the_turns_nor_the_room_of_another_tokens() {
     for padded_bytes in [limits::READ_BYTES, 64 << 10, LARGE] {
