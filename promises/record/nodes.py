@@ -64,6 +64,7 @@ def replica(site, name):
     # Small, so that a short run sees keys expire and snapshots made.
     node.argv += ["--key-retention", f"{KEY_RETENTION_S}s", "--snapshot-every-mib", 1, "--log-mib", 2]
     node.argv += ["--shard-backlog", 100, "--backlog-mib", 1] if site.options.scenario == "overload" else []
+    node.argv += ["--max-embedded-streams", 10_000] if site.options.scenario == "crowd" else []
     node.argv = [*UNPRIVILEGED, *node.argv, *security(site, name)]
     return node
 

@@ -50,6 +50,7 @@ pub struct Advice {
     pub(crate) outliers: Vec<GatewayId>,
     /// The gateways that should pass on streams, each with the address to pass them to.
     pub(crate) moves: Vec<(GatewayId, Name)>,
+    pub(crate) most_embedded_streams: Option<u32>,
 }
 
 /// Who leads, as far as this replica knows.

@@ -57,7 +57,7 @@ impl Availability {
 
 impl Gateway {
     pub(crate) fn greet(&mut self, from: StreamId, id: u64, hello: Hello) {
-        if let Err(why) = self.check_hello(&hello) {
+        if let Err(why) = self.check_hello(&hello).and_then(|()| self.check_room_for(&hello)) {
             self.reject(from, id, why.clone());
             return self.streams.end(from, why);
         }
@@ -95,6 +95,17 @@ impl Gateway {
             return Ok(());
         };
         Err(Problem::new(Code::Invalid, detail))
+    }
+
+    /// A stream that names its cluster has been welcomed before, and is only moving. A refusal would stop it for good.
+    fn check_room_for(&self, hello: &Hello) -> Result<(), Problem> {
+        let most = self.home_status().and_then(|status| status.most_embedded_streams);
+        if hello.cluster.is_empty() && most.is_some_and(|most| self.streams.greeted.len() >= most as usize) {
+            let detail = "the replicas hold as many connections as --max-embedded-streams allows; run `gavel gateway`, \
+                          and connect to that instead";
+            return Err(Problem::new(Code::TooLarge, detail));
+        }
+        Ok(())
     }
 
     fn unavailable_to(&self, leader_only: bool) -> Option<Problem> {

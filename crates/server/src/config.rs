@@ -114,6 +114,11 @@ pub struct Tuning {
     #[arg(long, default_value_t = 8192, value_parser = value_parser!(u32).range(1..))]
     pub max_connections: u32,
 
+    /// The most clients, shards and workers that all the replicas' own gateways together let in. With more, a failure
+    /// can stop service for longer than is promised, so run `gavel gateway` instead of raising it
+    #[arg(long, default_value_t = Settings::default().max_embedded_streams)]
+    pub max_embedded_streams: u32,
+
     /// How much log is applied between snapshots
     #[arg(long, default_value_t = Settings::default().snapshot_every_bytes as u64 / MIB, value_parser = value_parser!(u64).range(1..=1 << 20))]
     pub snapshot_every_mib: u64,
@@ -229,6 +234,7 @@ impl Tuning {
             failure_timeout: *self.failure_timeout,
             shard_backlog: self.shard_backlog as usize,
             backlog_bytes: (self.backlog_mib * MIB) as usize,
+            max_embedded_streams: self.max_embedded_streams,
             window_bytes: (self.window_mib * MIB) as usize,
             snapshot_every_bytes: (self.snapshot_every_mib * MIB) as usize,
             ..Settings::default()

@@ -192,7 +192,8 @@ impl Profile {
 
     /// The settings for one start of one replica.
     pub(crate) fn draw_replica_settings(&self, random: &mut fastrand::Rng) -> Settings {
-        let mut settings = self.settings.clone();
+        // Crowds beyond the default limit are simulated too.
+        let mut settings = Settings { max_embedded_streams: u32::MAX, ..self.settings.clone() };
         if self.settings_drift == 0.0 {
             return settings;
         }

@@ -48,6 +48,8 @@ pub struct Settings {
     pub page_jobs: usize,
     /// The most requests that this replica works on at once.
     pub max_calls: usize,
+    /// The most streams that all the replicas' own gateways together let in.
+    pub max_embedded_streams: u32,
     /// How much of their calls all gateways together may have on its way to the log through this replica. It must
     /// cover what arrives during one commit; whatever is beyond that only waits here, where it cannot be shed.
     /// At high rates the window grows beyond this.
@@ -134,6 +136,7 @@ impl Default for Settings {
             hot_job_bytes: 128 << 20,
             page_jobs: 128,
             max_calls: 100_000,
+            max_embedded_streams: 1024,
             window_bytes: 4 << 20,
         }
     }

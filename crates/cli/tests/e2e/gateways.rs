@@ -367,6 +367,34 @@ async fn a_replica_at_its_connection_limit_says_to_add_gateways() {
 }
 
 #[tokio::test]
+async fn replicas_together_refuse_a_crowd_but_never_a_stream_that_moves() {
+    let cluster = Cluster::start("--replicas 3 --gateways 1 --shards 0 --workers 0 -- --max-embedded-streams 4").await;
+    let homes = ["replica-1", "replica-1", "replica-2", "replica-3"];
+    let clients = homes.map(|name| cluster.client_of(name));
+    for client in &clients {
+        client.connection().ready().await.unwrap();
+    }
+    let is_refused = async || match cluster.client_of("replica-3").enqueue(JobSpec::new("default", "")).await {
+        Err(why) => why.code() == Code::TooLarge && why.to_string().contains("gavel gateway"),
+        Ok(_) => false,
+    };
+    until("a newcomer is refused", is_refused).await;
+    cluster.client_of("gateway-1").enqueue(JobSpec::new("default", "")).await.unwrap();
+
+    let name = cluster.until_serving("replica-3").await.cluster;
+    let moving = Options { cluster: Some(name), fixed_endpoints: true, ..Options::new([cluster.site.address(2)]) };
+    Connection::with_options(moving).unwrap().ready().await.unwrap();
+
+    cluster.kill("replica-1").await;
+    let mut admitted = Vec::new();
+    for _ in 0..4 {
+        until("nobody is refused during a failure", async || !is_refused().await).await;
+        admitted.push(cluster.client_of("replica-3"));
+        admitted[admitted.len() - 1].connection().ready().await.unwrap();
+    }
+}
+
+#[tokio::test]
 async fn the_example_settings_pass_the_check_and_mistakes_do_not() {
     let site = Site::claim();
     let example = include_str!("../../../../deploy/gavel-gateway.toml");

@@ -85,6 +85,7 @@ pub struct LinkStatus {
     pub other_gateways: usize,
     pub is_outlier: bool,
     pub rebalance_to: Option<Name>,
+    pub most_embedded_streams: Option<u32>,
     /// How long packets queue in this replica's own network, if it hears any other replica.
     pub network_delay: Option<Duration>,
 }

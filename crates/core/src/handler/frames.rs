@@ -224,6 +224,7 @@ impl Handler {
             follows: advice.leadership == Leadership::Follows,
             other_gateways: self.others.busy_gateways,
             is_outlier: advice.outliers.iter().any(|id| id.is_same_gateway(&gateway.id)),
+            most_embedded_streams: advice.most_embedded_streams.filter(|_| gateway.id.is_embedded),
             rebalance_to: destination.map(|(_, address)| address.clone()),
             network_delay: advice.network_delay,
         })

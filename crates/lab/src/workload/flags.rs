@@ -6,15 +6,19 @@ use super::{GatewayHome, Kind, Workload};
 const EMBEDDED_CONNECTIONS: u32 = 8192;
 /// For the lab's probes, final reads and status calls, and for streams that are being replaced.
 const SPARE_CONNECTIONS: u32 = 1024;
+/// A workload's own connections then come near the default of `--max-embedded-streams`.
+const CROWD: u32 = 900 + SPARE_CONNECTIONS;
 
 impl Workload {
     pub fn replica_flags(&self) -> Vec<String> {
         let mut flags = self.cluster.server_flags.clone();
         flags.extend(self.cluster.window_mib.map(|mib| format!("--window-mib={mib}")));
         let needed = self.connections() + SPARE_CONNECTIONS;
-        let is_set = flags.iter().any(|flag| flag.starts_with("--max-connections"));
-        if self.processes(Kind::Gateway) == 0 && needed > EMBEDDED_CONNECTIONS && !is_set {
-            flags.push(format!("--max-connections={needed}"));
+        for (limit, raise_from) in [("--max-connections", EMBEDDED_CONNECTIONS), ("--max-embedded-streams", CROWD)] {
+            let is_set = flags.iter().any(|flag| flag.starts_with(limit));
+            if self.processes(Kind::Gateway) == 0 && needed > raise_from && !is_set {
+                flags.push(format!("{limit}={needed}"));
+            }
         }
         flags
     }

@@ -66,6 +66,7 @@ impl Sender {
             follows: status.follows,
             other_gateways: status.other_gateways as u32,
             is_outlier: status.is_outlier,
+            most_embedded_streams: status.most_embedded_streams,
             rebalance_to: status.rebalance_to.map(|address| address.to_string()),
             network_delay_us: status.network_delay.map(|delay| delay.as_micros().try_into().unwrap_or(u32::MAX)),
         });
