@@ -253,9 +253,11 @@ impl Gateway {
             return;
         }
         let spacing = self.congestion.frame_spacing();
-        // Each welcome brings a frame of the calls that were held, so they slow down while a queue stands.
         let spread = match self.availability.is_serving {
-            false => spacing.min(LONGEST_OUTAGE_NOTICE),
+            // The spacing is no guide: it suits only the streams that are busy, and these go to the idle ones too.
+            false if self.congestion.is_congested() => LONGEST_OUTAGE_NOTICE,
+            false => spacing,
+            // Each welcome brings a frame of the calls that were held, so they slow down while a queue stands.
             true if self.network_delay() > Some(2 * CONGESTION_TARGET) => 4 * spacing,
             true => 2 * spacing,
         };

@@ -211,8 +211,7 @@ fn the_only_gateway_restarts_while_it_is_congested_and_its_replicas_come_and_go(
 
 /// The spacing suits the streams that are busy, and decays while none is. The news of an outage goes to all.
 #[test]
-#[should_panic(expected = "the news must be spread out")]
-fn known_issue_news_of_an_outage_fills_the_network_of_a_gateway_whose_spacing_has_decayed() {
+fn an_outage_does_not_fill_the_network_of_a_gateway_whose_spacing_has_decayed() {
     let mut world = World::calm_with_gateways(3, 1, HomePolicy::Follower, 0);
     let gateway = 3;
     let clients = Vec::from_iter((0..1000).map(|_| world.add_client(gateway)));
