@@ -165,4 +165,6 @@ pub enum Relay {
     Sent { oldest: u64, next: u64 },
     /// These workers have been heard from.
     Alive(Vec<SessionId>),
+    /// These workers are on congested gateways.
+    Congested(Vec<SessionId>),
 }

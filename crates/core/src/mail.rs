@@ -74,6 +74,8 @@ pub enum HandlerToReplica {
     Propose(Proposal),
     /// These workers have been heard from.
     Alive(Vec<SessionId>),
+    /// The gateway is congested, and these are its workers.
+    Congested(Vec<SessionId>),
     /// A worker has gone. That must reach the log even if the replica stops serving for a while.
     Detach(Grant),
     Hello(GatewayId),
@@ -186,6 +188,7 @@ pub enum LeaseNews {
     Begin(Epoch, (LogTime, Duration)),
     End,
     Heard(Vec<SessionId>, LogTime),
+    Congested(Vec<SessionId>, LogTime),
     Hearing(Hearing, LogTime),
     Stall(LogTime),
 }

@@ -7,7 +7,7 @@ use gavel_types::{HashMap, HashSet, LogTime, SessionId};
 
 use crate::{Directive, State};
 
-/// While a gateway is congested, a lease lasts this many times as long, so that a full network costs only time.
+/// While its gateway is congested, a lease lasts this many times as long, so that a full network costs only time.
 const LENIENCY: u32 = 4;
 /// While replicas keep failing to pass heartbeats on, it lasts at most this many times as long.
 const LEASES_WHILE_DEAF: u32 = 3;
@@ -27,6 +27,7 @@ pub struct Leases {
     /// Those that were heard before their leases had started.
     heard_early: HashSet<SessionId>,
     congested_at: Option<LogTime>,
+    crowded_at: Option<LogTime>,
     deaf_at: Option<LogTime>,
     deaf_to_a_follower_at: Option<LogTime>,
 }
@@ -35,6 +36,8 @@ pub struct Leases {
 #[derive(Clone, Copy, Debug)]
 pub struct Hearing {
     pub is_congested: bool,
+    /// A replica's own network is full, which every heartbeat may have to cross.
+    pub is_crowded: bool,
     /// Some replica may be taking heartbeats that it cannot pass on.
     pub is_deaf: bool,
     /// The same, but for an earlier leader. Every election may leave one of those.
@@ -48,6 +51,8 @@ struct Lease {
     since: LogTime,
     /// It was started by a heartbeat, and not by an election or a stall.
     is_heard: bool,
+    /// When its worker was last known to be on a congested gateway.
+    congested_at: Option<LogTime>,
     news: News,
 }
 
@@ -70,14 +75,29 @@ impl Leases {
         match self.sessions.get_mut(&session) {
             Some(Some(lease)) => {
                 let news = if lease.news == News::UnmarkProposed { lease.news } else { News::Heard };
-                *lease = Lease { since: time, is_heard: true, news };
+                *lease = Lease { since: time, is_heard: true, news, ..*lease };
             }
             Some(None) => {}
             None => _ = self.heard_early.insert(session),
         }
     }
 
+    pub fn note_congested(&mut self, session: SessionId, time: LogTime) {
+        if let Some(Some(lease)) = self.sessions.get_mut(&session) {
+            lease.congested_at = Some(time);
+        }
+    }
+
+    /// Whether a full network may be losing this worker's heartbeats. After a failure it may have moved to any gateway.
+    fn is_behind_congestion(&self, lease: &Lease, granted: Duration, time: LogTime) -> bool {
+        let was_about = |at: Option<LogTime>, then: LogTime| at.is_some_and(|at| then.since(at) < granted / 2);
+        let may_have_moved = !lease.is_heard || was_about(self.failure_at, lease.since);
+        was_about(self.congested_at, time)
+            && (was_about(lease.congested_at, lease.since) || may_have_moved || was_about(self.crowded_at, time))
+    }
+
     pub fn note_hearing(&mut self, hearing: Hearing, time: LogTime) {
+        self.crowded_at = hearing.is_crowded.then_some(time).or(self.crowded_at);
         self.congested_at = hearing.is_congested.then_some(time).or(self.congested_at);
         self.failure_at = (hearing.has_lost_streams || hearing.is_deaf).then_some(time).or(self.failure_at);
         self.deaf_at = hearing.is_deaf.then_some(time).or(self.deaf_at);
@@ -89,7 +109,7 @@ impl Leases {
         self.failure_at = Some(time);
         for lease in self.sessions.values_mut().flatten() {
             let news = if lease.news == News::Heard { News::Heard } else { News::None };
-            *lease = Lease { since: time, is_heard: false, news };
+            *lease = Lease { since: time, is_heard: false, news, ..*lease };
         }
     }
 
@@ -103,7 +123,7 @@ impl Leases {
         for session in state.worker_sessions() {
             let lease = self.sessions.entry(session).or_insert_with(|| {
                 let news = if heard_early.contains(&session) { News::Heard } else { News::None };
-                Some(Lease { since: time, is_heard: false, news })
+                Some(Lease { since: time, is_heard: false, congested_at: None, news })
             });
             if directives.len() < state.settings().steps_per_entry
                 && let Some(running) = *lease
@@ -132,8 +152,7 @@ impl Leases {
         if self.failure_at.is_some_and(|at| state.time().since(at) <= self.failover_lease) {
             granted = granted.max(self.failover_lease);
         }
-        let is_congested = self.congested_at.is_some_and(|at| time.since(at) < granted / 2);
-        let length = if is_congested { granted * LENIENCY } else { granted };
+        let length = if self.is_behind_congestion(lease, granted, time) { granted * LENIENCY } else { granted };
         // A worker with a working stream is heard within this.
         let beat = length / HEARTBEATS_PER_LEASE + HEARTBEAT_JOURNEY;
         let is_excused = |deaf_at: Option<LogTime>, unheard_for: Duration| {

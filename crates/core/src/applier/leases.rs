@@ -46,6 +46,9 @@ impl Applier {
                 sessions.into_iter().for_each(|session| watch.leases.hear(session, time));
                 watch.note_change();
             }
+            (LeaseNews::Congested(sessions, time), Some(watch)) => {
+                sessions.into_iter().for_each(|session| watch.leases.note_congested(session, time));
+            }
             (LeaseNews::Hearing(hearing, time), Some(watch)) => watch.leases.note_hearing(hearing, time),
             (LeaseNews::Stall(time), Some(watch)) => watch.leases.restart(time),
             (_, None) => unreachable!("only a leader tells of leases"),

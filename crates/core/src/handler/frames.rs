@@ -114,6 +114,10 @@ impl Handler {
             self.to_replica.push_quietly(HandlerToReplica::Ping(report));
         }
 
+        if report.is_congested {
+            self.report_congested_workers();
+        }
+
         let work_bytes = mem::take(&mut self.frames.work_bytes);
         if work_bytes > 0 {
             self.to_applier.push_quietly(HandlerToApplier::WorkRead(work_bytes));

@@ -4,7 +4,7 @@
 //! They cannot be refused one by one, as calls are, so what is beyond their window waits, and senders take turns. If too
 //! much waits, the participant with most loses it and its stream. Its next claim makes it repeat whatever still matters.
 
-use std::mem;
+use std::{mem, time::Duration};
 
 use gavel_fair_queue::FairQueue;
 
@@ -26,6 +26,8 @@ const LEAST_WINDOW_BYTES: usize = 4 << 20;
 pub(super) const WAITING_BYTES: usize = 128 << 20;
 /// What a message that waits is taken to cost besides its own weight.
 const OVERHEAD_BYTES: usize = 384;
+/// Well within half of the shortest lease.
+const REPORT_CONGESTION_EVERY: Duration = Duration::from_millis(200);
 
 /// Where a participant's message came from, and under whose token.
 #[derive(Clone, Copy)]
@@ -49,6 +51,7 @@ pub(super) struct Participants {
     waiting: FairQueue<CallerId, u64, (ParcelWriter, FollowUp)>,
     /// The workers that have been heard from in this step.
     alive: Vec<SessionId>,
+    report_congestion_at: Duration,
 }
 
 impl Participants {
@@ -115,6 +118,20 @@ impl Handler {
             if report.goodbye || !report.endings.is_empty() {
                 self.report(from, &Outgoing::WorkerReport(session, report), FollowUp::Nothing);
             }
+        }
+    }
+
+    pub(super) fn report_congested_workers(&mut self) {
+        if self.now < self.participants.report_congestion_at {
+            return;
+        }
+        self.participants.report_congestion_at = self.now + REPORT_CONGESTION_EVERY;
+        let sessions = Vec::from_iter(self.participants.claimants.values().filter_map(|claimant| {
+            let attached = claimant.grant.filter(|grant| grant.participant == Participant::Worker);
+            attached.map(|grant| grant.session).or(claimant.resuming)
+        }));
+        if !sessions.is_empty() {
+            self.to_replica.push_quietly(HandlerToReplica::Congested(sessions));
         }
     }
 

@@ -197,6 +197,7 @@ impl Replica {
         match message {
             HandlerToReplica::Propose(proposal) => self.intake.propose(stream, proposal),
             HandlerToReplica::Alive(sessions) => self.note_alive(sessions),
+            HandlerToReplica::Congested(sessions) => self.intake.outbox.congested.extend(sessions),
             HandlerToReplica::Detach(grant) => self.intake.outbox.detach(grant),
             HandlerToReplica::Hello(gateway) => self.gateways.greet(stream, gateway, self.uptime),
             HandlerToReplica::Ping(report) => self.gateways.take_ping(stream, report, self.uptime),

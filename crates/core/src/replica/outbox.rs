@@ -38,6 +38,8 @@ pub(crate) struct Outbox {
     departed: Vec<Grant>,
     /// The workers heard from since the leader was last told.
     pub(super) alive: HashSet<SessionId>,
+    /// Those that have been on a congested gateway since then.
+    pub(super) congested: HashSet<SessionId>,
     report_alive_at: Duration,
 }
 
@@ -83,18 +85,23 @@ impl Outbox {
         Some(if may_wait { self.sent_at + LONGEST_GATHERING } else { Duration::ZERO })
     }
 
+    fn has_news_of_workers(&self) -> bool {
+        !self.alive.is_empty() || !self.congested.is_empty()
+    }
+
     /// When there is next something for the leader.
     pub(super) fn due_at(&self) -> Option<Duration> {
-        let alive = (!self.alive.is_empty()).then_some(self.report_alive_at);
+        let alive = self.has_news_of_workers().then_some(self.report_alive_at);
         [alive, self.send_at(), (self.sent > 0).then_some(self.remind_at)].into_iter().flatten().min()
     }
 
     /// What to send, in one packet, to the leader of the epoch that was last applied.
     pub(crate) fn take_relays(&mut self, now: Duration) -> Vec<Relay> {
         let mut relays = Vec::new();
-        if now >= self.report_alive_at && !self.alive.is_empty() {
+        if now >= self.report_alive_at && self.has_news_of_workers() {
             self.report_alive_at = now + REPORT_ALIVE_EVERY;
             relays.push(Relay::Alive(self.alive.drain().collect()));
+            relays.extend((!self.congested.is_empty()).then(|| Relay::Congested(self.congested.drain().collect())));
         }
         self.seal_departures();
         let Some(oldest) = self.parcels.front().map(|(parcel, _)| parcel.number) else { return relays };

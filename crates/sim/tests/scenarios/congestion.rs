@@ -109,6 +109,27 @@ fn a_lease_is_stretched_while_a_gateway_is_congested_and_only_then() {
     }
 }
 
+#[test]
+fn a_congested_gateway_stretches_only_its_own_workers_leases() {
+    for (workers_gateway, expected) in [(GATEWAY, JobState::Running), (GATEWAYS[2], JobState::Waiting)] {
+        let mut world = World::calm_with_gateways(5, 3, HomePolicy::Follower, 0);
+        let clients =
+            Vec::from_iter(GATEWAYS.repeat(CLIENTS_PER_GATEWAY).into_iter().map(|node| world.add_client(node)));
+        world.attach(WORKER, workers_gateway);
+        world.set_job_length(WORKER, ms(60_000));
+        // One alone would be drained.
+        world.all([GATEWAY, OTHER_GATEWAY].map(|node| SlowDown(node, Slowness::Packets(4000))));
+        read_for(&mut world, &clients, "at-first", ms(8000));
+        world.save(0, "x");
+        read_for(&mut world, &clients, "starting", ms(1000));
+
+        world.inject(PauseParty(WORKER, ms(40_000)));
+        read_for(&mut world, &clients, "meanwhile", ms(5000));
+        assert!(world.gateway_stats(GATEWAY).frame_spacing > Duration::ZERO, "it must be congested");
+        assert_eq!(progress(world.job(0, "x")), (expected, 1));
+    }
+}
+
 /// Here it stands for a death, which looks the same.
 #[test]
 #[should_panic(expected = "a dead worker's job must move on within seconds")]

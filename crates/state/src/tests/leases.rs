@@ -4,8 +4,13 @@ use super::*;
 use crate::leases::{Hearing, Leases};
 
 const STEP: Duration = Duration::from_millis(50);
-const CLEAR: Hearing =
-    Hearing { is_congested: false, is_deaf: false, is_deaf_to_a_follower: false, has_lost_streams: false };
+const CLEAR: Hearing = Hearing {
+    is_congested: false,
+    is_crowded: false,
+    is_deaf: false,
+    is_deaf_to_a_follower: false,
+    has_lost_streams: false,
+};
 const WEDGED_HOME: Hearing = Hearing { is_deaf: true, is_deaf_to_a_follower: true, ..CLEAR };
 const LOST_LEADER: Hearing = Hearing { is_deaf: true, ..CLEAR };
 
