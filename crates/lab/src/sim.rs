@@ -12,6 +12,7 @@ pub struct Args {
     #[arg(long, default_value_t = 0)]
     from: u64,
     /// Carry on past a seed that fails, and name them all
+    // For a long campaign, such as that of journal/runs/merging-the-fixes.md. It is off so that a failure is told at once.
     #[arg(long)]
     keep_going: bool,
     /// Run only this seed, and print its story

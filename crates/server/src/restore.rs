@@ -66,6 +66,8 @@ pub struct Restore {
 
     /// Restore although the old replicas' addresses answer. Keep all clients, shards and workers of the old group away
     /// from the new one
+    // For rehearsing a restore beside a live cluster. It is off because two clusters that both serve run keys twice.
+    // See journal/decisions/closed-after-a-restore.md.
     #[arg(long)]
     drill: bool,
 

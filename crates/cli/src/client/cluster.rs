@@ -51,6 +51,8 @@ pub enum Command {
         /// The replica's name
         replica: String,
         /// Trust it even if it is a copy: no other directory of this replica will ever be started
+        // For a disk that was moved to another machine. It is off because a copy and its original could each vote.
+        // See journal/decisions/trusting-only-the-original.md.
         #[arg(long)]
         original_is_gone: bool,
         /// Trust it even if it is known to be empty, damaged or behind

@@ -71,6 +71,8 @@ pub struct HostArgs {
     #[arg(long, default_value_t = 0)]
     pub clock_error_us: Micros,
     /// Promise that no fault will hit this process. It then writes its history late, and shards that do not sync use no disk
+    // It saves a write before each act. It is off because a kill would lose history, and the lab turns it on whenever the
+    // workload spares this kind of process. See journal/decisions/a-cheap-lab.md.
     #[arg(long)]
     pub no_faults: bool,
 }
