@@ -144,19 +144,21 @@ impl State {
         for (number, distance) in wanted {
             self.jobs.shelf.wanted.add(number, distance);
         }
-        self.queues.shelved_mut(queue).lane_mut(kind).slack = jobs_ahead / 4;
+        // Each job that is counted costs a cache miss, and this counts each about twice.
+        self.queues.shelved_mut(queue).lane_mut(kind).slack = jobs_ahead / 2;
     }
 
     /// Follows a page's return.
     pub(super) fn note_read(&mut self, number: PageNumber, page: &PageRow) {
         self.jobs.shelf.wanted.remove(number);
         let queue = self.queue_of(page);
-        if self.queues.shelved(queue).is_some() {
-            let demand = &mut self.queues.shelved_mut(queue).demand;
-            *demand = demand.at(self.head.time);
-            demand.bytes += page.loaded_bytes();
+        if self.queues.shelved(queue).is_none() {
+            return;
         }
-        if self.lacks_plan(queue, page.lane) {
+        let shelved = self.queues.shelved_mut(queue);
+        shelved.demand = shelved.demand.at(self.head.time);
+        shelved.demand.bytes += page.loaded_bytes();
+        if shelved.lane(page.lane).slack == 0 && self.lacks_plan(queue, page.lane) {
             self.queues.plan_later(queue, page.lane);
         }
     }
