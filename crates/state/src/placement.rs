@@ -8,6 +8,9 @@
 //! - A more doubtful worker still gets an occasional *probe*, as in a circuit breaker, so that it can show that it has
 //!   recovered, and so that no job waits without end behind a sound worker's long job.
 //! - A suspect needs a worker that runs few other jobs. Under a backlog there is none, so one is drained for it.
+//!
+//! A pool keeps its last free slot for a queue that runs nothing only because its rate or a page is keeping it waiting.
+//! Otherwise another queue's slow jobs would take every slot in that moment.
 
 use std::{
     cmp::Reverse,
@@ -68,6 +71,8 @@ struct Round {
     pool: PoolId,
     /// It gets only suspects, so that its other jobs drain.
     drained: Option<SessionId>,
+    /// No queue that is running a job gets the pool's last free slot.
+    keeps_a_slot: bool,
     /// The latest worker to get a job, and how many more it may have in a row.
     run: Option<(SessionId, usize)>,
     /// What the searches have cost since it was last charged to the budget.
@@ -121,9 +126,9 @@ impl State {
         turns.queues.clear();
         turns.queues.extend(queues.iter().filter(|&&queue| self.queues.has_ready_job(queue)));
 
-        let mut round = Round { pool, drained: None, run: None, jobs_offered: 0, workers_seen: 0 };
+        let mut round = Round { pool, keeps_a_slot: false, drained: None, run: None, jobs_offered: 0, workers_seen: 0 };
         let is_done = self.serve_queues(&mut turns, &[Class::Suspect], &mut round, budget)
-            && self.serve_queues(&mut turns, &[Class::Fresh, Class::Retry, Class::LastRetry], &mut round, budget);
+            && self.serve_queues(&mut turns, &Class::ORDINARY, &mut round, budget);
 
         let pools = self.workers.pools_mut();
         if pools.has_free_slot(pool) && turns.queues.iter().any(|&queue| self.queues.has_ready_job(queue)) {
@@ -149,8 +154,10 @@ impl State {
         while self.workers.pools().has_free_slot(round.pool)
             && let Some(mut first) = line.peek_mut()
         {
-            let Reverse((_, position)) = *first;
-            let Some((job, worker)) = self.find_match(queues[position], classes, round) else {
+            let Reverse(((running, _), position)) = *first;
+            let must_yield = self.queues.any_waits_for_rate_or_page() && running > 0 && self.must_keep_slot(round);
+            let found = if must_yield { None } else { self.find_match(queues[position], classes, round) };
+            let Some((job, worker)) = found else {
                 PeekMut::pop(first);
                 continue;
             };
@@ -167,6 +174,16 @@ impl State {
             }
         }
         true
+    }
+
+    #[cold]
+    fn must_keep_slot(&self, round: &mut Round) -> bool {
+        if !round.keeps_a_slot && self.workers.with_room(round.pool, 1).map(WorkerEntry::free_slots).sum::<usize>() == 1
+        {
+            let queues = self.workers.pools().queue_ids(round.pool);
+            round.keeps_a_slot = queues.iter().any(|&queue| self.queues.is_about_to_start(self.jobs.lanes(), queue));
+        }
+        round.keeps_a_slot
     }
 
     fn find_match(&self, queue: QueueId, classes: &[Class], round: &mut Round) -> Option<(Slot, &WorkerEntry)> {

@@ -316,7 +316,8 @@ impl Pools {
                 return Some(id);
             }
         };
-        if !queues.has_ready_job(queue) {
+        // A stalled pool may be keeping a slot that the queue no longer needs.
+        if !queues.has_ready_job(queue) && self.stalled.is_empty() {
             queues.set_first_untried(queue, None);
             return None;
         }

@@ -46,6 +46,9 @@ pub(super) enum Class {
 }
 
 impl Class {
+    /// Those that are served together, in one order.
+    pub(super) const ORDINARY: [Self; 3] = [Self::Fresh, Self::Retry, Self::LastRetry];
+
     pub(super) fn of(job: &Job) -> Self {
         if job.company_limit().is_some() {
             Self::Suspect
@@ -280,6 +283,21 @@ impl Queues {
     pub(super) fn has_ready_job(&self, id: QueueId) -> bool {
         let Readiness { jobs, is_held_back } = self.readiness[id.index()];
         jobs > 0 && !is_held_back
+    }
+
+    /// It is false only if none does.
+    pub(super) fn any_waits_for_rate_or_page(&self) -> bool {
+        !self.throttled.is_empty() || !self.with_pages.is_empty()
+    }
+
+    /// Whether it runs nothing, and has a ready job that waits only for the queue's rate or for a page.
+    pub(super) fn is_about_to_start(&self, lanes: &Lanes, id: QueueId) -> bool {
+        let queue = self.record(id);
+        if queue.not_ready[NotReady::Running as usize] > 0 || self.limits(id).paused {
+            return false;
+        }
+        let is_throttled = self.is_held_back(id) && self.readiness[id.index()].jobs > 0;
+        is_throttled || queue.awaited_page(lanes, &Class::ORDINARY).is_some()
     }
 
     pub(super) fn any_has_ready_job(&self) -> bool {

@@ -95,7 +95,7 @@ impl Queue {
     }
 
     /// The rank of the first page that is at the very front of one of these classes.
-    fn awaited_page(&self, lanes: &Lanes, classes: &[Class]) -> Option<Rank> {
+    pub(super) fn awaited_page(&self, lanes: &Lanes, classes: &[Class]) -> Option<Rank> {
         let at_front = |&class: &Class| {
             let page = self.first_page(LaneKind::Ready(class))?;
             lanes.first(&self.lanes[class as usize]).is_none_or(|(first, _)| page <= first).then_some(page)

@@ -215,3 +215,20 @@ fn a_restore_does_not_move_run_at() {
     log.wait(MILLISECOND);
     assert_eq!(log.started(), ["later"]);
 }
+
+#[test]
+fn slow_jobs_leave_a_slot_for_a_queue_that_waits_for_its_rate() {
+    let mut log = Log::new();
+    limit(&mut log, rate(1.));
+    log.enqueue_many("quick", 3, |_| job_in("q"));
+    log.enqueue_many("slow", 9, |_| job_in("slow"));
+    let worker = log.worker("w", &["q", "slow"], 4);
+    assert_eq!(log.started(), ["quick-0", "slow-0", "slow-1", "slow-2"]);
+    for (dispatch, next) in [(1, "quick-1"), (5, "quick-2")] {
+        log.end(worker, dispatch, success());
+        log.wait(seconds(1));
+        assert_eq!(log.started(), [next]);
+    }
+    log.end(worker, 6, success());
+    assert_eq!(log.started(), ["slow-3"], "an empty queue keeps no slot");
+}

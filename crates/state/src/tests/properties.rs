@@ -209,8 +209,8 @@ fn command(log: &Log, step: Move) -> Option<Command> {
     })
 }
 
-/// Only a setback, the job's or the worker's, a suspect's need for room, or a page may keep a job from a free slot.
-/// Even then the pair must be looked at again.
+/// Only a setback, the job's or the worker's, a suspect's need for room, a page or another queue's turn may keep a job
+/// from a free slot. Even then the pair must be looked at again.
 fn has_job_beside_free_slot(state: &State) -> bool {
     let jobs = Vec::from_iter(state.jobs.rows().table().iter().map(|(_, job)| job));
     let has_suspect = jobs.iter().any(|job| job.company_limit().is_some());
@@ -222,7 +222,11 @@ fn has_job_beside_free_slot(state: &State) -> bool {
             && !state.queues.is_held_back(job.queue())
             && worker.queues.contains(state.queues.name(job.queue()));
         let has_pages = state.queues.shelved(job.queue()).is_some();
-        let has_excuse = has_pages || has_suspect || worker.failed > 0 || job.setbacks().is_some();
+        let mut served = worker.queues.iter().filter_map(|queue| state.queues.find(queue));
+        let is_slot_kept = worker.running + 1 == worker.slots as usize
+            && served
+                .any(|queue| state.queues.shelved(queue).is_some() || state.queues.limits(queue).max_per_s.is_some());
+        let has_excuse = has_pages || is_slot_kept || has_suspect || worker.failed > 0 || job.setbacks().is_some();
         could_start && !(has_excuse && will_look_again)
     })
 }

@@ -228,3 +228,14 @@ fn jobs_of_one_key_that_fall_due_while_a_restored_cluster_is_closed_start_in_ord
     log.reopen();
     assert_eq!(settle(&mut log), names(0..=100));
 }
+
+#[test]
+fn slow_jobs_leave_a_slot_for_a_queue_whose_page_is_late() {
+    let mut log = backlog(100, |_| job_in("q"));
+    log.enqueue_many("slow", 9, |_| job_in("slow"));
+    let worker = log.worker("w", &["q", "slow"], 8);
+    for dispatch in log.dispatched().into_iter().filter(|dispatch| dispatch.queue == "q") {
+        log.end(worker, dispatch.number.0, success());
+    }
+    assert_eq!(settle(&mut log), ["job-4"]);
+}
