@@ -18,12 +18,12 @@ use gavel_core::{
     state::State,
 };
 use gavel_storage::{Error, Result};
-use tokio::{
-    runtime,
-    sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch},
-};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 
-use crate::unread::{Totals, Unread};
+use crate::{
+    loops::Spawner,
+    unread::{Totals, Unread},
+};
 
 /// How many bytes of requests may be waiting for their handlers, or have questions waiting for the applier.
 const ALLOWANCE_BYTES: u32 = 32 << 20;
@@ -66,7 +66,7 @@ pub(crate) struct NewStream {
     pub(crate) events: mpsc::UnboundedReceiver<HandlerEvent>,
     pub(crate) replies: Arc<Unread>,
     /// Where its requests are read, and so where its handler is to run.
-    pub(crate) runtime: runtime::Handle,
+    pub(crate) spawner: Spawner,
 }
 
 /// A thread's queue. Posting need not wake the thread, which costs both sides far more than the rest does.
@@ -199,19 +199,19 @@ impl Handle {
         self.replica.sender.len() + self.applier.sender.len()
     }
 
-    /// Its handler runs on the caller's runtime.
+    /// Its handler runs beside the caller.
     pub(crate) fn open_stream(&self) -> (Stream, Arc<Unread>) {
         let id = StreamId(self.last_stream.fetch_add(1, Ordering::Relaxed));
         let replies = Arc::new(Unread::new(self.unread.clone()));
         let (sender, events) = mpsc::unbounded_channel();
         let stream = Stream { allowance: self.allowance.clone(), handler: sender.clone(), replies: replies.clone() };
-        let runtime = runtime::Handle::current();
+        let spawner = Spawner::current();
         self.applier.post(ApplierEvent::StreamOpened(NewStream {
             id,
             sender,
             events,
             replies: replies.clone(),
-            runtime,
+            spawner,
         }));
         (stream, replies)
     }

@@ -4,7 +4,7 @@
 //! - `disk` does its disk work on others;
 //! - `peers` connects it to the other replicas, on threads of their own, so that no number of clients can delay a heartbeat;
 //! - `gateway` runs a [`gavel_gateway::Gateway`], in a replica or `standalone`;
-//! - `api` serves gRPC and HTTP on the caller's Tokio runtime;
+//! - `api` serves gRPC and HTTP on `loops`, and whatever may take long on the caller's Tokio runtime;
 //! - `trust` holds the certificate and the keys that those two check others by;
 //! - `meters` holds what the process counts and times;
 //! - [`wire`] validates the public protocol, and translates it to and from the core's types.
@@ -16,6 +16,7 @@ mod gateway;
 mod group;
 mod handle;
 mod host;
+mod loops;
 mod machine;
 mod meters;
 mod peers;

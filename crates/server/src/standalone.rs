@@ -12,6 +12,7 @@ use crate::{
     api,
     config::{check_address, check_name},
     gateway::{GatewayHandle, dialer::Dialer},
+    loops::Loops,
     trust::Security,
 };
 
@@ -104,10 +105,12 @@ pub async fn run_gateway(config: GatewayConfig, shutdown: impl Future<Output = (
     config.security.check_exposure(config.listen)?;
     let trust = config.security.watch(Holder::Gateway, &config.name)?;
     let socket = api::bind(config.listen)?;
-    let gateway = GatewayHandle::start(config.settings()?);
+    let loops = Loops::start();
+    let gateway = GatewayHandle::start(loops.first(), config.settings()?);
     // Links come from the address that is listened on, so that a firewall sees one address for a gateway.
     let source = Some(config.listen.ip()).filter(|ip| !ip.is_unspecified());
-    let dialer = Dialer::start(gateway.clone(), config.replicas.clone(), config.credentials()?, source)?;
+    let dialer =
+        Dialer::start(loops.first().clone(), gateway.clone(), config.replicas.clone(), config.credentials()?, source)?;
     tracing::info!(name = config.name, cluster = config.cluster, "starting");
 
     let stop = async {
@@ -117,7 +120,7 @@ pub async fn run_gateway(config: GatewayConfig, shutdown: impl Future<Output = (
         tokio::time::sleep(api::LAST_ANSWERS).await;
     };
     tokio::select! {
-        failed = api::serve_gateway(socket, gateway.clone(), dialer, trust, &config) => failed,
+        failed = api::serve_gateway(socket, gateway.clone(), dialer, loops, trust, &config) => failed,
         () = stop => Ok(()),
     }
 }

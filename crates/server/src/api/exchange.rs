@@ -19,7 +19,10 @@ use super::{
     progress::{Cutter, Progress},
     unary::UnaryCalls,
 };
-use crate::gateway::{GatewayHandle, Stream};
+use crate::{
+    gateway::{GatewayHandle, Stream},
+    loops,
+};
 
 /// How long a stream may go on sending requests while it leaves its replies unread.
 const READ_WITHIN: Duration = Duration::from_secs(5);
@@ -34,7 +37,7 @@ pub(super) fn open(
     let stream = gateway.open_stream(caller.token());
     let (id, progress) = (stream.id, Arc::new(Progress::default()));
     let cutter = Cutter::new(progress.clone(), buffer);
-    let reader = tokio::spawn(async move {
+    let reader = loops::spawn(async move {
         let why = tokio::select! {
             biased;
             why = caller.lapse() => why,

@@ -37,6 +37,7 @@ use super::{
 use crate::{
     gateway::GatewayHandle,
     handle::Stream,
+    loops::Spawner,
     meters::METERS,
     unread::{Replies, Unread},
     wire,
@@ -123,7 +124,7 @@ fn connect(service: Arc<Service>, policy: Policy, gateway: Option<Caller>) -> (R
 pub(super) fn open(service: Arc<Service>, policy: Policy, gateway: Caller, requests: Streaming<Frame>) -> Frames {
     let (mut reader, mut frames) = connect(service, policy, Some(gateway.clone()));
     let (presence, rejections) = (reader.presence.clone(), reader.rejections.clone());
-    let task = tokio::spawn(async move {
+    let task = Spawner::current().neighbour().spawn(async move {
         let outcome = tokio::select! {
             biased;
             why = gateway.lapse() => Err(why.into()),
@@ -146,13 +147,13 @@ pub(super) fn open(service: Arc<Service>, policy: Policy, gateway: Caller, reque
 }
 
 /// Serves this replica's own gateway, whose frames are never encoded. Never returns.
-pub(super) async fn serve_embedded(service: Arc<Service>, policy: Policy, gateway: GatewayHandle) {
+pub(super) async fn serve_embedded(service: Arc<Service>, policy: Policy, gateway: GatewayHandle, spawner: Spawner) {
     loop {
         let (mut reader, mut replies) = connect(service.clone(), policy.clone(), None);
         let link = gateway.open_link();
         let mut requests = link.frames();
-        // A task of its own, so that the two directions can use two cores.
-        let _reader = AbortOnDropHandle::new(tokio::spawn(async move {
+        // Each direction has a task of its own, so that they and the handler can use three cores.
+        let _reader = AbortOnDropHandle::new(spawner.spawn(async move {
             let mut checked_at = Instant::now();
             while let Some(frame) = requests.next().await {
                 let bytes = frame.encoded_len();
@@ -164,10 +165,13 @@ pub(super) async fn serve_embedded(service: Arc<Service>, policy: Policy, gatewa
             }
             Ok::<(), Status>(())
         }));
-        while let Some(Ok(frame)) = replies.next().await {
-            link.take_frame(frame);
-        }
-        link.close();
+        let writer = spawner.clone().neighbour().spawn(async move {
+            while let Some(Ok(frame)) = replies.next().await {
+                link.take_frame(frame);
+            }
+            link.close();
+        });
+        writer.await.expect("a panic ends the process");
         tokio::time::sleep(gavel_gateway::TICK).await;
     }
 }

@@ -36,7 +36,7 @@ fn at_once<F: Future>(events: &Inboxes, call: impl Fn() -> F) -> usize {
 #[tokio::test]
 async fn calls_that_hold_a_record_take_turns_and_those_for_the_status_share_a_look() {
     let (service, events, directory) = service();
-    let gateway = GatewayHandle::start(Default::default());
+    let gateway = GatewayHandle::start(&tokio::runtime::Handle::current(), Default::default());
     let monitor = Monitor::new(service.clone(), gateway, "a:2".into(), directory.path().into());
     let retry = RetryJobRequest { key: "j".into(), ..Default::default() };
     let search = ListJobsRequest { state: JobState::Failed.into(), ..Default::default() };

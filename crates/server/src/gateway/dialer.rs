@@ -11,7 +11,7 @@ use gavel_core::Name;
 use gavel_gateway::{LinkId, tuning::LINK_TIMEOUT};
 use gavel_proto::{Code, Directory, Problem, limits};
 use gavel_sdk::{Credentials, Options};
-use tokio::{net::TcpStream, sync::watch, time::sleep};
+use tokio::{net::TcpStream, runtime, sync::watch, time::sleep};
 use tonic::transport::Channel;
 
 use super::{GatewayHandle, Link};
@@ -29,6 +29,7 @@ const ADDRESSES_REMEMBERED: usize = 32;
 const PROXIED_REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(crate) struct Dialer {
+    runtime: runtime::Handle,
     gateway: GatewayHandle,
     options: Options,
     addresses: Mutex<Addresses>,
@@ -69,6 +70,7 @@ pub(crate) struct Linked {
 impl Dialer {
     /// It finds the other replicas through those in `replicas`. Fails only if one of those is not an address.
     pub(crate) fn start(
+        runtime: runtime::Handle,
         gateway: GatewayHandle,
         replicas: Vec<String>,
         credentials: Credentials,
@@ -82,7 +84,8 @@ impl Dialer {
         for address in &options.endpoints {
             options.grpc(address, LINK_TIMEOUT)?;
         }
-        let dialer = Arc::new(Self { gateway, options, addresses: Mutex::default(), revoked: Default::default() });
+        let dialer =
+            Arc::new(Self { runtime, gateway, options, addresses: Mutex::default(), revoked: Default::default() });
         dialer.dial_new(&dialer.options.endpoints);
         Ok(dialer)
     }
@@ -99,7 +102,7 @@ impl Dialer {
 
     fn dial_new(self: &Arc<Self>, addresses: &[String]) {
         for address in addresses.iter().filter(|&address| self.addresses().dialed.insert(address.clone())) {
-            tokio::spawn(self.clone().keep_linked(address.clone()));
+            self.runtime.spawn(self.clone().keep_linked(address.clone()));
         }
     }
 

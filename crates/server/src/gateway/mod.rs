@@ -18,7 +18,10 @@ use foldhash::HashMap;
 use gavel_gateway::{Gateway, LinkId, Settings, StreamId, TICK};
 use gavel_proto::{Code, EncodedReplies, LinkReplies, LinkRequests, Problem, Request, reply, request};
 use smallvec::SmallVec;
-use tokio::time::{MissedTickBehavior, interval, sleep};
+use tokio::{
+    runtime,
+    time::{MissedTickBehavior, interval, sleep},
+};
 
 use crate::{machine::random, meters::METERS};
 use recent_keys::{Digest, RecentKeys};
@@ -41,13 +44,13 @@ struct Locked {
 }
 
 impl GatewayHandle {
-    /// Must be called within the runtime that serves the streams.
-    pub(crate) fn start(settings: Settings) -> Self {
+    /// `runtime` is the one that will serve its links.
+    pub(crate) fn start(runtime: &runtime::Handle, settings: Settings) -> Self {
         let recent_keys = (!settings.is_embedded).then(Mutex::default);
         let gateway = Gateway::new(settings, random(), Default::default());
         let locked = Mutex::new(Locked { gateway, streams: HashMap::default(), links: HashMap::default() });
         let handle = Self(Arc::new(Shared { started: Instant::now(), locked, recent_keys }));
-        tokio::spawn(handle.clone().keep_ticking());
+        runtime.spawn(handle.clone().keep_ticking());
         handle
     }
 

@@ -15,6 +15,8 @@ use tokio::{
     time::{Sleep, sleep},
 };
 
+use crate::loops;
+
 /// Shorter waits use a timer of the kernel's, which costs a system call each time.
 const PRECISE_BELOW: Duration = Duration::from_millis(5);
 
@@ -24,6 +26,8 @@ pub(super) struct Alarm {
     /// Made when it is first needed. A process that is out of files makes do with the coarse one.
     precise: Option<pipe::Receiver>,
     precise_at: Option<Instant>,
+    /// The loop that watches it.
+    precise_on: Option<usize>,
 }
 
 fn precise_timer() -> Option<pipe::Receiver> {
@@ -34,7 +38,13 @@ fn precise_timer() -> Option<pipe::Receiver> {
 
 impl Alarm {
     pub(super) fn new() -> Self {
-        Self { coarse: Box::pin(sleep(Duration::ZERO)), coarse_at: None, precise: None, precise_at: None }
+        Self {
+            coarse: Box::pin(sleep(Duration::ZERO)),
+            coarse_at: None,
+            precise: None,
+            precise_at: None,
+            precise_on: None,
+        }
     }
 
     /// It rings by then. An earlier setting may still ring too, since that is cheaper than cancelling it.
@@ -43,8 +53,8 @@ impl Alarm {
             return;
         }
         let wait = at.saturating_duration_since(Instant::now());
-        if wait < PRECISE_BELOW && self.precise.is_none() {
-            self.precise = precise_timer();
+        if wait < PRECISE_BELOW && (self.precise.is_none() || self.precise_on != loops::current()) {
+            (self.precise, self.precise_at, self.precise_on) = (precise_timer(), None, loops::current());
         }
         if let Some(timer) = self.precise.as_ref().filter(|_| wait < PRECISE_BELOW) {
             // Zero would turn it off.

@@ -38,11 +38,11 @@ pub(super) struct Task {
 impl Task {
     pub(super) fn spawn(
         handler: Handler,
-        NewStream { id, sender, events, replies, runtime }: NewStream,
+        NewStream { id, sender, events, replies, spawner }: NewStream,
         shared: Arc<Shared>,
     ) {
         let later: Later = Arc::new(move |answers| _ = sender.send(HandlerEvent::Answers(answers)));
-        runtime.spawn(Self { id, handler, shared, replies, later, allowance: None, has_stopped: false }.run(events));
+        spawner.spawn(Self { id, handler, shared, replies, later, allowance: None, has_stopped: false }.run(events));
     }
 
     async fn run(mut self, mut queue: mpsc::UnboundedReceiver<HandlerEvent>) {

@@ -4,17 +4,18 @@ use std::{sync::Arc, task::Waker};
 
 use foldhash::HashMap;
 use gavel_core::StreamId;
-use tokio::{runtime, sync::mpsc};
+use tokio::sync::mpsc;
 
 use crate::{
     handle::{HandlerEvent, NewStream},
+    loops::Spawner,
     unread::{Totals, Unread},
 };
 
 struct Link {
     handler: mpsc::UnboundedSender<HandlerEvent>,
     replies: Arc<Unread>,
-    runtime: runtime::Handle,
+    spawner: Spawner,
 }
 
 #[derive(Default)]
@@ -28,8 +29,8 @@ impl Link {
 }
 
 impl Links {
-    pub(super) fn add(&mut self, NewStream { id, sender, replies, runtime, .. }: &NewStream) {
-        self.0.insert(*id, Link { handler: sender.clone(), replies: replies.clone(), runtime: runtime.clone() });
+    pub(super) fn add(&mut self, NewStream { id, sender, replies, spawner, .. }: &NewStream) {
+        self.0.insert(*id, Link { handler: sender.clone(), replies: replies.clone(), spawner: spawner.clone() });
     }
 
     pub(super) fn remove(&mut self, stream: StreamId) {
@@ -47,7 +48,7 @@ impl Links {
             fullest.replies.end().into_iter().for_each(Waker::wake);
             let unread = fullest.replies.clear();
             // Freeing so much would take too long on this thread.
-            fullest.runtime.spawn(async move { drop(unread) });
+            fullest.spawner.spawn(async move { drop(unread) });
             fullest.send(HandlerEvent::Close);
         }
     }

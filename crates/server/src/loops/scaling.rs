@@ -1,0 +1,130 @@
+//! Decides how many loops are in use.
+//!
+//! Being busy is no sign of falling behind, since batches shrink to fill the time. Seldom running out of work is.
+
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::{Duration, Instant},
+};
+
+use rustix::time::{ClockId, clock_gettime};
+use tokio::runtime;
+
+use super::Loops;
+
+const REVIEW_EVERY: Duration = Duration::from_millis(20);
+/// The same while all loops together are busy for less than [`QUIET_SHARE`] of the time.
+const QUIET_REVIEW_EVERY: Duration = Duration::from_millis(100);
+const QUIET_SHARE: f64 = 0.05;
+/// A loop is behind if it is this busy, and works for [`LONG_SPELL`] at a time, on average.
+const FULL_SHARE: f64 = 0.85;
+const LONG_SPELL: Duration = Duration::from_millis(2);
+/// One that had a core for less of the time is on a machine with none to spare, and would only lose by being split.
+const STARVED_SHARE: f64 = 0.3;
+/// A loop is given up once the others could have done its work for this long.
+const SPARE_FOR: Duration = Duration::from_secs(1);
+/// That doubles, up to so many times, whenever the loop is needed again before that time has passed once more.
+const MOST_DOUBLINGS: u32 = 4;
+/// Work costs about so many times as much on two loops as on one.
+const COST_OF_SPLITTING: f64 = 1.6;
+
+/// What a loop has done.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Work {
+    /// How long it has had tasks, and a core.
+    pub(super) busy: Duration,
+    pub(super) running: Duration,
+    /// How often it has run out of tasks.
+    pub(super) rests: u64,
+}
+
+impl Work {
+    pub(super) async fn of_this_loop() -> Self {
+        let running = clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is not negative");
+        let metrics = runtime::Handle::current().metrics();
+        Self { busy: metrics.worker_total_busy_duration(0), running, rests: metrics.worker_park_count(0) }
+    }
+
+    fn since(self, earlier: Self) -> Self {
+        Self {
+            busy: self.busy - earlier.busy,
+            running: self.running - earlier.running,
+            rests: self.rests - earlier.rests,
+        }
+    }
+
+    fn is_behind(&self, period: Duration) -> bool {
+        self.busy > period.mul_f64(FULL_SHARE)
+            && self.busy > LONG_SPELL.mul_f64(self.rests as f64)
+            && self.running > period.mul_f64(STARVED_SHARE)
+    }
+}
+
+fn busy(loops: &[Work]) -> Duration {
+    loops.iter().map(|work| work.busy).sum()
+}
+
+#[derive(Default)]
+pub(super) struct Scaler {
+    pub(super) extra: usize,
+    /// Since the last decision: how long it has been, and how busy each loop would have been with one fewer.
+    observed: Duration,
+    busy_with_fewer: Duration,
+    was_behind: bool,
+    /// Whether that decision gave a loop up, and how many in a row were given up too soon.
+    has_shrunk: bool,
+    mistakes: u32,
+}
+
+impl Scaler {
+    /// Takes what every loop did in the last `period`.
+    pub(super) fn review(&mut self, loops: &[Work], period: Duration) {
+        let with_connections = &loops[self.extra.min(1)..=self.extra];
+        let is_behind = with_connections.iter().any(|work| work.is_behind(period));
+        // Once may be a page fault, or the burst that follows an election.
+        if std::mem::replace(&mut self.was_behind, is_behind) && is_behind {
+            return self.decide((self.extra + 1).min(loops.len() - 1));
+        }
+        let busiest = with_connections.iter().map(|work| work.busy).max().unwrap_or_default();
+        self.observed += period;
+        self.busy_with_fewer += match self.extra {
+            0 => period,
+            1 => busy(&loops[..2]).div_f64(COST_OF_SPLITTING),
+            extra => busiest.mul_f64(extra as f64 / (extra - 1) as f64),
+        };
+        if self.observed >= SPARE_FOR * (1 << self.mistakes) {
+            self.decide(self.extra - usize::from(self.busy_with_fewer < self.observed.mul_f64(FULL_SHARE)));
+        }
+    }
+
+    fn decide(&mut self, extra: usize) {
+        let mistakes = match self.has_shrunk {
+            true if extra > self.extra => MOST_DOUBLINGS.min(self.mistakes + 1),
+            true => 0,
+            false => self.mistakes,
+        };
+        *self = Self { extra, mistakes, has_shrunk: extra < self.extra, ..Self::default() };
+    }
+}
+
+impl Loops {
+    pub(super) async fn keep_scaling(self: Arc<Self>) {
+        let mut totals = vec![Work::default(); self.runtimes.len()];
+        let (mut scaler, mut pause) = (Scaler::default(), REVIEW_EVERY);
+        loop {
+            let began = Instant::now();
+            tokio::time::sleep(pause).await;
+            let mut work = vec![Work::default(); totals.len()];
+            let readings =
+                Vec::from_iter(self.runtimes[..=scaler.extra].iter().map(|it| it.spawn(Work::of_this_loop())));
+            for (number, reading) in readings.into_iter().enumerate() {
+                let total = reading.await.expect("a panic ends the process");
+                work[number] = total.since(std::mem::replace(&mut totals[number], total));
+            }
+            let period = began.elapsed();
+            scaler.review(&work, period);
+            self.extra.store(scaler.extra, Relaxed);
+            pause = if busy(&work) < period.mul_f64(QUIET_SHARE) { QUIET_REVIEW_EVERY } else { REVIEW_EVERY };
+        }
+    }
+}

@@ -1,0 +1,109 @@
+use std::time::Duration;
+
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+    sync::{mpsc, oneshot},
+    time::timeout,
+};
+
+use super::{
+    scaling::{Scaler, Work},
+    *,
+};
+
+const PATIENCE: Duration = Duration::from_secs(60);
+const PERIOD: Duration = Duration::from_millis(20);
+
+#[tokio::test]
+async fn a_connection_moves_with_its_tasks_and_its_socket_and_needs_nothing_of_the_loop_that_it_left() {
+    let loops = Loops::start_unscaled(2);
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut caller = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let mut socket = Socket::new(listener.accept().await.unwrap().0);
+    loops.spawner(7).spawn(async move {
+        while socket.get().unwrap().read_u8().await.is_ok() {
+            let childs = spawn(async { current() }).await.unwrap();
+            socket.get().unwrap().write_all(&[current(), childs].map(|it| it.unwrap() as u8)).await.unwrap();
+        }
+    });
+    let mut ask = async || {
+        caller.write_u8(0).await.unwrap();
+        timeout(PATIENCE, caller.read_u16()).await.unwrap().unwrap().to_be_bytes()
+    };
+    for (extra, expected) in [(0, 0), (1, 1), (2, 2), (0, 0), (2, 2)] {
+        loops.extra.store(extra, Relaxed);
+        assert_eq!(ask().await, [expected; 2]);
+    }
+
+    let ((hung, has_hung), (_release, released)) = (oneshot::channel(), std::sync::mpsc::channel::<()>());
+    loops.first().spawn(async move { (hung.send(()), released.recv()) });
+    has_hung.await.unwrap();
+    assert_eq!(ask().await, [2; 2]);
+}
+
+#[tokio::test]
+async fn a_task_that_has_moved_can_still_be_aborted() {
+    let loops = Loops::start_unscaled(1);
+    let (report, mut reports) = mpsc::channel(1);
+    let task = loops.spawner(0).spawn(async move { while report.send(current()).await.is_ok() {} });
+    assert_eq!(reports.recv().await, Some(Some(0)));
+    loops.extra.store(1, Relaxed);
+    while reports.recv().await.unwrap() != Some(1) {}
+    task.abort();
+    timeout(PATIENCE, async { while reports.recv().await.is_some() {} }).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_loop_rests_only_when_it_has_no_task_and_runs_only_while_it_has_a_core() {
+    let start = Work::of_this_loop().await;
+    for _ in 0..10 {
+        std::thread::sleep(PERIOD);
+        tokio::task::yield_now().await;
+    }
+    let starved = Work::of_this_loop().await;
+    assert!(starved.rests == start.rests && starved.busy > 5 * PERIOD && starved.running - start.running < 5 * PERIOD);
+    let rest = async {
+        while Work::of_this_loop().await.rests == start.rests {
+            tokio::time::sleep(PERIOD).await;
+        }
+    };
+    timeout(PATIENCE, rest).await.unwrap();
+}
+
+/// Each loop's busy milliseconds and rests, in every period of a second.
+fn after_a_second(scaler: &mut Scaler, loops: [(u64, u64); 3]) -> usize {
+    let work = |busy, rests| Work { busy, running: busy, rests };
+    let loops = loops.map(|(busy_ms, rests)| work(Duration::from_millis(busy_ms), rests));
+    (0..50).for_each(|_| scaler.review(&loops, PERIOD));
+    scaler.extra
+}
+
+#[test]
+fn loops_are_added_for_a_backlog_and_not_for_being_busy_and_stay_while_they_are_needed() {
+    let mut scaler = Scaler::default();
+    assert_eq!(after_a_second(&mut scaler, [(19, 100), (0, 0), (0, 0)]), 0);
+    assert_eq!(after_a_second(&mut scaler, [(20, 1), (12, 100), (0, 0)]), 1, "more would not help the links");
+    assert_eq!(after_a_second(&mut scaler, [(5, 100), (20, 1), (20, 1)]), 2);
+    assert_eq!(after_a_second(&mut scaler, [(5, 100), (12, 100), (12, 100)]), 2);
+    assert_eq!([(); 2].map(|()| after_a_second(&mut scaler, [(5, 100); 3])), [1, 0]);
+}
+
+#[test]
+fn a_loop_that_was_given_up_too_soon_is_kept_for_longer() {
+    let mut scaler = Scaler::default();
+    let kept_for = [(); 3].map(|()| {
+        while scaler.extra == 0 {
+            scaler.review(&[Work { busy: PERIOD, running: PERIOD, rests: 0 }; 2], PERIOD);
+        }
+        (1..).find(|_| after_a_second(&mut scaler, [(5, 100); 3]) == 0).unwrap()
+    });
+    assert_eq!(kept_for, [1, 2, 4]);
+}
+
+#[test]
+fn a_loop_that_seldom_gets_a_core_is_not_split() {
+    let mut scaler = Scaler::default();
+    (0..10).for_each(|_| scaler.review(&[Work { busy: PERIOD, running: PERIOD / 10, rests: 0 }; 2], PERIOD));
+    assert_eq!(scaler.extra, 0);
+}
