@@ -72,17 +72,24 @@ pub(crate) struct NewStream {
 /// A thread's queue. Posting need not wake the thread, which costs both sides far more than the rest does.
 pub(crate) struct Mailbox<T> {
     sender: Sender<T>,
-    reader: Arc<OnceLock<Thread>>,
+    reader: Arc<Reader>,
 }
 
 pub(crate) struct Inbox<T> {
     pub(crate) events: Receiver<T>,
-    reader: Arc<OnceLock<Thread>>,
+    reader: Arc<Reader>,
+}
+
+#[derive(Default)]
+struct Reader {
+    thread: OnceLock<Thread>,
+    /// Takes the events on the caller's thread, and returns whether the reader's must be woken all the same.
+    step: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
 }
 
 fn mailbox<T>() -> (Arc<Mailbox<T>>, Inbox<T>) {
     let (sender, events) = crossbeam_channel::unbounded();
-    let reader = Arc::new(OnceLock::new());
+    let reader = Arc::<Reader>::default();
     (Arc::new(Mailbox { sender, reader: reader.clone() }), Inbox { events, reader })
 }
 
@@ -94,17 +101,33 @@ impl<T> Mailbox<T> {
     pub(crate) fn post_with(&self, event: T, wakes: bool) {
         // Once the thread has stopped, the process is about to end.
         let _ = self.sender.send(event);
-        if let Some(reader) = self.reader.get().filter(|_| wakes) {
-            reader.unpark();
+        if wakes {
+            self.wake();
         }
+    }
+
+    /// Has what was posted dealt with, on this very thread if it can be. Only for threads that `hurry` and hold no lock.
+    pub(crate) fn deliver(&self) {
+        if self.reader.step.get().is_none_or(|step| step()) {
+            self.wake();
+        }
+    }
+
+    fn wake(&self) {
+        self.reader.thread.get().into_iter().for_each(Thread::unpark);
     }
 }
 
 impl<T> Inbox<T> {
+    /// Says what [`Mailbox::deliver`] does.
+    pub(crate) fn admit_guests(&self, step: impl Fn() -> bool + Send + Sync + 'static) {
+        let _ = self.reader.step.set(Box::new(step));
+    }
+
     /// Sleeps until it is woken, or for this long. It may return early, and always does the first time.
     pub(crate) fn wait(&self, longest: Option<Duration>) {
         match longest {
-            _ if self.reader.get().is_none() => _ = self.reader.set(thread::current()),
+            _ if self.reader.thread.get().is_none() => _ = self.reader.thread.set(thread::current()),
             Some(Duration::ZERO) => {}
             Some(longest) => thread::park_timeout(longest),
             None => thread::park(),
@@ -151,6 +174,12 @@ impl Handle {
 
     pub(crate) fn send(&self, input: Input) {
         self.replica.post(Event::Input(input));
+    }
+
+    /// The same, by [`Mailbox::deliver`].
+    pub(crate) fn deliver(&self, input: Input) {
+        self.replica.post_with(Event::Input(input), false);
+        self.replica.deliver();
     }
 
     /// The key store has stored a batch of so many records. An applier that waits for that looks by itself.

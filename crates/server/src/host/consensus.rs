@@ -1,4 +1,7 @@
-//! The thread that runs the [`Replica`].
+//! Runs the [`Replica`].
+//!
+//! A step takes less than waking a thread does. So whoever brings a message, a finished write or a parcel takes the step,
+//! and the replica's own thread is left with the timers, and with whatever comes faster than those guests can take it.
 
 use std::{sync::Arc, time::Duration};
 
@@ -6,7 +9,7 @@ use crossbeam_channel::Receiver;
 use gavel_core::{Output, Replica, applier};
 use gavel_storage::{Error, Result};
 
-use super::{Shared, now};
+use super::{Shared, now, turns::Turns};
 use crate::{
     disk::log,
     group::Group,
@@ -17,6 +20,8 @@ use crate::{
 
 /// The most events taken between two drains.
 const EVENTS_PER_STEP: usize = 1024;
+/// The kernel lets a timer be this late in any case.
+const TIMER_SLACK: Duration = Duration::from_micros(50);
 
 pub(super) struct Host {
     pub(super) replica: Replica,
@@ -30,18 +35,65 @@ pub(super) struct Outputs {
     pub(super) log: log::LogKeeper,
 }
 
+struct Running {
+    /// Absent once the replica has ended.
+    host: Option<Host>,
+    outcome: Result<()>,
+    /// When the next step is due, and when the thread will next wake by itself.
+    due_at: Duration,
+    alarm_at: Duration,
+}
+
+impl Running {
+    fn step(&mut self, events: &Receiver<Event>) {
+        if !self.has_ended()
+            && let Some(host) = &mut self.host
+        {
+            self.outcome = host.step(events).map(|due_at| self.due_at = due_at);
+        }
+    }
+
+    fn has_ended(&self) -> bool {
+        self.outcome.is_err() || self.host.as_ref().is_none_or(|host| host.replica.has_stopped())
+    }
+}
+
 impl Host {
-    pub(super) fn run(mut self, inbox: &Inbox<Event>) -> Result<()> {
+    pub(super) fn run(self, inbox: &Inbox<Event>) -> Result<()> {
         hurry();
-        let mut due_at = Duration::ZERO;
-        while !self.replica.has_stopped() {
-            inbox.wait(Some(due_at.saturating_sub(self.outputs.shared.started.elapsed())));
-            due_at = self.step(&inbox.events)?;
+        let shared = self.outputs.shared.clone();
+        let (due_at, alarm_at) = Default::default();
+        let turns = Arc::new(Turns::new(Running { host: Some(self), outcome: Ok(()), due_at, alarm_at }));
+        let (guests_turns, events) = (turns.clone(), inbox.events.clone());
+        inbox.admit_guests(move || {
+            let mut needs_thread = false;
+            let is_wanted = guests_turns.step_as_guest(|running| {
+                running.step(&events);
+                let is_early = running.due_at + TIMER_SLACK < running.alarm_at;
+                needs_thread = is_early || running.has_ended();
+            });
+            is_wanted || needs_thread
+        });
+
+        let mut sleep = Duration::ZERO;
+        loop {
+            inbox.wait(Some(sleep));
+            let alarm_at = turns.step_as_owner(|running| {
+                // Guests' steps do not count, since without this thread no timer would fire.
+                shared.board().replica_stepped_at = Some(shared.started.elapsed());
+                running.step(&inbox.events);
+                running.alarm_at = running.due_at;
+                (!running.has_ended()).then_some(running.alarm_at)
+            });
+            let Some(alarm_at) = alarm_at else { break };
+            sleep = if turns.is_wanted() { Duration::ZERO } else { alarm_at.saturating_sub(shared.started.elapsed()) };
         }
-        if self.replica.is_removed() {
-            tracing::warn!("this replica has been removed from the cluster; its data directory can be deleted");
-        }
-        Ok(())
+        turns.step_as_owner(|running| {
+            if running.host.take().is_some_and(|host| host.replica.is_removed()) {
+                tracing::warn!("this replica has been removed from the cluster; its data directory can be deleted");
+            }
+            std::mem::replace(&mut running.outcome, Ok(()))
+        })
     }
 
     /// Returns when the next step is due, by the core's monotonic clock.
@@ -49,10 +101,7 @@ impl Host {
         // Counted before the clock is read, so that nothing is stamped with a time from before it arrived.
         let waiting = events.len();
         let now = now(self.outputs.shared.started);
-        let mut board = self.outputs.shared.board();
-        board.replica_stepped_at = Some(now.monotonic);
-        self.replica.advance(now, &board);
-        drop(board);
+        self.replica.advance(now, &self.outputs.shared.board());
         for event in events.try_iter().take(waiting.min(EVENTS_PER_STEP)) {
             match event {
                 Event::Input(input) => self.replica.handle(input),

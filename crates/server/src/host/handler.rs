@@ -86,8 +86,11 @@ impl Task {
                 core.applier.post_with(ApplierEvent::Input(input, allowance.take().filter(|_| wakes)), wakes);
             }
             Output::ToReplica(mail) => {
-                let wakes = mail.is_urgent;
-                core.replica.post_with(Event::Input(gavel_core::Input::FromHandler(self.id, mail)), wakes);
+                let is_urgent = mail.is_urgent;
+                core.replica.post_with(Event::Input(gavel_core::Input::FromHandler(self.id, mail)), false);
+                if is_urgent {
+                    core.replica.deliver();
+                }
             }
             Output::Reply(_) if self.replies.has_ended() => {}
             Output::Reply(frame) => self.replies.push(frame).into_iter().for_each(Waker::wake),

@@ -1,7 +1,7 @@
 //! Runs the core's three parts, none of which ever waits for a disk or a socket, and performs their outputs.
 //!
-//! - `consensus` runs the replica, on a thread of that name;
-//! - `apply` runs the applier, likewise, and keeps the `links`;
+//! - `consensus` runs the replica, on a thread of that name, which takes `turns` with those that bring its input;
+//! - `apply` runs the applier, on a thread of its own, and keeps the `links`;
 //! - `handler` runs one link's handler, as a task beside the one that reads the link.
 //!
 //! The queues between them have no limit of their own. The core bounds what it has outstanding on each, and requests
@@ -12,6 +12,7 @@ mod apply;
 mod consensus;
 mod handler;
 mod links;
+mod turns;
 
 use std::{
     net::TcpListener,

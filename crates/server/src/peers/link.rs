@@ -59,7 +59,7 @@ struct Greeting {
 }
 
 pub(super) struct Link {
-    pipe: Pipe,
+    pub(super) pipe: Pipe,
     incoming: Vec<u8>,
     outgoing: Vec<u8>,
 }

@@ -26,7 +26,7 @@ use tokio::sync::Semaphore;
 use crate::{
     disk::KeyKeeper,
     group::Group,
-    handle::Handle,
+    handle::{Event, Handle},
     machine::{hurry, spawn},
     tcp,
 };
@@ -181,6 +181,14 @@ impl Shared {
         if let Some(earlier) = inbound().insert(peer, socket.clone()) {
             let _ = earlier.shutdown(Shutdown::Both);
         }
+        // So that the messages of one packet share a step.
+        let has_posted = Arc::new(AtomicBool::new(false));
+        let (replica, is_undelivered) = (self.core.replica.clone(), has_posted.clone());
+        link.pipe.before_waiting(move || {
+            if is_undelivered.swap(false, Relaxed) {
+                replica.deliver();
+            }
+        });
         let error = loop {
             // Each message would otherwise cost this machine a packet, which is a fifth of what a crowded leader has.
             if self.is_crowded.load(Relaxed) {
@@ -190,7 +198,10 @@ impl Shared {
                 self.core.send(Input::PeerSending { peer, message_bytes })
             }) {
                 Ok(None) => {}
-                Ok(Some(envelope)) if envelope.header.from == peer => self.core.send(Input::Peer(envelope)),
+                Ok(Some(envelope)) if envelope.header.from == peer => {
+                    self.core.replica.post_with(Event::Input(Input::Peer(envelope)), false);
+                    has_posted.store(true, Relaxed);
+                }
                 Ok(Some(_)) => break io::Error::other("a message is not from the replica that connected"),
                 Err(error) => break error,
             }

@@ -27,6 +27,7 @@ pub(super) struct Pipe {
 struct Timed {
     socket: TcpStream,
     deadline: Option<Instant>,
+    before_waiting: Box<dyn Fn() + Send>,
 }
 
 struct Tls {
@@ -54,7 +55,7 @@ impl Pipe {
         start: impl FnOnce(&Identity) -> Result<Connection, rustls::Error>,
     ) -> io::Result<Self> {
         socket.set_nodelay(true)?;
-        let timed = Timed { socket, deadline: Some(Instant::now() + GREET_WITHIN) };
+        let timed = Timed { socket, deadline: Some(Instant::now() + GREET_WITHIN), before_waiting: Box::new(|| ()) };
         let mut socket = BufReader::with_capacity(READ_BYTES, timed);
         let Some(trust) = trust else { return Ok(Self { socket, tls: None }) };
         let identity = trust.current();
@@ -80,6 +81,11 @@ impl Pipe {
     pub(super) fn end_greeting(&mut self, timeout: Duration) -> io::Result<()> {
         self.socket.get_mut().deadline = None;
         self.socket().set_read_timeout(Some(timeout))
+    }
+
+    /// `act` is called whenever all that had arrived has been read, and more is wanted.
+    pub(super) fn before_waiting(&mut self, act: impl Fn() + Send + 'static) {
+        self.socket.get_mut().before_waiting = Box::new(act);
     }
 
     pub(super) fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
@@ -139,6 +145,7 @@ impl Read for Pipe {
 
 impl Read for Timed {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        (self.before_waiting)();
         if let Some(deadline) = self.deadline {
             let left = deadline.checked_duration_since(Instant::now()).filter(|left| !left.is_zero());
             self.socket.set_read_timeout(Some(left.ok_or(io::ErrorKind::TimedOut)?))?;

@@ -126,7 +126,7 @@ fn write(
 
         let recorded = std::mem::replace(&mut unrecorded, unsynced);
         if let Some(number) = unrecorded.take_if(|_| !log.owes_record()).or(recorded) {
-            core.send(Input::Written(number));
+            core.deliver(Input::Written(number));
         }
         if log.asks_for_zeros() {
             let _ = chores.send(Chore::WriteZeros(log.limits()));
