@@ -91,10 +91,12 @@ impl Driver {
             }
             self.multiplexer.publish(self.planner.problem(), self.planner.is_relaxed(), need);
 
-            // Each frame puts the next ping off. A timer that fires early costs less than setting it again each time.
-            let wake_at = self.started + self.planner.wake_at().unwrap_or(self.started.elapsed() + LINGER);
-            if wake_at < timer.deadline() || timer.is_elapsed() {
-                timer.as_mut().reset(wake_at);
+            // Each frame puts the next ping off. The timer follows once it is half spent, so that it seldom fires in vain.
+            let now = Instant::now();
+            let wake_at = self.planner.wake_at().map_or(now + LINGER, |at| self.started + at);
+            if !(now + (wake_at - now) / 2..=wake_at).contains(&timer.deadline()) || timer.is_elapsed() {
+                // After a mere reset, the thread would still wake at the old time.
+                timer.set(sleep_until(wake_at));
             }
         }
     }
