@@ -129,6 +129,9 @@ impl Host {
     fn runtime(&self, threads: usize) -> Result<Runtime> {
         let mut builder = if threads > 1 { Builder::new_multi_thread() } else { Builder::new_current_thread() };
         let runtime = builder.worker_threads(threads.max(1)).enable_all().build()?;
+        if self.args.no_faults {
+            return Ok(runtime);
+        }
         let history = self.history.clone();
         runtime.spawn(async move {
             loop {
