@@ -91,6 +91,20 @@ fn a_route_that_has_become_longer_passes_for_congestion_only_for_a_time() {
 }
 
 #[test]
+fn only_an_idle_embedded_gateway_skips_ticks_and_it_does_not_take_that_for_delay() {
+    assert_eq!(Fixture::new(3, false).gateway.plan_next_tick(), TICK);
+    let Fixture { mut gateway, streams, .. } = Fixture::new(1, true);
+    assert_eq!(gateway.plan_next_tick(), PING_EVERY);
+    gateway.set_time(gateway.clock + PING_EVERY);
+    gateway.tick();
+    assert_eq!(gateway.scheduling_delay.get(), Duration::ZERO);
+
+    let read = request::Body::GetJob(Default::default());
+    gateway.take_request(streams[0], Request { id: 1, body: Some(read), ..Request::default() });
+    assert_eq!(gateway.plan_next_tick(), TICK);
+}
+
+#[test]
 fn one_quick_link_hides_no_congestion_and_one_slow_link_shows_none() {
     for (links, slow, is_congested) in [(3, 2, true), (3, 1, false), (2, 1, false)] {
         let mut fixture = Fixture::new(links, false);

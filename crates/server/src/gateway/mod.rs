@@ -58,8 +58,14 @@ impl GatewayHandle {
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
-            ticks.tick().await;
-            self.with(Gateway::tick);
+            let due = ticks.tick().await;
+            let pause = self.with(|gateway| {
+                gateway.tick();
+                gateway.plan_next_tick()
+            });
+            if pause > TICK {
+                ticks.reset_at(due + pause);
+            }
         }
     }
 
