@@ -5,6 +5,7 @@
 
 mod dial;
 mod driver;
+mod duplex;
 mod endpoint;
 mod endpoints;
 mod mailbox;
