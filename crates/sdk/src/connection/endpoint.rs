@@ -15,9 +15,7 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 use tonic::{
-    Status,
-    codegen::http,
-    service::{Interceptor, interceptor::InterceptedService},
+    service::interceptor::InterceptedService,
     transport::{self, Channel, Uri},
 };
 use tower::{service_fn, util::BoxService};
@@ -25,14 +23,14 @@ use tower::{service_fn, util::BoxService};
 use super::{dial, tls::Tls};
 use crate::{Credentials, Options};
 
-pub(super) const WINDOW_BYTES: u32 = 4 << 20;
+const WINDOW_BYTES: u32 = 4 << 20;
 
 /// The generated gRPC client, with the credentials in place.
 pub type Grpc = GavelClient<Authorized>;
 type Authorized = InterceptedService<Channel, Credentials>;
 
 /// A connection, with TLS or without.
-pub(super) trait Io: AsyncRead + AsyncWrite + Send + Unpin {}
+trait Io: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Io for T {}
 
 type Connector = BoxService<Uri, TokioIo<Box<dyn Io>>, Box<dyn Error + Send + Sync>>;
@@ -70,20 +68,9 @@ impl Endpoint {
     }
 
     /// `retired` is cancelled if a CA leaves its file, and the connection is then about to end.
-    pub(super) async fn connect(&self, retired: Option<CancellationToken>) -> io::Result<Box<dyn Io>> {
-        let addresses = dial::resolve(self.address()).await?;
-        let has_rivals = addresses.len() > 1;
-        dial::race(addresses, |address| self.clone().open(address, has_rivals, retired.clone())).await
-    }
-
-    /// The head of a gRPC call, with the credentials in place.
-    pub(super) fn request(&self, path: &str) -> Result<http::Request<()>, Status> {
-        let request = http::Request::post(format!("http://{}{path}", self.address()));
-        let request = request.header("content-type", "application/grpc").header("te", "trailers");
-        let mut request = request.body(()).expect("the address has been checked");
-        let (metadata, ..) = self.credentials.clone().call(tonic::Request::new(()))?.into_parts();
-        request.headers_mut().extend(metadata.into_headers());
-        Ok(request)
+    pub(super) async fn connect(&self, retired: CancellationToken) -> Result<Authorized, transport::Error> {
+        let channel = self.transport.connect_with_connector(self.connector(Some(retired))).await?;
+        Ok(InterceptedService::new(channel, self.credentials.clone()))
     }
 
     /// Connects when first used. Each call takes at most `timeout`.
@@ -92,15 +79,24 @@ impl Endpoint {
     }
 
     pub(crate) fn channel(&self, timeout: Duration) -> Channel {
-        self.transport.clone().connect_timeout(timeout).timeout(timeout).connect_with_connector_lazy(self.connector())
+        self.transport
+            .clone()
+            .connect_timeout(timeout)
+            .timeout(timeout)
+            .connect_with_connector_lazy(self.connector(None))
     }
 
     /// Tonic's own would build the TLS settings anew for each endpoint, and never read the CA file again.
-    fn connector(&self) -> Connector {
+    fn connector(&self, retired: Option<CancellationToken>) -> Connector {
         let endpoint = self.clone();
         BoxService::new(service_fn(move |_| {
-            let endpoint = endpoint.clone();
-            async move { Ok(TokioIo::new(endpoint.connect(None).await?)) }
+            let (endpoint, retired) = (endpoint.clone(), retired.clone());
+            async move {
+                let addresses = dial::resolve(endpoint.address()).await?;
+                let has_rivals = addresses.len() > 1;
+                let open = |address| endpoint.clone().open(address, has_rivals, retired.clone());
+                Ok(TokioIo::new(dial::race(addresses, open).await?))
+            }
         }))
     }
 

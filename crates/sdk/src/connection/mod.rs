@@ -5,7 +5,6 @@
 
 mod dial;
 mod driver;
-mod duplex;
 mod endpoint;
 mod endpoints;
 mod mailbox;

@@ -2,15 +2,20 @@
 
 use std::{error::Error, time::Duration};
 
-use bytes::Buf;
+use bytes::BufMut;
 use gavel_proto::{Code, Hello, Problem, Replies, Request, limits, request};
 use prost::Message;
 use tokio_util::sync::CancellationToken;
-use tonic::Status;
+use tonic::{
+    Status, Streaming,
+    client::Grpc,
+    codec::{Codec, EncodeBuf, Encoder},
+    codegen::http::uri::PathAndQuery,
+};
+use tonic_prost::ProstDecoder;
 
 use super::{
     Endpoint,
-    duplex::Duplex,
     outbox::{Control, Outbox},
 };
 
@@ -21,9 +26,9 @@ const LARGEST_FRAME_BYTES: usize = 2 * limits::FRAME_BYTES;
 /// A stream, with its first frame.
 pub(super) type Greeted = (Outbox, Incoming, Replies);
 
-/// The frames that a gateway sends on a stream. Requests are sent only while the next of these is awaited.
+/// The frames that a gateway sends on a stream.
 pub(super) struct Incoming {
-    replies: Duplex,
+    replies: Streaming<Replies>,
     /// Those of a large frame that have come so far.
     pieces: Vec<u8>,
     sending: Control,
@@ -34,7 +39,7 @@ pub(super) struct Incoming {
 impl Incoming {
     pub(super) async fn next(&mut self) -> Result<Replies, Status> {
         let frame = self.replies.message().await?;
-        let frame = decode(frame.ok_or_else(|| Problem::new(Code::NoQuorum, "the gateway closed the stream"))?)?;
+        let frame = frame.ok_or_else(|| Problem::new(Code::NoQuorum, "the gateway closed the stream"))?;
         self.sending.set_spacing(Duration::from_millis(frame.frame_spacing_ms.min(LONGEST_FRAME_SPACING_MS).into()));
         if frame.piece.is_empty() {
             return Ok(frame);
@@ -45,7 +50,7 @@ impl Incoming {
         } else if frame.is_mid_frame {
             Ok(frame)
         } else {
-            decode(&*std::mem::take(&mut self.pieces))
+            Replies::decode(&*std::mem::take(&mut self.pieces)).map_err(|why| Status::unavailable(why.to_string()))
         }
     }
 
@@ -53,10 +58,6 @@ impl Incoming {
     pub(super) fn stop_sending(&self) {
         self.sending.stop();
     }
-}
-
-fn decode(frame: impl Buf) -> Result<Replies, Status> {
-    Replies::decode(frame).map_err(|why| Status::unavailable(why.to_string()))
 }
 
 impl Drop for Incoming {
@@ -78,13 +79,43 @@ pub(super) async fn connect(endpoint: Result<Endpoint, Problem>, hello: Hello) -
     };
 
     let retired = CancellationToken::new();
-    let io = endpoint.connect(Some(retired.clone())).await.map_err(|error| unreachable(&error))?;
+    let channel = endpoint.connect(retired.clone()).await.map_err(|error| unreachable(&error))?;
+    let mut grpc = Grpc::new(channel).max_decoding_message_size(LARGEST_FRAME_BYTES);
+    grpc.ready().await.map_err(|error| unreachable(&error))?;
 
     let (outbox, frames) = Outbox::new();
     outbox.send(&Request { body: Some(request::Body::Hello(hello)), ..Request::default() }).expect("the outbox is new");
-    let request = endpoint.request(EXCHANGE_PATH).map_err(refused)?;
-    let replies = Duplex::open(io, request, frames, LARGEST_FRAME_BYTES).await.map_err(refused)?;
+    let exchange = grpc.streaming(tonic::Request::new(frames), PathAndQuery::from_static(EXCHANGE_PATH), FrameCodec);
+    let replies = exchange.await.map_err(refused)?.into_inner();
     let mut incoming = Incoming { replies, pieces: Vec::new(), sending: outbox.control(), retired };
     let first = incoming.next().await.map_err(refused)?;
     Ok((outbox, incoming, first))
+}
+
+/// Sends frames of requests that are encoded already.
+struct FrameCodec;
+
+impl Codec for FrameCodec {
+    type Encode = Vec<u8>;
+    type Decode = Replies;
+    type Encoder = Self;
+    type Decoder = ProstDecoder<Replies>;
+
+    fn encoder(&mut self) -> Self {
+        Self
+    }
+
+    fn decoder(&mut self) -> Self::Decoder {
+        ProstDecoder::new(Default::default())
+    }
+}
+
+impl Encoder for FrameCodec {
+    type Item = Vec<u8>;
+    type Error = Status;
+
+    fn encode(&mut self, frame: Vec<u8>, message: &mut EncodeBuf<'_>) -> Result<(), Status> {
+        message.put_slice(&frame);
+        Ok(())
+    }
 }
