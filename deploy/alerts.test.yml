@@ -135,3 +135,21 @@ tests:
         exp_samples:
           - {labels: '{alertname="GavelKeyFiltersFull"}', value: 1}
           - {labels: '{alertname="GavelKeysDamaged"}', value: 1}
+
+  - name: a queue with jobs and no worker warns, unless it is paused
+    interval: 1m
+    input_series:
+      - {series: 'gavel_queue_ready_jobs{job="gavel", instance="a", queue="emial"}', values: 1x10}
+      - {series: 'gavel_queue_workers{job="gavel", instance="a", queue="emial"}', values: 0x10}
+      - {series: 'gavel_queue_paused{job="gavel", instance="a", queue="emial"}', values: 0x10}
+      - {series: 'gavel_queue_ready_jobs{job="gavel", instance="a", queue="email"}', values: 9x10}
+      - {series: 'gavel_queue_workers{job="gavel", instance="a", queue="email"}', values: 2x10}
+      - {series: 'gavel_queue_paused{job="gavel", instance="a", queue="email"}', values: 0x10}
+      - {series: 'gavel_queue_ready_jobs{job="gavel", instance="a", queue="held"}', values: 9x10}
+      - {series: 'gavel_queue_workers{job="gavel", instance="a", queue="held"}', values: 0x10}
+      - {series: 'gavel_queue_paused{job="gavel", instance="a", queue="held"}', values: 1x10}
+    promql_expr_test:
+      - eval_time: 8m
+        expr: count by (alertname, queue) (ALERTS{alertstate="firing", alertname=~"GavelQueue.*"})
+        exp_samples:
+          - {labels: '{alertname="GavelQueueHasNoWorkers", queue="emial"}', value: 1}

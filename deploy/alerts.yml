@@ -185,7 +185,9 @@ groups:
           runbook_url: docs/operations.md#work-is-stuck
 
       - alert: GavelQueueHasNoWorkers
-        expr: max by (job, queue) (gavel_queue_ready_jobs) > 0 and max by (job, queue) (gavel_queue_workers) == 0
+        expr: |
+          max by (job, queue) (gavel_queue_ready_jobs) > 0 and max by (job, queue) (gavel_queue_workers) == 0
+          unless max by (job, queue) (gavel_queue_paused) == 1
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -16,6 +16,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     tonic_prost_build::configure()
         .bytes(".")
         .boxed(".gavel.v1.Job.spec")
+        .boxed(".gavel.v1.Job.details")
         .extern_path(".gavel.v1.LinkReply", "crate::LinkReply")
         .build_server(false)
         .compile_fds_with_config(descriptors, messages)?;

@@ -70,18 +70,27 @@ func givenKey(key any) (string, error) {
 	}
 }
 
-func submitTransaction(spec TransactionSpec, until TransactionWait) *call {
-	isKeyNew := spec.Key == nil
+// submission is the call that sends a spec. key points to the spec's own, which it makes if that was left out.
+func submission[M interface{ GetKey() string }](key *any, encode func() (M, error), wrap func(M, *uint64) *pb.Request) *call {
+	isKeyNew := *key == nil
 	if isKeyNew {
-		spec.Key = NewKey()
+		*key = NewKey()
 	}
-	message, err := spec.message()
+	message, err := encode()
 	if err != nil {
-		return unsendable(spec.Key, err)
+		return unsendable(*key, err)
 	}
-	return newCall(message.Key, func(waitMs *uint64) *pb.Request {
+	return newCall(message.GetKey(), func(waitMs *uint64) *pb.Request {
+		request := wrap(message, waitMs)
+		request.IsKeyNew = isKeyNew
+		return request
+	})
+}
+
+func submitTransaction(spec TransactionSpec, until TransactionWait) *call {
+	return submission(&spec.Key, spec.message, func(message *pb.TransactionSpec, waitMs *uint64) *pb.Request {
 		submit := &pb.SubmitTransactionRequest{Transaction: message, Wait: pb.TransactionWait(until), WaitMs: waitMs}
-		return &pb.Request{IsKeyNew: isKeyNew, Body: &pb.Request_SubmitTransaction{SubmitTransaction: submit}}
+		return &pb.Request{Body: &pb.Request_SubmitTransaction{SubmitTransaction: submit}}
 	})
 }
 
@@ -93,17 +102,9 @@ func getTransaction(key string, until TransactionWait) *call {
 }
 
 func submitJob(spec JobSpec, until JobWait) *call {
-	isKeyNew := spec.Key == nil
-	if isKeyNew {
-		spec.Key = NewKey()
-	}
-	message, err := spec.message()
-	if err != nil {
-		return unsendable(spec.Key, err)
-	}
-	return newCall(message.Key, func(waitMs *uint64) *pb.Request {
+	return submission(&spec.Key, spec.message, func(message *pb.JobSpec, waitMs *uint64) *pb.Request {
 		submit := &pb.SubmitJobRequest{Job: message, Wait: pb.JobWait(until), WaitMs: waitMs}
-		return &pb.Request{IsKeyNew: isKeyNew, Body: &pb.Request_SubmitJob{SubmitJob: submit}}
+		return &pb.Request{Body: &pb.Request_SubmitJob{SubmitJob: submit}}
 	})
 }
 

@@ -20,6 +20,12 @@ type JobSpec struct {
 	Priority int32
 	// Delay is how long after it is saved the job may start.
 	Delay time.Duration
+	// RunAt is when the job may start, by the cluster's clock. It cannot go with Delay.
+	RunAt time.Time
+	// ConcurrencyKey makes the jobs that share it, in any queues, start in the order in which they were saved.
+	ConcurrencyKey string
+	// ConcurrencyLimit is how many jobs of that key may be under way at once. The default is 1.
+	ConcurrencyLimit uint32
 	// Timeout limits one attempt. The default is no limit.
 	Timeout time.Duration
 	// MaxAttempts defaults to 10.
@@ -62,9 +68,31 @@ type Job struct {
 	RetryOf string
 	// WaitsFor names the shards that have yet to apply the transaction that enqueued it.
 	WaitsFor []string
+	// WaitReason is set while it is waiting, and DueAt if that is for a time.
+	WaitReason WaitReason
+	DueAt      time.Time
 }
 
-func (s JobSpec) message() (*pb.JobSpec, error) {
+// A WaitReason says what keeps a waiting job from starting.
+type WaitReason string
+
+const (
+	// WaitsForWorker means that no worker that is fit for the job has a free slot.
+	WaitsForWorker WaitReason = "worker"
+	// WaitsForTime stands for a Delay, a RunAt or a backoff.
+	WaitsForTime WaitReason = "time"
+	// WaitsForKey stands for earlier jobs with the same ConcurrencyKey.
+	WaitsForKey WaitReason = "key"
+	// WaitsForPause means that the job's queue is paused, and WaitsForLimit that the queue is at one of its limits.
+	WaitsForPause WaitReason = "pause"
+	WaitsForLimit WaitReason = "limit"
+	// WaitsForShard means that a shard has yet to apply the transaction that enqueued the job.
+	WaitsForShard WaitReason = "shard"
+	// WaitsForReopening means that the cluster has been restored from a backup, and not reopened.
+	WaitsForReopening WaitReason = "reopening"
+)
+
+func (s *JobSpec) message() (*pb.JobSpec, error) {
 	key, err := givenKey(s.Key)
 	if err != nil {
 		return nil, err
@@ -87,6 +115,15 @@ func (s JobSpec) message() (*pb.JobSpec, error) {
 	if s.MaxAttempts != 0 {
 		message.MaxAttempts = &s.MaxAttempts
 	}
+	if !s.RunAt.IsZero() {
+		message.RunAtMs = new(uint64(max(s.RunAt.Add(time.Millisecond-1).UnixMilli(), 0)))
+	}
+	if s.ConcurrencyKey != "" {
+		message.ConcurrencyKey = &s.ConcurrencyKey
+	}
+	if s.ConcurrencyLimit != 0 {
+		message.ConcurrencyLimit = &s.ConcurrencyLimit
+	}
 	return message, nil
 }
 
@@ -105,6 +142,14 @@ func optionalMillis(d time.Duration) *uint64 {
 	return new(millis(d))
 }
 
+// timeAt gives the zero time for a field that is absent.
+func timeAt(unixMillis uint64) time.Time {
+	if unixMillis == 0 {
+		return time.Time{}
+	}
+	return time.UnixMilli(int64(unixMillis))
+}
+
 func jobIn(reply *pb.Reply) *Job { return jobOf(reply.GetJob()) }
 
 func jobOf(message *pb.Job) *Job {
@@ -112,14 +157,16 @@ func jobOf(message *pb.Job) *Job {
 		return nil
 	}
 	return &Job{
-		Key:       message.Key,
-		State:     JobState(pb.Name(message.State, "JOB_STATE_")),
-		Queue:     message.Queue,
-		Attempts:  message.Attempts,
-		Duplicate: message.Duplicate,
-		Result:    message.Result,
-		Error:     message.Error,
-		RetryOf:   message.RetryOf,
-		WaitsFor:  message.WaitsFor,
+		Key:        message.Key,
+		State:      JobState(pb.Name(message.State, "JOB_STATE_")),
+		Queue:      message.Queue,
+		Attempts:   message.Attempts,
+		Duplicate:  message.Duplicate,
+		Result:     message.Result,
+		Error:      message.Error,
+		RetryOf:    message.RetryOf,
+		WaitsFor:   message.WaitsFor,
+		WaitReason: WaitReason(pb.Name(message.WaitReason, "WAIT_REASON_")),
+		DueAt:      timeAt(message.DueAtMs),
 	}
 }

@@ -107,7 +107,7 @@ func (t *Transaction) Reason() string {
 	return string(t.AbortCause)
 }
 
-func (s TransactionSpec) message() (*pb.TransactionSpec, error) {
+func (s *TransactionSpec) message() (*pb.TransactionSpec, error) {
 	key, err := givenKey(s.Key)
 	if err != nil {
 		return nil, err

@@ -1,12 +1,15 @@
 //! Builders for what clients and shards send.
 
-use std::{mem, time::Duration};
+use std::{
+    mem,
+    time::{Duration, SystemTime},
+};
 
 use bytes::Bytes;
 
 use crate::{
-    Completion, Inventory, JobSpec, Part, ShardReport, TransactionSpec, Vote, inventory::Held, limits,
-    shard_report::PartVote,
+    Completion, Inventory, JobSpec, Part, ShardReport, TransactionSpec, UpdateQueueRequest, Vote, inventory::Held,
+    limits, shard_report::PartVote,
 };
 
 fn millis(duration: Duration) -> u64 {
@@ -104,6 +107,17 @@ impl JobSpec {
         Self { delay_ms: millis(delay), ..self }
     }
 
+    /// Does not start before `time`, by the cluster's clock. It cannot go with a delay.
+    pub fn run_at(self, time: SystemTime) -> Self {
+        let since_1970 = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        Self { run_at_ms: Some(since_1970.as_nanos().div_ceil(1_000_000).try_into().unwrap_or(u64::MAX)), ..self }
+    }
+
+    /// Jobs that share `key`, in any queues, start in the order in which they were saved, at most `limit` at once.
+    pub fn concurrency(self, key: impl Into<String>, limit: u32) -> Self {
+        Self { concurrency_key: Some(key.into()), concurrency_limit: Some(limit), ..self }
+    }
+
     /// Fails an attempt that runs for longer than `timeout`.
     pub fn timeout(self, timeout: Duration) -> Self {
         Self { timeout_ms: Some(millis(timeout)), ..self }
@@ -122,6 +136,25 @@ impl JobSpec {
     /// Passes a W3C `traceparent` on to every attempt. Without one, a transaction's job has the transaction's.
     pub fn traceparent(self, traceparent: impl Into<String>) -> Self {
         Self { traceparent: traceparent.into(), ..self }
+    }
+}
+
+impl UpdateQueueRequest {
+    /// `None` leaves a setting as it is, and `Some(None)` lifts a limit.
+    pub fn new(
+        name: impl Into<String>,
+        paused: Option<bool>,
+        max_running: Option<Option<u32>>,
+        max_per_s: Option<Option<f64>>,
+    ) -> Self {
+        Self {
+            name: name.into(),
+            paused,
+            max_running: max_running.flatten(),
+            max_per_s: max_per_s.flatten(),
+            lift_max_running: max_running == Some(None),
+            lift_max_per_s: max_per_s == Some(None),
+        }
     }
 }
 

@@ -5,6 +5,8 @@
 pub mod body;
 mod messages;
 
+use std::time::SystemTime;
+
 use bytes::Bytes;
 use serde_json::value::RawValue;
 
@@ -15,6 +17,13 @@ pub fn payload(value: &RawValue) -> Result<Bytes, Problem> {
     let text = gavel_canonical_json::canonical(value)
         .map_err(|why| Problem::new(Code::Invalid, format!("a payload is not usable JSON: {why}")))?;
     Ok(text.into())
+}
+
+/// Reads a job's `run_at`.
+pub fn run_at(text: &str) -> Result<SystemTime, Problem> {
+    let detail =
+        || format!("run_at must be an RFC 3339 time with an offset, like 2027-01-31T09:00:00Z, not \"{text:.60}\"");
+    text.parse::<jiff::Timestamp>().map(SystemTime::from).map_err(|_| Problem::new(Code::Invalid, detail()))
 }
 
 #[cfg(test)]

@@ -1,6 +1,9 @@
 //! States and outcomes, as HTTP, the CLI and gRPC metadata spell them.
 
-use crate::{AbortCause, Code, Condition, Evidence, JobState, Membership, Role, Transaction, TransactionState};
+use crate::{
+    AbortCause, BulkAction, Code, Condition, Evidence, JobState, Membership, Role, Transaction, TransactionState,
+    WaitReason,
+};
 
 macro_rules! names {
     ($($type:ty: $prefix:literal, $example:literal;)*) => {$(
@@ -14,6 +17,7 @@ macro_rules! names {
 }
 
 names! {
+    BulkAction: "BULK_ACTION_", "retry";
     Code: "CODE_", "no_quorum";
     Condition: "CONDITION_", "silent";
     Evidence: "EVIDENCE_", "held";
@@ -21,6 +25,7 @@ names! {
     Membership: "MEMBERSHIP_", "joining";
     Role: "ROLE_", "leader";
     TransactionState: "TRANSACTION_STATE_", "committed";
+    WaitReason: "WAIT_REASON_", "pause";
 }
 
 impl JobState {

@@ -23,6 +23,25 @@
 //!
 //! To make many calls at once, use a [`Batch`].
 //!
+//! # Running a queue
+//!
+//! ```no_run
+//! # use gavel_sdk::{BulkAction, Client, JobFilter, JobSpec, JobState};
+//! # async fn run(client: Client) -> Result<(), gavel_sdk::Error> {
+//! client.limit_rate("carrier", Some(5.0)).await?;
+//! for event in ["packed", "collected", "delivered"] {
+//!     client.enqueue(JobSpec::new("carrier", event).concurrency("parcel-7", 1)).await?;
+//! }
+//!
+//! let failed = JobFilter::new(JobState::Failed).queue("carrier");
+//! for job in client.list_jobs(&failed, 100, "").await?.jobs {
+//!     println!("{}: {}", job.key, job.error);
+//! }
+//! client.change_jobs(BulkAction::Retry, &failed, |so_far| println!("{} retried", so_far.changed)).await?;
+//! # Ok(())
+//! # }
+//! ```
+//!
 //! # Tracing
 //!
 //! A W3C `traceparent` given to [`TransactionSpec::traceparent()`] or [`JobSpec::traceparent()`] arrives in
@@ -41,12 +60,12 @@ pub mod worker;
 
 pub use admin::{Admin, Backup};
 pub use bytes::Bytes;
-pub use client::{Answer, Batch, Call, Client, Error, new_key};
+pub use client::{Answer, Batch, Call, Client, Error, JobFilter, new_key};
 pub use connection::{Connection, Grpc, Options, StreamEvent, StreamTap, Tap, planner};
 pub use credentials::Credentials;
 pub use gavel_proto as proto;
 pub use gavel_proto::{
-    AbortCause, Code, Job, JobSpec, JobState, JobWait, Problem, Transaction, TransactionSpec, TransactionState,
-    TransactionWait, Vote,
+    AbortCause, BulkAction, Code, Job, JobSpec, JobState, JobWait, Problem, Transaction, TransactionSpec,
+    TransactionState, TransactionWait, Vote, WaitReason,
 };
 pub use retry_budget::RetryBudget;

@@ -20,7 +20,15 @@ pub(crate) fn key_keeper(core: &Handle) -> (TempDir, KeyKeeper) {
 
 pub(crate) fn finished_job(nth: u64, result_bytes: usize) -> (KeyId, Record) {
     let state = JobState::Succeeded(vec![0; result_bytes].into());
-    let status = Status::Job(JobStatus { state, queue: "q".into(), attempts: 1, error: None, retry_of: None });
+    let status = Status::Job(JobStatus {
+        state,
+        queue: "q".into(),
+        attempts: 1,
+        error: None,
+        retry_of: None,
+        errors: Box::default(),
+        wait: None,
+    });
     let record = Record {
         expires: None,
         finished_at: Index(1),

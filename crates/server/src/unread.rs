@@ -199,7 +199,15 @@ mod tests {
 
     fn answers(count: u64, bytes: usize) -> Frame {
         let state = JobState::Succeeded(vec![0; bytes].into());
-        let status = Status::Job(JobStatus { state, queue: "q".into(), attempts: 1, error: None, retry_of: None });
+        let status = Status::Job(JobStatus {
+            state,
+            queue: "q".into(),
+            attempts: 1,
+            error: None,
+            retry_of: None,
+            errors: Box::default(),
+            wait: None,
+        });
         let reply = Reply::Status {
             id: gavel_core::KeyId::new(gavel_core::Kind::Job, ""),
             key: "k".into(),

@@ -28,13 +28,18 @@ fn number() -> impl Strategy<Value = u64> {
 
 fn job() -> impl Strategy<Value = JobSpec> {
     let retries = (option::of(select(&[0, 1, 2, u32::MAX])), option::of(number()), prop::bool::weighted(0.2));
-    (option::weighted(0.8, text()), text(), any::<i32>(), number(), option::of(number()), retries).prop_map(
-        |(key, queue, priority, delay_ms, timeout_ms, (max_attempts, backoff_ms, at_most_once))| JobSpec {
+    let limit = option::weighted(0.1, select(&[0, 2, u32::MAX]));
+    let controls = (option::weighted(0.1, number()), option::weighted(0.3, text()), limit);
+    (option::weighted(0.8, text()), text(), any::<i32>(), number(), option::of(number()), retries, controls).prop_map(
+        |(key, queue, priority, delay_ms, timeout_ms, (max_attempts, backoff_ms, at_most_once), controls)| JobSpec {
+            run_at_ms: controls.0,
+            concurrency_key: controls.1,
+            concurrency_limit: controls.2,
             key: key.unwrap_or_default(),
             queue,
             payload: "job".into(),
             priority,
-            delay_ms,
+            delay_ms: if controls.0.is_some() { delay_ms % 2 } else { delay_ms },
             timeout_ms,
             max_attempts,
             backoff_ms,

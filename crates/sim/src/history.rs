@@ -40,7 +40,18 @@ fn finished(nth: u64, now: UnixMillis) -> (KeyId, Record) {
     let (kind, status) = if nth.is_multiple_of(3) {
         let state = JobState::Succeeded(format!("label-{}", random.u16(..)).into());
         let queue = format!("queue-{}", random.u8(..20)).into();
-        (Kind::Job, Status::Job(JobStatus { state, queue, attempts: 1, error: None, retry_of: None }))
+        (
+            Kind::Job,
+            Status::Job(JobStatus {
+                state,
+                queue,
+                attempts: 1,
+                error: None,
+                retry_of: None,
+                errors: Box::default(),
+                wait: None,
+            }),
+        )
     } else {
         let parts = [(); 2].map(|()| {
             let vote = Vote::new(true, (&format!(r#"{{"count":{}}}"#, random.u16(..1000))).into());

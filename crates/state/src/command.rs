@@ -156,6 +156,9 @@ pub enum Order {
     },
     /// Has a restored cluster take unknown keys again. With the operator's own time, if that is to be compared.
     Reopen(Option<UnixMillis>),
+    /// An order that a later one can undo, with a digest of it and of its request's id. A copy that was held up, as in a
+    /// paused replica, then changes nothing.
+    Once(u64, Box<Order>),
     LimitQueue(Name, QueueChange),
 }
 

@@ -12,7 +12,9 @@ pub(crate) mod shelf;
 mod timers;
 
 use bytes::Bytes;
-use gavel_types::{HashMap, JobSpec, JobState, JobStatus, KeyId, Keyed, LogTime, Name, PageNumber, Status, Token};
+use gavel_types::{
+    HashMap, JobSpec, JobState, JobStatus, KeyId, Keyed, LogTime, Name, PageNumber, Status, Token, Wait,
+};
 use smol_str::SmolStr;
 
 pub(super) use attempts::{Pinning, shorten};
@@ -22,6 +24,7 @@ pub(super) use concurrency::ConcurrencyRows;
 pub(super) use format4::OldJob;
 use holds::Holds;
 pub(super) use holds::Release;
+pub use row::EncodedJob;
 use row::{Attempt, Phase};
 pub(super) use row::{Job, submission_bytes};
 pub(super) use setbacks::{Circumstances, Setbacks};
@@ -79,13 +82,33 @@ impl Jobs {
     }
 }
 
+fn wait_of(awaited: &Awaited) -> Option<Wait> {
+    match *awaited {
+        Awaited::Shards(_) => Some(Wait::Shards),
+        Awaited::Time(due) => Some(Wait::Time(due)),
+        Awaited::Reopening(due) => Some(Wait::Reopening(due)),
+        Awaited::ConcurrencyKey(_) => Some(Wait::ConcurrencyKey),
+        Awaited::QueuePaused => Some(Wait::Pause),
+        Awaited::QueueLimit => Some(Wait::Limit),
+        Awaited::FreeSlot | Awaited::QuietWorker => Some(Wait::Worker),
+        Awaited::Attempt(..) | Awaited::Settlement => None,
+    }
+}
+
 fn lane_of_delay(until: LogTime) -> LaneKind {
     if until == NEVER { LaneKind::Restored } else { LaneKind::Timers(Clock::Log) }
 }
 
 impl State {
     pub(super) fn job_status(&self, id: KeyId) -> Option<JobStatus> {
-        self.jobs.rows.get(id).map(|job| self.status_of(job, self.queues.name(job.queue)))
+        let job = self.jobs.rows.get(id)?;
+        let wait = match job.phase {
+            // Nearly every submission is answered in one of these two ways, which read no more than the row.
+            Phase::Running(_) => None,
+            Phase::Ready if !self.queues.is_held_back(job.queue) => Some(Wait::Worker),
+            _ => wait_of(&self.awaited(job, None)),
+        };
+        Some(JobStatus { wait, ..self.status_of(job, self.queues.name(job.queue)) })
     }
 
     fn status_of(&self, job: &Job, queue: &Name) -> JobStatus {
@@ -103,9 +126,14 @@ impl State {
 
     /// The row need not be the state's own: it may be an earlier copy, or come from a `page`.
     fn progress_of(&self, job: &Job, page: Option<PageNumber>) -> Progress {
-        let status = Status::Job(self.status_of(job, &job.view().queue.as_str().into()));
-        let waits_for = self.awaited_after_restore(job, page).unwrap_or_else(|| self.awaited_by(job));
-        Progress { status, saved: job.saved, underway: job.started, waits_for }
+        let waits_for = self.awaited(job, page);
+        let status = self.status_of(job, &job.view().queue.as_str().into());
+        let status = Status::Job(JobStatus { wait: wait_of(&waits_for), errors: job.errors(), ..status });
+        Progress { status, saved: job.saved, underway: job.started, waits_for, job: Some(job.submission()) }
+    }
+
+    fn awaited(&self, job: &Job, page: Option<PageNumber>) -> Awaited {
+        self.awaited_after_restore(job, page).unwrap_or_else(|| self.awaited_by(job))
     }
 
     fn awaited_by(&self, job: &Job) -> Awaited {
@@ -333,10 +361,11 @@ impl State {
         let job = &self.jobs.rows[slot];
         let Job { serial, id, fingerprint, queue, saved, started, .. } = *job;
         let key_use = job.key_use();
-        if state.dead_letter().is_some() {
+        let mut status = job.status(state, self.queues.name(queue), error);
+        if status.state.dead_letter().is_some() {
             self.queues.failures_mut(queue).jobs += 1;
+            status.errors = job.errors();
         }
-        let status = job.status(state, self.queues.name(queue), error);
 
         self.jobs.rows.remove(slot);
         self.stop_holding(serial);

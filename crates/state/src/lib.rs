@@ -69,7 +69,7 @@ pub use effect::*;
 pub use finished::Finished;
 pub use image::{Image, Snapshot};
 pub use jobs::{
-    JobCatalog, JobFilter, JobScan, ListedJob,
+    EncodedJob, JobCatalog, JobFilter, JobScan, ListedJob,
     shelf::{LivePages, Page, ShelvedJob, Whereabouts},
 };
 pub use orders::{Group, Wish};

@@ -1,11 +1,14 @@
 //! What operators have asked for. A change to the group is kept as a wish until some leader has carried it out.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use gavel_types::{Code, LogTime, MOST_MEMBERS, Member, Name, Refusal, ReplicaId, Roster};
 use serde::{Deserialize, Serialize};
 
 use super::{Order, State, Verdict};
+
+/// A copy of an [`Order::Once`] is noticed until this many others have been obeyed.
+const ORDERS_REMEMBERED: usize = 4096;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Orders {
@@ -14,6 +17,9 @@ pub(super) struct Orders {
     /// The bound that the group's past sets on its growth. See [`State::most_voters`].
     #[serde(default)]
     pub(super) most_voters: Option<usize>,
+    /// The digests of the latest [`Order::Once`]s, oldest first.
+    #[serde(default)]
+    obeyed: VecDeque<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -71,6 +77,7 @@ impl State {
     /// Repeating an order changes nothing, and is not refused.
     pub(super) fn take_order(&mut self, order: Order) -> Verdict {
         let outcome = match order {
+            Order::Once(digest, order) => return self.take_order_once(digest, *order),
             Order::Revoke(credential) => return self.revoke(credential),
             Order::LimitQueue(queue, change) => return self.limit_queue(&queue, change),
             Order::Reopen(operators_time) => return self.reopen(operators_time),
@@ -81,6 +88,21 @@ impl State {
             Order::Lead(_) => Err("only a replica that votes, and is not leaving, can lead".into()),
         };
         outcome.map_or_else(|why| Verdict::Refused(Refusal::new(Code::Invalid, why)), |()| Verdict::Done)
+    }
+
+    fn take_order_once(&mut self, digest: u64, order: Order) -> Verdict {
+        if self.head.orders.obeyed.contains(&digest) {
+            return Verdict::Done;
+        }
+        let verdict = self.take_order(order);
+        if matches!(verdict, Verdict::Done) {
+            let obeyed = &mut self.head.orders.obeyed;
+            if obeyed.len() == ORDERS_REMEMBERED {
+                obeyed.pop_front();
+            }
+            obeyed.push_back(digest);
+        }
+        verdict
     }
 
     fn revoke(&mut self, credential: Name) -> Verdict {

@@ -9,7 +9,7 @@ use std::{
 use gavel_types::{Decision, Epoch, Few, Key, KeyId, Kind, Name, Sequence, SessionId, Status, Token, UnixMillis};
 use smol_str::SmolStr;
 
-use super::{Saved, ShardId, ShardSummary, State, collections::Row, transactions::PartRef};
+use super::{EncodedJob, Saved, ShardId, ShardSummary, State, collections::Row, transactions::PartRef};
 
 /// How many of a shard's oldest parts are tried for one that waits for it, and not for another shard.
 const PARTS_TRIED: usize = 8;
@@ -33,6 +33,8 @@ pub struct Progress {
     /// See [`Times`](gavel_types::Times).
     pub underway: UnixMillis,
     pub waits_for: Awaited,
+    /// Absent for a transaction.
+    pub job: Option<EncodedJob>,
 }
 
 #[derive(Clone, Debug, PartialEq)]

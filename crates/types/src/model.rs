@@ -205,6 +205,40 @@ pub struct JobStatus {
     pub attempts: u32,
     pub error: Option<SmolStr>,
     pub retry_of: Option<Box<Key>>,
+    /// Those of its latest attempts. A record keeps them only for a failed or lost job, and a plain read leaves them out.
+    #[serde(default)]
+    pub errors: Box<[AttemptError]>,
+    /// Set while it is waiting, so no record has it.
+    #[serde(skip)]
+    pub wait: Option<Wait>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AttemptError {
+    pub attempt: u32,
+    pub at: UnixMillis,
+    /// Only its start.
+    pub error: SmolStr,
+}
+
+impl AttemptError {
+    pub fn bytes(&self) -> usize {
+        /// Admission counts this, so it must not depend on the machine.
+        const OWN_BYTES: usize = 40;
+        OWN_BYTES + self.error.len()
+    }
+}
+
+/// What keeps a job from starting.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Wait {
+    Worker,
+    Time(UnixMillis),
+    ConcurrencyKey,
+    Pause,
+    Limit,
+    Shards,
+    Reopening(UnixMillis),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -248,13 +282,15 @@ impl Status {
             Self::Transaction(status) => {
                 TransactionStatus::bytes_of(status.parts.iter().map(|(shard, vote)| (shard, vote)), &status.jobs)
             }
-            Self::Job(JobStatus { state, error, .. }) => {
+            Self::Job(JobStatus { state, error, errors, .. }) => {
                 let contents = match state {
                     JobState::Succeeded(result) => result.len(),
                     JobState::Failed(job) | JobState::Lost(job) => job.spec.payload.len(),
                     _ => 0,
                 };
-                contents + error.as_ref().map_or(0, SmolStr::len)
+                contents
+                    + error.as_ref().map_or(0, SmolStr::len)
+                    + errors.iter().map(AttemptError::bytes).sum::<usize>()
             }
             Self::Resolution(_) => size_of::<Resolution>(),
         }

@@ -11,6 +11,7 @@ import time
 from collections import defaultdict
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime
 from pathlib import Path
 from typing import Any
 
@@ -25,11 +26,17 @@ OPTIONS: Json = {"keepalive_timeout": int(_keepalive_timeout_ms) / 1000} if _kee
 
 def say(**event: object) -> None:
     with _output:
-        print(json.dumps(event), flush=True)
+        print(json.dumps(event, default=plain), flush=True)
 
 
 def in_seconds(order: Json) -> Json:
+    if "run_at" in order:
+        order = order | {"run_at": datetime.fromisoformat(order["run_at"])}
     return {name.removesuffix("_ms"): value / 1000 if name.endswith("_ms") else value for name, value in order.items()}
+
+
+def plain(value: bytes | datetime) -> str | int:
+    return value.decode() if isinstance(value, bytes) else round(value.timestamp() * 1000)
 
 
 def parts(order: Json) -> list[gavel.Part]:
@@ -41,14 +48,16 @@ def options(call: Json) -> Json:
     return in_seconds(call) | jobs
 
 
-def describe(outcome: gavel.Job | gavel.Transaction | gavel.Error | list[Any]) -> Json:
+def describe(
+    outcome: gavel.Job | gavel.Transaction | gavel.QueueLimits | gavel.BulkResult | gavel.Error | list[Any],
+) -> Json:
     match outcome:
         case gavel.BatchError():
             return describe(outcome.results)
         case list():
             return {"results": [describe(result) for result in outcome]}
-        case gavel.Job():
-            return dataclasses.asdict(outcome) | {"result": outcome.result.decode()}
+        case gavel.Job() | gavel.QueueLimits() | gavel.BulkResult():
+            return dataclasses.asdict(outcome)
         case gavel.Transaction():
             return dataclasses.asdict(outcome) | {"votes": None, "reason": outcome.reason or ""}
     kinds = {"refused": gavel.Refused, "unknown": gavel.OutcomeUnknown, "other": gavel.Error}
@@ -63,14 +72,26 @@ BATCHES: dict[str, tuple[str, Callable[[Json], object]]] = {
 }
 
 
+async def all_jobs(client: gavel.Client | gavel.AsyncClient, call: Json) -> list[gavel.ListedJob]:
+    del call["deadline_ms"]
+    if isinstance(client, gavel.AsyncClient):
+        return [job async for job in client.iter_jobs(**call)]
+    return await asyncio.to_thread(lambda: list(client.iter_jobs(**call)))
+
+
 async def answer(client: gavel.Client | gavel.AsyncClient, call: Json) -> None:
     number, name, arguments = call.pop("id"), call.pop("do"), list[object](parts(call))
     if name == "batch":
         name, subject = BATCHES[call.pop("each")]
         arguments = [map(subject, call.pop("calls"))]
         call["on_result"] = lambda _, result: say(came=result.key)
+    if name in ("retry_jobs", "dismiss_jobs", "cancel_jobs"):
+        call["on_progress"] = lambda so_far: say(progress=so_far.matched)
+    outcome: Any
     try:
-        if isinstance(client, gavel.AsyncClient):
+        if name == "iter_jobs":
+            outcome = await all_jobs(client, call)
+        elif isinstance(client, gavel.AsyncClient):
             outcome = await getattr(client, name)(*arguments, **options(call))
         else:
             outcome = await asyncio.to_thread(getattr(client, name), *arguments, **options(call))

@@ -3,11 +3,18 @@
 use std::{cell::Cell, time::Duration};
 
 use gavel_sdk::{
-    Admin, Call, Job, JobSpec, JobState, JobWait, Problem,
-    proto::{ListJobsRequest, ListJobsResponse, json::body},
+    Admin, BulkAction, Call, Job, JobSpec, JobState, JobWait, Problem,
+    proto::json::{self, body},
 };
 
-use super::{Common, batch, history, millis, payload::Encoding};
+use super::{
+    Common, batch,
+    bulk::{self, Selection},
+    history,
+    job_list::{self, Listing},
+    millis,
+    payload::Encoding,
+};
 use crate::{
     exit::Exit,
     output::{cell, table},
@@ -54,34 +61,34 @@ pub enum Command {
         #[command(flatten)]
         common: Common,
     },
-    /// Cancel a job, and stop it if it is running
+    /// Cancel a job, or many, and stop any that is running
     Cancel {
-        /// The key it was submitted with
-        key: String,
+        #[command(flatten)]
+        jobs: Selection,
         #[command(flatten)]
         common: Common,
     },
-    /// Submit a failed or lost job again, as a new job whose handler is given the first job's key
+    /// Submit a failed or lost job again, or many, each as a new job whose handler is given the first job's key
     Retry {
-        /// The key of the failed or lost job
-        key: String,
+        #[command(flatten)]
+        jobs: Selection,
         /// The new job's key [default: KEY.retry]
-        #[arg(long, value_name = "KEY")]
+        #[arg(long, value_name = "KEY", conflicts_with_all = ["queue", "prefix", "all"])]
         new_key: Option<String>,
         #[command(flatten)]
         common: Common,
     },
-    /// Take a failed or lost job off its list without running it
+    /// Take a failed or lost job, or many, off the list without running them
     Dismiss {
-        /// The key of the failed or lost job
-        key: String,
+        #[command(flatten)]
+        jobs: Selection,
         #[command(flatten)]
         common: Common,
     },
-    /// List the failed or lost jobs that have been neither retried nor dismissed, oldest first
+    /// List the jobs in one state, oldest first. A failed or lost job is listed until it is retried or dismissed
     List {
         #[command(flatten)]
-        filter: Filter,
+        listing: Listing,
         #[command(flatten)]
         common: Common,
     },
@@ -111,6 +118,18 @@ pub struct Draft {
     #[arg(long, value_name = "TIME", default_value = "0s", value_parser = humantime::parse_duration)]
     delay: Duration,
 
+    /// Do not start it before this time, such as 2027-01-31T09:00:00+01:00
+    #[arg(long, value_name = "RFC3339", conflicts_with = "delay")]
+    run_at: Option<String>,
+
+    /// Jobs that share this start in the order in which they were saved
+    #[arg(long, value_name = "TEXT")]
+    concurrency_key: Option<String>,
+
+    /// How many jobs of that key may be under way at once [default: 1]
+    #[arg(long, value_name = "N", requires = "concurrency_key")]
+    concurrency_limit: Option<u32>,
+
     /// Fail an attempt that runs for longer [default: no limit]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     attempt_timeout: Option<Duration>,
@@ -126,31 +145,6 @@ pub struct Draft {
     /// Never start it a second time. If its worker vanishes, it ends as lost
     #[arg(long, conflicts_with_all = ["max_attempts", "backoff"])]
     at_most_once: bool,
-}
-
-#[derive(clap::Args)]
-pub struct Filter {
-    /// Which jobs to list
-    #[arg(long, value_enum, default_value_t = Listed::Failed)]
-    state: Listed,
-
-    /// Only those of this queue
-    #[arg(long, value_name = "NAME")]
-    queue: Option<String>,
-
-    /// The most to list, up to 1000 [default: 100]
-    #[arg(long, value_name = "N")]
-    limit: Option<u32>,
-
-    /// Carry on from where an earlier list ended
-    #[arg(long, value_name = "TOKEN")]
-    page: Option<String>,
-}
-
-#[derive(Clone, Copy, clap::ValueEnum)]
-enum Listed {
-    Failed,
-    Lost,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -180,10 +174,19 @@ impl Command {
             Self::Get { key, wait, common } => common.conclude(get(&key, wait, &common).await),
             Self::Batch { input, wait, common } => common.conclude(submit_batch(input, wait, &common).await),
             Self::History { key, common } => common.conclude(history::of_job(&key, &common).await),
-            Self::Cancel { key, common } => common.conclude(cancel(&key, &common).await),
-            Self::Retry { key, new_key, common } => common.conclude(retry(&key, new_key.as_deref(), &common).await),
-            Self::Dismiss { key, common } => common.conclude(dismiss(&key, &common).await),
-            Self::List { filter, common } => common.conclude(list(filter, &common).await),
+            Self::Cancel { jobs, common } => common.conclude(match &jobs.key {
+                Some(key) => cancel(key, &common).await,
+                None => bulk::run(BulkAction::Cancel, jobs, &common).await,
+            }),
+            Self::Retry { jobs, new_key, common } => common.conclude(match &jobs.key {
+                Some(key) => retry(key, new_key.as_deref(), &common).await,
+                None => bulk::run(BulkAction::Retry, jobs, &common).await,
+            }),
+            Self::Dismiss { jobs, common } => common.conclude(match &jobs.key {
+                Some(key) => dismiss(key, &common).await,
+                None => bulk::run(BulkAction::Dismiss, jobs, &common).await,
+            }),
+            Self::List { listing, common } => common.conclude(job_list::run(listing, &common).await),
         }
     }
 }
@@ -237,28 +240,13 @@ async fn dismiss(key: &str, common: &Common) -> anyhow::Result<Exit> {
     Ok(Exit::Success)
 }
 
-async fn list(filter: Filter, common: &Common) -> anyhow::Result<Exit> {
-    let state = match filter.state {
-        Listed::Failed => JobState::Failed,
-        Listed::Lost => JobState::Lost,
-    };
-    let request = ListJobsRequest {
-        state: state.into(),
-        queue: filter.queue.unwrap_or_default(),
-        limit: filter.limit,
-        page: filter.page.unwrap_or_default(),
-    };
-    let page = common.ask(async |admin| admin.list_jobs(request.clone()).await).await?;
-    common.format.print(&page, |page| describe_page(page, state));
-    Ok(Exit::Success)
-}
-
 impl Draft {
     fn into_spec(self) -> Result<JobSpec, Problem> {
         if self.key.as_deref() == Some("") {
             return Err(Problem::empty_key());
         }
-        Ok(JobSpec {
+        let run_at = self.run_at.as_deref().map(json::run_at).transpose()?;
+        let spec = JobSpec {
             key: self.key.unwrap_or_default(),
             queue: self.queue,
             payload: self.encoding.read(&self.payload)?,
@@ -269,7 +257,11 @@ impl Draft {
             backoff_ms: self.backoff.map(millis),
             at_most_once: self.at_most_once,
             traceparent: String::new(),
-        })
+            run_at_ms: None,
+            concurrency_key: self.concurrency_key,
+            concurrency_limit: self.concurrency_limit,
+        };
+        Ok(run_at.into_iter().fold(spec, JobSpec::run_at))
     }
 }
 
@@ -289,24 +281,11 @@ fn describe(job: &Job) -> String {
         ("queue", cell(&job.queue)),
         ("attempts", job.attempts.to_string()),
         ("retry of", cell(&job.retry_of)),
-        ("waits for", cell(job.waits_for.join(", "))),
+        ("waits for", job_list::describe_wait(job)),
         ("payload", job.spec.as_ref().map(|spec| cell(&spec.payload)).unwrap_or_default()),
         ("result", cell(&job.result)),
         ("error", cell(&job.error)),
     ];
     let rows = fields.iter().filter(|(_, value)| !value.is_empty()).map(|(name, value)| format!("  {name}\t{value}"));
     table([headline].into_iter().chain(rows))
-}
-
-fn describe_page(page: &ListJobsResponse, state: JobState) -> String {
-    let mut rows = match page.jobs.len() {
-        0 => vec![format!("no {} jobs", state.name())],
-        _ => vec!["KEY\tQUEUE\tATTEMPTS\tERROR".to_owned()],
-    };
-    let row = |job: &Job| format!("{}\t{}\t{}\t{}", cell(&job.key), job.queue, job.attempts, cell(&job.error));
-    rows.extend(page.jobs.iter().map(row));
-    if !page.next_page.is_empty() {
-        rows.push(format!("for more, add --page {}", page.next_page));
-    }
-    table(rows)
 }

@@ -2,11 +2,13 @@
 
 mod backup;
 mod batch;
+mod bulk;
 pub mod cluster;
 mod disaster;
 mod hedge;
 mod history;
 pub mod job;
+mod job_list;
 mod members;
 mod payload;
 pub mod queue;
@@ -81,7 +83,7 @@ impl Common {
             Err(Err(other)) => (other.downcast::<Problem>()?, None),
         };
         output::warn(format_args!("error: {problem}"));
-        if let (Code::OutcomeUnknown, Some(key)) = (problem.code(), &key) {
+        if let (Code::OutcomeUnknown, Some(key)) = (problem.code(), key.as_ref().filter(|key| !key.is_empty())) {
             output::warn(format_args!("the key to try again with is {key}"));
         }
         if self.format.json {

@@ -1,20 +1,59 @@
 //! `gavel queue`: the job queues.
 
-use gavel_sdk::proto::{WorkerView, list_queues_response::Queue};
+use std::str::FromStr;
+
+use gavel_sdk::proto::{UpdateQueueRequest, WorkerView, list_queues_response::Queue};
 use serde::Serialize;
 
 use super::Common;
 use crate::{
     exit::Exit,
-    output::{cell, or_dash, titled},
+    output::{cell, or_dash, span, titled},
 };
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// List the queues that have jobs or workers
+    /// List the queues that have jobs, workers or limits
     List(Common),
+    /// Show one queue's counts and limits
+    Get(Named),
+    /// Have a queue start no more jobs. It still takes them, and those that are running finish
+    Pause(Named),
+    /// Let a paused queue start jobs again
+    Resume(Named),
+    /// Limit a queue, across all its workers. A limit that is not given stays as it is
+    Limit {
+        #[command(flatten)]
+        queue: Named,
+        /// How many of its jobs may run at once, or `none`
+        #[arg(long, value_name = "N", required_unless_present = "max_per_s")]
+        max_running: Option<Limit<u32>>,
+        /// How many attempts may start in a second, such as 5 or 0.5, or `none`
+        #[arg(long, value_name = "N")]
+        max_per_s: Option<Limit<f64>>,
+    },
     /// List the workers that are in session
     Workers(Common),
+}
+
+#[derive(clap::Args)]
+pub struct Named {
+    /// The queue
+    name: String,
+    #[command(flatten)]
+    common: Common,
+}
+
+/// A number, or `none`.
+#[derive(Clone)]
+pub struct Limit<T>(Option<T>);
+
+impl<T: FromStr> FromStr for Limit<T> {
+    type Err = T::Err;
+
+    fn from_str(text: &str) -> Result<Self, T::Err> {
+        if text == "none" { Ok(Self(None)) } else { text.parse().map(Some).map(Self) }
+    }
 }
 
 #[derive(Serialize)]
@@ -26,6 +65,12 @@ impl Command {
     pub async fn run(self) -> anyhow::Result<Exit> {
         match self {
             Self::List(common) => common.conclude(list(&common).await),
+            Self::Get(queue) => queue.common.conclude(get(&queue).await),
+            Self::Pause(queue) => queue.common.conclude(update(&queue, Some(true), None, None).await),
+            Self::Resume(queue) => queue.common.conclude(update(&queue, Some(false), None, None).await),
+            Self::Limit { queue, max_running, max_per_s } => {
+                queue.common.conclude(update(&queue, None, max_running, max_per_s).await)
+            }
             Self::Workers(common) => common.conclude(workers(&common).await),
         }
     }
@@ -33,13 +78,46 @@ impl Command {
 
 async fn list(common: &Common) -> anyhow::Result<Exit> {
     let queues = common.ask(async |admin| admin.queues().await).await?;
-    common.format.print(&Queues { queues }, |Queues { queues }| {
-        let rows = queues.iter().map(|Queue { name, ready, delayed, running, workers }| {
-            format!("{name}\t{ready}\t{delayed}\t{running}\t{workers}")
-        });
-        titled("QUEUE\tREADY\tDELAYED\tRUNNING\tWORKERS", rows, "no queue has jobs or workers")
+    common.format.print(&Queues { queues }, |Queues { queues }| describe(queues));
+    Ok(Exit::Success)
+}
+
+async fn get(Named { name, common }: &Named) -> anyhow::Result<Exit> {
+    common.format.print(&common.client()?.get_queue(name).await?, |queue| describe(std::slice::from_ref(queue)));
+    Ok(Exit::Success)
+}
+
+async fn update(
+    Named { name, common }: &Named,
+    paused: Option<bool>,
+    max_running: Option<Limit<u32>>,
+    max_per_s: Option<Limit<f64>>,
+) -> anyhow::Result<Exit> {
+    let update = UpdateQueueRequest::new(name, paused, max_running.map(|it| it.0), max_per_s.map(|it| it.0));
+    common.format.print(&common.client()?.update_queue(update).await?, |it| {
+        let limits = describe_limits(it.paused, it.max_running, it.max_per_s);
+        format!("queue {name}: {}", limits.as_deref().unwrap_or("not paused, and no limits"))
     });
     Ok(Exit::Success)
+}
+
+fn describe(queues: &[Queue]) -> String {
+    let rows = queues.iter().map(|queue| {
+        let Queue { name, ready, delayed, running, workers, blocked, .. } = queue;
+        let oldest = or_dash((*ready > 0).then(|| span(queue.oldest_wait_ms)));
+        let limits = or_dash(describe_limits(queue.paused, queue.max_running, queue.max_per_s));
+        format!("{name}\t{ready}\t{delayed}\t{running}\t{workers}\t{blocked}\t{oldest}\t{limits}")
+    });
+    titled("QUEUE\tREADY\tDELAYED\tRUNNING\tWORKERS\tBLOCKED\tOLDEST\tLIMITS", rows, "no queue has jobs or workers")
+}
+
+fn describe_limits(paused: bool, max_running: Option<u32>, max_per_s: Option<f64>) -> Option<String> {
+    let limits = [
+        paused.then(|| "paused".to_owned()),
+        max_running.map(|most| format!("{most} at once")),
+        max_per_s.map(|rate| format!("{rate} a second")),
+    ];
+    limits.into_iter().flatten().reduce(|all, next| format!("{all}, {next}"))
 }
 
 async fn workers(common: &Common) -> anyhow::Result<Exit> {

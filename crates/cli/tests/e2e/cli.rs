@@ -58,7 +58,8 @@ async fn a_jobs_options_reach_the_cluster_and_its_end_sets_the_exit_code() {
     let options = "--queue q --priority -2 --delay 10ms --attempt-timeout 1m --max-attempts 2 --backoff 5ms";
     let failed = cluster.cli(&format!("job submit j {options} --payload -1 --wait finished --json")).await.exits(3);
     let spec = json!({"queue": "q", "payload": -1, "priority": -2, "delay_ms": 10, "timeout_ms": 60_000,
-        "max_attempts": 2, "backoff_ms": 5, "at_most_once": false, "payload_encoding": null});
+        "max_attempts": 2, "backoff_ms": 5, "at_most_once": false, "payload_encoding": null,
+        "run_at": null, "concurrency_key": null, "concurrency_limit": null});
     assert_eq!(failed.json()["spec"], spec);
     assert_mentions(&cluster.cli("job get j").await.exits(0).stdout, &["job j: failed", "exit status: 1"]);
     assert_mentions(&cluster.cli("job list").await.exits(0).stdout, &["KEY", "exit status: 1"]);

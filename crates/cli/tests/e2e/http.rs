@@ -37,6 +37,9 @@ async fn answers_have_the_fields_that_the_schema_lists() {
     let answers = [
         ("Transaction", http.put("/v1/transactions/k", movement_json(&[(0, 1)])).await),
         ("Job", http.put("/v1/jobs/k", json!({"queue": "q", "payload": 1})).await),
+        ("Queue", http.get("/v1/queues/q").await),
+        ("QueueLimits", http.put("/v1/queues/q", "{}").await),
+        ("BulkResult", http.send(Method::POST, "/v1/bulk/retry", json!({"state": "lost", "all": true})).await),
         ("Status", http.get("/v1/status").await),
         ("Problem", http.get("/v1/jobs/unknown").await),
     ];

@@ -39,11 +39,13 @@ async fn a_worker_gets_only_its_queues_and_only_as_much_as_its_slots() {
         client.enqueue(spec).await.unwrap();
     }
     let (a, _b) = (worker.next().await, worker.next().await);
-    let queues = json!([
-        {"name": "default", "ready": 1, "delayed": 1, "running": 2, "workers": 1},
-        {"name": "other", "ready": 1, "delayed": 0, "running": 0, "workers": 0},
-    ]);
-    assert_eq!(cluster.cli("queue list --json").await.exits(0).json()["queues"], queues);
+    let listed = cluster.cli("queue list --json").await.exits(0).json()["queues"].take();
+    let queue = |nth: usize, name, [ready, delayed, running, workers]: [u64; 4]| {
+        json!({"name": name, "ready": ready, "delayed": delayed, "running": running, "workers": workers, "blocked": 0,
+            "paused": false, "max_running": null, "max_per_s": null, "failed_attempts": 0, "failed_jobs": 0,
+            "oldest_wait_ms": listed[nth]["oldest_wait_ms"].as_u64().unwrap()})
+    };
+    assert_eq!(listed, json!([queue(0, "default", [1, 1, 2, 1]), queue(1, "other", [1, 0, 0, 0])]));
     a.succeed("");
     assert_eq!(worker.next().await.attempt.key, "c");
 }

@@ -56,6 +56,9 @@ pub struct Job {
     max_attempts: Option<u32>,
     backoff_ms: Option<u64>,
     at_most_once: Option<bool>,
+    run_at: Option<String>,
+    concurrency_key: Option<String>,
+    concurrency_limit: Option<u32>,
 }
 
 /// Parts or jobs. Too many are refused as soon as that shows, since each takes more memory than its text.
@@ -140,7 +143,8 @@ impl Job {
         if key.as_deref() == Some("") {
             return Err(Problem::empty_key());
         }
-        Ok(proto::JobSpec {
+        let run_at = self.run_at.as_deref().map(json::run_at).transpose()?;
+        let spec = proto::JobSpec {
             key: key.unwrap_or_default(),
             queue: self.queue,
             payload: json::payload(&self.payload)?,
@@ -151,6 +155,27 @@ impl Job {
             backoff_ms: self.backoff_ms,
             at_most_once: self.at_most_once.unwrap_or_default(),
             traceparent: String::new(),
-        })
+            run_at_ms: None,
+            concurrency_key: self.concurrency_key,
+            concurrency_limit: self.concurrency_limit,
+        };
+        Ok(run_at.into_iter().fold(spec, proto::JobSpec::run_at))
+    }
+}
+
+/// A change to a queue. What is left out stays as it is, and `null` lifts a limit.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Queue {
+    paused: Option<bool>,
+    #[serde(default, deserialize_with = "even_if_null")]
+    max_running: Option<Option<u32>>,
+    #[serde(default, deserialize_with = "even_if_null")]
+    max_per_s: Option<Option<f64>>,
+}
+
+impl Queue {
+    pub fn request(self, name: String) -> proto::UpdateQueueRequest {
+        proto::UpdateQueueRequest::new(name, self.paused, self.max_running, self.max_per_s)
     }
 }

@@ -53,18 +53,35 @@ object!(Job, |job| {
     error: non_empty(&job.error),
     retry_of: non_empty(&job.retry_of),
     waits_for,
-    spec,
+    wait_reason: (job.wait_reason() != WaitReason::Unspecified).then(|| job.wait_reason().name()),
+    due_at_ms: (job.due_at_ms != 0).then_some(job.due_at_ms),
+    spec, details,
 });
+
+object!(JobDetails, |details| { saved_at_ms, started_at_ms, finished_at_ms, errors });
+
+object!(AttemptError, |failure| { attempt, at_ms, error });
 
 object!(JobSpec, |spec| {
     queue,
     payload => &spec.payload,
     priority, delay_ms, timeout_ms, max_attempts, backoff_ms, at_most_once,
+    run_at: spec.run_at_ms.and_then(rfc_3339),
+    concurrency_key, concurrency_limit,
 });
 
 object!(ListJobsResponse, |list| { jobs, next_page: non_empty(&list.next_page) });
 
-object!(list_queues_response::Queue, |queue| { name, ready, delayed, running, workers });
+object!(list_queues_response::Queue, |queue| {
+    name, ready, delayed, running, workers, blocked, paused, max_running, oldest_wait_ms, failed_attempts, failed_jobs,
+    max_per_s: queue.max_per_s.and_then(plain_number),
+});
+
+object!(QueueLimits, |limits| { name, paused, max_running, max_per_s: limits.max_per_s.and_then(plain_number) });
+
+object!(ChangeJobsResponse, |change| { matched, changed, skipped, next_page: non_empty(&change.next_page) });
+
+object!(change_jobs_response::Skipped, |skipped| { key, reason });
 
 object!(AuditResponse, |audit| { state_digest, keys_digest, keys });
 
@@ -154,6 +171,15 @@ fn opaque<M: SerializeMap>(map: &mut M, name: &str, bytes: &[u8]) -> Result<(), 
     };
     written?;
     map.serialize_entry(&format!("{name}_encoding"), &encoding)
+}
+
+fn rfc_3339(millis: u64) -> Option<String> {
+    Some(jiff::Timestamp::from_millisecond(millis.try_into().ok()?).ok()?.to_string())
+}
+
+/// Writes a whole number with no `.0`, as it was probably given.
+fn plain_number(number: f64) -> Option<serde_json::Number> {
+    number.to_string().parse().ok()
 }
 
 fn non_empty(text: &str) -> Option<&str> {

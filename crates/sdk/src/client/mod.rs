@@ -16,6 +16,7 @@ use tokio::time::Instant;
 
 pub use batch::Batch;
 pub use call::{Answer, Call};
+pub use queues::JobFilter;
 pub(crate) use request::CallRequest;
 
 use crate::{Connection, RetryBudget};

@@ -6,8 +6,9 @@
 use std::time::Duration;
 
 use gavel_core::{
-    Chain, JobSpec, JobState, JobStatus, Key, KeyId, Keyed, Kind, Listing, Name, Resolution, Retry, Status, UnixMillis,
-    handler::Reply,
+    Chain, JobSpec, JobState, JobStatus, Key, KeyId, Keyed, Kind, Listing, Name, Record, Resolution, Retry, Status,
+    UnixMillis,
+    handler::{Reply, Request},
 };
 use gavel_proto::{self as proto, Code, Problem, request::Body};
 
@@ -21,7 +22,7 @@ use crate::wire;
 pub(super) const REQUEST_ID: &str = "idempotency-key";
 
 /// A job that is over, and has not succeeded.
-struct Unfinished {
+pub(super) struct Unfinished {
     key: Key,
     id: KeyId,
     listing: Option<Listing>,
@@ -31,6 +32,26 @@ struct Unfinished {
 }
 
 impl Unfinished {
+    /// `record` is a failed or lost job's.
+    pub(super) fn of(record: &Record) -> Self {
+        let Status::Job(job) = &record.status else { unreachable!("it is a job's record") };
+        let Keyed { key, id, spec, .. } = job.state.dead_letter().expect("it has failed, or is lost").clone();
+        let listing = Listing { is_lost: matches!(job.state, JobState::Lost(_)), finished_at: record.finished_at };
+        let is_delayed = job.attempts == 0 && spec.run_at.is_none();
+        let due = is_delayed.then(|| UnixMillis(record.times().saved.0 + spec.delay.as_millis() as u64));
+        Self { key, id, listing: Some(listing), spec, due }
+    }
+
+    fn retry(&self, retry: Retry, now: UnixMillis) -> Request {
+        let delay = Duration::from_millis(self.due.map_or(0, |due| due.0.saturating_sub(now.0)));
+        let spec = JobSpec { delay, retry_of: Some(Box::new(self.key.clone())), ..self.spec.clone() };
+        wire::retry(Keyed::new(Kind::Job, retry.key.clone(), spec), self.resolution(Some(retry)))
+    }
+
+    pub(super) fn resolve(&self, retry: Option<Retry>) -> Request {
+        wire::resolve(self.key.clone(), self.resolution(retry))
+    }
+
     fn resolution(&self, retry: Option<Retry>) -> Resolution {
         Resolution { job: self.id, listing: self.listing, retry }
     }
@@ -129,15 +150,13 @@ impl Service {
     }
 
     async fn dead_letter(&self, key: &str, job: &JobStatus, verb: &str) -> Result<Unfinished> {
-        let Some(Keyed { key, id, spec, .. }) = job.state.dead_letter().cloned() else {
+        let Some(&Keyed { id, .. }) = job.state.dead_letter() else {
             let state = wire::job(key, job.clone()).state().name();
             let detail = format!("job {key:?} is {state}; only failed and lost jobs can be {verb}");
             return Err(Problem::new(Code::Invalid, detail));
         };
         let record = self.read_keys(move |keys| keys.get(id)).await?.expect("a failed or lost job's record is kept");
-        let listing = Listing { is_lost: matches!(job.state, JobState::Lost(_)), finished_at: record.finished_at };
-        let due = (job.attempts == 0).then(|| UnixMillis(record.times().saved.0 + spec.delay.as_millis() as u64));
-        Ok(Unfinished { key, id, listing: Some(listing), spec, due })
+        Ok(Unfinished::of(&record))
     }
 
     async fn stored_retry(&self, job: KeyId) -> Result<Option<Retry>> {
@@ -174,15 +193,20 @@ impl Service {
         Ok(chain)
     }
 
+    /// The request that retries a listed job under the usual key.
+    pub(super) async fn first_retry(&self, record: &Record, now: UnixMillis) -> Result<Request> {
+        let Status::Job(status) = &record.status else { unreachable!("it is a job's record") };
+        let job = Unfinished::of(record);
+        let chain = self.chain_through(&job.key, status.clone()).await?;
+        Ok(job.retry(Retry { key: wire::retry_key(&job.key, "")?, chain, request: Name::default() }, now))
+    }
+
     async fn submit_retry(&self, job: &Unfinished, retry: Retry) -> Result<proto::Job> {
         let now = self.inspect_state(|state| state.wall()).await?;
-        let delay = Duration::from_millis(job.due.map_or(0, |due| due.0.saturating_sub(now.0)));
-        let spec = JobSpec { delay, retry_of: Some(Box::new(job.key.clone())), ..job.spec.clone() };
-        let request = wire::retry(Keyed::new(Kind::Job, retry.key.clone(), spec), job.resolution(Some(retry)));
-        Ok(self.as_job(self.ask(request, job.spec.payload.len()).await?))
+        Ok(self.as_job(self.ask(job.retry(retry, now), job.spec.payload.len()).await?))
     }
 
     async fn resolve(&self, job: &Unfinished, retry: Option<Retry>) -> Result<()> {
-        self.ask(wire::resolve(job.key.clone(), job.resolution(retry)), 0).await.map(drop)
+        self.ask(job.resolve(retry), 0).await.map(drop)
     }
 }

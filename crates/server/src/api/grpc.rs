@@ -31,6 +31,11 @@ fn caller<T>(request: &Request<T>) -> Caller {
     request.extensions().get::<Caller>().expect("the call needs a token").clone()
 }
 
+/// Empty if the caller has given none.
+fn request_id<T>(request: &Request<T>) -> Vec<u8> {
+    request.metadata().get(REQUEST_ID).map(|id| id.as_encoded_bytes().into()).unwrap_or_default()
+}
+
 #[derive(Clone)]
 pub(super) struct Grpc {
     pub(super) gateway: GatewayHandle,
@@ -103,10 +108,8 @@ impl gavel_server::Gavel for Grpc {
     }
 
     async fn retry_job(&self, request: Request<RetryJobRequest>) -> Answer<Job> {
-        let caller = caller(&request);
-        let (metadata, _, retry) = request.into_parts();
-        let id = metadata.get(REQUEST_ID).map(|id| id.as_encoded_bytes()).unwrap_or_default();
-        answer(self.replica()?.service.retry_job(&caller, retry, id).await)
+        let (caller, id) = (caller(&request), request_id(&request));
+        answer(self.replica()?.service.retry_job(&caller, request.into_inner(), &id).await)
     }
 
     async fn dismiss_job(&self, request: Request<DismissJobRequest>) -> Answer<Job> {
@@ -114,7 +117,20 @@ impl gavel_server::Gavel for Grpc {
     }
 
     async fn list_jobs(&self, request: Request<ListJobsRequest>) -> Answer<ListJobsResponse> {
-        answer(self.replica()?.service.list_jobs(caller(&request), request.into_inner()).await)
+        answer(self.replica()?.service.list_jobs(&caller(&request), request.into_inner()).await)
+    }
+
+    async fn change_jobs(&self, request: Request<ChangeJobsRequest>) -> Answer<ChangeJobsResponse> {
+        answer(self.replica()?.service.change_jobs(&caller(&request), request.into_inner()).await)
+    }
+
+    async fn update_queue(&self, request: Request<UpdateQueueRequest>) -> Answer<QueueLimits> {
+        let (caller, id) = (caller(&request), request_id(&request));
+        answer(self.replica()?.service.update_queue(&caller, request.into_inner(), &id).await)
+    }
+
+    async fn get_queue(&self, request: Request<GetQueueRequest>) -> Answer<list_queues_response::Queue> {
+        answer(self.replica()?.monitor.queue(&caller(&request), request.into_inner().name).await)
     }
 
     async fn add_replica(&self, request: Request<AddReplicaRequest>) -> Answer<Status> {

@@ -1,9 +1,21 @@
-//! Lists of failed and lost jobs, which come from the key store.
+//! Lists jobs by their state, their queue and the start of their keys.
+//!
+//! Each list has an order that follows from the log, and a page ends at a place in that order. So a job that stays in
+//! its state is listed exactly once, whichever replicas serve the pages.
 
-use gavel_core::{Index, KeyId, Record, Status};
-use gavel_proto::{self as proto, Code, Problem, limits};
-use gavel_storage::{Attention, KeyStore, Page};
+mod dead;
+mod open;
+
+use std::{fmt, sync::Arc, time::Duration};
+
+use gavel_core::{
+    Index, JobSpec, KeyId, Keyed, Name, QueueScope, Record, Status,
+    state::{ListedJob, Progress},
+};
+use gavel_proto::{self as proto, Code, JobState, Problem, limits};
+use gavel_storage::{Attention, Page};
 use prost::Message;
+use tokio::time::Instant;
 
 use super::{
     access::Caller,
@@ -11,28 +23,156 @@ use super::{
 };
 use crate::wire;
 
-/// How much is read in one turn at the disk. A search may go through every record, and must end when its caller leaves.
-const TURN_BYTES: usize = 8 << 20;
-/// What reading a record is taken to cost besides its contents.
-const RECORD_BYTES: usize = 4 << 10;
-/// The lists are counted again and again for the metrics, so no further than this.
-const MOST_COUNTED: usize = 10_000;
+/// A search for rare jobs among millions gives a short page after this long, rather than outlast its caller's patience.
+const SEARCH_FOR: Duration = Duration::from_secs(2);
 
-struct Search {
-    caller: Caller,
-    kind: Attention,
-    /// Empty for any.
-    queue: String,
-    limit: usize,
-    /// The last record that it has dealt with.
-    after: Option<Page>,
-    listed: proto::ListJobsResponse,
-    listed_bytes: usize,
+#[derive(Clone)]
+pub(super) struct Filter {
+    list: List,
+    queue: Option<Name>,
+    prefix: String,
+    /// The queues that the caller is limited to.
+    scope: Option<Arc<QueueScope>>,
+}
+
+#[derive(Clone, Copy)]
+enum List {
+    Open { is_running: bool },
+    Dead(Attention),
+}
+
+/// The place in a list that is just after some job.
+#[derive(Clone, Copy)]
+pub(super) enum Cursor {
+    /// A job's serial.
+    Open(u64),
+    Finished(Page),
+}
+
+#[derive(Clone)]
+pub(super) struct Search {
+    pub(super) filter: Filter,
+    /// The last serial, or the last entry in which a job may have finished.
+    pub(super) through: u64,
+    pub(super) limit: usize,
+    /// Of dead jobs' records. A scan of open ones has a bound of its own.
+    pub(super) most_bytes: usize,
+    pub(super) until: Instant,
+}
+
+pub(super) struct Found {
+    pub(super) jobs: Vec<FoundJob>,
+    /// Absent if there are no more.
+    pub(super) next: Option<Cursor>,
+}
+
+pub(super) struct FoundJob {
+    pub(super) job: Keyed<JobSpec>,
+    pub(super) place: Place,
+}
+
+pub(super) enum Place {
+    Open(Box<ListedJob>),
+    Finished(Page, Box<Record>),
+}
+
+pub(super) fn bad_page() -> Problem {
+    Problem::new(Code::Invalid, "page must be the next_page of an earlier answer, for the same state")
+}
+
+impl Filter {
+    pub(super) fn new(caller: &Caller, state: JobState, queue: Option<&str>, prefix: Option<&str>) -> Result<Self> {
+        let list = match state {
+            JobState::Waiting => List::Open { is_running: false },
+            JobState::Running => List::Open { is_running: true },
+            JobState::Failed => List::Dead(Attention::Failed),
+            JobState::Lost => List::Dead(Attention::Lost),
+            _ => return Err(Problem::new(Code::Invalid, "state must be waiting, running, failed or lost")),
+        };
+        let queue = queue.map(wire::queue_name).transpose()?;
+        queue.iter().try_for_each(|queue| caller.check_queue(queue))?;
+        let prefix = prefix.map(wire::key_prefix).transpose()?.unwrap_or_default();
+        Ok(Self { list, queue, prefix, scope: caller.queues().cloned() })
+    }
+
+    pub(super) fn is_of_open_jobs(&self) -> bool {
+        matches!(self.list, List::Open { .. })
+    }
+
+    fn matches(&self, job: &Keyed<JobSpec>) -> bool {
+        self.queue.as_ref().is_none_or(|queue| *queue == job.spec.queue)
+            && self.scope.as_ref().is_none_or(|scope| scope.includes(&job.spec.queue))
+            && job.key.starts_with(&self.prefix)
+    }
+}
+
+impl Search {
+    fn for_page(filter: Filter, limit: usize) -> Self {
+        Self { filter, through: u64::MAX, limit, most_bytes: limits::PAYLOAD_BYTES, until: Instant::now() + SEARCH_FOR }
+    }
+
+    pub(super) fn is_out_of_time(&self) -> bool {
+        Instant::now() >= self.until
+    }
+}
+
+impl Cursor {
+    /// The empty text is the start of a list.
+    pub(super) fn parse(text: &str) -> Result<Option<Self>> {
+        let read = || {
+            let Some((index, id)) = text.split_once('-') else { return text.parse().ok().map(Self::Open) };
+            let bytes = (0..id.len()).step_by(2).map(|at| u8::from_str_radix(id.get(at..at + 2)?, 16).ok());
+            let id = KeyId(bytes.collect::<Option<Vec<_>>>()?.try_into().ok()?);
+            Some(Self::Finished((Index(index.parse().ok()?), id)))
+        };
+        if text.is_empty() { Ok(None) } else { read().map(Some).ok_or_else(bad_page) }
+    }
+}
+
+impl fmt::Display for Cursor {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Open(serial) => write!(f, "{serial}"),
+            Self::Finished((index, id)) => {
+                write!(f, "{index}-")?;
+                id.0.iter().try_for_each(|byte| write!(f, "{byte:02x}"))
+            }
+        }
+    }
+}
+
+impl FoundJob {
+    fn cursor(&self) -> Cursor {
+        match &self.place {
+            Place::Open(job) => Cursor::Open(job.serial()),
+            Place::Finished(at, _) => Cursor::Finished(*at),
+        }
+    }
+
+    /// `progress` is that of an open job.
+    fn describe(self, progress: Option<Progress>) -> proto::Job {
+        let (status, saved, underway, finished) = match (self.place, progress) {
+            (Place::Finished(_, record), _) => {
+                let times = record.times();
+                (record.status, times.saved, times.underway, Some(times.finished))
+            }
+            (Place::Open(_), progress) => {
+                let progress = progress.expect("the state has described each open job");
+                (progress.status, progress.saved.at, progress.underway, None)
+            }
+        };
+        let Status::Job(status) = status else { unreachable!("only jobs are listed") };
+        let details = Some(wire::job_details(&status, saved, underway, finished));
+        let described = wire::job(&self.job.key, status);
+        proto::Job { spec: Some(Box::new(wire::job_spec(self.job))), details, ..described }
+    }
 }
 
 impl Service {
     /// How many failed jobs this replica would list, and how many lost ones.
     pub(super) async fn count_listed_jobs(&self) -> Result<[usize; 2]> {
+        /// The lists are counted again and again for the metrics, so no further than this.
+        const MOST_COUNTED: usize = 10_000;
         self.read_keys(move |keys| {
             let listed = |kind| keys.needing_attention(kind, None).take(MOST_COUNTED);
             let count = |kind| listed(kind).try_fold(0, |count, id| id.map(|_| count + 1));
@@ -43,126 +183,55 @@ impl Service {
 
     pub(super) async fn list_jobs(
         &self,
-        caller: Caller,
+        caller: &Caller,
         list: proto::ListJobsRequest,
     ) -> Result<proto::ListJobsResponse> {
-        let invalid = |detail| Problem::new(Code::Invalid, detail);
-        let kind = match list.state() {
-            proto::JobState::Failed => Attention::Failed,
-            proto::JobState::Lost => Attention::Lost,
-            _ => return Err(invalid("state must be failed or lost")),
-        };
-        let limit = page_size(list.limit)?;
-        let after = match list.page.as_str() {
-            "" => None,
-            text => Some(parse_page(text).ok_or_else(|| invalid("page must be the next_page of an earlier answer"))?),
-        };
+        let [queue, prefix] = [&list.queue, &list.prefix].map(|text| Some(text.as_str()).filter(|it| !it.is_empty()));
+        let filter = Filter::new(caller, list.state(), queue, prefix)?;
+        let (limit, after) = (page_size(list.limit)?, Cursor::parse(&list.page)?);
         // It keeps what it has found between its turns.
         let _place = self.searches.acquire().await.expect("it is never closed");
         self.catch_up().await?;
-        let mut search =
-            Search { caller, kind, queue: list.queue, limit, after, listed: Default::default(), listed_bytes: 0 };
-        loop {
-            let is_over;
-            (is_over, search) = self.read_keys(move |keys| Ok((search.take_turn(keys)?, search))).await?;
-            if is_over {
-                return Ok(search.listed);
+        let Found { jobs, mut next } = self.find_jobs(Search::for_page(filter, limit), after).await?;
+
+        let (mut listed, mut bytes, mut last) = (Vec::new(), 0, None);
+        for (job, progress) in self.with_progress(jobs).await? {
+            if bytes > limits::PAYLOAD_BYTES {
+                next = last;
+                break;
             }
+            last = Some(job.cursor());
+            bytes += listed.push_mut(job.describe(progress)).encoded_len();
+            tokio::task::consume_budget().await;
+        }
+        Ok(proto::ListJobsResponse { jobs: listed, next_page: next.map(|next| next.to_string()).unwrap_or_default() })
+    }
+
+    pub(super) async fn find_jobs(&self, search: Search, after: Option<Cursor>) -> Result<Found> {
+        match (search.filter.list, after) {
+            (List::Open { is_running }, None) => self.find_open_jobs(search, is_running, 0).await,
+            (List::Open { is_running }, Some(Cursor::Open(after))) => {
+                self.find_open_jobs(search, is_running, after).await
+            }
+            (List::Dead(kind), None) => self.find_dead_jobs(search, kind, None).await,
+            (List::Dead(kind), Some(Cursor::Finished(after))) => self.find_dead_jobs(search, kind, Some(after)).await,
+            _ => Err(bad_page()),
         }
     }
-}
 
-impl Search {
-    /// Returns whether the page is complete.
-    fn take_turn(&mut self, keys: &KeyStore) -> gavel_storage::Result<bool> {
-        let mut bytes_read = 0;
-        for entry in keys.needing_attention(self.kind, self.after) {
-            let id = entry?;
-            let Some(record) = keys.get(id)? else { continue };
-            let at = (record.finished_at, id);
-            bytes_read += RECORD_BYTES + record.status.bytes();
-            let wanted = |job: &proto::Job| {
-                (self.queue.is_empty() || job.queue == self.queue) && self.caller.may_use_queue(&job.queue)
+    /// Asks the state what the open jobs wait for.
+    async fn with_progress(
+        &self,
+        jobs: Vec<FoundJob>,
+    ) -> Result<impl Iterator<Item = (FoundJob, Option<Progress>)> + use<>> {
+        self.inspect_state(move |state| {
+            let describe = |found: &FoundJob| match &found.place {
+                Place::Open(job) => Some(state.describe_job(job)),
+                Place::Finished(..) => None,
             };
-            if let Some(job) = listing(record).filter(wanted) {
-                if self.listed.jobs.len() == self.limit || self.listed_bytes > limits::PAYLOAD_BYTES {
-                    self.listed.next_page = self.after.map(format_page).unwrap_or_default();
-                    break;
-                }
-                self.listed_bytes += job.encoded_len();
-                self.listed.jobs.push(job);
-            }
-            self.after = Some(at);
-            if bytes_read >= TURN_BYTES {
-                return Ok(false);
-            }
-        }
-        Ok(true)
-    }
-}
-
-fn listing(record: Record) -> Option<proto::Job> {
-    let Status::Job(job) = record.status else { return None };
-    Some(wire::job(&job.state.dead_letter()?.key.clone(), job))
-}
-
-fn format_page((index, id): Page) -> String {
-    id.0.iter().fold(format!("{index}-"), |text, byte| format!("{text}{byte:02x}"))
-}
-
-fn parse_page(text: &str) -> Option<Page> {
-    let (index, id) = text.split_once('-')?;
-    let bytes = (0..id.len()).step_by(2).map(|at| u8::from_str_radix(id.get(at..at + 2)?, 16).ok());
-    Some((Index(index.parse().ok()?), KeyId(bytes.collect::<Option<Vec<_>>>()?.try_into().ok()?)))
-}
-
-#[cfg(test)]
-mod tests {
-    use gavel_core::{JobSpec, JobState, Keyed, Kind, Retries};
-
-    use super::*;
-    use crate::samples::finished_job;
-
-    fn failed_job(nth: u64, queue: &str) -> (KeyId, Record) {
-        let spec = JobSpec {
-            queue: queue.into(),
-            payload: vec![0; 1 << 20].into(),
-            priority: 0,
-            delay: Default::default(),
-            timeout: None,
-            retries: Retries::AtMostOnce,
-            retry_of: None,
-            run_at: None,
-            concurrency: None,
-        };
-        let (id, mut record) = finished_job(nth, 0);
-        let Status::Job(job) = &mut record.status else { unreachable!() };
-        job.state = JobState::Failed(Box::new(Keyed::new(Kind::Job, nth.to_string().into(), spec)));
-        job.queue = queue.into();
-        (id, Record { finished_at: Index(nth), ..record })
-    }
-
-    #[test]
-    fn a_search_through_many_records_takes_many_turns_and_misses_none() {
-        let (_directory, keys) = crate::samples::key_store();
-        let records = (1..=30).map(|nth| failed_job(nth, if [8, 17, 30].contains(&nth) { "rare" } else { "common" }));
-        keys.append(records, None).unwrap();
-        let mut after = None;
-        for (found, turns) in [("8", 3), ("17", 2), ("30", 1)] {
-            let (kind, queue) = (Attention::Failed, "rare".into());
-            let mut search = Search {
-                caller: Caller::UNRESTRICTED,
-                kind,
-                queue,
-                limit: 1,
-                after,
-                listed: Default::default(),
-                listed_bytes: 0,
-            };
-            assert_eq!((1..10).find(|_| search.take_turn(&keys).unwrap()), Some(turns));
-            assert_eq!(Vec::from_iter(search.listed.jobs.iter().map(|job| &job.key)), [found]);
-            after = parse_page(&search.listed.next_page);
-        }
-        assert_eq!(after, None);
+            let progress = Vec::from_iter(jobs.iter().map(describe));
+            jobs.into_iter().zip(progress)
+        })
+        .await
     }
 }

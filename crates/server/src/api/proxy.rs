@@ -123,7 +123,7 @@ async fn forward(State(proxy): State<Arc<Proxy>>, route: MatchedPath, request: R
 
     let Outcome { answer, was_lost } = proxy.ask(|channel| send(channel, &parts, body.clone())).await;
     // A write that one replica may have saved is not undone by the next one's refusal.
-    let is_in_doubt = was_lost && is_proxied_write(route.as_str());
+    let is_in_doubt = was_lost && !parts.method.is_safe() && is_proxied_write(route.as_str());
     match answer {
         Some(response) if !is_in_doubt || is_success(&response) => response,
         _ if is_in_doubt => {

@@ -20,6 +20,8 @@ const LARGEST_PAGE: u32 = 1000;
 const DISK_READS_AT_ONCE: usize = 4;
 /// Of retries, of histories, and of searches for failed jobs. Each holds a payload that its caller did not have to send.
 const HOLDERS_AT_ONCE: usize = 64;
+/// Each holds megabytes of jobs, and has a thousand requests on their way to the log.
+const BULK_CHANGES_AT_ONCE: usize = 4;
 
 pub(super) type Result<T> = std::result::Result<T, Problem>;
 
@@ -35,6 +37,9 @@ pub(super) struct Service {
     pub(super) retries: Semaphore,
     pub(super) histories: Semaphore,
     pub(super) searches: Semaphore,
+    pub(super) bulk_changes: Semaphore,
+    /// For holding a catalog of the open jobs.
+    pub(super) catalogs: Semaphore,
     pub(super) links: LinkPlaces,
     pub(super) group: Arc<Group>,
 }
@@ -64,6 +69,8 @@ impl Service {
             retries,
             histories,
             searches,
+            bulk_changes: Semaphore::new(BULK_CHANGES_AT_ONCE),
+            catalogs: Semaphore::new(1),
             links: LinkPlaces::default(),
             group,
         }
@@ -72,13 +79,42 @@ impl Service {
     /// Puts one request to the handler, on a stream of its own. Those that read large records are few at a time, so each
     /// counts as a caller by itself, and none is declined for another's sake.
     pub(super) async fn ask(&self, request: Request, bytes: usize) -> Result<Reply> {
-        let (stream, replies) = self.core.open_stream();
-        stream.send(vec![(0, Request::From(CallerId(random()))), (0, request)], stream.reserve(1, bytes).await);
-        match poll_fn(|cx| replies.poll(cx)).await.and_then(|mut replies| replies.items.pop_front()) {
-            Some((_, Reply::Refused(why))) => Err(wire::problem(why)),
-            Some((_, reply)) => Ok(reply),
-            None => Err(Problem::new(Code::OutcomeUnknown, "this replica has stopped; try another with the same key")),
+        self.ask_all(vec![Ok(request)], bytes).await.remove(0)
+    }
+
+    /// The same for many, with their answers in order. One that could not be made is answered with its own error.
+    pub(super) async fn ask_all(&self, requests: Vec<Result<Request>>, bytes: usize) -> Vec<Result<Reply>> {
+        let (mut items, mut answers) = (vec![(0, Request::From(CallerId(random())))], Vec::new());
+        for (id, request) in (0..).zip(requests) {
+            answers.push(request.as_ref().err().cloned().map(Err));
+            items.extend(request.map(|request| (id, request)));
         }
+        let (stream, replies) = self.core.open_stream();
+        let share = stream.reserve(items.len() - 1, bytes).await;
+        stream.send(items, share);
+
+        while answers.iter().any(Option::is_none)
+            && let Some(replies) = poll_fn(|cx| replies.poll(cx)).await
+        {
+            for (id, reply) in replies.items {
+                answers[id as usize] = Some(match reply {
+                    Reply::Refused(why) => Err(wire::problem(why)),
+                    reply => Ok(reply),
+                });
+            }
+        }
+        let unknown = || Problem::new(Code::OutcomeUnknown, "this replica has stopped; try another with the same key");
+        answers.into_iter().map(|answer| answer.unwrap_or_else(|| Err(unknown()))).collect()
+    }
+
+    /// For an order that a later one can undo. Of the copies with one `request_id`, only the first is obeyed.
+    pub(super) async fn order_once(&self, order: Order, request_id: &[u8]) -> Result<()> {
+        if request_id.is_empty() {
+            return self.order(order).await;
+        }
+        let digest = blake3::hash(&postcard::to_stdvec(&(request_id, &order)).expect("orders always encode"));
+        let digest = u64::from_le_bytes(*digest.as_bytes().first_chunk().expect("it has 32 bytes"));
+        self.order(Order::Once(digest, Box::new(order))).await
     }
 
     /// Returns once this replica has applied the order.

@@ -43,7 +43,7 @@ async fn calls_that_hold_a_record_take_turns_and_those_for_the_status_share_a_lo
     let counts = [
         at_once(&events, || service.retry_job(&Caller::UNRESTRICTED, retry.clone(), &[])),
         at_once(&events, || monitor.history(&Caller::UNRESTRICTED, Kind::Job, "j".into())),
-        at_once(&events, || service.list_jobs(Caller::UNRESTRICTED, search.clone())),
+        at_once(&events, || service.list_jobs(&Caller::UNRESTRICTED, search.clone())),
         at_once(&events, || monitor.status()),
     ];
     assert_eq!(counts, [64, 64, 64, 1]);

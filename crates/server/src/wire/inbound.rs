@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use gavel_core::{
-    Completion, JobSpec, Key, KeyId, Keyed, Kind, Milestone, Name, PartSpec, Resolution, Retries, Sequence, SessionId,
-    Token, TransactionSpec, UnixMillis, Vote, derived_job_key, first_repeat,
+    Completion, Concurrency, JobSpec, Key, KeyId, Keyed, Kind, Milestone, Name, PartSpec, Resolution, Retries,
+    Sequence, SessionId, Token, TransactionSpec, UnixMillis, Vote, derived_job_key, first_repeat,
     handler::{Action, Call, Request},
     state::{
         Claim, Ending, Held, Intent, Inventory, OpenShard, OpenWorker, Receipts, SavedClaim, ShardReport, WorkerReport,
@@ -21,6 +21,8 @@ const DEFAULT_VOTE_TIMEOUT: Duration = Duration::from_secs(30);
 const DEFAULT_ATTEMPTS: u32 = 10;
 const DEFAULT_BACKOFF: Duration = Duration::from_secs(1);
 const LONGEST_MS: u64 = 10 * 366 * 86_400_000;
+/// The start of the year 3000. A later `run_at_ms` is in the wrong unit.
+const LATEST_MS: u64 = 32_503_680_000_000;
 /// A transaction's key may be followed by the suffix that names one of its jobs.
 const DERIVED_KEY_BYTES: usize = limits::KEY_BYTES + 16;
 
@@ -236,14 +238,52 @@ fn job(key: Key, spec: proto::JobSpec) -> Result<Keyed<JobSpec>> {
         timeout: timeout("timeout_ms", spec.timeout_ms)?,
         retries,
         retry_of: None,
-        run_at: None,
-        concurrency: None,
+        run_at: spec.run_at_ms.map(|millis| run_at(millis, spec.delay_ms)).transpose()?,
+        concurrency: concurrency(spec.concurrency_key.as_deref(), spec.concurrency_limit)?,
     };
     let mut job = Keyed { trace, ..Keyed::new(Kind::Job, key, spec) };
     if retries == Retries::AtMostOnce && backoff != DEFAULT_BACKOFF {
         job.fingerprint = job.fingerprint.with(&backoff);
     }
     Ok(job)
+}
+
+fn run_at(millis: u64, delay_ms: u64) -> Result<UnixMillis> {
+    if delay_ms > 0 {
+        Err(invalid("a job cannot have both run_at and delay_ms; leave one out"))
+    } else if millis >= LATEST_MS {
+        Err(invalid("run_at must be before the year 3000; check its unit"))
+    } else {
+        Ok(UnixMillis(millis))
+    }
+}
+
+fn concurrency(key: Option<&str>, limit: Option<u32>) -> Result<Option<Box<Concurrency>>> {
+    match (key, limit) {
+        (None, None) => Ok(None),
+        (None, Some(_)) => {
+            Err(invalid("concurrency_limit needs a concurrency_key; to limit a queue, set its max_running"))
+        }
+        (Some(_), Some(0)) => Err(invalid("concurrency_limit must be at least 1")),
+        (Some(key), limit) => {
+            let key = text("concurrency_key", key, limits::KEY_BYTES)?;
+            Ok(Some(Box::new(Concurrency { key, limit: limit.unwrap_or(1) })))
+        }
+    }
+}
+
+pub(crate) fn queue_name(queue: &str) -> Result<Name> {
+    name("queue", queue)
+}
+
+pub(crate) fn key_prefix(prefix: &str) -> Result<String> {
+    text("prefix", prefix, DERIVED_KEY_BYTES)
+}
+
+/// Cancels an open job, and waits only so long for a transaction that would complete it.
+pub(crate) fn cancel(job: &Keyed<JobSpec>, wait: Duration) -> Request {
+    let id = KeyId::new(Kind::Job, &job.key);
+    Request::Call(Call { wait, ..call(job.key.clone(), id, Action::Cancel, Milestone::Finished, None) })
 }
 
 fn claim(claim: Option<proto::Claim>) -> Result<Claim> {

@@ -7,7 +7,7 @@ mod traceparent;
 mod writer;
 
 pub use inbound::request;
-pub(crate) use inbound::{key, resolve, retry, retry_key};
+pub(crate) use inbound::{cancel, key, key_prefix, queue_name, resolve, retry, retry_key};
 pub use link::{link_departure, link_hello, link_ping};
 pub use outbound::Sender;
-pub(crate) use outbound::{job, problem};
+pub(crate) use outbound::{job, job_details, job_spec, problem};

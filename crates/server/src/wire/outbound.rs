@@ -5,7 +5,7 @@
 use bytes::{Bytes, BytesMut};
 use gavel_core::{
     AbortCause, Code, Decision, JobSpec, JobState, JobStatus, Keyed, Refusal, Retries, Sequence, Status,
-    TransactionStatus,
+    TransactionStatus, UnixMillis, Wait,
     handler::{Assignments, Reply},
     state::{Delivery, Dismissal, Dispatch, Step},
 };
@@ -181,9 +181,48 @@ fn write_job(out: &mut Writer, key: &str, status: &JobStatus, duplicate: bool) {
         JobState::Held(shards) => shards.iter().for_each(|shard| out.present_bytes(11, shard.as_bytes())),
         _ => {}
     }
+    if let Some(wait) = status.wait {
+        write_wait(out, wait);
+    }
 }
 
-fn job_spec(Keyed { key, spec, .. }: Keyed<JobSpec>) -> proto::JobSpec {
+fn write_wait(out: &mut Writer, wait: Wait) {
+    let reason = match wait {
+        Wait::Worker => proto::WaitReason::Worker,
+        Wait::Time(_) => proto::WaitReason::Time,
+        Wait::ConcurrencyKey => proto::WaitReason::Key,
+        Wait::Pause => proto::WaitReason::Pause,
+        Wait::Limit => proto::WaitReason::Limit,
+        Wait::Shards => proto::WaitReason::Shard,
+        Wait::Reopening(_) => proto::WaitReason::Reopening,
+    };
+    out.number(12, reason as u64);
+    if let Wait::Time(due) | Wait::Reopening(due) = wait {
+        out.number(13, due.0);
+    }
+}
+
+/// What a listing or a history tells of a job besides its status. `underway` is as in [`gavel_core::Times`].
+pub(crate) fn job_details(
+    status: &JobStatus,
+    saved: UnixMillis,
+    underway: UnixMillis,
+    finished: Option<UnixMillis>,
+) -> Box<proto::JobDetails> {
+    let errors = status.errors.iter().map(|it| proto::AttemptError {
+        attempt: it.attempt,
+        at_ms: it.at.0,
+        error: it.error.to_string(),
+    });
+    Box::new(proto::JobDetails {
+        saved_at_ms: saved.0,
+        started_at_ms: (status.attempts > 0).then_some(underway.0),
+        finished_at_ms: finished.map(|at| at.0),
+        errors: errors.collect(),
+    })
+}
+
+pub(crate) fn job_spec(Keyed { key, spec, .. }: Keyed<JobSpec>) -> proto::JobSpec {
     let (max_attempts, backoff) = match spec.retries {
         Retries::AtMostOnce => (1, None),
         Retries::UpTo { attempts, backoff } => (attempts, Some(backoff)),
@@ -199,6 +238,9 @@ fn job_spec(Keyed { key, spec, .. }: Keyed<JobSpec>) -> proto::JobSpec {
         backoff_ms: backoff.map(|backoff| backoff.as_millis() as u64),
         at_most_once: spec.retries == Retries::AtMostOnce,
         traceparent: String::new(),
+        run_at_ms: spec.run_at.map(|at| at.0),
+        concurrency_limit: spec.concurrency.as_ref().map(|concurrency| concurrency.limit),
+        concurrency_key: spec.concurrency.map(|concurrency| concurrency.key.into_string()),
     }
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use gavel_types::{Completion, JobState, KeyId, Kind, Name, Names, SessionId};
+use gavel_types::{AttemptError, Completion, JobSpec, JobState, KeyId, Keyed, Kind, Name, Names, SessionId};
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
@@ -141,12 +141,23 @@ impl State {
                 self.queues.failures_mut(job.queue).attempts +=
                     u64::from(!matches!(ending, Ending::Snoozed(_) | Ending::HandedBack(_)));
                 match job.fate(&ending, self.circumstances(job, worker, &ending)) {
-                    Fate::Failed => self.finish_job(slot, JobState::Failed(job.for_the_record()), ending.error()),
-                    Fate::Lost => self.finish_job(slot, JobState::Lost(job.for_the_record()), ending.error()),
+                    Fate::Failed => self.give_up(slot, JobState::Failed, ending.error()),
+                    Fate::Lost => self.give_up(slot, JobState::Lost, ending.error()),
                     Fate::Again(wait, setbacks) => self.retry_later(slot, wait, setbacks, ending.error()),
                 }
             }
         }
+    }
+
+    fn attempt_error(&self, slot: Slot, error: &SmolStr) -> AttemptError {
+        AttemptError { attempt: self.jobs.rows[slot].attempts, at: self.wall(), error: shorten(error.clone()) }
+    }
+
+    fn give_up(&mut self, slot: Slot, state: fn(Box<Keyed<JobSpec>>) -> JobState, error: Option<SmolStr>) {
+        if let Some(last) = error.as_ref().map(|error| self.attempt_error(slot, error)) {
+            self.change_job(slot, |job| job.setbacks.get_or_insert_default().note_error(last));
+        }
+        self.finish_job(slot, state(self.jobs.rows[slot].for_the_record()), error);
     }
 
     fn defer_ending(&mut self, slot: Slot, ending: Ending) {
@@ -175,8 +186,15 @@ impl State {
     /// whole backlog fails, only shortening the errors keeps it inside its memory.
     fn retry_later(&mut self, slot: Slot, wait: Duration, mut setbacks: Box<Setbacks>, error: Option<SmolStr>) {
         let others = self.jobs.error_bytes - self.jobs.rows[slot].error_bytes();
-        let fits = |error: &SmolStr| others + error.len() <= self.head.settings.job_error_bytes;
-        let error = error.map(|error| if fits(&error) { error } else { shorten(error) });
+        let room = self.head.settings.job_error_bytes.saturating_sub(others);
+        if let Some(error) = &error {
+            setbacks.note_error(self.attempt_error(slot, error));
+            if error.len() + setbacks.earlier_error_bytes() > room {
+                setbacks.forget_earlier_errors();
+            }
+        }
+        let shortened = || setbacks.errors.last().expect("it has just been noted").error.clone();
+        let error = error.map(|error| if error.len() <= room { error } else { shortened() });
 
         let phase = self.waiting(wait);
         setbacks.ready_at = self.time() + wait;

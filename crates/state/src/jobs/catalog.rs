@@ -10,7 +10,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use gavel_types::{JobSpec, Keyed, LogTime, Name, PageNumber, UnixMillis};
+use gavel_types::{JobSpec, Keyed, LogTime, Name, PageNumber, QueueScope, UnixMillis};
 
 use super::{
     Job, Phase,
@@ -37,6 +37,8 @@ pub struct JobFilter {
     pub queue: Option<Name>,
     /// Of the job's key.
     pub prefix: String,
+    /// The queues that the caller is limited to.
+    pub scope: Option<Arc<QueueScope>>,
 }
 
 /// A search for the first jobs after a cursor. Its caller reads the pages that it asks for.
@@ -128,6 +130,7 @@ impl JobCatalog {
 impl JobFilter {
     fn has_queue(&self, name: &str) -> bool {
         self.queue.as_ref().is_none_or(|queue| queue == name)
+            && self.scope.as_ref().is_none_or(|scope| scope.includes(name))
     }
 }
 
@@ -161,6 +164,11 @@ impl JobScan {
     pub fn next_page(&self) -> Option<PageNumber> {
         let &Reverse((lowest, number)) = self.unread.peek()?;
         self.has_room_for(lowest).then_some(number)
+    }
+
+    /// Whether it would give a later cursor than it began with, if it were [finished](Self::finish) now.
+    pub fn has_advanced(&self) -> bool {
+        self.unread.peek().is_none_or(|&Reverse((lowest, _))| lowest > self.after + 1)
     }
 
     pub fn add_page(&mut self, page: &Page) {

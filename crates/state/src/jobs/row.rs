@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use gavel_types::{
-    Chain, Fingerprint, JobSpec, JobState, JobStatus, KeyId, Keyed, LogTime, Milestone, Name, Sequence, SessionId,
-    Token, Trace, UnixMillis,
+    AttemptError, Chain, Fingerprint, JobSpec, JobState, JobStatus, KeyId, Keyed, LogTime, Milestone, Name, Sequence,
+    SessionId, Token, Trace, UnixMillis,
 };
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
@@ -91,6 +91,17 @@ pub(super) struct Attempt {
     pub(super) pin: Option<Box<Pin>>,
 }
 
+/// A job as it was submitted. It shares the row's bytes, so that another thread can do the decoding.
+#[derive(Clone, Debug, PartialEq)]
+pub struct EncodedJob(Bytes);
+
+impl EncodedJob {
+    pub fn decode(&self) -> Keyed<JobSpec> {
+        let view: JobView = Section::of(&self.0).open();
+        view.into_owned(|payload| self.0.slice_ref(payload)).expect(READABLE)
+    }
+}
+
 /// The memory that a job holds from the moment that it is submitted.
 pub(crate) fn submission_bytes(job: &JobView) -> usize {
     ROW_BYTES + job.payload.len() + key_bytes(job.header.key) + job.retry_of.map_or(0, key_bytes)
@@ -166,7 +177,11 @@ impl Job {
     }
 
     pub(super) fn error_bytes(&self) -> usize {
-        self.error.as_ref().map_or(0, SmolStr::len)
+        self.error.as_ref().map_or(0, |error| error.len() + self.setbacks().map_or(0, Setbacks::earlier_error_bytes))
+    }
+
+    pub(super) fn errors(&self) -> Box<[AttemptError]> {
+        self.setbacks().map(|setbacks| setbacks.errors[..].into()).unwrap_or_default()
     }
 
     pub(super) fn handlers_key(&self) -> &str {
@@ -190,7 +205,19 @@ impl Job {
     pub(super) fn status(&self, state: JobState, queue: &Name, error: Option<SmolStr>) -> JobStatus {
         let retry_of = if self.is_retry { self.view().retry_of } else { None };
         let retry_of = retry_of.map(|key| Box::new(key.as_str().into()));
-        JobStatus { state, queue: queue.clone(), attempts: self.attempts, error, retry_of }
+        JobStatus {
+            state,
+            queue: queue.clone(),
+            attempts: self.attempts,
+            error,
+            retry_of,
+            errors: Box::default(),
+            wait: None,
+        }
+    }
+
+    pub(super) fn submission(&self) -> EncodedJob {
+        EncodedJob(self.body.clone())
     }
 
     /// Its submission, as a failed or lost job's record keeps it.

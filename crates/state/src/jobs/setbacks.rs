@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use gavel_types::{LogTime, Retries, SessionId};
+use gavel_types::{AttemptError, LogTime, Retries, SessionId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -23,6 +23,8 @@ const LONGEST_NOT_STARTED_BACKOFF: Duration = Duration::from_secs(2);
 /// killed twice would take 1,000 times as long.
 const COMPANY_DIVISOR: u32 = 8;
 const WORKERS_REMEMBERED: usize = 4;
+/// As many as a job has attempts by default.
+const ERRORS_REMEMBERED: usize = 10;
 
 /// What a job remembers of its attempts so far.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -39,6 +41,8 @@ pub(crate) struct Setbacks {
     pub(crate) newest_session: Option<SessionId>,
     /// When its latest wait ended, or will.
     pub(crate) ready_at: LogTime,
+    /// Oldest first.
+    pub(crate) errors: Vec<AttemptError>,
 }
 
 /// What is known of the worker on which an attempt has ended.
@@ -59,6 +63,23 @@ pub(super) enum Fate {
 }
 
 impl Setbacks {
+    pub(super) fn note_error(&mut self, error: AttemptError) {
+        if self.errors.len() == ERRORS_REMEMBERED {
+            self.errors.remove(0);
+        }
+        self.errors.reserve_exact(1);
+        self.errors.push(error);
+    }
+
+    /// The memory of all its errors but the latest, which is counted as the job's own.
+    pub(super) fn earlier_error_bytes(&self) -> usize {
+        self.errors.iter().rev().skip(1).map(AttemptError::bytes).sum()
+    }
+
+    pub(super) fn forget_earlier_errors(&mut self) {
+        self.errors = Vec::from_iter(self.errors.pop());
+    }
+
     fn note_failure(&mut self, worker: SessionId) {
         self.failed_on.retain(|earlier| *earlier != worker);
         if self.failed_on.len() == WORKERS_REMEMBERED {

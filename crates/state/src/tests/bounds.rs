@@ -612,3 +612,21 @@ fn known_issue_many_tokens_that_lie_can_use_up_the_room_for_lists() {
     let verdict = log.state.execute_rare(listing(honest, "own", 1..2, 1));
     assert_eq!(verdict, Verdict::Done, "the honest shard's list is refused");
 }
+
+#[test]
+fn a_job_keeps_its_last_ten_errors_or_only_one_once_errors_have_had_their_share() {
+    for (share, kept) in [(1 << 20, 3..=12), (0, 11..=12)] {
+        let mut log = Log::new();
+        log.configure(|settings| settings.job_error_bytes = share);
+        log.enqueue("j", JobSpec { retries: Retries::UpTo { attempts: 12, backoff: Duration::ZERO }, ..job_in("q") });
+        let session = log.worker("w", &["q"], 1);
+        for dispatch in 1..=12 {
+            let failure = Ending::Failed { error: "x".repeat(500).into(), permanent: false };
+            let endings = [(Sequence(dispatch), failure)].into_iter().collect();
+            log.run(Command::WorkerReport(session, WorkerReport { endings, goodbye: false }));
+        }
+        let errors = log.job_status("j").unwrap().errors;
+        assert!(errors.iter().map(|it| (it.attempt, it.error.len())).eq(kept.map(|attempt| (attempt, 128))));
+        assert_eq!(log.state.job_bytes(), 0);
+    }
+}

@@ -107,7 +107,7 @@ impl State {
             Phase::Voting(_) | Phase::Decided(..) => Awaited::Shards(self.awaited_shards(row)),
         };
         let status = Status::Transaction(self.describe_open(row));
-        Some(Progress { status, saved: row.saved, underway: row.waits_since(), waits_for })
+        Some(Progress { status, saved: row.saved, underway: row.waits_since(), waits_for, job: None })
     }
 
     pub(crate) fn review_transaction(&self, slot: Slot) -> OpenTransaction {

@@ -69,7 +69,15 @@ impl StatusShape {
                 let votes = parts.iter().map(|(_, vote)| vote.as_ref().map(shape)).collect();
                 Self::Transaction { decision, epoch, applied, votes, jobs: jobs.len() }
             }
-            Status::Job(JobStatus { ref state, queue: _, attempts, error: None, retry_of: None }) => match state {
+            Status::Job(JobStatus {
+                ref state,
+                queue: _,
+                attempts,
+                error: None,
+                retry_of: None,
+                errors: _,
+                wait: _,
+            }) => match state {
                 JobState::Succeeded(_) => Self::Succeeded { attempts },
                 JobState::Cancelled => Self::Cancelled { attempts },
                 _ => Self::Other,
@@ -243,8 +251,17 @@ impl ItemCodec {
 
     fn take_status(&mut self, shape: StatusShape, bytes: &mut &[u8]) -> Option<Status> {
         let Self { shards, details, queues, results, job_key, scratch, .. } = self;
-        let job =
-            |queue, state, attempts| Status::Job(JobStatus { state, queue, attempts, error: None, retry_of: None });
+        let job = |queue, state, attempts| {
+            Status::Job(JobStatus {
+                state,
+                queue,
+                attempts,
+                error: None,
+                retry_of: None,
+                errors: Box::default(),
+                wait: None,
+            })
+        };
         match shape {
             StatusShape::Transaction { decision, epoch, applied, votes, jobs } => {
                 let mut status = TransactionStatus { decision, epoch, applied, parts: Few::new(), jobs: Vec::new() };

@@ -98,7 +98,15 @@ pub fn record(key: &str) -> (KeyId, Record) {
     let job = job(key);
     let (id, fingerprint, queue) = (job.id, job.fingerprint, job.spec.queue.clone());
     let state = JobState::Failed(Box::new(job));
-    let status = Status::Job(JobStatus { state, queue, attempts: 3, error: Some("no tape".into()), retry_of: None });
+    let status = Status::Job(JobStatus {
+        state,
+        queue,
+        attempts: 3,
+        error: Some("no tape".into()),
+        retry_of: None,
+        errors: Box::default(),
+        wait: None,
+    });
     (id, Record { expires: None, finished_at: Index(2), fingerprint, status, times: Default::default() })
 }
 

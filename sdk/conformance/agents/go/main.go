@@ -90,13 +90,14 @@ type order struct {
 	MaxAttempts                 uint32 `json:"max_attempts"`
 	AtMostOnce                  bool   `json:"at_most_once"`
 	Stubborn                    bool
+	controls
 }
 
 func (o order) job() gavel.JobSpec {
 	return gavel.JobSpec{
 		Key: o.Key, Queue: o.Queue, Payload: o.Payload, Priority: o.Priority, Delay: o.Delay.duration(),
 		Timeout: o.Timeout.duration(), MaxAttempts: o.MaxAttempts, Backoff: o.Backoff.duration(), AtMostOnce: o.AtMostOnce,
-		Traceparent: o.Traceparent,
+		Traceparent: o.Traceparent, RunAt: o.RunAt, ConcurrencyKey: o.ConcurrencyKey, ConcurrencyLimit: o.ConcurrencyLimit,
 	}
 }
 
@@ -147,8 +148,10 @@ func makeCall(client *gavel.Client, call order) object {
 		return job(client.SubmitJob(ctx, call.job(), jobWait))
 	case "get_job":
 		return job(client.WaitForJob(ctx, call.Key.(string), jobWait))
+	case "cancel_job":
+		return job(client.CancelJob(ctx, call.Key.(string)))
 	}
-	return job(client.CancelJob(ctx, call.Key.(string)))
+	return runQueues(ctx, client, call)
 }
 
 func makeBatch(ctx context.Context, client *gavel.Client, batch order, transactionWait gavel.TransactionWait, jobWait gavel.JobWait) object {
@@ -204,7 +207,7 @@ func job(j *gavel.Job, err error) object {
 	}
 	return object{
 		"key": j.Key, "state": j.State, "duplicate": j.Duplicate, "attempts": j.Attempts, "result": string(j.Result),
-		"error": j.Error,
+		"error": j.Error, "wait_reason": j.WaitReason, "due_at": unixMillis(j.DueAt),
 	}
 }
 

@@ -23,6 +23,60 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type BulkAction int32
+
+const (
+	BulkAction_BULK_ACTION_UNSPECIFIED BulkAction = 0
+	// For failed or lost jobs.
+	BulkAction_BULK_ACTION_RETRY   BulkAction = 1
+	BulkAction_BULK_ACTION_DISMISS BulkAction = 2
+	// For waiting or running jobs.
+	BulkAction_BULK_ACTION_CANCEL BulkAction = 3
+)
+
+// Enum value maps for BulkAction.
+var (
+	BulkAction_name = map[int32]string{
+		0: "BULK_ACTION_UNSPECIFIED",
+		1: "BULK_ACTION_RETRY",
+		2: "BULK_ACTION_DISMISS",
+		3: "BULK_ACTION_CANCEL",
+	}
+	BulkAction_value = map[string]int32{
+		"BULK_ACTION_UNSPECIFIED": 0,
+		"BULK_ACTION_RETRY":       1,
+		"BULK_ACTION_DISMISS":     2,
+		"BULK_ACTION_CANCEL":      3,
+	}
+)
+
+func (x BulkAction) Enum() *BulkAction {
+	p := new(BulkAction)
+	*p = x
+	return p
+}
+
+func (x BulkAction) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (BulkAction) Descriptor() protoreflect.EnumDescriptor {
+	return file_gavel_v1_queues_proto_enumTypes[0].Descriptor()
+}
+
+func (BulkAction) Type() protoreflect.EnumType {
+	return &file_gavel_v1_queues_proto_enumTypes[0]
+}
+
+func (x BulkAction) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use BulkAction.Descriptor instead.
+func (BulkAction) EnumDescriptor() ([]byte, []int) {
+	return file_gavel_v1_queues_proto_rawDescGZIP(), []int{0}
+}
+
 type RetryJobRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -122,14 +176,16 @@ func (x *DismissJobRequest) GetKey() string {
 
 type ListJobsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Failed or lost.
+	// Waiting, running, failed or lost.
 	State JobState `protobuf:"varint,1,opt,name=state,proto3,enum=gavel.v1.JobState" json:"state,omitempty"`
 	// Every queue if empty.
 	Queue string `protobuf:"bytes,2,opt,name=queue,proto3" json:"queue,omitempty"`
 	// 100 if absent; at most 1000.
 	Limit *uint32 `protobuf:"varint,3,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
 	// The next_page of the previous answer.
-	Page          string `protobuf:"bytes,4,opt,name=page,proto3" json:"page,omitempty"`
+	Page string `protobuf:"bytes,4,opt,name=page,proto3" json:"page,omitempty"`
+	// Only the jobs whose keys begin with this.
+	Prefix        string `protobuf:"bytes,5,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -192,10 +248,17 @@ func (x *ListJobsRequest) GetPage() string {
 	return ""
 }
 
+func (x *ListJobsRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
 type ListJobsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Jobs  []*Job                 `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
-	// Empty on the last page.
+	// Empty on the last page. An earlier one may be short, or have no jobs, if they are large or the search is long.
 	NextPage      string `protobuf:"bytes,2,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -245,6 +308,382 @@ func (x *ListJobsResponse) GetNextPage() string {
 	return ""
 }
 
+// It takes only the jobs that had been saved, or had failed or been lost, when its first page was asked for.
+type ChangeJobsRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Action BulkAction             `protobuf:"varint,1,opt,name=action,proto3,enum=gavel.v1.BulkAction" json:"action,omitempty"`
+	State  JobState               `protobuf:"varint,2,opt,name=state,proto3,enum=gavel.v1.JobState" json:"state,omitempty"`
+	// Neither may be empty. With neither, `all` must be set, so that an unset variable does not take every job.
+	Queue  *string `protobuf:"bytes,3,opt,name=queue,proto3,oneof" json:"queue,omitempty"`
+	Prefix *string `protobuf:"bytes,4,opt,name=prefix,proto3,oneof" json:"prefix,omitempty"`
+	All    bool    `protobuf:"varint,5,opt,name=all,proto3" json:"all,omitempty"`
+	// Only count the jobs.
+	DryRun bool `protobuf:"varint,6,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// The most jobs to take in this call. In any case it ends after about 5 s. With 0, it only gives the first next_page.
+	Limit *uint32 `protobuf:"varint,7,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
+	// The next_page of the previous answer.
+	Page          string `protobuf:"bytes,8,opt,name=page,proto3" json:"page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeJobsRequest) Reset() {
+	*x = ChangeJobsRequest{}
+	mi := &file_gavel_v1_queues_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeJobsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeJobsRequest) ProtoMessage() {}
+
+func (x *ChangeJobsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_gavel_v1_queues_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeJobsRequest.ProtoReflect.Descriptor instead.
+func (*ChangeJobsRequest) Descriptor() ([]byte, []int) {
+	return file_gavel_v1_queues_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ChangeJobsRequest) GetAction() BulkAction {
+	if x != nil {
+		return x.Action
+	}
+	return BulkAction_BULK_ACTION_UNSPECIFIED
+}
+
+func (x *ChangeJobsRequest) GetState() JobState {
+	if x != nil {
+		return x.State
+	}
+	return JobState_JOB_STATE_UNSPECIFIED
+}
+
+func (x *ChangeJobsRequest) GetQueue() string {
+	if x != nil && x.Queue != nil {
+		return *x.Queue
+	}
+	return ""
+}
+
+func (x *ChangeJobsRequest) GetPrefix() string {
+	if x != nil && x.Prefix != nil {
+		return *x.Prefix
+	}
+	return ""
+}
+
+func (x *ChangeJobsRequest) GetAll() bool {
+	if x != nil {
+		return x.All
+	}
+	return false
+}
+
+func (x *ChangeJobsRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+func (x *ChangeJobsRequest) GetLimit() uint32 {
+	if x != nil && x.Limit != nil {
+		return *x.Limit
+	}
+	return 0
+}
+
+func (x *ChangeJobsRequest) GetPage() string {
+	if x != nil {
+		return x.Page
+	}
+	return ""
+}
+
+// The counts are of this call alone.
+type ChangeJobsResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Matched uint64                 `protobuf:"varint,1,opt,name=matched,proto3" json:"matched,omitempty"`
+	Changed uint64                 `protobuf:"varint,2,opt,name=changed,proto3" json:"changed,omitempty"`
+	// The first 100 of those that matched and could not be changed.
+	Skipped []*ChangeJobsResponse_Skipped `protobuf:"bytes,3,rep,name=skipped,proto3" json:"skipped,omitempty"`
+	// Empty once there are no more.
+	NextPage      string `protobuf:"bytes,4,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeJobsResponse) Reset() {
+	*x = ChangeJobsResponse{}
+	mi := &file_gavel_v1_queues_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeJobsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeJobsResponse) ProtoMessage() {}
+
+func (x *ChangeJobsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_gavel_v1_queues_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeJobsResponse.ProtoReflect.Descriptor instead.
+func (*ChangeJobsResponse) Descriptor() ([]byte, []int) {
+	return file_gavel_v1_queues_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ChangeJobsResponse) GetMatched() uint64 {
+	if x != nil {
+		return x.Matched
+	}
+	return 0
+}
+
+func (x *ChangeJobsResponse) GetChanged() uint64 {
+	if x != nil {
+		return x.Changed
+	}
+	return 0
+}
+
+func (x *ChangeJobsResponse) GetSkipped() []*ChangeJobsResponse_Skipped {
+	if x != nil {
+		return x.Skipped
+	}
+	return nil
+}
+
+func (x *ChangeJobsResponse) GetNextPage() string {
+	if x != nil {
+		return x.NextPage
+	}
+	return ""
+}
+
+// What is absent stays as it is.
+type UpdateQueueRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Paused *bool                  `protobuf:"varint,2,opt,name=paused,proto3,oneof" json:"paused,omitempty"`
+	// How many of its jobs may run at once, in the whole cluster. At least 1.
+	MaxRunning *uint32 `protobuf:"varint,3,opt,name=max_running,json=maxRunning,proto3,oneof" json:"max_running,omitempty"`
+	// How many attempts may start in a second, from 0.001 to 1e9.
+	MaxPerS *float64 `protobuf:"fixed64,4,opt,name=max_per_s,json=maxPerS,proto3,oneof" json:"max_per_s,omitempty"`
+	// These take the limits off.
+	LiftMaxRunning bool `protobuf:"varint,5,opt,name=lift_max_running,json=liftMaxRunning,proto3" json:"lift_max_running,omitempty"`
+	LiftMaxPerS    bool `protobuf:"varint,6,opt,name=lift_max_per_s,json=liftMaxPerS,proto3" json:"lift_max_per_s,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *UpdateQueueRequest) Reset() {
+	*x = UpdateQueueRequest{}
+	mi := &file_gavel_v1_queues_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateQueueRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateQueueRequest) ProtoMessage() {}
+
+func (x *UpdateQueueRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_gavel_v1_queues_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateQueueRequest.ProtoReflect.Descriptor instead.
+func (*UpdateQueueRequest) Descriptor() ([]byte, []int) {
+	return file_gavel_v1_queues_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *UpdateQueueRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *UpdateQueueRequest) GetPaused() bool {
+	if x != nil && x.Paused != nil {
+		return *x.Paused
+	}
+	return false
+}
+
+func (x *UpdateQueueRequest) GetMaxRunning() uint32 {
+	if x != nil && x.MaxRunning != nil {
+		return *x.MaxRunning
+	}
+	return 0
+}
+
+func (x *UpdateQueueRequest) GetMaxPerS() float64 {
+	if x != nil && x.MaxPerS != nil {
+		return *x.MaxPerS
+	}
+	return 0
+}
+
+func (x *UpdateQueueRequest) GetLiftMaxRunning() bool {
+	if x != nil {
+		return x.LiftMaxRunning
+	}
+	return false
+}
+
+func (x *UpdateQueueRequest) GetLiftMaxPerS() bool {
+	if x != nil {
+		return x.LiftMaxPerS
+	}
+	return false
+}
+
+type QueueLimits struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Paused        bool                   `protobuf:"varint,2,opt,name=paused,proto3" json:"paused,omitempty"`
+	MaxRunning    *uint32                `protobuf:"varint,3,opt,name=max_running,json=maxRunning,proto3,oneof" json:"max_running,omitempty"`
+	MaxPerS       *float64               `protobuf:"fixed64,4,opt,name=max_per_s,json=maxPerS,proto3,oneof" json:"max_per_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QueueLimits) Reset() {
+	*x = QueueLimits{}
+	mi := &file_gavel_v1_queues_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QueueLimits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QueueLimits) ProtoMessage() {}
+
+func (x *QueueLimits) ProtoReflect() protoreflect.Message {
+	mi := &file_gavel_v1_queues_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QueueLimits.ProtoReflect.Descriptor instead.
+func (*QueueLimits) Descriptor() ([]byte, []int) {
+	return file_gavel_v1_queues_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *QueueLimits) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *QueueLimits) GetPaused() bool {
+	if x != nil {
+		return x.Paused
+	}
+	return false
+}
+
+func (x *QueueLimits) GetMaxRunning() uint32 {
+	if x != nil && x.MaxRunning != nil {
+		return *x.MaxRunning
+	}
+	return 0
+}
+
+func (x *QueueLimits) GetMaxPerS() float64 {
+	if x != nil && x.MaxPerS != nil {
+		return *x.MaxPerS
+	}
+	return 0
+}
+
+type GetQueueRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetQueueRequest) Reset() {
+	*x = GetQueueRequest{}
+	mi := &file_gavel_v1_queues_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetQueueRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetQueueRequest) ProtoMessage() {}
+
+func (x *GetQueueRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_gavel_v1_queues_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetQueueRequest.ProtoReflect.Descriptor instead.
+func (*GetQueueRequest) Descriptor() ([]byte, []int) {
+	return file_gavel_v1_queues_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *GetQueueRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 type ListQueuesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -253,7 +692,7 @@ type ListQueuesRequest struct {
 
 func (x *ListQueuesRequest) Reset() {
 	*x = ListQueuesRequest{}
-	mi := &file_gavel_v1_queues_proto_msgTypes[4]
+	mi := &file_gavel_v1_queues_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -265,7 +704,7 @@ func (x *ListQueuesRequest) String() string {
 func (*ListQueuesRequest) ProtoMessage() {}
 
 func (x *ListQueuesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_queues_proto_msgTypes[4]
+	mi := &file_gavel_v1_queues_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -278,7 +717,7 @@ func (x *ListQueuesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListQueuesRequest.ProtoReflect.Descriptor instead.
 func (*ListQueuesRequest) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_queues_proto_rawDescGZIP(), []int{4}
+	return file_gavel_v1_queues_proto_rawDescGZIP(), []int{9}
 }
 
 type ListQueuesResponse struct {
@@ -290,7 +729,7 @@ type ListQueuesResponse struct {
 
 func (x *ListQueuesResponse) Reset() {
 	*x = ListQueuesResponse{}
-	mi := &file_gavel_v1_queues_proto_msgTypes[5]
+	mi := &file_gavel_v1_queues_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -302,7 +741,7 @@ func (x *ListQueuesResponse) String() string {
 func (*ListQueuesResponse) ProtoMessage() {}
 
 func (x *ListQueuesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_queues_proto_msgTypes[5]
+	mi := &file_gavel_v1_queues_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -315,7 +754,7 @@ func (x *ListQueuesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListQueuesResponse.ProtoReflect.Descriptor instead.
 func (*ListQueuesResponse) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_queues_proto_rawDescGZIP(), []int{5}
+	return file_gavel_v1_queues_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListQueuesResponse) GetQueues() []*ListQueuesResponse_Queue {
@@ -325,22 +764,84 @@ func (x *ListQueuesResponse) GetQueues() []*ListQueuesResponse_Queue {
 	return nil
 }
 
-type ListQueuesResponse_Queue struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// Due, and waiting for a free slot.
-	Ready uint64 `protobuf:"varint,2,opt,name=ready,proto3" json:"ready,omitempty"`
-	// Waiting out a delay or a backoff, or for shards to apply their transactions.
-	Delayed       uint64 `protobuf:"varint,3,opt,name=delayed,proto3" json:"delayed,omitempty"`
-	Running       uint64 `protobuf:"varint,4,opt,name=running,proto3" json:"running,omitempty"`
-	Workers       uint64 `protobuf:"varint,5,opt,name=workers,proto3" json:"workers,omitempty"`
+type ChangeJobsResponse_Skipped struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *ChangeJobsResponse_Skipped) Reset() {
+	*x = ChangeJobsResponse_Skipped{}
+	mi := &file_gavel_v1_queues_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeJobsResponse_Skipped) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeJobsResponse_Skipped) ProtoMessage() {}
+
+func (x *ChangeJobsResponse_Skipped) ProtoReflect() protoreflect.Message {
+	mi := &file_gavel_v1_queues_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeJobsResponse_Skipped.ProtoReflect.Descriptor instead.
+func (*ChangeJobsResponse_Skipped) Descriptor() ([]byte, []int) {
+	return file_gavel_v1_queues_proto_rawDescGZIP(), []int{5, 0}
+}
+
+func (x *ChangeJobsResponse_Skipped) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *ChangeJobsResponse_Skipped) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+type ListQueuesResponse_Queue struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Due, and waiting for a free slot or for the queue's limits.
+	Ready uint64 `protobuf:"varint,2,opt,name=ready,proto3" json:"ready,omitempty"`
+	// Waiting out a delay or a backoff, or for shards to apply their transactions.
+	Delayed uint64 `protobuf:"varint,3,opt,name=delayed,proto3" json:"delayed,omitempty"`
+	Running uint64 `protobuf:"varint,4,opt,name=running,proto3" json:"running,omitempty"`
+	Workers uint64 `protobuf:"varint,5,opt,name=workers,proto3" json:"workers,omitempty"`
+	// Waiting for earlier jobs with their concurrency keys.
+	Blocked    uint64   `protobuf:"varint,6,opt,name=blocked,proto3" json:"blocked,omitempty"`
+	Paused     bool     `protobuf:"varint,7,opt,name=paused,proto3" json:"paused,omitempty"`
+	MaxRunning *uint32  `protobuf:"varint,8,opt,name=max_running,json=maxRunning,proto3,oneof" json:"max_running,omitempty"`
+	MaxPerS    *float64 `protobuf:"fixed64,9,opt,name=max_per_s,json=maxPerS,proto3,oneof" json:"max_per_s,omitempty"`
+	// For how long the oldest ready job has been due.
+	OldestWaitMs uint64 `protobuf:"varint,10,opt,name=oldest_wait_ms,json=oldestWaitMs,proto3" json:"oldest_wait_ms,omitempty"`
+	// These count from when the queue last had no jobs, workers or limits. Failed jobs include lost ones.
+	FailedAttempts uint64 `protobuf:"varint,11,opt,name=failed_attempts,json=failedAttempts,proto3" json:"failed_attempts,omitempty"`
+	FailedJobs     uint64 `protobuf:"varint,12,opt,name=failed_jobs,json=failedJobs,proto3" json:"failed_jobs,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
 func (x *ListQueuesResponse_Queue) Reset() {
 	*x = ListQueuesResponse_Queue{}
-	mi := &file_gavel_v1_queues_proto_msgTypes[6]
+	mi := &file_gavel_v1_queues_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -352,7 +853,7 @@ func (x *ListQueuesResponse_Queue) String() string {
 func (*ListQueuesResponse_Queue) ProtoMessage() {}
 
 func (x *ListQueuesResponse_Queue) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_queues_proto_msgTypes[6]
+	mi := &file_gavel_v1_queues_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -365,7 +866,7 @@ func (x *ListQueuesResponse_Queue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListQueuesResponse_Queue.ProtoReflect.Descriptor instead.
 func (*ListQueuesResponse_Queue) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_queues_proto_rawDescGZIP(), []int{5, 0}
+	return file_gavel_v1_queues_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *ListQueuesResponse_Queue) GetName() string {
@@ -403,6 +904,55 @@ func (x *ListQueuesResponse_Queue) GetWorkers() uint64 {
 	return 0
 }
 
+func (x *ListQueuesResponse_Queue) GetBlocked() uint64 {
+	if x != nil {
+		return x.Blocked
+	}
+	return 0
+}
+
+func (x *ListQueuesResponse_Queue) GetPaused() bool {
+	if x != nil {
+		return x.Paused
+	}
+	return false
+}
+
+func (x *ListQueuesResponse_Queue) GetMaxRunning() uint32 {
+	if x != nil && x.MaxRunning != nil {
+		return *x.MaxRunning
+	}
+	return 0
+}
+
+func (x *ListQueuesResponse_Queue) GetMaxPerS() float64 {
+	if x != nil && x.MaxPerS != nil {
+		return *x.MaxPerS
+	}
+	return 0
+}
+
+func (x *ListQueuesResponse_Queue) GetOldestWaitMs() uint64 {
+	if x != nil {
+		return x.OldestWaitMs
+	}
+	return 0
+}
+
+func (x *ListQueuesResponse_Queue) GetFailedAttempts() uint64 {
+	if x != nil {
+		return x.FailedAttempts
+	}
+	return 0
+}
+
+func (x *ListQueuesResponse_Queue) GetFailedJobs() uint64 {
+	if x != nil {
+		return x.FailedJobs
+	}
+	return 0
+}
+
 var File_gavel_v1_queues_proto protoreflect.FileDescriptor
 
 const file_gavel_v1_queues_proto_rawDesc = "" +
@@ -412,25 +962,88 @@ const file_gavel_v1_queues_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x17\n" +
 	"\anew_key\x18\x02 \x01(\tR\x06newKey\"%\n" +
 	"\x11DismissJobRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\"\x8a\x01\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\"\xa2\x01\n" +
 	"\x0fListJobsRequest\x12(\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x12.gavel.v1.JobStateR\x05state\x12\x14\n" +
 	"\x05queue\x18\x02 \x01(\tR\x05queue\x12\x19\n" +
 	"\x05limit\x18\x03 \x01(\rH\x00R\x05limit\x88\x01\x01\x12\x12\n" +
-	"\x04page\x18\x04 \x01(\tR\x04pageB\b\n" +
+	"\x04page\x18\x04 \x01(\tR\x04page\x12\x16\n" +
+	"\x06prefix\x18\x05 \x01(\tR\x06prefixB\b\n" +
 	"\x06_limit\"R\n" +
 	"\x10ListJobsResponse\x12!\n" +
 	"\x04jobs\x18\x01 \x03(\v2\r.gavel.v1.JobR\x04jobs\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\tR\bnextPage\"\x13\n" +
-	"\x11ListQueuesRequest\"\xd1\x01\n" +
+	"\tnext_page\x18\x02 \x01(\tR\bnextPage\"\x9c\x02\n" +
+	"\x11ChangeJobsRequest\x12,\n" +
+	"\x06action\x18\x01 \x01(\x0e2\x14.gavel.v1.BulkActionR\x06action\x12(\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x12.gavel.v1.JobStateR\x05state\x12\x19\n" +
+	"\x05queue\x18\x03 \x01(\tH\x00R\x05queue\x88\x01\x01\x12\x1b\n" +
+	"\x06prefix\x18\x04 \x01(\tH\x01R\x06prefix\x88\x01\x01\x12\x10\n" +
+	"\x03all\x18\x05 \x01(\bR\x03all\x12\x17\n" +
+	"\adry_run\x18\x06 \x01(\bR\x06dryRun\x12\x19\n" +
+	"\x05limit\x18\a \x01(\rH\x02R\x05limit\x88\x01\x01\x12\x12\n" +
+	"\x04page\x18\b \x01(\tR\x04pageB\b\n" +
+	"\x06_queueB\t\n" +
+	"\a_prefixB\b\n" +
+	"\x06_limit\"\xda\x01\n" +
+	"\x12ChangeJobsResponse\x12\x18\n" +
+	"\amatched\x18\x01 \x01(\x04R\amatched\x12\x18\n" +
+	"\achanged\x18\x02 \x01(\x04R\achanged\x12>\n" +
+	"\askipped\x18\x03 \x03(\v2$.gavel.v1.ChangeJobsResponse.SkippedR\askipped\x12\x1b\n" +
+	"\tnext_page\x18\x04 \x01(\tR\bnextPage\x1a3\n" +
+	"\aSkipped\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x84\x02\n" +
+	"\x12UpdateQueueRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
+	"\x06paused\x18\x02 \x01(\bH\x00R\x06paused\x88\x01\x01\x12$\n" +
+	"\vmax_running\x18\x03 \x01(\rH\x01R\n" +
+	"maxRunning\x88\x01\x01\x12\x1f\n" +
+	"\tmax_per_s\x18\x04 \x01(\x01H\x02R\amaxPerS\x88\x01\x01\x12(\n" +
+	"\x10lift_max_running\x18\x05 \x01(\bR\x0eliftMaxRunning\x12#\n" +
+	"\x0elift_max_per_s\x18\x06 \x01(\bR\vliftMaxPerSB\t\n" +
+	"\a_pausedB\x0e\n" +
+	"\f_max_runningB\f\n" +
+	"\n" +
+	"_max_per_s\"\x9e\x01\n" +
+	"\vQueueLimits\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06paused\x18\x02 \x01(\bR\x06paused\x12$\n" +
+	"\vmax_running\x18\x03 \x01(\rH\x00R\n" +
+	"maxRunning\x88\x01\x01\x12\x1f\n" +
+	"\tmax_per_s\x18\x04 \x01(\x01H\x01R\amaxPerS\x88\x01\x01B\x0e\n" +
+	"\f_max_runningB\f\n" +
+	"\n" +
+	"_max_per_s\"%\n" +
+	"\x0fGetQueueRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\x13\n" +
+	"\x11ListQueuesRequest\"\xd9\x03\n" +
 	"\x12ListQueuesResponse\x12:\n" +
-	"\x06queues\x18\x01 \x03(\v2\".gavel.v1.ListQueuesResponse.QueueR\x06queues\x1a\x7f\n" +
+	"\x06queues\x18\x01 \x03(\v2\".gavel.v1.ListQueuesResponse.QueueR\x06queues\x1a\x86\x03\n" +
 	"\x05Queue\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\x04R\x05ready\x12\x18\n" +
 	"\adelayed\x18\x03 \x01(\x04R\adelayed\x12\x18\n" +
 	"\arunning\x18\x04 \x01(\x04R\arunning\x12\x18\n" +
-	"\aworkers\x18\x05 \x01(\x04R\aworkersb\x06proto3"
+	"\aworkers\x18\x05 \x01(\x04R\aworkers\x12\x18\n" +
+	"\ablocked\x18\x06 \x01(\x04R\ablocked\x12\x16\n" +
+	"\x06paused\x18\a \x01(\bR\x06paused\x12$\n" +
+	"\vmax_running\x18\b \x01(\rH\x00R\n" +
+	"maxRunning\x88\x01\x01\x12\x1f\n" +
+	"\tmax_per_s\x18\t \x01(\x01H\x01R\amaxPerS\x88\x01\x01\x12$\n" +
+	"\x0eoldest_wait_ms\x18\n" +
+	" \x01(\x04R\foldestWaitMs\x12'\n" +
+	"\x0ffailed_attempts\x18\v \x01(\x04R\x0efailedAttempts\x12\x1f\n" +
+	"\vfailed_jobs\x18\f \x01(\x04R\n" +
+	"failedJobsB\x0e\n" +
+	"\f_max_runningB\f\n" +
+	"\n" +
+	"_max_per_s*q\n" +
+	"\n" +
+	"BulkAction\x12\x1b\n" +
+	"\x17BULK_ACTION_UNSPECIFIED\x10\x00\x12\x15\n" +
+	"\x11BULK_ACTION_RETRY\x10\x01\x12\x17\n" +
+	"\x13BULK_ACTION_DISMISS\x10\x02\x12\x16\n" +
+	"\x12BULK_ACTION_CANCEL\x10\x03b\x06proto3"
 
 var (
 	file_gavel_v1_queues_proto_rawDescOnce sync.Once
@@ -444,27 +1057,38 @@ func file_gavel_v1_queues_proto_rawDescGZIP() []byte {
 	return file_gavel_v1_queues_proto_rawDescData
 }
 
-var file_gavel_v1_queues_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_gavel_v1_queues_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_gavel_v1_queues_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_gavel_v1_queues_proto_goTypes = []any{
-	(*RetryJobRequest)(nil),          // 0: gavel.v1.RetryJobRequest
-	(*DismissJobRequest)(nil),        // 1: gavel.v1.DismissJobRequest
-	(*ListJobsRequest)(nil),          // 2: gavel.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),         // 3: gavel.v1.ListJobsResponse
-	(*ListQueuesRequest)(nil),        // 4: gavel.v1.ListQueuesRequest
-	(*ListQueuesResponse)(nil),       // 5: gavel.v1.ListQueuesResponse
-	(*ListQueuesResponse_Queue)(nil), // 6: gavel.v1.ListQueuesResponse.Queue
-	(JobState)(0),                    // 7: gavel.v1.JobState
-	(*Job)(nil),                      // 8: gavel.v1.Job
+	(BulkAction)(0),                    // 0: gavel.v1.BulkAction
+	(*RetryJobRequest)(nil),            // 1: gavel.v1.RetryJobRequest
+	(*DismissJobRequest)(nil),          // 2: gavel.v1.DismissJobRequest
+	(*ListJobsRequest)(nil),            // 3: gavel.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),           // 4: gavel.v1.ListJobsResponse
+	(*ChangeJobsRequest)(nil),          // 5: gavel.v1.ChangeJobsRequest
+	(*ChangeJobsResponse)(nil),         // 6: gavel.v1.ChangeJobsResponse
+	(*UpdateQueueRequest)(nil),         // 7: gavel.v1.UpdateQueueRequest
+	(*QueueLimits)(nil),                // 8: gavel.v1.QueueLimits
+	(*GetQueueRequest)(nil),            // 9: gavel.v1.GetQueueRequest
+	(*ListQueuesRequest)(nil),          // 10: gavel.v1.ListQueuesRequest
+	(*ListQueuesResponse)(nil),         // 11: gavel.v1.ListQueuesResponse
+	(*ChangeJobsResponse_Skipped)(nil), // 12: gavel.v1.ChangeJobsResponse.Skipped
+	(*ListQueuesResponse_Queue)(nil),   // 13: gavel.v1.ListQueuesResponse.Queue
+	(JobState)(0),                      // 14: gavel.v1.JobState
+	(*Job)(nil),                        // 15: gavel.v1.Job
 }
 var file_gavel_v1_queues_proto_depIdxs = []int32{
-	7, // 0: gavel.v1.ListJobsRequest.state:type_name -> gavel.v1.JobState
-	8, // 1: gavel.v1.ListJobsResponse.jobs:type_name -> gavel.v1.Job
-	6, // 2: gavel.v1.ListQueuesResponse.queues:type_name -> gavel.v1.ListQueuesResponse.Queue
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	14, // 0: gavel.v1.ListJobsRequest.state:type_name -> gavel.v1.JobState
+	15, // 1: gavel.v1.ListJobsResponse.jobs:type_name -> gavel.v1.Job
+	0,  // 2: gavel.v1.ChangeJobsRequest.action:type_name -> gavel.v1.BulkAction
+	14, // 3: gavel.v1.ChangeJobsRequest.state:type_name -> gavel.v1.JobState
+	12, // 4: gavel.v1.ChangeJobsResponse.skipped:type_name -> gavel.v1.ChangeJobsResponse.Skipped
+	13, // 5: gavel.v1.ListQueuesResponse.queues:type_name -> gavel.v1.ListQueuesResponse.Queue
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_gavel_v1_queues_proto_init() }
@@ -474,18 +1098,23 @@ func file_gavel_v1_queues_proto_init() {
 	}
 	file_gavel_v1_types_proto_init()
 	file_gavel_v1_queues_proto_msgTypes[2].OneofWrappers = []any{}
+	file_gavel_v1_queues_proto_msgTypes[4].OneofWrappers = []any{}
+	file_gavel_v1_queues_proto_msgTypes[6].OneofWrappers = []any{}
+	file_gavel_v1_queues_proto_msgTypes[7].OneofWrappers = []any{}
+	file_gavel_v1_queues_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gavel_v1_queues_proto_rawDesc), len(file_gavel_v1_queues_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   7,
+			NumEnums:      1,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_gavel_v1_queues_proto_goTypes,
 		DependencyIndexes: file_gavel_v1_queues_proto_depIdxs,
+		EnumInfos:         file_gavel_v1_queues_proto_enumTypes,
 		MessageInfos:      file_gavel_v1_queues_proto_msgTypes,
 	}.Build()
 	File_gavel_v1_queues_proto = out.File

@@ -285,6 +285,78 @@ func (JobState) EnumDescriptor() ([]byte, []int) {
 	return file_gavel_v1_types_proto_rawDescGZIP(), []int{3}
 }
 
+// What keeps a waiting job from starting.
+type WaitReason int32
+
+const (
+	WaitReason_WAIT_REASON_UNSPECIFIED WaitReason = 0
+	// No worker that is fit for it has a free slot.
+	WaitReason_WAIT_REASON_WORKER WaitReason = 1
+	// Its delay, its run_at or its backoff.
+	WaitReason_WAIT_REASON_TIME WaitReason = 2
+	// Earlier jobs with its concurrency key.
+	WaitReason_WAIT_REASON_KEY WaitReason = 3
+	// Its queue is paused.
+	WaitReason_WAIT_REASON_PAUSE WaitReason = 4
+	// Its queue's max_running or max_per_s.
+	WaitReason_WAIT_REASON_LIMIT WaitReason = 5
+	// A shard has yet to apply the transaction that enqueued it.
+	WaitReason_WAIT_REASON_SHARD WaitReason = 6
+	// The cluster has been restored from a backup, and not reopened.
+	WaitReason_WAIT_REASON_REOPENING WaitReason = 7
+)
+
+// Enum value maps for WaitReason.
+var (
+	WaitReason_name = map[int32]string{
+		0: "WAIT_REASON_UNSPECIFIED",
+		1: "WAIT_REASON_WORKER",
+		2: "WAIT_REASON_TIME",
+		3: "WAIT_REASON_KEY",
+		4: "WAIT_REASON_PAUSE",
+		5: "WAIT_REASON_LIMIT",
+		6: "WAIT_REASON_SHARD",
+		7: "WAIT_REASON_REOPENING",
+	}
+	WaitReason_value = map[string]int32{
+		"WAIT_REASON_UNSPECIFIED": 0,
+		"WAIT_REASON_WORKER":      1,
+		"WAIT_REASON_TIME":        2,
+		"WAIT_REASON_KEY":         3,
+		"WAIT_REASON_PAUSE":       4,
+		"WAIT_REASON_LIMIT":       5,
+		"WAIT_REASON_SHARD":       6,
+		"WAIT_REASON_REOPENING":   7,
+	}
+)
+
+func (x WaitReason) Enum() *WaitReason {
+	p := new(WaitReason)
+	*p = x
+	return p
+}
+
+func (x WaitReason) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (WaitReason) Descriptor() protoreflect.EnumDescriptor {
+	return file_gavel_v1_types_proto_enumTypes[4].Descriptor()
+}
+
+func (WaitReason) Type() protoreflect.EnumType {
+	return &file_gavel_v1_types_proto_enumTypes[4]
+}
+
+func (x WaitReason) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use WaitReason.Descriptor instead.
+func (WaitReason) EnumDescriptor() ([]byte, []int) {
+	return file_gavel_v1_types_proto_rawDescGZIP(), []int{4}
+}
+
 type TransactionWait int32
 
 const (
@@ -322,11 +394,11 @@ func (x TransactionWait) String() string {
 }
 
 func (TransactionWait) Descriptor() protoreflect.EnumDescriptor {
-	return file_gavel_v1_types_proto_enumTypes[4].Descriptor()
+	return file_gavel_v1_types_proto_enumTypes[5].Descriptor()
 }
 
 func (TransactionWait) Type() protoreflect.EnumType {
-	return &file_gavel_v1_types_proto_enumTypes[4]
+	return &file_gavel_v1_types_proto_enumTypes[5]
 }
 
 func (x TransactionWait) Number() protoreflect.EnumNumber {
@@ -335,7 +407,7 @@ func (x TransactionWait) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TransactionWait.Descriptor instead.
 func (TransactionWait) EnumDescriptor() ([]byte, []int) {
-	return file_gavel_v1_types_proto_rawDescGZIP(), []int{4}
+	return file_gavel_v1_types_proto_rawDescGZIP(), []int{5}
 }
 
 type JobWait int32
@@ -375,11 +447,11 @@ func (x JobWait) String() string {
 }
 
 func (JobWait) Descriptor() protoreflect.EnumDescriptor {
-	return file_gavel_v1_types_proto_enumTypes[5].Descriptor()
+	return file_gavel_v1_types_proto_enumTypes[6].Descriptor()
 }
 
 func (JobWait) Type() protoreflect.EnumType {
-	return &file_gavel_v1_types_proto_enumTypes[5]
+	return &file_gavel_v1_types_proto_enumTypes[6]
 }
 
 func (x JobWait) Number() protoreflect.EnumNumber {
@@ -388,7 +460,7 @@ func (x JobWait) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use JobWait.Descriptor instead.
 func (JobWait) EnumDescriptor() ([]byte, []int) {
-	return file_gavel_v1_types_proto_rawDescGZIP(), []int{5}
+	return file_gavel_v1_types_proto_rawDescGZIP(), []int{6}
 }
 
 type Problem struct {
@@ -686,9 +758,15 @@ type JobSpec struct {
 	// Never start the job a second time, even if its worker vanishes.
 	AtMostOnce bool `protobuf:"varint,9,opt,name=at_most_once,json=atMostOnce,proto3" json:"at_most_once,omitempty"`
 	// Like that of a transaction, and given to every attempt. A transaction's job that has none takes the transaction's.
-	Traceparent   string `protobuf:"bytes,10,opt,name=traceparent,proto3" json:"traceparent,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Traceparent string `protobuf:"bytes,10,opt,name=traceparent,proto3" json:"traceparent,omitempty"`
+	// Do not start before this, in milliseconds since 1970 by the cluster's clock. It cannot go with delay_ms.
+	RunAtMs *uint64 `protobuf:"varint,11,opt,name=run_at_ms,json=runAtMs,proto3,oneof" json:"run_at_ms,omitempty"`
+	// Jobs that share one, in any queues, start in the order in which they were saved.
+	ConcurrencyKey *string `protobuf:"bytes,12,opt,name=concurrency_key,json=concurrencyKey,proto3,oneof" json:"concurrency_key,omitempty"`
+	// How many jobs of that key may be under way at once. 1 if absent.
+	ConcurrencyLimit *uint32 `protobuf:"varint,13,opt,name=concurrency_limit,json=concurrencyLimit,proto3,oneof" json:"concurrency_limit,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *JobSpec) Reset() {
@@ -789,6 +867,27 @@ func (x *JobSpec) GetTraceparent() string {
 		return x.Traceparent
 	}
 	return ""
+}
+
+func (x *JobSpec) GetRunAtMs() uint64 {
+	if x != nil && x.RunAtMs != nil {
+		return *x.RunAtMs
+	}
+	return 0
+}
+
+func (x *JobSpec) GetConcurrencyKey() string {
+	if x != nil && x.ConcurrencyKey != nil {
+		return *x.ConcurrencyKey
+	}
+	return ""
+}
+
+func (x *JobSpec) GetConcurrencyLimit() uint32 {
+	if x != nil && x.ConcurrencyLimit != nil {
+		return *x.ConcurrencyLimit
+	}
+	return 0
 }
 
 type Vote struct {
@@ -1038,6 +1137,139 @@ func (x *Transaction) GetRetryable() bool {
 	return false
 }
 
+type AttemptError struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Attempt uint32                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// When the attempt ended.
+	AtMs uint64 `protobuf:"varint,2,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
+	// Cut to 128 bytes. A Job's `error` has the latest in full.
+	Error         string `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AttemptError) Reset() {
+	*x = AttemptError{}
+	mi := &file_gavel_v1_types_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttemptError) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttemptError) ProtoMessage() {}
+
+func (x *AttemptError) ProtoReflect() protoreflect.Message {
+	mi := &file_gavel_v1_types_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttemptError.ProtoReflect.Descriptor instead.
+func (*AttemptError) Descriptor() ([]byte, []int) {
+	return file_gavel_v1_types_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *AttemptError) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *AttemptError) GetAtMs() uint64 {
+	if x != nil {
+		return x.AtMs
+	}
+	return 0
+}
+
+func (x *AttemptError) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+// Times are milliseconds since 1970, by the cluster's clock.
+type JobDetails struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	SavedAtMs uint64                 `protobuf:"varint,1,opt,name=saved_at_ms,json=savedAtMs,proto3" json:"saved_at_ms,omitempty"`
+	// When its latest attempt started.
+	StartedAtMs  *uint64 `protobuf:"varint,2,opt,name=started_at_ms,json=startedAtMs,proto3,oneof" json:"started_at_ms,omitempty"`
+	FinishedAtMs *uint64 `protobuf:"varint,3,opt,name=finished_at_ms,json=finishedAtMs,proto3,oneof" json:"finished_at_ms,omitempty"`
+	// Of its last ten attempts that went wrong, oldest first.
+	Errors        []*AttemptError `protobuf:"bytes,4,rep,name=errors,proto3" json:"errors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobDetails) Reset() {
+	*x = JobDetails{}
+	mi := &file_gavel_v1_types_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobDetails) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobDetails) ProtoMessage() {}
+
+func (x *JobDetails) ProtoReflect() protoreflect.Message {
+	mi := &file_gavel_v1_types_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobDetails.ProtoReflect.Descriptor instead.
+func (*JobDetails) Descriptor() ([]byte, []int) {
+	return file_gavel_v1_types_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *JobDetails) GetSavedAtMs() uint64 {
+	if x != nil {
+		return x.SavedAtMs
+	}
+	return 0
+}
+
+func (x *JobDetails) GetStartedAtMs() uint64 {
+	if x != nil && x.StartedAtMs != nil {
+		return *x.StartedAtMs
+	}
+	return 0
+}
+
+func (x *JobDetails) GetFinishedAtMs() uint64 {
+	if x != nil && x.FinishedAtMs != nil {
+		return *x.FinishedAtMs
+	}
+	return 0
+}
+
+func (x *JobDetails) GetErrors() []*AttemptError {
+	if x != nil {
+		return x.Errors
+	}
+	return nil
+}
+
 type Job struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1052,19 +1284,25 @@ type Job struct {
 	Error string `protobuf:"bytes,7,opt,name=error,proto3" json:"error,omitempty"`
 	// The failed or lost job that this one repeats.
 	RetryOf string `protobuf:"bytes,8,opt,name=retry_of,json=retryOf,proto3" json:"retry_of,omitempty"`
-	// Kept for failed and lost jobs, so that they can be examined and retried.
+	// For a failed or lost job and, in a listing or a history, for a waiting or running one.
 	Spec *JobSpec `protobuf:"bytes,9,opt,name=spec,proto3" json:"spec,omitempty"`
 	// As for a transaction.
 	Resent bool `protobuf:"varint,10,opt,name=resent,proto3" json:"resent,omitempty"`
 	// While it is waiting: the shards that have yet to apply the transaction that enqueued it.
-	WaitsFor      []string `protobuf:"bytes,11,rep,name=waits_for,json=waitsFor,proto3" json:"waits_for,omitempty"`
+	WaitsFor []string `protobuf:"bytes,11,rep,name=waits_for,json=waitsFor,proto3" json:"waits_for,omitempty"`
+	// Set while it is waiting.
+	WaitReason WaitReason `protobuf:"varint,12,opt,name=wait_reason,json=waitReason,proto3,enum=gavel.v1.WaitReason" json:"wait_reason,omitempty"`
+	// If it waits for a time, that time, in milliseconds since 1970. Otherwise 0.
+	DueAtMs uint64 `protobuf:"varint,13,opt,name=due_at_ms,json=dueAtMs,proto3" json:"due_at_ms,omitempty"`
+	// Only in a listing or a history.
+	Details       *JobDetails `protobuf:"bytes,14,opt,name=details,proto3" json:"details,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_gavel_v1_types_proto_msgTypes[8]
+	mi := &file_gavel_v1_types_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +1314,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_types_proto_msgTypes[8]
+	mi := &file_gavel_v1_types_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +1327,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_types_proto_rawDescGZIP(), []int{8}
+	return file_gavel_v1_types_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Job) GetKey() string {
@@ -1169,6 +1407,27 @@ func (x *Job) GetWaitsFor() []string {
 	return nil
 }
 
+func (x *Job) GetWaitReason() WaitReason {
+	if x != nil {
+		return x.WaitReason
+	}
+	return WaitReason_WAIT_REASON_UNSPECIFIED
+}
+
+func (x *Job) GetDueAtMs() uint64 {
+	if x != nil {
+		return x.DueAtMs
+	}
+	return 0
+}
+
+func (x *Job) GetDetails() *JobDetails {
+	if x != nil {
+		return x.Details
+	}
+	return nil
+}
+
 type SubmitTransactionRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Transaction   *TransactionSpec       `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
@@ -1180,7 +1439,7 @@ type SubmitTransactionRequest struct {
 
 func (x *SubmitTransactionRequest) Reset() {
 	*x = SubmitTransactionRequest{}
-	mi := &file_gavel_v1_types_proto_msgTypes[9]
+	mi := &file_gavel_v1_types_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1192,7 +1451,7 @@ func (x *SubmitTransactionRequest) String() string {
 func (*SubmitTransactionRequest) ProtoMessage() {}
 
 func (x *SubmitTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_types_proto_msgTypes[9]
+	mi := &file_gavel_v1_types_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1205,7 +1464,7 @@ func (x *SubmitTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitTransactionRequest.ProtoReflect.Descriptor instead.
 func (*SubmitTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_types_proto_rawDescGZIP(), []int{9}
+	return file_gavel_v1_types_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SubmitTransactionRequest) GetTransaction() *TransactionSpec {
@@ -1241,7 +1500,7 @@ type GetTransactionRequest struct {
 
 func (x *GetTransactionRequest) Reset() {
 	*x = GetTransactionRequest{}
-	mi := &file_gavel_v1_types_proto_msgTypes[10]
+	mi := &file_gavel_v1_types_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1512,7 @@ func (x *GetTransactionRequest) String() string {
 func (*GetTransactionRequest) ProtoMessage() {}
 
 func (x *GetTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_types_proto_msgTypes[10]
+	mi := &file_gavel_v1_types_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1525,7 @@ func (x *GetTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransactionRequest.ProtoReflect.Descriptor instead.
 func (*GetTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_types_proto_rawDescGZIP(), []int{10}
+	return file_gavel_v1_types_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetTransactionRequest) GetKey() string {
@@ -1301,7 +1560,7 @@ type SubmitJobRequest struct {
 
 func (x *SubmitJobRequest) Reset() {
 	*x = SubmitJobRequest{}
-	mi := &file_gavel_v1_types_proto_msgTypes[11]
+	mi := &file_gavel_v1_types_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1313,7 +1572,7 @@ func (x *SubmitJobRequest) String() string {
 func (*SubmitJobRequest) ProtoMessage() {}
 
 func (x *SubmitJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_types_proto_msgTypes[11]
+	mi := &file_gavel_v1_types_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1326,7 +1585,7 @@ func (x *SubmitJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitJobRequest.ProtoReflect.Descriptor instead.
 func (*SubmitJobRequest) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_types_proto_rawDescGZIP(), []int{11}
+	return file_gavel_v1_types_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SubmitJobRequest) GetJob() *JobSpec {
@@ -1361,7 +1620,7 @@ type GetJobRequest struct {
 
 func (x *GetJobRequest) Reset() {
 	*x = GetJobRequest{}
-	mi := &file_gavel_v1_types_proto_msgTypes[12]
+	mi := &file_gavel_v1_types_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1373,7 +1632,7 @@ func (x *GetJobRequest) String() string {
 func (*GetJobRequest) ProtoMessage() {}
 
 func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_types_proto_msgTypes[12]
+	mi := &file_gavel_v1_types_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1386,7 +1645,7 @@ func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobRequest.ProtoReflect.Descriptor instead.
 func (*GetJobRequest) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_types_proto_rawDescGZIP(), []int{12}
+	return file_gavel_v1_types_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetJobRequest) GetKey() string {
@@ -1420,7 +1679,7 @@ type CancelJobRequest struct {
 
 func (x *CancelJobRequest) Reset() {
 	*x = CancelJobRequest{}
-	mi := &file_gavel_v1_types_proto_msgTypes[13]
+	mi := &file_gavel_v1_types_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1432,7 +1691,7 @@ func (x *CancelJobRequest) String() string {
 func (*CancelJobRequest) ProtoMessage() {}
 
 func (x *CancelJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_types_proto_msgTypes[13]
+	mi := &file_gavel_v1_types_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1445,7 +1704,7 @@ func (x *CancelJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelJobRequest.ProtoReflect.Descriptor instead.
 func (*CancelJobRequest) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_types_proto_rawDescGZIP(), []int{13}
+	return file_gavel_v1_types_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CancelJobRequest) GetKey() string {
@@ -1481,7 +1740,7 @@ const file_gavel_v1_types_proto_rawDesc = "" +
 	"\tcompletes\x18\x04 \x01(\v2\x14.gavel.v1.CompletionR\tcompletes\x12+\n" +
 	"\x0fvote_timeout_ms\x18\x05 \x01(\x04H\x00R\rvoteTimeoutMs\x88\x01\x01\x12 \n" +
 	"\vtraceparent\x18\x06 \x01(\tR\vtraceparentB\x12\n" +
-	"\x10_vote_timeout_ms\"\xe5\x02\n" +
+	"\x10_vote_timeout_ms\"\x9e\x04\n" +
 	"\aJobSpec\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05queue\x18\x02 \x01(\tR\x05queue\x12\x18\n" +
@@ -1496,10 +1755,17 @@ const file_gavel_v1_types_proto_rawDesc = "" +
 	"\fat_most_once\x18\t \x01(\bR\n" +
 	"atMostOnce\x12 \n" +
 	"\vtraceparent\x18\n" +
-	" \x01(\tR\vtraceparentB\r\n" +
+	" \x01(\tR\vtraceparent\x12\x1f\n" +
+	"\trun_at_ms\x18\v \x01(\x04H\x03R\arunAtMs\x88\x01\x01\x12,\n" +
+	"\x0fconcurrency_key\x18\f \x01(\tH\x04R\x0econcurrencyKey\x88\x01\x01\x120\n" +
+	"\x11concurrency_limit\x18\r \x01(\rH\x05R\x10concurrencyLimit\x88\x01\x01B\r\n" +
 	"\v_timeout_msB\x0f\n" +
 	"\r_max_attemptsB\r\n" +
-	"\v_backoff_ms\"l\n" +
+	"\v_backoff_msB\f\n" +
+	"\n" +
+	"_run_at_msB\x12\n" +
+	"\x10_concurrency_keyB\x14\n" +
+	"\x12_concurrency_limit\"l\n" +
 	"\x04Vote\x12\x10\n" +
 	"\x03yes\x18\x01 \x01(\bR\x03yes\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\fR\x06detail\x12\x1c\n" +
@@ -1521,7 +1787,19 @@ const file_gavel_v1_types_proto_rawDesc = "" +
 	"\x04jobs\x18\b \x03(\tR\x04jobs\x12\x16\n" +
 	"\x06resent\x18\t \x01(\bR\x06resent\x12\x1c\n" +
 	"\tretryable\x18\n" +
-	" \x01(\bR\tretryable\"\xb6\x02\n" +
+	" \x01(\bR\tretryable\"S\n" +
+	"\fAttemptError\x12\x18\n" +
+	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x13\n" +
+	"\x05at_ms\x18\x02 \x01(\x04R\x04atMs\x12\x14\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\"\xd5\x01\n" +
+	"\n" +
+	"JobDetails\x12\x1e\n" +
+	"\vsaved_at_ms\x18\x01 \x01(\x04R\tsavedAtMs\x12'\n" +
+	"\rstarted_at_ms\x18\x02 \x01(\x04H\x00R\vstartedAtMs\x88\x01\x01\x12)\n" +
+	"\x0efinished_at_ms\x18\x03 \x01(\x04H\x01R\ffinishedAtMs\x88\x01\x01\x12.\n" +
+	"\x06errors\x18\x04 \x03(\v2\x16.gavel.v1.AttemptErrorR\x06errorsB\x10\n" +
+	"\x0e_started_at_msB\x11\n" +
+	"\x0f_finished_at_ms\"\xb9\x03\n" +
 	"\x03Job\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x12.gavel.v1.JobStateR\x05state\x12\x14\n" +
@@ -1534,7 +1812,11 @@ const file_gavel_v1_types_proto_rawDesc = "" +
 	"\x04spec\x18\t \x01(\v2\x11.gavel.v1.JobSpecR\x04spec\x12\x16\n" +
 	"\x06resent\x18\n" +
 	" \x01(\bR\x06resent\x12\x1b\n" +
-	"\twaits_for\x18\v \x03(\tR\bwaitsFor\"\xb0\x01\n" +
+	"\twaits_for\x18\v \x03(\tR\bwaitsFor\x125\n" +
+	"\vwait_reason\x18\f \x01(\x0e2\x14.gavel.v1.WaitReasonR\n" +
+	"waitReason\x12\x1a\n" +
+	"\tdue_at_ms\x18\r \x01(\x04R\adueAtMs\x12.\n" +
+	"\adetails\x18\x0e \x01(\v2\x14.gavel.v1.JobDetailsR\adetails\"\xb0\x01\n" +
 	"\x18SubmitTransactionRequest\x12;\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x19.gavel.v1.TransactionSpecR\vtransaction\x12-\n" +
 	"\x04wait\x18\x02 \x01(\x0e2\x19.gavel.v1.TransactionWaitR\x04wait\x12\x1c\n" +
@@ -1596,7 +1878,17 @@ const file_gavel_v1_types_proto_rawDesc = "" +
 	"\x13JOB_STATE_SUCCEEDED\x10\x03\x12\x14\n" +
 	"\x10JOB_STATE_FAILED\x10\x04\x12\x17\n" +
 	"\x13JOB_STATE_CANCELLED\x10\x05\x12\x12\n" +
-	"\x0eJOB_STATE_LOST\x10\x06*\x8b\x01\n" +
+	"\x0eJOB_STATE_LOST\x10\x06*\xcc\x01\n" +
+	"\n" +
+	"WaitReason\x12\x1b\n" +
+	"\x17WAIT_REASON_UNSPECIFIED\x10\x00\x12\x16\n" +
+	"\x12WAIT_REASON_WORKER\x10\x01\x12\x14\n" +
+	"\x10WAIT_REASON_TIME\x10\x02\x12\x13\n" +
+	"\x0fWAIT_REASON_KEY\x10\x03\x12\x15\n" +
+	"\x11WAIT_REASON_PAUSE\x10\x04\x12\x15\n" +
+	"\x11WAIT_REASON_LIMIT\x10\x05\x12\x15\n" +
+	"\x11WAIT_REASON_SHARD\x10\x06\x12\x19\n" +
+	"\x15WAIT_REASON_REOPENING\x10\a*\x8b\x01\n" +
 	"\x0fTransactionWait\x12 \n" +
 	"\x1cTRANSACTION_WAIT_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16TRANSACTION_WAIT_SAVED\x10\x01\x12\x1c\n" +
@@ -1620,52 +1912,58 @@ func file_gavel_v1_types_proto_rawDescGZIP() []byte {
 	return file_gavel_v1_types_proto_rawDescData
 }
 
-var file_gavel_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_gavel_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_gavel_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
+var file_gavel_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_gavel_v1_types_proto_goTypes = []any{
 	(Code)(0),                        // 0: gavel.v1.Code
 	(TransactionState)(0),            // 1: gavel.v1.TransactionState
 	(AbortCause)(0),                  // 2: gavel.v1.AbortCause
 	(JobState)(0),                    // 3: gavel.v1.JobState
-	(TransactionWait)(0),             // 4: gavel.v1.TransactionWait
-	(JobWait)(0),                     // 5: gavel.v1.JobWait
-	(*Problem)(nil),                  // 6: gavel.v1.Problem
-	(*Part)(nil),                     // 7: gavel.v1.Part
-	(*Completion)(nil),               // 8: gavel.v1.Completion
-	(*TransactionSpec)(nil),          // 9: gavel.v1.TransactionSpec
-	(*JobSpec)(nil),                  // 10: gavel.v1.JobSpec
-	(*Vote)(nil),                     // 11: gavel.v1.Vote
-	(*PartStatus)(nil),               // 12: gavel.v1.PartStatus
-	(*Transaction)(nil),              // 13: gavel.v1.Transaction
-	(*Job)(nil),                      // 14: gavel.v1.Job
-	(*SubmitTransactionRequest)(nil), // 15: gavel.v1.SubmitTransactionRequest
-	(*GetTransactionRequest)(nil),    // 16: gavel.v1.GetTransactionRequest
-	(*SubmitJobRequest)(nil),         // 17: gavel.v1.SubmitJobRequest
-	(*GetJobRequest)(nil),            // 18: gavel.v1.GetJobRequest
-	(*CancelJobRequest)(nil),         // 19: gavel.v1.CancelJobRequest
+	(WaitReason)(0),                  // 4: gavel.v1.WaitReason
+	(TransactionWait)(0),             // 5: gavel.v1.TransactionWait
+	(JobWait)(0),                     // 6: gavel.v1.JobWait
+	(*Problem)(nil),                  // 7: gavel.v1.Problem
+	(*Part)(nil),                     // 8: gavel.v1.Part
+	(*Completion)(nil),               // 9: gavel.v1.Completion
+	(*TransactionSpec)(nil),          // 10: gavel.v1.TransactionSpec
+	(*JobSpec)(nil),                  // 11: gavel.v1.JobSpec
+	(*Vote)(nil),                     // 12: gavel.v1.Vote
+	(*PartStatus)(nil),               // 13: gavel.v1.PartStatus
+	(*Transaction)(nil),              // 14: gavel.v1.Transaction
+	(*AttemptError)(nil),             // 15: gavel.v1.AttemptError
+	(*JobDetails)(nil),               // 16: gavel.v1.JobDetails
+	(*Job)(nil),                      // 17: gavel.v1.Job
+	(*SubmitTransactionRequest)(nil), // 18: gavel.v1.SubmitTransactionRequest
+	(*GetTransactionRequest)(nil),    // 19: gavel.v1.GetTransactionRequest
+	(*SubmitJobRequest)(nil),         // 20: gavel.v1.SubmitJobRequest
+	(*GetJobRequest)(nil),            // 21: gavel.v1.GetJobRequest
+	(*CancelJobRequest)(nil),         // 22: gavel.v1.CancelJobRequest
 }
 var file_gavel_v1_types_proto_depIdxs = []int32{
 	0,  // 0: gavel.v1.Problem.code:type_name -> gavel.v1.Code
-	7,  // 1: gavel.v1.TransactionSpec.parts:type_name -> gavel.v1.Part
-	10, // 2: gavel.v1.TransactionSpec.jobs:type_name -> gavel.v1.JobSpec
-	8,  // 3: gavel.v1.TransactionSpec.completes:type_name -> gavel.v1.Completion
-	11, // 4: gavel.v1.PartStatus.vote:type_name -> gavel.v1.Vote
+	8,  // 1: gavel.v1.TransactionSpec.parts:type_name -> gavel.v1.Part
+	11, // 2: gavel.v1.TransactionSpec.jobs:type_name -> gavel.v1.JobSpec
+	9,  // 3: gavel.v1.TransactionSpec.completes:type_name -> gavel.v1.Completion
+	12, // 4: gavel.v1.PartStatus.vote:type_name -> gavel.v1.Vote
 	1,  // 5: gavel.v1.Transaction.state:type_name -> gavel.v1.TransactionState
 	2,  // 6: gavel.v1.Transaction.abort_cause:type_name -> gavel.v1.AbortCause
-	12, // 7: gavel.v1.Transaction.parts:type_name -> gavel.v1.PartStatus
-	3,  // 8: gavel.v1.Job.state:type_name -> gavel.v1.JobState
-	10, // 9: gavel.v1.Job.spec:type_name -> gavel.v1.JobSpec
-	9,  // 10: gavel.v1.SubmitTransactionRequest.transaction:type_name -> gavel.v1.TransactionSpec
-	4,  // 11: gavel.v1.SubmitTransactionRequest.wait:type_name -> gavel.v1.TransactionWait
-	4,  // 12: gavel.v1.GetTransactionRequest.wait:type_name -> gavel.v1.TransactionWait
-	10, // 13: gavel.v1.SubmitJobRequest.job:type_name -> gavel.v1.JobSpec
-	5,  // 14: gavel.v1.SubmitJobRequest.wait:type_name -> gavel.v1.JobWait
-	5,  // 15: gavel.v1.GetJobRequest.wait:type_name -> gavel.v1.JobWait
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	13, // 7: gavel.v1.Transaction.parts:type_name -> gavel.v1.PartStatus
+	15, // 8: gavel.v1.JobDetails.errors:type_name -> gavel.v1.AttemptError
+	3,  // 9: gavel.v1.Job.state:type_name -> gavel.v1.JobState
+	11, // 10: gavel.v1.Job.spec:type_name -> gavel.v1.JobSpec
+	4,  // 11: gavel.v1.Job.wait_reason:type_name -> gavel.v1.WaitReason
+	16, // 12: gavel.v1.Job.details:type_name -> gavel.v1.JobDetails
+	10, // 13: gavel.v1.SubmitTransactionRequest.transaction:type_name -> gavel.v1.TransactionSpec
+	5,  // 14: gavel.v1.SubmitTransactionRequest.wait:type_name -> gavel.v1.TransactionWait
+	5,  // 15: gavel.v1.GetTransactionRequest.wait:type_name -> gavel.v1.TransactionWait
+	11, // 16: gavel.v1.SubmitJobRequest.job:type_name -> gavel.v1.JobSpec
+	6,  // 17: gavel.v1.SubmitJobRequest.wait:type_name -> gavel.v1.JobWait
+	6,  // 18: gavel.v1.GetJobRequest.wait:type_name -> gavel.v1.JobWait
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_gavel_v1_types_proto_init() }
@@ -1676,16 +1974,17 @@ func file_gavel_v1_types_proto_init() {
 	file_gavel_v1_types_proto_msgTypes[3].OneofWrappers = []any{}
 	file_gavel_v1_types_proto_msgTypes[4].OneofWrappers = []any{}
 	file_gavel_v1_types_proto_msgTypes[9].OneofWrappers = []any{}
-	file_gavel_v1_types_proto_msgTypes[10].OneofWrappers = []any{}
 	file_gavel_v1_types_proto_msgTypes[11].OneofWrappers = []any{}
 	file_gavel_v1_types_proto_msgTypes[12].OneofWrappers = []any{}
+	file_gavel_v1_types_proto_msgTypes[13].OneofWrappers = []any{}
+	file_gavel_v1_types_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gavel_v1_types_proto_rawDesc), len(file_gavel_v1_types_proto_rawDesc)),
-			NumEnums:      6,
-			NumMessages:   14,
+			NumEnums:      7,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

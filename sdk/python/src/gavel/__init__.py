@@ -24,12 +24,15 @@ from .errors import (
     Unavailable,
 )
 from .model import Completion, Job, JobSpec, Part, Transaction, TransactionSpec, Vote, new_key
+from .queues import AttemptError, BulkResult, JobPage, ListedJob, Queue, QueueLimits
 from .worker import Attempt, Finish, PermanentFailure, Snooze, Worker
 
 __all__ = [
     "AsyncClient",
     "Attempt",
+    "AttemptError",
     "BatchError",
+    "BulkResult",
     "Client",
     "Completion",
     "Credentials",
@@ -38,13 +41,17 @@ __all__ = [
     "Finish",
     "Invalid",
     "Job",
+    "JobPage",
     "JobSpec",
     "KeyExpired",
     "KeyReused",
+    "ListedJob",
     "NotFound",
     "OutcomeUnknown",
     "Part",
     "PermanentFailure",
+    "Queue",
+    "QueueLimits",
     "Refused",
     "Replaced",
     "Snooze",

@@ -2,7 +2,7 @@
 
 import functools
 import math
-from datetime import timedelta
+from datetime import datetime, timedelta, timezone
 from typing import Any
 
 from . import _json, errors
@@ -30,6 +30,7 @@ _ERRORS: dict[str, type[errors.Error]] = {
     "not_found": errors.NotFound,
 }
 _BINARY = bytes, bytearray, memoryview
+_EPOCH = datetime(1970, 1, 1, tzinfo=timezone.utc)
 
 
 def payload(value: object) -> bytes:
@@ -45,6 +46,24 @@ def millis(seconds: Seconds) -> int:
 
 def in_seconds(time: Seconds) -> float:
     return time.total_seconds() if isinstance(time, timedelta) else time
+
+
+def count(number: int) -> int:
+    """Fits a limit into its field. One below 1 becomes 0, which the cluster refuses with the field's name."""
+    return min(max(number, 0), 2**32 - 1)
+
+
+def moment(unix_millis: int) -> datetime:
+    return _EPOCH + timedelta(milliseconds=unix_millis)
+
+
+def _run_at_ms(run_at: datetime) -> int:
+    """Rounds up, so that a job never starts early."""
+    if not isinstance(run_at, datetime):
+        raise TypeError(f"run_at must be a datetime, not {type(run_at).__name__}")
+    if run_at.utcoffset() is None:
+        raise errors.Invalid("invalid", "run_at has no time zone; give it one, as datetime.now(timezone.utc) has")
+    return max(-((_EPOCH - run_at) // timedelta(milliseconds=1)), 0)
 
 
 def given_key(key: object) -> str | None:
@@ -91,6 +110,12 @@ def write_job(job: JobSpec, message: pb.JobSpec) -> None:
         message.priority = job.priority
     if job.delay:
         message.delay_ms = millis(job.delay)
+    if job.run_at is not None:
+        message.run_at_ms = _run_at_ms(job.run_at)
+    if job.concurrency_key is not None:
+        message.concurrency_key = job.concurrency_key
+    if job.concurrency_limit is not None:
+        message.concurrency_limit = count(job.concurrency_limit)
     if job.timeout is not None:
         message.timeout_ms = millis(job.timeout)
     if job.max_attempts is not None:
@@ -149,6 +174,8 @@ def job(message: pb.Job) -> Job:
         error=message.error,
         retry_of=message.retry_of or None,
         waits_for=tuple(message.waits_for[:]),
+        wait_reason=_name(pb.WaitReason, message.wait_reason, "WAIT_REASON_"),
+        due_at=moment(due_at_ms) if (due_at_ms := message.due_at_ms) else None,
     )
 
 

@@ -4,7 +4,8 @@ import functools
 import inspect
 import time
 import weakref
-from collections.abc import Callable, Coroutine, Iterable
+from collections.abc import Callable, Coroutine, Iterable, Iterator
+from datetime import datetime
 from typing import Any, Concatenate, ParamSpec, TypeVar, cast
 
 from google.protobuf.message import Message
@@ -14,10 +15,11 @@ from ._batch import Batch
 from ._calls import Call, Results, TakeResults
 from ._client_process import RemoteCaller
 from ._link import Link, Options
+from ._queue_calls import QueueCalls
 from .credentials import Credentials
 from .errors import BatchError, Error
 from .model import Completion, Job, JobSpec, JobWait, Part, Seconds, Transaction, TransactionSpec, TransactionWait
-from .v1 import queues_pb2, types_pb2
+from .queues import ListedJob, ListedState
 from .v1.exchange_pb2 import Reply
 
 M = TypeVar("M", bound=Message)
@@ -26,7 +28,7 @@ S = TypeVar("S")
 T = TypeVar("T")
 
 
-class AsyncClient:
+class AsyncClient(QueueCalls):
     """A client for asyncio. Any number of tasks, on any event loops, may share one.
 
     Each call is sent again, with the same key and to whichever gateway serves, until it has an answer or its
@@ -99,6 +101,9 @@ class AsyncClient:
         key: str | None = None,
         priority: int = 0,
         delay: Seconds = 0,
+        run_at: datetime | None = None,
+        concurrency_key: str | None = None,
+        concurrency_limit: int | None = None,
         timeout: Seconds | None = None,
         max_attempts: int | None = None,
         backoff: Seconds | None = None,
@@ -114,6 +119,9 @@ class AsyncClient:
             key=key,
             priority=priority,
             delay=delay,
+            run_at=run_at,
+            concurrency_key=concurrency_key,
+            concurrency_limit=concurrency_limit,
             timeout=timeout,
             max_attempts=max_attempts,
             backoff=backoff,
@@ -137,20 +145,6 @@ class AsyncClient:
         if job.state not in ("waiting", "running"):
             return job
         return _job(await self._call(_calls.cancel_job(key), max(ends_at - time.monotonic(), 0)))
-
-    async def retry_job(self, key: str, *, new_key: str | None = None, deadline: Seconds | None = None) -> Job:
-        """Submits a failed or lost job again, as a new job whose handler is given the first job's key.
-
-        The new job is KEY.retry unless you name it. If the job has been retried already, this follows the chain, and
-        retries or returns its last job.
-        """
-        request = queues_pb2.RetryJobRequest(key=key, new_key=_wire.given_key(new_key))
-        return _wire.job(await self._unary("RetryJob", key, request, types_pb2.Job, deadline))
-
-    async def dismiss_job(self, key: str, *, deadline: Seconds | None = None) -> Job:
-        """Takes a failed or lost job off its list. It can still be read and retried."""
-        request = queues_pb2.DismissJobRequest(key=key)
-        return _wire.job(await self._unary("DismissJob", key, request, types_pb2.Job, deadline))
 
     async def enqueue_many(
         self,
@@ -358,11 +352,34 @@ class Client:
     cancel_job = _blocking(AsyncClient.cancel_job)
     retry_job = _blocking(AsyncClient.retry_job)
     dismiss_job = _blocking(AsyncClient.dismiss_job)
+    list_jobs = _blocking(AsyncClient.list_jobs)
+    retry_jobs = _blocking(AsyncClient.retry_jobs)
+    dismiss_jobs = _blocking(AsyncClient.dismiss_jobs)
+    cancel_jobs = _blocking(AsyncClient.cancel_jobs)
+    list_queues = _blocking(AsyncClient.list_queues)
+    get_queue = _blocking(AsyncClient.get_queue)
+    pause_queue = _blocking(AsyncClient.pause_queue)
+    resume_queue = _blocking(AsyncClient.resume_queue)
+    limit_running = _blocking(AsyncClient.limit_running)
+    limit_rate = _blocking(AsyncClient.limit_rate)
     enqueue_many = _blocking(AsyncClient.enqueue_many)
     transact_many = _blocking(AsyncClient.transact_many)
     get_jobs = _blocking(AsyncClient.get_jobs)
     get_transactions = _blocking(AsyncClient.get_transactions)
     close = _blocking(AsyncClient.close)
+
+    def iter_jobs(
+        self, state: ListedState, *, queue: str | None = None, prefix: str | None = None
+    ) -> Iterator[ListedJob]:
+        """Goes through every page of `list_jobs`. A job that stays in its state throughout comes exactly once."""
+        jobs = self._client.iter_jobs(state, queue=queue, prefix=prefix)
+
+        async def next_job(_: AsyncClient) -> ListedJob | None:
+            return await anext(jobs, None)
+
+        take_next = _blocking(next_job)
+        while job := take_next(self):
+            yield job
 
     def __enter__(self) -> "Client":
         return self

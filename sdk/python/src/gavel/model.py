@@ -5,7 +5,7 @@ import os
 import time
 from collections.abc import Iterable
 from dataclasses import KW_ONLY, dataclass
-from datetime import timedelta
+from datetime import datetime, timedelta
 from typing import Any, Literal
 
 Seconds = float | timedelta
@@ -41,6 +41,12 @@ class JobSpec:
     """Within a queue, higher starts first."""
     delay: Seconds = 0
     """How long after it is saved the job may start."""
+    run_at: datetime | None = None
+    """When the job may start, by the cluster's clock. It needs a time zone, and cannot go with `delay`."""
+    concurrency_key: str | None = None
+    """Jobs that share one, in any queues, start in the order in which they were saved."""
+    concurrency_limit: int | None = None
+    """How many jobs of that key may be under way at once. 1 by default."""
     timeout: Seconds | None = None
     """The limit on one attempt."""
     max_attempts: int | None = None
@@ -149,6 +155,10 @@ class Job:
     """The key of the job that a person has retried as this one."""
     waits_for: tuple[str, ...] = ()
     """The shards that have yet to apply the transaction that enqueued it."""
+    wait_reason: Literal["worker", "time", "key", "pause", "limit", "shard", "reopening"] | None = None
+    """What keeps it from starting, while it is waiting."""
+    due_at: datetime | None = None
+    """If it waits for a time, that time."""
 
     def json(self) -> Any:
         """The result, or None if there is none."""

@@ -9,7 +9,7 @@ mod site;
 
 use std::time::{Duration, Instant};
 
-use gavel_sdk::{Connection, JobSpec, Options, TransactionSpec};
+use gavel_sdk::{Client, Connection, Job, JobFilter, JobSpec, Options, TransactionSpec};
 use serde_json::{Value, json};
 
 pub use browser::Browser;
@@ -60,6 +60,24 @@ pub fn movement_json(amounts: &[(usize, i64)]) -> Value {
 /// A job in the default queue, whose payload is its key.
 pub fn job(key: &str) -> JobSpec {
     JobSpec { key: key.into(), ..JobSpec::new("default", key.to_owned()) }
+}
+
+/// Saves jobs in their order, in atomic batches.
+pub async fn enqueue_all(client: &Client, jobs: impl IntoIterator<Item = JobSpec>) {
+    for jobs in Vec::from_iter(jobs).chunks(gavel_sdk::proto::limits::BATCH_JOBS) {
+        client.transact(TransactionSpec { jobs: jobs.into(), ..Default::default() }).await.unwrap();
+    }
+}
+
+/// Every page of a listing.
+pub async fn all_jobs(client: &Client, filter: &JobFilter) -> Vec<Job> {
+    let mut listed = client.list_jobs(filter, 1000, "").await.unwrap();
+    while !listed.next_page.is_empty() {
+        let page = client.list_jobs(filter, 1000, &listed.next_page).await.unwrap();
+        listed.jobs.extend(page.jobs);
+        listed.next_page = page.next_page;
+    }
+    listed.jobs
 }
 
 pub fn traceparent(number: u8) -> String {

@@ -1,7 +1,7 @@
 //! Tokens that are limited to some queues.
 
 use gavel_sdk::{
-    Error, JobSpec, JobState, JobWait, TransactionSpec,
+    BulkAction, Error, JobFilter, JobSpec, JobState, JobWait, TransactionSpec,
     participant::Stopped,
     proto::{CancelJobRequest, UnaryCall, reply, request::Body},
     worker::{Failure, Worker},
@@ -44,6 +44,20 @@ async fn a_limited_token_can_do_nothing_to_another_queues_jobs() {
         assert_forbidden(team.enqueue(JobSpec::new("payroll", "")).await);
         let mixed = TransactionSpec::default().job(JobSpec::new("mail", "").key("half")).job(JobSpec::new("mail2", ""));
         assert_forbidden(team.transact(mixed).await);
+        assert_forbidden(team.pause_queue("payroll").await);
+        assert_forbidden(team.get_queue("payroll").await);
+        assert!(team.pause_queue("mail").await.unwrap().paused);
+        for (action, state) in [
+            (BulkAction::Cancel, JobState::Waiting),
+            (BulkAction::Cancel, JobState::Running),
+            (BulkAction::Dismiss, JobState::Failed),
+        ] {
+            let (named, all) = (JobFilter::new(state).queue("payroll"), JobFilter::new(state).all());
+            assert_forbidden(team.list_jobs(&named, 10, "").await);
+            assert_forbidden(team.change_jobs(action, &named, |_| {}).await);
+            assert_eq!(team.list_jobs(&all, 10, "").await.unwrap().jobs, []);
+            assert_eq!(team.change_jobs(action, &all, |_| {}).await.unwrap().matched, 0);
+        }
         for key in ["failed", "running", "waiting"] {
             assert_forbidden(team.get_job(key).await);
             assert_forbidden(team.cancel_job(key).await);

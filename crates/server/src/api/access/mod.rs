@@ -117,8 +117,8 @@ impl Caller {
     }
 
     /// The queues that it is limited to, if it is.
-    fn queues(&self) -> Option<&QueueScope> {
-        self.0.as_ref()?.queues.as_deref()
+    pub(super) fn queues(&self) -> Option<&Arc<QueueScope>> {
+        self.0.as_ref()?.queues.as_ref()
     }
 
     pub(super) fn may_use_queue(&self, queue: &str) -> bool {

@@ -16,7 +16,7 @@ pub(super) enum Need {
     Steer,
     /// See lists, histories and metrics.
     View,
-    /// Change the cluster, or copy all that it holds.
+    /// Change the cluster or a queue, act on jobs in bulk, or copy all that the cluster holds.
     Operate,
     /// Be either of the next two.
     Participate,
@@ -60,8 +60,11 @@ const HTTP: &[(&str, &str, Need)] = &[
     ("POST", "/v1/jobs/{key}/cancel", Need::Steer),
     ("POST", "/v1/jobs/{key}/retry", Need::Steer),
     ("POST", "/v1/jobs/{key}/dismiss", Need::Steer),
+    ("POST", "/v1/bulk/{action}", Need::Operate),
     ("GET", "/v1/jobs", Need::View),
     ("GET", "/v1/queues", Need::View),
+    ("GET", "/v1/queues/{name}", Need::View),
+    ("PUT", "/v1/queues/{name}", Need::Operate),
     ("GET", "/v1/shards", Need::View),
     ("GET", "/v1/workers", Need::View),
     ("GET", "/v1/transactions", Need::View),
@@ -95,6 +98,9 @@ const GRPC: &[(&str, Need)] = &[
     ("/gavel.v1.Gavel/DismissJob", Need::Steer),
     ("/gavel.v1.Gavel/ListJobs", Need::View),
     ("/gavel.v1.Gavel/ListQueues", Need::View),
+    ("/gavel.v1.Gavel/GetQueue", Need::View),
+    ("/gavel.v1.Gavel/UpdateQueue", Need::Operate),
+    ("/gavel.v1.Gavel/ChangeJobs", Need::Operate),
     ("/gavel.v1.Gavel/ListShards", Need::View),
     ("/gavel.v1.Gavel/ListWorkers", Need::View),
     ("/gavel.v1.Gavel/ListTransactions", Need::View),
@@ -126,6 +132,8 @@ const CHECK_QUEUES: &[&str] = &[
     "/v1/jobs/{key}/dismiss",
     "/v1/jobs/{key}/history",
     "/v1/queues",
+    "/v1/queues/{name}",
+    "/v1/bulk/{action}",
     "/v1/workers",
     "/gavel.v1.Gavel/SubmitTransaction",
     "/gavel.v1.Gavel/GetTransaction",
@@ -137,6 +145,9 @@ const CHECK_QUEUES: &[&str] = &[
     "/gavel.v1.Gavel/GetJobHistory",
     "/gavel.v1.Gavel/ListJobs",
     "/gavel.v1.Gavel/ListQueues",
+    "/gavel.v1.Gavel/GetQueue",
+    "/gavel.v1.Gavel/UpdateQueue",
+    "/gavel.v1.Gavel/ChangeJobs",
     "/gavel.v1.Gavel/ListWorkers",
 ];
 
@@ -152,8 +163,17 @@ fn is_proxied(path: &str, need: Need) -> bool {
 
 /// These must be safe to repeat, since a gateway sends them again if a replica fails.
 pub(crate) fn is_proxied_write(path: &str) -> bool {
-    ["/v1/jobs/{key}/retry", "/gavel.v1.Gavel/RetryJob", "/v1/jobs/{key}/dismiss", "/gavel.v1.Gavel/DismissJob"]
-        .contains(&path)
+    [
+        "/v1/queues/{name}",
+        "/gavel.v1.Gavel/UpdateQueue",
+        "/v1/bulk/{action}",
+        "/gavel.v1.Gavel/ChangeJobs",
+        "/v1/jobs/{key}/retry",
+        "/gavel.v1.Gavel/RetryJob",
+        "/v1/jobs/{key}/dismiss",
+        "/gavel.v1.Gavel/DismissJob",
+    ]
+    .contains(&path)
 }
 
 /// The method and the route of each request that is proxied.

@@ -65,9 +65,13 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for JsonBody<T> {
             let detail = format!("a request's payloads may total {} bytes; send less", limits::PAYLOAD_BYTES);
             return Err(Problem::new(Code::TooLarge, detail).into());
         };
-        let parsed = serde_json::from_slice(&body);
+        // Keeping track of the field costs time, so only a body that is bad is read again to name it.
+        let name_field = |why: serde_json::Error| {
+            let again = serde_path_to_error::deserialize::<_, T>(&mut serde_json::Deserializer::from_slice(&body));
+            again.err().filter(|_| why.is_data()).map_or_else(|| why.to_string(), |named| named.to_string())
+        };
         // It may quote any part of the body.
         let complain = |why: String| invalid(format!("the body is not as /openapi.json describes: {why:.500}"));
-        parsed.map(Self).map_err(|why| complain(why.to_string()))
+        serde_json::from_slice(&body).map(Self).map_err(name_field).map_err(complain)
     }
 }

@@ -3,20 +3,20 @@
 mod console;
 mod extract;
 mod monitor;
+mod queues;
 
 use std::sync::Arc;
 
 use axum::{
     Extension, Json, Router,
     extract::State,
-    http::{HeaderMap, StatusCode, header},
+    http::{StatusCode, header},
     response::{IntoResponse, Response},
     routing::{get, post},
 };
 use gavel_proto::{
-    CancelJobRequest, GetJobRequest, GetTransactionRequest, Job, JobState, JobWait, ListJobsRequest, RetryJobRequest,
-    SubmitJobRequest, SubmitTransactionRequest, Transaction, TransactionState, TransactionWait, json::body,
-    request::Body,
+    CancelJobRequest, GetJobRequest, GetTransactionRequest, Job, JobWait, SubmitJobRequest, SubmitTransactionRequest,
+    Transaction, TransactionState, TransactionWait, json::body, request::Body,
 };
 use serde::{Deserialize, Serialize};
 
@@ -25,7 +25,6 @@ use extract::{JsonBody, Key, Params, Traceparent};
 
 use super::{
     access::Caller,
-    dead_letters::REQUEST_ID,
     monitor::{
         Monitor,
         metrics::{self, GatewayMetrics},
@@ -55,9 +54,7 @@ pub(super) fn gateway_routes(gateway: GatewayHandle) -> Router {
 /// What only a replica can answer.
 pub(super) fn replica_routes(service: Arc<Service>, monitor: Arc<Monitor>) -> Router {
     Router::new()
-        .route("/v1/jobs", get(list_jobs))
-        .route("/v1/jobs/{key}/retry", post(retry_job))
-        .route("/v1/jobs/{key}/dismiss", post(dismiss_job))
+        .merge(queues::router(monitor.clone()))
         .merge(monitor::router().with_state(monitor))
         .with_state(service)
 }
@@ -204,46 +201,4 @@ async fn get_job(
 
 async fn cancel_job(State(api): Relay, Extension(caller): Who, Key(key): Key) -> Answer {
     JobStage::Finished.answer(api.cancel(&caller, CancelJobRequest { key }).await?)
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Retry {
-    new_key: Option<String>,
-}
-
-async fn retry_job(
-    State(api): Api,
-    Extension(caller): Who,
-    Key(key): Key,
-    Params(Retry { new_key }): Params<Retry>,
-    headers: HeaderMap,
-) -> Answer {
-    let id = headers.get(REQUEST_ID).map(|id| id.as_bytes()).unwrap_or_default();
-    if new_key.as_deref() == Some("") {
-        return Err(gavel_proto::Problem::empty_key().into());
-    }
-    ok(api.retry_job(&caller, RetryJobRequest { key, new_key: new_key.unwrap_or_default() }, id).await?)
-}
-
-async fn dismiss_job(State(api): Api, Extension(caller): Who, Key(key): Key) -> Answer {
-    ok(api.dismiss_job(&caller, &key).await?)
-}
-
-#[derive(Default, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-struct Listing {
-    state: String,
-    queue: String,
-    limit: Option<u32>,
-    page: String,
-}
-
-async fn list_jobs(
-    State(api): Api,
-    Extension(caller): Who,
-    Params(Listing { state, queue, limit, page }): Params<Listing>,
-) -> Answer {
-    let state = [JobState::Failed, JobState::Lost].into_iter().find(|known| known.name() == state).unwrap_or_default();
-    ok(api.list_jobs(caller, ListJobsRequest { state: state.into(), queue, limit, page }).await?)
 }

@@ -1,13 +1,13 @@
 //! One transaction's or job's history, from its row while it is open and from its record afterwards.
 //!
-//! It tells only what is kept. A vote has no time, and of a job's attempts only the latest is known.
+//! It tells only what is kept. A vote has no time, and of a job's earlier attempts only the errors are known.
 
 use std::time::{Duration, SystemTime};
 
 use gavel_core::{
     Epoch, KeyId, Kind, Record, Status, UnixMillis,
     handler::Reply,
-    state::{Awaited, Progress, Saved},
+    state::{Awaited, EncodedJob, Progress, Saved},
 };
 use gavel_proto::{self as proto, Code, Event, History, JobState, Problem, TransactionState, reply, request::Body};
 
@@ -22,6 +22,8 @@ struct Known {
     saved: Saved,
     underway: UnixMillis,
     end: End,
+    /// An open job's submission.
+    job: Option<EncodedJob>,
 }
 
 enum End {
@@ -63,6 +65,7 @@ impl Monitor {
                 history.transaction = Some(transaction);
             }
             reply::Body::Job(job) => {
+                let job = with_details(job, &known);
                 tell_job(&job, &known, &mut events);
                 events.extend(self.resolutions(&key, &known.status).await?);
                 history.job = Some(job);
@@ -90,10 +93,10 @@ impl Monitor {
 
     async fn find(&self, kind: Kind, key: &str) -> Result<Known> {
         let Reply::Status { id, .. } = self.read(kind, key).await? else { unreachable!("a read gets a status") };
-        if let Some(Progress { status, saved, underway, waits_for }) =
+        if let Some(Progress { status, saved, underway, waits_for, job }) =
             self.service.inspect_state(move |state| state.progress(id)).await?
         {
-            return Ok(Known { status, saved, underway, end: End::Awaits(waits_for) });
+            return Ok(Known { status, saved, underway, end: End::Awaits(waits_for), job });
         }
         // It may have finished only since it was read. Another read waits for its record to be stored.
         self.read(kind, key).await?;
@@ -102,7 +105,7 @@ impl Monitor {
         let (times, Record { finished_at, status, .. }) = (record.times(), record);
         let epoch = self.service.inspect_state(move |state| state.epoch_at(finished_at)).await?;
         let saved = Saved { epoch: times.saved_in, at: times.saved };
-        Ok(Known { status, saved, underway: times.underway, end: End::Finished(times.finished, epoch) })
+        Ok(Known { status, saved, underway: times.underway, end: End::Finished(times.finished, epoch), job: None })
     }
 
     /// What people have done about a job that did not succeed.
@@ -147,6 +150,13 @@ fn tell_transaction(transaction: &proto::Transaction, known: &Known, events: &mu
     }
 }
 
+fn with_details(job: proto::Job, known: &Known) -> proto::Job {
+    let Status::Job(status) = &known.status else { unreachable!("it is a job's") };
+    let finished = if let End::Finished(at, _) = known.end { Some(at) } else { None };
+    let spec = job.spec.or_else(|| known.job.as_ref().map(|job| Box::new(wire::job_spec(job.decode()))));
+    proto::Job { spec, details: Some(wire::job_details(status, known.saved.at, known.underway, finished)), ..job }
+}
+
 fn tell_job(job: &proto::Job, known: &Known, events: &mut Vec<Event>) {
     if !job.retry_of.is_empty() {
         events.push(about_job("retry_of", "As a retry of", &job.retry_of));
@@ -154,15 +164,22 @@ fn tell_job(job: &proto::Job, known: &Known, events: &mut Vec<Event>) {
     let is_running = job.state() == JobState::Running;
     if job.attempts > 1 {
         let earlier = job.attempts - 1;
-        let text = if earlier == 1 {
+        let text: String = if earlier == 1 {
             "Attempt 1 did not finish it".into()
         } else {
             format!("Attempts 1 to {earlier} did not finish it")
         };
-        events.push(event(
-            "attempts",
-            if is_running && !job.error.is_empty() { format!("{text}, most recently: {}", job.error) } else { text },
-        ));
+        let errors = job.details.iter().flat_map(|details| &details.errors).filter(|it| it.attempt <= earlier);
+        let mut errors = Vec::from_iter(errors.map(|it| (it.attempt, &it.error)));
+        // The job's own error is that of the latest of them, in full.
+        let latest = if is_running && !job.error.is_empty() {
+            errors.pop();
+            format!(", most recently: {}", job.error)
+        } else {
+            String::new()
+        };
+        let others = String::from_iter(errors.iter().map(|(attempt, error)| format!(" (attempt {attempt}: {error})")));
+        events.push(event("attempts", format!("{text}{others}{latest}")));
     }
     if job.attempts > 0 {
         events.push(timed("started", format!("Attempt {} was given to a worker", job.attempts), known.underway, None));

@@ -1,6 +1,6 @@
 //! Lists of queues, shards, workers, open transactions and epochs.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use foldhash::HashMap;
 use gavel_core::{
@@ -28,7 +28,7 @@ const REST_FACTOR: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct Surveys {
-    queues: Survey<QueueCounts>,
+    queues: Survey<Queues>,
     shards: Survey<Shards>,
     workers: Survey<Vec<WorkerReview>>,
     transactions: Survey<(Vec<OpenTransaction>, UnixMillis), proto::ListTransactionsRequest>,
@@ -48,6 +48,13 @@ impl Surveys {
         *rested_at = Some(Instant::now() + REST_FACTOR * began.elapsed());
         list
     }
+}
+
+struct Queues {
+    counts: QueueCounts,
+    /// Since when each one's oldest ready job has been due.
+    oldest: BTreeMap<Name, UnixMillis>,
+    as_of: UnixMillis,
 }
 
 #[derive(Default)]
@@ -84,7 +91,13 @@ pub(super) fn attachments(heard: &[Heard]) -> HashMap<u64, Name> {
 
 impl Monitor {
     pub(in crate::api) async fn queues(&self, caller: &Caller) -> Result<Vec<Queue>> {
-        let counts = self.listings.queues.take_from_state(&self.service, (), |state| state.count_queues()).await?;
+        let look = async {
+            let _turn = self.service.catalogs.acquire().await.expect("it is never closed");
+            let look = |state: &State| (state.count_queues(), state.job_catalog(), state.wall());
+            let (counts, catalog, as_of) = self.service.inspect_state(look).await?;
+            Ok(Queues { counts, oldest: self.service.read_disk(|| catalog.oldest_ready()).await?, as_of })
+        };
+        let Queues { counts, oldest, as_of } = &*self.listings.queues.take((), look).await?;
         let queues = || {
             counts.by_name().into_iter().filter(|(name, _)| caller.may_use_queue(name)).map(|(name, queue)| Queue {
                 name: name.to_string(),
@@ -92,9 +105,24 @@ impl Monitor {
                 delayed: queue.delayed as u64,
                 running: queue.running as u64,
                 workers: queue.workers as u64,
+                blocked: queue.blocked as u64,
+                paused: queue.limits.paused,
+                max_running: queue.limits.max_running,
+                max_per_s: queue.limits.max_per_s,
+                oldest_wait_ms: oldest.get(&name).map_or(0, |since| as_of.0.saturating_sub(since.0)),
+                failed_attempts: queue.failures.attempts,
+                failed_jobs: queue.failures.jobs,
             })
         };
         Ok(self.listings.in_turn(|| queues().collect()).await)
+    }
+
+    /// Unlike a listing, it shows every change that was acknowledged before the call.
+    pub(in crate::api) async fn queue(&self, caller: &Caller, name: String) -> Result<Queue> {
+        caller.check_queue(&crate::wire::queue_name(&name)?)?;
+        self.service.catch_up().await?;
+        let listed = self.queues(caller).await?.into_iter().find(|queue| queue.name == name);
+        Ok(listed.unwrap_or(Queue { name, ..Queue::default() }))
     }
 
     pub(super) async fn survey_shards(&self) -> Result<Arc<Shards>> {

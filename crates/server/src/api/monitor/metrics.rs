@@ -87,14 +87,28 @@ impl Monitor {
     }
 }
 
+fn depth(queue: &Queue) -> u64 {
+    queue.ready + queue.delayed + queue.blocked + queue.running
+}
+
+fn is_unserved(queue: &Queue) -> bool {
+    queue.ready > 0 && queue.workers == 0 && !queue.paused
+}
+
+/// Those that no worker serves come first, since a mistyped name has few jobs, and its alert needs its series.
+/// Failures count like jobs, since a queue whose jobs all fail at once is empty.
 /// The rest are added up under the empty name, which no queue can have.
 fn deepest(mut queues: Vec<Queue>) -> Vec<Queue> {
     if queues.len() > NAMED_QUEUES {
-        queues.sort_by_key(|queue| Reverse(queue.ready + queue.delayed + queue.running));
+        queues.sort_by_key(|queue| {
+            Reverse((is_unserved(queue), depth(queue) + queue.failed_attempts + queue.failed_jobs))
+        });
         let rest = queues.split_off(NAMED_QUEUES).into_iter().fold(Queue::default(), |sum, queue| Queue {
             ready: sum.ready + queue.ready,
             delayed: sum.delayed + queue.delayed,
             running: sum.running + queue.running,
+            blocked: sum.blocked + queue.blocked,
+            oldest_wait_ms: sum.oldest_wait_ms.max(queue.oldest_wait_ms),
             workers: sum.workers.max(queue.workers),
             ..sum
         });
@@ -200,9 +214,17 @@ impl Scrape {
         let listed = [("failed", self.listed_jobs[0] as u64), ("lost", self.listed_jobs[1] as u64)];
         page.gauges("gavel_unresolved_jobs", "Jobs that wait to be retried or dismissed, counted up to 10,000.", "state", listed)?;
         let by_queue = |count: fn(&Queue) -> u64| self.queues.iter().map(move |queue| (&queue.name, count(queue)));
-        page.gauges("gavel_queue_ready_jobs", "Jobs waiting for a free slot.", "queue", by_queue(|it| it.ready))?;
+        page.gauges("gavel_queue_ready_jobs", "Jobs waiting for a free slot, or for their queue's limits.", "queue", by_queue(|it| it.ready))?;
         page.gauges("gavel_queue_delayed_jobs", "Jobs waiting for a time, or for their shards.", "queue", by_queue(|it| it.delayed))?;
         page.gauges("gavel_queue_running_jobs", "Jobs that are running.", "queue", by_queue(|it| it.running))?;
+        page.gauges("gavel_queue_blocked_jobs", "Jobs waiting for their concurrency keys.", "queue", by_queue(|it| it.blocked))?;
+        page.gauges("gavel_queue_paused", "Whether the queue is paused.", "queue", by_queue(|it| it.paused.into()))?;
+        let waits = by_queue(|it| it.oldest_wait_ms).map(|(name, millis)| (name, seconds(millis)));
+        page.gauges("gavel_queue_oldest_wait_seconds", "For how long its oldest ready job has been due.", "queue", waits)?;
+        // A sum over whichever queues are not named would fall as well as rise, which a counter must not.
+        let named = |count| by_queue(count).filter(|(name, _)| !name.is_empty());
+        page.counters("gavel_queue_failed_attempts", "Attempts that went wrong.", "queue", named(|it| it.failed_attempts))?;
+        page.counters("gavel_queue_failed_jobs", "Jobs that failed for good, or were lost.", "queue", named(|it| it.failed_jobs))?;
         page.gauges("gavel_queue_workers", "Workers that serve the queue.", "queue", by_queue(|it| it.workers))
     }
 

@@ -163,8 +163,19 @@ fn jobs_are_written_as_the_protocol_has_them() {
             spec,
             resent: false,
             waits_for,
+            wait_reason: proto::WaitReason::Time.into(),
+            due_at_ms: 7,
+            details: None,
         };
-        let status = JobStatus { state, queue: "queue".into(), attempts: 3, error, retry_of };
+        let status = JobStatus {
+            state,
+            queue: "queue".into(),
+            attempts: 3,
+            error,
+            retry_of,
+            errors: Box::default(),
+            wait: Some(Wait::Time(UnixMillis(7))),
+        };
         check(answer(Status::Job(status)), Body::Job(sent));
     }
 }

@@ -1,5 +1,7 @@
 //! Lets the conformance suite drive the Rust SDK. `sdk/conformance/README.md` describes what it must do.
 
+mod queues;
+
 use std::{
     collections::HashMap,
     env, io,
@@ -69,8 +71,12 @@ fn job_spec(job: &Value) -> JobSpec {
         backoff_ms: job["backoff_ms"].as_u64(),
         at_most_once: job["at_most_once"] == true,
         traceparent: text(&job["traceparent"]),
+        concurrency_key: job["concurrency_key"].as_str().map(Into::into),
+        concurrency_limit: job["concurrency_limit"].as_u64().map(|limit| limit as u32),
         ..JobSpec::new(text(&job["queue"]), job["payload"].to_string())
     };
+    let run_at = job["run_at"].as_str().map(|time| gavel_sdk::proto::json::run_at(time).unwrap());
+    let spec = run_at.into_iter().fold(spec, JobSpec::run_at);
     job["key"].as_str().into_iter().fold(spec, JobSpec::key)
 }
 
@@ -95,6 +101,8 @@ async fn answer_calls(new_client: impl Fn() -> Client) {
         tokio::spawn(async move {
             let mut answer = if call["do"] == "batch" {
                 make_batch(client, &call).await
+            } else if let Some(answer) = queues::make_call(&client, &call).await {
+                answer.unwrap_or_else(|error| describe(Err(error)))
             } else {
                 describe(make_call(client, &call).await)
             };
@@ -150,7 +158,8 @@ fn describe(result: Result<Answer, Error>) -> Value {
         }
         Ok(Answer::Job(j)) => {
             json!({"key": j.key, "state": j.state().name(), "duplicate": j.duplicate, "attempts": j.attempts,
-                   "result": String::from_utf8_lossy(&j.result), "error": j.error})
+                   "result": String::from_utf8_lossy(&j.result), "error": j.error,
+                   "wait_reason": j.wait_reason().name(), "due_at": j.due_at_ms})
         }
         Err(error) => {
             let kind = match error.code() {

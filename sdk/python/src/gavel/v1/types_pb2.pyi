@@ -48,6 +48,17 @@ class JobState(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     JOB_STATE_CANCELLED: _ClassVar[JobState]
     JOB_STATE_LOST: _ClassVar[JobState]
 
+class WaitReason(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    WAIT_REASON_UNSPECIFIED: _ClassVar[WaitReason]
+    WAIT_REASON_WORKER: _ClassVar[WaitReason]
+    WAIT_REASON_TIME: _ClassVar[WaitReason]
+    WAIT_REASON_KEY: _ClassVar[WaitReason]
+    WAIT_REASON_PAUSE: _ClassVar[WaitReason]
+    WAIT_REASON_LIMIT: _ClassVar[WaitReason]
+    WAIT_REASON_SHARD: _ClassVar[WaitReason]
+    WAIT_REASON_REOPENING: _ClassVar[WaitReason]
+
 class TransactionWait(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = ()
     TRANSACTION_WAIT_UNSPECIFIED: _ClassVar[TransactionWait]
@@ -91,6 +102,14 @@ JOB_STATE_SUCCEEDED: JobState
 JOB_STATE_FAILED: JobState
 JOB_STATE_CANCELLED: JobState
 JOB_STATE_LOST: JobState
+WAIT_REASON_UNSPECIFIED: WaitReason
+WAIT_REASON_WORKER: WaitReason
+WAIT_REASON_TIME: WaitReason
+WAIT_REASON_KEY: WaitReason
+WAIT_REASON_PAUSE: WaitReason
+WAIT_REASON_LIMIT: WaitReason
+WAIT_REASON_SHARD: WaitReason
+WAIT_REASON_REOPENING: WaitReason
 TRANSACTION_WAIT_UNSPECIFIED: TransactionWait
 TRANSACTION_WAIT_SAVED: TransactionWait
 TRANSACTION_WAIT_DECIDED: TransactionWait
@@ -147,7 +166,7 @@ class TransactionSpec(_message.Message):
     def __init__(self, key: _Optional[str] = ..., parts: _Optional[_Iterable[_Union[Part, _Mapping]]] = ..., jobs: _Optional[_Iterable[_Union[JobSpec, _Mapping]]] = ..., completes: _Optional[_Union[Completion, _Mapping]] = ..., vote_timeout_ms: _Optional[int] = ..., traceparent: _Optional[str] = ...) -> None: ...
 
 class JobSpec(_message.Message):
-    __slots__ = ("key", "queue", "payload", "priority", "delay_ms", "timeout_ms", "max_attempts", "backoff_ms", "at_most_once", "traceparent")
+    __slots__ = ("key", "queue", "payload", "priority", "delay_ms", "timeout_ms", "max_attempts", "backoff_ms", "at_most_once", "traceparent", "run_at_ms", "concurrency_key", "concurrency_limit")
     KEY_FIELD_NUMBER: _ClassVar[int]
     QUEUE_FIELD_NUMBER: _ClassVar[int]
     PAYLOAD_FIELD_NUMBER: _ClassVar[int]
@@ -158,6 +177,9 @@ class JobSpec(_message.Message):
     BACKOFF_MS_FIELD_NUMBER: _ClassVar[int]
     AT_MOST_ONCE_FIELD_NUMBER: _ClassVar[int]
     TRACEPARENT_FIELD_NUMBER: _ClassVar[int]
+    RUN_AT_MS_FIELD_NUMBER: _ClassVar[int]
+    CONCURRENCY_KEY_FIELD_NUMBER: _ClassVar[int]
+    CONCURRENCY_LIMIT_FIELD_NUMBER: _ClassVar[int]
     key: str
     queue: str
     payload: bytes
@@ -168,7 +190,10 @@ class JobSpec(_message.Message):
     backoff_ms: int
     at_most_once: bool
     traceparent: str
-    def __init__(self, key: _Optional[str] = ..., queue: _Optional[str] = ..., payload: _Optional[bytes] = ..., priority: _Optional[int] = ..., delay_ms: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., max_attempts: _Optional[int] = ..., backoff_ms: _Optional[int] = ..., at_most_once: bool = ..., traceparent: _Optional[str] = ...) -> None: ...
+    run_at_ms: int
+    concurrency_key: str
+    concurrency_limit: int
+    def __init__(self, key: _Optional[str] = ..., queue: _Optional[str] = ..., payload: _Optional[bytes] = ..., priority: _Optional[int] = ..., delay_ms: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., max_attempts: _Optional[int] = ..., backoff_ms: _Optional[int] = ..., at_most_once: bool = ..., traceparent: _Optional[str] = ..., run_at_ms: _Optional[int] = ..., concurrency_key: _Optional[str] = ..., concurrency_limit: _Optional[int] = ...) -> None: ...
 
 class Vote(_message.Message):
     __slots__ = ("yes", "detail", "retryable", "truncated")
@@ -214,8 +239,30 @@ class Transaction(_message.Message):
     retryable: bool
     def __init__(self, key: _Optional[str] = ..., state: _Optional[_Union[TransactionState, str]] = ..., epoch: _Optional[int] = ..., duplicate: bool = ..., applied: bool = ..., abort_cause: _Optional[_Union[AbortCause, str]] = ..., parts: _Optional[_Iterable[_Union[PartStatus, _Mapping]]] = ..., jobs: _Optional[_Iterable[str]] = ..., resent: bool = ..., retryable: bool = ...) -> None: ...
 
+class AttemptError(_message.Message):
+    __slots__ = ("attempt", "at_ms", "error")
+    ATTEMPT_FIELD_NUMBER: _ClassVar[int]
+    AT_MS_FIELD_NUMBER: _ClassVar[int]
+    ERROR_FIELD_NUMBER: _ClassVar[int]
+    attempt: int
+    at_ms: int
+    error: str
+    def __init__(self, attempt: _Optional[int] = ..., at_ms: _Optional[int] = ..., error: _Optional[str] = ...) -> None: ...
+
+class JobDetails(_message.Message):
+    __slots__ = ("saved_at_ms", "started_at_ms", "finished_at_ms", "errors")
+    SAVED_AT_MS_FIELD_NUMBER: _ClassVar[int]
+    STARTED_AT_MS_FIELD_NUMBER: _ClassVar[int]
+    FINISHED_AT_MS_FIELD_NUMBER: _ClassVar[int]
+    ERRORS_FIELD_NUMBER: _ClassVar[int]
+    saved_at_ms: int
+    started_at_ms: int
+    finished_at_ms: int
+    errors: _containers.RepeatedCompositeFieldContainer[AttemptError]
+    def __init__(self, saved_at_ms: _Optional[int] = ..., started_at_ms: _Optional[int] = ..., finished_at_ms: _Optional[int] = ..., errors: _Optional[_Iterable[_Union[AttemptError, _Mapping]]] = ...) -> None: ...
+
 class Job(_message.Message):
-    __slots__ = ("key", "state", "queue", "attempts", "duplicate", "result", "error", "retry_of", "spec", "resent", "waits_for")
+    __slots__ = ("key", "state", "queue", "attempts", "duplicate", "result", "error", "retry_of", "spec", "resent", "waits_for", "wait_reason", "due_at_ms", "details")
     KEY_FIELD_NUMBER: _ClassVar[int]
     STATE_FIELD_NUMBER: _ClassVar[int]
     QUEUE_FIELD_NUMBER: _ClassVar[int]
@@ -227,6 +274,9 @@ class Job(_message.Message):
     SPEC_FIELD_NUMBER: _ClassVar[int]
     RESENT_FIELD_NUMBER: _ClassVar[int]
     WAITS_FOR_FIELD_NUMBER: _ClassVar[int]
+    WAIT_REASON_FIELD_NUMBER: _ClassVar[int]
+    DUE_AT_MS_FIELD_NUMBER: _ClassVar[int]
+    DETAILS_FIELD_NUMBER: _ClassVar[int]
     key: str
     state: JobState
     queue: str
@@ -238,7 +288,10 @@ class Job(_message.Message):
     spec: JobSpec
     resent: bool
     waits_for: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, key: _Optional[str] = ..., state: _Optional[_Union[JobState, str]] = ..., queue: _Optional[str] = ..., attempts: _Optional[int] = ..., duplicate: bool = ..., result: _Optional[bytes] = ..., error: _Optional[str] = ..., retry_of: _Optional[str] = ..., spec: _Optional[_Union[JobSpec, _Mapping]] = ..., resent: bool = ..., waits_for: _Optional[_Iterable[str]] = ...) -> None: ...
+    wait_reason: WaitReason
+    due_at_ms: int
+    details: JobDetails
+    def __init__(self, key: _Optional[str] = ..., state: _Optional[_Union[JobState, str]] = ..., queue: _Optional[str] = ..., attempts: _Optional[int] = ..., duplicate: bool = ..., result: _Optional[bytes] = ..., error: _Optional[str] = ..., retry_of: _Optional[str] = ..., spec: _Optional[_Union[JobSpec, _Mapping]] = ..., resent: bool = ..., waits_for: _Optional[_Iterable[str]] = ..., wait_reason: _Optional[_Union[WaitReason, str]] = ..., due_at_ms: _Optional[int] = ..., details: _Optional[_Union[JobDetails, _Mapping]] = ...) -> None: ...
 
 class SubmitTransactionRequest(_message.Message):
     __slots__ = ("transaction", "wait", "wait_ms")

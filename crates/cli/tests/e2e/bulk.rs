@@ -1,0 +1,89 @@
+//! Retrying, dismissing and cancelling jobs by a filter.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex},
+};
+
+use gavel_sdk::{
+    BulkAction, JobFilter, JobSpec, JobState,
+    proto::ChangeJobsResponse,
+    worker::{Attempt, Failure, Worker},
+};
+use nix::sys::signal::Signal::SIGKILL;
+use reqwest::Method;
+use serde_json::json;
+
+use crate::harness::*;
+
+const MANY: usize = 20_000;
+
+#[tokio::test]
+async fn each_of_many_failed_jobs_is_retried_once_although_it_fails_again_and_the_leader_is_killed() {
+    let cluster = Cluster::start("--replicas 3 --shards 0 --workers 0").await;
+    let (leader, _) = cluster.roles().await;
+    let client = gavel_sdk::Client::new(gavel_sdk::Connection::open([cluster.http(&leader).0]).unwrap());
+    let runs = Arc::new(Mutex::new(BTreeMap::<String, u32>::new()));
+    let counted = runs.clone();
+    let _worker = tokio::spawn(Worker::new(&cluster.connect(), ["default"]).slots(500).run(move |attempt: Attempt| {
+        *counted.lock().unwrap().entry(attempt.key.to_string()).or_default() += 1;
+        async { Err(Failure::permanent("a bad deploy")) }
+    }));
+    let is_drained = async || client.get_queue("default").await.is_ok_and(|it| it.ready + it.delayed + it.running == 0);
+    enqueue_all(&client, (0..MANY).map(|nth| job(&format!("job-{nth}")))).await;
+    until("all have failed", is_drained).await;
+    assert_eq!(cluster.cli("job retry --queue default --dry-run --json").await.exits(0).json()["matched"], MANY);
+
+    let (failed, mut victim) = (JobFilter::new(JobState::Failed).queue("default"), Some(&leader));
+    let kill_midway = |so_far: &ChangeJobsResponse| {
+        victim.take_if(|_| so_far.changed > 0).into_iter().for_each(|leader| cluster.signal(leader, SIGKILL));
+    };
+    assert_eq!(client.change_jobs(BulkAction::Retry, &failed, kill_midway).await.unwrap().skipped, []);
+    until("all have failed again", is_drained).await;
+    let listed = all_jobs(&client, &failed).await;
+    assert!(listed.len() == MANY && listed.iter().all(|job| job.key.matches(".retry").count() == 1));
+    assert!(runs.lock().unwrap().values().eq(&[2; MANY]));
+
+    assert_mentions(&cluster.cli("job dismiss --prefix job-1999").await.exits(0).stdout, &["dismissed 11 of 11"]);
+    assert_eq!(cluster.cli("job dismiss --all --json").await.exits(0).json()["changed"], MANY - 11);
+    assert_eq!(all_jobs(&client, &failed).await, []);
+}
+
+#[tokio::test]
+async fn a_cancellation_takes_only_what_matched_when_it_began_and_a_bad_filter_takes_nothing() {
+    let cluster = Cluster::start("--replicas 1 --gateways 1 --shards 0 --workers 0").await;
+    let (client, http) = (cluster.client(), cluster.http("gateway-1"));
+    let others = [JobSpec::new("other", "").key("old-other"), job("kept")];
+    enqueue_all(&client, (0..31).map(|nth| job(&format!("old-{nth}"))).chain(others)).await;
+    let mut worker = ManualWorker::start(&cluster.connect(), &["default"], 1);
+    let running = worker.next().await;
+
+    let cancel = async |body| http.send(Method::POST, "/v1/bulk/cancel", body).await;
+    for (body, field) in [
+        (json!({"state": "waiting"}), "all"),
+        (json!({"state": "waiting", "queue": ""}), "queue"),
+        (json!({"state": "waiting", "queue": "default", "prefix": ""}), "prefix"),
+        (json!({"state": "waiting", "all": true, "dryrun": true}), "dryrun"),
+        (json!({"state": "waiting", "all": true, "page": "1"}), "page"),
+        (json!({"state": "failed", "all": true}), "state"),
+    ] {
+        cancel(body).await.is_problem(400, "invalid", &[field]);
+    }
+    let misplaced = http.send(Method::POST, "/v1/bulk/cancel?dry_run=true", json!({"state": "waiting", "all": true}));
+    misplaced.await.is_problem(400, "invalid", &["dry_run"]);
+    for line in ["job cancel", "job cancel --state waiting", "job cancel kept --dry-run"] {
+        cluster.cli(line).await.exits(2);
+    }
+
+    let mut request = json!({"state": "waiting", "queue": "default", "prefix": "old-", "limit": 20});
+    let first = cancel(request.clone()).await.with_status(200);
+    client.enqueue(job("old-but-later")).await.unwrap();
+    request["page"] = first["next_page"].clone();
+    let rest = cancel(request).await.with_status(200);
+    assert_eq!([&first["changed"], &rest["changed"], &rest["next_page"]], [&json!(20), &json!(10), &json!(null)]);
+    let left = all_jobs(&client, &JobFilter::new(JobState::Waiting)).await;
+    assert_eq!(Vec::from_iter(left.iter().map(|job| &job.key)), ["old-other", "kept", "old-but-later"]);
+
+    assert_mentions(&cluster.cli("job cancel --state running --all").await.exits(0).stdout, &["cancelled 1 of 1"]);
+    running.revoked().await;
+}
