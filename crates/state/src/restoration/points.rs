@@ -26,24 +26,50 @@ pub(crate) struct RestorePoint {
     time: UnixMillis,
     resumed: LogTime,
     pub(super) lost_by: UnixMillis,
+    /// When the first replica started, by the cluster's time. Reopening checks that time, and sets this.
+    pub(super) resumed_wall: Option<UnixMillis>,
     pub(crate) rerun_jobs: bool,
     /// The pages before this one are from the backup.
     first_new_page: PageNumber,
 }
 
+/// When a delayed job from a backup is due, by the wall clock. The log's time would not count the backup's age.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct DueTimes {
+    /// By the earliest of the clocks. If the lost cluster lived until then, it may have started the job.
+    pub(crate) soonest: UnixMillis,
+    /// By the later of the backup's two clocks.
+    latest: UnixMillis,
+    /// What was left of its delay. A `run_at` has none.
+    remaining: Option<Duration>,
+}
+
+impl DueTimes {
+    /// A backup cannot have been taken after it was `restored`. If it seems so, its clocks were fast.
+    pub(super) fn given(self, restored: UnixMillis) -> UnixMillis {
+        self.remaining.map_or(self.latest, |remaining| self.latest.min(restored + remaining))
+    }
+}
+
 impl RestorePoint {
-    /// The soonest that the lost cluster can have started a job, and when the job is due now. They differ if the
-    /// backup's two clocks did. The log's time would not count the backup's age.
-    pub(crate) fn by_the_clocks(&self, due: Due) -> (UnixMillis, UnixMillis) {
-        let clocks = [self.backup_time, self.backup_time_by_caller.unwrap_or(self.backup_time)];
-        let [one, other] = clocks.map(|taken| taken.min(self.time));
+    pub(crate) fn due_times(&self, due: Due) -> DueTimes {
+        let by_caller = self.backup_time_by_caller.unwrap_or(self.backup_time);
+        let earliest = self.backup_time.min(by_caller).min(self.time);
         match due {
             Due::Log(until) => {
-                let remaining = until.since(self.resumed);
-                (one.min(other) + remaining + ROUNDING, one.max(other) + remaining + ROUNDING)
+                let remaining = until.since(self.resumed) + ROUNDING;
+                let latest = self.backup_time.max(by_caller) + remaining;
+                DueTimes { soonest: earliest + remaining, latest, remaining: Some(remaining) }
             }
-            Due::Wall(at) => (at.min(one.min(other) + at.since(self.backup_time)), at),
+            Due::Wall(at) => {
+                DueTimes { soonest: at.min(earliest + at.since(self.backup_time)), latest: at, remaining: None }
+            }
         }
+    }
+
+    /// When the restore took place, by the later of the restoring machine's clock and the replicas'.
+    pub(super) fn restored(&self) -> UnixMillis {
+        self.time.max(self.resumed_wall.unwrap_or_default())
     }
 
     /// Whether a delayed job stays, or may have run and is lost for that.
@@ -67,13 +93,14 @@ impl Restoration {
 
     /// The terms on which a delayed job from this page is held, if the page is from a backup.
     pub(crate) fn hold_on(&self, page: PageNumber, job: &Job) -> Option<HeldJob> {
-        let (soonest, due) = self.points_since(page).next()?.by_the_clocks(job.due()?);
-        Some(HeldJob { id: job.id(), due, soonest, may_rerun: self.points.last()?.may_rerun(job) })
+        let point = self.points_since(page).next()?;
+        let times = point.due_times(job.due()?);
+        Some(HeldJob { id: job.id(), times, restored: point.restored(), may_rerun: self.points.last()?.may_rerun(job) })
     }
 
     /// Whether some restore since this page was written has lost the job.
     pub(crate) fn has_lost(&self, page: PageNumber, job: &Job) -> bool {
-        let soonest = self.hold_on(page, job).map(|held| held.soonest);
+        let soonest = self.hold_on(page, job).map(|held| held.times.soonest);
         self.points_since(page).any(|point| {
             let cannot_have_run = soonest.is_some_and(|soonest| point.keeps(soonest, false) && soonest > point.lost_by);
             !cannot_have_run && !point.may_rerun(job)
@@ -89,8 +116,16 @@ impl State {
         let restoration = self.restoration_mut();
         let Restoration { backup_time, backup_time_by_caller, time, resumed, lost_by, .. } = *restoration;
         let first_new_page = pages.end();
-        let point =
-            RestorePoint { backup_time, backup_time_by_caller, time, resumed, lost_by, rerun_jobs, first_new_page };
+        let point = RestorePoint {
+            backup_time,
+            backup_time_by_caller,
+            time,
+            resumed,
+            lost_by,
+            resumed_wall: None,
+            rerun_jobs,
+            first_new_page,
+        };
         restoration.points.retain(|earlier| oldest_page < earlier.first_new_page);
         restoration.points.push(point);
         point

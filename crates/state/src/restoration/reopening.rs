@@ -9,7 +9,7 @@ use std::time::Duration;
 use gavel_types::{Code, KeyId, LogTime, PageNumber, Refusal, UnixMillis};
 use serde::{Deserialize, Serialize};
 
-use super::{Restoration, RestorePoint};
+use super::{Restoration, RestorePoint, points::DueTimes};
 use crate::{
     Awaited, State, Verdict,
     budget::Budget,
@@ -24,12 +24,17 @@ pub(crate) const NEVER: LogTime = LogTime(u64::MAX);
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct HeldJob {
     pub(super) id: KeyId,
-    /// By the later of the backup's two clocks.
-    pub(super) due: UnixMillis,
-    /// By the earlier. If the lost cluster lived until then, it may have started the job.
-    pub(super) soonest: UnixMillis,
+    pub(super) times: DueTimes,
+    /// When its backup was restored, as far as was known when it was held.
+    pub(super) restored: UnixMillis,
     /// The operator has allowed it to run although it may have run already.
     pub(super) may_rerun: bool,
+}
+
+impl HeldJob {
+    fn due(&self) -> UnixMillis {
+        self.times.given(self.restored)
+    }
 }
 
 impl Restoration {
@@ -56,13 +61,13 @@ impl State {
 
     /// When a job is due, if it is held. Its phase does not say.
     fn due_after_reopening(&self, serial: u64) -> Option<UnixMillis> {
-        self.restoration()?.held.get(&serial).map(|job| job.due)
+        self.restoration()?.held.get(&serial).map(HeldJob::due)
     }
 
     /// What a delayed job from a backup waits for, unless its phase says so again. It is in memory, or on a `page`.
     pub(crate) fn awaited_after_restore(&self, job: &Job, page: Option<PageNumber>) -> Option<Awaited> {
         let Some(page) = page else { return self.due_after_reopening(job.serial()).map(Awaited::Reopening) };
-        let due = self.restoration()?.hold_on(page, job)?.due;
+        let due = self.restoration()?.hold_on(page, job)?.due();
         Some(if self.is_closed() { Awaited::Reopening(due) } else { Awaited::Time(due) })
     }
 
@@ -79,14 +84,15 @@ impl State {
         let Some(due) = job.due() else { return false };
         let (serial, id) = (job.serial(), job.id());
         let earlier = self.restoration().expect("it is being restored").held.get(&serial);
-        let (soonest, due) = earlier.map_or(point.by_the_clocks(due), |earlier| (earlier.soonest, earlier.due));
-        let is_held = point.keeps(soonest, may_rerun);
+        let fresh = HeldJob { id, times: point.due_times(due), restored: point.restored(), may_rerun };
+        let held = earlier.map_or(fresh, |&earlier| HeldJob { may_rerun, ..earlier });
+        let is_held = point.keeps(held.times.soonest, may_rerun);
         if is_held {
-            self.restoration_mut().held.insert_mut(serial, HeldJob { id, due, soonest, may_rerun });
+            self.restoration_mut().held.insert_mut(serial, held);
             self.delay_until(slot, NEVER);
         } else {
             self.restoration_mut().held.remove_mut(&serial);
-            self.make_due_at(slot, due);
+            self.make_due_at(slot, held.due());
         }
         is_held
     }
@@ -98,7 +104,7 @@ impl State {
             self.restoration_mut().held.insert_mut(serial, held);
             self.delay_until(slot, NEVER);
         } else {
-            self.make_due_at(slot, held.due);
+            self.make_due_at(slot, held.due());
         }
     }
 
@@ -110,9 +116,13 @@ impl State {
             return Verdict::Refused(refusal);
         }
 
+        let resumed_wall = self.resumed_wall(restoration);
         let by_restore = restoration.is_time_checked.then(|| restoration.time + running_for);
         let cut_off = Some(self.wall()).max(operators_time).max(by_restore);
         self.restoration_mut().cut_off = cut_off;
+        for point in &mut self.restoration_mut().points {
+            point.resumed_wall.get_or_insert(resumed_wall);
+        }
         self.queues.set_closed(self.jobs.lanes(), false);
         Verdict::Done
     }
@@ -149,9 +159,11 @@ impl State {
         while budget.has_room() && self.has_jobs_to_release() {
             budget.spend(2);
             let restoration = self.restoration_mut();
-            let (&serial, &HeldJob { id, due, soonest, may_rerun }) = restoration.held.first().expect("there is one");
+            let (&serial, &HeldJob { id, times, restored, may_rerun }) =
+                restoration.held.first().expect("there is one");
             restoration.held.remove_mut(&serial);
-            let may_have_run = soonest <= restoration.lost_by;
+            let may_have_run = times.soonest <= restoration.lost_by;
+            let due = times.given(restoration.points.last().map_or(restored, |point| point.restored().max(restored)));
 
             let slot = self.jobs.rows().find(id).expect("a held job is open");
             self.make_due_at(slot, due);

@@ -239,3 +239,17 @@ fn slow_jobs_leave_a_slot_for_a_queue_whose_page_is_late() {
     }
     assert_eq!(settle(&mut log), ["job-4"]);
 }
+
+#[test]
+fn a_restoring_clock_that_reads_before_the_backup_starts_no_job_early() {
+    let mut log = backlog(100, |_| JobSpec { delay: 3 * HOUR, ..job_in("q") });
+    let plan = restores::plan(&log);
+    log.restore(RestorePlan { now: START.saturating_sub(HOUR), rerun_jobs: true, is_time_checked: false, ..plan });
+    log.wall = START + HOUR;
+    log.worker("w", &["q"], 500);
+    log.reopen();
+    log.wait(2 * HOUR - seconds(1));
+    assert!(settle(&mut log).is_empty());
+    log.wait(seconds(2));
+    assert_eq!(settle(&mut log).len(), 100);
+}

@@ -16,8 +16,8 @@ impl State {
         for number in self.live_pages().iter() {
             let mut page = self.remove_page(number).expect("the page is live");
             let soonest = match page.lane {
-                LaneKind::Timers(Clock::Log) => Some(point.by_the_clocks(Due::Log(page.first.due())).0),
-                LaneKind::Timers(Clock::Wall) => Some(point.by_the_clocks(Due::Wall(page.first.wall())).0),
+                LaneKind::Timers(Clock::Log) => Some(point.due_times(Due::Log(page.first.due())).soonest),
+                LaneKind::Timers(Clock::Wall) => Some(point.due_times(Due::Wall(page.first.wall())).soonest),
                 LaneKind::Restored => Some(page.first.wall()),
                 LaneKind::Ready(_) | LaneKind::Blocked | LaneKind::Lost => None,
             };
