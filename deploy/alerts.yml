@@ -184,6 +184,15 @@ groups:
           description: "A single queue is refused more at half. Add workers, or mend the shards that are behind."
           runbook_url: docs/operations.md#work-is-stuck
 
+      - alert: GavelShelfFilling
+        expr: max by (job) (gavel_shelf_bytes / gavel_shelf_limit_bytes) > 0.4
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Waiting jobs take {{ $value | humanizePercentage }} of --shelf-gib"
+          description: "A single queue is refused more at half. Add workers, or raise the setting if the disks have room."
+          runbook_url: docs/operations.md#work-is-stuck
+
       - alert: GavelQueueHasNoWorkers
         expr: |
           max by (job, queue) (gavel_queue_ready_jobs) > 0 and max by (job, queue) (gavel_queue_workers) == 0

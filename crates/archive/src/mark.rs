@@ -85,11 +85,6 @@ impl Mark {
         self.sparse.as_ref().map(|sparse| &sparse.catalog)
     }
 
-    /// The numbers of a sparse archive's blocks, in order.
-    pub fn blocks(&self) -> impl Iterator<Item = u64> {
-        self.catalog().into_iter().flat_map(|catalog| catalog.within(self.pages())).map(|place| place.number)
-    }
-
     /// What the last [`Writer::fork`](crate::Writer::fork) of a sparse archive was given, or 0.
     pub fn history(&self) -> Option<u64> {
         self.sparse.as_ref().map(|sparse| sparse.history)

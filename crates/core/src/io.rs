@@ -10,7 +10,7 @@ use crate::{
     Ticket, UnixMillis, WriteNumber,
     consensus::{Assurance, Entry, Header, Member, Pulse, RaftMessage, Roster, SavedGenerations, Write},
     mail::{ApplierToReplica, HandlerToReplica, ReplicaToApplier},
-    state::{Parcel, Snapshot},
+    state::{Parcel, ShelvedJob, Snapshot},
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -108,9 +108,11 @@ pub struct LookUp {
 pub struct Found {
     pub ticket: Ticket,
     pub record: Option<Box<Record>>,
-    /// The position of the first of the job keys that has a record.
+    /// If there is no record, the key's newest row on the shelf. Only the state can tell whether the job is still there.
+    pub shelved: Option<Box<ShelvedJob>>,
+    /// The position of the first of the job keys that has a record, or a row on the shelf.
     pub taken_job: Option<usize>,
-    /// It takes in every key that had finished by this entry, which is no earlier than [`LookUp::after`].
+    /// It takes in every key that had left memory by this entry, which is no earlier than [`LookUp::after`].
     pub through: Index,
 }
 

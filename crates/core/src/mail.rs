@@ -14,7 +14,7 @@ use crate::{
     Status, StreamId, Ticket,
     consensus::Entry,
     handler::{Action, Departure, GatewayId, GatewayReport, Reply},
-    state::{Directive, Grant, Image, KeyOrigin, Parcel, View, leases::Hearing},
+    state::{Directive, Grant, Image, KeyOrigin, Page, Parcel, ShelvedJob, View, leases::Hearing},
 };
 
 /// The messages that one step of one part has for another.
@@ -123,6 +123,8 @@ pub enum HandlerToApplier {
     Ended,
     /// Each is answered by an [`Outcome`].
     Ask(Ticket, Box<Question>),
+    /// Answered by an [`Outcome`], or by [`ApplierToHandler::Watching`].
+    Place(Box<Unfinished>),
     /// Asks for the state so far, unless the call has been answered meanwhile.
     EndWait(Ticket, KeyId),
     Unwatch(Ticket, KeyId),
@@ -152,8 +154,22 @@ pub enum Question {
         other_job_ids: Vec<(usize, KeyId)>,
         scope: Option<std::sync::Arc<crate::QueueScope>>,
     },
-    /// What to say of a key that is neither open nor on the disk.
-    Explain { id: KeyId, key: Key, origin: KeyOrigin, is_imported: bool, is_submission: bool },
+}
+
+/// A call whose key was not in memory, and had no record. It is on the shelf, has moved since, or is absent.
+#[derive(Debug)]
+pub struct Unfinished {
+    pub watch: Watch,
+    pub key: Key,
+    pub origin: KeyOrigin,
+    pub is_imported: bool,
+    pub is_cancellation: bool,
+    /// The entry at which the key was not in memory, if the call has been through the log.
+    pub missed_at: Option<Index>,
+    /// What the disk then had as of the entry `through`: a row on the shelf, or a record from after `missed_at`.
+    pub shelved: Option<Box<ShelvedJob>>,
+    pub has_later_record: bool,
+    pub through: Index,
 }
 
 #[derive(Debug)]
@@ -202,6 +218,8 @@ pub enum ApplierToReplica {
     Detach(Grant),
     /// What the leader of an epoch has found of the workers' leases.
     Directives(Epoch, Vec<Directive>),
+    /// A page of the shelf that it has read.
+    Unshelve(Epoch, Page),
 }
 
 /// Entries have been applied, and their records handed over to be stored.
@@ -226,6 +244,8 @@ pub enum ApplierToHandler {
         watching: Vec<(Ticket, KeyId, bool)>,
     },
     Call(Ticket, Outcome),
+    /// The call's job is on the shelf, and the call waits for more.
+    Watching(Ticket, KeyId),
     Obeyed(u64, Result<(), Refusal>),
     /// The participant with this id speaks under this grant from now on, or under none.
     Attached(u64, Option<Grant>),
@@ -265,6 +285,10 @@ pub enum Outcome {
         as_of: Index,
     },
     CheckAgain,
+    /// The job may have moved while the disk was being read.
+    Moved,
+    /// The job must be brought back from the shelf, to be cancelled or to be recorded as lost.
+    Recall(Box<ShelvedJob>),
     Refused(Refusal),
     /// The replica is closing, for this reason, and the call's command may yet be applied.
     InDoubt(Refusal),
@@ -290,7 +314,7 @@ impl Outcome {
             Self::Status { took_effect, .. } | Self::NotOpen { took_effect, .. } => !took_effect,
             Self::Mismatch(_) | Self::CheckAgain | Self::Refused(_) | Self::Open => true,
             Self::Screened { refusal, .. } => refusal.is_some(),
-            Self::InDoubt(_) | Self::Located { .. } => false,
+            Self::InDoubt(_) | Self::Located { .. } | Self::Moved | Self::Recall(_) => false,
         }
     }
 }

@@ -105,6 +105,11 @@ pub struct Tuning {
     #[arg(long, default_value_t = Settings::default().backlog_bytes as u64 / MIB, value_parser = value_parser!(u64).range(1..=1 << 20))]
     pub backlog_mib: u64,
 
+    /// The disk that waiting jobs may take once they do not fit in memory. With 0, they stay in memory [default: half of
+    /// the file system under --data]
+    #[arg(long, value_parser = gibibytes)]
+    pub shelf_gib: Option<f64>,
+
     /// How much of their calls all gateways together may have on its way to the log through this replica. At high
     /// rates it grows by itself, to eight times this or 32 MiB at most
     #[arg(long, default_value_t = Settings::default().window_bytes as u64 / MIB, value_parser = value_parser!(u64).range(1..=64))]
@@ -126,6 +131,11 @@ pub struct Tuning {
     /// How much log to keep for replicas that fall behind. One that is further behind copies a snapshot
     #[arg(long, default_value_t = 2048, value_parser = value_parser!(u64).range(1..=1 << 30))]
     pub log_mib: u64,
+}
+
+fn gibibytes(text: &str) -> Result<f64, String> {
+    let size = text.parse().ok().filter(|size| (0.0..=1e9).contains(size));
+    size.ok_or_else(|| "write a number of GiB from 0 to 1000000000, such as 200 or 0.5".into())
 }
 
 fn at_least(least: &'static str) -> impl Fn(&str) -> Result<humantime::Duration, String> + Clone {
@@ -218,7 +228,11 @@ impl Config {
             (None, _) => self.listen.to_string(),
         };
         let secret = gavel_core::Secret(crate::machine::random());
-        Settings { name: self.name.as_str().into(), address: address.into(), secret, ..self.tuning.settings() }
+        // Then a queue that nobody serves is refused by name, long before a full disk refuses all new work.
+        let half_the_disk = || crate::meters::system::space(&self.data).map_or(0, |space| space.size_bytes / 2);
+        let shelf_bytes = self.tuning.shelf_gib.map_or_else(half_the_disk, |gib| (gib * (MIB << 10) as f64) as u64);
+        let (name, address) = (self.name.as_str().into(), address.into());
+        Settings { name, address, secret, shelf_bytes, ..self.tuning.settings() }
     }
 
     pub(crate) fn witness(&self) -> PathBuf {

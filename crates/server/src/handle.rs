@@ -12,10 +12,10 @@ use std::{
 
 use crossbeam_channel::{Receiver, Sender};
 use gavel_core::{
-    Input, Name, Replica, StreamId,
+    Input, Name, PageNumber, Replica, StreamId,
     applier::{self, Applier},
     handler::{self, Request},
-    state::State,
+    state::{Page, State},
 };
 use gavel_storage::{Error, Result};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
@@ -185,6 +185,10 @@ impl Handle {
     /// The key store has stored a batch of so many records. An applier that waits for that looks by itself.
     pub(crate) fn keys_stored(&self, count: usize) {
         self.applier.post_with(ApplierEvent::Input(applier::Input::KeysStored(count), None), false);
+    }
+
+    pub(crate) fn page_read(&self, number: PageNumber, page: Option<Page>) {
+        self.applier.post(ApplierEvent::Input(applier::Input::PageRead(number, page), None));
     }
 
     /// Passes a value on, or stops the replica: nothing can be promised once its disk has failed.

@@ -99,6 +99,8 @@ pub struct Contents {
     pub lost_jobs: u64,
     /// Delayed jobs that wait for the cluster to be reopened.
     pub held_jobs: usize,
+    /// Those of the open jobs that are on the shelf. A restore judges them only as they are read back.
+    pub shelved_jobs: usize,
     #[serde(skip)]
     replicas: Vec<Member>,
 }
@@ -118,6 +120,7 @@ impl Contents {
             transactions_in_doubt: state.doubts().len(),
             lost_jobs: 0,
             held_jobs: state.restoration().map_or(0, Restoration::held_jobs),
+            shelved_jobs: state.shelved_jobs(),
             replicas: state.members().cloned().collect(),
         }
     }

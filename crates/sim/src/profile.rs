@@ -97,6 +97,10 @@ fn draw_settings(random: &mut fastrand::Rng) -> Settings {
         log_cache_bytes: pick(random, &[0, 8 << 10, 1 << 20]),
         shard_backlog: pick(random, &[8, 10_000]),
         backlog_bytes: pick(random, &[256 << 10, 512 << 20, 512 << 20]),
+        // Nearly every job that waits is shelved, two or three to a page.
+        shelf_bytes: pick(random, &[0, 256 << 10, 1 << 30, 1 << 30, 1 << 30, 1 << 30]),
+        hot_job_bytes: pick(random, &[1, 1, 2 << 10, 16 << 10]),
+        page_jobs: pick(random, &[1, 2, 3]),
         max_calls: pick(random, &[8, 10_000, 10_000]),
         ..Settings::default()
     }
@@ -208,6 +212,7 @@ impl Profile {
         drift! {
             failure_timeout worker_lease key_retention recent_keys steps_per_entry snapshot_every_bytes
             shortcut_operations log_cache_bytes shard_backlog backlog_bytes max_calls
+            shelf_bytes hot_job_bytes page_jobs
         }
         settings
     }

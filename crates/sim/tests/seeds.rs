@@ -13,6 +13,7 @@ fn random_faults_break_no_promise() {
         "bursts",
         "calls finished on streams that were left",
         "calls left in doubt by gateways",
+        "cancellations of shelved jobs",
         "cancellations sent with their jobs",
         "cancellations that came first",
         "cancellations that succeeded",
@@ -41,8 +42,10 @@ fn random_faults_break_no_promise() {
         "old keys finished under a slow clock",
         "outcomes unknown",
         "pages repaired",
+        "pages shelved",
         "reads of old log",
         "shards quarantined",
+        "shelves fetched",
         "shortcuts begun",
         "single files replaced",
         "snapshots fetched",
@@ -110,6 +113,7 @@ fn restoring_a_backup_breaks_none() {
         "keys from before a restore refused",
         "parts from after a backup settled",
         "second restores",
+        "shelved jobs restored",
     ] {
         assert!(tally.counts.get(what).is_some_and(|&count| count >= 100), "too few {what}: {tally:?}");
     }

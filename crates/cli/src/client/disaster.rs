@@ -169,9 +169,15 @@ fn since_reopening(cut_off_ms: u64) -> String {
 }
 
 fn describe_restore(contents: &Contents) -> String {
-    let Contents { cluster, keys, transactions_in_doubt, .. } = contents;
+    let Contents { cluster, keys, transactions_in_doubt, shelved_jobs, .. } = contents;
+    let shelved = match shelved_jobs {
+        0 => String::new(),
+        _ => {
+            format!("\n- {shelved_jobs} more jobs wait on disk. The same rules lose or keep each, as it is read back.")
+        }
+    };
     format!(
-        "restored cluster {cluster}, with {keys} finished keys\n{}\n\
+        "restored cluster {cluster}, with {keys} finished keys\n{}{shelved}\n\
          - {transactions_in_doubt} transactions that were open are in doubt, and shards may hold others.\n{}\n\
          Start this replica, then the others on empty directories, then the shards; then run `gavel cluster doubts`.",
         what_is_lost(contents.time_ms, contents.lost_jobs),

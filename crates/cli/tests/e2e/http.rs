@@ -112,7 +112,7 @@ async fn keys_and_payloads_come_back_unchanged() {
 
 #[tokio::test]
 async fn a_full_cluster_says_when_to_come_back_and_finishes_what_it_holds() {
-    let cluster = Cluster::start("--replicas 1 --shards 0 --workers 0 -- --backlog-mib 1").await;
+    let cluster = Cluster::start("--replicas 1 --shards 0 --workers 0 -- --backlog-mib 1 --shelf-gib 0").await;
     let (http, body) = (cluster.http("replica-1"), json!({"queue": "default", "payload": "x".repeat(50_000)}));
     let mut accepted = 0;
     let refusal = loop {

@@ -37,6 +37,7 @@ mod security;
 mod seeing;
 mod settings;
 mod shards;
+mod shelf;
 mod shortcut;
 mod traces;
 mod transactions;

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use super::Applier;
+use super::{Applier, read_ahead::ReadAhead};
 use crate::{
     Epoch, LogTime,
     mail::{ApplierToReplica, LeaseNews},
@@ -40,8 +40,12 @@ impl Applier {
             (LeaseNews::Begin(epoch, origin), watch) => {
                 let leases = Leases::new(self.settings.failover_lease);
                 *watch = Some(LeaseWatch { epoch, origin, leases, next_check_at: Duration::ZERO, has_changed: true });
+                self.read_ahead = Some(ReadAhead::new(epoch));
             }
-            (LeaseNews::End, watch) => *watch = None,
+            (LeaseNews::End, watch) => {
+                *watch = None;
+                self.read_ahead = None;
+            }
             (LeaseNews::Heard(sessions, time), Some(watch)) => {
                 sessions.into_iter().for_each(|session| watch.leases.hear(session, time));
                 watch.note_change();

@@ -8,19 +8,20 @@ mod line;
 mod links;
 mod participants;
 mod questions;
+mod read_ahead;
 mod watchers;
 
 use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
 use crate::{
-    Board, BootId, Mail, Notice, Settings, Snapshot, StreamId,
+    Board, BootId, Index, Mail, Notice, PageNumber, Settings, Snapshot, StreamId,
     consensus::Entry,
     handler::{Handler, Reply, starting},
     mail::{
         ApplierToHandler, ApplierToReplica, Closing, HandlerToApplier, Manifest, Outcome, Progress, ReplicaToApplier,
         Service, Waiter,
     },
-    state::{Applied, Finished, State, Verdict, View},
+    state::{Applied, Finished, Page, State, Verdict, View},
     tuning::HEARTBEAT_EVERY,
 };
 use links::Address;
@@ -41,6 +42,8 @@ pub enum Input {
     FromHandler(StreamId, Mail<HandlerToApplier>),
     /// Answers one [`Output::StoreKeys`], which had this many records. It need not wake the applier.
     KeysStored(usize),
+    /// One for each page of an [`Output::ReadPages`]. The page is absent if it cannot be read now.
+    PageRead(PageNumber, Option<Page>),
 }
 
 /// They are performed in order. A snapshot is saved only once the records before it are durable.
@@ -49,6 +52,8 @@ pub enum Output {
     /// One for each entry. An empty one is not answered, and only says how far the key store is complete.
     StoreKeys(Finished),
     SaveSnapshot(Box<Snapshot>),
+    /// Read these pages of the shelf, once what came before has been stored.
+    ReadPages(Vec<PageNumber>),
     /// For the [`Board`](crate::Board).
     Post(Notice),
     ToReplica(Mail<ApplierToReplica>),
@@ -80,6 +85,10 @@ pub struct Applier {
     watchers: watchers::Watchers,
     participants: participants::Participants,
     leases: Option<leases::LeaseWatch>,
+    /// Present while this replica leads.
+    read_ahead: Option<read_ahead::ReadAhead>,
+    /// The last entry during which any job may have been on the shelf.
+    shelf_used_at: Index,
     to_replica: Mail<ApplierToReplica>,
 
     pub(crate) unstored_keys: usize,
@@ -106,6 +115,8 @@ impl Applier {
             watchers: Default::default(),
             participants: Default::default(),
             leases: None,
+            read_ahead: None,
+            shelf_used_at: state.applied(),
             to_replica: Mail::default(),
             unstored_keys: 0,
             unstored_bytes: 0,
@@ -148,6 +159,7 @@ impl Applier {
             Input::FromHandler(stream, mail) => {
                 mail.items.into_iter().for_each(|message| self.take_from_handler(stream, message))
             }
+            Input::PageRead(number, page) => self.take_page(number, page),
             Input::KeysStored(count) => {
                 self.unstored_keys -= count;
                 self.unstored_bytes -= self.unstored_batches.pop_front().expect("each batch is stored once");
@@ -163,6 +175,7 @@ impl Applier {
                 assert!(self.manifests.is_empty(), "a replica closes before it skips any verdicts");
                 self.entries.clear();
                 self.state = State::restore(*image);
+                self.shelf_used_at = self.state.applied();
             }
             ReplicaToApplier::TakeSnapshot(term) => {
                 self.snapshot = Some(Box::new(Snapshot { term, image: self.state.image() }))
@@ -188,6 +201,14 @@ impl Applier {
             HandlerToApplier::Ask(ticket, question) => {
                 let outcome = questions::answer(*question, &self.state, self.state.applied());
                 self.links.tell(stream, ApplierToHandler::Call(ticket, outcome));
+            }
+            HandlerToApplier::Place(call) => {
+                let (ticket, id) = (call.watch.ticket, call.watch.id);
+                let message = match self.place(stream, *call) {
+                    Some(outcome) => ApplierToHandler::Call(ticket, outcome),
+                    None => ApplierToHandler::Watching(ticket, id),
+                };
+                self.links.tell(stream, message);
             }
             HandlerToApplier::EndWait(ticket, id) => self.end_wait(stream, ticket, id),
             HandlerToApplier::Unwatch(ticket, id) => _ = self.watchers.remove(id, stream, ticket),
@@ -230,6 +251,7 @@ impl Applier {
         self.to_replica.take().into_iter().for_each(|mail| out(Output::ToReplica(mail)));
         self.links.flush(out);
 
+        self.read_wanted_pages(out);
         self.check_leases(now);
         self.to_replica.take().into_iter().for_each(|mail| out(Output::ToReplica(mail)));
     }
@@ -280,6 +302,13 @@ impl Applier {
 
     /// Acts on an entry that has just been applied.
     fn act_on(&mut self, applied: &mut Applied, committed_at: Duration) {
+        if self.state.shelved_jobs() > 0 || !applied.finished.pages().is_empty() {
+            self.shelf_used_at = self.state.applied().next();
+            self.note_shelved(applied.finished.pages());
+        }
+        if let Some(reading) = &mut self.read_ahead {
+            applied.finished.dropped().iter().for_each(|&page| reading.forget(page));
+        }
         // Before the effects, which may answer a call that the same entry has saved.
         for (parcel, verdicts) in applied.verdicts.drain(..) {
             self.take_verdicts(parcel, verdicts, committed_at);

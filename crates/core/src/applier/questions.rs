@@ -1,10 +1,11 @@
 //! Answers what handlers ask of the state about calls that are off the usual path.
 
+use super::Applier;
 use crate::{
-    Code, Index, KeyId, QueueScope, Refusal,
+    Code, Index, KeyId, QueueScope, Refusal, StreamId,
     handler::{Action, held_by_a_transaction},
-    mail::{ImportedJob, Outcome, Question},
-    state::State,
+    mail::{ImportedJob, Outcome, Question, Unfinished},
+    state::{State, Whereabouts},
 };
 
 pub(super) fn answer(question: Question, state: &State, as_of: Index) -> Outcome {
@@ -21,13 +22,31 @@ pub(super) fn answer(question: Question, state: &State, as_of: Index) -> Outcome
             let is_allowed = scope.map_or(Ok(()), |scope| check_completed_queue(&action, &scope, state));
             Outcome::Screened { refusal: is_allowed.and_then(|()| action.admit(state)).err(), imported_job, as_of }
         }
-        Question::Explain { id, key, origin, is_imported, is_submission } => {
-            Outcome::Refused(match state.check_unused(id, &key, origin) {
-                Err(refusal) => refusal,
-                Ok(()) if is_imported && (is_submission || !state.is_reserved(id)) => held_by_a_transaction(),
-                Ok(()) => Refusal::new(Code::NotFound, format!("nothing has been saved under key {key:?} so far")),
-            })
+    }
+}
+
+impl Applier {
+    /// Returns nothing if the call now watches its job.
+    pub(super) fn place(&mut self, stream: StreamId, mut call: Unfinished) -> Option<Outcome> {
+        // A key that was neither in memory, finished nor on the shelf at one entry had not been submitted by then.
+        let may_have_moved = self.shelf_used_at >= call.missed_at.unwrap_or(call.through);
+        let shelved = call.shelved.take();
+        match (self.state.locate(call.watch.id, shelved.as_deref(), call.through), shelved) {
+            (Whereabouts::Shelved, Some(job)) if !call.is_cancellation => self.watch_shelved(stream, &call.watch, &job),
+            (Whereabouts::Shelved | Whereabouts::Doomed, Some(job)) => Some(Outcome::Recall(job)),
+            (Whereabouts::InMemory | Whereabouts::Moved, _) if may_have_moved => Some(Outcome::Moved),
+            (Whereabouts::Absent, _) if may_have_moved && call.has_later_record => Some(Outcome::Moved),
+            _ => Some(Outcome::Refused(explain_absence(&call, &self.state))),
         }
+    }
+}
+
+fn explain_absence(Unfinished { watch, key, origin, is_imported, .. }: &Unfinished, state: &State) -> Refusal {
+    let is_submission = watch.fingerprint.is_some();
+    match state.check_unused(watch.id, key, *origin) {
+        Err(refusal) => refusal,
+        Ok(()) if *is_imported && (is_submission || !state.is_reserved(watch.id)) => held_by_a_transaction(),
+        Ok(()) => Refusal::new(Code::NotFound, format!("nothing has been saved under key {key:?} so far")),
     }
 }
 

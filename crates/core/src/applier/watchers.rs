@@ -10,7 +10,7 @@ use crate::{
     ClientKeyedMap, Few, KeyId, Kind, Milestone, Record, Status, StreamId, Ticket,
     handler::LARGE_ANSWER_BYTES,
     mail::{ApplierToHandler, Outcome, WaitEnd, Watch},
-    state::Verdict,
+    state::{Page, ShelvedJob, Verdict},
 };
 
 /// How large the calls that only wait may be together. Their gateways keep them, to send again, in twice this room.
@@ -33,6 +33,8 @@ pub(super) struct Watchers {
     /// One watcher of each key. Only retries and reads make `others`.
     first: ClientKeyedMap<KeyId, Watcher>,
     others: BTreeMap<(KeyId, StreamId, Ticket), Watcher>,
+    /// The status with which each watched job was last shelved. Some that are no longer watched may be left.
+    shelved: ClientKeyedMap<KeyId, Status>,
     bytes: usize,
     last_serial: u64,
     /// Those next in line to be evicted, the oldest last. Some may have gone. It is filled only when it is needed.
@@ -87,6 +89,14 @@ impl Watchers {
         satisfied
     }
 
+    fn note_shelved(&mut self, id: KeyId, status: Status) {
+        if self.shelved.len() > 2 * self.len() {
+            let all = std::mem::take(&mut self.shelved);
+            self.shelved = all.into_iter().filter(|(id, _)| self.has(*id)).collect();
+        }
+        self.shelved.insert(id, status);
+    }
+
     fn newest_first(&self) -> Vec<(KeyId, Watcher)> {
         let others = self.others.iter().map(|((id, ..), watcher)| (id, watcher));
         let mut all = Vec::from_iter(self.first.iter().chain(others).map(|(&id, &watcher)| (id, watcher)));
@@ -131,6 +141,31 @@ impl Applier {
         }
         self.watchers.add(stream, watch, took_effect);
         None
+    }
+
+    /// The same for a job that is on the shelf. It comes back before it starts or ends, so its watchers hear of that.
+    pub(super) fn watch_shelved(&mut self, stream: StreamId, watch: &Watch, job: &ShelvedJob) -> Option<Outcome> {
+        let (open, status) = (job.open(), self.state.shelved_progress(job).status);
+        if watch.fingerprint.is_some_and(|own| own != open.fingerprint) {
+            return Some(Outcome::Mismatch(open.fingerprint));
+        } else if open.milestone >= watch.until {
+            return Some(Outcome::Status { status: Some(status), took_effect: false, end: WaitEnd::SoFar });
+        }
+        self.watchers.add(stream, watch, false);
+        self.watchers.note_shelved(watch.id, status);
+        None
+    }
+
+    /// Keeps what a wait that ends early must say of each watched job in these new pages.
+    pub(super) fn note_shelved(&mut self, pages: &[Page]) {
+        for page in pages {
+            for (row, id) in page.ids().enumerate() {
+                if self.watchers.has(id) {
+                    let job = page.job(row).expect("a page has a row for each of its ids");
+                    self.watchers.note_shelved(id, self.state.shelved_progress(&job).status);
+                }
+            }
+        }
     }
 
     pub(super) fn note_underway(&mut self, id: KeyId) {
@@ -185,7 +220,8 @@ impl Applier {
         {
             return None;
         }
-        let status = self.state.status(id).expect("a watched key is open");
+        let status = self.state.status(id).or_else(|| self.watchers.shelved.get(&id).cloned());
+        let status = status.expect("a watched key is in memory or on the shelf");
         if id.kind() == Kind::Transaction {
             self.links.note_copy(stream, status.bytes());
         }

@@ -3,6 +3,8 @@
 //! A submission is looked up among the finished keys and, if new, sent through the log. A read sends a barrier through
 //! the log, which makes it linearizable, and so does a retry that is known to be of open work. Either way the applier
 //! then watches the call's key, or the call finds it on disk, until it has got as far as the client asked.
+//!
+//! A job on the shelf is found on the disk too. It can come back meanwhile, so the applier judges what was read there.
 
 mod imported;
 mod look_ups;
@@ -17,8 +19,8 @@ pub(crate) use imported::held_by_a_transaction;
 use super::{Action, Call, Handler, Measure, Operation, Reply, Stage};
 use crate::{
     CallerId, Code, Fingerprint, Found, Index, KeyId, LookUp, Record, Refusal, Status, Ticket,
-    mail::{HandlerToApplier, ImportedJob, Outcome, Question, WaitEnd, Waiter, Watch},
-    state::{KeyCheck, Outgoing},
+    mail::{HandlerToApplier, ImportedJob, Outcome, Question, Unfinished, WaitEnd, Waiter, Watch},
+    state::{KeyCheck, Outgoing, ShelvedJob},
     tuning::LARGEST_GROWN_WINDOW,
 };
 
@@ -114,9 +116,13 @@ impl Pending {
         self.is_saved && !self.is_read()
     }
 
-    fn waiter(&self, ticket: Ticket) -> Waiter {
+    fn watch(&self, ticket: Ticket) -> Watch {
         let Call { id, until, .. } = self.call;
-        Waiter::Call(Watch { ticket, id, until, fingerprint: self.fingerprint, bytes: self.bytes })
+        Watch { ticket, id, until, fingerprint: self.fingerprint, bytes: self.bytes }
+    }
+
+    fn waiter(&self, ticket: Ticket) -> Waiter {
+        Waiter::Call(self.watch(ticket))
     }
 }
 
@@ -262,7 +268,7 @@ impl Handler {
         }
     }
 
-    pub(super) fn take_found(&mut self, Found { ticket, record, taken_job, through }: Found) {
+    pub(super) fn take_found(&mut self, Found { ticket, record, shelved, taken_job, through }: Found) {
         self.calls.look_ups.note_answer(ticket, self.now);
         if !self.calls.table.contains(ticket) {
             return;
@@ -270,11 +276,14 @@ impl Handler {
         let Pending { phase, is_imported, .. } = self.calls.table[ticket];
         // A job that was submitted after a cancellation may have finished by now, and its end is no answer to that.
         let is_too_late = |record: &Record| matches!(phase, Phase::Fetching(at) if record.finished_at > at);
+        let has_later_record = record.as_deref().is_some_and(is_too_late);
         match (phase, record.filter(|record| !self.view.has_forgotten(record) && !is_too_late(record))) {
             (Phase::Resolving { otherwise }, _) => self.take_resolution(ticket, taken_job, otherwise),
             (_, Some(record)) => self.answer_from_record(ticket, *record),
+            // It repeats open work, of which this replica may have old news.
+            (Phase::Checking, None) if shelved.is_some() => self.forward(ticket, &Outgoing::Barrier),
             (Phase::Checking, None) if !is_imported => self.submit(ticket, through, taken_job),
-            (_, None) => self.explain_absence(ticket),
+            (_, None) => self.place(ticket, shelved, has_later_record, through),
         }
     }
 
@@ -310,16 +319,32 @@ impl Handler {
         self.timings.extend(pending.timed_from.map(|from| (Measure::Stage(Stage::Check), self.now - from)));
     }
 
-    fn explain_absence(&mut self, ticket: Ticket) {
-        let Pending { call, is_imported, fingerprint, .. } = &self.calls.table[ticket];
-        let question = Question::Explain {
-            id: call.id,
-            key: call.key.clone(),
-            origin: call.key_origin(&self.view),
-            is_imported: *is_imported,
-            is_submission: fingerprint.is_some(),
+    /// Asks the applier where a key is that has no record to answer with.
+    fn place(&mut self, ticket: Ticket, shelved: Option<Box<ShelvedJob>>, has_later_record: bool, through: Index) {
+        let pending = &mut self.calls.table[ticket];
+        let unfinished = Unfinished {
+            watch: pending.watch(ticket),
+            key: pending.call.key.clone(),
+            origin: pending.call.key_origin(&self.view),
+            is_imported: pending.is_imported,
+            is_cancellation: matches!(pending.call.action, Action::Cancel),
+            missed_at: if let Phase::Fetching(at) = pending.phase { Some(at) } else { None },
+            shelved,
+            has_later_record,
+            through,
         };
-        self.ask(ticket, question);
+        pending.phase = Phase::Asking;
+        self.to_applier.push(HandlerToApplier::Place(Box::new(unfinished)));
+    }
+
+    /// Sends a call about a job that is on record through the log again, with the job's row if that must be recalled.
+    fn forward_again(&mut self, ticket: Ticket, shelved: Option<ShelvedJob>) {
+        let call = &self.calls.table[ticket].call;
+        let command = match call.action {
+            Action::Cancel => shelved.map_or(Outgoing::Cancel(call.id), Outgoing::CancelShelved),
+            _ => shelved.map_or(Outgoing::Barrier, Outgoing::Recall),
+        };
+        self.forward(ticket, &command);
     }
 
     pub(super) fn take_outcome(&mut self, ticket: Ticket, outcome: Outcome) {
@@ -343,7 +368,10 @@ impl Handler {
                 pending.took_effect = took_effect;
                 self.fetch_record(ticket, as_of);
             }
+            Outcome::CheckAgain if matches!(pending.call.action, Action::Cancel) => self.forward_again(ticket, None),
             Outcome::CheckAgain => self.screen(ticket),
+            Outcome::Moved => self.forward_again(ticket, None),
+            Outcome::Recall(job) => self.forward_again(ticket, Some(*job)),
             Outcome::Refused(refusal) => self.refuse(ticket, refusal),
             Outcome::InDoubt(why) if pending.is_read() => self.refuse(ticket, why),
             Outcome::InDoubt(why) => self.refuse(ticket, in_doubt(&why)),

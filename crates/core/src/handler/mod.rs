@@ -260,6 +260,7 @@ impl Handler {
                 watching.into_iter().for_each(|(ticket, id, took_effect)| self.watch(ticket, id, took_effect));
             }
             ApplierToHandler::Call(ticket, outcome) => self.take_outcome(ticket, outcome),
+            ApplierToHandler::Watching(ticket, id) => self.watch(ticket, id, false),
             ApplierToHandler::Obeyed(id, outcome) => {
                 self.orders.retain(|&waiting| waiting != id);
                 self.frames.send(id, outcome.map_or_else(Reply::Refused, |()| Reply::Obeyed));

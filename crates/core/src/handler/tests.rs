@@ -185,7 +185,7 @@ impl Fixture {
             let record = self.records.iter().find(|(id, _)| *id == key).map(|(_, record)| record.clone().into());
             let taken_job = job_keys.iter().position(|key| self.records.iter().any(|(id, _)| id == key));
             let through = self.state().applied();
-            self.handler().take_found(Found { ticket, record, taken_job, through });
+            self.handler().take_found(Found { ticket, record, shelved: None, taken_job, through });
         }
     }
 
@@ -505,7 +505,7 @@ fn a_submissions_look_up_waits_behind_few_reads_and_every_read_has_its_turn() {
     // One that is being fetched and one that is not are given up.
     [reads[0], reads[1999]].into_iter().for_each(|read| fixture.send(read, Request::Release));
     for LookUp { ticket, .. } in look_ups {
-        let found = Found { ticket, record: None, taken_job: None, through: fixture.state().applied() };
+        let found = Found { ticket, record: None, shelved: None, taken_job: None, through: fixture.state().applied() };
         fixture.handler().take_found(found);
     }
     fixture.settle();
@@ -855,7 +855,7 @@ fn a_cancellation_is_not_answered_with_the_end_of_a_job_that_came_after_it() {
     fixture.settle();
 
     let record = Some(fixture.records[0].1.clone().into());
-    let found = Found { ticket, record, taken_job: None, through: fixture.state().applied() };
+    let found = Found { ticket, record, shelved: None, taken_job: None, through: fixture.state().applied() };
     fixture.handler().take_found(found);
     fixture.flush();
     assert!(matches!(fixture.answer_to(early), Some(Reply::Refused(why)) if why.code == Code::NotFound));

@@ -62,6 +62,11 @@ impl Replica {
                     sequencer.lease_directives.extend(directives);
                 }
             }
+            ApplierToReplica::Unshelve(epoch, page) => {
+                if let Some(sequencer) = self.sequencer.as_mut().filter(|it| it.epoch() == epoch) {
+                    sequencer.pages.push_back(page);
+                }
+            }
         }
     }
 

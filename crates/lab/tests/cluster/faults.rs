@@ -116,6 +116,7 @@ workloads!(
     leader_signals,
     participants_lose_disks,
     participants_restart,
+    shelved_jobs,
     three_killed,
     total_power_loss,
     worker_wakes_late,

@@ -1,4 +1,4 @@
-//! The threads that append finished keys to the archive, index them, and save snapshots.
+//! The threads that append finished keys to the archive, index them, save snapshots, and read the shelf's pages back.
 
 use std::{
     sync::{
@@ -11,10 +11,10 @@ use std::{
 
 use crossbeam_channel::{Receiver, Sender};
 use gavel_core::{
-    Found, Index, Input, LookUp, ReplicaId, Snapshot,
+    Found, Index, Input, LookUp, PageNumber, ReplicaId, Snapshot,
     state::{Finished, Image},
 };
-use gavel_storage::{Folder, KeyStore, Pinned, Result};
+use gavel_storage::{Error, Folder, KeyStore, Pinned, Result};
 use tokio::sync::oneshot;
 
 use super::look_ups::{Later, READERS, Reads};
@@ -25,6 +25,8 @@ use crate::{
 };
 
 const TIDY_EVERY: Duration = Duration::from_millis(100);
+/// They are not the readers of look-ups, so neither kind of read waits behind the other.
+const PAGE_READERS: usize = 4;
 
 enum Task {
     Store(Finished),
@@ -32,6 +34,8 @@ enum Task {
     Save(Box<Snapshot>),
     Mark(Box<Image>, oneshot::Sender<(Image, Pinned)>),
     Adopt(Box<Snapshot>, Box<Pinned>, ReplicaId),
+    /// This passes through so that its pages have been written.
+    ReadPages(Vec<PageNumber>),
 }
 
 struct Save {
@@ -56,13 +60,17 @@ impl KeyKeeper {
     pub(crate) fn start(store: KeyStore, folder: Folder, core: &Handle) -> Self {
         let (tasks, queued_tasks) = crossbeam_channel::unbounded();
         let (saves, queued_saves) = crossbeam_channel::unbounded();
+        let (pages, queued_pages) = crossbeam_channel::unbounded();
         let saved = store.through();
         let keeper = Self { tasks, pending: Arc::default(), reads: Arc::new(Reads::new(store.clone())), store, folder };
-        keeper.spawn("archive", core, move |keeper, core| keeper.serve(queued_tasks, &saves, core));
+        keeper.spawn("archive", core, move |keeper, core| keeper.serve(queued_tasks, &saves, &pages, core));
         keeper.spawn("snapshots", core, move |keeper, core| keeper.save_snapshots(queued_saves, saved, core));
         keeper.spawn("archive-index", core, |keeper, _| keeper.tidy());
         for _ in 0..READERS {
             keeper.spawn("archive-read", core, |keeper, _| keeper.reads.serve());
+        }
+        for pages in std::iter::repeat_n(queued_pages, PAGE_READERS) {
+            keeper.spawn("shelf-read", core, move |keeper, core| keeper.serve_pages(pages, core));
         }
         keeper
     }
@@ -91,6 +99,11 @@ impl KeyKeeper {
         self.reads.look_up(look_ups, later)
     }
 
+    /// Each page gets a [`Handle::page_read`].
+    pub(crate) fn read_pages(&self, pages: Vec<PageNumber>) {
+        self.send(Task::ReadPages(pages));
+    }
+
     /// While it is set, only keys that are on record get through, and calls that end work.
     pub(crate) fn refuse_new_work(&self, are_disks_full: bool) {
         if self.reads.are_disks_full.swap(are_disks_full, SeqCst) != are_disks_full {
@@ -115,7 +128,13 @@ impl KeyKeeper {
         self.send(Task::Adopt(snapshot, Box::new(keys), from));
     }
 
-    fn serve(&self, tasks: Receiver<Task>, saves: &Sender<Save>, core: &Handle) -> Result<()> {
+    fn serve(
+        &self,
+        tasks: Receiver<Task>,
+        saves: &Sender<Save>,
+        pages: &Sender<PageNumber>,
+        core: &Handle,
+    ) -> Result<()> {
         hurry();
         for task in tasks {
             match task {
@@ -137,9 +156,20 @@ impl KeyKeeper {
                     let keys = self.store.adopt(*received, &snapshot.image)?;
                     let _ = saves.send(Save { keys, snapshot, fetched_from: Some(from) });
                 }
+                Task::ReadPages(numbers) => numbers.into_iter().for_each(|number| _ = pages.send(number)),
             }
             self.pending.fetch_sub(1, SeqCst);
             self.reads.resume();
+        }
+        Ok(())
+    }
+
+    fn serve_pages(&self, numbers: Receiver<PageNumber>, core: &Handle) -> Result<()> {
+        for number in numbers {
+            match METERS.shelf_reads.time(|| self.store.page(number)) {
+                Err(Error::Unavailable(_)) => core.page_read(number, None),
+                page => core.page_read(number, page?),
+            }
         }
         Ok(())
     }

@@ -1,4 +1,5 @@
-//! Look-ups of finished keys. Memory answers for nearly every new key, on the asking thread, and a pool reads the rest.
+//! Look-ups of finished keys and shelved jobs.
+//! Memory answers for nearly every new key, on the asking thread, and a pool reads the rest.
 //!
 //! Callers take turns at the pool, one look-up each, so one token's flood of old keys delays another's by one read.
 
@@ -183,7 +184,8 @@ impl Reads {
             }
             match found {
                 Ok(found) => {
-                    let bytes = found.record.as_ref().map_or(0, |record| record.status.bytes()).min(ANSWER_BYTES);
+                    let bytes = found.record.as_ref().map_or(0, |record| record.status.bytes());
+                    let bytes = (bytes + found.shelved.as_ref().map_or(0, |job| job.bytes.len())).min(ANSWER_BYTES);
                     if bytes > SMALL_BYTES {
                         answers.room = waiter.block_on(self.room.clone().acquire_many_owned(bytes as u32)).ok();
                     }
@@ -198,7 +200,8 @@ impl Reads {
 
     fn read(&self, look_up: &LookUp, bytes_read: &mut usize) -> Result<Found> {
         let found = METERS.key_look_ups.time(|| self.store.look_up(look_up, bytes_read))?;
-        if look_up.is_for_new_work && found.record.is_none() && self.are_disks_full.load(Relaxed) {
+        let is_absent = found.record.is_none() && found.shelved.is_none();
+        if look_up.is_for_new_work && is_absent && self.are_disks_full.load(Relaxed) {
             return Err(Error::Unavailable(DISKS_FULL));
         }
         Ok(found)

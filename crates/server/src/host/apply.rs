@@ -55,6 +55,7 @@ fn perform(output: Output, shared: &Shared, links: &Links) {
     match output {
         Output::StoreKeys(records) => shared.keys.store(records),
         Output::SaveSnapshot(snapshot) => shared.keys.save(snapshot),
+        Output::ReadPages(pages) => shared.keys.read_pages(pages),
         Output::Post(notice) => {
             // First, so that nobody is told of a revocation, or welcomed after one, while the token still works.
             if notice.view.revoked().len() != shared.core.revoked.borrow().len() {

@@ -35,6 +35,7 @@ pub(crate) struct Meters {
     pub(crate) connections_refused: AtomicU64,
     pub(crate) log_syncs: Histogram,
     pub(crate) key_look_ups: Histogram,
+    pub(crate) shelf_reads: Histogram,
     /// Pages of the archive that wait for a copy from another replica, and those that have had one.
     pub(crate) damaged_pages: AtomicU64,
     pub(crate) repaired_pages: AtomicU64,

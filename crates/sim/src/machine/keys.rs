@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use gavel_archive::{Layout, Settings};
-use gavel_core::{KeyId, LookUp, Record, Snapshot, handler::Input};
+use gavel_core::{KeyId, LookUp, Record, Snapshot, handler::Input, state::Image};
 use gavel_storage::{Disk, Error, KeyFolder, KeySizes, KeyStore, Marks, Part, Result, backup};
 
 use super::Storage;
+use crate::referee::Referee;
 
 impl Storage {
     pub(crate) fn open_keys(&mut self, saved: Option<(&Snapshot, &Marks)>, random: &mut fastrand::Rng) -> Result<()> {
@@ -44,6 +45,24 @@ impl Storage {
 
     pub(crate) fn key_store(&self) -> &KeyStore {
         self.key_store.as_ref().expect("a process is running")
+    }
+
+    /// The store, which is at the image's entry, must hold just its pages, with the same bytes as on every replica.
+    pub(super) fn check_shelf(&self, image: &Image, referee: &Referee) -> Result<()> {
+        let mut rows = 0;
+        for number in image.live_pages().iter() {
+            let page = match self.key_store().page(number) {
+                Err(Error::Unavailable(_)) if self.may_have_damaged_keys => return Ok(()),
+                Err(Error::Unavailable(_)) | Ok(None) => panic!("a replica must hold page {number} of its snapshot"),
+                Err(error) => return Err(error),
+                Ok(Some(page)) => page,
+            };
+            referee.log.shelf.check_page(&page);
+            rows += page.ids().count() as u64;
+        }
+        let stored = self.key_store().pin_current()?.marks.of(Part::Shelf).record_count();
+        assert_eq!(stored, rows, "a replica must free the pages that have come back");
+        Ok(())
     }
 
     /// Answers as the server does: from memory if it can, and otherwise from the disk.

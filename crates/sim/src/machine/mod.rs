@@ -244,6 +244,7 @@ impl Machine {
         let recovered =
             recover(self.storage.log.clone(), self.witness.clone(), env.profile.log, snapshot.as_ref(), &start)?;
         self.storage.open_keys(snapshot.as_ref().zip(marks.as_ref()), &mut env.random)?;
+        snapshot.iter().try_for_each(|snapshot| self.storage.check_shelf(&snapshot.image, &env.referee))?;
         let standing = recovered.contents.hard.standing;
         tracing::info!(replica = self.index, ?standing, "starting");
         assert!(standing != Standing::Stale || self.may_be_damaged, "a sound disk was taken for stale");
@@ -339,6 +340,7 @@ impl Machine {
             Loss::Bit if env.chance(0.25) => self.storage.root.flip_bit(&mut env.random),
             Loss::Bit => self.storage.log.flip_bit(&mut env.random),
         }
+        self.storage.may_have_damaged_keys |= matches!(loss, Loss::Bit | Loss::File(File::Snapshot, _));
         self.has_amnesia = true;
         self.has_gone_back |= matches!(loss, Loss::SinceBackup | Loss::SinceBirth);
         // A copy may hold rot too.

@@ -6,14 +6,14 @@ use std::{
 };
 
 use gavel_core::{
-    Envelope, Index, Input, LookUp, Message, Need, Now, Output, Relay, ReplicaId, Snapshot, StreamId, WriteNumber,
-    applier,
+    Envelope, Index, Input, LookUp, Message, Need, Now, Output, PageNumber, Relay, ReplicaId, Snapshot, StreamId,
+    WriteNumber, applier,
     consensus::{Entry, SavedGenerations, Write},
     handler::{self, Request},
     state::{Finished, Intent, OpenWorker, State},
 };
 use gavel_storage::{
-    Pinned, Result, generations,
+    Error, Pinned, Result, generations,
     log::{self, Log},
 };
 
@@ -70,6 +70,7 @@ pub(super) enum KeyTask {
     Store(Finished),
     LookUp(StreamId, Vec<LookUp>),
     Save(Box<Save>),
+    ReadPages(Vec<PageNumber>),
 }
 
 pub(super) struct Save {
@@ -296,11 +297,25 @@ impl Process {
                     .look_up(keys)?
                     .into_iter()
                     .for_each(|input| self.threads.post_to_handler(stream, input, env)),
+                KeyTask::ReadPages(mut numbers) => {
+                    // The server reads them on several threads.
+                    env.random.shuffle(&mut numbers);
+                    for number in numbers {
+                        let page = match store.page(number) {
+                            Err(Error::Unavailable(_)) => None,
+                            page => page?,
+                        };
+                        self.threads.applier.post(applier::Input::PageRead(number, page), true, env);
+                    }
+                }
                 KeyTask::Save(mut save) => {
                     save.keys = match save.keys {
                         Some(received) => store.adopt(received, &save.snapshot.image)?,
                         None => store.mark(&save.snapshot.image)?,
                     };
+                    if save.keys.is_some() {
+                        storage.check_shelf(&save.snapshot.image, &env.referee)?;
+                    }
                     self.saves.push(*save, env.profile.disk * 4, env);
                 }
             }
@@ -308,6 +323,9 @@ impl Process {
         for Save { snapshot, keys, fetched_from } in self.saves.take_due(env.now) {
             let index = snapshot.image.position().index;
             if let Some(keys) = keys.filter(|_| index > self.saved) {
+                if fetched_from.is_some() && snapshot.image.live_pages().iter().next().is_some() {
+                    env.referee.count("shelves fetched");
+                }
                 store.save(&storage.root, &snapshot, keys)?;
                 self.saved = index;
             }
@@ -474,6 +492,7 @@ impl Process {
                     disk,
                     env,
                 ),
+                applier::Output::ReadPages(pages) => self.keys.push(KeyTask::ReadPages(pages), disk, env),
                 applier::Output::Post(notice) => self.threads.board.notice = notice,
                 applier::Output::ToReplica(mail) => {
                     let is_urgent = mail.is_urgent;

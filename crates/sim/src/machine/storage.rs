@@ -17,6 +17,8 @@ pub(crate) struct Storage {
     pub(crate) root: SimDisk,
     pub(crate) place: Place,
     pub(super) keys: SimDisk,
+    /// A bit of its keys has been flipped, or its snapshot replaced.
+    pub(super) may_have_damaged_keys: bool,
     /// Open while a process runs.
     pub(super) key_store: Option<KeyStore>,
 }
@@ -30,6 +32,7 @@ impl Storage {
             root: SimDisk::new(&seal, fuse),
             place,
             keys: SimDisk::new(&seal, fuse),
+            may_have_damaged_keys: false,
             key_store: None,
         }
     }
@@ -80,6 +83,7 @@ impl Storage {
             root: self.root.copy(),
             place: self.place,
             keys: self.keys.copy(),
+            may_have_damaged_keys: self.may_have_damaged_keys,
             key_store: None,
         }
     }

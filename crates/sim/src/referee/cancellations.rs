@@ -20,8 +20,10 @@ pub(super) struct CancellationReferee {
 impl CancellationReferee {
     pub(super) fn note_batch(&mut self, AppliedBatch { position, batch, applied, .. }: &AppliedBatch, model: &State) {
         for command in commands(batch) {
-            if let Command::Cancel(job) = command {
-                self.cancelled_at.insert(job, position.index);
+            match command {
+                Command::Cancel(job) => _ = self.cancelled_at.insert(job, position.index),
+                Command::CancelShelved(job) => _ = self.cancelled_at.insert(job.id(), position.index),
+                _ => {}
             }
         }
         for effect in &applied.effects {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use gavel_core::{
     Epoch, KeyId, Settings,
-    state::{Batch, Command},
+    state::{Batch, Command, Directive},
 };
 
 use super::{Referee, log::AppliedBatch};
@@ -65,6 +65,13 @@ impl Referee {
             entry_items += items(&command);
             if matches!(&command, Command::Inventory(.., inventory) if inventory.total >= BIG_INVENTORY_PARTS) {
                 self.count("big inventories");
+            } else if matches!(&command, Command::CancelShelved(_)) {
+                self.count("cancellations of shelved jobs");
+            }
+        }
+        for directive in &applied.batch.directives {
+            if let Directive::Unshelve(page) = directive {
+                entry_items += page.ids().count();
             }
         }
         if self.log.model.has_due_work() {
@@ -90,7 +97,7 @@ impl Referee {
     fn check_memory(&self) {
         let model = &self.log.model;
         let encoded = postcard::experimental::serialized_size(&model.image()).expect("a state always encodes");
-        let counted = model.transaction_bytes() + model.job_bytes();
+        let counted = model.transaction_bytes() + model.job_bytes() + model.shelf_memory_bytes();
         let verdicts = model.restoration().map_or(0, |restoration| restoration.doubts_remembered());
         let allowance = FIXED_BYTES + BYTES_PER_FINISHED_KEY * (self.log.finished.len() + verdicts);
         assert!(

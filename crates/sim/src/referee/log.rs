@@ -12,6 +12,7 @@ use gavel_core::{
 };
 use gavel_proto::reply::Body;
 
+use super::shelf::ShelfReferee;
 use crate::{group, machine::Running};
 
 #[derive(Default)]
@@ -27,6 +28,7 @@ pub(crate) struct LogReferee {
     /// A state that has seen every entry, and never a snapshot.
     pub(crate) model: State,
     pub(crate) finished: BTreeMap<KeyId, Record>,
+    pub(crate) shelf: ShelfReferee,
     /// The keys that were in the log of a cluster that has been lost. Shards may still be owed their decisions.
     pub(super) lost_keys: BTreeSet<KeyId>,
 }
@@ -67,6 +69,7 @@ impl LogReferee {
         *digest = restored.digest();
         self.model = State::restore(restored);
         self.finished = finished;
+        self.shelf.note_restore(&self.model);
     }
 
     /// Returns what the entry did, if it is a batch that no replica had applied before.
@@ -87,6 +90,7 @@ impl LogReferee {
             "saved must mean durable on a majority, and {:?} is on {copies:b}",
             entry.position
         );
+        let batch = Batch::decode(&entry.data).ok().inspect(|batch| self.shelf.check_returns(batch));
         let mut applied = Applied::default();
         let accesses_before = State::row_accesses();
         self.model.apply(entry, BootId(0), &mut applied);
@@ -95,8 +99,8 @@ impl LogReferee {
             assert!(self.finished.insert(*id, record.clone()).is_none(), "a key must never run twice, and {id:?} has");
         }
         self.committed.push((entry.clone(), self.model.image().digest()));
-        let batch = Batch::decode(&entry.data).ok()?;
-        Some(AppliedBatch { position: entry.position, batch, applied, row_accesses })
+        self.shelf.note_applied(&applied.finished, &self.model);
+        Some(AppliedBatch { position: entry.position, batch: batch?, applied, row_accesses })
     }
 
     pub(crate) fn inspect(&mut self, machine: usize, replica: Running, compare_state: bool) {
@@ -132,6 +136,6 @@ impl LogReferee {
     }
 
     pub(crate) fn has(&self, id: KeyId) -> bool {
-        self.model.open(id).is_some() || self.finished.contains_key(&id)
+        self.model.open(id).is_some() || self.finished.contains_key(&id) || self.shelf.find(&self.model, id).is_some()
     }
 }

@@ -12,6 +12,7 @@ mod relay;
 mod reopening;
 mod restores;
 mod retention;
+mod shelf;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -118,6 +119,7 @@ impl Referee {
     pub(crate) fn note_applied(&mut self, entry: &Entry, now: Duration) {
         self.note_restart_of_votes(entry, now);
         let Some(applied) = self.log.note_applied(entry) else { return };
+        applied.applied.finished.pages().iter().for_each(|_| self.count("pages shelved"));
         self.check_cost(&applied);
         self.check_attempts(&applied);
         self.check_leases(&applied);

@@ -10,7 +10,7 @@ use std::{
 
 use gavel_core::{
     Epoch, JobState, JobStatus, KeyId, Kind, Lineage, Record, SessionId, Snapshot, Status, Token,
-    state::{Dispatch, Effect, Image, RestorePlan, State},
+    state::{Awaited, Dispatch, Effect, Image, RestorePlan, State, Whereabouts},
 };
 
 use super::{
@@ -47,6 +47,8 @@ pub(crate) struct RestoreReferee {
     started_at_most_once: BTreeSet<Origin>,
     /// The latest attempt of each job that any cluster has dispatched.
     started_jobs: BTreeMap<String, u32>,
+    /// The shelved jobs that the latest restore has lost. Each gets its record only when it is read back.
+    doomed: BTreeSet<KeyId>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -77,6 +79,10 @@ impl RestoreReferee {
         for session in model.worker_sessions() {
             assert!(session > self.lost.session, "a restored cluster must reuse no session");
             self.issued.session = self.issued.session.max(session);
+        }
+        for (id, record) in applied.finished.records().filter(|(id, _)| self.doomed.contains(id)) {
+            let is_lost = matches!(record.status, Status::Job(JobStatus { state: JobState::Lost(_), .. }));
+            assert!(is_lost, "{id:?} may have run since the backup, and must end as lost");
         }
         for effect in &applied.effects {
             if let Effect::Dispatch(session, number) = *effect {
@@ -127,6 +133,7 @@ impl Referee {
         self.retention.note_restore(&backup, &finished, now);
         self.reopening.note_restore(&backup, plan, now);
         self.restores.may_reopen = false;
+        self.restores.doomed.clear();
         let expiring = self.log.finished.iter().filter(|(_, record)| record.expires.is_some());
         let earliest_timed = expiring.filter_map(|(id, _)| id.time()).min();
 
@@ -148,7 +155,7 @@ impl Referee {
         self.attempts.note_restore(&backup);
         // A transaction's job is judged too, though nobody may have asked about it yet.
         let enqueued = self.keys.by_origin.values().filter_map(|it| it.transaction()).flat_map(|spec| &spec.jobs);
-        for job in enqueued.filter(|job| backup.status(KeyId::new(Kind::Job, &job.key)).is_some()) {
+        for job in enqueued.filter(|job| self.log.shelf.status(&backup, KeyId::new(Kind::Job, &job.key)).is_some()) {
             self.keys.stories.entry(job.key.clone()).or_default();
         }
         for key in Vec::from_iter(self.keys.stories.keys().cloned()) {
@@ -163,7 +170,7 @@ impl Referee {
         let transaction = KeyId::new(Kind::Transaction, &key);
         let job = KeyId::new(Kind::Job, &key);
         let story = self.keys.story(&key);
-        match backup.status(transaction).or_else(|| backup.status(job)) {
+        match backup.status(transaction).or_else(|| self.log.shelf.status(backup, job)) {
             Some(Status::Transaction(status)) if status.decision.is_some() => {
                 story.progress = story.progress.min(SAVED + 1);
             }
@@ -202,12 +209,18 @@ impl Referee {
         let own = own.map(|origin| &self.keys.by_origin[origin]);
         let is_delayed = own.is_some_and(|it| it.first_sent + ms(it.job().delay_ms) > now + DUE_TIME_ROUNDING);
 
-        if let Some(record) = self.log.finished.get(&id) {
-            let is_lost = matches!(&record.status, Status::Job(job) if matches!(job.state, JobState::Lost(_)));
-            assert!(is_lost, "{key} was open in the backup, and must be lost");
+        let (model, record) = (&self.log.model, self.log.finished.get(&id));
+        let shelved = self.log.shelf.find(model, id);
+        let is_doomed = shelved.is_some_and(|(_, whereabouts)| whereabouts == Whereabouts::Doomed);
+        let awaited = shelved.map(|(job, _)| model.shelved_progress(job).waits_for);
+        if record.is_some() || is_doomed {
+            let is_lost =
+                |it: &Record| matches!(&it.status, Status::Job(job) if matches!(job.state, JobState::Lost(_)));
+            self.restores.doomed.extend(is_doomed.then_some(id));
+            assert!(record.is_none_or(is_lost), "{key} was open in the backup, and must be lost");
             assert!(!(is_delayed && self.reopening.knows_the_time()), "{key} is not due yet, and must go on waiting");
             self.count("jobs lost by restores");
-        } else if self.log.model.is_held(id) {
+        } else if model.is_held(id) || matches!(awaited, Some(Awaited::Reopening(_))) {
             assert_eq!(in_backup.state, JobState::Waiting, "{key} was running in the backup, and must be lost");
             let has_started = self.restores.started_jobs.get(key).is_some_and(|&attempt| attempt > in_backup.attempts);
             let may_run_again = plan.rerun_jobs || !self.reopening.knows_the_time();
@@ -219,6 +232,7 @@ impl Referee {
             assert!(!is_delayed, "{key} is not due yet, and must wait for the reopening");
             self.count("jobs rerun after restores");
         }
+        awaited.inspect(|_| self.count("shelved jobs restored"));
     }
 
     pub(super) fn note_act_for_lost_cluster(&mut self, origin: &Origin) {

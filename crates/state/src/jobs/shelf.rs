@@ -181,6 +181,11 @@ impl State {
         self.jobs.shelf.usage.disk_bytes
     }
 
+    /// The memory that the live pages still take, as admission counts it.
+    pub fn shelf_memory_bytes(&self) -> usize {
+        self.jobs.shelf.usage.memory_bytes as usize
+    }
+
     pub fn live_pages(&self) -> LivePages {
         self.jobs.shelf.pages.clone()
     }

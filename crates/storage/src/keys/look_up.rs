@@ -29,7 +29,7 @@ impl KeyStore {
         let mut keys = Vec::with_capacity(look_ups.len());
         keys.extend(ids.copied().map(key_of));
         let (set, mut may_exist) = (self.current(), vec![false; keys.len()]);
-        for part in Part::WITH_RECORDS {
+        for part in [Part::Expiring, Part::Kept, Part::Shelf] {
             set.of(part).archive.may_hold(&keys, |nth| may_exist[nth] = true);
         }
 
@@ -38,7 +38,7 @@ impl KeyStore {
             let own = rest.split_off(..1 + look_up.job_keys.len()).expect("each key was probed");
             let is_absent = !own.contains(&true) && self.could_answer(look_up, through);
             if is_absent {
-                absent.push(Found { ticket: look_up.ticket, record: None, taken_job: None, through });
+                absent.push(Found { ticket: look_up.ticket, record: None, shelved: None, taken_job: None, through });
             }
             !is_absent
         });
@@ -53,16 +53,18 @@ impl KeyStore {
         };
         let mut taken_job = None;
         for (position, &id) in look_up.job_keys.iter().enumerate() {
-            if read(id)?.is_some() {
+            if read(id)?.is_some() || self.shelved_job(id)?.is_some() {
                 taken_job = Some(position);
                 break;
             }
         }
         let record = read(look_up.key)?.map(Box::new);
+        let shelved = if record.is_none() { self.shelved_job(look_up.key)?.map(Box::new) } else { None };
+        *bytes_read += shelved.as_ref().map_or(0, |job| job.bytes.len());
         if !self.could_answer(look_up, through) {
             return Err(CATCHING_UP);
         }
-        Ok(Found { ticket: look_up.ticket, record, taken_job, through })
+        Ok(Found { ticket: look_up.ticket, record, shelved, taken_job, through })
     }
 
     /// A key's record, unless it had expired by the saved snapshot. See [`gavel_core::Fingerprint::matches`].

@@ -137,12 +137,13 @@ impl KeyStore {
         Ok(set)
     }
 
-    /// Adds what the next entries have finished. It is durable once a later snapshot is saved.
+    /// Adds what the next entry has finished or shelved. It is durable once a later snapshot is saved.
     pub fn store(&self, finished: &Finished) -> Result<()> {
         // A fetched snapshot has brought the earlier ones.
         let through = self.through();
         if finished.through() > through {
             self.append(finished.records().filter(|(_, record)| record.finished_at > through), finished.format())?;
+            self.current().update_shelf(finished)?;
             self.0.through.store(finished.through().0, SeqCst);
         }
         Ok(())

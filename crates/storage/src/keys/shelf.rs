@@ -1,24 +1,47 @@
-//! The shelf: pages of waiting jobs that have left memory. The state decides which, and what their bytes mean.
+//! The shelf: pages of waiting jobs that have left memory. Each is one block of a sparse archive, under its jobs' ids.
 
-use bytes::Bytes;
-use gavel_core::KeyId;
+use gavel_core::{
+    KeyId, PageNumber,
+    state::{Finished, Page, ShelvedJob},
+};
 
 use super::{
     KeyStore,
-    set::{Part, key_of},
+    set::{Part, Set, key_of},
 };
 use crate::Result;
 
+impl Set {
+    /// Adds the pages that an entry has shelved, and forgets those that it has brought back.
+    pub(super) fn update_shelf(&self, changes: &Finished) -> Result<()> {
+        let shelf = self.of(Part::Shelf);
+        for page in changes.pages() {
+            assert!(!self.id.is_provisional, "a leader fixes the archive's format before anything is shelved");
+            shelf.writer().append_block(page.number.0, &Vec::from_iter(page.ids().map(key_of)), &page.bytes)?;
+            self.limit_tables(Part::Shelf)?;
+        }
+        if !changes.dropped().is_empty() {
+            shelf.writer().free_blocks(changes.dropped().iter().map(|number| number.0))?;
+        }
+        Ok(())
+    }
+}
+
 impl KeyStore {
-    pub fn shelve(&self, number: u64, ids: impl Iterator<Item = KeyId>, bytes: &[u8]) -> Result<()> {
+    /// A page of the shelf, unless it has come back or is yet to be stored.
+    pub fn page(&self, number: PageNumber) -> Result<Option<Page>> {
         let set = self.current();
-        set.of(Part::Shelf).writer().append_block(number, &Vec::from_iter(ids.map(key_of)), bytes)?;
-        set.limit_tables(Part::Shelf)
+        let bytes = set.checked(Part::Shelf, set.of(Part::Shelf).archive.block(number.0))?;
+        Ok(bytes.map(|bytes| Page { number, bytes: bytes.into() }))
     }
 
-    /// The bytes of a page, unless it has left the shelf or is yet to be stored.
-    pub fn shelf_page(&self, number: u64) -> Result<Option<Bytes>> {
+    /// The job's row in the newest page that has one. The job may have been recalled from there.
+    pub fn shelved_job(&self, id: KeyId) -> Result<Option<ShelvedJob>> {
         let set = self.current();
-        Ok(set.checked(Part::Shelf, set.of(Part::Shelf).archive.block(number))?.map(Bytes::from))
+        let Some(block) = set.checked(Part::Shelf, set.of(Part::Shelf).archive.find_block(key_of(id)))? else {
+            return Ok(None);
+        };
+        let page = Page { number: PageNumber(block.number), bytes: block.bytes.into() };
+        Ok(Some(page.job(block.row).expect("a page has a row for each of its ids")))
     }
 }

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use gavel_core::state::{JobFilter, JobScan, Page, State};
+use gavel_core::state::{JobFilter, JobScan, State};
 use gavel_proto::{Code, Problem};
 use gavel_storage::KeyStore;
 
@@ -72,9 +72,9 @@ fn read_pages(scan: &mut JobScan, keys: &KeyStore) -> gavel_storage::Result<Turn
         if bytes_read >= TURN_BYTES {
             return Ok(Turn::Over);
         }
-        let Some(bytes) = keys.shelf_page(number.0)? else { return Ok(Turn::PageIsMissing) };
-        bytes_read += bytes.len();
-        scan.add_page(&Page { number, bytes });
+        let Some(page) = keys.page(number)? else { return Ok(Turn::PageIsMissing) };
+        bytes_read += page.bytes.len();
+        scan.add_page(&page);
     }
     Ok(Turn::Complete)
 }

@@ -2,12 +2,15 @@
 //!
 //! It tells only what is kept. A vote has no time, and of a job's earlier attempts only the errors are known.
 
-use std::time::{Duration, SystemTime};
+use std::{
+    ops::ControlFlow,
+    time::{Duration, SystemTime},
+};
 
 use gavel_core::{
     Epoch, KeyId, Kind, Record, Status, UnixMillis,
     handler::Reply,
-    state::{Awaited, EncodedJob, Progress, Saved},
+    state::{Awaited, EncodedJob, Progress, Saved, State, Whereabouts},
 };
 use gavel_proto::{self as proto, Code, Event, History, JobState, Problem, TransactionState, reply, request::Body};
 
@@ -91,11 +94,30 @@ impl Monitor {
             .await
     }
 
+    /// How far open work has got, whether it is in memory or on the shelf.
+    async fn progress(&self, kind: Kind, key: &str, id: KeyId) -> Result<Option<Progress>> {
+        if let Some(progress) = self.service.inspect_state(move |state| state.progress(id)).await? {
+            return Ok(Some(progress));
+        }
+        loop {
+            let (through, row) =
+                self.service.read_keys(move |keys| Ok((keys.through(), keys.shelved_job(id)?))).await?;
+            let look = move |state: &State| match (state.locate(id, row.as_ref(), through), row) {
+                (Whereabouts::Shelved, Some(job)) => ControlFlow::Break(Some(state.shelved_progress(&job))),
+                (Whereabouts::InMemory | Whereabouts::Absent, _) => ControlFlow::Break(state.progress(id)),
+                _ => ControlFlow::Continue(()),
+            };
+            match self.service.inspect_state(look).await? {
+                ControlFlow::Break(progress) => return Ok(progress),
+                // A read waits until the job can be found where it has moved to.
+                ControlFlow::Continue(()) => _ = self.read(kind, key).await?,
+            }
+        }
+    }
+
     async fn find(&self, kind: Kind, key: &str) -> Result<Known> {
         let Reply::Status { id, .. } = self.read(kind, key).await? else { unreachable!("a read gets a status") };
-        if let Some(Progress { status, saved, underway, waits_for, job }) =
-            self.service.inspect_state(move |state| state.progress(id)).await?
-        {
+        if let Some(Progress { status, saved, underway, waits_for, job }) = self.progress(kind, key, id).await? {
             return Ok(Known { status, saved, underway, end: End::Awaits(waits_for), job });
         }
         // It may have finished only since it was read. Another read waits for its record to be stored.

@@ -195,20 +195,24 @@ impl Scrape {
         page.counter("gavel_truncated_operations", "Uncommitted operations cut from its log.", status.truncated_operations)?;
         page.histogram("gavel_log_sync_duration_seconds", "Writing and syncing a batch of entries.", &METERS.log_syncs)?;
         page.histogram("gavel_key_look_up_duration_seconds", "Reading a key that memory could not rule out.", &METERS.key_look_ups)?;
+        page.histogram("gavel_shelf_read_duration_seconds", "Reading a page of waiting jobs back.", &METERS.shelf_reads)?;
         page.histogram("gavel_snapshot_save_duration_seconds", "Saving a snapshot.", &METERS.snapshot_saves)
     }
 
     fn open_work(&self, page: &mut Page) -> fmt::Result {
-        let Glance { status, backlog_bytes: [transactions, jobs], .. } = &*self.glance;
+        let Glance { status, backlog_bytes: [transactions, jobs, pages], shelf, .. } = &*self.glance;
         page.gauge("gavel_open_transactions", "Transactions not yet applied by every shard.", status.open_transactions)?;
         page.gauge("gavel_undelivered_decisions", "Those of them that are decided.", status.undelivered_decisions)?;
         let oldest = seconds(self.shards.oldest_open_ms.unwrap_or(0));
         page.gauge("gavel_oldest_open_transaction_age_seconds", "The age of the oldest of them, or 0.", oldest)?;
         page.gauge("gavel_closed", "1 from a restore until `gavel cluster reopen`.", u64::from(status.closed))?;
         page.gauge("gavel_open_jobs", "Jobs that are waiting or running.", status.open_jobs)?;
-        let bytes = [("transactions", *transactions as u64), ("jobs", *jobs as u64)];
+        let bytes = [("transactions", *transactions as u64), ("jobs", *jobs as u64), ("shelf", *pages as u64)];
         page.gauges("gavel_backlog_bytes", "Memory that open work holds.", "kind", bytes)?;
         page.gauge("gavel_backlog_limit_bytes", "The most that each kind may hold.", self.glance.load.backlog_limit as u64)?;
+        page.gauge("gavel_shelved_jobs", "Waiting jobs that are on disk, and not in memory.", shelf.jobs as u64)?;
+        page.gauge("gavel_shelf_bytes", "The disk that they take.", shelf.bytes)?;
+        page.gauge("gavel_shelf_limit_bytes", "The most that they may take.", shelf.limit_bytes)?;
         page.gauge("gavel_workers", "Open worker sessions.", status.workers)?;
         page.gauge("gavel_workers_failing", "Workers on which a queue's last three jobs have failed.", self.failing_workers as u64)?;
         let listed = [("failed", self.listed_jobs[0] as u64), ("lost", self.listed_jobs[1] as u64)];

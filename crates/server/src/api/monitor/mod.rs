@@ -71,11 +71,19 @@ struct Glance {
     status: proto::Status,
     load: Load,
     tally: Tally,
-    backlog_bytes: [usize; 2],
+    /// The memory of transactions, of jobs, and of what is kept of shelved jobs.
+    backlog_bytes: [usize; 3],
+    shelf: Shelf,
     unstored_keys: usize,
     attached: Vec<SessionId>,
     peers: Vec<gavel_core::PeerTiming>,
     bulletins: Vec<gavel_core::Bulletin>,
+}
+
+struct Shelf {
+    jobs: usize,
+    bytes: u64,
+    limit_bytes: u64,
 }
 
 fn now_ms() -> u64 {
@@ -116,7 +124,13 @@ impl Monitor {
     async fn look_at_core(&self) -> Result<Glance> {
         let look = |applier: &Applier| {
             let state = applier.state();
-            (state.tally(), [state.transaction_bytes(), state.job_bytes()], applier.attached(), applier.unstored_keys())
+            let backlog_bytes = [state.transaction_bytes(), state.job_bytes(), state.shelf_memory_bytes()];
+            let shelf = Shelf {
+                jobs: state.shelved_jobs(),
+                bytes: state.shelf_bytes(),
+                limit_bytes: state.settings().shelf_bytes,
+            };
+            (state.tally(), backlog_bytes, shelf, applier.attached(), applier.unstored_keys())
         };
         let (status, load, peers, bulletins) = {
             let group = self.service.group.clone();
@@ -125,9 +139,9 @@ impl Monitor {
             };
             self.service.inspect(look).await?
         };
-        let (tally, backlog_bytes, attached, unstored_keys) =
+        let (tally, backlog_bytes, shelf, attached, unstored_keys) =
             self.service.core.inspect_applier(look).await.ok_or_else(stopped)?;
-        Ok(Glance { status, load, tally, backlog_bytes, unstored_keys, attached, peers, bulletins })
+        Ok(Glance { status, load, tally, backlog_bytes, shelf, unstored_keys, attached, peers, bulletins })
     }
 
     /// Why the replica takes no requests, if it does not. Strangers may ask, so they share a glance.
