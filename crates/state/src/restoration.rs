@@ -209,7 +209,8 @@ impl Image {
 
         let records: Vec<_> = state.out.finished.take().records().collect();
         state.restoration_mut().lost_jobs = records.len() as u64;
-        (Snapshot { term, image: state.image() }, records)
+        // Rebuilding it forgets the queues that only the lost workers kept, as each replica will.
+        (Snapshot { term, image: State::restore(state.image()).image() }, records)
     }
 }
 
