@@ -278,6 +278,9 @@ impl World {
             Loss::File(File::Witness, Substitute::Older) if self.machines[machine].has_gone_back => {
                 self.is_remembered_since_backup(machine)
             }
+            Loss::SinceBackup | Loss::SinceBirth if self.machines[machine].has_old_witness => {
+                self.is_remembered_since_backup(machine)
+            }
             _ => true,
         };
         if loss == Loss::Power || (is_possible && others.count() < spare_disks) { loss } else { Loss::Nothing }

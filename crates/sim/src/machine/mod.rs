@@ -48,6 +48,8 @@ pub(crate) struct Machine {
     is_deluded: bool,
     /// Its disk has gone back without its witness, and it has not started since.
     pub(crate) has_gone_back: bool,
+    /// Likewise its witness, without its disk.
+    pub(crate) has_old_witness: bool,
     /// Since the last move, an operator has said, or is about to, that the directory that it left is gone.
     pub(crate) was_vouched_for: bool,
     /// How it was moved, until its first start there.
@@ -86,6 +88,7 @@ impl Machine {
             left_behind: None,
             is_deluded: false,
             has_gone_back: false,
+            has_old_witness: false,
             backup_witness: SimWitness::new(&fuse),
             was_vouched_for: false,
             moved: None,
@@ -278,6 +281,7 @@ impl Machine {
             process.post(Input::TrustDisk(Assurance::OriginalIsGone), env);
         }
         (self.paused_until, self.is_stopping, self.has_gone_back) = (Duration::ZERO, false, false);
+        self.has_old_witness = false;
         env.runs[self.index] += 1;
         Ok(())
     }
@@ -343,6 +347,7 @@ impl Machine {
         self.storage.may_have_damaged_keys |= matches!(loss, Loss::Bit | Loss::File(File::Snapshot, _));
         self.has_amnesia = true;
         self.has_gone_back |= matches!(loss, Loss::SinceBackup | Loss::SinceBirth);
+        self.is_deluded |= self.has_gone_back && self.has_old_witness;
         // A copy may hold rot too.
         self.has_rot = loss == Loss::Bit || has_rot;
         self.may_be_damaged = true;
@@ -354,6 +359,7 @@ impl Machine {
         match (file, by) {
             (File::Witness, Substitute::Older) => {
                 self.witness = self.backup_witness.copy();
+                self.has_old_witness = true;
                 self.is_deluded |= self.has_gone_back;
             }
             // Another replica's fails its checksum.
