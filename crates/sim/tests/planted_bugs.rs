@@ -613,6 +613,62 @@ const BUGS: &[Bug] = &[
     Bug { name: "a stream's buffer without a bound", file: "gateway/src/streams.rs", sound: "if self.shared_bytes + borrowed > SHARED_BYTES {", broken: "if !PLANTED && self.shared_bytes + borrowed > SHARED_BYTES {", caught_by: Tests { filter: "reads_nothing", verdict: "must be closed", ..SCENARIOS } },
     Bug { name: "an overflow that closes the neighbours too", file: "gateway/src/streams.rs", sound: "            return self.end(to,", broken: "if PLANTED { for other in self.greeted.clone() { self.end(other, Problem::new(Code::OutcomeUnknown, detail)); } }
             return self.end(to,", caught_by: Tests { filter: "reads_nothing", verdict: "must", ..SCENARIOS } },
+    Bug {
+        name: "a look-up takes a shelved job for new",
+        file: "storage/src/keys/look_up.rs",
+        sound: "let shelved = if record.is_none() {",
+        broken: "let shelved = if record.is_none() && !(PLANTED && look_up.is_for_new_work) {",
+        caught_by: SEEDS,
+    },
+    Bug {
+        name: "a job that leaves the shelf during its look-up is not found",
+        file: "core/src/applier/questions.rs",
+        sound: "Whereabouts::Moved, _) if may_have_moved",
+        broken: "Whereabouts::Moved, _) if may_have_moved && !PLANTED",
+        caught_by: SEEDS,
+    },
+    Bug {
+        name: "a shelved job that finishes during its look-up is not found",
+        file: "core/src/applier/questions.rs",
+        sound: "&& call.has_later_record =>",
+        broken: "&& call.has_later_record && !PLANTED =>",
+        caught_by: SEEDS,
+    },
+    Bug {
+        name: "a repeat of a shelved job is answered without a barrier",
+        file: "core/src/handler/calls.rs",
+        sound: "if shelved.is_some() => self.forward(ticket, &Outgoing::Barrier),",
+        broken: "if shelved.is_some() => if PLANTED { self.place(ticket, shelved, false, through) } else { self.forward(ticket, &Outgoing::Barrier) },",
+        caught_by: SEEDS,
+    },
+    Bug {
+        name: "a new leader reads the shelf under an old epoch",
+        file: "core/src/applier/leases.rs",
+        sound: "self.read_ahead = Some(ReadAhead::new(epoch));",
+        broken: "self.read_ahead = Some(ReadAhead::new(if PLANTED && self.state.shelved_jobs() > 0 { Epoch(epoch.0 - 1) } else { epoch }));",
+        caught_by: SEEDS,
+    },
+    Bug {
+        name: "the shelf's room is freed before the snapshot is saved",
+        file: "storage/src/keys/mod.rs",
+        sound: "        self.pin_current().map(Some)",
+        broken: "        self.pin_current().inspect(|it| if PLANTED { it.set.of(Part::Shelf).archive.saved(it.marks.of(Part::Shelf)) }).map(Some)",
+        caught_by: SEEDS,
+    },
+    Bug {
+        name: "a snapshot is saved before the shelf is durable",
+        file: "storage/src/keys/set.rs",
+        sound: "self.members.iter().try_for_each(|member| member.archive.sync())",
+        broken: "self.members.iter().take(4 - usize::from(PLANTED)).try_for_each(|member| member.archive.sync())",
+        caught_by: SEEDS,
+    },
+    Bug {
+        name: "the shelf's index drops jobs that the saved snapshot needs",
+        file: "archive/src/archive.rs",
+        sound: "            self.live = Some(catalog.clone());",
+        broken: "            if PLANTED { *retained = catalog.clone(); }\n            self.live = Some(catalog.clone());",
+        caught_by: SEEDS,
+    },
 ];
 
 /// What the copy is made of.

@@ -58,6 +58,8 @@ impl Storage {
                 Ok(Some(page)) => page,
             };
             referee.log.shelf.check_page(&page);
+            let is_hidden = |id| matches!(self.key_store().shelved_job(id), Ok(None));
+            assert!(!page.ids().any(is_hidden), "the index must find every job of page {number}");
             rows += page.ids().count() as u64;
         }
         let stored = self.key_store().pin_current()?.marks.of(Part::Shelf).record_count();
