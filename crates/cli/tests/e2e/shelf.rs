@@ -66,7 +66,7 @@ async fn shelved_jobs_start_once_and_in_order_through_a_rebuild_and_failovers_an
         assert_eq!(client.cancel_job(&format!("job-{nth}")).await.unwrap().state(), JobState::Cancelled);
     }
     let history = cluster.cli("job history job-105").await;
-    assert_mentions(&history.stdout, &["waiting"]);
+    assert_mentions(&history.stdout, &["Waiting for a worker"]);
     cluster.restart(&leader);
     cluster.until_serving(&leader).await;
 
@@ -108,6 +108,7 @@ async fn every_replica_has_damaged_pages_and_no_job_is_lost() {
 async fn a_full_shelf_refuses_the_queue_by_name_and_its_jobs_still_run() {
     let cluster = Cluster::start(&format!("{SMALL_MEMORY} --shelf-gib 0.005")).await;
     let (client, mut accepted) = (cluster.client().retry_for(Duration::ZERO), 0);
+    client.connection().ready().await.unwrap();
     let refusal = loop {
         match client.enqueue(nth_job(accepted)).await {
             Ok(_) => accepted += 1,
