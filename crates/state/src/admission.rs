@@ -109,16 +109,17 @@ impl State {
         let shelf = self.jobs.shelf.usage();
         let shelved = id.and_then(|id| self.queues.shelved(id)).map(|shelved| shelved.usage);
 
-        let setting =
-            if shelved.is_some_and(|own| !has_room(self.head.settings.shelf_bytes, shelf.disk_bytes, own.disk_bytes)) {
-                "--shelf-gib"
-            } else if !has_room(memory, in_memory, id.map_or(0, |id| self.queues.bytes(id) as u64))
-                || shelved.is_some_and(|own| !has_room(memory, shelf.memory_bytes, own.memory_bytes))
-            {
-                "--backlog-mib"
-            } else {
-                return Ok(());
-            };
+        // A shelf that has been turned off may still have pages, such as those of long delays.
+        let disk = if self.head.settings.shelf_bytes == 0 { memory } else { self.head.settings.shelf_bytes };
+        let setting = if shelved.is_some_and(|own| !has_room(disk, shelf.disk_bytes, own.disk_bytes)) {
+            "--shelf-gib"
+        } else if !has_room(memory, in_memory, id.map_or(0, |id| self.queues.bytes(id) as u64))
+            || shelved.is_some_and(|own| !has_room(memory, shelf.memory_bytes, own.memory_bytes))
+        {
+            "--backlog-mib"
+        } else {
+            return Ok(());
+        };
         let what =
             format!("too many jobs are waiting for workers on queue {queue:?}, which has used its share of {setting}");
         Err(Refusal::overloaded(&what))

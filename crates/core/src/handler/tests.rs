@@ -1,6 +1,7 @@
 //! Handlers and an applier over a log that commits only when the test says.
 
 mod imported;
+mod shelf;
 mod threads;
 
 use std::collections::BTreeMap;
@@ -15,7 +16,7 @@ use crate::{
     replica::intake::Intake,
     state::MOST_ENTRY_STEPS,
     state::{
-        Batch, Claim, Command, Directive, Ending, Held, Intent, Inventory, OpenShard, OpenWorker, Order, Parcel,
+        Batch, Claim, Command, Directive, Ending, Held, Intent, Inventory, OpenShard, OpenWorker, Order, Page, Parcel,
         ShardReport, State, WorkerReport,
     },
 };
@@ -38,6 +39,7 @@ struct Fixture {
     parcels: Vec<Parcel>,
     replies: Vec<(u64, Reply)>,
     records: Vec<(KeyId, Record)>,
+    pages: Vec<Page>,
     /// The workers that a handler has last said it heard.
     alive: Vec<SessionId>,
     last_id: u64,
@@ -83,6 +85,7 @@ impl Fixture {
             replies: vec![],
             alive: vec![],
             records: vec![],
+            pages: vec![],
             last_id: 100,
             completed_job: None,
             now: Duration::ZERO,
@@ -132,7 +135,11 @@ impl Fixture {
         let mut had_mail = false;
         let epoch = self.board.notice.view.epoch;
         self.applier.drain(self.monotonic, &mut |output| match output {
-            applier::Output::StoreKeys(finished) => self.records.extend(finished.records()),
+            applier::Output::StoreKeys(finished) => {
+                self.records.extend(finished.records());
+                self.pages.extend_from_slice(finished.pages());
+                self.pages.retain(|page| !finished.dropped().contains(&page.number));
+            }
             applier::Output::Post(notice) => self.board.notice = notice,
             applier::Output::ToReplica(mail) => mail.items.into_iter().for_each(|message| match message {
                 ApplierToReplica::Progress(it) => {
@@ -185,7 +192,8 @@ impl Fixture {
             let record = self.records.iter().find(|(id, _)| *id == key).map(|(_, record)| record.clone().into());
             let taken_job = job_keys.iter().position(|key| self.records.iter().any(|(id, _)| id == key));
             let through = self.state().applied();
-            self.handler().take_found(Found { ticket, record, shelved: None, taken_job, through });
+            let shelved = self.pages.iter().rev().find_map(|page| page.find(key)).map(Box::new);
+            self.handler().take_found(Found { ticket, record, shelved, taken_job, through });
         }
     }
 
