@@ -136,6 +136,19 @@ tests:
           - {labels: '{alertname="GavelKeyFiltersFull"}', value: 1}
           - {labels: '{alertname="GavelKeysDamaged"}', value: 1}
 
+  - name: the shelf warns before any queue is refused
+    interval: 1m
+    input_series:
+      - {series: 'gavel_shelf_bytes{job="gavel", instance="a"}', values: 45x5}
+      - {series: 'gavel_shelf_limit_bytes{job="gavel", instance="a"}', values: 100x5}
+      - {series: 'gavel_shelf_bytes{job="off", instance="a"}', values: 0x5}
+      - {series: 'gavel_shelf_limit_bytes{job="off", instance="a"}', values: 0x5}
+    promql_expr_test:
+      - eval_time: 3m
+        expr: count by (job) (ALERTS{alertstate="firing", alertname="GavelShelfFilling"})
+        exp_samples:
+          - {labels: '{job="gavel"}', value: 1}
+
   - name: a queue with jobs and no worker warns, unless it is paused
     interval: 1m
     input_series:
