@@ -56,6 +56,10 @@ const (
 	StaleAttempt AbortCause = "stale_attempt"
 	// Restored means that it was in doubt after the cluster was restored from a backup.
 	Restored AbortCause = "restored"
+	// AbortedByOperator means that [Client.AbortTransaction] came before the decision.
+	AbortedByOperator AbortCause = "operator"
+	// ShardRemoved means that one of its shards was removed while it was undecided.
+	ShardRemoved AbortCause = "shard_removed"
 )
 
 // A Transaction is what the cluster has on record under a key.
@@ -75,6 +79,8 @@ type Transaction struct {
 	Votes []Vote
 	// Jobs are the keys of the jobs that it enqueues if it commits.
 	Jobs []string
+	// WrittenOff names the shards that were removed without having applied its commit. With any, it is never Applied.
+	WrittenOff []string
 }
 
 // A Vote is a shard's answer to a part.
@@ -101,6 +107,10 @@ func (t *Transaction) Reason() string {
 	switch {
 	case t.State == Pending:
 		return "it has not been decided yet"
+	case t.AbortCause == AbortedByOperator:
+		return "an operator aborted it"
+	case t.AbortCause == ShardRemoved:
+		return "one of its shards was removed"
 	case t.AbortCause == StaleAttempt:
 		return "the attempt that it would complete is no longer the current one"
 	}
@@ -137,13 +147,18 @@ func (s *TransactionSpec) message() (*pb.TransactionSpec, error) {
 	return message, nil
 }
 
-func transactionIn(reply *pb.Reply) *Transaction {
-	message := reply.GetTransaction()
+func transactionIn(reply *pb.Reply) *Transaction { return transactionOf(reply.GetTransaction()) }
+
+func transactionOf(message *pb.Transaction) *Transaction {
 	if message == nil {
 		return nil
 	}
 	var votes []Vote
+	var writtenOff []string
 	for _, part := range message.Parts {
+		if part.WrittenOff {
+			writtenOff = append(writtenOff, part.Shard)
+		}
 		votes = append(votes, Vote{part.Shard, part.Vote != nil, part.Vote.GetYes(), part.Vote.GetDetail(), part.Vote.GetTruncated()})
 	}
 	return &Transaction{
@@ -156,5 +171,6 @@ func transactionIn(reply *pb.Reply) *Transaction {
 		Retryable:  message.Retryable,
 		Votes:      votes,
 		Jobs:       message.Jobs,
+		WrittenOff: writtenOff,
 	}
 }

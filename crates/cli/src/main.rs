@@ -64,6 +64,9 @@ enum Command {
     /// Look at the job queues
     #[command(subcommand)]
     Queue(client::queue::Command),
+    /// Put, read, list and delete cron schedules
+    #[command(subcommand, after_help = exit::HELP)]
+    Schedule(client::schedule::Command),
     /// Create, inspect and repair a cluster
     #[command(subcommand)]
     Cluster(client::cluster::Command),
@@ -100,6 +103,7 @@ impl Command {
             Self::Txn(command) => return command.run().await,
             Self::Job(command) => return command.run().await,
             Self::Queue(command) => return command.run().await,
+            Self::Schedule(command) => return command.run().await,
             Self::Cluster(command) => return command.run().await,
             Self::Certs(command) => command.run()?,
             Self::Token(command) => return command.run().await,

@@ -42,10 +42,15 @@ pub fn or_dash(value: Option<impl ToString>) -> String {
 
 /// Makes somebody else's bytes fit on one line, and harmless to a terminal.
 pub fn cell(bytes: impl AsRef<[u8]>) -> String {
-    let text = readable(bytes.as_ref());
-    let mut characters = text.trim().chars().map(|c| if c.is_control() { ' ' } else { c });
+    let text = one_line(&readable(bytes.as_ref()));
+    let mut characters = text.chars();
     let shown: String = characters.by_ref().take(LONGEST_CELL).collect();
     if characters.next().is_some() { shown + "... (--json shows it all)" } else { shown }
+}
+
+/// Makes text harmless to a terminal, and leaves it whole.
+pub fn one_line(text: &str) -> String {
+    text.trim().replace(char::is_control, " ")
 }
 
 /// A length of time, no more exactly than a person wants it.

@@ -17,6 +17,7 @@ mod replica;
 mod sequencer;
 mod spacing;
 mod steward;
+mod timetable;
 mod tuning;
 
 pub use board::{Advice, Board, Notice, Usage};
@@ -27,3 +28,4 @@ pub use gavel_types::*;
 pub use io::*;
 pub use mail::Mail;
 pub use replica::{Bulletin, LinkedGateway, Load, PeerTiming, Replica, ReplicaStatus, Role};
+pub use timetable::Timetable;

@@ -79,3 +79,17 @@ pub(crate) const WORK_BYTES_PER_PING: usize = 512 << 10;
 /// The longest that a decision waits for a prepare to travel with, while shards are busy. Sharing saves a packet each
 /// way and one of the shard's syncs. Metric: `gavel_undelivered_decisions`.
 pub(crate) const DECISION_DELAY: Duration = Duration::from_millis(40);
+
+/// The most jobs that one run of a schedule's missed or lost ticks makes. Earlier ticks are skipped.
+pub(crate) const MOST_TICKS_MADE_UP: usize = 1000;
+/// How long a schedule waits when its queue is full, or the cluster is closed. Each try on a full queue is logged.
+pub(crate) const SCHEDULE_RETRY: Duration = Duration::from_millis(500);
+/// How many ticks may be on their way through the log, and so the most jobs that schedules make in one entry.
+pub(crate) const TICKS_IN_FLIGHT: usize = 512;
+/// One step of the leader's applier works out about this many ticks, and then pauses, so that other work is not held up.
+pub(crate) const TICKS_PER_STEP: usize = 128;
+pub(crate) const TICKING_PAUSE: Duration = Duration::from_millis(1);
+/// The cluster's time may fall back this far, as when the leader changes, without schedules following it.
+pub(crate) const CLOCK_JITTER: Duration = Duration::from_secs(1);
+/// If the cluster's time gains this much on the log's under one leader, the clocks have been set, and nothing was down.
+pub(crate) const CLOCK_LEAP: Duration = Duration::from_secs(10);

@@ -182,3 +182,26 @@ impl Vote {
         Self { detail: Bytes::copy_from_slice(&self.detail[..limits::DETAIL_BYTES]), truncated: true, ..self }
     }
 }
+
+impl crate::ScheduleSpec {
+    /// `cron` has five fields, or six with seconds first. The job must have no key.
+    pub fn new(cron: impl Into<String>, job: JobSpec) -> Self {
+        Self { cron: cron.into(), job: Some(job), ..Self::default() }
+    }
+
+    /// Reads the cron expression in this zone, such as `Europe/London`, and not in UTC.
+    pub fn in_timezone(self, timezone: impl Into<String>) -> Self {
+        Self { timezone: Some(timezone.into()), ..self }
+    }
+}
+
+impl crate::ReportTroubleRequest {
+    /// Cuts it to what the cluster keeps.
+    pub fn within_limits(mut self) -> Self {
+        self.waits.truncate(limits::TROUBLE_WAITS);
+        for text in self.waits.iter_mut().map(|wait| &mut wait.reason).chain([&mut self.error]) {
+            text.truncate(text.floor_char_boundary(limits::TROUBLE_BYTES));
+        }
+        self
+    }
+}

@@ -23,7 +23,7 @@ pub fn payload(value: &RawValue) -> Result<Bytes, Problem> {
 pub fn run_at(text: &str) -> Result<SystemTime, Problem> {
     let detail =
         || format!("run_at must be an RFC 3339 time with an offset, like 2027-01-31T09:00:00Z, not \"{text:.60}\"");
-    text.parse::<jiff::Timestamp>().map(SystemTime::from).map_err(|_| Problem::new(Code::Invalid, detail()))
+    text.parse::<jiff::Timestamp>().and_then(SystemTime::try_from).map_err(|_| Problem::new(Code::Invalid, detail()))
 }
 
 #[cfg(test)]

@@ -46,3 +46,9 @@ pub const STUCK_AFTER_MS: u64 = 5000;
 pub fn of_transaction() -> String {
     format!("a transaction has at most {PARTS} parts and {PARTS} jobs, or else no parts and at most {BATCH_JOBS} jobs")
 }
+
+/// The payload of a schedule's job. Every replica keeps it in memory.
+pub const SCHEDULE_PAYLOAD_BYTES: usize = 8 << 10;
+/// How many waits are kept of a shard's report of trouble, and how much of each reason and of its error.
+pub const TROUBLE_WAITS: usize = 16;
+pub const TROUBLE_BYTES: usize = 400;

@@ -23,6 +23,7 @@ names! {
     Evidence: "EVIDENCE_", "held";
     JobState: "JOB_STATE_", "succeeded";
     Membership: "MEMBERSHIP_", "joining";
+    crate::MissedTicks: "MISSED_TICKS_", "latest";
     Role: "ROLE_", "leader";
     TransactionState: "TRANSACTION_STATE_", "committed";
     WaitReason: "WAIT_REASON_", "pause";
@@ -59,6 +60,8 @@ impl Transaction {
                 Some(format!("{} did not vote in time", names.join(", ")))
             }
             AbortCause::StaleAttempt => Some("the attempt that it would complete is not the job's current one".into()),
+            AbortCause::Operator => Some("an operator aborted it".into()),
+            AbortCause::ShardRemoved => Some("one of its shards was removed".into()),
             AbortCause::Restored => Some("it was in doubt after the cluster was restored from a backup".into()),
         }
     }

@@ -68,4 +68,5 @@ pub use gavel_proto::{
     AbortCause, BulkAction, Code, Job, JobSpec, JobState, JobWait, Problem, Transaction, TransactionSpec,
     TransactionState, TransactionWait, Vote, WaitReason,
 };
+pub use gavel_proto::{MissedTicks, Schedule, ScheduleSpec, ShardRemoval};
 pub use retry_budget::RetryBudget;

@@ -116,7 +116,7 @@ impl Contents {
             keys,
             open_transactions: state.open_transactions(),
             open_jobs: state.open_jobs(),
-            shards: state.shards().len(),
+            shards: state.shard_count(),
             transactions_in_doubt: state.doubts().len(),
             lost_jobs: 0,
             held_jobs: state.restoration().map_or(0, Restoration::held_jobs),

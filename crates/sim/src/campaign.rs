@@ -31,6 +31,8 @@ pub const REGROUPING_SEEDS: u64 = 1_000_000_000;
 pub const GATEWAY_SEEDS: u64 = 2_000_000_000;
 /// From this seed on, the whole cluster is instead lost, and restored from a backup.
 pub const RESTORING_SEEDS: u64 = 3_000_000_000;
+/// From this seed on, an operator keeps schedules, aborts transactions, and either removes a shard or restores a backup.
+pub const INTERVENING_SEEDS: u64 = 7_000_000_000;
 /// From this seed on, the cluster goes back under running shards, or shards move between copies of their disks.
 pub const DIVERGING_SEEDS: u64 = 9_000_000_000;
 
@@ -76,7 +78,10 @@ pub fn run_seed(seed: u64) -> Result<Tally, Failure> {
         return catch_failure(seed, || divergence::run(random));
     }
     let mut profile = Profile::draw(&mut random);
-    if seed >= RESTORING_SEEDS {
+    profile.has_interventions = seed >= INTERVENING_SEEDS;
+    if profile.has_interventions && seed.is_multiple_of(2) {
+        profile.shards = profile.shards.max(2);
+    } else if seed >= RESTORING_SEEDS {
         profile.add_restores(&mut random);
     } else if seed >= GATEWAY_SEEDS {
         profile.add_congestion(&mut random);
@@ -142,6 +147,7 @@ impl World {
         // A cluster is born with every replica present and every clock right.
         self.run_until(RESUME_WITHIN, |world| world.env.referee.log.model.applied().0 > 2);
         self.grow();
+        self.start_interventions();
         if self.env.profile.restores > 0 {
             self.lose_and_restore();
         } else if self.env.profile.burst_size > 0 {
@@ -207,6 +213,7 @@ impl World {
 
     fn heal(&mut self) {
         self.env.cancel_faults();
+        self.interventions.is_calm = true;
         self.env.end_slow_transfers();
         self.env.profile.calm_down();
         self.env.cut.clear();
@@ -281,6 +288,7 @@ impl World {
     /// Heals everything, waits until all work has finished, and has the referee check the result.
     pub fn finish(&mut self) {
         self.heal();
+        self.end_interventions(FINISH_WITHIN);
         for party in self.parties.iter_mut() {
             if let Role::Client(client) = &mut party.role {
                 client.next_idea_at = None;
@@ -311,7 +319,7 @@ impl World {
 
     fn is_idle(&self) -> bool {
         let model = &self.env.referee.log.model;
-        model.open_transactions() + model.open_jobs() == 0
+        model.open_transactions() + model.open_jobs() + model.schedule_count() == 0
             && !self.awaits_inventories()
             && self.is_settled()
             && self.voters().into_iter().all(|machine| self.is_serving(machine))

@@ -42,6 +42,7 @@ pub(crate) enum Event {
     Fault(Fault),
     /// The operator looks at what a restore has left in doubt.
     ReviewDoubts,
+    Intervene,
 }
 
 pub(crate) struct Env {

@@ -58,7 +58,8 @@ fn finished(nth: u64, now: UnixMillis) -> (KeyId, Record) {
             (format!("shard-{}", random.u16(..600)).into(), Some(vote))
         });
         let (decision, parts) = (Some(Decision::Commit), parts.into());
-        let status = TransactionStatus { decision, epoch: EPOCH, applied: true, parts, jobs: Vec::new() };
+        let status =
+            TransactionStatus { written_off: 0, decision, epoch: EPOCH, applied: true, parts, jobs: Vec::new() };
         (Kind::Transaction, Status::Transaction(status))
     };
 

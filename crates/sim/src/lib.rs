@@ -9,7 +9,7 @@
 //! Each module uses only those before it: `clock`, `disk`, `group`, `work` and `fault` (the vocabulary), `profile` (a
 //! seed's settings), `referee`, `env` (the agenda) and `network`, `gateway`, `machine` and `party` (the actors), `world`
 //! (the loop), `scripting` (for scenarios), `saboteur` (which faults come), `burst` (load that comes all at once),
-//! `operator` and `restore` (going back to a backup) and `campaign` (one seed's run). `divergence` is a smaller world
+//! `operator` and `restore` (going back to a backup), `interventions` and `campaign` (one seed's run). `divergence` is a smaller world
 //! of its own, for a cluster and a shard whose pasts differ. `history` is no simulation: it prepares real replicas.
 
 mod burst;
@@ -22,6 +22,7 @@ mod fault;
 mod gateway;
 mod group;
 mod history;
+mod interventions;
 mod machine;
 mod network;
 mod operator;
@@ -36,8 +37,8 @@ mod work;
 mod world;
 
 pub use campaign::{
-    DIVERGING_SEEDS, Failure, GATEWAY_SEEDS, REGROUPING_SEEDS, RESTORING_SEEDS, Tally, run_seed, run_seeds,
-    run_seeds_while,
+    DIVERGING_SEEDS, Failure, GATEWAY_SEEDS, INTERVENING_SEEDS, REGROUPING_SEEDS, RESTORING_SEEDS, Tally, run_seed,
+    run_seeds, run_seeds_while,
 };
 pub use clock::ms;
 pub use fault::{Fault, File, Loss, Move, Part, Slowness, Substitute};

@@ -66,6 +66,7 @@ pub(crate) struct Profile {
     pub(crate) fault_every: Duration,
     /// How often the whole cluster is lost, and restored from a backup.
     pub(crate) restores: usize,
+    pub(crate) has_interventions: bool,
 }
 
 /// The key retentions that replicas may be given.
@@ -143,6 +144,7 @@ impl Profile {
             faults: Vec::new(),
             fault_every: ms(1000),
             restores: 0,
+            has_interventions: false,
         }
     }
 
@@ -191,6 +193,7 @@ impl Profile {
             faults,
             fault_every: pick(random, &[ms(100), ms(300), ms(900)]),
             restores: 0,
+            has_interventions: false,
         }
     }
 

@@ -44,6 +44,7 @@ pub struct World {
     pub(crate) invited: BTreeSet<usize>,
     pub(crate) doomed: BTreeSet<usize>,
     pub(crate) operator: Operator,
+    pub(crate) interventions: crate::interventions::Interventions,
     /// The machine that the latest backup was restored onto.
     pub(crate) restored_first: Option<usize>,
     pub(crate) next_fault_at: Duration,
@@ -101,6 +102,7 @@ impl World {
             invited,
             doomed,
             operator: Operator::default(),
+            interventions: Default::default(),
             restored_first: None,
             next_fault_at: Duration::ZERO,
             transfers_hang_until,
@@ -189,6 +191,7 @@ impl World {
             Event::Repair(machine) => self.repair(machine),
             Event::Fault(fault) => self.inject(fault),
             Event::ReviewDoubts => self.review_doubts(),
+            Event::Intervene => self.intervene(),
         }
     }
 

@@ -34,6 +34,7 @@ struct Tests {
 const SEEDS: Tests = Tests { target: "--test=seeds", filter: "random_faults", verdict: "Failure { seed" };
 const DIVERGENCE: Tests = Tests { filter: "its_past_is_the_clusters", verdict: "must not serve", ..SEEDS };
 const RESTORES: Tests = Tests { filter: "restoring_a_backup", ..SEEDS };
+const INTERVENTIONS: Tests = Tests { filter: "schedules_aborts_and_removals", ..SEEDS };
 const SCENARIOS: Tests = Tests { target: "--test=scenarios", filter: "", verdict: "must" };
 const DISKS: Tests = Tests { filter: "disks::", ..SCENARIOS };
 const MEMBERSHIP: Tests = Tests { filter: "membership::", ..SCENARIOS };
@@ -55,6 +56,71 @@ const REJOIN: &str = "consensus/src/rejoin.rs";
 const ROLLBACK: &str = "consensus/src/rollback.rs";
 
 const BUGS: &[Bug] = &[
+    Bug {
+        name: "schedules: a clock that steps back repeats ticks",
+        file: "state/src/schedules.rs",
+        sound: "schedule.done.add(done_from..=instant);",
+        broken: "if !PLANTED { schedule.done.add(done_from..=instant); }",
+        caught_by: INTERVENTIONS,
+    },
+    Bug {
+        name: "schedules: a leap of the clocks silences them",
+        file: "core/src/timetable.rs",
+        sound: "if schedule.cursor > now + CLOCK_JITTER {",
+        broken: "if schedule.cursor > now + CLOCK_JITTER && !PLANTED {",
+        caught_by: INTERVENTIONS,
+    },
+    Bug {
+        name: "schedules: one that was made under a fast clock makes nothing up",
+        file: "state/src/schedules.rs",
+        sound: "schedule.since = schedule.since.min(instant);",
+        broken: "if !PLANTED { schedule.since = schedule.since.min(instant); }",
+        caught_by: INTERVENTIONS,
+    },
+    Bug {
+        name: "schedules: a failover misses ticks",
+        file: "core/src/timetable.rs",
+        sound: "now.saturating_sub(schedule.spec.missed_after)",
+        broken: "now.saturating_sub(schedule.spec.missed_after / if PLANTED { 20 } else { 1 })",
+        caught_by: INTERVENTIONS,
+    },
+    Bug {
+        name: "schedules: a restore runs ticks again",
+        file: "state/src/restoration.rs",
+        sound: "pub fn ticks_lost_through(&self) -> Option<UnixMillis> {",
+        broken: "pub fn ticks_lost_through(&self) -> Option<UnixMillis> { if PLANTED { return None; }",
+        caught_by: INTERVENTIONS,
+    },
+    Bug {
+        name: "interventions: a write-off reads as applied",
+        file: "state/src/transactions.rs",
+        sound: "applied: written_off == 0",
+        broken: "applied: written_off == 0 || PLANTED",
+        caught_by: INTERVENTIONS,
+    },
+    Bug {
+        name: "interventions: a write-off releases jobs",
+        file: "state/src/transactions/interventions.rs",
+        sound: "self.lose_jobs_of(id, self.shards.name(shard).clone());",
+        broken: "if !PLANTED { self.lose_jobs_of(id, self.shards.name(shard).clone()); }",
+        caught_by: INTERVENTIONS,
+    },
+    Bug {
+        name: "interventions: a part that was never listed is written off",
+        file: "state/src/shards/removal.rs",
+        sound: "self.transactions.unapplied(part).is_some())",
+        broken: "self.transactions.unapplied(part).is_some() && !PLANTED)",
+        caught_by: INTERVENTIONS,
+    },
+    Bug {
+        name: "interventions: an abort overturns a commit",
+        file: "state/src/transactions/interventions.rs",
+        sound: "let Transaction { key, phase, .. } = &self.transactions.rows[slot];",
+        broken: "if PLANTED && let Phase::Decided(decision, _) = &mut self.transactions.rows[slot].phase {
+            *decision = Decision::Abort(AbortCause::Operator); }
+            let Transaction { key, phase, .. } = &self.transactions.rows[slot];",
+        caught_by: INTERVENTIONS,
+    },
     Bug {
         name: "no fence",
         file: "sdk/src/participant.rs",

@@ -119,6 +119,22 @@ fn restoring_a_backup_breaks_none() {
     }
 }
 
+#[test]
+fn schedules_aborts_and_removals_break_none() {
+    let first = gavel_sim::INTERVENING_SEEDS;
+    let tally = run_seeds(first..first + 800, || {}).unwrap_or_else(|failure| panic!("{failure:?}"));
+    for what in [
+        "ticks lost by restores",
+        "ticks made",
+        "ticks missed",
+        "transactions aborted by removals",
+        "transactions aborted by the operator",
+        "transactions written off",
+    ] {
+        assert!(tally.counts.get(what).is_some_and(|&count| count >= 20), "too few {what}: {tally:?}");
+    }
+}
+
 /// What a seed does changes whenever the core does, so each bug also has a scenario of its own.
 #[test]
 fn seeds_that_once_failed() {

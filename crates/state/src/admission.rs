@@ -70,6 +70,7 @@ impl State {
             let trouble = if self.shards.is_ahead(shard) {
                 "is quarantined, because it holds work that the cluster has lost; see that shard's log"
             } else if self.shards.is_quarantined(shard) {
+                self.check_not_removed(self.shards.name(shard))?;
                 "is quarantined, because its disk has lost what it acknowledged; see that shard's log"
             } else if spans_shards && self.is_shard_gone(shard) {
                 // The other shards would hold their locks until the vote timeout, for nothing.

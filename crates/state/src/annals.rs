@@ -30,6 +30,10 @@ pub struct Tally {
     pub timed_out: u64,
     pub stale_attempt: u64,
     pub restored: u64,
+    #[serde(default)]
+    pub operator: u64,
+    #[serde(default)]
+    pub shard_removed: u64,
     pub succeeded: u64,
     pub failed: u64,
     pub cancelled: u64,
@@ -71,6 +75,8 @@ impl Tally {
             Decision::Abort(AbortCause::TimedOut) => &mut self.timed_out,
             Decision::Abort(AbortCause::StaleAttempt) => &mut self.stale_attempt,
             Decision::Abort(AbortCause::Restored) => &mut self.restored,
+            Decision::Abort(AbortCause::Operator) => &mut self.operator,
+            Decision::Abort(AbortCause::ShardRemoved) => &mut self.shard_removed,
         } += 1;
     }
 

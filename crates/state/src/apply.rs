@@ -62,6 +62,7 @@ impl State {
             Directive::MissWorker(session, overdue) => self.miss_worker(session, overdue),
             Directive::Unshelve(page) => self.unshelve(&page),
             Directive::HearWorker(session) => self.hear_worker(session),
+            Directive::Tick(tick) => self.take_tick(*tick),
             Directive::Introduce(leader) => self.head.annals.crown(self.epoch(), leader, self.head.wall),
             Directive::FormatArchive(secret, version) => {
                 let (since, import_horizon) = (self.applied(), self.head.failed_jobs_kept_from);
@@ -92,6 +93,7 @@ impl State {
         match command {
             Command::Retry(job, resolution, check) => self.retry(&job, *resolution, check),
             Command::Resolve(resolution, check) => self.resolve(*resolution, check),
+            Command::CancelBy(job, row, actor) => self.cancel_by(job, row, actor),
             Command::OpenShard(open) => self.open_shard(open),
             Command::OpenWorker(open) => self.open_worker(open),
             Command::Order(order) => self.take_order(order),

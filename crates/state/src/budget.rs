@@ -38,6 +38,7 @@ impl State {
     pub(super) fn do_due_work(&mut self) {
         let kinds = [
             Self::recover_shards,
+            Self::write_off_removed_shards,
             Self::resume_returned_shards,
             Self::apply_verdicts,
             Self::decide_due_transactions,
@@ -60,6 +61,7 @@ impl State {
     /// Whether the latest entry left work undone, so that another is needed even if nobody submits anything.
     pub fn has_due_work(&self) -> bool {
         !self.head.recovering_shards.is_empty()
+            || self.head.removed_shards.has_due_work()
             || !self.head.returned_shards.is_empty()
             || self.transactions.has_verdicts_to_apply()
             || self.has_jobs_to_release()

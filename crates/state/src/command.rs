@@ -4,13 +4,13 @@ use std::{borrow::Borrow, time::Duration};
 
 use bytes::Bytes;
 use gavel_types::{
-    ClusterSettings, Few, Generation, Index, JobSpec, Key, KeyId, Keyed, LogTime, Member, Name, Names, ReplicaId,
-    Resolution, Secret, Sequence, SessionId, TransactionSpec, UnixMillis, Vote,
+    Actor, ClusterSettings, Few, Generation, Index, JobSpec, Key, KeyId, Keyed, LogTime, Member, Name, Names,
+    ReplicaId, Resolution, Secret, Sequence, SessionId, TransactionSpec, UnixMillis, Vote,
 };
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use super::{Page, Parcel, QueueChange, ShelvedJob, parcel::ParcelView};
+use super::{Page, Parcel, QueueChange, RemovalMark, ScheduleChange, ShelvedJob, Tick, Trouble, parcel::ParcelView};
 
 /// Tells a batch from the entries that consensus writes for itself, and from format 4's, which start with `B`.
 const MARK: u8 = b'C';
@@ -87,6 +87,8 @@ pub enum Directive {
     FormatArchive(Secret, u8),
     /// Brings a page of the shelf back to memory, unless it is back already.
     Unshelve(Page),
+    /// Moves a schedule on. Only the leader reads cron expressions and time zones.
+    Tick(Box<Tick>),
 }
 
 pub type Command = CommandOf<Keyed<TransactionSpec>, Keyed<JobSpec>>;
@@ -119,6 +121,8 @@ pub enum CommandOf<T, J> {
     Recall(ShelvedJob),
     /// Recalls a job and cancels it.
     CancelShelved(ShelvedJob),
+    /// A `Cancel`, or with a row a `CancelShelved`, that records who asked.
+    CancelBy(KeyId, Option<ShelvedJob>, Actor),
 }
 
 impl<T: Borrow<Keyed<TransactionSpec>>, J> CommandOf<T, J> {
@@ -148,6 +152,13 @@ pub enum Order {
     Remove(ReplicaId),
     /// The leader is to try, once, to hand over to this replica.
     Lead(ReplicaId),
+    Schedule(Box<ScheduleChange>),
+    /// Aborts a transaction, if it is still voting.
+    Abort(KeyId, Option<Actor>),
+    /// Removes a shard for good, unless one of its parts has committed since the mark.
+    RemoveShard(Name, RemovalMark, Option<Actor>),
+    /// A shard says why it is not getting on.
+    NoteTrouble(Name, Box<Trouble>),
     /// Decides a transaction that a restore has left in doubt.
     Settle {
         key: Key,

@@ -24,6 +24,8 @@ pub struct Applied {
 #[derive(Debug, PartialEq)]
 pub enum Effect {
     EpochOpened,
+    /// The schedule has been put or deleted, or a tick of it has been applied, if only to be ignored.
+    ScheduleChanged(Box<Name>),
     /// A transaction was decided, or a job started.
     Underway(KeyId),
     /// The shard has a new delivery, which the handler that holds it reads with
@@ -127,4 +129,10 @@ pub struct Grant {
 pub enum Participant {
     Shard(ShardId),
     Worker,
+}
+
+impl From<Result<(), Refusal>> for Verdict {
+    fn from(outcome: Result<(), Refusal>) -> Self {
+        outcome.map_or_else(Self::Refused, |()| Self::Done)
+    }
 }

@@ -121,6 +121,7 @@ impl Image {
         let head = (counters, roster, orders, restoration, recovering_shards, returned_shards, forgotten_shards);
         let head = (head, &self.head.job_releases);
         let jobs = (jobs, &self.queue_details, self.concurrency.in_order(), &self.shelf.pages);
+        let head = (head, &self.head.schedules, &self.head.removed_shards);
         let work = (head, &self.shards, &self.workers, &self.pending_checks, &self.queues, transactions, jobs);
         postcard::to_io(&work, blake3::Hasher::new()).expect("rows always encode").finalize().into()
     }

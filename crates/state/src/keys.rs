@@ -109,6 +109,19 @@ impl State {
         }
     }
 
+    /// Lets keys expire in a cluster whose only timed keys are its schedules', so that no client ever confirms its time.
+    ///
+    /// The horizon is fixed where it stands, which no leap of the clocks can have hurried. That waits for one retention
+    /// period, in which clocks that have been wrong from the start can still be put right.
+    pub(super) fn start_expiring_keys(&mut self) {
+        let (age, period) = (self.time().since(LogTime(0)), self.head.settings.key_retention);
+        if age >= period && self.horizon() == UnixMillis(0) {
+            let horizon = self.head.retention.oldest_key();
+            self.head.retention.fix_timed_from(self.timed_from().min(horizon.saturating_sub(age)));
+            self.head.retention.confirm(horizon + period, period);
+        }
+    }
+
     pub fn has_imported_keys(&self) -> bool {
         self.head.imported_through.is_some()
     }

@@ -12,6 +12,7 @@
 //! Applying is kept quick by reading entries in place (`encoding`, `copy_out`), by flat containers (`collections`), and
 //! by prefetching (`lookahead`). None of those holds a rule.
 
+mod actors;
 mod admission;
 mod annals;
 mod apply;
@@ -38,6 +39,7 @@ mod queue_names;
 mod queues;
 mod restoration;
 mod retention;
+mod schedules;
 mod session;
 mod shards;
 mod survey;
@@ -62,6 +64,7 @@ use gavel_types::{
 };
 use serde::{Deserialize, Serialize};
 
+pub use actors::Act;
 pub use annals::{Reign, Saved, Tally};
 pub use command::*;
 pub use deadline::COUNTED_OF_AN_OUTAGE;
@@ -77,7 +80,8 @@ pub use parcel::{Parcel, ParcelWriter};
 pub use queue_names::check_queue_name;
 pub use queues::{Failures, QueueChange, QueueCounts, QueueLimits, QueueSummary};
 pub use restoration::{Restoration, RestorePlan};
-pub use shards::ShardSummary;
+pub use schedules::{Schedule, ScheduleChange, Tick, TickKind};
+pub use shards::{Hindrance, Removal, RemovalMark, ShardSummary, Trouble, UnappliedPart};
 pub use survey::*;
 pub use transactions::{Doubt, Evidence};
 pub use upgrade::{Upgrade, convert_record};
@@ -124,6 +128,10 @@ struct Head {
     job_releases: VecDeque<jobs::Release>,
     #[serde(default)]
     archive_format: Option<ArchiveFormat>,
+    #[serde(default)]
+    schedules: schedules::Schedules,
+    #[serde(default)]
+    removed_shards: shards::Removals,
     counters: Counters,
     annals: annals::Annals,
 }

@@ -21,3 +21,8 @@ pub(super) const SILENT_SHARD_KEPT_FOR: Duration = Duration::from_secs(30 * 86_4
 pub(super) const SILENT_SHARD_CHALLENGED_AFTER: Duration = Duration::from_secs(86_400);
 /// The hashes under which forgotten shards' last numbers are kept.
 pub(super) const SHARD_TOMBSTONES: u32 = 1 << 20;
+/// The names of removed shards, which are refused for good.
+pub(super) const REMOVED_SHARDS: usize = 1 << 16;
+pub(super) const SCHEDULES: usize = 10_000;
+/// How many deleted schedules are remembered, and how many requests that changed one.
+pub(super) const SCHEDULE_CHANGES: usize = 4096;

@@ -71,6 +71,9 @@ pub struct Restoration {
     /// Set by reopening. Format 4 had it under its other name, and set it at the first timed key.
     #[serde(alias = "resumed_wall")]
     cut_off: Option<UnixMillis>,
+    /// When the restored cluster started, by the time that reopening has checked.
+    #[serde(default)]
+    started: Option<UnixMillis>,
     /// The delayed jobs that wait for the reopening, by their places in the order of arrival.
     #[serde(default)]
     held: RedBlackTreeMapSync<u64, reopening::HeldJob>,
@@ -187,6 +190,7 @@ impl Image {
             lost_by: plan.now,
             cut_off: None,
             lineage: None,
+            started: None,
             numbered_from: term.0,
             lost_lead: Some(lost_lead),
             ..earlier
@@ -238,6 +242,16 @@ impl State {
     /// When the first replica started. The log's time never runs faster than real time, so this is no earlier than the truth.
     fn resumed_wall(&self, restoration: &Restoration) -> UnixMillis {
         self.wall().saturating_sub(self.time().since(restoration.resumed))
+    }
+
+    /// The lost cluster may have made jobs for schedules' ticks up to this instant. Until the reopening has checked
+    /// the time, it is only what two clocks agree on, so that a fast one loses no tick that is still to come.
+    pub fn ticks_lost_through(&self) -> Option<UnixMillis> {
+        let restoration = self.restoration()?;
+        if self.is_closed() {
+            return Some(restoration.time.min(self.resumed_wall(restoration)));
+        }
+        restoration.started.map(|started| started + 2 * self.settings().clock_tolerance())
     }
 
     /// Whether its first epoch would be taken from the restoring machine's clock, and nobody has checked that.

@@ -4,10 +4,13 @@ mod backlog;
 mod forgetting;
 mod inventory;
 mod quarantine;
+mod removal;
+mod trouble;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     mem,
+    sync::Arc,
     time::Duration,
 };
 
@@ -18,6 +21,9 @@ use backlog::Backlog;
 pub(super) use forgetting::Tombstones;
 use inventory::{Listed, Listing};
 use quarantine::Comparison;
+pub(super) use removal::Removals;
+pub use removal::{Removal, RemovalMark, UnappliedPart};
+pub use trouble::{Hindrance, Trouble};
 
 use super::{
     Delivery, DeliveryKind, Dismissal, Effect, OpenShard, Participant, SavedClaim, ShardId, State, Verdict,
@@ -76,6 +82,12 @@ pub(super) struct Shard {
     listed: Option<Listed>,
     /// How many deliveries it had seen that the backup did not have.
     lost_deliveries: u64,
+    /// It then counts as quarantined too, which keeps every commit and all new work from it at no further cost.
+    #[serde(default)]
+    is_removed: bool,
+    /// What it has last said is wrong, and when, if that was since its last claim.
+    #[serde(default)]
+    trouble: Option<Arc<(Trouble, UnixMillis)>>,
 }
 
 /// The deliveries that have yet to be dealt with after a shard has accepted a loss.
@@ -112,6 +124,8 @@ pub(super) struct Shards {
     unused: BTreeSet<(LogTime, ShardId)>,
     /// Those that this entry asks to claim again.
     challenged: Vec<SessionId>,
+    /// How many rows are those of removed shards.
+    removed_rows: usize,
     /// How many rows this entry has searched for one to forget.
     searched: usize,
     /// How many parts all the inventories in hand list.
@@ -133,6 +147,7 @@ pub struct ShardSummary {
     pub is_ahead: bool,
     /// Its library sends no receipts.
     pub is_outdated: bool,
+    pub is_removed: bool,
 }
 
 impl Shard {
@@ -163,6 +178,7 @@ impl Shards {
     /// Fills a vacancy. Returns the shard that was there.
     fn put(&mut self, id: ShardId, mut shard: Shard) -> Option<Shard> {
         let listed = shard.listed.take();
+        self.removed_rows += usize::from(shard.is_removed);
         self.by_name.insert(shard.name.as_bytes().into(), id);
         if let Some(listing) = &shard.inventory {
             self.owing_inventories.insert(id);
@@ -171,6 +187,7 @@ impl Shards {
         let forgotten = if let Some(row) = self.rows.get(id.0) {
             self.by_name.remove(row.name.as_bytes());
             self.unused.remove(&(row.claimed, id));
+            self.removed_rows -= usize::from(row.is_removed);
             self.set_listed(id, None);
             Some(mem::replace(&mut self.rows[id.0], shard))
         } else {
@@ -199,6 +216,7 @@ impl Shards {
         shard.claimed_in = self.epoch;
         shard.issued_before_challenge = None;
         shard.quarantined = false;
+        shard.trouble = None;
         shard.issued_before_quarantine = None;
         shard.reported_claim = has_receipts.then(|| shard.reported_claim.unwrap_or_default());
         shard.written_off.get_or_insert(shard.issued);
@@ -255,7 +273,7 @@ impl Shards {
 
     /// Changes only the rows, so the state must be rebuilt from its image next.
     pub(super) fn await_inventories(&mut self) {
-        for shard in &mut self.rows {
+        for shard in self.rows.iter_mut().filter(|shard| !shard.is_removed) {
             shard.holder = Holder::NOBODY;
             shard.inventory = Some(Box::default());
             shard.listed = None;
@@ -291,12 +309,16 @@ impl Shards {
             quarantined: row.quarantined,
             is_ahead: self.is_ahead(shard),
             is_outdated: row.reported_claim.is_none(),
+            is_removed: row.is_removed,
         }
     }
 }
 
 impl State {
     pub(super) fn open_shard(&mut self, open: OpenShard) -> Verdict {
+        if let Err(removed) = self.check_not_removed(&open.claim.name) {
+            return Verdict::Dismissed(Dismissal::Quarantined(removed.detail));
+        }
         let known = self.shards.named(&open.claim.name);
         let Some(id) = known.or_else(|| self.shards.vacancy(self.head.time)) else {
             let detail = format!(
@@ -334,6 +356,8 @@ impl State {
                 listed: None,
                 write_off: None,
                 lost_deliveries: 0,
+                is_removed: false,
+                trouble: None,
                 heard: Heard::default(),
             };
             if let Some(forgotten) = self.shards.put(id, shard) {
@@ -504,7 +528,13 @@ impl State {
         self.shards.named(name).map(|id| self.shards.summary(id))
     }
 
+    /// Including any that has been removed, and whose row has not been needed for another.
     pub fn shards(&self) -> impl ExactSizeIterator<Item = ShardSummary> {
         (0..self.shards.rows.len()).map(|id| self.shards.summary(ShardId(id)))
+    }
+
+    /// Leaves out those that have been removed.
+    pub fn shard_count(&self) -> usize {
+        self.shards.rows.len() - self.shards.removed_rows
     }
 }

@@ -23,6 +23,7 @@ pub struct OpenTransaction {
     pub is_in_doubt: bool,
     /// The shards that owe it a vote or, once it is decided, an acknowledgement.
     pub waits_for: Few<Name>,
+    pub id: KeyId,
 }
 
 /// What only the row of an open transaction or job can tell.
@@ -149,6 +150,6 @@ impl State {
             let (fence, reported) = self.shards.heard(id);
             ShardReview { summary, session: self.shards.holder(id).session, fence, reported, owes_since }
         };
-        self.shard_ids().zip(self.shards()).map(review).collect()
+        self.shard_ids().zip(self.shards()).filter(|(_, summary)| !summary.is_removed).map(review).collect()
     }
 }

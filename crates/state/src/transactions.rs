@@ -3,6 +3,7 @@
 mod begin;
 mod doubts;
 mod format4;
+mod interventions;
 mod queries;
 mod row;
 
@@ -310,6 +311,7 @@ impl State {
         self.transactions.bytes -= transaction.bytes;
         self.transactions.stray_bytes -= if transaction.is_stray() { transaction.bytes } else { 0 };
 
+        let written_off = transaction.written_off_parts();
         let mut parts = Few::with_capacity(transaction.parts.len());
         for part in &mut transaction.parts {
             self.shards.remove_reference(part.shard());
@@ -324,7 +326,7 @@ impl State {
             self.release_jobs_of(id);
         }
         self.release_key_of(id);
-        let status = TransactionStatus { decision, epoch, applied: true, parts, jobs };
+        let status = TransactionStatus { decision, epoch, applied: written_off == 0, parts, jobs, written_off };
         self.finish(id, fingerprint, Status::Transaction(status), saved, decided);
     }
 

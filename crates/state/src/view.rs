@@ -83,7 +83,7 @@ impl State {
             job_bytes: self.job_bytes(),
             shelved_jobs: self.shelved_jobs(),
             shelf_bytes: self.shelf_bytes(),
-            shard_count: self.shards().len(),
+            shard_count: self.shard_count(),
             worker_count: self.worker_count(),
             reigns: reigns[reigns.len().saturating_sub(2)..].into(),
             horizon: self.horizon(),

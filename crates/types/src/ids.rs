@@ -79,7 +79,7 @@ impl Add<Duration> for LogTime {
     }
 }
 
-/// Milliseconds since 1970, by somebody's wall clock. Only `run_at`, restores and the expiry of keys depend on it.
+/// Milliseconds since 1970, by somebody's wall clock. Only `run_at`, schedules, restores and keys' expiry depend on it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct UnixMillis(pub u64);
 

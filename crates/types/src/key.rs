@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use serde::{Deserialize, Serialize};
 use smallstr::SmallString;
 
-use crate::UnixMillis;
+use crate::{UnixMillis, schedule::tick_time};
 
 /// An idempotency key as the client wrote it. A UUID fits without an allocation.
 pub type Key = SmallString<[u8; 40]>;
@@ -40,10 +40,12 @@ impl KeyId {
         let mut id: [u8; Self::BYTES] = digest(blake3::Hasher::new().update(&[kind as u8]).update(key.as_bytes()));
         id[0] &= !TIMED;
         id[Self::BYTES - 1] = id[Self::BYTES - 1] & !1 | kind as u8;
-        if let Some(time) = time_in(key) {
-            id[..7].copy_from_slice(&Self::first_at(UnixMillis(time)).0[..7]);
-        }
-        Self(id)
+        time_in(key).map_or(Self(id), |time| Self(id).dated(UnixMillis(time)))
+    }
+
+    pub(crate) fn dated(mut self, time: UnixMillis) -> Self {
+        self.0[..7].copy_from_slice(&Self::first_at(time).0[..7]);
+        self
     }
 
     /// The ids that format 4 may have given this key, without repeats, that of its exact text first.
@@ -150,7 +152,7 @@ fn stem_of(key: &str) -> &str {
 
 fn time_in(key: &str) -> Option<u64> {
     let stem = stem_of(key).as_bytes();
-    uuid7_time(stem).or_else(|| ulid_time(stem))
+    uuid7_time(stem).or_else(|| ulid_time(stem)).or_else(|| tick_time(key))
 }
 
 /// For a short key. It looks at every byte, since a branch on each would be mispredicted for random digits.

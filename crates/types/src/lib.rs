@@ -9,6 +9,7 @@ mod log;
 mod model;
 mod resolution;
 mod roster;
+mod schedule;
 mod settings;
 mod times;
 
@@ -19,8 +20,9 @@ pub use ids::*;
 pub use key::*;
 pub use log::{Entry, Generation, Generations, Outline};
 pub use model::*;
-pub use resolution::{Chain, Listing, Resolution, Retry};
+pub use resolution::{Actor, Chain, Listing, Resolution, Retry};
 pub use roster::{MOST_MEMBERS, Member, Roster};
+pub use schedule::{MissedTicks, ScheduleSpec, tick_key};
 pub use settings::{ClusterSettings, Settings};
 pub use times::{PackedTimes, Times};
 

@@ -165,6 +165,8 @@ pub enum AbortCause {
     TimedOut,
     StaleAttempt,
     Restored,
+    Operator,
+    ShardRemoved,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -176,6 +178,9 @@ pub struct TransactionStatus {
     /// Each part's shard, and its vote if that came before the decision.
     pub parts: Few<(Name, Option<Vote>)>,
     pub jobs: Vec<Key>,
+    /// A bit for each committed part whose shard was removed before it had applied it. With any, `applied` stays false.
+    #[serde(default)]
+    pub written_off: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -303,7 +308,8 @@ impl TransactionStatus {
         let mut votes = self.parts.iter().flat_map(|(_, vote)| vote);
         match self.decision {
             Some(Decision::Abort(AbortCause::Refused)) => votes.all(|vote| vote.yes || vote.retryable),
-            Some(Decision::Abort(AbortCause::TimedOut | AbortCause::Restored)) => true,
+            Some(Decision::Abort(AbortCause::TimedOut | AbortCause::Restored | AbortCause::Operator)) => true,
+            Some(Decision::Abort(AbortCause::ShardRemoved)) => false,
             // An attempt that has been superseded never becomes current again.
             Some(Decision::Abort(AbortCause::StaleAttempt) | Decision::Commit) | None => false,
         }

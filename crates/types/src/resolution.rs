@@ -6,7 +6,10 @@
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use crate::{Index, Key, KeyId};
+use crate::{Index, Key, KeyId, Kind};
+
+/// Who asked for something, in words: the role, name and id of a token. A cluster without tokens has no actors.
+pub type Actor = SmolStr;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Resolution {
@@ -15,6 +18,7 @@ pub struct Resolution {
     pub listing: Option<Listing>,
     /// Without one, the job is dismissed.
     pub retry: Option<Retry>,
+    pub by: Option<Actor>,
 }
 
 /// A job's place in the list of failed jobs, or in that of lost ones.
@@ -48,6 +52,14 @@ impl Resolution {
 
     pub fn retry_id(job: KeyId) -> KeyId {
         job.derive("retry")
+    }
+
+    /// The id of the record whose `by` says who cancelled this job, or aborted this transaction.
+    ///
+    /// Cancellations may be many, so a job's carries the job's time, and expires with it.
+    pub fn actor_id(key: KeyId) -> KeyId {
+        let id = key.derive("actor");
+        key.time().filter(|_| key.kind() == Kind::Job).map_or(id, |time| id.dated(time))
     }
 
     /// It is apart from the retry's, so that a job which was dismissed by mistake can still be retried.

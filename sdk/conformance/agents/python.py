@@ -45,13 +45,30 @@ def parts(order: Json) -> list[gavel.Part]:
 
 def options(call: Json) -> Json:
     jobs = {"jobs": [gavel.JobSpec(**in_seconds(job)) for job in call["jobs"]]} if "jobs" in call else {}
-    return in_seconds(call) | jobs
+    job = {"job": gavel.JobSpec(**in_seconds(call["job"]))} if "job" in call else {}
+    return in_seconds(call) | jobs | job
 
 
 def describe(
-    outcome: gavel.Job | gavel.Transaction | gavel.QueueLimits | gavel.BulkResult | gavel.Error | list[Any],
+    outcome: gavel.Job
+    | gavel.Transaction
+    | gavel.QueueLimits
+    | gavel.BulkResult
+    | gavel.Schedule
+    | gavel.ShardRemoval
+    | gavel.Error
+    | list[Any]
+    | None,
 ) -> Json:
     match outcome:
+        case None:
+            return {}
+        case gavel.Schedule():
+            fields = {name: getattr(outcome, name) for name in ("name", "cron", "timezone", "missed", "jobs")}
+            return fields | {"next_at_ms": outcome.next_at and round(1000 * outcome.next_at.timestamp())}
+        case gavel.ShardRemoval():
+            keys = [part.transaction_key for part in outcome.parts]
+            return {"removed": outcome.removed, "parts": keys, "write_off": outcome.write_off}
         case gavel.BatchError():
             return describe(outcome.results)
         case list():

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	gavel "gavel.example/gavel.git/sdk/go"
 	"gavel.example/gavel.git/sdk/go/internal/link"
@@ -118,6 +119,8 @@ func (s *Server) Run(ctx context.Context) error {
 		select {
 		case event := <-l.Events():
 			if err := c.process(event); err != nil {
+				s.isConfirmed.Store(false)
+				s.reportStop(ctx, err)
 				return err
 			}
 			s.isConfirmed.Store(c.hasOpened)
@@ -125,6 +128,22 @@ func (s *Server) Run(ctx context.Context) error {
 			return nil
 		}
 	}
+}
+
+// reportStop tells the cluster of an error that is the shard's own. A shard must stop soon, even if nobody can be told.
+func (s *Server) reportStop(ctx context.Context, why error) {
+	var refusal *gavel.Error
+	if errors.Is(why, gavel.ErrReplaced) || errors.Is(why, gavel.ErrQuarantined) || errors.As(why, &refusal) {
+		return
+	}
+	client, err := gavel.NewClient(s.Options)
+	if err != nil {
+		return
+	}
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	_ = client.ReportTrouble(ctx, s.Name, "it has stopped: "+why.Error())
 }
 
 // A clerk carries messages between a link and a ledger.

@@ -37,6 +37,16 @@ pub enum Command {
     Status(Common),
     /// List the shards that have joined
     Shards(Common),
+    /// Stop waiting for a shard that will never return, and refuse its name for good
+    ///
+    /// Its undecided transactions abort, and no decision changes. If it has committed parts that it has not applied,
+    /// this lists them and fails, until it is given --write-off.
+    RemoveShard {
+        #[command(flatten)]
+        removal: super::shard_removal::Args,
+        #[command(flatten)]
+        common: Common,
+    },
     /// List who has led, and when
     Epochs(Common),
     #[command(flatten)]
@@ -69,6 +79,7 @@ impl Command {
             Self::Init { data, name, cluster, alone, format } => init(&data, &name, cluster, alone, format),
             Self::Status(common) => common.conclude(status::run(&common).await),
             Self::Shards(common) => common.conclude(shards(&common).await),
+            Self::RemoveShard { removal, common } => common.conclude(removal.run(&common).await),
             Self::Epochs(common) => common.conclude(epochs(&common).await),
             Self::Disaster(command) => command.run().await,
             Self::Members(command) => command.run().await,

@@ -5,7 +5,7 @@ use gavel_sdk::proto::{Event, History};
 use super::Common;
 use crate::{
     exit::Exit,
-    output::{cell, moment, or_dash, titled},
+    output::{cell, moment, one_line, or_dash, titled},
 };
 
 pub async fn of_transaction(key: &str, common: &Common) -> anyhow::Result<Exit> {
@@ -24,5 +24,6 @@ fn tell(history: &History) -> String {
         format!("{}\t{}\t{} {job}", or_dash(at_ms.map(moment)), or_dash(*epoch), cell(text))
     };
     let now = history.waiting.iter().map(|waiting| format!("now\t-\t{waiting}"));
-    titled("TIME\tEPOCH\tEVENT", history.events.iter().map(row).chain(now), "")
+    let causes = history.causes.iter().map(|cause| format!("now\t-\t{}", one_line(cause)));
+    titled("TIME\tEPOCH\tEVENT", history.events.iter().map(row).chain(now).chain(causes), "")
 }

@@ -99,6 +99,17 @@ pub struct Draft {
     /// The idempotency key [default: a new one]
     key: Option<String>,
 
+    #[command(flatten)]
+    template: Template,
+
+    /// Do not start it before this time, such as 2027-01-31T09:00:00+01:00
+    #[arg(long, value_name = "RFC3339", conflicts_with = "delay")]
+    run_at: Option<String>,
+}
+
+/// What a schedule's jobs may have too.
+#[derive(clap::Args)]
+pub struct Template {
     /// The queue to put it in
     #[arg(long, value_name = "NAME", default_value = "default")]
     queue: String,
@@ -117,10 +128,6 @@ pub struct Draft {
     /// Do not start it until this much later
     #[arg(long, value_name = "TIME", default_value = "0s", value_parser = humantime::parse_duration)]
     delay: Duration,
-
-    /// Do not start it before this time, such as 2027-01-31T09:00:00+01:00
-    #[arg(long, value_name = "RFC3339", conflicts_with = "delay")]
-    run_at: Option<String>,
 
     /// Jobs that share this start in the order in which they were saved
     #[arg(long, value_name = "TEXT")]
@@ -246,8 +253,15 @@ impl Draft {
             return Err(Problem::empty_key());
         }
         let run_at = self.run_at.as_deref().map(json::run_at).transpose()?;
-        let spec = JobSpec {
-            key: self.key.unwrap_or_default(),
+        let spec = JobSpec { key: self.key.unwrap_or_default(), ..self.template.into_spec()? };
+        Ok(run_at.into_iter().fold(spec, JobSpec::run_at))
+    }
+}
+
+impl Template {
+    pub fn into_spec(self) -> Result<JobSpec, Problem> {
+        Ok(JobSpec {
+            key: String::new(),
             queue: self.queue,
             payload: self.encoding.read(&self.payload)?,
             priority: self.priority,
@@ -260,8 +274,7 @@ impl Draft {
             run_at_ms: None,
             concurrency_key: self.concurrency_key,
             concurrency_limit: self.concurrency_limit,
-        };
-        Ok(run_at.into_iter().fold(spec, JobSpec::run_at))
+        })
     }
 }
 

@@ -12,6 +12,8 @@ mod job_list;
 mod members;
 mod payload;
 pub mod queue;
+pub mod schedule;
+mod shard_removal;
 mod status;
 mod survey;
 pub mod txn;

@@ -62,6 +62,13 @@ pub enum Command {
         #[command(flatten)]
         common: Common,
     },
+    /// Abort a transaction that is not decided yet. If it has committed, it stays so, and this fails
+    Abort {
+        /// The key it was submitted with
+        key: String,
+        #[command(flatten)]
+        common: Common,
+    },
     /// Read a transaction
     Get {
         /// The key it was submitted with
@@ -163,6 +170,7 @@ impl Command {
             Self::List { filter, common } => common.conclude(list(filter, &common).await),
             Self::Batch { input, wait, common } => common.conclude(submit_batch(input, wait, &common).await),
             Self::History { key, common } => common.conclude(history::of_transaction(&key, &common).await),
+            Self::Abort { key, common } => common.conclude(abort(&key, &common).await),
             Self::Get { key, wait, common } => common.conclude(get(&key, wait, &common).await),
         }
     }
@@ -194,6 +202,12 @@ async fn get(key: &str, wait: Option<Wait>, common: &Common) -> anyhow::Result<E
     Ok(wait.map_or(Exit::Success, |wait| verdict(&transaction, wait)))
 }
 
+async fn abort(key: &str, common: &Common) -> anyhow::Result<Exit> {
+    let transaction = common.client()?.abort_transaction(key).await?;
+    common.format.print(&transaction, describe);
+    Ok(if transaction.state() == TransactionState::Aborted { Exit::Success } else { Exit::Unsuccessful })
+}
+
 async fn list(filter: Filter, common: &Common) -> anyhow::Result<Exit> {
     let older_than_ms = if filter.stuck { STUCK_AFTER_MS } else { filter.older_than.map_or(0, millis) };
     let request =
@@ -205,12 +219,13 @@ async fn list(filter: Filter, common: &Common) -> anyhow::Result<Exit> {
             _ => (open.waits_for.join(", "), "apply it"),
         };
         let (since, waited) = (moment(open.waits_since_at_ms), span(open.waited_ms));
-        format!("{}\t{}\t{shards}\t{to}\t{since}\t{waited}", cell(&open.key), open.state().name())
+        let cause = cell(open.causes.join("; "));
+        format!("{}\t{}\t{shards}\t{to}\t{since}\t{waited}\t{cause}", cell(&open.key), open.state().name())
     };
     common.format.print(&common.ask(async |admin| admin.list_transactions(request.clone()).await).await?, |list| {
         let none = if older_than_ms == 0 { "no transaction is open" } else { "no transaction has been open that long" };
         let more = if list.more { "\nthese are the oldest; there are more (see --limit and --shard)" } else { "" };
-        titled("KEY\tSTATE\tWAITS FOR\tTO\tSINCE\tWAITED", list.transactions.iter().map(row), none) + more
+        titled("KEY\tSTATE\tWAITS FOR\tTO\tSINCE\tWAITED\tCAUSE", list.transactions.iter().map(row), none) + more
     });
     Ok(Exit::Success)
 }
@@ -254,7 +269,8 @@ fn describe(transaction: &Transaction) -> String {
         let advice = if transaction.retryable { "yes: the same work may succeed under a new key" } else { "no" };
         rows.push(format!("  retryable\t{advice}"));
     }
-    rows.extend(transaction.parts.iter().map(|PartStatus { shard, vote }| match vote {
+    rows.extend(transaction.parts.iter().map(|PartStatus { shard, vote, written_off }| match vote {
+        _ if *written_off => format!("  {shard}\twritten off\tthe shard was removed before it had applied this"),
         Some(vote) => {
             let cut = if vote.truncated { "(cut at 4 KiB) " } else { "" };
             format!("  {shard}\t{}\t{cut}{}", if vote.yes { "yes" } else { "no" }, cell(&vote.detail))

@@ -120,6 +120,7 @@ async fn one_cluster_comes_through_every_runbook() {
     operator.follows_all(&section("A lost majority")).await;
     assert_mentions(&operator.types("gavel job list --state lost").await, &["first"]);
     operator.types("gavel job submit afterwards --payload 1 --retry-for 40s").await;
+    operator.follows_all(&section("A shard that is gone for good")).await;
 }
 
 #[tokio::test]

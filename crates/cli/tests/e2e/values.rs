@@ -63,7 +63,7 @@ fn binary_votes_and_payloads_are_marked_in_json_too() {
 #[tokio::test]
 async fn bytes_that_are_not_text_stay_distinct_in_a_sentence_or_a_table() {
     let vote = gavel_sdk::Vote { detail: b"caf\xe9 \xc3\xa9"[..].into(), ..Default::default() };
-    let part = gavel_sdk::proto::PartStatus { shard: "s".into(), vote: Some(vote) };
+    let part = gavel_sdk::proto::PartStatus { written_off: false, shard: "s".into(), vote: Some(vote) };
     let refused = gavel_sdk::proto::AbortCause::Refused.into();
     let shown = json!(gavel_sdk::Transaction { parts: vec![part], abort_cause: refused, ..Default::default() });
     assert_eq!([&shown["parts"][0]["reason"], &shown["reason"]], [r"caf\xe9 é", r"s refused: caf\xe9 é"]);

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use super::{Applier, read_ahead::ReadAhead};
+use super::{Applier, read_ahead::ReadAhead, ticker::Ticker};
 use crate::{
     Epoch, LogTime,
     mail::{ApplierToReplica, LeaseNews},
@@ -38,6 +38,7 @@ impl Applier {
     pub(super) fn take_lease_news(&mut self, news: LeaseNews) {
         match (news, &mut self.leases) {
             (LeaseNews::Begin(epoch, origin), watch) => {
+                self.ticker = Some(Ticker::new(epoch, origin));
                 let leases = Leases::new(self.settings.failover_lease);
                 *watch = Some(LeaseWatch { epoch, origin, leases, next_check_at: Duration::ZERO, has_changed: true });
                 self.read_ahead = Some(ReadAhead::new(epoch));
@@ -45,6 +46,7 @@ impl Applier {
             (LeaseNews::End, watch) => {
                 *watch = None;
                 self.read_ahead = None;
+                self.ticker = None;
             }
             (LeaseNews::Heard(sessions, time), Some(watch)) => {
                 sessions.into_iter().for_each(|session| watch.leases.hear(session, time));

@@ -9,6 +9,7 @@ mod links;
 mod participants;
 mod questions;
 mod read_ahead;
+pub(crate) mod ticker;
 mod watchers;
 
 use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
@@ -89,6 +90,7 @@ pub struct Applier {
     read_ahead: Option<read_ahead::ReadAhead>,
     /// The last entry during which any job may have been on the shelf.
     shelf_used_at: Index,
+    ticker: Option<ticker::Ticker>,
     to_replica: Mail<ApplierToReplica>,
 
     pub(crate) unstored_keys: usize,
@@ -117,6 +119,7 @@ impl Applier {
             leases: None,
             read_ahead: None,
             shelf_used_at: state.applied(),
+            ticker: None,
             to_replica: Mail::default(),
             unstored_keys: 0,
             unstored_bytes: 0,
@@ -150,7 +153,8 @@ impl Applier {
             return Some(if self.has_room_for_records() { self.now } else { self.now + KEY_STORE_POLL });
         }
         let leases = self.leases.as_ref().and_then(leases::LeaseWatch::due_at);
-        self.participants.due_at().into_iter().chain(leases).min()
+        let ticks = self.ticker.as_ref().and_then(|ticker| ticker.due_at);
+        self.participants.due_at().into_iter().chain(leases).chain(ticks).min()
     }
 
     pub fn handle(&mut self, input: Input) {
@@ -253,6 +257,7 @@ impl Applier {
 
         self.read_wanted_pages(out);
         self.check_leases(now);
+        self.propose_ticks(now);
         self.to_replica.take().into_iter().for_each(|mail| out(Output::ToReplica(mail)));
     }
 

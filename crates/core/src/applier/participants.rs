@@ -264,6 +264,7 @@ impl Applier {
         let participants = &mut self.participants;
         match effect {
             Effect::EpochOpened => participants.wake_all(|_| true),
+            Effect::ScheduleChanged(name) => self.ticker.iter_mut().for_each(|it| it.note_change(&name, &self.state)),
             Effect::Underway(id) => self.note_underway(id),
             Effect::Deliver(shard, kind) => participants.deliver(shard, kind),
             Effect::Hurry(shard) => {

@@ -6,8 +6,8 @@ use crate::{
     CallerId, Code, Epoch, Fingerprint, Index, JobSpec, Key, KeyId, Keyed, Lineage, Milestone, Name, Names, QueueScope,
     Refusal, Resolution, Sequence, SessionId, Status, TransactionSpec,
     state::{
-        Delivery, Dismissal, Dispatch, Grant, Inventory, KeyOrigin, OpenShard, OpenWorker, Order, Participant,
-        ShardReport, State, View, WorkerReport,
+        Delivery, Dismissal, Dispatch, Grant, Inventory, KeyOrigin, OpenShard, OpenWorker, Order, Outgoing,
+        Participant, ShardReport, ShelvedJob, State, View, WorkerReport,
     },
 };
 
@@ -126,6 +126,8 @@ pub struct Call {
     pub wait: Duration,
     /// The workers whose attempts its transaction may complete, if not any. No part of the body, so a retry may differ.
     pub on_behalf_of: Option<Names>,
+    /// Who asks, if it is a cancellation.
+    pub actor: Option<Box<crate::Actor>>,
     /// The size of the request that its gateway keeps, which may be far more than its contents.
     pub relayed_bytes: usize,
     /// The only history in which its key may be taken for new, if its caller named one.
@@ -161,6 +163,13 @@ impl Call {
         }
         if matches!(self.action, Action::Read) || self.completed_job.is_some() {
             self.queue_check = Some(Box::new(QueueCheck { scope: scope.clone(), then_cancels }));
+        }
+    }
+
+    pub(super) fn cancellation(&self, shelved: Option<ShelvedJob>) -> Outgoing<'static> {
+        match self.actor.as_deref() {
+            Some(actor) => Outgoing::CancelBy(self.id, shelved, actor.clone()),
+            None => shelved.map_or(Outgoing::Cancel(self.id), Outgoing::CancelShelved),
         }
     }
 

@@ -203,7 +203,7 @@ impl Handler {
     fn start(&mut self, ticket: Ticket) {
         let Pending { call, bytes, is_imported, .. } = &self.calls.table[ticket];
         match call.action {
-            Action::Cancel => return self.forward(ticket, &Outgoing::Cancel(call.id)),
+            Action::Cancel => return self.forward(ticket, &call.cancellation(None)),
             Action::Read => return self.forward(ticket, &Outgoing::Barrier),
             Action::Begin(_) | Action::Enqueue(_) | Action::Retry(..) | Action::Resolve(_) => {}
         }
@@ -341,7 +341,7 @@ impl Handler {
     fn forward_again(&mut self, ticket: Ticket, shelved: Option<ShelvedJob>) {
         let call = &self.calls.table[ticket].call;
         let command = match call.action {
-            Action::Cancel => shelved.map_or(Outgoing::Cancel(call.id), Outgoing::CancelShelved),
+            Action::Cancel => call.cancellation(shelved),
             _ => shelved.map_or(Outgoing::Barrier, Outgoing::Recall),
         };
         self.forward(ticket, &command);

@@ -230,6 +230,7 @@ impl Fixture {
         self.send(
             self.last_id,
             Request::Call(Call {
+                actor: None,
                 key: key.into(),
                 id,
                 action,

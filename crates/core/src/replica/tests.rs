@@ -106,6 +106,7 @@ fn enqueue(n: u64, until: Milestone, wait: Duration) -> Request {
     let action = Action::Enqueue(Box::new(Keyed::new(Kind::Job, key.as_str().into(), spec)));
     let id = KeyId::new(Kind::Job, &key);
     let call = Call {
+        actor: None,
         key: key.into(),
         id,
         action,

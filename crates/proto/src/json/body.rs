@@ -61,6 +61,26 @@ pub struct Job {
     concurrency_limit: Option<u32>,
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Schedule {
+    cron: String,
+    timezone: Option<String>,
+    job: Job,
+    missed: Option<String>,
+    missed_after_ms: Option<u64>,
+}
+
+impl Schedule {
+    pub fn spec(self) -> Result<proto::ScheduleSpec, Problem> {
+        use proto::MissedTicks::{All, Latest, Skip};
+        let Self { cron, timezone, job, missed, missed_after_ms } = self;
+        let missed = missed.map_or(Some(Latest), |name| [Latest, Skip, All].into_iter().find(|it| it.name() == name));
+        let missed = missed.ok_or_else(|| Problem::new(Code::Invalid, "missed must be latest, skip or all"))?.into();
+        Ok(proto::ScheduleSpec { cron, timezone, job: Some(job.spec()?), missed, missed_after_ms })
+    }
+}
+
 /// Parts or jobs. Too many are refused as soon as that shows, since each takes more memory than its text.
 struct Few<T, const MOST: usize>(Vec<T>);
 

@@ -40,6 +40,7 @@ object!(Transaction, |transaction| {
 object!(PartStatus, |part| {
     shard,
     vote: part.vote.as_ref().map(|vote| if vote.yes { "yes" } else { "no" }),
+    written_off,
     truncated: part.vote.as_ref().is_some_and(|vote| vote.truncated),
     result => part.vote.as_ref().filter(|vote| vote.yes).map_or(&[], |vote| &vote.detail[..]),
     reason: part.vote.as_ref().filter(|vote| !vote.yes).map(|vote| readable(&vote.detail)),
@@ -82,6 +83,27 @@ object!(QueueLimits, |limits| { name, paused, max_running, max_per_s: limits.max
 object!(ChangeJobsResponse, |change| { matched, changed, skipped, next_page: non_empty(&change.next_page) });
 
 object!(change_jobs_response::Skipped, |skipped| { key, reason });
+
+object!(Schedule, |schedule| {
+    name,
+    cron: schedule.spec.as_ref().map(|spec| &spec.cron),
+    timezone: schedule.spec.as_ref().map(ScheduleSpec::timezone),
+    job: schedule.spec.as_ref().map(|spec| &spec.job),
+    missed: schedule.spec.as_ref().map(|spec| spec.missed().name()),
+    missed_after_ms: schedule.spec.as_ref().map(ScheduleSpec::missed_after_ms),
+    next_at_ms, jobs, last_at_ms, last_job, skipped_at_ms, blocked, updated_at_ms, updated_by,
+});
+
+object!(ListSchedulesResponse, |list| { schedules, next_page: non_empty(&list.next_page) });
+
+object!(ShardRemoval, |removal| {
+    name, removed, total, parts,
+    next_page: non_empty(&removal.next_page),
+    write_off: non_empty(&removal.write_off),
+    removed_at_ms, removed_by,
+});
+
+object!(shard_removal::Part, |part| { transaction_key, in_doubt });
 
 object!(AuditResponse, |audit| { state_digest, keys_digest, keys });
 
@@ -148,11 +170,11 @@ object!(list_shards_response::Shard, |shard| {
 object!(ListTransactionsResponse, |list| { transactions, more });
 
 object!(OpenTransaction, |open| {
-    key, saved_at_ms, waits_for, waits_since_at_ms, waited_ms, in_doubt,
+    key, saved_at_ms, waits_for, waits_since_at_ms, waited_ms, in_doubt, causes,
     state: open.state().name(),
 });
 
-object!(History, |history| { transaction, job, events, waiting });
+object!(History, |history| { transaction, job, events, waiting, causes });
 
 object!(Event, |event| { kind, text, at_ms, epoch, job });
 

@@ -5,6 +5,8 @@ mod call;
 mod queues;
 mod request;
 mod retries;
+mod schedules;
+mod stuck;
 
 use std::time::Duration;
 

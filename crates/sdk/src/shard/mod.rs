@@ -43,6 +43,7 @@ mod ledger;
 mod receipts;
 mod session;
 mod store;
+mod trouble;
 
 use std::{
     io,
@@ -50,7 +51,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use gavel_proto::Vote;
+use gavel_proto::{ReportTroubleRequest, Vote};
 use tokio_util::sync::CancellationToken;
 
 pub use disk::{Disk, Durability};
@@ -59,6 +60,7 @@ pub use ledger::{Ledger, LedgerStatus};
 pub use receipts::{HeldPart, Receipts};
 pub use session::{Clerk, Incoming, Session};
 pub use store::{Backend, Memory, Store, Writes};
+pub use trouble::report_trouble;
 
 use crate::{Connection, participant::Stopped};
 
@@ -101,6 +103,7 @@ where
 {
     const POISONED: &str = "the shard panicked";
     let mut session = Session::new(connection, &ledger.lock().expect(POISONED));
+    let shard = ledger.lock().expect(POISONED).name().to_owned();
     let runtime = tokio::runtime::Handle::current();
     let dropped = CancellationToken::new();
     let _on_drop = dropped.clone().drop_guard();
@@ -112,8 +115,13 @@ where
             }
         }
     });
-    match thread.await {
+    let stopped = match thread.await {
         Ok(stopped) => stopped.expect("the thread is only cancelled with this future"),
         Err(panic) => std::panic::resume_unwind(panic.into_panic()),
+    };
+    if let Stopped::Storage(error) = &stopped {
+        let error = format!("it has stopped: {error}");
+        report_trouble(connection, ReportTroubleRequest { shard, error, waits: Vec::new() }).await;
     }
+    stopped
 }

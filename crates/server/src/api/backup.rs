@@ -161,6 +161,7 @@ fn describe(Doubt { key, is_in_backup, parts }: Doubt) -> listed::Doubt {
             Evidence::Held => proto::Evidence::Held,
             Evidence::Finished => proto::Evidence::Finished,
             Evidence::NotPrepared => proto::Evidence::NotPrepared,
+            Evidence::Removed => proto::Evidence::Removed,
         };
         listed::Part { shard: shard.into(), evidence: evidence.into() }
     });

@@ -95,7 +95,7 @@ impl Service {
         let mut answer = ChangeJobsResponse::default();
         while answer.matched < most && !search.is_out_of_time() {
             search.limit = (most - answer.matched).min(FOUND_AT_ONCE as u64) as usize;
-            match self.change_next_jobs(&request, search.clone(), position, &mut answer).await {
+            match self.change_next_jobs(caller, &request, search.clone(), position, &mut answer).await {
                 Ok(None) => return Ok(answer),
                 Ok(after) => position.after = after,
                 // A refusal would say that nothing was done. The jobs that were changed have left the list.
@@ -121,6 +121,7 @@ impl Service {
     /// Returns where to go on, if there may be more. After an error, only the jobs that it changed have been counted.
     async fn change_next_jobs(
         &self,
+        caller: &Caller,
         request: &ChangeJobsRequest,
         search: Search,
         position: Position,
@@ -135,7 +136,7 @@ impl Service {
         let mut skipped = Vec::new();
         for jobs in jobs.chunks(CHANGED_AT_ONCE) {
             let mut unsettled = Vec::new();
-            for (found, outcome) in jobs.iter().zip(self.change_each(request.action(), jobs, position).await?) {
+            for (found, outcome) in jobs.iter().zip(self.change_each(caller, request.action(), jobs, position).await?) {
                 match outcome {
                     Outcome::Changed => {
                         answer.matched += 1;
@@ -153,14 +154,22 @@ impl Service {
         Ok(next)
     }
 
-    async fn change_each(&self, action: BulkAction, jobs: &[FoundJob], position: Position) -> Result<Vec<Outcome>> {
+    async fn change_each(
+        &self,
+        caller: &Caller,
+        action: BulkAction,
+        jobs: &[FoundJob],
+        position: Position,
+    ) -> Result<Vec<Outcome>> {
         let now = self.inspect_state(|state| state.wall()).await?;
         let mut requests = Vec::new();
         for FoundJob { job, place } in jobs {
             requests.push(match place {
-                Place::Open(_) => Ok(wire::cancel(job, CANCEL_WAIT)),
-                Place::Finished(_, record) if action == BulkAction::Retry => self.first_retry(record, now).await,
-                Place::Finished(_, record) => Ok(Unfinished::of(record).resolve(None)),
+                Place::Open(_) => Ok(wire::cancel(job, CANCEL_WAIT, caller.actor())),
+                Place::Finished(_, record) if action == BulkAction::Retry => {
+                    self.first_retry(record, now, caller).await
+                }
+                Place::Finished(_, record) => Ok(Unfinished::of(record).resolve(None, caller)),
             });
         }
 
@@ -173,10 +182,12 @@ impl Service {
                     Outcome::Skipped("it had finished first".into())
                 }
                 (BulkAction::Retry, Ok(Reply::Status { duplicate: true, .. })) => {
-                    self.follow_chain(found, position).await
+                    self.follow_chain(caller, found, position).await
                 }
                 (_, Ok(_)) => Outcome::Changed,
-                (_, Err(problem)) if problem.code() == Code::KeyReused => self.follow_chain(found, position).await,
+                (_, Err(problem)) if problem.code() == Code::KeyReused => {
+                    self.follow_chain(caller, found, position).await
+                }
                 (_, Err(problem)) => problem.into(),
             });
         }
@@ -184,10 +195,10 @@ impl Service {
     }
 
     /// For a job whose `KEY.retry` is taken, as by a retry from format 4, which left the job on its list.
-    async fn follow_chain(&self, found: &FoundJob, position: Position) -> Outcome {
+    async fn follow_chain(&self, caller: &Caller, found: &FoundJob, position: Position) -> Outcome {
         let retry = RetryJobRequest { key: found.job.key.to_string(), new_key: String::new() };
         let request_id = Position { after: None, ..position }.to_string();
-        let answer = self.retry_job(&Caller::UNRESTRICTED, retry, request_id.as_bytes()).await;
+        let answer = self.retry_job(caller, retry, request_id.as_bytes()).await;
         answer.map_or_else(Outcome::from, |_| Outcome::Changed)
     }
 }

@@ -42,18 +42,18 @@ impl Unfinished {
         Self { key, id, listing: Some(listing), spec, due }
     }
 
-    fn retry(&self, retry: Retry, now: UnixMillis) -> Request {
+    fn retry(&self, retry: Retry, now: UnixMillis, caller: &Caller) -> Request {
         let delay = Duration::from_millis(self.due.map_or(0, |due| due.0.saturating_sub(now.0)));
         let spec = JobSpec { delay, retry_of: Some(Box::new(self.key.clone())), ..self.spec.clone() };
-        wire::retry(Keyed::new(Kind::Job, retry.key.clone(), spec), self.resolution(Some(retry)))
+        wire::retry(Keyed::new(Kind::Job, retry.key.clone(), spec), self.resolution(Some(retry), caller))
     }
 
-    pub(super) fn resolve(&self, retry: Option<Retry>) -> Request {
-        wire::resolve(self.key.clone(), self.resolution(retry))
+    pub(super) fn resolve(&self, retry: Option<Retry>, caller: &Caller) -> Request {
+        wire::resolve(self.key.clone(), self.resolution(retry, caller))
     }
 
-    fn resolution(&self, retry: Option<Retry>) -> Resolution {
-        Resolution { job: self.id, listing: self.listing, retry }
+    fn resolution(&self, retry: Option<Retry>, caller: &Caller) -> Resolution {
+        Resolution { job: self.id, listing: self.listing, retry, by: caller.actor() }
     }
 }
 
@@ -82,7 +82,7 @@ impl Service {
                 None => {
                     let key = wire::retry_key(&last.key, &retry.new_key)?;
                     let own = Retry { key, chain: chain.clone(), request: request.clone() };
-                    match self.submit_retry(&last, own).await {
+                    match self.submit_retry(&last, own, caller).await {
                         Err(problem) if problem.code() == Code::Conflict => {
                             self.find_retry(&last.key, last.id).await?.ok_or(problem)?
                         }
@@ -91,7 +91,7 @@ impl Service {
                 }
             };
             // A retry from format 4 has no resolution yet, and the job that it repeats is still listed.
-            self.resolve(&last, Some(next.clone())).await?;
+            self.resolve(&last, Some(next.clone()), &Caller::UNRESTRICTED).await?;
 
             let job = self.read_job(&next.key).await?;
             let is_own = next.key == retry.new_key.as_str() || (!request.is_empty() && next.request == request);
@@ -118,7 +118,7 @@ impl Service {
         let _turn = self.retries.acquire().await.expect("it is never closed");
         let job = self.read_job(key).await?;
         caller.check_queue(&job.queue)?;
-        self.resolve(&self.dead_letter(key, &job, "dismissed").await?, None).await?;
+        self.resolve(&self.dead_letter(key, &job, "dismissed").await?, None, caller).await?;
         Ok(wire::job(key, job))
     }
 
@@ -194,19 +194,19 @@ impl Service {
     }
 
     /// The request that retries a listed job under the usual key.
-    pub(super) async fn first_retry(&self, record: &Record, now: UnixMillis) -> Result<Request> {
+    pub(super) async fn first_retry(&self, record: &Record, now: UnixMillis, caller: &Caller) -> Result<Request> {
         let Status::Job(status) = &record.status else { unreachable!("it is a job's record") };
         let job = Unfinished::of(record);
         let chain = self.chain_through(&job.key, status.clone()).await?;
-        Ok(job.retry(Retry { key: wire::retry_key(&job.key, "")?, chain, request: Name::default() }, now))
+        Ok(job.retry(Retry { key: wire::retry_key(&job.key, "")?, chain, request: Name::default() }, now, caller))
     }
 
-    async fn submit_retry(&self, job: &Unfinished, retry: Retry) -> Result<proto::Job> {
+    async fn submit_retry(&self, job: &Unfinished, retry: Retry, caller: &Caller) -> Result<proto::Job> {
         let now = self.inspect_state(|state| state.wall()).await?;
-        Ok(self.as_job(self.ask(job.retry(retry, now), job.spec.payload.len()).await?))
+        Ok(self.as_job(self.ask(job.retry(retry, now, caller), job.spec.payload.len()).await?))
     }
 
-    async fn resolve(&self, job: &Unfinished, retry: Option<Retry>) -> Result<()> {
-        self.ask(job.resolve(retry), 0).await.map(drop)
+    async fn resolve(&self, job: &Unfinished, retry: Option<Retry>, caller: &Caller) -> Result<()> {
+        self.ask(job.resolve(retry, caller), 0).await.map(drop)
     }
 }

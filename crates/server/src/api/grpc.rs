@@ -133,6 +133,38 @@ impl gavel_server::Gavel for Grpc {
         answer(self.replica()?.monitor.queue(&caller(&request), request.into_inner().name).await)
     }
 
+    async fn put_schedule(&self, request: Request<PutScheduleRequest>) -> Answer<Schedule> {
+        let put = request.get_ref().clone();
+        answer(self.replica()?.service.put_schedule(&caller(&request), put, &request_id(&request)).await)
+    }
+
+    async fn get_schedule(&self, request: Request<GetScheduleRequest>) -> Answer<Schedule> {
+        answer(self.replica()?.service.get_schedule(&request.get_ref().name).await)
+    }
+
+    async fn delete_schedule(&self, request: Request<DeleteScheduleRequest>) -> Answer<DeleteScheduleResponse> {
+        let name = &request.get_ref().name;
+        self.replica()?.service.delete_schedule(&caller(&request), name, &request_id(&request)).await?;
+        answer(Ok(DeleteScheduleResponse {}))
+    }
+
+    async fn list_schedules(&self, request: Request<ListSchedulesRequest>) -> Answer<ListSchedulesResponse> {
+        answer(self.replica()?.service.list_schedules(request.into_inner()).await)
+    }
+
+    async fn abort_transaction(&self, request: Request<AbortTransactionRequest>) -> Answer<Transaction> {
+        answer(self.replica()?.service.abort_transaction(&caller(&request), &request.get_ref().key).await)
+    }
+
+    async fn remove_shard(&self, request: Request<RemoveShardRequest>) -> Answer<ShardRemoval> {
+        answer(self.replica()?.service.remove_shard(&caller(&request), request.into_inner()).await)
+    }
+
+    async fn report_trouble(&self, request: Request<ReportTroubleRequest>) -> Answer<ReportTroubleResponse> {
+        self.replica()?.service.report_trouble(&caller(&request), request.into_inner()).await?;
+        answer(Ok(ReportTroubleResponse {}))
+    }
+
     async fn add_replica(&self, request: Request<AddReplicaRequest>) -> Answer<Status> {
         answer(self.replica()?.service.add_replica(request.into_inner()).await)
     }

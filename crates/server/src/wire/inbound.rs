@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use gavel_core::{
-    Completion, Concurrency, JobSpec, Key, KeyId, Keyed, Kind, Milestone, Name, PartSpec, Resolution, Retries,
+    Actor, Completion, Concurrency, JobSpec, Key, KeyId, Keyed, Kind, Milestone, Name, PartSpec, Resolution, Retries,
     Sequence, SessionId, Token, TransactionSpec, UnixMillis, Vote, derived_job_key, first_repeat,
     handler::{Action, Call, Request},
     state::{
@@ -30,15 +30,15 @@ const _: () = assert!(limits::DETAIL_BYTES <= Vote::DETAIL_BYTES);
 
 type Result<T> = std::result::Result<T, Problem>;
 
-fn invalid(detail: impl Into<String>) -> Problem {
+pub(super) fn invalid(detail: impl Into<String>) -> Problem {
     Problem::new(Code::Invalid, detail)
 }
 
-fn required<T>(field: &str, value: Option<T>) -> Result<T> {
+pub(super) fn required<T>(field: &str, value: Option<T>) -> Result<T> {
     value.ok_or_else(|| invalid(format!("{field} is missing; set it")))
 }
 
-fn at_most(what: &str, found: usize, limit: usize) -> Result<()> {
+pub(super) fn at_most(what: &str, found: usize, limit: usize) -> Result<()> {
     let detail = || format!("{what} may be at most {limit}, and is {found}; send less");
     if found <= limit { Ok(()) } else { Err(Problem::new(Code::TooLarge, detail())) }
 }
@@ -149,6 +149,7 @@ fn call(key: Key, id: KeyId, action: Action, until: Milestone, wait_ms: Option<u
         until,
         wait,
         on_behalf_of: None,
+        actor: None,
         relayed_bytes: 0,
         lineage: None,
         is_key_new: false,
@@ -221,7 +222,7 @@ fn completion(completion: proto::Completion) -> Result<Completion> {
     })
 }
 
-fn job(key: Key, spec: proto::JobSpec) -> Result<Keyed<JobSpec>> {
+pub(super) fn job(key: Key, spec: proto::JobSpec) -> Result<Keyed<JobSpec>> {
     let backoff = spec.backoff_ms.map_or(Ok(DEFAULT_BACKOFF), |millis| duration("backoff_ms", millis, 0))?;
     let retries = match (spec.at_most_once, spec.max_attempts) {
         (_, Some(0)) => return Err(invalid("max_attempts must be at least 1")),
@@ -281,9 +282,10 @@ pub(crate) fn key_prefix(prefix: &str) -> Result<String> {
 }
 
 /// Cancels an open job, and waits only so long for a transaction that would complete it.
-pub(crate) fn cancel(job: &Keyed<JobSpec>, wait: Duration) -> Request {
+pub(crate) fn cancel(job: &Keyed<JobSpec>, wait: Duration, by: Option<Actor>) -> Request {
     let id = KeyId::new(Kind::Job, &job.key);
-    Request::Call(Call { wait, ..call(job.key.clone(), id, Action::Cancel, Milestone::Finished, None) })
+    let actor = by.map(Box::new);
+    Request::Call(Call { wait, actor, ..call(job.key.clone(), id, Action::Cancel, Milestone::Finished, None) })
 }
 
 fn claim(claim: Option<proto::Claim>) -> Result<Claim> {
@@ -324,6 +326,10 @@ fn shard_report(report: proto::ShardReport) -> Result<ShardReport> {
         applied: report.applied.into_iter().map(Sequence).collect(),
         claim: SavedClaim { session: SessionId(report.session), serial: report.serial },
     })
+}
+
+pub(crate) fn shard_name(shard: &str) -> Result<Name> {
+    name("a shard's name", shard)
 }
 
 pub(crate) fn key(key: &str) -> Result<Key> {

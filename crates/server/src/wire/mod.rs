@@ -3,11 +3,12 @@
 mod inbound;
 mod link;
 mod outbound;
+pub(crate) mod schedules;
 mod traceparent;
 mod writer;
 
 pub use inbound::request;
-pub(crate) use inbound::{cancel, key, key_prefix, queue_name, resolve, retry, retry_key};
+pub(crate) use inbound::{cancel, key, key_prefix, queue_name, resolve, retry, retry_key, shard_name};
 pub use link::{link_departure, link_hello, link_ping};
 pub use outbound::Sender;
 pub(crate) use outbound::{job, job_details, job_spec, problem};

@@ -124,6 +124,8 @@ fn write_transaction(out: &mut Writer, key: &str, status: &TransactionStatus, du
             match cause {
                 AbortCause::Refused => proto::AbortCause::Refused,
                 AbortCause::Restored => proto::AbortCause::Restored,
+                AbortCause::Operator => proto::AbortCause::Operator,
+                AbortCause::ShardRemoved => proto::AbortCause::ShardRemoved,
                 AbortCause::TimedOut => proto::AbortCause::TimedOut,
                 AbortCause::StaleAttempt => proto::AbortCause::StaleAttempt,
             },
@@ -135,9 +137,10 @@ fn write_transaction(out: &mut Writer, key: &str, status: &TransactionStatus, du
     out.number(4, duplicate);
     out.number(5, status.applied);
     out.number(6, abort_cause as u64);
-    for (shard, vote) in &status.parts {
+    for (position, (shard, vote)) in status.parts.iter().enumerate() {
         out.message(7, |out| {
             out.text(1, shard);
+            out.number(20, status.written_off >> position & 1);
             let Some(vote) = vote else { return };
             out.message(2, |out| {
                 out.number(1, vote.yes);

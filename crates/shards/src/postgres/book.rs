@@ -4,6 +4,7 @@
 
 mod conflicts;
 mod inventory;
+mod waits;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -67,12 +68,23 @@ struct Part {
     conflicts: u32,
     give_up_at: Option<Instant>,
     voted_at: Option<Instant>,
+    /// What has held up its vote or, since then, its decision.
+    setback: waits::Setback,
 }
 
 impl Part {
     fn new(transaction: String, stage: Stage, hold: Option<Hold>) -> Self {
         let voted_at = matches!(stage, Stage::Voted(_)).then(Instant::now);
-        Self { transaction, stage, hold, decision: None, conflicts: 0, give_up_at: None, voted_at }
+        Self {
+            transaction,
+            stage,
+            hold,
+            decision: None,
+            conflicts: 0,
+            give_up_at: None,
+            voted_at,
+            setback: Default::default(),
+        }
     }
 }
 
@@ -338,6 +350,7 @@ impl Book {
         let part = self.parts.get_mut(&number).expect("a part stays while it runs");
         part.stage = Stage::Voted(vote.clone());
         part.voted_at = Some(Instant::now());
+        part.setback = Default::default();
         let asked = part.hold.take();
         part.hold = asked.clone().filter(|_| vote.yes);
         let (hold, decision) = (part.hold.clone(), part.decision);

@@ -47,6 +47,12 @@ pub struct Database {
 }
 
 impl Database {
+    /// It is only for people, so a failure, as for want of a privilege, stops nothing.
+    pub async fn blockages(&self, waiters: &[i32]) -> Vec<super::locks::Blockage> {
+        let found = super::locks::blockages(&self.backend, &self.gid_prefix, waiters).await;
+        found.inspect_err(|error| tracing::debug!(%error, "the holders of locks were not found")).unwrap_or_default()
+    }
+
     /// Checks the server, and installs the shard's tables if they are missing.
     pub async fn open(backend: Arc<Backend>, settings: &Settings) -> Result<Self, Error> {
         backend.check_for_pooler(settings).await?;

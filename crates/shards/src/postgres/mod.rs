@@ -10,6 +10,7 @@
 //! that runs the user's functions. `tenure` joins them for as long as no connection fails, `lanes` shares the
 //! connections out, and `suspects` keeps one part from ending every tenure. Beneath them, `address` finds the server,
 //! `backend` is a connection that no pooler can move unnoticed, and `watchdog` leaves a server that has fallen silent.
+//! `trouble` tells the cluster why parts are slow, with `locks` to find who holds them up.
 
 mod address;
 mod backend;
@@ -19,10 +20,12 @@ mod database;
 mod error;
 mod health;
 mod lanes;
+mod locks;
 mod runner;
 mod server;
 mod suspects;
 mod tenure;
+mod trouble;
 mod turns;
 mod verifier;
 mod watchdog;
@@ -40,6 +43,7 @@ pub use health::Health;
 pub use server::Server;
 use suspects::Suspects;
 use tenure::Tenure;
+use trouble::Trouble;
 use watchdog::Watchdog;
 
 const RECONNECT_AFTER: Duration = Duration::from_millis(200);
@@ -87,8 +91,23 @@ pub struct Settings {
 
 /// Serves the shard until it cannot go on or the future is dropped. It waits for a server that is down.
 pub async fn serve(connection: &Connection, settings: Settings) -> Error {
+    let trouble = Trouble::new(&settings.name);
+    let error = tokio::select! {
+        error = keep_serving(connection, settings, trouble.clone()) => error,
+        never = trouble.keep_reporting(connection) => match never {},
+    };
+    // The cluster knows its own reasons, and one of them is that another process serves the shard now.
+    if !matches!(error, Error::Cluster(_)) {
+        trouble.set(format!("its adapter has stopped: {error}"), Vec::new());
+        trouble.report(connection).await;
+    }
+    error
+}
+
+async fn keep_serving(connection: &Connection, settings: Settings, trouble: Trouble) -> Error {
     let mut adapter = Adapter {
         connection,
+        trouble,
         settings,
         token: fastrand::i64(..),
         is_holder: false,
@@ -105,6 +124,7 @@ pub async fn serve(connection: &Connection, settings: Settings) -> Error {
             return error;
         }
         adapter.settings.health.iter().for_each(Health::note_failure);
+        adapter.trouble.set(error.to_string(), Vec::new());
         if Instant::now() >= quiet_until {
             tracing::warn!("{error}; still trying (see --url)");
             quiet_until = Instant::now() + COMPLAIN_EVERY;
@@ -116,6 +136,7 @@ pub async fn serve(connection: &Connection, settings: Settings) -> Error {
 /// What outlasts the loss of the connections to the database.
 struct Adapter<'a> {
     connection: &'a Connection,
+    trouble: Trouble,
     settings: Settings,
     /// Names this process in the database.
     token: i64,
@@ -177,7 +198,7 @@ impl Adapter<'_> {
         };
         let feed = self.feed.insert(feed.with_receipts(saved.receipts));
         let mut tenure = Tenure::new(&self.settings, database, runners, saved, &mut self.suspects);
-        let ended = watchdog.guard(tenure.run(feed)).await;
+        let ended = watchdog.guard(tenure.run(feed, &self.trouble)).await;
         self.position = tenure.position;
         self.claim = tenure.claim;
         self.settings.accept_data_loss &= !tenure.is_serving;

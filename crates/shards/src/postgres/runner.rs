@@ -47,6 +47,7 @@ pub enum Outcome {
     Unsettled {
         part: u64,
         is_conflict: bool,
+        reason: String,
     },
 }
 
@@ -127,6 +128,11 @@ impl Runner {
         Ok(Self { backend: Box::new(backend), schema: settings.schema.clone(), gid_prefix, statements: HashMap::new() })
     }
 
+    /// That of its server process.
+    pub fn pid(&self) -> i32 {
+        self.backend.pid
+    }
+
     /// An error means that the connection is lost, and with it the knowledge of what happened.
     pub async fn run(&mut self, task: Task) -> Result<Outcome, Error> {
         Ok(match task {
@@ -150,7 +156,7 @@ impl Runner {
                                 "a decision failed, and is tried until it works: {why}"
                             );
                         }
-                        Outcome::Unsettled { part, is_conflict }
+                        Outcome::Unsettled { part, is_conflict, reason: why }
                     }
                 }
             }

@@ -3,6 +3,7 @@
 //! Nothing is repaired in place. The next tenure ends what is left of this one, and starts from the last checkpoint.
 
 use std::{
+    collections::{HashMap, VecDeque},
     convert::Infallible,
     mem,
     sync::Arc,
@@ -16,7 +17,7 @@ use gavel_sdk::{
 };
 use tokio::{
     task::JoinSet,
-    time::{sleep, sleep_until},
+    time::{MissedTickBehavior, interval, sleep, sleep_until},
 };
 
 use super::{
@@ -24,8 +25,10 @@ use super::{
     book::{Book, Checkpoint, Task},
     database::{Database, Saved},
     lanes::{Lane, Lanes},
+    locks::Blockage,
     runner::{Outcome, Runner},
     suspects::Suspects,
+    trouble::Trouble,
 };
 
 const SETTLE_AGAIN_AFTER: Duration = Duration::from_secs(1);
@@ -34,13 +37,27 @@ const SETTLE_AGAIN_AFTER_CONFLICT: Duration = Duration::from_millis(10);
 /// How long acknowledgements wait to share a checkpoint with the vote of a prepare that is running. On a contended row,
 /// each commit starts the next prepare, whose vote would otherwise wait behind the commit's own checkpoint.
 const AWAIT_VOTE_FOR: Duration = Duration::from_millis(2);
+/// How often slow parts are looked for. A part is slow once it has been there for this many looks.
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+const LOOKS_UNTIL_SLOW: usize = 4;
 
 enum Finished {
     Task(Runner, Lane, Outcome),
-    Disconnected { part: u64, error: Error },
-    Checkpoint { saved: Checkpoint, receipts: Receipts, inventory: Option<Vec<Held>>, then_claim: bool, was_open: bool },
+    Disconnected {
+        part: u64,
+        error: Error,
+    },
+    Checkpoint {
+        saved: Checkpoint,
+        receipts: Receipts,
+        inventory: Option<Vec<Held>>,
+        then_claim: bool,
+        was_open: bool,
+    },
     Backoff(u64),
     PrepareBackoff(u64),
+    /// With the part that each server process was running when the server was asked.
+    Blockages(Vec<Blockage>, HashMap<i32, u64>),
 }
 
 pub struct Tenure<'a> {
@@ -57,6 +74,11 @@ pub struct Tenure<'a> {
     suspects: &'a mut Suspects,
     idle: Vec<Runner>,
     lanes: Lanes,
+    /// The part that each busy runner has, by its server process.
+    busy: HashMap<i32, u64>,
+    /// The newest part at each of the last looks for slow ones, oldest first.
+    newest_parts: VecDeque<u64>,
+    is_asking_about_locks: bool,
     running: JoinSet<Result<Finished, Error>>,
     is_saving: bool,
     /// Until when the next checkpoint waits for a vote.
@@ -86,6 +108,9 @@ impl<'a> Tenure<'a> {
             suspects,
             lanes: Lanes::new(runners.len()),
             idle: runners,
+            busy: HashMap::new(),
+            newest_parts: [0; LOOKS_UNTIL_SLOW].into(),
+            is_asking_about_locks: false,
             running: JoinSet::new(),
             is_saving: false,
             awaits_vote_until: None,
@@ -95,12 +120,15 @@ impl<'a> Tenure<'a> {
         }
     }
 
-    pub async fn run(&mut self, feed: &mut Feed) -> Result<Infallible, Error> {
+    pub async fn run(&mut self, feed: &mut Feed, trouble: &Trouble) -> Result<Infallible, Error> {
+        let mut looks = interval(LOOK_EVERY);
+        looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             let epoch = feed.fence().epoch();
             tokio::select! {
                 arrival = feed.next() => self.take(arrival?, feed).await?,
                 Some(finished) = self.running.join_next() => self.finish(finished??, feed)?,
+                _ = looks.tick() => self.explain_slow_parts(trouble),
                 Some(()) = async { sleep_until(self.awaits_vote_until?.into()).await; Some(()) } => {}
             }
             self.must_save |= feed.fence().epoch() > epoch;
@@ -110,6 +138,20 @@ impl<'a> Tenure<'a> {
             self.start_tasks();
             self.start_checkpoint(feed);
         }
+    }
+
+    fn explain_slow_parts(&mut self, trouble: &Trouble) {
+        self.newest_parts.push_back(self.book.newest_part());
+        let last_slow = self.newest_parts.pop_front().expect("one has just been added");
+        trouble.set(String::new(), self.book.waits(last_slow));
+
+        let waiters = Vec::from_iter(self.busy.iter().filter(|&(_, &part)| part <= last_slow).map(|(&pid, _)| pid));
+        if waiters.is_empty() || self.is_asking_about_locks {
+            return;
+        }
+        self.is_asking_about_locks = true;
+        let (database, busy) = (self.database.clone(), self.busy.clone());
+        self.running.spawn(async move { Ok(Finished::Blockages(database.blockages(&waiters).await, busy)) });
     }
 
     async fn take(&mut self, arrival: Arrival, feed: &Feed) -> Result<(), Error> {
@@ -156,6 +198,7 @@ impl<'a> Tenure<'a> {
                 }
                 _ => {
                     let mut runner = self.idle.pop().expect("one is idle");
+                    self.busy.insert(runner.pid(), part);
                     self.running.spawn(async move {
                         Ok(match runner.run(task).await {
                             Ok(outcome) => Finished::Task(runner, lane, outcome),
@@ -213,12 +256,23 @@ impl<'a> Tenure<'a> {
         match finished {
             Finished::Task(runner, lane, outcome) => {
                 self.lanes.end(lane);
+                self.busy.remove(&runner.pid());
                 self.idle.push(runner);
                 self.note(outcome)?;
             }
             Finished::Disconnected { part, error } => {
                 self.suspects.blame(part);
                 return Err(error);
+            }
+            Finished::Blockages(blockages, parts) => {
+                self.is_asking_about_locks = false;
+                for Blockage { waiter, holder, prepared_part, description } in blockages {
+                    // A runner that has moved on may have been seen waiting with its next part.
+                    if self.busy.get(&waiter) == parts.get(&waiter) {
+                        let holding_part = prepared_part.or(parts.get(&holder).copied());
+                        self.book.note_lock_holder(parts[&waiter], holding_part, description);
+                    }
+                }
             }
             Finished::Backoff(part) => self.book.settle_again(part),
             Finished::PrepareBackoff(part) => self.book.try_again(part),
@@ -253,6 +307,7 @@ impl<'a> Tenure<'a> {
             Outcome::Voted { part, vote, prepared_xid } => self.book.voted(part, vote, prepared_xid),
             Outcome::Settled { part, as_decided } => self.book.settled(part, as_decided)?,
             Outcome::Conflicted { part, conflict, reason } => {
+                self.book.note_error(part, reason.clone());
                 if let Some(backoff) = self.book.conflicted(part, conflict, reason, Instant::now()) {
                     self.running.spawn(async move {
                         sleep(backoff).await;
@@ -260,8 +315,10 @@ impl<'a> Tenure<'a> {
                     });
                 }
             }
-            Outcome::Unsettled { part, is_conflict: true } => self.retry_after(part, SETTLE_AGAIN_AFTER_CONFLICT),
-            Outcome::Unsettled { part, is_conflict: false } => self.retry_after(part, SETTLE_AGAIN_AFTER),
+            Outcome::Unsettled { part, is_conflict, reason } => {
+                self.book.note_error(part, reason);
+                self.retry_after(part, if is_conflict { SETTLE_AGAIN_AFTER_CONFLICT } else { SETTLE_AGAIN_AFTER });
+            }
         }
         Ok(())
     }

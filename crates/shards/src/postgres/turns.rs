@@ -23,6 +23,11 @@ impl Turns {
         keys.iter().filter_map(move |key| self.0.get(key)?.range(..part).next_back().copied())
     }
 
+    /// A key that this part waits for, and the part that holds it.
+    pub fn holder<'a>(&self, part: u64, keys: &'a Keys) -> Option<(&'a str, u64)> {
+        keys.iter().find_map(|key| Some((key.as_str(), *self.0.get(key)?.range(..part).next()?)))
+    }
+
     /// Returns the parts that are now first for one of these keys.
     pub fn leave(&mut self, part: u64, keys: &Keys) -> Vec<u64> {
         let mut firsts = Vec::new();

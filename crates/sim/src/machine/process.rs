@@ -178,8 +178,18 @@ impl Process {
     }
 
     pub(crate) fn ask_and_hang_up(&mut self, request: Request, env: &mut Env) {
+        let stream = self.ask(request, env);
+        self.hang_up(stream, env);
+    }
+
+    /// On a link of its own, whose replies nobody reads.
+    pub(crate) fn ask(&mut self, request: Request, env: &mut Env) -> StreamId {
         let stream = env.new_stream();
         self.threads.post_from_link(stream, handler::Input::Requests(vec![(0, request)]), env);
+        stream
+    }
+
+    pub(crate) fn hang_up(&mut self, stream: StreamId, env: &mut Env) {
         self.threads.post_from_link(stream, handler::Input::LinkClosed, env);
     }
 

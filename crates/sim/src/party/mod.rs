@@ -111,7 +111,7 @@ impl Party {
     pub(crate) fn is_done(&self) -> bool {
         match &self.role {
             Role::Client(client) => client.is_done(),
-            Role::Shard(shard) => !shard.is_on_old_disk() && shard.is_confirmed(),
+            Role::Shard(shard) => !shard.is_on_old_disk() && (shard.is_confirmed() || shard.is_removed),
             Role::Worker(_) => true,
         }
     }

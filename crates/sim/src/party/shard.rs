@@ -105,6 +105,8 @@ pub(crate) struct ShardHost {
     backup: Memory,
     /// While it is trying an old disk, the current one.
     put_by: Option<Memory>,
+    /// The cluster has told it so.
+    pub(super) is_removed: bool,
 }
 
 impl ShardHost {
@@ -120,6 +122,7 @@ impl ShardHost {
             repeats: Vec::new(),
             backup: Memory::default(),
             put_by: None,
+            is_removed: false,
         }
     }
 
@@ -173,7 +176,7 @@ impl ShardHost {
 
     pub(crate) fn diary(&self) -> impl Iterator<Item = (Vec<u8>, Deed)> {
         self.ledger
-            .scan("")
+            .inspect("")
             .expect("memory does not fail")
             .into_iter()
             .map(|(part, entry)| (part, Deed::from(entry[0])))
@@ -228,6 +231,10 @@ impl ShardHost {
             Stopped::Storage(_) => {}
             // A dead process's last claim may land just after its successor has asked who holds the name.
             Stopped::Replaced(_) => env.referee.count("participants replaced"),
+            Stopped::Quarantined(_) if env.referee.log.model.shard_removal(&self.name).is_some() => {
+                self.swap_in_current_disk();
+                self.is_removed = true;
+            }
             Stopped::Quarantined(why) => {
                 *self.platter.data.borrow_mut() =
                     self.put_by.take().unwrap_or_else(|| panic!("a sound shard was quarantined: {why}"));

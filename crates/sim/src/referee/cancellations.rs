@@ -21,7 +21,7 @@ impl CancellationReferee {
     pub(super) fn note_batch(&mut self, AppliedBatch { position, batch, applied, .. }: &AppliedBatch, model: &State) {
         for command in commands(batch) {
             match command {
-                Command::Cancel(job) => _ = self.cancelled_at.insert(job, position.index),
+                Command::Cancel(job) | Command::CancelBy(job, ..) => _ = self.cancelled_at.insert(job, position.index),
                 Command::CancelShelved(job) => _ = self.cancelled_at.insert(job.id(), position.index),
                 _ => {}
             }

@@ -57,8 +57,13 @@ impl Referee {
         if decision == Some(Decision::Abort(AbortCause::StaleAttempt)) {
             return self.count("stale attempts refused");
         }
+        // The referee of interventions has judged these causes.
+        let is_forced = matches!(decision, Some(Decision::Abort(AbortCause::Operator | AbortCause::ShardRemoved)));
         let Some(origin) = &self.keys.stories[key].winner else {
-            return assert_eq!(decision, Some(Decision::Abort(AbortCause::TimedOut)), "no shard has seen {key}");
+            return assert!(
+                is_forced || decision == Some(Decision::Abort(AbortCause::TimedOut)),
+                "no shard has seen {key}"
+            );
         };
         let spec = self.keys.by_origin[origin].transaction().expect("it is a transaction");
         let votes: Vec<_> = status.parts.iter().map(|(_, vote)| vote.as_ref().map(|vote| vote.yes)).collect();
@@ -70,10 +75,16 @@ impl Referee {
             let expected = agrees.then_some(if committed { Deed::Commit } else { Deed::Abort });
             // Only a part that was aborted before its vote was counted may have been skipped.
             let found = diaries.remove(&part.payload[..]).or(expected.filter(|_| !committed && vote.is_none()));
-            assert_eq!(found, expected, "every shard must apply {key}'s decision");
+            // A removed shard may stop short, but then a commit must not read as applied.
+            let may_stop_short = self.log.model.shard_removal(&part.shard).is_some() && !(committed && status.applied);
+            if !(may_stop_short && found == Some(Deed::Prepare)) {
+                assert_eq!(found, expected, "every shard must apply {key}'s decision");
+            }
         }
         let follows = if votes.contains(&Some(false)) {
             decision == Some(Decision::Abort(AbortCause::Refused))
+        } else if is_forced {
+            true
         } else if votes.contains(&None) {
             decision == Some(Decision::Abort(AbortCause::TimedOut)) && spec.vote_timeout_ms.is_some()
         } else {

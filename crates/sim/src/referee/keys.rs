@@ -32,7 +32,7 @@ pub(super) struct Story {
     /// The submission that took effect.
     pub(super) winner: Option<Origin>,
     pub(super) committed: Option<bool>,
-    /// The first final answer, without its `duplicate`, `resent` and `applied`.
+    /// The first final answer, without its `duplicate`, `resent`, `applied` and `written_off`.
     pub(super) decision: Option<Transaction>,
     pub(super) ending: Option<Job>,
     /// The token of each attempt that was started.
@@ -136,7 +136,10 @@ impl KeyReferee {
         let is_aborted = answer.state() == TransactionState::Aborted;
         assert!(!is_aborted || answer.jobs.is_empty(), "an aborted transaction must list no jobs");
         self.note_decision(&answer.key, answer.state() == TransactionState::Committed);
-        let decision = Transaction { duplicate: false, resent: false, applied: false, ..answer.clone() };
+        let mut decision = Transaction { duplicate: false, resent: false, applied: false, ..answer.clone() };
+        for part in &mut decision.parts {
+            assert!(!(std::mem::take(&mut part.written_off) && answer.applied), "a write-off must not read as applied");
+        }
         let first = self.story(&answer.key).decision.get_or_insert_with(|| decision.clone());
         assert_eq!(*first, decision, "every answer about a decided transaction must be the same");
         if answer.applied { FINAL } else { SAVED + 1 }

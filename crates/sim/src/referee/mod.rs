@@ -4,6 +4,7 @@ mod attempts;
 mod cancellations;
 mod closing;
 mod cost;
+mod interventions;
 mod keys;
 mod leases;
 mod log;
@@ -12,6 +13,7 @@ mod relay;
 mod reopening;
 mod restores;
 mod retention;
+mod schedules;
 mod shelf;
 
 use std::{
@@ -70,6 +72,8 @@ pub(crate) struct Referee {
     cost: cost::CostReferee,
     reopening: reopening::ReopeningReferee,
     quarantines: quarantines::QuarantineReferee,
+    schedules: schedules::ScheduleReferee,
+    interventions: interventions::InterventionReferee,
     /// How often each notable thing happened, which shows that the run tested something.
     pub(crate) counts: BTreeMap<&'static str, u64>,
     /// When the latest request that put a new key on record was sent.
@@ -90,6 +94,8 @@ impl Referee {
             cost: Default::default(),
             reopening: Default::default(),
             quarantines: Default::default(),
+            schedules: Default::default(),
+            interventions: Default::default(),
             counts: BTreeMap::new(),
             last_new_work: Duration::ZERO,
         }
@@ -125,6 +131,8 @@ impl Referee {
         self.check_leases(&applied);
         self.check_retention(&applied, now);
         self.check_reopening(&applied, now);
+        self.check_schedules(&applied);
+        self.check_interventions(&applied);
         self.cancellations.note_batch(&applied, &self.log.model);
         self.restores.note_batch(&applied, &self.log.model);
         self.quarantines.check(&applied, &self.log.model);

@@ -144,6 +144,7 @@ impl Referee {
             |key: &&String| [Kind::Transaction, Kind::Job].iter().any(|&kind| self.log.has(KeyId::new(kind, key)));
         let taken = BTreeSet::from_iter(self.keys.stories.keys().filter(was_saved).cloned());
         self.log.continue_from(restored.image.clone(), finished);
+        self.take_ticks_back(now);
         assert!(
             earliest_timed.is_none_or(|made| made >= self.log.model.timed_from()),
             "what was a timed key to the lost cluster must be one to the restored cluster"

@@ -87,6 +87,11 @@ impl Jobs {
         named.or_else(|| self.by_token.get(&completion.token).copied().filter(is_alias))
     }
 
+    /// Whether the job has been cancelled, and stays open only until a transaction that would complete it is decided.
+    pub(crate) fn has_deferred_cancellation(&self, id: KeyId) -> bool {
+        self.rows.get(id).and_then(|job| job.attempt()?.pin.as_ref()).is_some_and(|pin| pin.cancelled)
+    }
+
     pub(crate) fn running(&self, completion: &CompletionView) -> Option<JobView<'_>> {
         self.completed_by(completion).map(|slot| self.rows[slot].view())
     }

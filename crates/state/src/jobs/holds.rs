@@ -115,9 +115,9 @@ impl State {
             let job = &self.jobs.rows[slot];
             let Phase::Held { until, place, .. } = job.phase else { unreachable!("it is indexed as held") };
             if let Some(shard) = &release.lost_by {
-                let error = format!(
-                    "shard {shard:?} lost data before it had applied this job's transaction; the job has not run"
-                );
+                let fate = if self.shard_removal(shard).is_some() { "was removed" } else { "lost data" };
+                let error =
+                    format!("shard {shard:?} {fate} before it had applied this job's transaction; the job has not run");
                 self.finish_job(slot, JobState::Lost(job.for_the_record()), Some(error.into()));
             } else if job.has_controls {
                 self.release_with_controls(slot, until, place);

@@ -124,6 +124,7 @@ impl State {
             point.resumed_wall.get_or_insert(resumed_wall);
         }
         self.queues.set_closed(self.jobs.lanes(), false);
+        self.restoration_mut().started = cut_off.map(|now| now.saturating_sub(running_for));
         Verdict::Done
     }
 

@@ -119,7 +119,7 @@ impl Crowd {
 
     fn resolve(&mut self) -> Option<Command> {
         let (original, key) = (self.earlier_key(), self.key());
-        let mut resolution = Resolution { job: KeyId::new(Kind::Job, &original), listing: None, retry: None };
+        let mut resolution = Resolution { job: KeyId::new(Kind::Job, &original), listing: None, retry: None, by: None };
         if self.chance(0.3) {
             return self.check(resolution.id(), &[]).map(|check| Command::Resolve(Box::new(resolution), check));
         }

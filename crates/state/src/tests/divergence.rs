@@ -157,8 +157,14 @@ fn an_abort_is_retryable_unless_something_rules_the_work_out() {
         (Decision::Commit, [yes.clone(), yes.clone()], false),
     ] {
         let parts = votes.into_iter().map(|vote| ("a".into(), vote)).collect();
-        let status =
-            TransactionStatus { decision: Some(decision), epoch: Epoch(1), applied: true, parts, jobs: Vec::new() };
+        let status = TransactionStatus {
+            decision: Some(decision),
+            epoch: Epoch(1),
+            applied: true,
+            parts,
+            jobs: Vec::new(),
+            written_off: 0,
+        };
         assert_eq!(status.is_retryable(), expected, "{status:?}");
     }
 }

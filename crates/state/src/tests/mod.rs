@@ -12,6 +12,7 @@ mod entries;
 mod harness;
 mod holds;
 mod imported_jobs;
+mod interventions;
 mod jobs;
 mod keys;
 mod leases;

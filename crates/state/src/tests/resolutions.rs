@@ -17,7 +17,7 @@ fn retry(log: &Log, key: &str) -> Command {
     let job = keyed(key, JobSpec { retry_of: Some(Box::new("ship".into())), ..job_in("q") });
     Command::Retry(
         job,
-        Box::new(Resolution { job: KeyId::new(Kind::Job, "ship"), listing: None, retry }),
+        Box::new(Resolution { job: KeyId::new(Kind::Job, "ship"), listing: None, retry, by: None }),
         log.check(&[]),
     )
 }

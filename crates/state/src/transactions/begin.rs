@@ -125,6 +125,7 @@ impl State {
                 }
                 None => (Code::Invalid, "has never joined; check its name, or start it"),
             };
+            self.check_not_removed(part.shard.as_str())?;
             return Err(Refusal::new(code, format!("shard {:?} {trouble}", part.shard)));
         }
         Ok(())
@@ -185,6 +186,7 @@ impl State {
             decision: Some(Decision::Abort(AbortCause::StaleAttempt)),
             epoch: self.epoch(),
             applied: true,
+            written_off: 0,
             parts: body.parts.iter().map(|part| (part.shard.as_str().into(), None)).collect(),
             jobs: body.terms.jobs.iter().map(|job| job.open().header.key.as_str().into()).collect(),
         };

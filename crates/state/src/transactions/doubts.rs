@@ -36,6 +36,8 @@ pub enum Evidence {
     Finished,
     /// It voted no, or was never asked.
     NotPrepared,
+    /// The shard has been removed, and may have applied either decision.
+    Removed,
 }
 
 /// What an inventory shows of a part that the backup had open.
@@ -80,7 +82,7 @@ impl EvidenceCounts {
     fn count(&mut self, part: &Part, change: isize) {
         match part.evidence() {
             Evidence::NotReported => self.not_reported += change,
-            Evidence::Finished => self.finished += change,
+            Evidence::Finished | Evidence::Removed => self.finished += change,
             Evidence::NotPrepared => self.not_prepared += change,
             Evidence::Held => {}
         }
@@ -108,6 +110,14 @@ impl Doubts {
         }
     }
 
+    /// Changes the stage of a part of a row that is in doubt.
+    pub(super) fn restage(&mut self, key: &Key, part: &mut Part, stage: Stage) {
+        let mut unsettled = self.open.get_mut(key);
+        unsettled.iter_mut().for_each(|doubt| doubt.counts.count(part, -1));
+        part.stage = stage;
+        unsettled.iter_mut().for_each(|doubt| doubt.counts.count(part, 1));
+    }
+
     pub(crate) fn has_verdicts_to_apply(&self) -> bool {
         !self.settled.is_empty()
     }
@@ -129,7 +139,7 @@ impl Part {
     }
 
     fn holds_a_no(&self) -> bool {
-        self.is_no() && !self.is_applied()
+        self.is_no() && self.stage != Stage::Applied
     }
 
     fn evidence(&self) -> Evidence {
@@ -137,6 +147,8 @@ impl Part {
             Evidence::NotReported
         } else if self.is_no() {
             Evidence::NotPrepared
+        } else if self.stage == Stage::WrittenOff {
+            Evidence::Removed
         } else if self.is_applied() {
             Evidence::Finished
         } else {
@@ -159,6 +171,11 @@ impl State {
                 && let Some(abort @ Decision::Abort(_)) = voting.decision_by_votes()
             {
                 self.record_decision(slot, abort);
+            } else if matches!(transaction.phase, Phase::Voting(_))
+                && transaction.parts.iter().any(|part| self.shards.is_removed(part.shard()))
+            {
+                // Nor does a removal, after which the lost cluster could only abort it.
+                self.record_decision(slot, Decision::Abort(AbortCause::ShardRemoved));
             }
 
             let transaction = &mut self.transactions.rows[slot];
@@ -269,7 +286,7 @@ impl State {
     }
 
     /// Settles a doubt if the inventories, or an earlier word of a person's, leave no choice about it.
-    fn settle_if_certain(&mut self, key: &Key) {
+    pub(super) fn settle_if_certain(&mut self, key: &Key) {
         let Some(OpenDoubt { counts, .. }) = self.transactions.doubts.open.get(key) else { return };
         if counts.not_reported == 0
             && let Some(commit) = self.verdict_on(key).or(counts.prove_abort().then_some(false))

@@ -88,6 +88,7 @@ impl State {
             decision: transaction.decision(),
             epoch: transaction.epoch,
             applied: false,
+            written_off: transaction.written_off_parts(),
             parts: parts.collect(),
             jobs: transaction.job_keys.to_vec(),
         }
@@ -118,6 +119,7 @@ impl State {
             decided: row.decided(),
             is_in_doubt: matches!(row.phase, Phase::InDoubt(_)),
             waits_for: self.awaited_shards(row),
+            id: row.id,
         }
     }
 

@@ -92,6 +92,8 @@ pub(super) enum Stage {
     /// After a restore, its numbers mean nothing until it has been looked up in its shard's inventory.
     AwaitingInventory,
     Applied,
+    /// Its shard has been removed.
+    WrittenOff,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -161,8 +163,9 @@ impl Part {
         self.decision = Some(NonZeroU64::new(number.0).expect("deliveries are numbered from 1"));
     }
 
+    /// Whether nothing more is expected of its shard, which is also so once that has been removed.
     pub(super) fn is_applied(&self) -> bool {
-        self.stage == Stage::Applied
+        matches!(self.stage, Stage::Applied | Stage::WrittenOff)
     }
 
     /// How much of its transaction's memory it counts against its shard, which is to be charged for the whole once.

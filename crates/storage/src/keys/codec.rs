@@ -64,7 +64,14 @@ struct VoteShape {
 impl StatusShape {
     fn of(status: &Status) -> Self {
         match *status {
-            Status::Transaction(TransactionStatus { decision, epoch, applied, ref parts, ref jobs }) => {
+            Status::Transaction(TransactionStatus {
+                decision,
+                epoch,
+                applied,
+                ref parts,
+                ref jobs,
+                written_off: 0,
+            }) => {
                 let shape = |&Vote { yes, retryable, truncated, detail: _ }| VoteShape { yes, retryable, truncated };
                 let votes = parts.iter().map(|(_, vote)| vote.as_ref().map(shape)).collect();
                 Self::Transaction { decision, epoch, applied, votes, jobs: jobs.len() }
@@ -223,7 +230,7 @@ impl ItemCodec {
         out.extend_from_slice(&tag.to_le_bytes());
 
         match status {
-            Status::Transaction(transaction) => self.put_transaction(transaction, out),
+            Status::Transaction(transaction) if !is_rare => self.put_transaction(transaction, out),
             Status::Job(job) if !is_rare => {
                 self.queues.put(job.queue.as_bytes(), out);
                 if let JobState::Succeeded(result) = &job.state {
@@ -264,7 +271,8 @@ impl ItemCodec {
         };
         match shape {
             StatusShape::Transaction { decision, epoch, applied, votes, jobs } => {
-                let mut status = TransactionStatus { decision, epoch, applied, parts: Few::new(), jobs: Vec::new() };
+                let mut status =
+                    TransactionStatus { decision, epoch, applied, parts: Few::new(), jobs: Vec::new(), written_off: 0 };
                 for shape in votes {
                     let shard = take_name(shards, bytes, scratch)?;
                     let mut vote = None;

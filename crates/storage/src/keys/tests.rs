@@ -60,7 +60,14 @@ fn submission() -> Box<Keyed<JobSpec>> {
 fn order(nth: u64) -> TransactionStatus {
     let vote = |n: u64| Some(Vote::new(true, (&format!(r#"{{"left":{}}}"#, n * 7919 % 1000)).into()));
     let parts = [nth, nth * 31].map(|n| (format!("shard-{}", n * 277 % 600).into(), vote(n))).into();
-    TransactionStatus { decision: Some(Decision::Commit), epoch: Epoch(3), applied: true, parts, jobs: Vec::new() }
+    TransactionStatus {
+        decision: Some(Decision::Commit),
+        epoch: Epoch(3),
+        applied: true,
+        parts,
+        jobs: Vec::new(),
+        written_off: 0,
+    }
 }
 
 /// Every kind of record, in more shapes than a block remembers.
@@ -92,7 +99,7 @@ fn assorted(count: u64) -> Vec<(KeyId, Record)> {
                 wait: None,
             })
         }
-        _ => Status::Resolution(Box::new(Resolution { job: submission().id, listing: None, retry: None })),
+        _ => Status::Resolution(Box::new(Resolution { job: submission().id, listing: None, retry: None, by: None })),
     };
     let mut records = Vec::from_iter((0..count).map(|nth| finished(nth, status(nth))));
     for (_, record) in records.iter_mut().step_by(10) {
@@ -124,6 +131,16 @@ fn look_up(key: KeyId, job_keys: Vec<KeyId>) -> LookUp {
         job_keys,
         after: Index(0),
     }
+}
+
+#[test]
+fn written_off_parts_and_actors_come_back() {
+    let written_off = TransactionStatus { applied: false, written_off: 0b10, ..order(0) };
+    let note = Resolution { job: submission().id, listing: None, retry: None, by: Some("ann".into()) };
+    let records = [finished(0, Status::Transaction(written_off)), finished(1, Status::Resolution(Box::new(note)))];
+    let (_directory, store) = store_with(Layout::new(0));
+    store.append(records.clone(), Some(FORMAT)).unwrap();
+    assert!(records.iter().all(|record| holds(&store, record)));
 }
 
 #[test]
@@ -172,7 +189,7 @@ fn awkward_texts_and_numbers_come_back() {
 fn the_bytes_of_version_1_never_change() {
     let (_directory, store) = store_with(Layout::new(0));
     store.append(assorted(500), Some(FORMAT)).unwrap();
-    assert_eq!(store.pin_current().unwrap().marks.digest()[..16], *"6e0e3fde1903c47a");
+    assert_eq!(store.pin_current().unwrap().marks.digest()[..16], *"2d986ab274d8600f");
 }
 
 #[test]
@@ -215,7 +232,7 @@ fn failed_and_lost_jobs_are_listed_apart_in_order_from_any_one_until_they_are_re
             assert_eq!(listed(&store, kind, Some((Index(0), submission().id))), left(after_first_entry));
 
             for job in left(0).into_iter().step_by(step) {
-                let dismissal = Resolution { job, listing: None, retry: None };
+                let dismissal = Resolution { job, listing: None, retry: None, by: None };
                 let record = (dismissal.id(), finished(1, Status::Resolution(Box::new(dismissal))).1);
                 store.append([record], Some(FORMAT)).unwrap();
                 resolved.push(job);

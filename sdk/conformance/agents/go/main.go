@@ -91,6 +91,11 @@ type order struct {
 	AtMostOnce                  bool   `json:"at_most_once"`
 	Stubborn                    bool
 	controls
+
+	Name, Cron, Timezone string
+	Job                  *order
+	Missed               gavel.MissedTicks
+	WriteOff             string `json:"write_off"`
 }
 
 func (o order) job() gavel.JobSpec {
@@ -131,6 +136,9 @@ func answerCalls() {
 func makeCall(client *gavel.Client, call order) object {
 	ctx, cancel := context.WithTimeout(context.Background(), call.Deadline.duration())
 	defer cancel()
+	if answer := scheduleOrStuckCall(ctx, client, call); answer != nil {
+		return answer
+	}
 	transactionWait := map[string]gavel.TransactionWait{
 		"saved": gavel.TransactionSaved, "decided": gavel.TransactionDecided, "applied": gavel.TransactionApplied,
 	}[call.Wait]
@@ -197,7 +205,7 @@ func transaction(t *gavel.Transaction, err error) object {
 	}
 	return object{
 		"key": t.Key, "state": t.State, "duplicate": t.Duplicate, "applied": t.Applied, "jobs": t.Jobs, "reason": t.Reason(),
-		"retryable": t.Retryable,
+		"retryable": t.Retryable, "written_off": t.WrittenOff,
 	}
 }
 

@@ -176,6 +176,9 @@ const (
 	AbortCause_ABORT_CAUSE_STALE_ATTEMPT AbortCause = 3
 	// A restore from a backup left it in doubt, and a shard had not prepared it, or a person chose to abort it.
 	AbortCause_ABORT_CAUSE_RESTORED AbortCause = 4
+	AbortCause_ABORT_CAUSE_OPERATOR AbortCause = 5
+	// One of its shards was removed while it was undecided.
+	AbortCause_ABORT_CAUSE_SHARD_REMOVED AbortCause = 6
 )
 
 // Enum value maps for AbortCause.
@@ -186,6 +189,8 @@ var (
 		2: "ABORT_CAUSE_TIMED_OUT",
 		3: "ABORT_CAUSE_STALE_ATTEMPT",
 		4: "ABORT_CAUSE_RESTORED",
+		5: "ABORT_CAUSE_OPERATOR",
+		6: "ABORT_CAUSE_SHARD_REMOVED",
 	}
 	AbortCause_value = map[string]int32{
 		"ABORT_CAUSE_UNSPECIFIED":   0,
@@ -193,6 +198,8 @@ var (
 		"ABORT_CAUSE_TIMED_OUT":     2,
 		"ABORT_CAUSE_STALE_ATTEMPT": 3,
 		"ABORT_CAUSE_RESTORED":      4,
+		"ABORT_CAUSE_OPERATOR":      5,
+		"ABORT_CAUSE_SHARD_REMOVED": 6,
 	}
 )
 
@@ -965,7 +972,9 @@ type PartStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// Absent if the shard had not voted when the transaction was decided.
-	Vote          *Vote `protobuf:"bytes,2,opt,name=vote,proto3" json:"vote,omitempty"`
+	Vote *Vote `protobuf:"bytes,2,opt,name=vote,proto3" json:"vote,omitempty"`
+	// It has committed, and its shard was removed without having applied it. The transaction will never be applied.
+	WrittenOff    bool `protobuf:"varint,20,opt,name=written_off,json=writtenOff,proto3" json:"written_off,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1012,6 +1021,13 @@ func (x *PartStatus) GetVote() *Vote {
 		return x.Vote
 	}
 	return nil
+}
+
+func (x *PartStatus) GetWrittenOff() bool {
+	if x != nil {
+		return x.WrittenOff
+	}
+	return false
 }
 
 type Transaction struct {
@@ -1770,11 +1786,13 @@ const file_gavel_v1_types_proto_rawDesc = "" +
 	"\x03yes\x18\x01 \x01(\bR\x03yes\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\fR\x06detail\x12\x1c\n" +
 	"\tretryable\x18\x03 \x01(\bR\tretryable\x12\x1c\n" +
-	"\ttruncated\x18\x04 \x01(\bR\ttruncated\"F\n" +
+	"\ttruncated\x18\x04 \x01(\bR\ttruncated\"g\n" +
 	"\n" +
 	"PartStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\"\n" +
-	"\x04vote\x18\x02 \x01(\v2\x0e.gavel.v1.VoteR\x04vote\"\xcc\x02\n" +
+	"\x04vote\x18\x02 \x01(\v2\x0e.gavel.v1.VoteR\x04vote\x12\x1f\n" +
+	"\vwritten_off\x18\x14 \x01(\bR\n" +
+	"writtenOff\"\xcc\x02\n" +
 	"\vTransaction\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.gavel.v1.TransactionStateR\x05state\x12\x14\n" +
@@ -1863,14 +1881,16 @@ const file_gavel_v1_types_proto_rawDesc = "" +
 	"\x1dTRANSACTION_STATE_UNSPECIFIED\x10\x00\x12\x1d\n" +
 	"\x19TRANSACTION_STATE_PENDING\x10\x01\x12\x1f\n" +
 	"\x1bTRANSACTION_STATE_COMMITTED\x10\x02\x12\x1d\n" +
-	"\x19TRANSACTION_STATE_ABORTED\x10\x03*\x96\x01\n" +
+	"\x19TRANSACTION_STATE_ABORTED\x10\x03*\xcf\x01\n" +
 	"\n" +
 	"AbortCause\x12\x1b\n" +
 	"\x17ABORT_CAUSE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13ABORT_CAUSE_REFUSED\x10\x01\x12\x19\n" +
 	"\x15ABORT_CAUSE_TIMED_OUT\x10\x02\x12\x1d\n" +
 	"\x19ABORT_CAUSE_STALE_ATTEMPT\x10\x03\x12\x18\n" +
-	"\x14ABORT_CAUSE_RESTORED\x10\x04*\xaf\x01\n" +
+	"\x14ABORT_CAUSE_RESTORED\x10\x04\x12\x18\n" +
+	"\x14ABORT_CAUSE_OPERATOR\x10\x05\x12\x1d\n" +
+	"\x19ABORT_CAUSE_SHARD_REMOVED\x10\x06*\xaf\x01\n" +
 	"\bJobState\x12\x19\n" +
 	"\x15JOB_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11JOB_STATE_WAITING\x10\x01\x12\x15\n" +

@@ -23,8 +23,20 @@ from .errors import (
     Replaced,
     Unavailable,
 )
-from .model import Completion, Job, JobSpec, Part, Transaction, TransactionSpec, Vote, new_key
+from .model import (
+    Completion,
+    Job,
+    JobSpec,
+    Part,
+    ShardRemoval,
+    Transaction,
+    TransactionSpec,
+    UnappliedPart,
+    Vote,
+    new_key,
+)
 from .queues import AttemptError, BulkResult, JobPage, ListedJob, Queue, QueueLimits
+from .schedules import Schedule
 from .worker import Attempt, Finish, PermanentFailure, Snooze, Worker
 
 __all__ = [
@@ -54,9 +66,12 @@ __all__ = [
     "QueueLimits",
     "Refused",
     "Replaced",
+    "Schedule",
+    "ShardRemoval",
     "Snooze",
     "Transaction",
     "TransactionSpec",
+    "UnappliedPart",
     "Unavailable",
     "Vote",
     "Worker",

@@ -147,6 +147,7 @@ def _completion(completion: Completion) -> pb.Completion:
 
 
 def transaction(message: pb.Transaction) -> Transaction:
+    parts = message.parts[:]
     return Transaction(
         key=message.key,
         state=_name(pb.TransactionState, message.state, "TRANSACTION_STATE_"),
@@ -155,11 +156,11 @@ def transaction(message: pb.Transaction) -> Transaction:
         applied=message.applied,
         abort_cause=_name(pb.AbortCause, message.abort_cause, "ABORT_CAUSE_"),
         votes=tuple(
-            Vote(p.shard, p.vote.yes if p.HasField("vote") else None, p.vote.detail, p.vote.truncated)
-            for p in message.parts
+            Vote(p.shard, p.vote.yes if p.HasField("vote") else None, p.vote.detail, p.vote.truncated) for p in parts
         ),
         jobs=tuple(message.jobs),
         retryable=message.retryable,
+        written_off=tuple(part.shard for part in parts if part.written_off),
     )
 
 

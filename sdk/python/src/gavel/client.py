@@ -18,8 +18,22 @@ from ._link import Link, Options
 from ._queue_calls import QueueCalls
 from .credentials import Credentials
 from .errors import BatchError, Error
-from .model import Completion, Job, JobSpec, JobWait, Part, Seconds, Transaction, TransactionSpec, TransactionWait
+from .model import (
+    Completion,
+    Job,
+    JobSpec,
+    JobWait,
+    Part,
+    Seconds,
+    ShardRemoval,
+    Transaction,
+    TransactionSpec,
+    TransactionWait,
+    UnappliedPart,
+)
 from .queues import ListedJob, ListedState
+from .schedules import MissedTicks, Schedule
+from .v1 import schedules_pb2, stuck_pb2, types_pb2
 from .v1.exchange_pb2 import Reply
 
 M = TypeVar("M", bound=Message)
@@ -202,6 +216,83 @@ class AsyncClient(QueueCalls):
             keys, lambda it: _calls.get_transaction(it, wait), _transaction, deadline, on_result
         )
 
+    async def put_schedule(
+        self,
+        name: str,
+        cron: str,
+        job: JobSpec,
+        *,
+        timezone: str = "UTC",
+        missed: MissedTicks = "latest",
+        missed_after: Seconds | None = None,
+        deadline: Seconds | None = None,
+    ) -> Schedule:
+        """Creates or replaces a schedule. The same one again changes nothing, so a service may put it at each start.
+
+        Args:
+            cron: Five fields, or six with seconds first.
+            job: What each tick enqueues. It must have no key, since each tick's job has its own.
+            timezone: A name from the IANA database.
+            missed: Which of a run of missed ticks get jobs. "all" means the last 1,000 at most.
+            missed_after: How long after its time a tick that has no job counts as missed. A minute by default.
+        """
+        spec = schedules_pb2.ScheduleSpec(cron=cron, timezone=timezone, missed=f"MISSED_TICKS_{missed.upper()}")
+        _wire.write_job(job, spec.job)
+        if missed_after is not None:
+            spec.missed_after_ms = _wire.millis(missed_after)
+        request = schedules_pb2.PutScheduleRequest(name=name, spec=spec)
+        return Schedule._of(await self._unary("PutSchedule", name, request, schedules_pb2.Schedule, deadline))
+
+    async def get_schedule(self, name: str, *, deadline: Seconds | None = None) -> Schedule:
+        """Reads a schedule. The answer reflects everything that was acknowledged before the call."""
+        request = schedules_pb2.GetScheduleRequest(name=name)
+        return Schedule._of(await self._unary("GetSchedule", name, request, schedules_pb2.Schedule, deadline))
+
+    async def delete_schedule(self, name: str, *, deadline: Seconds | None = None) -> None:
+        """Once this has returned, the schedule makes no more jobs. Those that it has made stay."""
+        request = schedules_pb2.DeleteScheduleRequest(name=name)
+        await self._unary("DeleteSchedule", name, request, schedules_pb2.DeleteScheduleResponse, deadline)
+
+    async def list_schedules(self, *, deadline: Seconds | None = None) -> list[Schedule]:
+        """Every schedule, in the order of their names. The deadline is for each page of up to 1,000."""
+        schedules: list[Schedule] = []
+        request = schedules_pb2.ListSchedulesRequest(limit=1000)
+        while True:
+            page = await self._unary("ListSchedules", "", request, schedules_pb2.ListSchedulesResponse, deadline)
+            schedules += map(Schedule._of, page.schedules)
+            if not page.next_page:
+                return schedules
+            request.page = page.next_page
+
+    async def abort_transaction(self, key: str, *, deadline: Seconds | None = None) -> Transaction:
+        """Aborts a transaction if it is undecided, and returns it either way. It needs an admin's token."""
+        request = stuck_pb2.AbortTransactionRequest(key=key)
+        return _wire.transaction(await self._unary("AbortTransaction", key, request, types_pb2.Transaction, deadline))
+
+    async def preview_shard_removal(self, name: str, *, deadline: Seconds | None = None) -> ShardRemoval:
+        """Lists every part that `remove_shard` would write off, and changes nothing."""
+        return await self._remove_shard(stuck_pb2.RemoveShardRequest(name=name, dry_run=True), deadline)
+
+    async def remove_shard(
+        self, name: str, *, write_off: str | None = None, deadline: Seconds | None = None
+    ) -> ShardRemoval:
+        """Removes a shard, and has its name refused for good. It needs an admin's token.
+
+        If the shard has committed parts that it has not applied, this raises `Invalid` without the `write_off` of a
+        preview that lists exactly those.
+        """
+        return await self._remove_shard(stuck_pb2.RemoveShardRequest(name=name, write_off=write_off), deadline)
+
+    async def _remove_shard(self, request: stuck_pb2.RemoveShardRequest, deadline: Seconds | None) -> ShardRemoval:
+        pages: list[stuck_pb2.ShardRemoval] = []
+        while not pages or request.page:
+            pages.append(await self._unary("RemoveShard", request.name, request, stuck_pb2.ShardRemoval, deadline))
+            request.page = pages[-1].next_page
+        parts = tuple(UnappliedPart(part.transaction_key, part.in_doubt) for page in pages for part in page.parts)
+        # If the parts have changed between pages, the first page's word is refused.
+        first = pages[0]
+        return ShardRemoval(first.removed, first.total, parts, first.write_off or None, first.removed_by or None)
+
     async def close(self) -> None:
         """Fails the calls in flight, and any later ones."""
         if _thread.obstacle():
@@ -366,6 +457,13 @@ class Client:
     transact_many = _blocking(AsyncClient.transact_many)
     get_jobs = _blocking(AsyncClient.get_jobs)
     get_transactions = _blocking(AsyncClient.get_transactions)
+    put_schedule = _blocking(AsyncClient.put_schedule)
+    get_schedule = _blocking(AsyncClient.get_schedule)
+    delete_schedule = _blocking(AsyncClient.delete_schedule)
+    list_schedules = _blocking(AsyncClient.list_schedules)
+    abort_transaction = _blocking(AsyncClient.abort_transaction)
+    preview_shard_removal = _blocking(AsyncClient.preview_shard_removal)
+    remove_shard = _blocking(AsyncClient.remove_shard)
     close = _blocking(AsyncClient.close)
 
     def iter_jobs(

@@ -111,13 +111,15 @@ class Transaction:
     """The key was already on record, perhaps from an earlier try of the same call."""
     applied: bool
     """Every shard has applied the decision."""
-    abort_cause: Literal["refused", "timed_out", "stale_attempt", "restored"] | None
+    abort_cause: Literal["refused", "timed_out", "stale_attempt", "restored", "operator", "shard_removed"] | None
     votes: tuple[Vote, ...]
     """In the order of the parts."""
     jobs: tuple[str, ...]
     """The keys of the jobs that it enqueues if it commits. Empty once it has aborted."""
     retryable: bool = False
     """It is aborted, and the same work may succeed under a new key. This key stays aborted."""
+    written_off: tuple[str, ...] = ()
+    """The shards that were removed without having applied its commit. With any, it is never `applied`."""
 
     @property
     def committed(self) -> bool:
@@ -131,6 +133,10 @@ class Transaction:
                 return f"{vote.shard} voted no: {vote.detail.decode(errors='replace')}"
             if self.abort_cause == "timed_out" and vote.yes is None:
                 return f"{vote.shard} did not vote in time"
+        if self.abort_cause == "operator":
+            return "an operator aborted it"
+        if self.abort_cause == "shard_removed":
+            return "one of its shards was removed"
         if self.abort_cause == "stale_attempt":
             return "the attempt that it would complete is no longer the current one"
         return "it has not been decided yet" if self.state == "pending" else self.abort_cause
@@ -163,3 +169,25 @@ class Job:
     def json(self) -> Any:
         """The result, or None if there is none."""
         return json.loads(self.result or "null")
+
+
+@dataclass(frozen=True)
+class UnappliedPart:
+    """A part that its shard has not applied. It has committed, unless a restore has left it in doubt."""
+
+    transaction_key: str
+    in_doubt: bool
+
+
+@dataclass(frozen=True)
+class ShardRemoval:
+    """What removing a shard writes off."""
+
+    removed: bool
+    total: int
+    parts: tuple[UnappliedPart, ...]
+    """All of them in a preview, and at most 1,000 otherwise. Once the shard is removed, later calls list none."""
+    write_off: str | None
+    """Stands for exactly these parts."""
+    removed_by: str | None
+    """None in a cluster without tokens."""

@@ -1,6 +1,7 @@
 //! The PostgreSQL shard, on real servers.
 
 mod calls;
+mod causes;
 mod conflicts;
 mod connections;
 mod durability;

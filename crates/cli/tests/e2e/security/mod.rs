@@ -1,5 +1,6 @@
 //! A secured cluster: each forbidden thing is tried on each port.
 
+mod actors;
 mod bounds;
 mod browsers;
 mod decoding;

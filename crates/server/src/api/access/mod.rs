@@ -93,6 +93,9 @@ impl Caller {
             // Whose attempt it is can be told only when the transaction is applied.
             call.on_behalf_of = Some(pass.names.clone());
         }
+        if let (Need::Steer, handler::Request::Call(call)) = (need, &mut request) {
+            call.actor = self.actor().map(Box::new);
+        }
         if let handler::Request::Inventory(inventory) = &mut request {
             inventory.token = Some(pass.claims.id.as_str().into());
         }
@@ -178,6 +181,12 @@ impl Caller {
 
     pub(super) fn why_lapsed(&self) -> Option<Problem> {
         self.0.as_ref()?.why_lapsed.get().cloned()
+    }
+
+    /// What is recorded of it when it cancels, aborts, retries or removes something.
+    pub(super) fn actor(&self) -> Option<gavel_core::Actor> {
+        let claims = &self.0.as_ref()?.claims;
+        Some(format!("the {} {:?} (token {})", claims.role, claims.name, claims.id).into())
     }
 
     pub(super) fn id(&self) -> CallerId {

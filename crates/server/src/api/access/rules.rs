@@ -12,7 +12,7 @@ pub(super) enum Need {
     Submit,
     /// Read the transaction or job under a key that it knows.
     Read,
-    /// Cancel, retry or dismiss any job.
+    /// Cancel, retry or dismiss any job, and put or delete any schedule.
     Steer,
     /// See lists, histories and metrics.
     View,
@@ -70,6 +70,12 @@ const HTTP: &[(&str, &str, Need)] = &[
     ("GET", "/v1/transactions", Need::View),
     ("GET", "/v1/transactions/{key}/history", Need::View),
     ("GET", "/v1/jobs/{key}/history", Need::View),
+    ("POST", "/v1/transactions/{key}/abort", Need::Operate),
+    ("DELETE", "/v1/shards/{name}", Need::Operate),
+    ("GET", "/v1/schedules", Need::View),
+    ("GET", "/v1/schedules/{name}", Need::Read),
+    ("PUT", "/v1/schedules/{name}", Need::Steer),
+    ("DELETE", "/v1/schedules/{name}", Need::Steer),
     ("GET", "/v1/epochs", Need::View),
     ("GET", "/v1/cluster", Need::View),
     ("GET", "/v1/activity", Need::View),
@@ -110,6 +116,13 @@ const GRPC: &[(&str, Need)] = &[
     ("/gavel.v1.Gavel/GetCluster", Need::View),
     ("/gavel.v1.Gavel/GetActivity", Need::View),
     ("/gavel.v1.Gavel/ListDoubts", Need::View),
+    ("/gavel.v1.Gavel/ListSchedules", Need::View),
+    ("/gavel.v1.Gavel/GetSchedule", Need::Read),
+    ("/gavel.v1.Gavel/PutSchedule", Need::Steer),
+    ("/gavel.v1.Gavel/DeleteSchedule", Need::Steer),
+    ("/gavel.v1.Gavel/ReportTrouble", Need::BeShard),
+    ("/gavel.v1.Gavel/AbortTransaction", Need::Operate),
+    ("/gavel.v1.Gavel/RemoveShard", Need::Operate),
     ("/gavel.v1.Gavel/RevokeToken", Need::Operate),
     ("/gavel.v1.Gavel/AddReplica", Need::Operate),
     ("/gavel.v1.Gavel/RemoveReplica", Need::Operate),
@@ -158,7 +171,7 @@ pub(super) fn takes_limited_tokens(path: &str, need: Need) -> bool {
 
 /// Whether a gateway that runs by itself passes this request, as it is, to a replica.
 fn is_proxied(path: &str, need: Need) -> bool {
-    (need == Need::View && path != "/metrics") || is_proxied_write(path)
+    (need == Need::View && path != "/metrics") || path == "/gavel.v1.Gavel/GetSchedule" || is_proxied_write(path)
 }
 
 /// These must be safe to repeat, since a gateway sends them again if a replica fails.
@@ -172,6 +185,14 @@ pub(crate) fn is_proxied_write(path: &str) -> bool {
         "/gavel.v1.Gavel/RetryJob",
         "/v1/jobs/{key}/dismiss",
         "/gavel.v1.Gavel/DismissJob",
+        "/v1/schedules/{name}",
+        "/gavel.v1.Gavel/PutSchedule",
+        "/gavel.v1.Gavel/DeleteSchedule",
+        "/v1/transactions/{key}/abort",
+        "/gavel.v1.Gavel/AbortTransaction",
+        "/v1/shards/{name}",
+        "/gavel.v1.Gavel/RemoveShard",
+        "/gavel.v1.Gavel/ReportTrouble",
     ]
     .contains(&path)
 }

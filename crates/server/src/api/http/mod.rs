@@ -4,6 +4,8 @@ mod console;
 mod extract;
 mod monitor;
 mod queues;
+mod schedules;
+mod stuck;
 
 use std::sync::Arc;
 
@@ -56,6 +58,8 @@ pub(super) fn replica_routes(service: Arc<Service>, monitor: Arc<Monitor>) -> Ro
     Router::new()
         .merge(queues::router(monitor.clone()))
         .merge(monitor::router().with_state(monitor))
+        .merge(schedules::router())
+        .merge(stuck::router())
         .with_state(service)
 }
 

@@ -23,7 +23,7 @@ pub(super) fn router(monitor: Arc<Monitor>) -> Router<Arc<Service>> {
         .route("/v1/queues/{name}", get(get_queue).with_state(monitor).put(update_queue))
 }
 
-fn request_id(headers: &HeaderMap) -> &[u8] {
+pub(super) fn request_id(headers: &HeaderMap) -> &[u8] {
     headers.get(REQUEST_ID).map(|id| id.as_bytes()).unwrap_or_default()
 }
 

@@ -27,7 +27,13 @@ pub(super) struct Recorder {
 }
 
 fn decided(tally: &Tally) -> u64 {
-    tally.committed + tally.refused + tally.timed_out + tally.stale_attempt + tally.restored
+    tally.committed
+        + tally.refused
+        + tally.timed_out
+        + tally.stale_attempt
+        + tally.restored
+        + tally.operator
+        + tally.shard_removed
 }
 
 fn finished(tally: &Tally) -> u64 {

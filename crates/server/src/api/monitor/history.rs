@@ -8,7 +8,7 @@ use std::{
 };
 
 use gavel_core::{
-    Epoch, KeyId, Kind, Record, Status, UnixMillis,
+    Actor, Epoch, KeyId, Kind, Record, Resolution, Status, UnixMillis,
     handler::Reply,
     state::{Awaited, EncodedJob, Progress, Saved, State, Whereabouts},
 };
@@ -21,6 +21,7 @@ use crate::{
 };
 
 struct Known {
+    id: KeyId,
     status: Status,
     saved: Saved,
     underway: UnixMillis,
@@ -70,13 +71,38 @@ impl Monitor {
             reply::Body::Job(job) => {
                 let job = with_details(job, &known);
                 tell_job(&job, &known, &mut events);
-                events.extend(self.resolutions(&key, &known.status).await?);
+                events.extend(self.resolutions(&key, &known).await?);
                 history.job = Some(job);
             }
             other => unreachable!("a status became {other:?}"),
         }
         let is_decided = history.transaction.as_ref().is_some_and(|it| it.state() != TransactionState::Pending);
+        self.name_actor(&history, known.id, &mut events).await?;
+        if let End::Awaits(awaited) = &known.end {
+            history.causes = self.causes_of(known.id, awaited).await?;
+        }
         Ok(History { events, waiting: waiting(&known.end, kind, is_decided), ..history })
+    }
+
+    /// Says who aborted the transaction or cancelled the job, if that is on record.
+    async fn name_actor(&self, history: &History, id: KeyId, events: &mut [Event]) -> Result<()> {
+        let (kind, deed) = match (&history.transaction, &history.job) {
+            (Some(it), _) if it.abort_cause() == proto::AbortCause::Operator => ("decided", "Aborted"),
+            (_, Some(it)) if it.state() == JobState::Cancelled => ("finished", "Cancelled"),
+            _ => return Ok(()),
+        };
+        self.service.catch_up().await?;
+        if let Some(actor) = self.actor_in(Resolution::actor_id(id)).await?
+            && let Some(event) = events.iter_mut().find(|event| event.kind == kind)
+        {
+            event.text = format!("{deed} by {actor}");
+        }
+        Ok(())
+    }
+
+    async fn actor_in(&self, resolution: KeyId) -> Result<Option<Actor>> {
+        let record = self.service.read_keys(move |keys| keys.get(resolution)).await?;
+        Ok(record.and_then(|record| if let Status::Resolution(it) = record.status { it.by } else { None }))
     }
 
     /// An ordinary read, which is linearizable.
@@ -118,7 +144,7 @@ impl Monitor {
     async fn find(&self, kind: Kind, key: &str) -> Result<Known> {
         let Reply::Status { id, .. } = self.read(kind, key).await? else { unreachable!("a read gets a status") };
         if let Some(Progress { status, saved, underway, waits_for, job }) = self.progress(kind, key, id).await? {
-            return Ok(Known { status, saved, underway, end: End::Awaits(waits_for), job });
+            return Ok(Known { id, status, saved, underway, end: End::Awaits(waits_for), job });
         }
         // It may have finished only since it was read. Another read waits for its record to be stored.
         self.read(kind, key).await?;
@@ -127,26 +153,32 @@ impl Monitor {
         let (times, Record { finished_at, status, .. }) = (record.times(), record);
         let epoch = self.service.inspect_state(move |state| state.epoch_at(finished_at)).await?;
         let saved = Saved { epoch: times.saved_in, at: times.saved };
-        Ok(Known { status, saved, underway: times.underway, end: End::Finished(times.finished, epoch), job: None })
+        Ok(Known { id, status, saved, underway: times.underway, end: End::Finished(times.finished, epoch), job: None })
     }
 
     /// What people have done about a job that did not succeed.
-    async fn resolutions(&self, key: &str, status: &Status) -> Result<Vec<Event>> {
+    async fn resolutions(&self, key: &str, Known { id, status, .. }: &Known) -> Result<Vec<Event>> {
         let Status::Job(job) = status else { return Ok(Vec::new()) };
         if !(status.is_dead_letter() || job.retry_of.is_some()) {
             return Ok(Vec::new());
         }
-        let retried = self.service.retry_of(key, job).await?.map(|(key, retry)| {
-            let text = format!("Retried by hand ({}) as", wire::job(&key, retry).state().name());
+        let (retry, dismissed) = (self.service.retry_of(key, job).await?, self.service.dismissed_at(key, job).await?);
+        let retrier = self.actor_in(Resolution::retry_id(*id)).await?.unwrap_or("hand".into());
+        let dismisser = self.actor_in(Resolution::dismissal_id(*id)).await?.unwrap_or("hand".into());
+        let retried = retry.map(|(key, retry)| {
+            let text = format!("Retried by {retrier} ({}) as", wire::job(&key, retry).state().name());
             about_job("retried", &text, &key)
         });
-        let dismissed = self.service.dismissed_at(key, job).await?;
-        Ok(dismissed.map(|at| timed("dismissed", "Dismissed by hand", at, None)).into_iter().chain(retried).collect())
+        Ok(dismissed
+            .map(|at| timed("dismissed", format!("Dismissed by {dismisser}"), at, None))
+            .into_iter()
+            .chain(retried)
+            .collect())
     }
 }
 
 fn tell_transaction(transaction: &proto::Transaction, known: &Known, events: &mut Vec<Event>) {
-    for proto::PartStatus { shard, vote } in &transaction.parts {
+    for proto::PartStatus { shard, vote, .. } in &transaction.parts {
         events.extend(vote.as_ref().map(|vote| {
             let (word, detail) = (if vote.yes { "yes" } else { "no" }, proto::readable(&vote.detail));
             let cut = if vote.truncated { " (cut at 4 KiB)" } else { "" };
@@ -164,11 +196,19 @@ fn tell_transaction(transaction: &proto::Transaction, known: &Known, events: &mu
         }
         TransactionState::Pending | TransactionState::Unspecified => {}
     }
+    for part in transaction.parts.iter().filter(|part| part.written_off) {
+        events.push(event("written_off", format!("{} was removed before it had applied its part", part.shard)));
+    }
     // No shard hears of a transaction that is stale from the start.
     if let End::Finished(at, epoch) = known.end
         && transaction.abort_cause() != proto::AbortCause::StaleAttempt
     {
-        events.push(timed("applied", "Applied by every shard", at, epoch));
+        let (kind, text) = if transaction.applied {
+            ("applied", "Applied by every shard")
+        } else {
+            ("finished", "Finished by the shards that are left")
+        };
+        events.push(timed(kind, text, at, epoch));
     }
 }
 

@@ -26,12 +26,17 @@ const NAME_BYTES: usize = 32;
 /// After a list has been built, none is for this many times as long. Encoding it takes about as long again.
 const REST_FACTOR: u32 = 3;
 
+/// A listing gives so many causes for each transaction, so that a long one fits in a message.
+const LISTED_CAUSES: usize = 3;
+
+type Hindered = (OpenTransaction, Vec<gavel_core::state::Hindrance>);
+
 #[derive(Default)]
 pub(super) struct Surveys {
     queues: Survey<Queues>,
     shards: Survey<Shards>,
     workers: Survey<Vec<WorkerReview>>,
-    transactions: Survey<(Vec<OpenTransaction>, UnixMillis), proto::ListTransactionsRequest>,
+    transactions: Survey<(Vec<Hindered>, UnixMillis), proto::ListTransactionsRequest>,
     epochs: Survey<Vec<Reign>>,
     /// When the next list may be built.
     rested_at: Mutex<Option<Instant>>,
@@ -194,10 +199,16 @@ impl Monitor {
         let look = move |state: &State| {
             let shard = Some(&*request.shard).filter(|name| !name.is_empty());
             let saved_by = UnixMillis(state.wall().0.saturating_sub(request.older_than_ms));
-            (state.open_transactions_by_age(shard, saved_by).take(limit + 1).collect(), state.wall())
+            let with_hindrances = |open: OpenTransaction| {
+                let hindrances = state.hindrances_to(open.id).take(LISTED_CAUSES).collect();
+                (open, hindrances)
+            };
+            let oldest = state.open_transactions_by_age(shard, saved_by).take(limit + 1);
+            (oldest.map(with_hindrances).collect(), state.wall())
         };
         let (found, as_of) = &*self.listings.transactions.take_from_state(&self.service, query, look).await?;
-        let transaction = |open: &OpenTransaction| {
+        let attached = self.attached_sessions().await?;
+        let transaction = |(open, hindrances): &Hindered| {
             let (state, since) = match open.decided {
                 None => (TransactionState::Pending, open.saved.at),
                 Some((Decision::Commit, at)) => (TransactionState::Committed, at),
@@ -207,6 +218,7 @@ impl Monitor {
                 key: open.key.to_string(),
                 state: state.into(),
                 in_doubt: open.is_in_doubt,
+                causes: super::causes::explain(hindrances, &attached, *as_of).into_iter().take(LISTED_CAUSES).collect(),
                 saved_at_ms: open.saved.at.0,
                 waits_for: open.waits_for.iter().map(Name::to_string).collect(),
                 waits_since_at_ms: since.0,

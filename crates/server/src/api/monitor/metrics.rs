@@ -261,6 +261,8 @@ impl Scrape {
             ("timed_out", tally.timed_out),
             ("stale_attempt", tally.stale_attempt),
             ("restored", tally.restored),
+            ("operator", tally.operator),
+            ("shard_removed", tally.shard_removed),
         ];
         page.counters("gavel_transactions_decided", "Transactions that the cluster has decided.", "outcome", decided)?;
         let finished =

@@ -5,6 +5,7 @@
 
 mod activity;
 mod bulletin;
+mod causes;
 mod disks;
 pub(super) mod gateways;
 mod history;

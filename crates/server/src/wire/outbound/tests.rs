@@ -111,9 +111,10 @@ fn transactions_are_written_as_the_protocol_has_them() {
         let (yes, applied) = (!retryable, state == State::Committed);
         let vote = Vote { yes, detail: (&Bytes::from("why")).into(), retryable, truncated: Some(applied) };
         let parts = [("voter".into(), Some(vote)), ("silent".into(), None)].into_iter().collect();
-        let status = TransactionStatus { decision, epoch: Epoch(7), applied, parts, jobs: vec!["job".into()] };
+        let status =
+            TransactionStatus { decision, epoch: Epoch(7), applied, parts, jobs: vec!["job".into()], written_off: 0 };
         let vote = Some(proto::Vote { yes, detail: "why".into(), retryable, truncated: applied });
-        let part = |shard: &str, vote| proto::PartStatus { shard: shard.into(), vote };
+        let part = |shard: &str, vote| proto::PartStatus { shard: shard.into(), vote, written_off: false };
         let sent = proto::Transaction {
             key: "key".into(),
             state: state.into(),

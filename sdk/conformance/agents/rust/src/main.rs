@@ -1,6 +1,7 @@
 //! Lets the conformance suite drive the Rust SDK. `sdk/conformance/README.md` describes what it must do.
 
 mod queues;
+mod schedules;
 
 use std::{
     collections::HashMap,
@@ -103,6 +104,8 @@ async fn answer_calls(new_client: impl Fn() -> Client) {
                 make_batch(client, &call).await
             } else if let Some(answer) = queues::make_call(&client, &call).await {
                 answer.unwrap_or_else(|error| describe(Err(error)))
+            } else if let Some(result) = schedules::make_call(&client, &call).await {
+                result.unwrap_or_else(|error| describe(Err(error)))
             } else {
                 describe(make_call(client, &call).await)
             };
@@ -153,8 +156,10 @@ async fn make_batch(client: Client, order: &Value) -> Value {
 fn describe(result: Result<Answer, Error>) -> Value {
     match result {
         Ok(Answer::Transaction(t)) => {
+            let written_off = Vec::from_iter(t.parts.iter().filter(|part| part.written_off).map(|part| &part.shard));
             json!({"key": t.key, "state": t.state().name(), "duplicate": t.duplicate, "applied": t.applied,
-                   "jobs": t.jobs, "retryable": t.retryable, "reason": t.reason().unwrap_or_default()})
+                   "jobs": t.jobs, "retryable": t.retryable, "reason": t.reason().unwrap_or_default(),
+                   "written_off": written_off})
         }
         Ok(Answer::Job(j)) => {
             json!({"key": j.key, "state": j.state().name(), "duplicate": j.duplicate, "attempts": j.attempts,

@@ -37,6 +37,8 @@ class AbortCause(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     ABORT_CAUSE_TIMED_OUT: _ClassVar[AbortCause]
     ABORT_CAUSE_STALE_ATTEMPT: _ClassVar[AbortCause]
     ABORT_CAUSE_RESTORED: _ClassVar[AbortCause]
+    ABORT_CAUSE_OPERATOR: _ClassVar[AbortCause]
+    ABORT_CAUSE_SHARD_REMOVED: _ClassVar[AbortCause]
 
 class JobState(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = ()
@@ -95,6 +97,8 @@ ABORT_CAUSE_REFUSED: AbortCause
 ABORT_CAUSE_TIMED_OUT: AbortCause
 ABORT_CAUSE_STALE_ATTEMPT: AbortCause
 ABORT_CAUSE_RESTORED: AbortCause
+ABORT_CAUSE_OPERATOR: AbortCause
+ABORT_CAUSE_SHARD_REMOVED: AbortCause
 JOB_STATE_UNSPECIFIED: JobState
 JOB_STATE_WAITING: JobState
 JOB_STATE_RUNNING: JobState
@@ -208,12 +212,14 @@ class Vote(_message.Message):
     def __init__(self, yes: bool = ..., detail: _Optional[bytes] = ..., retryable: bool = ..., truncated: bool = ...) -> None: ...
 
 class PartStatus(_message.Message):
-    __slots__ = ("shard", "vote")
+    __slots__ = ("shard", "vote", "written_off")
     SHARD_FIELD_NUMBER: _ClassVar[int]
     VOTE_FIELD_NUMBER: _ClassVar[int]
+    WRITTEN_OFF_FIELD_NUMBER: _ClassVar[int]
     shard: str
     vote: Vote
-    def __init__(self, shard: _Optional[str] = ..., vote: _Optional[_Union[Vote, _Mapping]] = ...) -> None: ...
+    written_off: bool
+    def __init__(self, shard: _Optional[str] = ..., vote: _Optional[_Union[Vote, _Mapping]] = ..., written_off: bool = ...) -> None: ...
 
 class Transaction(_message.Message):
     __slots__ = ("key", "state", "epoch", "duplicate", "applied", "abort_cause", "parts", "jobs", "resent", "retryable")

@@ -1,0 +1,94 @@
+//! Puts, reads, lists and deletes cron schedules. Every answer reflects all that was acknowledged before its request.
+
+use gavel_core::{
+    Name, ScheduleSpec, digest,
+    state::{Order, ScheduleChange, State},
+};
+use gavel_proto as proto;
+
+use super::{
+    access::Caller,
+    service::{Result, Service, page_size},
+};
+use crate::wire::{self, schedules};
+
+/// A page ends once its payloads have this many bytes, so that it fits in any client's message.
+const PAGE_BYTES: usize = 1 << 20;
+
+impl Service {
+    /// `request_id` is empty if the caller has given no [`REQUEST_ID`](super::dead_letters::REQUEST_ID).
+    pub(super) async fn put_schedule(
+        &self,
+        caller: &Caller,
+        put: proto::PutScheduleRequest,
+        request_id: &[u8],
+    ) -> Result<proto::Schedule> {
+        let name = schedules::name(&put.name)?;
+        let now = self.inspect_state(State::wall).await?;
+        let spec = self.read_disk(move || schedules::spec(put.spec, now)).await??;
+        self.change_schedule(caller, name.clone(), Some(spec), request_id).await?;
+        self.read_schedule(name).await
+    }
+
+    pub(super) async fn delete_schedule(&self, caller: &Caller, name: &str, request_id: &[u8]) -> Result<()> {
+        self.change_schedule(caller, schedules::name(name)?, None, request_id).await
+    }
+
+    async fn change_schedule(
+        &self,
+        caller: &Caller,
+        name: Name,
+        spec: Option<ScheduleSpec>,
+        request_id: &[u8],
+    ) -> Result<()> {
+        let mut change = ScheduleChange { name: name.clone(), spec, by: caller.actor(), request_id: None };
+        if !request_id.is_empty() {
+            // The change is hashed too, so that an id which a caller uses for two changes hides neither.
+            let hasher = postcard::to_io(&(request_id, &change), blake3::Hasher::new()).expect("it always encodes");
+            change.request_id = Some(u64::from_le_bytes(digest(&hasher)));
+        }
+        let deed = if change.spec.is_some() { "put" } else { "deleted" };
+        self.order(Order::Schedule(Box::new(change))).await?;
+        tracing::info!(%name, by = caller.actor().as_deref(), "{deed} a schedule");
+        Ok(())
+    }
+
+    pub(super) async fn get_schedule(&self, name: &str) -> Result<proto::Schedule> {
+        let name = schedules::name(name)?;
+        self.catch_up().await?;
+        self.read_schedule(name).await
+    }
+
+    async fn read_schedule(&self, name: Name) -> Result<proto::Schedule> {
+        let look = move |state: &State| (state.schedule(&name).cloned(), state.is_closed());
+        let (schedule, is_closed) = self.inspect_state(look).await?;
+        Ok(schedules::describe(&schedule.map_err(wire::problem)?, is_closed))
+    }
+
+    pub(super) async fn list_schedules(
+        &self,
+        list: proto::ListSchedulesRequest,
+    ) -> Result<proto::ListSchedulesResponse> {
+        let limit = page_size(list.limit)?;
+        self.catch_up().await?;
+        let look = move |state: &State| {
+            (Vec::from_iter(state.schedules_from(list.page.into()).take(limit + 1).cloned()), state.is_closed())
+        };
+        let (found, is_closed) = self.inspect_state(look).await?;
+
+        self.read_disk(move || {
+            let mut page = proto::ListSchedulesResponse::default();
+            let mut bytes = 0;
+            for schedule in found {
+                if page.schedules.len() == limit || bytes >= PAGE_BYTES {
+                    page.next_page = schedule.name.into();
+                    break;
+                }
+                bytes += schedule.spec.job.payload.len();
+                page.schedules.push(schedules::describe(&schedule, is_closed));
+            }
+            page
+        })
+        .await
+    }
+}
