@@ -11,7 +11,7 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from pathlib import Path
 
 import gavel
@@ -78,7 +78,7 @@ def worker(program: str) -> str:
 ROWS = {row.__name__: row for row in (python_lone, go, worker, python_batch, command_batch)}
 
 
-def main(program: str, *rows: str) -> None:
+def main(known: Mapping[str, Callable[[str], str]], program: str, *rows: str) -> None:
     os.environ["GAVEL_ENDPOINTS"] = f"127.0.0.1:{PORT}"
     # Every row then has the same gateway, and so the same path to the leader.
     os.environ["GAVEL_FIXED_ENDPOINTS"] = "true"
@@ -89,11 +89,11 @@ def main(program: str, *rows: str) -> None:
                 while not Path(folder, "cluster.json").exists():
                     assert cluster.poll() is None, "the cluster did not start"
                     time.sleep(0.05)
-                for row in rows or ROWS:
-                    print(f"{row}: {ROWS[row](program)}", flush=True)
+                for row in rows or known:
+                    print(f"{row}: {known[row](program)}", flush=True)
             finally:
                 cluster.terminate()
 
 
 if __name__ == "__main__":
-    main(*sys.argv[1:])
+    main(ROWS, *sys.argv[1:])
