@@ -52,8 +52,8 @@ fn explain_absence(Unfinished { watch, key, origin, is_imported, .. }: &Unfinish
 
 fn check_completed_queue(action: &Action, scope: &QueueScope, state: &State) -> Result<(), Refusal> {
     let Action::Begin(transaction) = action else { return Ok(()) };
-    let queue = transaction.spec.completes.as_ref().and_then(|completion| state.queue_completed_by(completion));
-    queue.map_or(Ok(()), |queue| scope.check(queue))
+    let is_within = transaction.spec.completes.iter().all(|completion| state.completes_within(completion, scope));
+    if is_within { Ok(()) } else { Err(scope.refusal()) }
 }
 
 /// The first of these jobs' ids that the state has. What it lacks now can only be on the disk.

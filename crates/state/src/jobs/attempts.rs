@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use gavel_types::{AttemptError, Completion, JobSpec, JobState, KeyId, Keyed, Kind, Name, Names, SessionId};
+use gavel_types::{AttemptError, Completion, JobSpec, JobState, KeyId, Keyed, Kind, Names, QueueScope, SessionId};
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
@@ -210,10 +210,12 @@ impl State {
         });
     }
 
-    /// The queue of the open job that a completion names, even if the attempt has yet to start.
-    pub fn queue_completed_by(&self, completion: &Completion) -> Option<&Name> {
-        let slot = self.jobs.completed_by(&CompletionView::of(completion)).or(self.jobs.rows.find(completion.job))?;
-        Some(self.queues.name(self.jobs.rows[slot].queue))
+    /// Whether a completion can never end an attempt outside these queues. A token that is yet to be issued may be any's.
+    pub fn completes_within(&self, completion: &Completion, scope: &QueueScope) -> bool {
+        match self.jobs.completed_by(&CompletionView::of(completion)) {
+            Some(slot) => scope.includes(self.queues.name(self.jobs.rows[slot].queue)),
+            None => completion.token <= self.head.counters.token,
+        }
     }
 
     pub(crate) fn pin_attempt(&mut self, completion: &CompletionView, by: Option<&Names>) -> Pinning {

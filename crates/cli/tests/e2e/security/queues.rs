@@ -3,7 +3,7 @@
 use gavel_sdk::{
     BulkAction, Error, JobFilter, JobSpec, JobState, JobWait, TransactionSpec,
     participant::Stopped,
-    proto::{CancelJobRequest, UnaryCall, reply, request::Body},
+    proto::{CancelJobRequest, Completion, UnaryCall, reply, request::Body},
     worker::{Failure, Worker},
 };
 
@@ -72,8 +72,11 @@ async fn a_limited_token_can_do_nothing_to_another_queues_jobs() {
     assert!(is_forbidden(&first_answer(&cluster, &token, vec![shards]).await));
 
     let as_worker = cluster.connect_with(&cluster.team_token(Role::Worker));
-    let completing = TransactionSpec::default().completes(running.attempt.completion("done"));
-    assert_forbidden(Client::new(as_worker.clone()).transact(completing).await);
+    let guessed = Completion { job_key: "waiting".into(), token: running.attempt.token + 1, result: "done".into() };
+    for completion in [running.attempt.completion("done"), guessed] {
+        let completing = TransactionSpec::default().completes(completion);
+        assert_forbidden(Client::new(as_worker.clone()).transact(completing).await);
+    }
     let stopped = Worker::new(&as_worker, ["mail", "payroll"]).run(async |_| Ok("".into())).await;
     assert!(matches!(&stopped, Err(Stopped::Refused(why)) if why.code() == Code::Forbidden), "{stopped:?}");
 
