@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gavel_sdk::{JobFilter, JobSpec, JobState, JobWait};
+use gavel_sdk::{BulkAction, JobFilter, JobSpec, JobState, JobWait};
 use serde_json::{Value, json};
 
 use crate::harness::*;
@@ -20,6 +20,9 @@ async fn a_job_that_goes_on_waiting_is_listed_once_while_others_come_and_go_and_
         JobSpec::new(format!("idle-{}", nth % 3), key.clone()).key(key).priority(nth as i32 % 4).delay(delay)
     });
     enqueue_all(&client, staying).await;
+    let metrics = async || cluster.http(&leader).get("/metrics").await.text;
+    until("some are shelved", async || !metrics().await.contains("\ngavel_shelved_jobs 0\n")).await;
+    assert_mentions(&metrics().await, &["\ngavel_shelved_jobs "]);
 
     let (mut listed, mut next_page) = (Vec::new(), String::new());
     for nth in 0.. {
@@ -40,6 +43,10 @@ async fn a_job_that_goes_on_waiting_is_listed_once_while_others_come_and_go_and_
     let few = all_jobs(&client, &JobFilter::new(JobState::Waiting).queue("idle-0").prefix("stays-3999")).await;
     let expected = ["stays-3999", "stays-39990", "stays-39993", "stays-39996", "stays-39999"];
     assert_eq!(Vec::from_iter(few.iter().map(|job| &job.key)), expected);
+
+    let staying = JobFilter::new(JobState::Waiting).prefix("stays");
+    assert_eq!(client.change_jobs(BulkAction::Cancel, &staying, |_| {}).await.unwrap().changed, 40_000);
+    assert_eq!(all_jobs(&client, &staying).await, []);
 }
 
 #[tokio::test]
