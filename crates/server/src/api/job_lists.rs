@@ -168,6 +168,22 @@ impl FoundJob {
     }
 }
 
+fn build_page(
+    jobs: impl Iterator<Item = (FoundJob, Option<Progress>)>,
+    mut next: Option<Cursor>,
+) -> proto::ListJobsResponse {
+    let (mut listed, mut bytes, mut last) = (Vec::new(), 0, None);
+    for (job, progress) in jobs {
+        if bytes > limits::PAYLOAD_BYTES {
+            next = last;
+            break;
+        }
+        last = Some(job.cursor());
+        bytes += listed.push_mut(job.describe(progress)).encoded_len();
+    }
+    proto::ListJobsResponse { jobs: listed, next_page: next.map(|next| next.to_string()).unwrap_or_default() }
+}
+
 impl Service {
     /// How many failed jobs this replica would list, and how many lost ones.
     pub(super) async fn count_listed_jobs(&self) -> Result<[usize; 2]> {
@@ -192,19 +208,10 @@ impl Service {
         // It keeps what it has found between its turns.
         let _place = self.searches.acquire().await.expect("it is never closed");
         self.catch_up().await?;
-        let Found { jobs, mut next } = self.find_jobs(Search::for_page(filter, limit), after).await?;
-
-        let (mut listed, mut bytes, mut last) = (Vec::new(), 0, None);
-        for (job, progress) in self.with_progress(jobs).await? {
-            if bytes > limits::PAYLOAD_BYTES {
-                next = last;
-                break;
-            }
-            last = Some(job.cursor());
-            bytes += listed.push_mut(job.describe(progress)).encoded_len();
-            tokio::task::consume_budget().await;
-        }
-        Ok(proto::ListJobsResponse { jobs: listed, next_page: next.map(|next| next.to_string()).unwrap_or_default() })
+        let Found { jobs, next } = self.find_jobs(Search::for_page(filter, limit), after).await?;
+        let jobs = self.with_progress(jobs).await?;
+        // It takes milliseconds, for which this thread's streams would wait.
+        self.read_disk(move || build_page(jobs, next)).await
     }
 
     pub(super) async fn find_jobs(&self, search: Search, after: Option<Cursor>) -> Result<Found> {

@@ -69,7 +69,9 @@ struct Listing {
 
 async fn list_jobs(State(api): Api, Extension(caller): Who, Params(listing): Params<Listing>) -> Answer {
     let Listing { state, queue, prefix, limit, page } = listing;
-    ok(api.list_jobs(&caller, ListJobsRequest { state: job_state(&state), queue, prefix, limit, page }).await?)
+    let page = api.list_jobs(&caller, ListJobsRequest { state: job_state(&state), queue, prefix, limit, page }).await?;
+    // Writing a megabyte of JSON would hold up this thread's streams.
+    api.read_disk(move || ok(page)).await?
 }
 
 #[derive(Deserialize)]

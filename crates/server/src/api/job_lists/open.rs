@@ -48,12 +48,7 @@ impl Service {
             }
         }
 
-        let (jobs, next) = scan.finish();
-        let jobs = jobs.into_iter().take_while(|job| job.serial() <= search.through);
-        Ok(Found {
-            jobs: jobs.map(|job| FoundJob { job: job.submission(), place: Place::Open(Box::new(job)) }).collect(),
-            next: next.filter(|&serial| serial < search.through).map(Cursor::Open),
-        })
+        self.read_disk(move || finish(scan, search.through)).await
     }
 
     async fn scan_memory(&self, search: &Search, is_running: bool, after: u64) -> Result<JobScan> {
@@ -63,6 +58,15 @@ impl Service {
         let _turn = self.catalogs.acquire().await.expect("it is never closed");
         let catalog = self.inspect_state(State::job_catalog).await?;
         self.read_disk(move || catalog.scan(filter, after, limit)).await
+    }
+}
+
+fn finish(scan: JobScan, through: u64) -> Found {
+    let (jobs, next) = scan.finish();
+    let jobs = jobs.into_iter().take_while(|job| job.serial() <= through);
+    Found {
+        jobs: jobs.map(|job| FoundJob { job: job.submission(), place: Place::Open(Box::new(job)) }).collect(),
+        next: next.filter(|&serial| serial < through).map(Cursor::Open),
     }
 }
 
