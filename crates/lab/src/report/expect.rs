@@ -23,6 +23,7 @@ pub fn implied(faults: &[FaultReport]) -> impl Iterator<Item = Expectation> {
         at_least: None,
         at_most: Some(0.0),
         scales: false,
+        only_at_full_size: false,
     })
 }
 
@@ -55,7 +56,11 @@ mod tests {
     fn a_figure_that_is_missing_or_out_of_bounds_fails() {
         let report = serde_json::json!({"faults": [{"name": "stall", "gap": 7, "led": true, "served": null}]});
         let met = |figure: &str, at_least, at_most| {
-            judge(&Expectation { figure: figure.into(), at_least, at_most, scales: false }, &report).met
+            judge(
+                &Expectation { figure: figure.into(), at_least, at_most, scales: false, only_at_full_size: false },
+                &report,
+            )
+            .met
         };
         assert!(met("faults.stall.gap", Some(7.0), Some(7.0)) && met("faults.0.led", Some(1.0), None));
         assert!(!met("faults.stall.gap", Some(8.0), None) && !met("faults.0.gap", None, Some(6.0)));

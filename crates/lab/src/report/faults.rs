@@ -37,6 +37,7 @@ pub struct FaultReport {
     #[serde(flatten)]
     pub at_replicas: Option<CommitGaps>,
     pub p99_next_5s: f64,
+    pub p99_by_100ms: Vec<u32>,
     #[serde(flatten)]
     pub lasting: Option<LastingEffect>,
     pub slowest_error: u32,
@@ -96,6 +97,7 @@ impl FaultReport {
             longest_gap_once_resumed: longest_gap(acknowledgements, &(resumed.unwrap_or(began)..watched.end)),
             at_replicas: commit_gaps(&figures.commits, &watched),
             p99_next_5s: worst_p99(figures, &(began..began + AFTERMATH_MS)),
+            p99_by_100ms: p99_by_slice(figures, began..began + AFTERMATH_MS),
             lasting: lasting_effect(figures, fault),
             slowest_error: slowest_error(figures, fault),
             normal_after: normal_after.unwrap_or(watched.end - began),
@@ -140,6 +142,10 @@ fn commit_gaps(commits: &[(u32, u64)], watched: &Range<u32>) -> Option<CommitGap
 
 fn worst_p99(figures: &Figures, span: &Range<u32>) -> f64 {
     figures.waits().map(|series| Latency::of(series, span).p99).into_iter().fold(0.0, f64::max)
+}
+
+fn p99_by_slice(figures: &Figures, span: Range<u32>) -> Vec<u32> {
+    span.step_by(SLICE_MS as usize).map(|from| worst_p99(figures, &(from..from + SLICE_MS)).ceil() as u32).collect()
 }
 
 /// The baseline is from before the run's first fault. Just before a later one, the backlog of another may inflate it.

@@ -50,6 +50,7 @@ pub(super) fn scale(workload: &mut Workload, factor: f64) -> Result<()> {
     for fault in &mut workload.fault {
         fault.burst = scaled(fault.burst, 1);
     }
+    workload.expect.retain(|expectation| factor >= 1.0 || !expectation.only_at_full_size);
     for expectation in workload.expect.iter_mut().filter(|expectation| expectation.scales) {
         expectation.at_least = expectation.at_least.map(|bound| bound * factor);
         expectation.at_most = expectation.at_most.map(|bound| bound * factor);

@@ -172,6 +172,9 @@ pub struct Expectation {
     /// Whether `--scale` multiplies the bounds.
     #[serde(default)]
     pub scales: bool,
+    /// Whether a `--scale` below 1 drops it. A limit on speed needs the idle machine that a full-size run has.
+    #[serde(default)]
+    pub only_at_full_size: bool,
 }
 
 impl Workload {
