@@ -47,16 +47,12 @@ impl Consensus {
 
         for id in Vec::from_iter(self.peers()) {
             let (is_in_touch, has_full_link) = (self.is_in_touch(id), self.has_full_link(id));
-            let name = self.roster().member(id).map(|it| it.name.to_string());
             let peer = self.peers.get_mut(&id).expect("it was just listed");
             let overdue = (self.now - peer.pulse_heard_at).saturating_sub(HEARTBEAT_EVERY);
             let travel =
                 if has_full_link { peer.least_round_trip.unwrap_or_default() } else { peer.round_trip.max(overdue) };
             match &peer.pulse {
-                Some(pulse) if is_in_touch => {
-                    tracing::info!(name, us = (travel + pulse.write_delay).as_micros(), "X delay");
-                    peer.delay.add(travel + pulse.write_delay)
-                }
+                Some(pulse) if is_in_touch => peer.delay.add(travel + pulse.write_delay),
                 _ => {}
             }
         }
