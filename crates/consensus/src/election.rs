@@ -1,15 +1,15 @@
 //! When to campaign, when to give up leading, and when to hand over. Only liveness depends on anything here.
 
-use std::time::Duration;
+use std::{cmp::Reverse, time::Duration};
 
 use gavel_types::{BootId, Epoch, Index, Position, ReplicaId};
 use raft::StateRole;
 
 use super::{Consensus, Standing};
-use crate::tuning::{COMMIT_STALL, DISK_HUNG, ELECTION_TIMEOUT, HEARTBEAT_EVERY, HOLD};
+use crate::tuning::{CAMPAIGN_STAGGER, COMMIT_STALL, DISK_HUNG, ELECTION_TIMEOUT, HEARTBEAT_EVERY, HOLD};
 
-/// After a leader is lost, the others campaign one by one, this far apart.
-const STAGGER: Duration = ELECTION_TIMEOUT.checked_div(12).expect("twelve is not zero");
+/// No network's distance is longer, so a longer least round trip was measured through a queue.
+const LONGEST_DISTANCE: Duration = Duration::from_millis(250);
 /// On a full network, an election takes two round trips of half a second.
 const MOST_DOUBLINGS: u32 = 4;
 /// A leader whose own disk is this much later than a majority's makes way.
@@ -19,7 +19,10 @@ pub(super) struct Timers {
     pub(super) failure_timeout: Duration,
     random: fastrand::Rng,
     pulse_at: Duration,
+    /// When it campaigns, unless its turn in the succession comes first.
     campaign_at: Duration,
+    /// The two round trips to a majority that an election takes.
+    travel: Duration,
     /// Since a leader was last known. Each makes the next wait longer, so that slow disks can finish an election.
     campaigns: u32,
     /// Votes have been asked for, or may have been, since a leader was last known.
@@ -47,6 +50,7 @@ impl Timers {
             campaign_at: ELECTION_TIMEOUT.mul_f64(1.0 + random.f64()),
             random,
             pulse_at: Duration::ZERO,
+            travel: Duration::ZERO,
             campaigns: 0,
             has_election_begun: false,
             commit: Default::default(),
@@ -65,7 +69,7 @@ impl Timers {
 
     fn wait_for_election(&mut self, now: Duration) {
         let timeout = ELECTION_TIMEOUT * (1 << self.campaigns.saturating_sub(1).min(MOST_DOUBLINGS));
-        self.campaign_at = now + timeout.mul_f64(0.5 + self.random.f64());
+        self.campaign_at = now + self.travel + timeout.mul_f64(0.5 + self.random.f64());
     }
 }
 
@@ -80,7 +84,7 @@ impl Consensus {
             Some(leader) => {
                 self.last_heard(leader).map(|at| at + self.failure_timeout_of(leader) + Duration::from_micros(1))
             }
-            None => Some(self.timers.campaign_at),
+            None => self.turn_at().into_iter().chain([self.timers.campaign_at]).min(),
         };
         election.map_or(self.timers.pulse_at, |at| at.min(self.timers.pulse_at)).saturating_sub(self.now)
     }
@@ -97,14 +101,17 @@ impl Consensus {
         if self.leader().is_none() {
             self.wait_for_disks();
         }
-        if self.leader().is_none() && self.now >= self.timers.campaign_at {
+        self.review_vacancy();
+        if self.take_turn() || (self.leader().is_none() && self.now >= self.timers.campaign_at) {
             self.campaign();
         }
         let pulse_due = self.now >= self.timers.pulse_at;
         if pulse_due {
             self.timers.pulse_at = self.now + HEARTBEAT_EVERY;
             self.measure_delays();
+            self.timers.travel = 2 * self.majority_distance().unwrap_or_default().min(LONGEST_DISTANCE);
             self.note_level_followers();
+            self.review_placement();
             self.review_flow();
             if self.followers().any(|id| self.needs_heartbeat(id)) {
                 self.node.ping();
@@ -138,18 +145,27 @@ impl Consensus {
     pub(super) fn give_way_to_campaign(&mut self, rival: ReplicaId, last: Position) {
         let is_asking = self.node.raft.state == StateRole::PreCandidate;
         let has_precedence = if is_asking { (last, rival) > (self.last(), self.id) } else { last >= self.last() };
+        self.review_vacancy();
+        self.yield_turn(rival);
         if self.leader().is_none() && has_precedence {
             if is_asking {
                 self.node.raft.become_follower(self.term().0, raft::INVALID_ID);
             }
-            self.timers.campaign_at = self.timers.campaign_at.max(self.now + ELECTION_TIMEOUT / 2);
+            self.timers.campaign_at = self.timers.campaign_at.max(self.now + self.timers.travel + ELECTION_TIMEOUT / 2);
         }
+    }
+
+    pub(super) fn is_willing_to_lead(&self) -> bool {
+        !self.is_disk_stalled() && !self.timers.retiring && self.may_campaign() && self.has_majority()
+    }
+
+    pub(super) fn is_fit_to_campaign(&self) -> bool {
+        self.unwritten.is_empty() && self.is_willing_to_lead()
     }
 
     fn campaign(&mut self) {
         self.call_the_roll();
-        let is_fit = self.unwritten.is_empty() && !self.is_disk_stalled() && !self.timers.retiring;
-        if is_fit && self.may_campaign() && self.has_majority() {
+        if self.is_fit_to_campaign() {
             // Those that follow a leader refuse however long it waits.
             self.timers.campaigns = if self.is_cut_off_from_leader() { 0 } else { self.timers.campaigns + 1 };
             self.timers.wait_for_election(self.now);
@@ -159,7 +175,7 @@ impl Consensus {
             self.node.campaign().expect("a member may campaign");
         } else {
             // Several replicas may be waiting for the same thing, and must not all start at once when it comes.
-            self.timers.campaign_at = self.now + STAGGER.mul_f64(4.0 * self.timers.random.f64());
+            self.timers.campaign_at = self.now + CAMPAIGN_STAGGER.mul_f64(4.0 * self.timers.random.f64());
         }
     }
 
@@ -178,13 +194,12 @@ impl Consensus {
         self.timers.pulse_now();
     }
 
-    /// Frees this replica's vote, and books its turn to campaign: the lost leader's neighbour first.
+    /// Frees this replica's vote, and says so. If the succession comes to nothing, it campaigns unprompted.
     pub(super) fn forget_leader(&mut self) {
         let Some(leader) = self.leader() else { return };
-        let place = |id: ReplicaId| id.0.wrapping_sub(leader.0);
-        let ahead =
-            self.roster().voters().filter(|&id| id != leader && self.hears(id) && place(id) < place(self.id)).count();
-        self.timers.campaign_at = self.now + STAGGER / 2 + STAGGER * ahead as u32;
+        let ahead = self.ahead_in_succession(leader).count() as u32;
+        self.timers.campaign_at = self.now + self.timers.travel + ELECTION_TIMEOUT / 2 + CAMPAIGN_STAGGER * ahead;
+        self.open_vacancy(leader);
         self.node.raft.become_follower(self.term().0, raft::INVALID_ID);
         self.timers.pulse_now();
     }
@@ -250,13 +265,18 @@ impl Consensus {
             {
                 tracing::info!(is_slow = self.is_too_slow_to_lead(), "handing over the leadership");
                 self.hand_over(successor);
+            } else if let Some(successor) = self.nearer_successor() {
+                tracing::info!("handing over the leadership to a replica that is much nearer to a majority");
+                self.hand_over(successor);
             }
         }
     }
 
     /// Nothing is appended meanwhile, so it is tried only for a moment.
     pub fn hand_over(&mut self, successor: ReplicaId) {
-        self.timers.handover_until = self.now + 2 * ELECTION_TIMEOUT;
+        self.timers.handover_until =
+            self.now + (2 * ELECTION_TIMEOUT).max(3 * self.distance_to(successor).min(LONGEST_DISTANCE));
+        self.note_transfer();
         self.node.transfer_leader(successor.0);
     }
 
@@ -266,8 +286,7 @@ impl Consensus {
         let mut candidates: Vec<_> = self.roster().voters().filter(fit).collect();
         // Among equals, a different one each time, in case the last choice is retiring too.
         self.timers.random.shuffle(&mut candidates);
-        let is_quick = |id| !self.is_slow(id) && !self.admits_to_being_slow(id);
-        candidates.into_iter().max_by_key(|&id| (self.is_ready(id) && is_quick(id), self.matched(id)))
+        candidates.into_iter().max_by_key(|&id| (self.is_ready(id), Reverse(self.rank_of(id)), self.matched(id)))
     }
 
     /// Hands over the leadership whenever it has it. It still campaigns, since it may have the best log.

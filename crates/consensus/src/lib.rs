@@ -3,6 +3,7 @@
 //! The library decides what is safe: who may vote for whom, what is committed, and where a log must be cut. Around it:
 //!
 //! - `election` keeps all the time. The library is never ticked, so its own random timeouts never fire;
+//! - `succession` says who leads next, and when it stands;
 //! - `rejoin` keeps a replica whose disk may be old out of every quorum;
 //! - `generation` does the same for a disk that the replica has left for another;
 //! - `rollback` does so for one that has gone back with its witness;
@@ -31,6 +32,7 @@ mod ready;
 mod rejoin;
 mod rollback;
 mod slow_leader;
+mod succession;
 #[cfg(test)]
 mod tests;
 mod thin_leader;
@@ -52,6 +54,7 @@ pub use gavel_types::{Entry, Generation, Generations, Member, Outline, Roster};
 pub use message::{Ballot, Header, Pulse, RaftBody, RaftMessage};
 pub use peers::OVERSIZED_BYTES;
 pub use rollback::Stored;
+pub use succession::Candidacy;
 pub use trust::{Assurance, Caveats, Objection};
 
 use generation::Knowledge;
@@ -119,6 +122,7 @@ pub struct Consensus {
     may_have_forked: bool,
     has_forked: bool,
     timers: election::Timers,
+    succession: succession::Succession,
     reputation: slow_leader::Reputation,
     /// The last term that it sought because a slow leader asked it to, and that leader.
     relieving: Option<(Epoch, ReplicaId)>,
@@ -197,6 +201,7 @@ impl Consensus {
             may_have_forked: false,
             has_forked: false,
             timers: election::Timers::new(settings.failure_timeout, identity.boot),
+            succession: Default::default(),
             reputation: slow_leader::Reputation::Quick,
             relieving: None,
             thin_leaders: Default::default(),

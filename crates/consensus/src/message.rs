@@ -10,7 +10,7 @@ use gavel_types::{BootId, Epoch, Index, Position, ReplicaId};
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
-use super::{DiskReport, Generation, Generations, Member, Stored};
+use super::{Candidacy, DiskReport, Generation, Generations, Member, Stored};
 
 /// Who a message is from and for, down to the run of each process.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -68,6 +68,7 @@ pub struct Pulse {
     pub is_found_slow: bool,
     /// It has much committed log still to apply, and should be sent more only slowly.
     pub has_backlog: bool,
+    pub candidacy: Candidacy,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

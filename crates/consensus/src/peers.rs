@@ -211,6 +211,7 @@ impl Consensus {
             finds_you_slow: self.finds_slow(to),
             is_found_slow: self.is_found_slow(),
             has_backlog: self.has_backlog(),
+            candidacy: self.candidacy_of(self.id),
         }
     }
 
@@ -225,6 +226,11 @@ impl Consensus {
         let allowance =
             |peer: &Peer| if self.has_full_link(id) { LONGEST_FAILURE_TIMEOUT } else { peer.adaptive_timeout };
         self.timers.failure_timeout.max(peer.map_or(Duration::ZERO, allowance))
+    }
+
+    /// The least round trip that has ever been seen, or zero.
+    pub(super) fn distance_to(&self, id: ReplicaId) -> Duration {
+        self.peers.get(&id).and_then(|peer| peer.distance).unwrap_or_default()
     }
 
     pub(super) fn last_heard(&self, id: ReplicaId) -> Option<Duration> {

@@ -94,6 +94,9 @@ impl Consensus {
 
     /// A replica that is slow itself cannot tell this from its own measurements.
     pub(super) fn admits_to_being_slow(&self, id: ReplicaId) -> bool {
+        if id == self.id {
+            return self.is_found_slow();
+        }
         self.is_in_touch(id) && self.pulse_of(id).is_some_and(|pulse| pulse.is_found_slow)
     }
 

@@ -19,8 +19,15 @@ pub const TIMEOUT_DECAY_DIVISOR: u32 = 25;
 pub const OUT_OF_TOUCH_AFTER: Duration = Duration::from_millis(200);
 
 /// About how long an election or a leadership transfer is given before another is tried. It doubles with each failed
-/// election. After a leader is lost, the others campaign a twelfth of this apart. Metric: `gavel_epoch`.
+/// election. The round trips that it needs come on top. Metric: `gavel_epoch`.
 pub const ELECTION_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// After a leader is lost, each replica that might win has at least this long to stand before the next does. A shorter
+/// turn risks a split vote on a busy machine, and a longer one is lost if that replica is late. Metric: `gavel_epoch`.
+pub const CAMPAIGN_STAGGER: Duration = Duration::from_millis(8);
+
+/// How long a follower that is better placed must have been ready before it is given the leadership. Metric: `gavel_epoch`.
+pub const BETTER_PLACED_FOR: Duration = Duration::from_secs(3);
 
 /// A leader or a gateway is slow if its delay exceeds twice the median of the others' by this much.
 /// Metrics: `gavel_peer_delay_seconds`, `gavel_gateway_draining`.

@@ -60,6 +60,10 @@ pub(super) struct Cluster {
     pub(super) candidates: Option<Vec<ReplicaId>>,
     is_dropped: Rule,
     is_delayed: Rule,
+    /// How many further milliseconds a packet takes from one replica to another.
+    latency: Box<dyn Fn(ReplicaId, ReplicaId) -> u64>,
+    /// Packets that are under way for that long, each with the milliseconds that it has left.
+    travelling: Vec<(u64, Packet)>,
 
     leaders: BTreeMap<Epoch, ReplicaId>,
     committed: Vec<Entry>,
@@ -97,6 +101,8 @@ impl Cluster {
             candidates: None,
             is_dropped: Box::new(|_| false),
             is_delayed: Box::new(|_| false),
+            latency: Box::new(|_, _| 0),
+            travelling: Vec::new(),
             leaders: BTreeMap::new(),
             committed: Vec::new(),
             written: BTreeSet::new(),
@@ -152,6 +158,10 @@ impl Cluster {
     /// Keeps the packets that match in the network, until the next call.
     pub(super) fn delay_if(&mut self, rule: impl Fn(&Packet) -> bool + 'static) {
         self.is_delayed = Box::new(rule);
+    }
+
+    pub(super) fn set_latency(&mut self, millis: impl Fn(ReplicaId, ReplicaId) -> u64 + 'static) {
+        self.latency = Box::new(millis);
     }
 
     /// Sends a copy of an earlier packet.
@@ -257,6 +267,8 @@ impl Cluster {
             node.uptime += ms(1);
             node.consensus.set_time(node.uptime);
         }
+        self.in_flight.extend(self.travelling.extract_if(.., |(left, _)| *left == 0).map(|(_, packet)| packet));
+        self.travelling.iter_mut().for_each(|(left, _)| *left -= 1);
         for packet in mem::take(&mut self.in_flight) {
             self.route(packet);
         }
@@ -336,7 +348,10 @@ impl Cluster {
     fn send(&mut self, packet: Packet) {
         assert_ne!(packet.header.from, packet.to, "a replica must not send to itself");
         self.sent.push(packet.clone());
-        self.in_flight.push(packet);
+        match (self.latency)(packet.header.from, packet.to) {
+            0 => self.in_flight.push(packet),
+            millis => self.travelling.push((millis, packet)),
+        }
     }
 
     fn apply_committed(&mut self, id: ReplicaId) {

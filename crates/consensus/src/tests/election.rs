@@ -46,7 +46,7 @@ fn the_followers_of_a_dead_leader_campaign_in_turn_and_skip_those_that_they_cann
     }
     cluster.run(60);
     let waits = [D, A, B].map(|id| campaigns(&cluster, id, C)[0] - lost_at);
-    assert_eq!(waits, [ms(5), ms(13), ms(21)]);
+    assert_eq!(waits, [ms(2), ms(10), ms(18)]);
 }
 
 #[test]

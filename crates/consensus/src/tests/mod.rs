@@ -10,6 +10,7 @@ mod peers;
 mod rejoin;
 mod replication;
 mod rollback;
+mod succession;
 mod trust;
 
 use std::time::Duration;

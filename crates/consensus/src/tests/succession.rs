@@ -1,0 +1,78 @@
+//! Who follows a leader that is lost, and how soon.
+
+use super::*;
+
+const FOLLOWERS: [ReplicaId; 4] = [B, C, D, E];
+
+fn has_successor(cluster: &Cluster) -> bool {
+    cluster.leader().is_some_and(|leader| leader != A)
+}
+
+/// A and B are in one region, C and D in another, and E in a third. Round trips take 30, 80 and 60 ms.
+pub(super) fn three_regions(leader: ReplicaId) -> Cluster {
+    let mut cluster = Cluster::formatted(5, Settings::default());
+    let region = |id: ReplicaId| (id.0 as usize - 1) / 2;
+    cluster.set_latency(move |from, to| [[0, 15, 40], [15, 0, 30], [40, 30, 0]][region(from)][region(to)]);
+    cluster.elect(leader);
+    cluster.run(500);
+    cluster.propose_roster(leader, Roster::clone);
+    cluster.run(500);
+    cluster
+}
+
+/// A pulse, a pre-vote and a vote with its write are eight steps.
+#[test]
+fn the_first_replica_whose_log_can_win_stands_at_once() {
+    for (short, heir) in [(vec![], B), (vec![B], C), (vec![B, C], D), (vec![B, C, D], B)] {
+        let mut cluster = Cluster::new(5);
+        cluster.drop_if(move |packet| packet.header.from == A && short.contains(&packet.to));
+        cluster[A].propose("x".into());
+        cluster.run(2);
+        cluster.partition(&[A]);
+        FOLLOWERS.into_iter().for_each(|id| cluster[id].lose(A));
+        let took = cluster.run_until(has_successor);
+        assert!(took <= 8, "it took {took} ms");
+        assert_eq!((cluster.leader(), cluster[heir].term()), (Some(heir), Epoch(2)));
+    }
+}
+
+#[test]
+fn no_time_is_lost_if_the_only_replica_that_can_win_gives_the_leader_up_before_the_others() {
+    for lead in [5, 20, 40] {
+        let mut cluster = Cluster::new(5);
+        cluster.drop_if(|packet| packet.goes(A, C) || packet.goes(A, D));
+        cluster.commit(A, "x");
+        cluster.partition(&[A, E]);
+        cluster[B].lose(A);
+        cluster.run(lead);
+        [C, D].into_iter().for_each(|id| cluster[id].lose(A));
+        let took = cluster.run_until(has_successor);
+        assert!(took <= 8, "it took {took} ms");
+    }
+}
+
+#[test]
+fn a_preferred_replica_follows_a_lost_leader_and_is_named_to_one_that_leads() {
+    let mut cluster = Cluster::new(5);
+    [A, B, C, E].into_iter().for_each(|id| cluster[id].set_preference(1));
+    cluster.run(2900);
+    assert_eq!(cluster[A].preferred_successor(), None);
+    cluster.run(200);
+    assert_eq!(cluster[A].preferred_successor(), Some(D));
+
+    cluster.partition(&[A]);
+    cluster.run_until(has_successor);
+    assert_eq!(cluster.leader(), Some(D));
+}
+
+#[test]
+fn between_regions_a_failover_takes_one_epoch_and_passes_over_the_remote_replica() {
+    for wait in 0..20 {
+        let mut cluster = three_regions(D);
+        cluster.run(wait);
+        let epoch = cluster[D].term();
+        cluster.partition(&[D]);
+        cluster.run(1000);
+        assert_eq!((cluster.leader(), cluster[A].term()), (Some(A), epoch.next()));
+    }
+}
