@@ -19,10 +19,11 @@ pub(super) struct Timers {
     pub(super) failure_timeout: Duration,
     random: fastrand::Rng,
     pulse_at: Duration,
+    pulsed_at: Duration,
     /// When it campaigns, unless its turn in the succession comes first.
     campaign_at: Duration,
     /// The two round trips to a majority that an election takes.
-    travel: Duration,
+    pub(super) travel: Duration,
     /// Since a leader was last known. Each makes the next wait longer, so that slow disks can finish an election.
     campaigns: u32,
     /// Votes have been asked for, or may have been, since a leader was last known.
@@ -50,6 +51,7 @@ impl Timers {
             campaign_at: ELECTION_TIMEOUT.mul_f64(1.0 + random.f64()),
             random,
             pulse_at: Duration::ZERO,
+            pulsed_at: Duration::ZERO,
             travel: Duration::ZERO,
             campaigns: 0,
             has_election_begun: false,
@@ -95,7 +97,10 @@ impl Consensus {
         match self.leader() {
             Some(_) if self.is_leader() => self.check_fitness(),
             Some(leader) if self.has_failed(leader) => self.forget_leader(),
-            Some(leader) => self.watch_long_message(leader),
+            Some(leader) => {
+                self.consider_deposing(leader);
+                self.watch_long_message(leader);
+            }
             None => {}
         }
         if self.leader().is_none() {
@@ -108,7 +113,9 @@ impl Consensus {
         let pulse_due = self.now >= self.timers.pulse_at;
         if pulse_due {
             self.timers.pulse_at = self.now + HEARTBEAT_EVERY;
-            self.measure_delays();
+            self.measure_delays(self.now - self.timers.pulsed_at);
+            self.timers.pulsed_at = self.now;
+            self.review_leader();
             self.timers.travel = 2 * self.majority_distance().unwrap_or_default().min(LONGEST_DISTANCE);
             self.note_level_followers();
             self.review_placement();
@@ -260,10 +267,10 @@ impl Consensus {
             self.timers.wait_for_election(self.now);
         } else if self.now >= self.timers.handover_until {
             self.node.raft.abort_leader_transfer();
-            if (self.timers.making_way || self.is_too_slow_to_lead())
+            if (self.timers.making_way || self.must_hand_over())
                 && let Some(successor) = self.successor()
             {
-                tracing::info!(is_slow = self.is_too_slow_to_lead(), "handing over the leadership");
+                tracing::info!(is_slow = self.must_hand_over(), "handing over the leadership");
                 self.hand_over(successor);
             } else if let Some(successor) = self.nearer_successor() {
                 tracing::info!("handing over the leadership to a replica that is much nearer to a majority");

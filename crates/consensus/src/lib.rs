@@ -11,7 +11,8 @@
 //! - `membership` changes the group, by rosters in the log;
 //! - `peers` knows who is alive, and which run of each process it is talking to;
 //! - `disks` knows whose disk is slow or has hung;
-//! - `slow_leader` moves the leadership away from a replica that is alive but slow;
+//! - `slowness` finds the replicas that are alive but slow;
+//! - `slow_leader` moves the leadership away from one;
 //! - `thin_leader` does so if its link is too thin for a large payload, and another's is not;
 //! - `flow` sizes the send windows and the cache by the rate of the log;
 //! - `log` serves entries from memory, or has them read back from the disk;
@@ -32,6 +33,7 @@ mod ready;
 mod rejoin;
 mod rollback;
 mod slow_leader;
+mod slowness;
 mod succession;
 #[cfg(test)]
 mod tests;
@@ -123,12 +125,9 @@ pub struct Consensus {
     has_forked: bool,
     timers: election::Timers,
     succession: succession::Succession,
-    reputation: slow_leader::Reputation,
-    /// The last term that it sought because a slow leader asked it to, and that leader.
-    relieving: Option<(Epoch, ReplicaId)>,
+    leader_record: Option<slow_leader::LeaderRecord>,
     thin_leaders: thin_leader::ThinLeaders,
     shares_a_crowd: bool,
-    write_delay: slow_leader::AverageDelay,
     last_write_took: Duration,
     syncs: disks::Syncs,
     now: Duration,
@@ -202,11 +201,9 @@ impl Consensus {
             has_forked: false,
             timers: election::Timers::new(settings.failure_timeout, identity.boot),
             succession: Default::default(),
-            reputation: slow_leader::Reputation::Quick,
-            relieving: None,
+            leader_record: None,
             thin_leaders: Default::default(),
             shares_a_crowd: false,
-            write_delay: Default::default(),
             last_write_took: Duration::ZERO,
             syncs: Default::default(),
             now: Duration::ZERO,
@@ -266,7 +263,11 @@ impl Consensus {
                 self.early_votes.insert(header.from, (header, message));
                 return;
             }
-            RaftBody::TakeOver if message.term == self.term() => self.note_request_to_take_over(header.from),
+            RaftBody::Append { .. } | RaftBody::Heartbeat { .. } | RaftBody::LogStartsAfter { .. }
+                if self.is_deposed(message.term) =>
+            {
+                return;
+            }
             RaftBody::Append { .. } if self.is_backlogged() => return,
             _ if self.unwritten.back().is_some_and(|write| write.held.len() > HELD_REPLIES) => return,
             RaftBody::Appended { through } if message.term == self.term() => {

@@ -57,15 +57,19 @@ pub struct Pulse {
     pub hears_you: bool,
     /// When the receiver wrote the newest message that the sender has, plus how long the sender has had it.
     pub echo: Option<Duration>,
-    /// How long the sender's writes to its log take, on average.
+    /// How long the sender's last write to its log took, or the next has so far.
     pub write_delay: Duration,
     pub disk: DiskReport,
     /// The disks' delay in the quickest majority that the sender can reach.
     pub majority_disk_delay: Option<Duration>,
-    /// The receiver is much slower than the sender's other peers.
-    pub finds_you_slow: bool,
-    /// Most of its peers say that of the sender.
+    /// How long the receiver has been much slower than the sender's other peers.
+    pub finds_you_late_for: Duration,
+    /// Most of its peers find the sender slow.
     pub is_found_slow: bool,
+    /// Its own gateway is congested, as are most replicas'.
+    pub shares_a_crowd: bool,
+    /// The leader of its term is slow, and should be deposed.
+    pub wants_new_leader: bool,
     /// It has much committed log still to apply, and should be sent more only slowly.
     pub has_backlog: bool,
     pub candidacy: Candidacy,

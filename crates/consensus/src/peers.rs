@@ -2,9 +2,10 @@
 
 use std::{collections::btree_map::Entry, time::Duration};
 
+use gavel_outlier::Detector;
 use gavel_types::{BootId, Index, ReplicaId};
 
-use super::{Action, Consensus, Generation, Header, Pulse, Standing, flow, slow_leader::AverageDelay};
+use super::{Action, Consensus, Generation, Header, Pulse, Standing, flow, slowness::AverageDelay};
 use crate::{
     tuning::HEARTBEAT_EVERY,
     tuning::{COMMIT_STALL, HOLD, LONGEST_FAILURE_TIMEOUT, OUT_OF_TOUCH_AFTER, TIMEOUT_DECAY_DIVISOR},
@@ -50,6 +51,7 @@ pub(super) struct Peer {
     /// The shortest of any run of the peer. A link that has become slow must not come to pass for a long one.
     pub(super) distance: Option<Duration>,
     pub(super) delay: AverageDelay,
+    pub(super) slowness: Detector,
     /// On the leader, when it last acknowledged more, or had nothing to acknowledge.
     pub(super) kept_up_at: Duration,
     /// On the leader, how many appends it has lately acknowledged.
@@ -205,11 +207,13 @@ impl Consensus {
             applied: Index(self.node.raft.raft_log.applied),
             hears_you: self.hears(to),
             echo: self.peers.get(&to).and_then(|peer| Some(peer.newest? + (self.now - peer.heard_at?))),
-            write_delay: self.write_delay.0,
+            write_delay: self.write_delay(),
             disk: self.disk_of(self.id),
             majority_disk_delay: self.majority_disk_delay(),
-            finds_you_slow: self.finds_slow(to),
+            finds_you_late_for: self.finds_late_for(to),
             is_found_slow: self.is_found_slow(),
+            shares_a_crowd: self.shares_a_crowd,
+            wants_new_leader: self.wants_new_leader(),
             has_backlog: self.has_backlog(),
             candidacy: self.candidacy_of(self.id),
         }

@@ -29,18 +29,11 @@ pub const CAMPAIGN_STAGGER: Duration = Duration::from_millis(8);
 /// How long a follower that is better placed must have been ready before it is given the leadership. Metric: `gavel_epoch`.
 pub const BETTER_PLACED_FOR: Duration = Duration::from_secs(3);
 
-/// A leader or a gateway is slow if its delay exceeds twice the median of the others' by this much.
-/// Metrics: `gavel_peer_delay_seconds`, `gavel_gateway_draining`.
-pub const SLOW_MARGIN: Duration = Duration::from_millis(10);
+/// How long a leader may be slow if it has just relieved a slow one, or could not be replaced. Metric: `gavel_epoch`.
+pub const SLOW_SUCCESSOR_FOR: Duration = Duration::from_secs(3);
 
-/// How long most followers must find their leader slow before it hands over. Metric: `gavel_epoch`.
-pub const SLOW_LEADER_FOR: Duration = Duration::from_secs(1);
-
-/// The same, counting the time in which the leader's process did not run. Metric: `gavel_epoch`.
-pub const STARVED_LEADER_FOR: Duration = Duration::from_secs(3);
-
-/// The same for a leader that has been slow ever since it relieved one that no longer is, which keeps the leadership from
-/// going round when leading is what makes a replica slow. Metric: `gavel_epoch`.
+/// The same if the one that it relieved is no longer slow, which keeps the leadership from going round when leading is
+/// what makes a replica slow. Metric: `gavel_epoch`.
 pub const SLOW_LEADER_RETRY: Duration = Duration::from_secs(30);
 
 /// A replica that has finished none of its writes for this long is counted out of the majority. Metric: `gavel_serving`.
@@ -75,3 +68,5 @@ const _: () = assert!(HOLD.as_millis() + 500 < 2000 && SYNC_OVERDUE.as_millis() 
 const _: () = assert!(LONGEST_FAILURE_TIMEOUT.as_millis() < HOLD.as_millis());
 /// Missing a leader, and then four failed elections that each wait half as long again, must fit in the promised 5 s.
 const _: () = assert!(LONGEST_FAILURE_TIMEOUT.as_millis() + 15 * ELECTION_TIMEOUT.as_millis() * 3 / 2 < 5000);
+/// A predecessor's recovery must show before its successor's time is up.
+const _: () = assert!(gavel_outlier::RECOVERED_AFTER.as_millis() + 1000 < SLOW_SUCCESSOR_FOR.as_millis());

@@ -6,14 +6,16 @@
 //! been left, so it is remembered, by every gateway that saw it late, and it says so itself if its peers found it slow.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     time::Duration,
 };
+
+use gavel_outlier::Detector;
 
 use crate::{
     LinkId, REPLICAS_REMEMBERED,
     link::Link,
-    tuning::{AVOID_FOR, FAILOVER_DELAY, LINK_TIMEOUT, MOVE_AFTER, SLOW_MARGIN},
+    tuning::{AVOID_FOR, FAILOVER_DELAY, LINK_TIMEOUT, MOVE_AFTER},
 };
 
 /// Which replicas a gateway would rather have as its home.
@@ -63,7 +65,8 @@ pub(crate) struct Home {
     move_at: Option<Duration>,
     /// When it last left a home for being late, and how late the next must be until that is long ago.
     backoff: Option<(Duration, Duration)>,
-    slow: BTreeSet<LinkId>,
+    slowness: BTreeMap<LinkId, Detector>,
+    measured_at: Duration,
     /// Newest first.
     avoided: VecDeque<Avoided>,
     /// The last replica to stand out as late, whoever's home it was, so that gateways need not each try it in turn.
@@ -79,7 +82,8 @@ impl Home {
             link: None,
             move_at: None,
             backoff: None,
-            slow: BTreeSet::new(),
+            slowness: BTreeMap::new(),
+            measured_at: Duration::ZERO,
             avoided: VecDeque::new(),
             seen_late: None,
             random: fastrand::Rng::with_seed(seed),
@@ -160,18 +164,17 @@ impl Home {
         link.status.as_ref().is_some_and(|status| status.leads) != (self.policy == HomePolicy::Leader)
     }
 
-    /// A slow replica must come well within the margin to count as quick again (hysteresis), or one that is near the
-    /// margin would never be left.
     fn find_slow(&mut self, links: &BTreeMap<LinkId, Link>, now: Duration) {
         // The leader applies each entry first, so it is no measure of what a follower should achieve. Nor is one that is left idle.
         let is_a_measure = |link: &Link| !self.is_against_policy(link) && !is_shunned(link, links, now);
         let comparable = links.values().filter(|link| link.is_serving(now) && is_a_measure(link));
-        let best = comparable.map(|link| link.average_delay.get()).min();
-        let is_slow = |&(id, link): &(&LinkId, &Link)| {
-            let margin = if self.slow.contains(id) { SLOW_MARGIN / 4 } else { SLOW_MARGIN };
-            best.is_some_and(|best| link.average_delay.get() > 2 * best + margin)
-        };
-        self.slow = links.iter().filter(is_slow).map(|(&id, _)| id).collect();
+        let best = comparable.map(|link| link.delay(now).max(link.average_delay.get())).min();
+
+        let span = now - std::mem::replace(&mut self.measured_at, now);
+        self.slowness.retain(|id, _| links.contains_key(id));
+        for (&id, link) in links {
+            self.slowness.entry(id).or_default().observe(link.delay(now), best.unwrap_or(link.delay(now)), span);
+        }
     }
 
     fn rate(&self, links: &BTreeMap<LinkId, Link>, now: Duration) -> Vec<(LinkId, Drawbacks)> {
@@ -181,7 +184,7 @@ impl Home {
                 is_failing: is_failing(link, links, now),
                 is_leaving: status.is_leaving,
                 is_against_policy: self.is_against_policy(link),
-                is_slow: self.slow.contains(&id),
+                is_slow: self.slowness[&id].is_slow(),
                 was_found_slow: self.link != Some(id) && is_shunned(link, links, now),
                 was_slow: self.link != Some(id) && self.is_avoided(link, now),
                 other_gateways: status.other_gateways,

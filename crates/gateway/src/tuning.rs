@@ -19,10 +19,6 @@ pub const DELAY_SMOOTHING: Duration = Duration::from_millis(250);
 /// Metric: `gavel_gateway_home_changes_total{why="failed"}`.
 pub const FAILOVER_DELAY: Duration = Duration::from_millis(100);
 
-/// A replica is slow if its average delay exceeds twice the best one's by this much.
-/// Metric: `gavel_gateway_home_changes_total{why="slow"}`.
-pub const SLOW_MARGIN: Duration = Duration::from_millis(10);
-
 /// How long a reason to move must last, at least, when nothing has failed. Each wait is drawn from this to twice this,
 /// so that gateways do not all choose the same new home at once. It is also how long streams are kept from moving when
 /// an outage starts or ends. Metric: `gavel_gateway_home_changes_total`.

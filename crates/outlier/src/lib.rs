@@ -10,15 +10,18 @@ use std::time::Duration;
 /// An outlier exceeds twice the usual delay by this much. A smaller margin would take a busy machine's noise for slowness.
 const MARGIN: Duration = Duration::from_millis(10);
 
-/// How long delays must have been outliers, net of what has worn off. Work piles up behind a slow leader for this long.
+/// How long delays must have been outliers, net of what has worn off, for something to be slow.
 pub const SLOW_AFTER: Duration = Duration::from_millis(500);
 
-/// That sum wears off at one part in this many of the time in which delays are usual. So whatever is late for over a
-/// quarter of the time is found in the end.
+/// That sum goes no higher.
+pub const LONGEST_LATENESS: Duration = Duration::from_secs(1);
+
+/// It wears off at one part in this many of the time in which delays are usual. So whatever is late for over a quarter
+/// of the time is found in the end.
 const RECOVERY_DIVISOR: u32 = 3;
 
-/// How long something that was slow must be prompt before it is no longer called so.
-pub const RECOVERED_AFTER: Duration = SLOW_AFTER.saturating_mul(RECOVERY_DIVISOR);
+/// All of it is forgotten after this long with no outlier.
+pub const RECOVERED_AFTER: Duration = Duration::from_secs(1);
 
 pub fn is_outlier(delay: Duration, usual: Duration) -> bool {
     delay > 2 * usual + MARGIN
@@ -34,24 +37,35 @@ pub fn median(delays: impl IntoIterator<Item = Duration>) -> Option<Duration> {
 /// Whether one thing is slow.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Detector {
-    late_for: Duration,
-    is_slow: bool,
+    sum: Duration,
+    /// The highest that the sum has been since it was last zero, so that a verdict does not flicker (hysteresis).
+    peak: Duration,
+    prompt_for: Duration,
 }
 
 impl Detector {
     /// Takes a delay that stands for the last `span` of time.
     pub fn observe(&mut self, delay: Duration, usual: Duration, span: Duration) {
         if is_outlier(delay, usual) {
-            self.late_for = SLOW_AFTER.min(self.late_for + span);
-            self.is_slow |= self.late_for == SLOW_AFTER;
-        } else {
-            self.late_for = self.late_for.saturating_sub(span / RECOVERY_DIVISOR);
-            self.is_slow &= !self.late_for.is_zero();
+            self.sum = LONGEST_LATENESS.min(self.sum + span);
+            self.peak = self.peak.max(self.sum);
+            self.prompt_for = Duration::ZERO;
+            return;
+        }
+        self.sum = self.sum.saturating_sub(span / RECOVERY_DIVISOR);
+        self.prompt_for += span;
+        if self.sum.is_zero() || self.prompt_for >= RECOVERED_AFTER {
+            *self = Self::default();
         }
     }
 
+    /// The weight of the evidence. What is cheap to undo may be done on less than [`SLOW_AFTER`].
+    pub fn late_for(self) -> Duration {
+        self.peak
+    }
+
     pub fn is_slow(self) -> bool {
-        self.is_slow
+        self.peak >= SLOW_AFTER
     }
 }
 
@@ -73,8 +87,8 @@ mod tests {
     }
 
     #[test]
-    fn what_is_late_for_half_a_second_is_slow_until_it_has_been_prompt_for_three_times_that() {
-        assert_eq!(slow_during(|at| if at < 4000 { 21 } else { 20 }), Some((499, 5499)));
+    fn what_is_late_for_half_a_second_is_slow_until_it_has_been_prompt_for_a_second() {
+        assert_eq!(slow_during(|at| if at < 4000 { 21 } else { 20 }), Some((499, 4998)));
     }
 
     #[test]

@@ -10,6 +10,7 @@ mod peers;
 mod rejoin;
 mod replication;
 mod rollback;
+mod slow_leader;
 mod succession;
 mod trust;
 

@@ -76,3 +76,16 @@ fn between_regions_a_failover_takes_one_epoch_and_passes_over_the_remote_replica
         assert_eq!((cluster.leader(), cluster[A].term()), (Some(A), epoch.next()));
     }
 }
+
+#[test]
+fn a_leader_far_from_any_majority_hands_over_unless_it_is_preferred() {
+    for preference in [0, 1] {
+        let mut cluster = Cluster::formatted(3, Settings::default());
+        cluster.set_latency(|from, to| if from == A || to == A { 20 } else { 0 });
+        [B, C].into_iter().for_each(|id| cluster[id].set_preference(preference));
+        cluster.elect(A);
+        cluster.run(5000);
+        assert_eq!(cluster[A].is_leader(), preference == 1);
+        assert!(cluster.leader().is_some());
+    }
+}

@@ -2,12 +2,14 @@
 
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
+use gavel_outlier::{is_outlier, median};
+
 use super::balance;
 use crate::{
     Name, StreamId,
     handler::{Directory, GatewayId, GatewayReport},
     state::View,
-    tuning::{HOLD, OUT_OF_TOUCH_AFTER, SLOW_MARGIN},
+    tuning::{HOLD, OUT_OF_TOUCH_AFTER},
 };
 
 /// Every gateway is sent the addresses of all, so each one lengthens the time between two lists by this much.
@@ -146,10 +148,8 @@ impl Gateways {
     pub(super) fn find_outlier(&mut self, is_replica_slow: bool, now: Duration) {
         let is_comparable = |gateway: &Gateway| !gateway.linked.id.is_embedded && now < gateway.heard_at + HOLD;
         let comparable = || self.links.values().filter(|gateway| is_comparable(gateway)).map(|gateway| &gateway.linked);
-        let mut delays: Vec<_> = comparable().map(|gateway| gateway.report.delay).collect();
-        delays.sort_unstable();
-        let median = delays.get(delays.len().saturating_sub(1) / 2).copied().unwrap_or_default();
-        let slow = comparable().filter(|gateway| gateway.report.delay > 2 * median + SLOW_MARGIN);
+        let usual = median(comparable().map(|gateway| gateway.report.delay)).unwrap_or_default();
+        let slow = comparable().filter(|gateway| is_outlier(gateway.report.delay, usual));
         let others_have_room = comparable().filter(|gateway| gateway.report.is_congested).count() <= 1;
         let outlier = slow.map(|gateway| gateway.id.name.clone()).min().filter(|_| others_have_room);
 

@@ -72,9 +72,9 @@ pub struct Replica {
     clocks: Clocks,
     /// This machine's clock is far from the cluster's time, and that has been logged.
     has_wrong_clock: bool,
-    /// Since when the others have found it slow, without a break.
+    /// Since when the others have found it late, without a break.
     slow_since: Option<Duration>,
-    /// When that had last gone on for longer than a hiccup.
+    /// When that had last gone on for long enough to call it slow.
     was_slow_at: Option<Duration>,
     /// Since when this replica has served, and one that is in touch has not.
     laggard_since: Option<Duration>,
@@ -160,7 +160,6 @@ impl Replica {
         let step = now.monotonic.saturating_sub(self.now.monotonic);
         self.uptime += step.min(LONGEST_STEP);
         let pause = step.saturating_sub(LONGEST_STEP);
-        self.consensus.note_pause(pause);
         self.intake.outbox.note_pause(pause);
         self.now = now;
         self.consensus.set_time(self.uptime);

@@ -1,0 +1,65 @@
+//! Who is found slow, and how a slow leader is replaced.
+
+use super::{succession::three_regions, *};
+
+fn slow_down_leader(cluster: &mut Cluster) {
+    cluster.set_latency(|from, _| if from == A { 25 } else { 0 });
+}
+
+#[test]
+fn followers_replace_a_slow_leader_with_no_help_from_it() {
+    for (size, latency, within) in [(3, 25, 1100), (5, 25, 1100), (5, 45, 650)] {
+        let mut cluster = Cluster::new(size);
+        cluster.set_latency(move |from, to| if from == A || to == A { latency } else { 0 });
+        cluster.drop_if(|packet| {
+            packet.header.from == A && matches!(packet.raft(), Some(RaftBody::TakeOver | RaftBody::Vote { .. }))
+        });
+        for _ in 0..within {
+            if cluster[A].can_propose() {
+                cluster[A].propose("x".into());
+            }
+            cluster.run(1);
+        }
+        assert_eq!((cluster.leader(), cluster[B].term()), (Some(B), Epoch(2)));
+    }
+}
+
+#[test]
+fn a_slow_leader_whose_followers_are_too_few_to_replace_it_hands_over() {
+    let mut cluster = Cluster::new(5);
+    cluster.partition(&[D, E]);
+    cluster.run(300);
+    slow_down_leader(&mut cluster);
+    cluster.run_until(|cluster| cluster[B].is_leader() || cluster[C].is_leader());
+}
+
+#[test]
+fn a_leader_that_is_slow_only_to_half_of_its_followers_stays() {
+    let mut cluster = Cluster::new(5);
+    cluster.set_latency(|from, to| if from == A && to >= D { 25 } else { 0 });
+    for _ in 0..3000 {
+        cluster.run(1);
+        assert_eq!([B, C, D, E].map(|id| cluster[id].leader()), [Some(A); 4]);
+    }
+}
+
+#[test]
+fn followers_that_can_elect_nobody_go_back_to_their_slow_leader_for_most_of_the_time() {
+    let mut cluster = Cluster::new(3);
+    slow_down_leader(&mut cluster);
+    cluster.candidates = Some(Vec::new());
+    let mut leaderless = 0;
+    for _ in 0..10_000 {
+        cluster.run(1);
+        leaderless += u32::from(cluster[B].leader().is_none());
+    }
+    assert!((200..1000).contains(&leaderless), "it had no leader for {leaderless} ms");
+}
+
+#[test]
+fn distance_is_not_slowness() {
+    let mut cluster = three_regions(E);
+    cluster.run(5000);
+    assert_eq!(cluster.leader(), Some(E));
+    assert!(cluster.sent.iter().all(|packet| cluster[packet.header.from].finds_late_for(packet.to).is_zero()));
+}
