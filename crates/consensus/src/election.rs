@@ -19,7 +19,6 @@ pub(super) struct Timers {
     pub(super) failure_timeout: Duration,
     random: fastrand::Rng,
     pulse_at: Duration,
-    pulsed_at: Duration,
     /// When it campaigns, unless its turn in the succession comes first.
     campaign_at: Duration,
     /// The two round trips to a majority that an election takes.
@@ -51,7 +50,6 @@ impl Timers {
             campaign_at: ELECTION_TIMEOUT.mul_f64(1.0 + random.f64()),
             random,
             pulse_at: Duration::ZERO,
-            pulsed_at: Duration::ZERO,
             travel: Duration::ZERO,
             campaigns: 0,
             has_election_begun: false,
@@ -113,9 +111,6 @@ impl Consensus {
         let pulse_due = self.now >= self.timers.pulse_at;
         if pulse_due {
             self.timers.pulse_at = self.now + HEARTBEAT_EVERY;
-            self.measure_delays(self.now - self.timers.pulsed_at);
-            self.timers.pulsed_at = self.now;
-            self.review_leader();
             self.timers.travel = 2 * self.majority_distance().unwrap_or_default().min(LONGEST_DISTANCE);
             self.note_level_followers();
             self.review_placement();

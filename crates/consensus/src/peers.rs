@@ -176,6 +176,8 @@ impl Consensus {
             return;
         }
         let (term, leader) = (pulse.term, pulse.leader);
+        let since_last =
+            peer.pulse.is_some().then(|| (self.now - peer.pulse_heard_at, written_at - peer.pulse_written_at));
         peer.pulse_heard_at = self.now;
         peer.round_trip = pulse.echo.map_or(Duration::ZERO, |echo| self.now.saturating_sub(echo));
         if pulse.echo.is_some() {
@@ -186,6 +188,10 @@ impl Consensus {
         }
         (peer.pulse, peer.pulse_written_at, peer.counts) = (Some(pulse), written_at, counts);
         (peer.generation, peer.revision) = (generation, revision);
+        if let Some((gap, spacing)) = since_last {
+            self.measure_delay(from, gap, spacing);
+        }
+        self.review_leader();
         if self.leader() == Some(from) && term >= self.term() && leader != Some(from) {
             self.forget_leader();
         }

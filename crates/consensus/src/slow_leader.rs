@@ -48,7 +48,7 @@ impl Consensus {
         is_slow && !(shares_a_crowd && has_usual_disk)
     }
 
-    /// Is called once for each heartbeat.
+    /// Is called for each pulse that comes.
     pub(super) fn review_leader(&mut self) {
         let Some(id) = self.leader() else { return };
         let (term, now) = (self.term(), self.now);

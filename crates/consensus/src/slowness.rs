@@ -7,11 +7,14 @@
 
 use std::time::Duration;
 
-use gavel_outlier::{SLOW_AFTER, median};
+use gavel_outlier::{LONGEST_LATENESS, SLOW_AFTER, median};
 use gavel_types::ReplicaId;
 
 use super::Consensus;
 use crate::tuning::HEARTBEAT_EVERY;
+
+/// The most time that one pulse stands for.
+const LONGEST_SAMPLE: Duration = HEARTBEAT_EVERY.saturating_mul(4);
 
 /// An exponentially weighted moving average of one sample for each heartbeat, over about a third of a second.
 #[derive(Clone, Copy, Debug, Default)]
@@ -29,35 +32,28 @@ impl Consensus {
         self.disk_of(self.id).oldest_write.unwrap_or_default().max(self.last_write_took)
     }
 
-    /// A silence counts only until it is as long as a failure takes, since one stall is not slowness.
-    fn commit_delay(&self, id: ReplicaId) -> Option<Duration> {
-        let peer = &self.peers[&id];
-        let write_delay = peer.pulse.as_ref().filter(|_| self.is_in_touch(id))?.write_delay;
-        if self.has_full_link(id) {
-            return Some(write_delay);
-        }
-        let silence = self.now - peer.pulse_heard_at;
-        let overdue = if silence < self.timers.failure_timeout {
-            silence.saturating_sub(HEARTBEAT_EVERY)
-        } else {
-            Duration::ZERO
-        };
-        Some(peer.round_trip.saturating_sub(self.distance_to(id)).max(overdue) + write_delay)
+    /// Takes a sample from the pulse that has just come. `gap` is the time since the one before came, and `spacing` the
+    /// time for which their sender ran between the two.
+    pub(super) fn measure_delay(&mut self, id: ReplicaId, gap: Duration, spacing: Duration) {
+        let delay = self.commit_delay(id, gap);
+        // This replica's own slowness shows in every peer's delay alike. The averages allow for peers that are all late
+        // by turns, as on uneven disks.
+        let delay_now = |other: ReplicaId| self.commit_delay(other, self.now - self.peers[&other].pulse_heard_at);
+        let others = self.other_voters_in_touch().filter(|&other| other != id);
+        let usual = median(others.map(|other| delay_now(other).max(self.delay_of(other))));
+        // Pulses that the network has held up all count when they come. One pause of their sender counts for little.
+        let span = gap.max(spacing).min(LONGEST_SAMPLE);
+
+        let peer = self.peers.get_mut(&id).expect("it has been heard");
+        peer.slowness.observe(delay, usual.unwrap_or(delay), span);
+        peer.delay.add(delay.min(LONGEST_LATENESS));
     }
 
-    /// Takes the samples for one heartbeat, which come `span` after the last.
-    pub(super) fn measure_delays(&mut self, span: Duration) {
-        let delays = Vec::from_iter(self.peers().filter_map(|id| Some((id, self.commit_delay(id)?))));
-        for &(id, delay) in &delays {
-            // This replica's own slowness shows in every peer's delay alike. The averages allow for peers that are
-            // all late by turns, as on uneven disks.
-            let others = delays.iter().filter(|&&(other, _)| other != id && self.roster().has_voter(other));
-            let usual = median(others.map(|&(other, delay)| delay.max(self.delay_of(other))));
-
-            let peer = self.peers.get_mut(&id).expect("it was just listed");
-            peer.slowness.observe(delay, usual.unwrap_or(delay), span);
-            peer.delay.add(delay);
-        }
+    fn commit_delay(&self, id: ReplicaId, silence: Duration) -> Duration {
+        let write_delay = self.pulse_of(id).map_or(Duration::ZERO, |pulse| pulse.write_delay);
+        let queueing = self.peers[&id].round_trip.saturating_sub(self.distance_to(id));
+        let overdue = silence.saturating_sub(HEARTBEAT_EVERY);
+        if self.has_full_link(id) { write_delay } else { write_delay + queueing.max(overdue) }
     }
 
     fn delay_of(&self, id: ReplicaId) -> Duration {

@@ -5,10 +5,6 @@ use std::time::Duration;
 
 pub(crate) use crate::consensus::tuning::*;
 
-/// How long a replica must have been found late before it marks its own gateway, which then waits for longer before it
-/// sends its streams away. Metric: `gavel_gateway_draining`.
-pub(crate) const HICCUP: Duration = Duration::from_millis(200);
-
 /// How long a replica that was found slow warns gateways off, since it looks quick once they have left it, or it has
 /// stopped leading. Metric: `gavel_gateway_home_changes_total{why="balance"}`.
 pub(crate) const ADMIT_SLOWNESS_FOR: Duration = Duration::from_secs(30);

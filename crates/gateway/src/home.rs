@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use gavel_outlier::Detector;
+use gavel_outlier::{Detector, SUSPECT_AFTER};
 
 use crate::{
     LinkId, REPLICAS_REMEMBERED,
@@ -184,7 +184,7 @@ impl Home {
                 is_failing: is_failing(link, links, now),
                 is_leaving: status.is_leaving,
                 is_against_policy: self.is_against_policy(link),
-                is_slow: self.slowness[&id].is_slow(),
+                is_slow: self.slowness[&id].late_for() >= SUSPECT_AFTER,
                 was_found_slow: self.link != Some(id) && is_shunned(link, links, now),
                 was_slow: self.link != Some(id) && self.is_avoided(link, now),
                 other_gateways: status.other_gateways,

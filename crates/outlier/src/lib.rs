@@ -13,7 +13,10 @@ const MARGIN: Duration = Duration::from_millis(10);
 /// How long delays must have been outliers, net of what has worn off, for something to be slow.
 pub const SLOW_AFTER: Duration = Duration::from_millis(500);
 
-/// That sum goes no higher.
+/// That is enough for a step that waits by itself before it costs anything, such as a gateway's move.
+pub const SUSPECT_AFTER: Duration = Duration::from_millis(200);
+
+/// The sum goes no higher.
 pub const LONGEST_LATENESS: Duration = Duration::from_secs(1);
 
 /// It wears off at one part in this many of the time in which delays are usual. So whatever is late for over a quarter
@@ -59,13 +62,9 @@ impl Detector {
         }
     }
 
-    /// The weight of the evidence. What is cheap to undo may be done on less than [`SLOW_AFTER`].
+    /// The weight of the evidence that it is slow.
     pub fn late_for(self) -> Duration {
         self.peak
-    }
-
-    pub fn is_slow(self) -> bool {
-        self.peak >= SLOW_AFTER
     }
 }
 
@@ -81,7 +80,7 @@ mod tests {
         let mut slow = Vec::new();
         for at in 0..10_000 {
             detector.observe(delay_ms(at) * MS, 5 * MS, MS);
-            slow.extend(detector.is_slow().then_some(at));
+            slow.extend((detector.late_for() >= SLOW_AFTER).then_some(at));
         }
         Some((*slow.first()?, *slow.last()?))
     }

@@ -56,6 +56,20 @@ fn followers_that_can_elect_nobody_go_back_to_their_slow_leader_for_most_of_the_
     assert!((200..1000).contains(&leaderless), "it had no leader for {leaderless} ms");
 }
 
+/// As TCP does on a link that loses packets. Each silence is shorter than the timeout that the last has earned.
+#[test]
+fn a_leader_whose_messages_come_in_late_bursts_is_replaced_within_a_second() {
+    let mut cluster = Cluster::new(5);
+    for silence in [50, 90, 150, 250, 250] {
+        cluster.delay_if(|packet| packet.header.from == A);
+        cluster.run(silence);
+        cluster.delay_if(|_| false);
+        cluster.run(5);
+    }
+    cluster.run(50);
+    assert_eq!(cluster.leader(), Some(B));
+}
+
 #[test]
 fn distance_is_not_slowness() {
     let mut cluster = three_regions(E);
