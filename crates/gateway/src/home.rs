@@ -15,7 +15,7 @@ use gavel_outlier::{Detector, SUSPECT_AFTER};
 use crate::{
     LinkId, REPLICAS_REMEMBERED,
     link::Link,
-    tuning::{AVOID_FOR, FAILOVER_DELAY, LINK_TIMEOUT, MOVE_AFTER},
+    tuning::{AVOID_FOR, AWAIT_RETURN_FOR, FAILOVER_DELAY, LINK_TIMEOUT, MOVE_AFTER},
 };
 
 /// Which replicas a gateway would rather have as its home.
@@ -67,6 +67,8 @@ pub(crate) struct Home {
     backoff: Option<(Duration, Duration)>,
     slowness: BTreeMap<LinkId, Detector>,
     measured_at: Duration,
+    /// The most replicas that have lately been sound at once, and when they last were.
+    full_strength: (usize, Duration),
     /// Newest first.
     avoided: VecDeque<Avoided>,
     /// The last replica to stand out as late, whoever's home it was, so that gateways need not each try it in turn.
@@ -84,6 +86,7 @@ impl Home {
             backoff: None,
             slowness: BTreeMap::new(),
             measured_at: Duration::ZERO,
+            full_strength: Default::default(),
             avoided: VecDeque::new(),
             seen_late: None,
             random: fastrand::Rng::with_seed(seed),
@@ -93,6 +96,7 @@ impl Home {
     /// Changes the home if that is due, and says why.
     pub(crate) fn review(&mut self, links: &BTreeMap<LinkId, Link>, slack: Duration, now: Duration) -> Option<Cause> {
         self.find_slow(links, now);
+        self.count_sound_replicas(links, now);
         if let Some(link) = links.values().find(|link| stands_out_as_late(link, links, now)) {
             self.seen_late = Some((link.directory.replica.clone(), now));
         }
@@ -164,6 +168,20 @@ impl Home {
         link.status.as_ref().is_some_and(|status| status.leads) != (self.policy == HomePolicy::Leader)
     }
 
+    fn count_sound_replicas(&mut self, links: &BTreeMap<LinkId, Link>, now: Duration) {
+        let sound = links.values().filter(|link| link.is_serving(now) && !is_failing(link, links, now)).count();
+        let (most, seen_at) = self.full_strength;
+        if sound >= most || now > seen_at + AWAIT_RETURN_FOR {
+            self.full_strength = (sound, now);
+        }
+    }
+
+    /// A home that has become the leader is kept while the replica that it replaced may soon be back. Leaving would have
+    /// every session claimed again amid the failover's backlog, put its work on too few followers, and be undone later.
+    fn keeps_although_it_leads(&self, id: LinkId, now: Duration) -> bool {
+        self.link == Some(id) && self.policy == HomePolicy::Follower && self.full_strength.1 < now
+    }
+
     fn find_slow(&mut self, links: &BTreeMap<LinkId, Link>, now: Duration) {
         // The leader applies each entry first, so it is no measure of what a follower should achieve. Nor is one that is left idle.
         let is_a_measure = |link: &Link| !self.is_against_policy(link) && !is_shunned(link, links, now);
@@ -183,7 +201,7 @@ impl Home {
             Drawbacks {
                 is_failing: is_failing(link, links, now),
                 is_leaving: status.is_leaving,
-                is_against_policy: self.is_against_policy(link),
+                is_against_policy: self.is_against_policy(link) && !self.keeps_although_it_leads(id, now),
                 is_slow: self.slowness[&id].late_for() >= SUSPECT_AFTER,
                 was_found_slow: self.link != Some(id) && is_shunned(link, links, now),
                 was_slow: self.link != Some(id) && self.is_avoided(link, now),

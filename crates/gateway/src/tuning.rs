@@ -44,6 +44,10 @@ pub const STANDSTILL: Duration = Duration::from_millis(400);
 /// each time that the replica is tried again in vain. Metric: `gavel_gateway_home_changes_total{why="balance"}`.
 pub const AVOID_FOR: Duration = Duration::from_secs(30);
 
+/// How long a gateway stays with a home that has become the leader, while a replica is missing. If that leader fails too,
+/// the gateway's sessions have to move. Metric: `gavel_gateway_home_changes_total{why="balance"}`.
+pub const AWAIT_RETURN_FOR: Duration = Duration::from_secs(30);
+
 /// How long an embedded gateway refuses calls before it tells its streams to look elsewhere. Replicas notice the loss of
 /// a majority a heartbeat or two apart, and streams would move to those that are later. Metric: `gavel_gateway_streams`.
 pub const EMBEDDED_OUTAGE_NOTICE: Duration = Duration::from_millis(50);

@@ -1,5 +1,6 @@
 //! Leaders that stall, go deaf or are cut off.
 
+use gavel_gateway::HomePolicy;
 use gavel_proto::{Code, JobState, TransactionState, reply::Body};
 use gavel_sim::{Fault::*, Loss, Order, Slowness, World, ms};
 
@@ -245,4 +246,20 @@ fn the_leadership_does_not_go_round_if_leading_is_what_makes_a_replica_slow() {
         world.inject(SpeedUp(a));
         assert!(!world.run_until(ms(20_000), |world| world.leader() != Some(heir)), "the successor must stay");
     });
+}
+
+#[test]
+fn a_failover_moves_no_gateway_until_the_lost_replica_is_back_or_has_long_been_away() {
+    for (seed, away) in [(0, ms(8000)), (1, ms(60_000))] {
+        let mut world = World::calm_with_gateways(5, 8, HomePolicy::Follower, seed);
+        (5..13).for_each(|gateway| _ = world.add_client(gateway));
+        world.run(ms(8000));
+        let homes = |world: &World| Vec::from_iter((5..13).map(|gateway| world.home_of(gateway)));
+        let before = homes(&world);
+        world.inject(Pause(world.leader().expect("the world is calm"), away));
+        assert!(!world.run_until(ms(7900), |world| homes(world) != before), "no gateway must move");
+        assert!(before.contains(&world.leader()));
+        let has_no_gateways = |world: &World| !homes(world).contains(&world.leader());
+        assert!(world.run_until(away / 2, has_no_gateways), "the leader must be left in the end");
+    }
 }
