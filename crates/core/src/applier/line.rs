@@ -6,7 +6,7 @@ use std::mem;
 
 use super::links::Address;
 use crate::{
-    Sequence,
+    Epoch, Sequence,
     handler::{Assignments, Reply},
     state::{Delivery, Grant, Participant, ShardId, State, Step},
 };
@@ -25,6 +25,8 @@ pub(super) struct Line {
     /// What has been sent since the gateway last asked for more.
     page_bytes: usize,
     pub(super) is_due: bool,
+    /// That of its last message.
+    epoch: Epoch,
 
     /// A shard has decisions that wait for another message to travel with.
     pub(super) has_held_decisions: bool,
@@ -84,6 +86,7 @@ impl Line {
             next,
             page_bytes: 0,
             is_due: false,
+            epoch: state.epoch(),
             has_held_decisions: false,
             was_passed_over: false,
             floors,
@@ -116,8 +119,11 @@ impl Line {
         }
     }
 
-    /// Whether it is owed something that only lets it forget.
+    /// Whether it is owed something that only lets it forget, or raise its fence.
     pub(super) fn is_untidy(&self, state: &State) -> bool {
+        if self.epoch < state.epoch() {
+            return true;
+        }
         match (self.grant.participant, self.floors) {
             (Participant::Shard(shard), Some(floors)) => state.floor(shard) > floors.sent,
             _ => !self.settled.is_empty(),
@@ -150,6 +156,7 @@ impl Line {
     }
 
     pub(super) fn read_work(&mut self, state: &State) -> (Reply, Load) {
+        self.epoch = state.epoch();
         let mut load = Load::default();
         let message = match self.grant.participant {
             Participant::Shard(shard) => self.read_deliveries(shard, state, &mut load),

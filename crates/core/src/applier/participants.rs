@@ -263,6 +263,10 @@ impl Applier {
     pub(crate) fn take_effect(&mut self, effect: Effect) {
         let participants = &mut self.participants;
         match effect {
+            // A message for every participant would hold up the failover's backlog, which soon brings most the news.
+            Effect::EpochOpened if participants.lines.len() > BUSY_MESSAGES => {
+                participants.tidy_at = self.now + TIDY_EVERY
+            }
             Effect::EpochOpened => participants.wake_all(|_| true),
             Effect::ScheduleChanged(name) => self.ticker.iter_mut().for_each(|it| it.note_change(&name, &self.state)),
             Effect::Underway(id) => self.note_underway(id),
