@@ -26,6 +26,8 @@ pub(super) struct Peer {
     /// The highest in any of its pulses.
     pub(super) applied: Index,
     heard_at: Option<Duration>,
+    /// When it was last heard, or else its last keepalive came.
+    alive_at: Option<Duration>,
     /// When part of a long message last arrived. Its heartbeats wait behind that.
     bytes_heard_at: Option<Duration>,
     /// The length of that message, until the whole of it has come.
@@ -60,6 +62,16 @@ pub(super) struct Peer {
     pub(super) told_commit: Index,
 }
 
+impl Peer {
+    fn end_silence(&mut self, now: Duration) {
+        let silence = now - self.alive_at.replace(now).unwrap_or(now);
+        self.adaptive_timeout = self.adaptive_timeout.saturating_sub(silence / TIMEOUT_DECAY_DIVISOR);
+        if silence < LONGEST_FAILURE_TIMEOUT {
+            self.adaptive_timeout = self.adaptive_timeout.max((2 * silence).min(LONGEST_FAILURE_TIMEOUT));
+        }
+    }
+}
+
 impl Consensus {
     pub fn header(&self, to: ReplicaId) -> Header {
         Header {
@@ -83,11 +95,8 @@ impl Consensus {
         let peer = self.peers.get_mut(&header.from).expect("it was just found");
         // A repeat, or a message that was overtaken, does not show that the sender is still there.
         if Some(header.written_at) > peer.newest {
-            let silence = self.now - peer.heard_at.replace(self.now).unwrap_or(self.now);
-            peer.adaptive_timeout = peer.adaptive_timeout.saturating_sub(silence / TIMEOUT_DECAY_DIVISOR);
-            if silence < LONGEST_FAILURE_TIMEOUT {
-                peer.adaptive_timeout = peer.adaptive_timeout.max((2 * silence).min(LONGEST_FAILURE_TIMEOUT));
-            }
+            peer.end_silence(self.now);
+            peer.heard_at = Some(self.now);
             (peer.newest, peer.has_hung_up, peer.arriving_bytes) = (Some(header.written_at), false, 0);
         }
         if header.to_boot != Some(self.boot) || self.has_forked || self.past.must_stop {
@@ -95,6 +104,13 @@ impl Consensus {
         }
         self.compare_with_past(header);
         !self.past.must_stop
+    }
+
+    /// The peer's process runs and reaches this one, although the thread that sends its heartbeats is late.
+    pub fn hear_keepalive(&mut self, id: ReplicaId) {
+        if let Some(peer) = self.peers.get_mut(&id).filter(|peer| !peer.has_hung_up) {
+            peer.end_silence(self.now);
+        }
     }
 
     pub fn hear_bytes(&mut self, id: ReplicaId, message_bytes: usize) {
@@ -244,7 +260,7 @@ impl Consensus {
     }
 
     pub(super) fn last_heard(&self, id: ReplicaId) -> Option<Duration> {
-        self.peers.get(&id).and_then(|peer| peer.heard_at.max(peer.bytes_heard_at))
+        self.peers.get(&id).and_then(|peer| peer.alive_at.max(peer.bytes_heard_at))
     }
 
     fn has_heard_within(&self, id: ReplicaId, span: Duration) -> bool {

@@ -6,6 +6,14 @@ use std::time::Duration;
 /// timeouts never take each other for dead. Metric: `gavel_peer_delay_seconds`.
 pub const HEARTBEAT_EVERY: Duration = Duration::from_millis(20);
 
+/// After this long with no message, another thread sends a keepalive between the leader and a follower.
+/// Metric: `gavel_peer_failure_timeout_seconds`.
+pub const KEEPALIVE_AFTER: Duration = Duration::from_millis(25);
+
+/// It does so for this long after a heartbeat. A leader whose consensus has hung is missed that much later.
+/// Metric: `gavel_epoch`.
+pub const KEEPALIVES_FOR: Duration = Duration::from_millis(400);
+
 /// A peer's failure timeout grows to twice its longest recent silence, up to this. A longer silence was a real
 /// failure, and teaches nothing. Metric: `gavel_peer_failure_timeout_seconds`.
 pub const LONGEST_FAILURE_TIMEOUT: Duration = Duration::from_millis(1100);

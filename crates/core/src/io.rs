@@ -28,6 +28,8 @@ pub enum Input {
         peer: ReplicaId,
         message_bytes: usize,
     },
+    /// A peer has sent a keepalive, which shows only that its process runs.
+    PeerAlive(ReplicaId),
     /// A peer's connection was closed from its side, which usually means that its process has died.
     PeerLost(ReplicaId),
     FromHandler(StreamId, Mail<HandlerToReplica>),

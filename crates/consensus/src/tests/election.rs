@@ -452,3 +452,19 @@ fn a_majority_of_founders_whose_disks_are_trusted_starts_without_the_rest() {
     [A, B].into_iter().for_each(|id| _ = cluster[id].confirm());
     cluster.run_until(|cluster| cluster.leader().is_some());
 }
+
+#[test]
+fn keepalives_keep_a_late_leader_and_do_not_slow_the_next_failover() {
+    let mut cluster = Cluster::new(3);
+    cluster.node(A).is_paused = true;
+    for _ in 0..12 {
+        cluster.run(25);
+        [B, C].into_iter().for_each(|id| cluster[id].hear_keepalive(A));
+    }
+    cluster.node(A).is_paused = false;
+    cluster.run(100);
+    assert_eq!([A, B, C].map(|id| cluster[id].leader()), [Some(A); 3]);
+
+    cluster.partition(&[A]);
+    assert!(cluster.run_until(|cluster| cluster[B].is_leader()) < 90);
+}

@@ -169,6 +169,7 @@ impl Replica {
         match input {
             Input::Peer(envelope) => self.take_envelope(envelope),
             Input::PeerSending { peer, message_bytes } => self.consensus.hear_bytes(peer, message_bytes),
+            Input::PeerAlive(peer) => self.consensus.hear_keepalive(peer),
             Input::PeerLost(peer) => {
                 self.story.hung_up = Some(peer);
                 self.consensus.lose(peer);

@@ -83,9 +83,11 @@ impl Peers {
     }
 
     pub(crate) fn send(&mut self, to: ReplicaId, envelopes: Vec<Envelope>) {
+        let mut concerns_leader = false;
         for envelope in &envelopes {
-            if let Message::Pulse(_, report) = &envelope.message {
+            if let Message::Pulse(pulse, report) = &envelope.message {
                 self.shared.is_crowded.store(report.is_crowded, Relaxed);
+                concerns_leader = pulse.leader == Some(to) || pulse.leader == Some(envelope.header.from);
             }
         }
         let outbound = self.outbound.entry(to).or_default();
@@ -97,6 +99,9 @@ impl Peers {
             new
         });
         live.send(envelopes, self.shared.group.lineage());
+        if concerns_leader {
+            live.keep_alive();
+        }
     }
 
     pub(crate) fn fetch_snapshot(&self, from: ReplicaId) {
@@ -197,7 +202,7 @@ impl Shared {
             match link.receive_if_known::<Envelope>(|message_bytes| {
                 self.core.send(Input::PeerSending { peer, message_bytes })
             }) {
-                Ok(None) => {}
+                Ok(None) => self.core.send(Input::PeerAlive(peer)),
                 Ok(Some(envelope)) if envelope.header.from == peer => {
                     self.core.replica.post_with(Event::Input(Input::Peer(envelope)), false);
                     has_posted.store(true, Relaxed);

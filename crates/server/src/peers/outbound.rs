@@ -2,15 +2,21 @@
 //!
 //! Waking a thread takes longer than sending a short message. So while nothing is queued, the caller writes to the socket
 //! itself, without blocking. Anything long, or that the socket will not take at once, is left to the peer's own thread.
+//!
+//! That thread also sends *keepalives*, which are empty frames, while heartbeats are late. A busy machine holds up one
+//! thread far more often than all of them, and that must not pass for a failure.
 
 use std::{
     collections::VecDeque,
     io,
     sync::{Condvar, Mutex, MutexGuard},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
-use gavel_core::Lineage;
+use gavel_core::{
+    Lineage,
+    consensus::tuning::{KEEPALIVE_AFTER, KEEPALIVES_FOR},
+};
 use gavel_storage::frame;
 use serde::Serialize;
 
@@ -31,12 +37,14 @@ struct State<T> {
     queued: VecDeque<Vec<T>>,
     /// The link while its thread sleeps, or how it failed meanwhile, with the lineage in its greeting.
     idle: Option<(io::Result<Link>, Option<Lineage>)>,
-    was_used: bool,
+    used_at: Instant,
+    keepalives_until: Instant,
 }
 
 impl<T: Serialize> Outbound<T> {
     pub(super) fn new() -> Self {
-        let state = State { queued: VecDeque::new(), idle: None, was_used: false };
+        let now = Instant::now();
+        let state = State { queued: VecDeque::new(), idle: None, used_at: now, keepalives_until: now };
         Self { state: Mutex::new(state), has_work: Condvar::new() }
     }
 
@@ -47,7 +55,7 @@ impl<T: Serialize> Outbound<T> {
     /// Never blocks.
     pub(super) fn send(&self, mut messages: Vec<T>, lineage: Option<Lineage>) {
         let mut state = self.state();
-        state.was_used = true;
+        state.used_at = Instant::now();
         if state.queued.is_empty()
             && let Some((Ok(link), greeted_with)) = &mut state.idle
             && *greeted_with == lineage
@@ -70,6 +78,39 @@ impl<T: Serialize> Outbound<T> {
         }
     }
 
+    /// Has keepalives fill the gaps between messages, for the next [`KEEPALIVES_FOR`].
+    pub(super) fn keep_alive(&self) {
+        let mut state = self.state();
+        let now = Instant::now();
+        if std::mem::replace(&mut state.keepalives_until, now + KEEPALIVES_FOR) <= now {
+            self.has_work.notify_one();
+        }
+    }
+
+    /// Sleeps until there are messages or a keepalive is due. Returns nothing if there has been no message for `idle_for`.
+    fn wait_for_work<'a>(
+        &self,
+        mut state: MutexGuard<'a, State<T>>,
+        idle_for: Duration,
+    ) -> Option<MutexGuard<'a, State<T>>> {
+        let slept_at = Instant::now();
+        while state.queued.is_empty() {
+            let is_kept_alive = Instant::now() < state.keepalives_until;
+            let longest_gap = if is_kept_alive { KEEPALIVE_AFTER } else { idle_for };
+            match longest_gap.checked_sub(state.used_at.max(slept_at).elapsed()) {
+                Some(left) => {
+                    state = self.has_work.wait_timeout(state, left).expect("nothing panics under this lock").0
+                }
+                None if is_kept_alive => break,
+                None => {
+                    state.idle = None;
+                    return None;
+                }
+            }
+        }
+        Some(state)
+    }
+
     /// Drops what has waited for a connection. Returns whether there was any.
     pub(super) fn discard(&self) -> bool {
         let stale = std::mem::take(&mut self.state().queued);
@@ -87,16 +128,11 @@ impl<T: Serialize> Outbound<T> {
         loop {
             let mut state = self.state();
             state.idle = Some((Ok(link), greeted_with));
-            while state.queued.is_empty() {
-                state.was_used = false;
-                let waited = self.has_work.wait_timeout_while(state, idle_for, |state| state.queued.is_empty());
-                state = waited.expect("nothing panics under this lock").0;
-                if !state.was_used {
-                    state.idle = None;
-                    return Ok(());
-                }
-            }
+            let Some(mut state) = self.wait_for_work(state, idle_for) else { return Ok(()) };
             link = state.idle.take().expect("only this thread takes the link").0?;
+            if state.queued.is_empty() {
+                link.queue(&());
+            }
             drop(state);
 
             let next = || self.state().queued.pop_front();
@@ -198,6 +234,25 @@ mod tests {
             outbound.send(vec![message(sent)], None);
             assert!(receiving.receive::<Numbered>().unwrap() == message(sent));
         }
+    }
+
+    #[test]
+    fn keepalives_stand_in_for_late_heartbeats_but_not_for_ever() {
+        let (outbound, mut receiving, _) = connect(None);
+        let reader = thread::spawn(move || (receiving.receive_if_known::<Numbered>(drop).unwrap(), receiving));
+        let started = Instant::now();
+        while !reader.is_finished() {
+            outbound.keep_alive();
+            thread::sleep(KEEPALIVE_AFTER);
+        }
+        let most = (started.elapsed() + KEEPALIVES_FOR).div_duration_f64(KEEPALIVE_AFTER) as usize;
+        let (first, mut receiving) = reader.join().unwrap();
+        assert_eq!(first, None);
+
+        thread::sleep(4 * KEEPALIVES_FOR);
+        outbound.send(vec![(0, Bytes::new())], None);
+        let further = (0..).take_while(|_| receiving.receive_if_known::<Numbered>(drop).unwrap().is_none()).count();
+        assert!(further <= most, "a thread that has hung must be missed");
     }
 
     #[test]
