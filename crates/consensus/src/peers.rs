@@ -8,7 +8,9 @@ use gavel_types::{BootId, Index, ReplicaId};
 use super::{Action, Consensus, Generation, Header, Pulse, Standing, flow, slowness::AverageDelay};
 use crate::{
     tuning::HEARTBEAT_EVERY,
-    tuning::{COMMIT_STALL, HOLD, LONGEST_FAILURE_TIMEOUT, OUT_OF_TOUCH_AFTER, TIMEOUT_DECAY_DIVISOR},
+    tuning::{
+        COMMIT_STALL, HOLD, IDLE_FAILURE_TIMEOUT, LONGEST_FAILURE_TIMEOUT, OUT_OF_TOUCH_AFTER, TIMEOUT_DECAY_DIVISOR,
+    },
 };
 
 const FORGET_STRANGER_AFTER: Duration = Duration::from_secs(5);
@@ -40,7 +42,7 @@ pub(super) struct Peer {
     has_hung_up: bool,
     /// When, by its own clock, it wrote the newest message that has arrived.
     newest: Option<Duration>,
-    /// Twice its longest recent silence, which is its failure timeout if that is more than the setting.
+    /// Twice its longest recent silence.
     adaptive_timeout: Duration,
     /// The latest that was addressed to this run of ours.
     pub(super) pulse: Option<Pulse>,
@@ -63,6 +65,10 @@ pub(super) struct Peer {
 }
 
 impl Peer {
+    fn earned_timeout(&self) -> Duration {
+        self.adaptive_timeout.max((2 * self.adaptive_timeout).min(IDLE_FAILURE_TIMEOUT))
+    }
+
     fn end_silence(&mut self, now: Duration) {
         let silence = now - self.alive_at.replace(now).unwrap_or(now);
         self.adaptive_timeout = self.adaptive_timeout.saturating_sub(silence / TIMEOUT_DECAY_DIVISOR);
@@ -250,7 +256,7 @@ impl Consensus {
         // One whose connection has closed is not merely late.
         let peer = self.peers.get(&id).filter(|peer| !peer.has_hung_up);
         let allowance =
-            |peer: &Peer| if self.has_full_link(id) { LONGEST_FAILURE_TIMEOUT } else { peer.adaptive_timeout };
+            |peer: &Peer| if self.has_full_link(id) { LONGEST_FAILURE_TIMEOUT } else { peer.earned_timeout() };
         self.timers.failure_timeout.max(peer.map_or(Duration::ZERO, allowance))
     }
 

@@ -11,7 +11,7 @@ use gavel_outlier::{LONGEST_LATENESS, RECOVERED_AFTER, SLOW_AFTER, is_outlier};
 use gavel_types::{Epoch, ReplicaId};
 
 use super::Consensus;
-use crate::tuning::{ELECTION_TIMEOUT, SLOW_LEADER_RETRY, SLOW_SUCCESSOR_FOR};
+use crate::tuning::{ELECTION_TIMEOUT, IDLE_FAILURE_TIMEOUT, SLOW_LEADER_RETRY, SLOW_SUCCESSOR_FOR};
 
 /// What a replica has seen of the latest leader that it has known, which may be itself.
 #[derive(Clone, Copy)]
@@ -39,7 +39,7 @@ impl Consensus {
             None if id == self.id => (self.found_late_for(), self.shares_a_crowd, self.write_delay()),
             None => return false,
         };
-        let too_late = self.distance_to(id) + self.timers.failure_timeout;
+        let too_late = self.distance_to(id) + IDLE_FAILURE_TIMEOUT;
         let is_grave = slow_since.is_some() || self.peers.get(&id).is_some_and(|peer| peer.round_trip > too_late);
         let is_slow = late_for >= if is_grave { SLOW_AFTER } else { LONGEST_LATENESS };
 

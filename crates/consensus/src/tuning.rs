@@ -14,7 +14,11 @@ pub const KEEPALIVE_AFTER: Duration = Duration::from_millis(25);
 /// Metric: `gavel_epoch`.
 pub const KEEPALIVES_FOR: Duration = Duration::from_millis(400);
 
-/// A peer's failure timeout grows to twice its longest recent silence, up to this. A longer silence was a real
+/// A peer's failure timeout is four times its longest recent silence, up to this. So only one that has been sending
+/// without a break, on a machine that has been prompt, gets the shorter setting. Metric: `gavel_peer_failure_timeout_seconds`.
+pub const IDLE_FAILURE_TIMEOUT: Duration = HEARTBEAT_EVERY.saturating_mul(4);
+
+/// Beyond that it is twice its longest recent silence, up to this. A longer silence was a real
 /// failure, and teaches nothing. Metric: `gavel_peer_failure_timeout_seconds`.
 pub const LONGEST_FAILURE_TIMEOUT: Duration = Duration::from_millis(1100);
 

@@ -93,7 +93,7 @@ pub struct Tuning {
     #[arg(long, default_value_t = Settings::default().worker_lease.into(), value_parser = at_least("1s"))]
     pub worker_lease: humantime::Duration,
 
-    /// How long a leader may be silent before the others replace it, at least. It grows while heartbeats come late
+    /// How long a leader may be silent before the others replace it, at least. It grows to 80ms in an idle cluster, and further while heartbeats come late
     #[arg(long, default_value_t = Settings::default().failure_timeout.into(), value_parser = at_least("50ms"))]
     pub failure_timeout: humantime::Duration,
 

@@ -120,7 +120,7 @@ impl Default for Settings {
             name: Name::default(),
             address: Name::default(),
             secret: Secret::default(),
-            failure_timeout: Duration::from_millis(80),
+            failure_timeout: Duration::from_millis(50),
             worker_lease: Duration::from_secs(4),
             failover_lease: Duration::from_secs(4),
             key_retention: Duration::from_secs(24 * 3600),

@@ -468,3 +468,18 @@ fn keepalives_keep_a_late_leader_and_do_not_slow_the_next_failover() {
     cluster.partition(&[A]);
     assert!(cluster.run_until(|cluster| cluster[B].is_leader()) < 90);
 }
+
+#[test]
+fn a_leader_that_was_sending_without_a_break_is_missed_sooner_than_one_that_has_just_had_a_hiccup() {
+    for (hiccup, expected) in [(0, 50..60), (20, 80..90)] {
+        let mut cluster = Cluster::new(3);
+        for millis in 0..1500 {
+            cluster.node(A).is_paused = (1495 - hiccup..1495).contains(&millis);
+            cluster[A].propose("x".into());
+            cluster.run(1);
+        }
+        cluster.partition(&[A]);
+        let took = cluster.run_until(|cluster| cluster[B].is_leader());
+        assert!(expected.contains(&took), "it took {took} ms");
+    }
+}
