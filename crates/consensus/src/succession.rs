@@ -16,6 +16,8 @@ use crate::tuning::{BETTER_PLACED_FOR, CAMPAIGN_STAGGER};
 
 /// Distances that differ by less than this are taken as equal.
 const SAME_DISTANCE: Duration = Duration::from_millis(5);
+/// Fewer streams than this move at no cost worth avoiding.
+const MANY_STREAMS: usize = 8;
 
 /// What a replica says in each pulse of how well it would lead.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -26,6 +28,8 @@ pub struct Candidacy {
     pub preference: u8,
     /// The least round trip to the nearest majority that it is in touch with.
     pub majority_distance: Option<Duration>,
+    /// How many streams it serves, unless it has few because something is wrong with it.
+    pub streams: Option<usize>,
 }
 
 /// A place in the order of succession. The least comes first, and the order of the fields is their importance.
@@ -38,11 +42,14 @@ pub(super) struct Rank {
     is_remote: bool,
     /// It is further by more than [`SAME_DISTANCE`].
     is_further: bool,
+    /// It has over half as many streams as the fullest replica. They would have to move, at once or when it fails.
+    is_loaded: bool,
 }
 
 #[derive(Default)]
 pub(super) struct Succession {
     preference: u8,
+    streams: Option<usize>,
     vacancy: Option<Vacancy>,
     /// On a leader, since when a follower of a better rank has been ready.
     outranked_since: Option<Duration>,
@@ -63,6 +70,11 @@ impl Consensus {
         self.succession.preference = preference;
     }
 
+    /// See [`Candidacy::streams`].
+    pub fn set_streams(&mut self, streams: Option<usize>) {
+        self.succession.streams = streams;
+    }
+
     pub(super) fn candidacy_of(&self, id: ReplicaId) -> Candidacy {
         if id != self.id {
             return self.pulse_of(id).map(|pulse| pulse.candidacy).unwrap_or_default();
@@ -71,6 +83,7 @@ impl Consensus {
             is_unfit: !self.is_willing_to_lead() || self.has_backlog(),
             preference: self.succession.preference,
             majority_distance: self.majority_distance(),
+            streams: self.succession.streams,
         }
     }
 
@@ -83,9 +96,11 @@ impl Consensus {
     }
 
     pub(super) fn rank_of(&self, id: ReplicaId) -> Rank {
-        let Candidacy { is_unfit, preference, majority_distance } = self.candidacy_of(id);
+        let Candidacy { is_unfit, preference, majority_distance, streams } = self.candidacy_of(id);
         let in_touch = self.roster().voters().filter(|&other| self.is_in_touch(other));
-        let least = in_touch.filter_map(|other| self.candidacy_of(other).majority_distance).min();
+        let all = Vec::from_iter(in_touch.map(|other| self.candidacy_of(other)));
+        let most_streams = all.iter().filter_map(|it| it.streams).max().unwrap_or_default();
+        let least = all.iter().filter_map(|it| it.majority_distance).min();
         let (distance, least) = majority_distance.zip(least).unwrap_or_default();
         Rank {
             is_unfit,
@@ -93,6 +108,7 @@ impl Consensus {
             preference,
             is_remote: is_outlier(distance, least),
             is_further: distance > least + SAME_DISTANCE,
+            is_loaded: most_streams >= MANY_STREAMS && streams.is_none_or(|streams| 2 * streams > most_streams),
         }
     }
 
@@ -169,7 +185,8 @@ impl Consensus {
 
     /// On a leader, the follower of the best rank that could take over at once, if that is better than its own.
     fn better_placed_follower(&self) -> Option<(Rank, ReplicaId)> {
-        let own = Rank { is_unfit: false, is_slow: false, is_further: false, ..self.rank_of(self.id) };
+        let own =
+            Rank { is_unfit: false, is_slow: false, is_further: false, is_loaded: false, ..self.rank_of(self.id) };
         let ready = self.roster().voters().filter(|&id| self.is_leader() && id != self.id && self.is_ready(id));
         ready.map(|id| (self.rank_of(id), id)).min().filter(|&(rank, _)| rank < own)
     }

@@ -89,3 +89,14 @@ fn a_leader_far_from_any_majority_hands_over_unless_it_is_preferred() {
         assert!(cluster.leader().is_some());
     }
 }
+
+#[test]
+fn a_sound_replica_with_few_streams_follows_a_lost_leader() {
+    let mut cluster = Cluster::new(5);
+    for (id, streams) in [(B, Some(20)), (C, None), (D, Some(11)), (E, Some(3))] {
+        cluster[id].set_streams(streams);
+    }
+    cluster.partition(&[A]);
+    cluster.run_until(has_successor);
+    assert_eq!(cluster.leader(), Some(E));
+}
