@@ -40,7 +40,11 @@ impl Consensus {
         // by turns, as on uneven disks.
         let delay_now = |other: ReplicaId| self.commit_delay(other, self.now - self.peers[&other].pulse_heard_at);
         let others = self.other_voters_in_touch().filter(|&other| other != id);
-        let usual = median(others.map(|other| delay_now(other).max(self.delay_of(other))));
+        let mut delays = Vec::from_iter(others.map(|other| delay_now(other).max(self.delay_of(other))));
+        delays.push(self.write_delay());
+        delays.sort_unstable();
+        // What most of the rest achieve, so that a majority is never found slow. Two alone cannot tell which of them is.
+        let usual = delays.get((delays.len() / 2).max(1)).copied();
         // Pulses that the network has held up all count when they come. One pause of their sender counts for little.
         let span = gap.max(spacing).min(LONGEST_SAMPLE);
 

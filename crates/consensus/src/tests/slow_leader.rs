@@ -71,6 +71,17 @@ fn a_leader_whose_messages_come_in_late_bursts_is_replaced_within_a_second() {
 }
 
 #[test]
+fn a_minority_of_stalled_disks_is_found_slow_and_a_majority_is_not() {
+    for (stalled, found) in [(&[D, E][..], 2), (&[C, D, E], 0)] {
+        let mut cluster = Cluster::new(5);
+        stalled.iter().for_each(|&id| cluster.node(id).is_disk_stalled = true);
+        cluster[A].propose("x".into());
+        cluster.run(900);
+        assert_eq!([A, B, C, D, E].into_iter().filter(|&id| cluster[id].is_found_slow()).count(), found);
+    }
+}
+
+#[test]
 fn distance_is_not_slowness() {
     let mut cluster = three_regions(E);
     cluster.run(5000);
