@@ -31,7 +31,7 @@ replicas:
     size: 1Gi
   # More flags for `gavel server`, such as --key-retention=7d.
   args: []
-  # No limit on the processor: a leader that is throttled for 80 ms is replaced.
+  # No limit on the processor: a leader that is throttled for 50 ms can be replaced.
   resources:
     requests: {cpu: "1", memory: 2Gi}
     limits: {memory: 8Gi}
