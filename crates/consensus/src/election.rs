@@ -68,7 +68,10 @@ impl Timers {
     }
 
     fn wait_for_election(&mut self, now: Duration) {
-        let timeout = ELECTION_TIMEOUT * (1 << self.campaigns.saturating_sub(1).min(MOST_DOUBLINGS));
+        self.wait_about(ELECTION_TIMEOUT * (1 << self.campaigns.saturating_sub(1).min(MOST_DOUBLINGS)), now);
+    }
+
+    fn wait_about(&mut self, timeout: Duration, now: Duration) {
         self.campaign_at = now + self.travel + timeout.mul_f64(0.5 + self.random.f64());
     }
 }
@@ -139,7 +142,8 @@ impl Consensus {
         if self.timers.campaign_at < from + ELECTION_TIMEOUT / 2
             && self.is_election_waiting_for_disks(self.timers.has_election_begun)
         {
-            self.timers.wait_for_election(from);
+            // With no back-off, which on top of the wait for a disk that has hung would outlast the 5 s.
+            self.timers.wait_about(ELECTION_TIMEOUT, from);
         }
     }
 

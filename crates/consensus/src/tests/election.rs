@@ -483,3 +483,25 @@ fn a_leader_that_was_sending_without_a_break_is_missed_sooner_than_one_that_has_
         assert!(expected.contains(&took), "it took {took} ms");
     }
 }
+
+#[test]
+fn the_back_off_from_failed_campaigns_is_not_added_to_a_wait_for_disks() {
+    for stall in [3000, 3400, 3800] {
+        let mut cluster = Cluster::new(3);
+        cluster.candidates = Some(Vec::new());
+        cluster.restart(A, Standing::Confirmed);
+        cluster.run(9000);
+        cluster.partition(&[A]);
+        cluster.node(B).is_disk_stalled = true;
+        cluster.candidates = Some(vec![B]);
+        cluster.drop_if(|packet| matches!(packet.raft(), Some(RaftBody::Vote { pre: false, .. })));
+        cluster.run(2400);
+        assert_eq!(cluster[B].term(), Epoch(2));
+
+        cluster.run(stall);
+        cluster.node(B).is_disk_stalled = false;
+        cluster.drop_if(|_| false);
+        let took = cluster.run_until(|cluster| cluster[B].is_leader());
+        assert!(took < 200, "it took {took} ms");
+    }
+}
