@@ -192,6 +192,7 @@ impl Consensus {
         }
         self.learn_generations(&pulse.generations);
         self.learn_stored(&pulse.stored);
+        let was_held_up = self.is_held_up(from);
         let peer = self.peers.get_mut(&from).expect("it has been heard");
         peer.applied = peer.applied.max(pulse.applied);
         if (written_at, revision) < (peer.pulse_written_at, peer.revision) {
@@ -211,7 +212,7 @@ impl Consensus {
         (peer.pulse, peer.pulse_written_at, peer.counts) = (Some(pulse), written_at, counts);
         (peer.generation, peer.revision) = (generation, revision);
         if let Some((gap, spacing)) = since_last {
-            self.measure_delay(from, gap, spacing);
+            self.measure_delay(from, gap, spacing, was_held_up);
         }
         self.review_leader();
         if self.leader() == Some(from) && term >= self.term() && leader != Some(from) {

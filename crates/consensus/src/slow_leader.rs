@@ -11,7 +11,7 @@ use gavel_outlier::{LONGEST_LATENESS, RECOVERED_AFTER, SLOW_AFTER, is_outlier};
 use gavel_types::{Epoch, ReplicaId};
 
 use super::Consensus;
-use crate::tuning::{ELECTION_TIMEOUT, IDLE_FAILURE_TIMEOUT, SLOW_LEADER_RETRY, SLOW_SUCCESSOR_FOR};
+use crate::tuning::{ELECTION_TIMEOUT, SLOW_LEADER_RETRY, SLOW_SUCCESSOR_FOR};
 
 /// What a replica has seen of the latest leader that it has known, which may be itself.
 #[derive(Clone, Copy)]
@@ -39,8 +39,7 @@ impl Consensus {
             None if id == self.id => (self.found_late_for(), self.shares_a_crowd, self.write_delay()),
             None => return false,
         };
-        let too_late = self.distance_to(id) + IDLE_FAILURE_TIMEOUT;
-        let is_grave = slow_since.is_some() || self.peers.get(&id).is_some_and(|peer| peer.round_trip > too_late);
+        let is_grave = slow_since.is_some() || self.is_held_up(id);
         let is_slow = late_for >= if is_grave { SLOW_AFTER } else { LONGEST_LATENESS };
 
         // A successor would be as short of packets, and an election across full networks takes seconds.
@@ -50,7 +49,7 @@ impl Consensus {
 
     /// Is called for each pulse that comes.
     pub(super) fn review_leader(&mut self) {
-        let Some(id) = self.leader() else { return };
+        let Some(id) = self.leader().or(self.current_record().map(|record| record.id)) else { return };
         let (term, now) = (self.term(), self.now);
         let mut record = self.leader_record.filter(|record| record.term == term).unwrap_or_else(|| {
             let relieved = self.leader_record.filter(|last| last.slow_since.is_some()).map(|last| last.id);

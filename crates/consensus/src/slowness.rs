@@ -7,13 +7,13 @@
 
 use std::time::Duration;
 
-use gavel_outlier::{LONGEST_LATENESS, SLOW_AFTER, median};
+use gavel_outlier::{LONGEST_LATENESS, SLOW_AFTER, SUSPECT_AFTER, median};
 use gavel_types::ReplicaId;
 
 use super::Consensus;
-use crate::tuning::HEARTBEAT_EVERY;
+use crate::tuning::{HEARTBEAT_EVERY, IDLE_FAILURE_TIMEOUT};
 
-/// The most time that one pulse stands for.
+/// The most time that one pulse stands for, unless the one before it was held up too.
 const LONGEST_SAMPLE: Duration = HEARTBEAT_EVERY.saturating_mul(4);
 
 /// An exponentially weighted moving average of one sample for each heartbeat, over about a third of a second.
@@ -33,8 +33,8 @@ impl Consensus {
     }
 
     /// Takes a sample from the pulse that has just come. `gap` is the time since the one before came, and `spacing` the
-    /// time for which their sender ran between the two.
-    pub(super) fn measure_delay(&mut self, id: ReplicaId, gap: Duration, spacing: Duration) {
+    /// time for which their sender ran between the two. `was_held_up` is of the one before.
+    pub(super) fn measure_delay(&mut self, id: ReplicaId, gap: Duration, spacing: Duration, was_held_up: bool) {
         let delay = self.commit_delay(id, gap);
         // This replica's own slowness shows in every peer's delay alike. The averages allow for peers that are all late
         // by turns, as on uneven disks.
@@ -46,7 +46,7 @@ impl Consensus {
         // What most of the rest achieve, so that a majority is never found slow. Two alone cannot tell which of them is.
         let usual = delays.get((delays.len() / 2).max(1)).copied();
         // Pulses that the network has held up all count when they come. One pause of their sender counts for little.
-        let span = gap.max(spacing).min(LONGEST_SAMPLE);
+        let span = gap.max(spacing).min(if was_held_up { LONGEST_LATENESS } else { LONGEST_SAMPLE });
 
         let peer = self.peers.get_mut(&id).expect("it has been heard");
         peer.slowness.observe(delay, usual.unwrap_or(delay), span);
@@ -60,6 +60,11 @@ impl Consensus {
         if self.has_full_link(id) { write_delay } else { write_delay + queueing.max(overdue) }
     }
 
+    /// Whether its last pulse was as late as a dead replica's would be. Then the next is probably stuck in the same queue.
+    pub(super) fn is_held_up(&self, id: ReplicaId) -> bool {
+        self.peers.get(&id).is_some_and(|peer| peer.round_trip > self.distance_to(id) + IDLE_FAILURE_TIMEOUT)
+    }
+
     fn delay_of(&self, id: ReplicaId) -> Duration {
         self.peers[&id].delay.0
     }
@@ -69,7 +74,10 @@ impl Consensus {
     }
 
     pub(super) fn finds_late_for(&self, id: ReplicaId) -> Duration {
-        self.peers.get(&id).map_or(Duration::ZERO, |peer| peer.slowness.late_for())
+        let Some(peer) = self.peers.get(&id) else { return Duration::ZERO };
+        // A link that has all but stopped brings its next sample too late to wait for.
+        let is_stuck = peer.slowness.late_for() >= SUSPECT_AFTER && self.is_held_up(id) && !self.has_full_link(id);
+        peer.slowness.late_for() + if is_stuck { self.now - peer.pulse_heard_at } else { Duration::ZERO }
     }
 
     /// For how long most of the others say that this replica has been much slower than the rest.

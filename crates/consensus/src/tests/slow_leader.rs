@@ -71,6 +71,16 @@ fn a_leader_whose_messages_come_in_late_bursts_is_replaced_within_a_second() {
 }
 
 #[test]
+fn a_slow_leader_whose_link_then_sticks_is_not_given_the_long_timeout_that_it_has_earned() {
+    let mut cluster = Cluster::new(5);
+    for (latency, millis) in [(50, 20), (150, 20), (350, 20), (100_000, 600)] {
+        cluster.set_latency(move |from, _| if from == A { latency } else { 0 });
+        cluster.run(millis);
+    }
+    assert_eq!(cluster.leader(), Some(B));
+}
+
+#[test]
 fn a_minority_of_stalled_disks_is_found_slow_and_a_majority_is_not() {
     for (stalled, found) in [(&[D, E][..], 2), (&[C, D, E], 0)] {
         let mut cluster = Cluster::new(5);
