@@ -339,6 +339,24 @@ fn a_worker_whose_claim_commits_after_an_outage_gets_no_jobs_until_it_claims_aga
 }
 
 #[test]
+fn a_few_idle_workers_hear_of_a_new_epoch_at_once_and_a_crowd_after_the_backlog() {
+    for (workers, at_once) in [(3, 3), (100, 0)] {
+        let mut fixture = Fixture::new(Settings::default());
+        (1..=workers).for_each(|id| fixture.claim(id, Intent::StartIfFree, 1, 0));
+        fixture.settle();
+        fixture.apply_in(Epoch(2), Default::default());
+        let mut told_after = |millis| {
+            fixture.monotonic += Duration::from_millis(millis);
+            fixture.step_applier();
+            fixture.flush();
+            let has_news = |reply: &Reply| matches!(reply, Reply::Assignments(it) if it.epoch == Epoch(2));
+            fixture.replies.iter().filter(|(_, reply)| has_news(reply)).count() as u64
+        };
+        assert_eq!([told_after(0), told_after(400), told_after(400)], [at_once, workers, workers]);
+    }
+}
+
+#[test]
 fn a_worker_is_sent_a_page_at_a_time_however_its_jobs_arrive() {
     let mut fixture = Fixture::new(Settings::default());
     fixture.claim_worker();
