@@ -13,6 +13,9 @@ use gavel_types::{Epoch, ReplicaId};
 use super::Consensus;
 use crate::tuning::{ELECTION_TIMEOUT, SLOW_LEADER_RETRY, SLOW_SUCCESSOR_FOR};
 
+/// A predecessor's recovery must show before its successor's time is up.
+const _: () = assert!(RECOVERED_AFTER.as_millis() + 1000 < SLOW_SUCCESSOR_FOR.as_millis());
+
 /// What a replica has seen of the latest leader that it has known, which may be itself.
 #[derive(Clone, Copy)]
 pub(super) struct LeaderRecord {

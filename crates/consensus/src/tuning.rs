@@ -80,5 +80,3 @@ const _: () = assert!(HOLD.as_millis() + 500 < 2000 && SYNC_OVERDUE.as_millis() 
 const _: () = assert!(LONGEST_FAILURE_TIMEOUT.as_millis() < HOLD.as_millis());
 /// Missing a leader, and then four failed elections that each wait half as long again, must fit in the promised 5 s.
 const _: () = assert!(LONGEST_FAILURE_TIMEOUT.as_millis() + 15 * ELECTION_TIMEOUT.as_millis() * 3 / 2 < 5000);
-/// A predecessor's recovery must show before its successor's time is up.
-const _: () = assert!(gavel_outlier::RECOVERED_AFTER.as_millis() + 1000 < SLOW_SUCCESSOR_FOR.as_millis());
