@@ -1,12 +1,13 @@
 //! The threads that append finished keys to the archive, index them, save snapshots, and read the shelf's pages back.
 
 use std::{
+    mem,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::SeqCst},
     },
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use crossbeam_channel::{Receiver, Sender};
@@ -24,6 +25,8 @@ use crate::{
     meters::METERS,
 };
 
+/// Records gather for this long, unless somebody waits for them. The thread would otherwise be woken for every entry.
+const GATHER_FOR: Duration = Duration::from_millis(8);
 const TIDY_EVERY: Duration = Duration::from_millis(100);
 /// They are not the readers of look-ups, so neither kind of read waits behind the other.
 const PAGE_READERS: usize = 4;
@@ -136,6 +139,7 @@ impl KeyKeeper {
         core: &Handle,
     ) -> Result<()> {
         hurry();
+        let mut caught_up_at = Instant::now();
         for task in tasks {
             match task {
                 Task::Store(finished) => {
@@ -158,8 +162,11 @@ impl KeyKeeper {
                 }
                 Task::ReadPages(numbers) => numbers.into_iter().for_each(|number| _ = pages.send(number)),
             }
-            self.pending.fetch_sub(1, SeqCst);
+            let is_last = self.pending.fetch_sub(1, SeqCst) == 1;
             self.reads.resume();
+            if is_last && mem::replace(&mut caught_up_at, Instant::now()).elapsed() < 2 * GATHER_FOR {
+                self.reads.wait_for_early(GATHER_FOR);
+            }
         }
         Ok(())
     }

@@ -9,6 +9,7 @@ use std::{
         Arc, Condvar, Mutex,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
 use foldhash::HashMap;
@@ -117,6 +118,7 @@ pub(super) struct Reads {
     store: KeyStore,
     /// The look-ups that wait for keys to be stored.
     early: Mutex<Vec<(Vec<LookUp>, Later)>>,
+    has_early: Condvar,
     queue: Mutex<Queue>,
     has_work: Condvar,
     room: Arc<Semaphore>,
@@ -129,6 +131,7 @@ impl Reads {
         Self {
             store,
             early: Mutex::default(),
+            has_early: Condvar::new(),
             queue: Mutex::default(),
             has_work: Condvar::new(),
             are_disks_full: false.into(),
@@ -142,6 +145,7 @@ impl Reads {
             let mut early = self.early.lock().expect(POISONED);
             let waiting = look_ups.extract_if(.., |look_up| !self.store.is_ready_for(look_up));
             early.push((waiting.collect(), later.clone()));
+            self.has_early.notify_one();
         }
         if self.are_disks_full.load(Relaxed) {
             let mut new_work = Vec::from_iter(look_ups.extract_if(.., |look_up| look_up.is_for_new_work));
@@ -157,6 +161,11 @@ impl Reads {
         }
         (0..readers).for_each(|_| self.has_work.notify_one());
         absent
+    }
+
+    /// Sleeps for this long, unless a look-up waits for keys to be stored.
+    pub(super) fn wait_for_early(&self, longest: Duration) {
+        drop(self.has_early.wait_timeout_while(self.early.lock().expect(POISONED), longest, |early| early.is_empty()));
     }
 
     /// Takes up the look-ups that were waiting for what has now been stored.
@@ -222,6 +231,19 @@ mod tests {
         store.append([finished_job(1, 1 << 20), finished_job(2, 0)], None).unwrap();
         let (sender, answers) = crossbeam_channel::unbounded();
         (directory, Arc::new(Reads::new(store)), Arc::new(move |answers| _ = sender.send(answers)), answers)
+    }
+
+    #[test]
+    fn a_look_up_that_waits_for_keys_ends_their_gathering() {
+        let (_directory, reads, later, _answers) = set_up();
+        let (archives, (ended, has_ended)) = (reads.clone(), crossbeam_channel::bounded(1));
+        std::thread::spawn(move || {
+            archives.wait_for_early(Duration::from_secs(3600));
+            ended.send(())
+        });
+        assert!(has_ended.recv_timeout(Duration::from_millis(50)).is_err());
+        assert!(reads.look_up(vec![LookUp { after: Index(1000), ..look_up(1, 3, true) }], &later).is_empty());
+        has_ended.recv_timeout(Duration::from_secs(60)).unwrap();
     }
 
     fn look_up(ticket: u64, job: u64, is_for_read: bool) -> LookUp {
