@@ -61,7 +61,7 @@ pub mod worker;
 pub use admin::{Admin, Backup};
 pub use bytes::Bytes;
 pub use client::{Answer, Batch, Call, Client, Error, JobFilter, new_key};
-pub use connection::{Connection, Grpc, Options, StreamEvent, StreamTap, Tap, planner};
+pub use connection::{Connection, Grpc, Options, StreamEvent, StreamTap, Tap, planner, small_buffers};
 pub use credentials::Credentials;
 pub use gavel_proto as proto;
 pub use gavel_proto::{

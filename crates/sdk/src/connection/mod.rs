@@ -27,6 +27,7 @@ pub(crate) use mailbox::Mailbox;
 pub(crate) use multiplexer::{Caller, Response};
 use multiplexer::{Multiplexer, moving};
 pub use options::{Options, StreamEvent, StreamTap, Tap};
+pub use stream::small_buffers;
 
 use crate::{client::CallRequest, participant::Event};
 

@@ -9,7 +9,7 @@ use tokio_util::sync::CancellationToken;
 use tonic::{
     Status, Streaming,
     client::Grpc,
-    codec::{Codec, EncodeBuf, Encoder},
+    codec::{BufferSettings, Codec, EncodeBuf, Encoder},
     codegen::http::uri::PathAndQuery,
 };
 use tonic_prost::ProstDecoder;
@@ -92,6 +92,14 @@ pub(super) async fn connect(endpoint: Result<Endpoint, Problem>, hello: Hello) -
     Ok((outbox, incoming, first))
 }
 
+/// They grow as needed. Tonic would give each of thousands of quiet streams 8 KiB each way, and go through all of it.
+#[doc(hidden)]
+pub fn small_buffers() -> BufferSettings {
+    const FIRST_BYTES: usize = 512;
+    const YIELD_AFTER_BYTES: usize = 32 << 10;
+    BufferSettings::new(FIRST_BYTES, YIELD_AFTER_BYTES)
+}
+
 /// Sends frames of requests that are encoded already.
 struct FrameCodec;
 
@@ -106,7 +114,7 @@ impl Codec for FrameCodec {
     }
 
     fn decoder(&mut self) -> Self::Decoder {
-        ProstDecoder::new(Default::default())
+        ProstDecoder::new(small_buffers())
     }
 }
 
@@ -117,5 +125,9 @@ impl Encoder for FrameCodec {
     fn encode(&mut self, frame: Vec<u8>, message: &mut EncodeBuf<'_>) -> Result<(), Status> {
         message.put_slice(&frame);
         Ok(())
+    }
+
+    fn buffer_settings(&self) -> BufferSettings {
+        small_buffers()
     }
 }

@@ -13,7 +13,7 @@ use gavel_proto::{Code, Problem, Request, limits};
 use prost::{DecodeError, Message, Name};
 use tonic::{
     Status,
-    codec::{DecodeBuf, Decoder},
+    codec::{BufferSettings, DecodeBuf, Decoder},
 };
 use tonic_prost::ProstEncoder;
 
@@ -68,7 +68,7 @@ impl<Out: Message + 'static, In: Incoming> tonic::codec::Codec for Codec<Out, In
     type Decoder = Self;
 
     fn encoder(&mut self) -> Self::Encoder {
-        ProstEncoder::new(Default::default())
+        ProstEncoder::new(gavel_sdk::small_buffers())
     }
 
     fn decoder(&mut self) -> Self {
@@ -82,5 +82,9 @@ impl<Out, In: Incoming> Decoder for Codec<Out, In> {
 
     fn decode(&mut self, message: &mut DecodeBuf<'_>) -> Result<Option<In>, Status> {
         In::read(message.copy_to_bytes(message.remaining())).map(Some)
+    }
+
+    fn buffer_settings(&self) -> BufferSettings {
+        gavel_sdk::small_buffers()
     }
 }
