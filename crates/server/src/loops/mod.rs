@@ -5,6 +5,7 @@
 //! the gateway's timers and links, and connections are shared among further loops, with their sockets and tasks.
 //! `journal/decisions/event-loops.md` has the measurements.
 
+mod pace;
 mod scaling;
 mod socket;
 #[cfg(test)]
@@ -24,6 +25,7 @@ use std::{
 use tokio::{runtime, task::JoinHandle};
 use tokio_util::task::AbortOnDropHandle;
 
+use pace::Pace;
 pub(crate) use socket::Socket;
 
 use crate::machine;
@@ -54,6 +56,7 @@ pub(crate) struct Loops {
     runtimes: Vec<runtime::Handle>,
     /// How many of those after the first are in use.
     extra: AtomicUsize,
+    pace: Arc<Pace>,
 }
 
 impl Loops {
@@ -65,8 +68,10 @@ impl Loops {
     }
 
     fn start_unscaled(most_extra: usize) -> Arc<Self> {
+        let pace = Arc::<Pace>::default();
         let start = |number| {
-            let runtime = runtime::Builder::new_current_thread().enable_all().build().expect("a runtime can be made");
+            let (mut builder, pace) = (runtime::Builder::new_current_thread(), pace.clone());
+            let runtime = builder.on_thread_park(move || pace.wait()).enable_all().build().expect("it can be made");
             let handle = runtime.handle().clone();
             machine::spawn(&format!("loop-{number}"), move || {
                 CURRENT.set(Some(number));
@@ -74,7 +79,7 @@ impl Loops {
             });
             handle
         };
-        Arc::new(Self { runtimes: (0..=most_extra).map(start).collect(), extra: AtomicUsize::new(0) })
+        Arc::new(Self { runtimes: (0..=most_extra).map(start).collect(), extra: AtomicUsize::new(0), pace })
     }
 
     /// What is spawned here stays here.

@@ -1,4 +1,4 @@
-//! Decides how many loops are in use.
+//! Decides how many loops are in use, and how often they poll.
 //!
 //! Being busy is no sign of falling behind, since batches shrink to fill the time. Seldom running out of work is.
 
@@ -27,6 +27,13 @@ const SPARE_FOR: Duration = Duration::from_secs(1);
 const MOST_DOUBLINGS: u32 = 4;
 /// Work costs about so many times as much on two loops as on one.
 const COST_OF_SPLITTING: f64 = 1.6;
+
+/// How often loops poll while several are in use. Each hop between two of them waits up to that long.
+const POLL_EVERY: Duration = Duration::from_millis(1);
+/// The same for one alone.
+const POLL_ALONE_EVERY: Duration = Duration::from_micros(200);
+/// While all together are less busy than this, as with a lone caller, every packet wakes its loop at once.
+const PACED_SHARE: f64 = 0.35;
 
 /// What a loop has done.
 #[derive(Clone, Copy, Default)]
@@ -97,6 +104,14 @@ impl Scaler {
         }
     }
 
+    pub(super) fn poll_interval(&self, loops: &[Work], period: Duration) -> Duration {
+        match self.extra {
+            _ if busy(loops) < period.mul_f64(PACED_SHARE) => Duration::ZERO,
+            0 => POLL_ALONE_EVERY,
+            _ => POLL_EVERY,
+        }
+    }
+
     fn decide(&mut self, extra: usize) {
         let mistakes = match self.has_shrunk {
             true if extra > self.extra => MOST_DOUBLINGS.min(self.mistakes + 1),
@@ -124,6 +139,7 @@ impl Loops {
             let period = began.elapsed();
             scaler.review(&work, period);
             self.extra.store(scaler.extra, Relaxed);
+            self.pace.set(scaler.poll_interval(&work, period));
             pause = if busy(&work) < period.mul_f64(QUIET_SHARE) { QUIET_REVIEW_EVERY } else { REVIEW_EVERY };
         }
     }

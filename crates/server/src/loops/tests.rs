@@ -107,3 +107,25 @@ fn a_loop_that_seldom_gets_a_core_is_not_split() {
     (0..10).for_each(|_| scaler.review(&[Work { busy: PERIOD, running: PERIOD / 10, rests: 0 }; 2], PERIOD));
     assert_eq!(scaler.extra, 0);
 }
+
+#[test]
+fn only_busy_loops_are_paced() {
+    let interval = |extra, busy| {
+        let mut scaler = Scaler::default();
+        scaler.extra = extra;
+        scaler.poll_interval(&[Work { busy, running: busy, rests: 100 }], PERIOD)
+    };
+    assert_eq!([0, 2].map(|extra| interval(extra, PERIOD / 5)), [Duration::ZERO; 2]);
+    assert!(Duration::ZERO < interval(0, PERIOD) && interval(0, PERIOD) < interval(2, PERIOD));
+}
+
+#[tokio::test]
+async fn a_paced_loop_wakes_no_more_often_than_it_may_and_misses_nothing() {
+    let loops = Loops::start_unscaled(0);
+    let began = std::time::Instant::now();
+    loops.pace.set(PERIOD);
+    let read = async || timeout(PATIENCE, loops.first().spawn(Work::of_this_loop())).await.unwrap().unwrap().rests;
+    let first = read().await;
+    while read().await < first + 6 {}
+    assert!(began.elapsed() >= 5 * PERIOD);
+}
