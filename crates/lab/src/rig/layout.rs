@@ -22,6 +22,8 @@ use crate::{
 pub const DATA_FOLDER: &str = "data";
 pub const LOGS_FOLDER: &str = "logs";
 const SHARED_MEMORY: &str = "/dev/shm";
+/// More are each too small to gain by them, and would stall for milliseconds whenever they took another.
+const MOST_PROCESSES_WITH_HUGE_PAGES: u32 = 100;
 /// Generous sizes in a history: of a key's calls and final read, and of all that concerns one part or one attempt.
 const HISTORY_BYTES_PER_KEY: f64 = 100.0;
 const HISTORY_BYTES_PER_PART: f64 = 150.0;
@@ -217,6 +219,9 @@ impl Layout {
         }
         command.args(["--clock-offset-us", &clock::offset().to_string()]);
         command.args(self.workload.host_flags(node.kind));
+        if self.workload.processes(node.kind) > MOST_PROCESSES_WITH_HUGE_PAGES {
+            command.env("MIMALLOC_ALLOW_THP", "0");
+        }
         command.arg("--history").arg(&self.history);
         if let Some(authority) = self.authority() {
             command.arg("--authority").arg(authority);
