@@ -86,6 +86,7 @@ struct Host {
     hosted: Vec<u32>,
     keyring: Keyring,
     role: Role,
+    zone: Option<String>,
 }
 
 impl Host {
@@ -114,6 +115,7 @@ impl Host {
         Ok(Self {
             history: Recorder::create(&args.history, header)?,
             hosted: workload.hosted(kind, args.process),
+            zone: workload.known_zone_of(node).map(String::from),
             script: Script::new(workload),
             keyring: Keyring::open(args.authority.as_deref())?,
             role,
@@ -180,6 +182,7 @@ impl Host {
             leader_only: cluster.connect_to == ConnectTo::Leader,
             keepalive_timeout: cluster.patience_ms.map_or(defaults.keepalive_timeout, Duration::from_millis),
             local_address: self.args.local_address,
+            zone: self.zone.clone(),
             ..defaults
         })
     }

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use gavel_trust::token::Role;
 use nix::sys::statvfs::statvfs;
 
-use super::{files, slow::OutgoingPackets};
+use super::{files, slow::OutgoingPackets, wan};
 use crate::{
     clock,
     history::{HISTORY_FOLDER, WORKLOAD_FILE},
@@ -55,7 +55,7 @@ pub struct Layout {
     gavel: PathBuf,
     lab: PathBuf,
     cluster: String,
-    /// Each run has its own 127.N.0.0/16, so that several can share a machine.
+    /// Each run has its own 127.N.0.0/16, so that several can share a machine. One with zones has a namespace instead.
     network: u8,
     /// For the API; the next one up is for other replicas. Both are below the ports that the kernel hands out.
     port: u16,
@@ -95,7 +95,8 @@ impl Layout {
             Kind::Shard => 8,
             Kind::Worker => 128,
         };
-        Ipv4Addr::from_bits(Ipv4Addr::new(127, self.network, 0, 1).to_bits() + (block << 8) + node.index)
+        let network = self.workload.zone_number(node).map_or(Ipv4Addr::new(127, self.network, 0, 0), wan::block_of);
+        Ipv4Addr::from_bits(network.to_bits() + (block << 8) + node.index + 1)
     }
 
     /// All but its answers to the lab's own status calls. They are matched on input, so that the sender is told nothing.
@@ -126,7 +127,12 @@ impl Layout {
     }
 
     pub fn witness(&self, replica: Node) -> PathBuf {
-        self.scratch.join(replica.to_string())
+        self.witness_disk(replica).as_ref().unwrap_or(&self.scratch).join(replica.to_string())
+    }
+
+    /// The mount point of a lasting witness's device.
+    pub fn witness_disk(&self, replica: Node) -> Option<PathBuf> {
+        self.workload.cluster.lasting_witness.then(|| self.out.join(DATA_FOLDER).join(format!("{replica}-witness")))
     }
 
     pub fn log(&self, node: Node) -> PathBuf {
@@ -243,7 +249,7 @@ impl Layout {
         if let Some(authority) = self.authority() {
             command.arg("--certs").arg(authority.join(replica.to_string()));
         }
-        command.args(self.workload.replica_flags());
+        command.args(self.workload.replica_flags()).args(self.workload.zone_flags(replica));
         command
     }
 
@@ -253,7 +259,7 @@ impl Layout {
         let mut command = Command::new(&self.gavel);
         command.args(["gateway", "--name", &gateway.to_string(), "--cluster", &self.cluster]);
         command.args(["--listen", &self.endpoint(gateway), "--replicas", &replicas.join(",")]);
-        command.args(self.workload.gateway_flags());
+        command.args(self.workload.gateway_flags()).args(self.workload.zone_flags(gateway));
         Keyring::open(self.authority().as_deref())?.secure_gateway(
             &mut command,
             gateway,

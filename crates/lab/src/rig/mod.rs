@@ -14,6 +14,7 @@ pub mod threads;
 mod throttle;
 pub mod usage;
 mod volume;
+mod wan;
 
 use std::{collections::BTreeMap, fs, mem, thread, time::Duration};
 
@@ -66,6 +67,7 @@ pub struct Rig {
     pub group: Vec<Node>,
     members: BTreeMap<Node, Member>,
     supervised: Micros,
+    _witness_disks: Vec<Volume>,
     /// Last, so that it tidies up after the processes have gone.
     _janitor: Janitor,
 }
@@ -81,6 +83,7 @@ impl Rig {
             let addresses = |kind| Vec::from_iter(layout.nodes(kind).map(|node| layout.address(node)));
             throttle::install(&addresses(Kind::Replica), &addresses(Kind::Gateway), limit)?;
         }
+        wan::install(&layout.workload.zone_delays())?;
         let monitor = Monitor::start(layout.endpoints(), &layout.create_keyring()?, &layout.workload, None)?;
         let mut members = BTreeMap::new();
         for node in with_disks() {
@@ -93,6 +96,11 @@ impl Rig {
             let slowdowns = Slowdowns::prepare(&layout.workload, node.kind, layout.outgoing_packets(node))?;
             members.entry(node).or_default().slowdowns = slowdowns;
         }
+        let mut witness_disks = Vec::new();
+        for disk in layout.nodes(Kind::Replica).filter_map(|replica| layout.witness_disk(replica)) {
+            fs::create_dir_all(&disk)?;
+            witness_disks.push(Volume::create(disk)?);
+        }
         layout.format_founders()?;
         Ok(Self {
             group: layout.founders().collect(),
@@ -103,6 +111,7 @@ impl Rig {
             exits: Vec::new(),
             members,
             supervised: 0,
+            _witness_disks: witness_disks,
             _janitor: janitor,
         })
     }

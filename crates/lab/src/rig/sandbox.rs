@@ -23,7 +23,7 @@ use crate::workload::{Action, Kind, Workload};
 /// Enters the namespaces that the workload's faults need, if any. Must be called while the process has one thread.
 pub fn enter(workload: &Workload) -> Result<()> {
     let has_disks = |kind| workload.has_fault(kind, Action::needs_volume);
-    if has_disks(Kind::Replica) || has_disks(Kind::Shard) {
+    if has_disks(Kind::Replica) || has_disks(Kind::Shard) || workload.cluster.lasting_witness {
         unshare(CloneFlags::CLONE_NEWNS).context("this workload's disk faults need root, to mount file systems")?;
         tool("mount --make-rprivate /", &[])?;
     }

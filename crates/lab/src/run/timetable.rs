@@ -107,6 +107,11 @@ impl<'a> Timetable<'a> {
             Target::Leader => (leader, leader),
             Target::Follower => (None, leader),
             Target::Any(_) => (None, None),
+            Target::Zone => {
+                let zone_of = |node| self.workload.zone_of(node);
+                let beside = |leader| self.workload.servers().filter(|&it| zone_of(it) == zone_of(leader)).collect();
+                return Ok(leader.map(beside));
+            }
             Target::Named(node) => return Ok(Some(vec![node])),
             Target::VictimsOf(earlier) => return Ok(Some(victims_of(earlier).into())),
         };

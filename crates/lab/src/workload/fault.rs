@@ -71,6 +71,8 @@ pub enum Target {
     Leader,
     Follower,
     Any(Kind),
+    /// The replicas and gateways of the leader's zone.
+    Zone,
     /// A replica or gateway, by its name.
     Named(Node),
     /// Those of the earlier fault with this number.
@@ -86,6 +88,7 @@ impl Workload {
             // Every gateway is then part of a replica, and a leader's holds the fewest connections.
             "gateway" if self.processes(Kind::Gateway) == 0 => Target::Follower,
             "gateway" => Target::Any(Kind::Gateway),
+            "zone" if self.fault_named("zone", fault).is_none() => Target::Zone,
             "replica" => Target::Any(Kind::Replica),
             "shard" => Target::Any(Kind::Shard),
             "worker" => Target::Any(Kind::Worker),
@@ -109,9 +112,17 @@ impl Workload {
 
     pub fn target_kind(&self, fault: usize) -> Kind {
         match self.target(fault) {
-            Target::Leader | Target::Follower => Kind::Replica,
+            Target::Leader | Target::Follower | Target::Zone => Kind::Replica,
             Target::Any(kind) | Target::Named(Node { kind, .. }) => kind,
             Target::VictimsOf(earlier) => self.target_kind(earlier),
+        }
+    }
+
+    /// Whether a fault hits gateways as well as the replicas that [`Workload::target_kind`] speaks of.
+    pub(super) fn hits_zone(&self, fault: usize) -> bool {
+        match self.target(fault) {
+            Target::VictimsOf(earlier) => self.hits_zone(earlier),
+            target => target == Target::Zone,
         }
     }
 
@@ -127,12 +138,14 @@ impl Workload {
     pub fn needs_firewall(&self) -> bool {
         let kinds = [Kind::Replica, Kind::Gateway, Kind::Shard, Kind::Worker];
         self.cluster.replica_packets_per_s.is_some()
+            || !self.cluster.zones.is_empty()
             || kinds.into_iter().any(|kind| self.has_fault(kind, Action::needs_firewall))
     }
 
     /// Whether some fault that `matches` hits this kind of node.
     pub fn has_fault(&self, kind: Kind, matches: impl Fn(Action) -> bool) -> bool {
-        (0..self.fault.len()).any(|i| self.target_kind(i) == kind && matches(self.fault[i].action))
+        let hits = |fault| self.target_kind(fault) == kind || (kind == Kind::Gateway && self.hits_zone(fault));
+        (0..self.fault.len()).any(|i| hits(i) && matches(self.fault[i].action))
     }
 }
 

@@ -7,6 +7,7 @@ mod fault;
 mod flags;
 mod mix;
 mod validate;
+mod zones;
 
 use std::{fs, ops::Range, path::Path};
 
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 pub use fault::{Action, Fault, Kind, Node, SLOW_CPU_PERIOD_MS, Target};
 pub use mix::Mix;
+use zones::RoundTrips;
 
 /// What one single-threaded load process carries with room to spare. An operation with a packet to itself costs
 /// over ten times as much as one in a batch, and batches form only where a few clients send a great deal.
@@ -69,6 +71,16 @@ pub struct Cluster {
     pub window_mib: Option<u32>,
     pub watch_every_ms: u32,
     pub server_flags: Vec<String>,
+    /// One for each replica, or none.
+    pub zones: Vec<String>,
+    pub zone_round_trip_ms: RoundTrips,
+    /// Where the clients, shards and workers are. If empty, in every zone.
+    pub caller_zones: Vec<String>,
+    pub leader_zones: Vec<String>,
+    /// Whether processes are told their zones. Without that, they are only far apart.
+    pub zones_are_known: bool,
+    /// Each witness is synced, on a file system of its own.
+    pub lasting_witness: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -359,6 +371,12 @@ impl Default for Cluster {
             window_mib: None,
             watch_every_ms: 25,
             server_flags: Vec::new(),
+            zones: Vec::new(),
+            zone_round_trip_ms: RoundTrips::default(),
+            caller_zones: Vec::new(),
+            leader_zones: Vec::new(),
+            zones_are_known: true,
+            lasting_witness: false,
         }
     }
 }

@@ -75,6 +75,7 @@ pub(super) fn validate(workload: &Workload) -> Result<()> {
             "each client and each process has a link, and there can be {MOST_LINKS} at most"
         );
     }
+    workload.validate_zones()?;
     for (index, fault) in workload.fault.iter().enumerate() {
         validate_fault(workload, index).with_context(|| format!("the {} at {} s", fault.action, fault.at_s))?;
     }
@@ -89,7 +90,7 @@ fn validate_fault(workload: &Workload, index: usize) -> Result<()> {
     use Action::*;
     let fault = &workload.fault[index];
     let target = workload.find_target(index);
-    target.context("target must be leader, follower, replica, gateway, shard, worker, client, or a name")?;
+    target.context("target must be leader, follower, replica, gateway, zone, shard, worker, client, or a name")?;
     let kind = workload.target_kind(index);
     ensure!((0.0..workload.duration_s).contains(&fault.at_s), "at_s must be from 0 to below duration_s");
     ensure!(fault.for_s.is_finite() && fault.for_s >= 0.0, "for_s must be 0 or more");
@@ -99,8 +100,16 @@ fn validate_fault(workload: &Workload, index: usize) -> Result<()> {
     if let Some(name) = &fault.except {
         ensure!(workload.excepted(index).is_some(), "no earlier fault is named {name:?}");
     }
-    let has_one_victim = fault.action.is_order() || matches!(target, Some(Target::Named(_)));
+    let has_one_victim = fault.action.is_order() || matches!(target, Some(Target::Named(_) | Target::Zone));
     ensure!(!has_one_victim || fault.count == 1, "its count must be 1");
+    let hits_zone = workload.hits_zone(index);
+    ensure!(!hits_zone || !workload.cluster.zones.is_empty(), "its target needs cluster.zones");
+    ensure!(
+        !workload.cluster.lasting_witness || !(fault.reboot || fault.action == PowerLoss),
+        "the lab imitates a reboot by deleting the witness, so it cannot with cluster.lasting_witness"
+    );
+    // Whatever can be done to a gateway can be done to a replica.
+    let kind = if hits_zone { Kind::Gateway } else { kind };
     let applies = match kind {
         _ if fault.action.is_order() => kind == Kind::Replica,
         Kind::Replica | Kind::Client => true,
