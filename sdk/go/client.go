@@ -35,6 +35,9 @@ type Options struct {
 	KeepaliveTimeout time.Duration
 	// Logger defaults to slog's. If it stalls, lines are held back, and then dropped and counted.
 	Logger *slog.Logger
+	// Zone is the zone that this process is in. Gateways then send it to one in that zone, unless the endpoints are
+	// fixed. The default is $GAVEL_ZONE.
+	Zone string
 }
 
 // A Client submits and reads transactions and jobs. Any number of goroutines may share one.

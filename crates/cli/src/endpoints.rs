@@ -2,7 +2,7 @@
 
 use std::{path::PathBuf, time::Duration};
 
-use gavel_sdk::{Admin, Connection, Credentials, Options, Problem};
+use gavel_sdk::{Admin, Connection, Credentials, Options, Problem, proto::limits::check_zone};
 
 /// Where `gavel dev` puts its replicas unless told otherwise.
 pub const DEV_ENDPOINTS: &str = "127.0.0.1:7401,127.0.0.1:7402,127.0.0.1:7403,127.0.0.1:7404,127.0.0.1:7405";
@@ -18,6 +18,10 @@ pub struct Endpoints {
     /// Use only those, and not the addresses that the cluster lists
     #[arg(long, env = "GAVEL_FIXED_ENDPOINTS")]
     pub fixed_endpoints: bool,
+
+    /// The zone that this process is in, so that it is sent to a gateway there
+    #[arg(long, env = "GAVEL_ZONE", value_name = "NAME", value_parser = check_zone)]
+    pub zone: Option<String>,
 
     /// Refuse to talk to any cluster but this one
     #[arg(long, env = "GAVEL_CLUSTER", value_name = "ID")]
@@ -35,7 +39,14 @@ pub struct Endpoints {
 impl Endpoints {
     pub fn connect(&self) -> Result<Connection, Problem> {
         let (cluster, fixed_endpoints, credentials) = (self.cluster.clone(), self.fixed_endpoints, self.credentials()?);
-        Connection::with_options(Options { cluster, fixed_endpoints, credentials, ..Options::new(&self.addresses) })
+        let zone = self.zone.clone();
+        Connection::with_options(Options {
+            cluster,
+            zone,
+            fixed_endpoints,
+            credentials,
+            ..Options::new(&self.addresses)
+        })
     }
 
     pub fn admin(&self, address: &str, timeout: Duration) -> Result<Admin, Problem> {

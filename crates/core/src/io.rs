@@ -143,6 +143,8 @@ pub enum Message {
 pub struct PeerReport {
     /// Where clients reach it.
     pub address: Name,
+    /// Empty if it has none.
+    pub zone: Name,
     /// The time of the last entry applied.
     pub time: LogTime,
     /// What its own wall clock reads.

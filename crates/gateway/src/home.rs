@@ -1,7 +1,7 @@
 //! Chooses the *home*: the one replica that a gateway sends its work to.
 //!
 //! Consensus does not wait for its slowest replica, and neither should anybody else. So the home is a replica that is
-//! about as quick as the quickest, and among those the one with the fewest gateways. A home that fails is left at once;
+//! about as quick as the quickest, and among those one in the gateway's zone, with the fewest gateways. A home that fails is left at once;
 //! one that is merely worse is left when that has lasted. A replica that is slow only under load looks quick once it has
 //! been left, so it is remembered, by every gateway that saw it late, and it says so itself if its peers found it slow.
 
@@ -48,6 +48,7 @@ struct Drawbacks {
     /// A slow leader makes its followers late by turns, so the replicas' verdict outranks what a gateway remembers.
     was_found_slow: bool,
     was_slow: bool,
+    is_in_other_zone: bool,
     other_gateways: u32,
 }
 
@@ -60,6 +61,8 @@ struct Avoided {
 
 pub(crate) struct Home {
     policy: HomePolicy,
+    /// The gateway's own. Empty if it has none.
+    zone: String,
     pub(crate) link: Option<LinkId>,
     /// When to move, if a better replica stays better.
     move_at: Option<Duration>,
@@ -78,9 +81,10 @@ pub(crate) struct Home {
 }
 
 impl Home {
-    pub(crate) fn new(policy: HomePolicy, seed: u64) -> Self {
+    pub(crate) fn new(policy: HomePolicy, zone: String, seed: u64) -> Self {
         Self {
             policy,
+            zone,
             link: None,
             move_at: None,
             backoff: None,
@@ -195,6 +199,10 @@ impl Home {
         }
     }
 
+    pub(crate) fn is_in_other_zone(&self, link: &Link) -> bool {
+        !self.zone.is_empty() && link.directory.zone != self.zone
+    }
+
     fn rate(&self, links: &BTreeMap<LinkId, Link>, now: Duration) -> Vec<(LinkId, Drawbacks)> {
         let rate = |id: LinkId, link: &Link| {
             let status = link.status.as_ref().expect("a serving replica has sent one");
@@ -205,6 +213,7 @@ impl Home {
                 is_slow: self.slowness[&id].late_for() >= SUSPECT_AFTER,
                 was_found_slow: self.link != Some(id) && is_shunned(link, links, now),
                 was_slow: self.link != Some(id) && self.is_avoided(link, now),
+                is_in_other_zone: self.is_in_other_zone(link),
                 other_gateways: status.other_gateways,
             }
         };

@@ -70,6 +70,7 @@ impl Gateway {
             search: Terms::default(),
             lineage: 0,
         });
+        self.steering.greet(from, &hello, &self.settings.zone, self.now);
         let is_new = self.streams.greeted.insert(from);
         self.streams.never_welcomed.insert(from);
         if hello.shares_search {
@@ -85,12 +86,14 @@ impl Gateway {
         }
     }
 
-    fn check_hello(&self, Hello { protocol_version, cluster, .. }: &Hello) -> Result<(), Problem> {
+    fn check_hello(&self, Hello { protocol_version, cluster, zone, .. }: &Hello) -> Result<(), Problem> {
         let own = &self.settings.cluster;
         let detail = if *protocol_version != PROTOCOL_VERSION {
             format!("this gateway speaks protocol {PROTOCOL_VERSION}, not {protocol_version}; upgrade the older side")
         } else if !cluster.is_empty() && cluster != own {
             format!("this is cluster {own:?}, not \"{cluster:.200}\"; check the endpoints, and any data directory")
+        } else if let Err(why) = gavel_proto::limits::check_zone(zone) {
+            format!("the zone \"{zone:.200}\" {why}")
         } else {
             return Ok(());
         };

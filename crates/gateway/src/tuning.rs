@@ -77,6 +77,15 @@ pub const MOVE_SPACING: Duration = Duration::from_micros(500);
 /// How far apart a congested gateway sends clients to an emptier one. Metric: `gavel_gateway_streams`.
 pub const REBALANCE_SPACING: Duration = Duration::from_millis(20);
 
+/// How long a new stream from another zone is kept before it is sent to its own. A short command is done by then.
+/// Metric: `gavel_gateway_streams_from_other_zones`.
+pub const STEER_AFTER: Duration = Duration::from_secs(1);
+
+/// The same for a stream that has been served before, and how long its destination must have been fit. A zone that
+/// keeps failing gets no streams back, and a stream that cannot reach its zone's gateways moves only this often.
+/// Metric: `gavel_gateway_streams_from_other_zones`.
+pub const STEER_BACK_AFTER: Duration = Duration::from_secs(10);
+
 /// The time that each stream adds to the interval between pings that a gateway asks of its clients: 13,000 pings a second
 /// at most. An idle stream's pings otherwise cost more than a busy one's calls. Metric: `gavel_gateway_streams`.
 pub const PING_SPACING: Duration = Duration::from_micros(75);

@@ -42,6 +42,21 @@ pub const DEFAULT_WAIT_MS: u64 = 30_000;
 /// A transaction that has been open for this long counts as stuck.
 pub const STUCK_AFTER_MS: u64 = 5000;
 
+/// For the name of a cluster, a server or a zone. The error completes a sentence that names it.
+pub fn check_plain_name(name: &str) -> Result<(), &'static str> {
+    let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
+    if is_plain && (1..=64).contains(&name.len()) {
+        Ok(())
+    } else {
+        Err("must be 1 to 64 letters, digits, '-', '_' or '.'")
+    }
+}
+
+/// The same, but an empty zone stands for none.
+pub fn check_zone(zone: &str) -> Result<String, &'static str> {
+    if zone.is_empty() { Ok(String::new()) } else { check_plain_name(zone).map(|()| zone.into()) }
+}
+
 /// The limits on a transaction's lists, for an error's detail.
 pub fn of_transaction() -> String {
     format!("a transaction has at most {PARTS} parts and {PARTS} jobs, or else no parts and at most {BATCH_JOBS} jobs")

@@ -14,6 +14,7 @@ use gavel_core::{
     Settings,
     consensus::{Member, Roster},
 };
+use gavel_proto::limits::{check_plain_name, check_zone};
 use gavel_storage::{KeySizes, log::Limits};
 use gavel_trust::Holder;
 
@@ -55,6 +56,14 @@ pub struct Config {
     /// Where to listen for the other replicas, if not at this replica's address in --peers
     #[arg(long, env = "GAVEL_PEER_LISTEN", value_name = "IP:PORT")]
     pub peer_listen: Option<SocketAddr>,
+
+    /// The zone that this replica is in: a part of the network that can fail as a whole, such as a data centre
+    #[arg(long, env = "GAVEL_ZONE", value_name = "NAME", value_parser = check_zone)]
+    pub zone: Option<String>,
+
+    /// The zones that should have the leader, best first. Give every replica the same list
+    #[arg(long, env = "GAVEL_LEADER_ZONES", value_name = "NAME", value_delimiter = ',', value_parser = check_name)]
+    pub leader_zones: Vec<String>,
 
     /// A small file that shows whether the data directory has gone back in time. It must not be copied or restored
     /// along with that directory [default: under /dev/shm]
@@ -150,9 +159,8 @@ fn at_least(least: &'static str) -> impl Fn(&str) -> Result<humantime::Duration,
 
 /// For the name of a cluster or a replica. The error completes a sentence that names it.
 pub fn check_name(name: &str) -> Result<String, String> {
-    let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
-    let fits = (1..=64).contains(&name.len());
-    (is_plain && fits).then(|| name.to_owned()).ok_or_else(|| "must be 1 to 64 letters, digits, '-', '_' or '.'".into())
+    check_plain_name(name)?;
+    Ok(name.into())
 }
 
 pub(crate) fn check_address(address: &str) -> Result<String, &'static str> {
@@ -218,6 +226,10 @@ impl Config {
             !self.lasting_witness || device_of(&self.witness())? != device_of(&self.data)?,
             "--lasting-witness needs a --witness on another device than --data, or a copy of that would hold both"
         );
+        ensure!(
+            self.leader_zones.is_empty() || self.zone.as_ref().is_some_and(|zone| !zone.is_empty()),
+            "--leader-zones needs --zone, which says where this replica is"
+        );
         Ok(Group::new(self.cluster.clone(), own, listed, self.security.watch(Holder::Replica, &self.name)?))
     }
 
@@ -232,7 +244,9 @@ impl Config {
         let half_the_disk = || crate::meters::system::space(&self.data).map_or(0, |space| space.size_bytes / 2);
         let shelf_bytes = self.tuning.shelf_gib.map_or_else(half_the_disk, |gib| (gib * (MIB << 10) as f64) as u64);
         let (name, address) = (self.name.as_str().into(), address.into());
-        Settings { name, address, secret, shelf_bytes, ..self.tuning.settings() }
+        let zone = self.zone.as_deref().unwrap_or_default().into();
+        let leader_zones = self.leader_zones.iter().map(|zone| zone.as_str().into()).collect();
+        Settings { name, address, secret, zone, leader_zones, shelf_bytes, ..self.tuning.settings() }
     }
 
     pub(crate) fn witness(&self) -> PathBuf {

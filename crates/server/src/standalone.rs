@@ -5,6 +5,7 @@ use std::{net::SocketAddr, path::PathBuf, time::Duration};
 use anyhow::{Context, ensure};
 use clap::{Args, ValueEnum, value_parser};
 use gavel_gateway::{HomePolicy, Settings};
+use gavel_proto::limits::check_zone;
 use gavel_sdk::{Credentials, Options};
 use gavel_trust::Holder;
 
@@ -38,6 +39,10 @@ pub struct GatewayConfig {
     #[arg(long, env = "GAVEL_ADVERTISE", value_name = "HOST:PORT", value_parser = check_address)]
     pub advertise: Option<String>,
 
+    /// The zone that this gateway is in. It prefers the replicas there, and is sent that zone's clients
+    #[arg(long, env = "GAVEL_ZONE", value_name = "NAME", value_parser = check_zone)]
+    pub zone: Option<String>,
+
     /// The most connections that it takes
     #[arg(long, value_name = "N", default_value_t = 16_384, value_parser = value_parser!(u32).range(1..))]
     pub max_connections: u32,
@@ -70,6 +75,7 @@ impl GatewayConfig {
             cluster: self.cluster.clone(),
             name: self.name.clone(),
             address: address.context("--listen is every address, so give the one that clients use as --advertise")?,
+            zone: self.zone.clone().unwrap_or_default(),
             is_embedded: false,
             home_policy: match self.home {
                 Home::Follower => HomePolicy::Follower,

@@ -160,6 +160,7 @@ impl Env {
         if !self.cut.contains(&(from, to))
             && let Some(delay) = self.pass_interfaces([from, to])
         {
+            let delay = delay + self.profile.zones.delay(Some(from), to);
             envelopes.into_iter().for_each(|envelope| self.send_envelope(from, to, envelope, delay));
         }
     }

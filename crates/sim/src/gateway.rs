@@ -62,6 +62,7 @@ impl GatewayProcess {
             cluster: CLUSTER.into(),
             name: address(node),
             address: address(node),
+            zone: env.profile.zones.known_to(Some(node)).into(),
             is_embedded,
             home_policy: if is_embedded { HomePolicy::default() } else { env.profile.home_policy },
         };

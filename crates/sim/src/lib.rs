@@ -6,7 +6,7 @@
 //!
 //! [`run_seed`] throws random faults at a [`World`]. The tests also drive one by hand, to tell particular stories.
 //!
-//! Each module uses only those before it: `clock`, `disk`, `group`, `work` and `fault` (the vocabulary), `profile` (a
+//! Each module uses only those before it: `clock`, `disk`, `group`, `work`, `zones` and `fault` (the vocabulary), `profile` (a
 //! seed's settings), `referee`, `env` (the agenda) and `network`, `gateway`, `machine` and `party` (the actors), `world`
 //! (the loop), `scripting` (for scenarios), `saboteur` (which faults come), `burst` (load that comes all at once),
 //! `operator` and `restore` (going back to a backup), `interventions` and `campaign` (one seed's run). `divergence` is a smaller world
@@ -35,6 +35,7 @@ mod scripting;
 mod transfers;
 mod work;
 mod world;
+mod zones;
 
 pub use campaign::{
     DIVERGING_SEEDS, Failure, GATEWAY_SEEDS, INTERVENING_SEEDS, REGROUPING_SEEDS, RESTORING_SEEDS, Tally, run_seed,
@@ -47,3 +48,4 @@ pub use history::found_with_history;
 pub use party::Answer;
 pub use work::Order;
 pub use world::World;
+pub use zones::Zones;

@@ -200,7 +200,7 @@ impl Env {
         let Some(delay) = delay else {
             return self.schedule(self.now + RETRANSMIT_AFTER, Event::Retransmit(packet));
         };
-        let at = self.now + delay + self.latency(self.profile.network);
+        let at = self.now + delay + self.profile.zones.delay(gateway, node) + self.latency(self.profile.network);
         self.schedule(at.max(hung_until).max(self.held_until[node]), Event::Arrive(packet));
     }
 

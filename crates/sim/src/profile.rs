@@ -6,7 +6,7 @@ use gavel_core::Settings;
 use gavel_gateway::HomePolicy;
 use gavel_storage::log::Limits;
 
-use crate::{clock::ms, fault::Kind};
+use crate::{clock::ms, fault::Kind, zones::Zones};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Profile {
@@ -52,6 +52,7 @@ pub(crate) struct Profile {
     /// hundreds of rows stand for hundreds of thousands.
     pub(crate) row_price: Duration,
     pub(crate) network: Duration,
+    pub(crate) zones: Zones,
     pub(crate) disk: Duration,
     /// How much longer it takes to read or remove a whole segment.
     pub(crate) chore: Duration,
@@ -135,6 +136,7 @@ impl Profile {
             cancellation_wait: None,
             row_price: Duration::ZERO,
             network: Duration::from_micros(300),
+            zones: Zones::default(),
             disk: Duration::from_micros(500),
             chore: Duration::from_micros(3500),
             spikes: 0.0,
@@ -160,6 +162,7 @@ impl Profile {
         }
         let replicas = pick(random, &[3, 5]);
         Self {
+            zones: Zones::default(),
             replicas,
             founders: replicas,
             format_4_founders: None,

@@ -13,6 +13,7 @@ use crate::{
     profile::Profile,
     work::Order,
     world::World,
+    zones::Zones,
 };
 
 impl World {
@@ -57,6 +58,16 @@ impl World {
     /// Five replicas with these settings.
     pub fn calm_with_settings(gateways: usize, settings: Settings, seed: u64) -> Self {
         Self::settled_with_gateways(seed, Profile { gateways, settings, ..Profile::calm(5) })
+    }
+
+    /// Five replicas, and a standalone gateway for each further node that has a zone.
+    pub fn calm_in_zones(zones: Zones, seed: u64) -> Self {
+        let leader_zones = zones.preferred.chars().map(|zone| zone.to_string().into()).collect();
+        let settings = Settings { leader_zones, ..Settings::default() };
+        Self::settled_with_gateways(
+            seed,
+            Profile { gateways: zones.nodes.len() - 5, settings, zones, ..Profile::calm(5) },
+        )
     }
 
     fn settled_with_gateways(seed: u64, profile: Profile) -> Self {

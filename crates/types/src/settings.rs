@@ -13,6 +13,10 @@ pub struct Settings {
     pub name: Name,
     /// Where clients reach this replica, for the others to send them here.
     pub address: Name,
+    /// The zone that this replica is in. Empty if it has none.
+    pub zone: Name,
+    /// The zones that should have the leader, best first.
+    pub leader_zones: Vec<Name>,
     /// Becomes the cluster's secret if this replica is the first to lead.
     pub secret: Secret,
     /// How long a leader may be silent before the others replace it, at least. It grows while heartbeats come late.
@@ -119,6 +123,8 @@ impl Default for Settings {
         Self {
             name: Name::default(),
             address: Name::default(),
+            zone: Name::default(),
+            leader_zones: Vec::new(),
             secret: Secret::default(),
             failure_timeout: Duration::from_millis(50),
             worker_lease: Duration::from_secs(4),

@@ -78,6 +78,10 @@ fn bare_view(status: &Status) -> ClusterView {
 fn describe(Overview { takes_writes, replicas, view, .. }: &Overview) -> String {
     let ClusterView { cluster, summary, shards, workers, open_transactions, open_jobs, .. } = view;
     let oldest = view.oldest_open_ms.map(|millis| format!(" (oldest {})", span(millis))).unwrap_or_default();
+    let has_zones =
+        view.replicas.iter().any(|it| it.zone.is_some()) || view.gateways.iter().any(|it| it.zone.is_some());
+    let with_zone =
+        |row: &str, zone: Option<&str>| if has_zones { format!("{row}\t{}", or_dash(zone)) } else { row.into() };
     let mut rows = vec![
         format!("cluster {cluster}: {}", if *takes_writes { "taking writes" } else { "NOT taking writes" }),
         summary.clone(),
@@ -85,7 +89,7 @@ fn describe(Overview { takes_writes, replicas, view, .. }: &Overview) -> String 
             "shards {shards}, workers {workers}, open transactions {open_transactions}{oldest}, open jobs {open_jobs}"
         ),
         String::new(),
-        "REPLICA\tENDPOINT\tROLE\tEPOCH\tAPPLIED\tLAG\tSTREAMS".into(),
+        with_zone("REPLICA\tENDPOINT\tROLE\tEPOCH\tAPPLIED\tLAG\tSTREAMS", Some("ZONE")),
     ];
     let mut remarks = Vec::new();
     for seen in &view.replicas {
@@ -101,14 +105,15 @@ fn describe(Overview { takes_writes, replicas, view, .. }: &Overview) -> String 
             }
             answered => as_seen(seen, answered.map(|replica| replica.endpoint)),
         };
-        rows.push(format!("{}\t{row}", seen.name));
+        rows.push(with_zone(&format!("{}\t{row}", seen.name), seen.zone.as_deref()));
         remarks.extend(remark.map(|remark| format!("{}: {remark}", seen.name)));
     }
     remarks.extend(view.warnings.iter().cloned());
     let mut sections = vec![table(rows)];
     if !view.gateways.is_empty() {
-        let headings = "GATEWAY\tADDRESS\tSTATE\tHOME\tSTREAMS\tDELAY".to_owned();
-        sections.push(table([headings].into_iter().chain(view.gateways.iter().map(gateway_row))));
+        let headings = with_zone("GATEWAY\tADDRESS\tSTATE\tHOME\tSTREAMS\tDELAY", Some("ZONE"));
+        let rows = view.gateways.iter().map(|gateway| with_zone(&gateway_row(gateway), gateway.zone.as_deref()));
+        sections.push(table([headings].into_iter().chain(rows)));
     }
     sections.push(remarks.join("\n"));
     sections.join("\n\n").trim_end().into()

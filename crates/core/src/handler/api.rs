@@ -42,6 +42,8 @@ pub struct GatewayId {
     pub name: Name,
     /// Where clients reach it.
     pub address: Name,
+    /// Empty if it has none.
+    pub zone: Name,
     pub is_embedded: bool,
 }
 
@@ -98,6 +100,16 @@ pub struct Directory {
     /// Those of the gateways that have far fewer streams than the others, and could take more.
     pub underused: Vec<Name>,
     pub revoked: Vec<Name>,
+    /// The replica's own. Empty if it has none.
+    pub zone: Name,
+    pub destinations: Vec<Destination>,
+}
+
+/// An address that leads to one zone alone, and could take more streams.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Destination {
+    pub address: Name,
+    pub zone: Name,
 }
 
 /// A gateway's word that the worker to which a claim was granted has gone.

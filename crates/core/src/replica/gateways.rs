@@ -7,7 +7,7 @@ use gavel_outlier::{is_outlier, median};
 use super::balance;
 use crate::{
     Name, StreamId,
-    handler::{Directory, GatewayId, GatewayReport},
+    handler::{Destination, Directory, GatewayId, GatewayReport},
     state::View,
     tuning::{HOLD, OUT_OF_TOUCH_AFTER},
 };
@@ -118,7 +118,14 @@ impl Gateways {
     }
 
     /// Brings the directory up to date with the cluster's addresses and its revoked tokens.
-    pub(super) fn relist(&mut self, replicas: Vec<Name>, view: &View, now: Duration) {
+    pub(super) fn relist(
+        &mut self,
+        replicas: Vec<Name>,
+        zone: &Name,
+        destinations: Vec<Destination>,
+        view: &View,
+        now: Duration,
+    ) {
         let standalone = || self.linked().filter(|gateway| !gateway.id.is_embedded && !gateway.is_silent);
         let mut gateways: Vec<_> = standalone().map(|gateway| gateway.id.address.clone()).collect();
         // An address that several advertise is listed for each, which is how an SDK knows it for a balancer's.
@@ -131,12 +138,14 @@ impl Gateways {
         let underused: Vec<_> = underused.map(|gateway| gateway.id.address.clone()).collect();
 
         let told = &self.directory;
-        let has_same_addresses =
-            (&told.replicas, &told.gateways, &told.underused) == (&replicas, &gateways, &underused);
+        let has_same_addresses = (&told.replicas, &told.gateways, &told.underused)
+            == (&replicas, &gateways, &underused)
+            && told.destinations == destinations;
         if (!has_same_addresses && now >= self.relist_at) || told.revoked.len() != view.revoked().len() {
             self.relist_at = now + RELIST_SPACING * gateways.len() as u32;
             let revoked = view.revoked().iter().cloned().collect();
-            self.directory = Arc::new(Directory { replicas, gateways, underused, revoked });
+            self.directory =
+                Arc::new(Directory { replicas, gateways, underused, revoked, zone: zone.clone(), destinations });
         }
     }
 
@@ -192,7 +201,11 @@ mod tests {
         let mut links = Gateways::default();
         let now = Duration::from_secs(10);
         for (stream, delay_ms) in [(StreamId(1), 1), (StreamId(2), 500)] {
-            links.greet(stream, GatewayId { name: "g".into(), address: "g:1".into(), is_embedded: false }, now);
+            links.greet(
+                stream,
+                GatewayId { name: "g".into(), address: "g:1".into(), zone: "".into(), is_embedded: false },
+                now,
+            );
             let report = GatewayReport { delay: Duration::from_millis(delay_ms), ..GatewayReport::default() };
             links.take_ping(stream, report, now);
         }

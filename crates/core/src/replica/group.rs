@@ -10,6 +10,9 @@ use crate::{
 impl Replica {
     /// Acts on what the state says of the group.
     pub(super) fn follow_orders(&mut self, successor: Option<ReplicaId>) {
+        if successor == Some(self.id) {
+            self.note_order_to_lead();
+        }
         if let Some(successor) = successor
             && self.settled_leader() == Some(self.id)
             && self.consensus.is_ready(successor)

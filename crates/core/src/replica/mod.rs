@@ -15,6 +15,7 @@ mod snapshots;
 mod story;
 #[cfg(test)]
 mod tests;
+mod zones;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -78,6 +79,7 @@ pub struct Replica {
     was_slow_at: Option<Duration>,
     /// Since when this replica has served, and one that is in touch has not.
     laggard_since: Option<Duration>,
+    order_to_lead: zones::OrderToLead,
     health: health::Health,
     snapshots: snapshots::Snapshots,
     story: story::Story,
@@ -103,7 +105,8 @@ impl Replica {
         now: Now,
     ) -> (Self, Applier, Board) {
         let image = snapshot.map_or_else(Image::of_empty_log, |snapshot| snapshot.image);
-        let consensus = Consensus::new(identity, &settings, log, image.outline());
+        let mut consensus = Consensus::new(identity, &settings, log, image.outline());
+        consensus.set_preference(zones::leader_preference(&settings));
         let applier = Applier::new(identity.boot, settings.clone(), State::restore(image));
         let board = Board::new(applier.notice());
         let view = board.notice.view.clone();
@@ -126,6 +129,7 @@ impl Replica {
             slow_since: None,
             was_slow_at: None,
             laggard_since: None,
+            order_to_lead: Default::default(),
             health: health::Health::default(),
             story: story::Story::default(),
             bulletins: BTreeMap::new(),
@@ -254,6 +258,7 @@ impl Replica {
         self.skip_lost_epochs();
         if self.consensus.tick() {
             self.exchange_reports(out);
+            self.pass_leadership_to_preferred_zone();
         }
         self.check_health();
         self.tell_story();

@@ -63,6 +63,7 @@ impl Link {
         let (_, home) = homes[turn as usize % homes.len()];
 
         let hello = LinkHello {
+            zone: String::new(),
             lowest_version: OLDEST_VERSION,
             highest_version: *LINK_VERSIONS.end(),
             name: format!("lab-link-{turn}"),

@@ -159,6 +159,7 @@ impl Driver {
                     leader_only: self.options.leader_only,
                     wants_pieces: self.planner.has_met_silence(),
                     shares_search: self.planner.can_share_search(),
+                    zone: self.options.zone.clone().filter(|_| !self.options.fixed_endpoints).unwrap_or_default(),
                 };
                 self.attempts.push((id, Box::pin(connect(self.options.endpoint(&address), hello))));
             }

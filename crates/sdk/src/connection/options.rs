@@ -29,6 +29,8 @@ pub struct Options {
     pub endpoints: Vec<String>,
     /// Use only `endpoints`. Otherwise it also uses what the gateways list, and so follows them as they are replaced.
     pub fixed_endpoints: bool,
+    /// The zone that this process is in. Gateways then send it to one in that zone, unless `fixed_endpoints` is set.
+    pub zone: Option<String>,
     pub credentials: Credentials,
     /// Refuse any other cluster. If absent, the first cluster reached is the one.
     pub cluster: Option<String>,
@@ -49,6 +51,7 @@ impl Options {
         Self {
             endpoints: endpoints.into_iter().map(Into::into).collect(),
             fixed_endpoints: false,
+            zone: None,
             credentials: Credentials::default(),
             cluster: None,
             leader_only: false,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::BytesMut;
 use gavel_core::{
     Name, Names, SessionId,
-    handler::{Assignments, Departure, Directory, GatewayId, GatewayReport, LinkStatus, Reply, Request},
+    handler::{Assignments, Departure, Destination, Directory, GatewayId, GatewayReport, LinkStatus, Reply, Request},
 };
 use gavel_proto::{self as proto, Code, LINK_VERSIONS, LinkHello, LinkPing, LinkReplies, LinkReply, Problem};
 
@@ -34,7 +34,9 @@ pub fn link_hello(hello: LinkHello, cluster: &str) -> Result<GatewayId, Problem>
     }
     same_cluster(&hello.cluster, cluster)?;
     let address = text("a gateway's address", &hello.address, ADDRESS_BYTES)?;
-    Ok(GatewayId { name: name("a gateway's name", &hello.name)?, address, is_embedded: false })
+    let zone = proto::limits::check_zone(&hello.zone);
+    let zone = zone.map_err(|why| Problem::new(Code::Invalid, format!("a gateway's zone {why}")))?.into();
+    Ok(GatewayId { name: name("a gateway's name", &hello.name)?, address, zone, is_embedded: false })
 }
 
 pub fn link_ping(LinkPing { is_home, streams, delay_us, is_draining, is_congested }: LinkPing) -> Request {
@@ -48,6 +50,10 @@ pub fn link_departure(departure: proto::link_request::Departure, on_behalf_of: O
 
 fn strings(names: &[Name]) -> Vec<String> {
     names.iter().map(ToString::to_string).collect()
+}
+
+fn destination(Destination { address, zone }: &Destination) -> proto::Destination {
+    proto::Destination { address: address.to_string(), zone: zone.to_string() }
 }
 
 impl Sender {
@@ -76,6 +82,8 @@ impl Sender {
             replicas: strings(&directory.replicas),
             gateways: strings(&directory.gateways),
             underused: strings(&directory.underused),
+            zone: directory.zone.to_string(),
+            destinations: directory.destinations.iter().map(destination).collect(),
             revoked: strings(&directory.revoked),
         });
         LinkReplies { status, directory, items: Vec::new() }

@@ -269,8 +269,13 @@ impl Machine {
         // Recovery syncs whatever it finds.
         entries.iter().for_each(|entry| env.referee.log.note_synced(self.index, entry.position));
         let address = address(self.index).into();
-        let settings =
-            Settings { address, secret: Secret(self.boot.0), ..env.profile.draw_replica_settings(&mut env.random) };
+        let zone = env.profile.zones.known_to(Some(self.index)).into();
+        let settings = Settings {
+            address,
+            zone,
+            secret: Secret(self.boot.0),
+            ..env.profile.draw_replica_settings(&mut env.random)
+        };
         tracing::info!(replica = self.index, ?settings);
         env.referee.note_settings(self.index, &settings);
         let threads =

@@ -259,8 +259,9 @@ impl Streams {
         let connection = env.connect(Caller::Party(self.party), node);
         self.attempts.insert(id, connection);
         let shares_search = self.planner.can_share_search();
+        let zone = env.profile.zones.known_to(None).into();
         let hello =
-            request::Body::Hello(Hello { protocol_version: PROTOCOL_VERSION, shares_search, ..Hello::default() });
+            request::Body::Hello(Hello { protocol_version: PROTOCOL_VERSION, shares_search, zone, ..Hello::default() });
         env.send(
             connection,
             Direction::FromCaller,

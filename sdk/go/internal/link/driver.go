@@ -73,7 +73,7 @@ func (d *driver) perform(ctx context.Context, action action, a *attempt) {
 		if d.events != nil && d.current == noStream && a.target.failures == warnAfterFailures {
 			d.options.Logger.Warn("gavel: still looking for a gateway", "why", d.lastFailure)
 		}
-		hello := &pb.Hello{ProtocolVersion: pb.Version, Cluster: d.options.Cluster}
+		hello := &pb.Hello{ProtocolVersion: pb.Version, Cluster: d.options.Cluster, Zone: d.options.Zone}
 		hello.SharesSearch, hello.WantsPieces = d.endpoints.mayHaveSeveral(), d.hasMetSilence
 		d.dialled[a] = dial(ctx, a.target.address, d.creds, hello)
 		go awaitGreeting(a, d.dialled[a], d.greetings)

@@ -27,6 +27,7 @@ type Options struct {
 	TokenFile        string
 	KeepaliveTimeout time.Duration
 	Logger           *slog.Logger
+	Zone             string
 }
 
 // complete fills in the defaults and checks the endpoints.
@@ -51,6 +52,10 @@ func (o Options) complete(hasTLS bool) (Options, error) {
 	o.Endpoints = endpoints
 	o.FixedEndpoints = o.FixedEndpoints || os.Getenv("GAVEL_FIXED_ENDPOINTS") == "true"
 	o.Cluster = cmp.Or(o.Cluster, os.Getenv("GAVEL_CLUSTER"))
+	o.Zone = cmp.Or(o.Zone, os.Getenv("GAVEL_ZONE"))
+	if o.FixedEndpoints {
+		o.Zone = "" // It could not go where it was sent.
+	}
 	o.KeepaliveTimeout = cmp.Or(max(o.KeepaliveTimeout, 0), defaultKeepaliveTimeout)
 	o.Logger = logging.Impatient(o.Logger)
 	return o, nil

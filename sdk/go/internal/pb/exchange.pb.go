@@ -842,7 +842,10 @@ type Hello struct {
 	// The sender has other addresses to try, and takes part in a shared search: see Unavailable.
 	SharesSearch bool `protobuf:"varint,5,opt,name=shares_search,json=sharesSearch,proto3" json:"shares_search,omitempty"`
 	// Send large frames in pieces, so that one on a thin link is not taken for silence.
-	WantsPieces   bool `protobuf:"varint,6,opt,name=wants_pieces,json=wantsPieces,proto3" json:"wants_pieces,omitempty"`
+	WantsPieces bool `protobuf:"varint,6,opt,name=wants_pieces,json=wantsPieces,proto3" json:"wants_pieces,omitempty"`
+	// The sender's zone. A gateway in another may later send a GoAway that names one there. Leave it out if you would
+	// not dial the addresses that you are told of.
+	Zone          string `protobuf:"bytes,7,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -910,6 +913,13 @@ func (x *Hello) GetWantsPieces() bool {
 		return x.WantsPieces
 	}
 	return false
+}
+
+func (x *Hello) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 // The gateway is serving, and may know of no participant on this stream, so each must claim its session.
@@ -1241,11 +1251,11 @@ func (*Moved) Descriptor() ([]byte, []int) {
 	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{11}
 }
 
-// The gateway is stopping, or is slow. It goes on serving while you find another.
+// The gateway is stopping, is slow, or is in another zone. It goes on serving while you find another.
 type GoAway struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Reason string                 `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
-	// A listed address whose gateway has few streams, if there is one.
+	// A listed address whose gateway has few streams or is in your zone, if there is one.
 	TryFirst      string `protobuf:"bytes,2,opt,name=try_first,json=tryFirst,proto3" json:"try_first,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2807,14 +2817,15 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\tUnaryCall\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12'\n" +
-	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\"\xbb\x01\n" +
+	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\"\xcf\x01\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\tR\acluster\x12\x1f\n" +
 	"\vleader_only\x18\x03 \x01(\bR\n" +
 	"leaderOnly\x12#\n" +
 	"\rshares_search\x18\x05 \x01(\bR\fsharesSearch\x12!\n" +
-	"\fwants_pieces\x18\x06 \x01(\bR\vwantsPiecesJ\x04\b\x04\x10\x05\"u\n" +
+	"\fwants_pieces\x18\x06 \x01(\bR\vwantsPieces\x12\x12\n" +
+	"\x04zone\x18\a \x01(\tR\x04zoneJ\x04\b\x04\x10\x05\"u\n" +
 	"\aWelcome\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
 	"\agateway\x18\x02 \x01(\tR\agateway\x12\x1c\n" +

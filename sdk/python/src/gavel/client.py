@@ -54,6 +54,8 @@ class AsyncClient(QueueCalls):
         cluster: The only cluster to accept. By default $GAVEL_CLUSTER, or else the first that is reached.
         fixed_endpoints: Use only the endpoints, as does GAVEL_FIXED_ENDPOINTS=true. Otherwise the addresses that the
             gateways list are dialled too, so that the cluster is still found when they have been replaced.
+        zone: The zone that this process is in. Gateways then send it to one in that zone, unless the endpoints are
+            fixed. By default $GAVEL_ZONE.
         credentials: For a secured cluster. By default, what the environment names.
         keepalive_timeout: How long a gateway that owes an answer may be silent before another is sought.
         deadline: How long a call may take, unless it is given a deadline of its own.
@@ -65,11 +67,12 @@ class AsyncClient(QueueCalls):
         *,
         cluster: str | None = None,
         fixed_endpoints: bool = False,
+        zone: str | None = None,
         credentials: Credentials | None = None,
         keepalive_timeout: float = 0.25,
         deadline: Seconds = 40,
     ) -> None:
-        options = Options(endpoints, cluster, credentials, keepalive_timeout, fixed_endpoints)
+        options = Options(endpoints, cluster, credentials, keepalive_timeout, fixed_endpoints, zone)
         self._link = Link(options)
         # The link's own tasks keep it alive, so a client that is dropped unclosed would leak its connection.
         weakref.finalize(self, _thread.tidy, self._link.close).atexit = False
@@ -423,6 +426,7 @@ class Client:
         *,
         cluster: str | None = None,
         fixed_endpoints: bool = False,
+        zone: str | None = None,
         credentials: Credentials | None = None,
         keepalive_timeout: float = 0.25,
         deadline: Seconds = 40,
@@ -431,6 +435,7 @@ class Client:
             endpoints,
             cluster=cluster,
             fixed_endpoints=fixed_endpoints,
+            zone=zone,
             credentials=credentials,
             keepalive_timeout=keepalive_timeout,
             deadline=deadline,

@@ -62,6 +62,7 @@ pub struct Program {
     path: PathBuf,
     arguments: Vec<OsString>,
     fixed_endpoints: bool,
+    zone: Option<String>,
     /// So that the program's own `gavel` commands act as this worker.
     credentials: Vec<(&'static str, PathBuf)>,
     /// The soft limit that the worker was started with. A higher one breaks programs that use `select`.
@@ -81,6 +82,7 @@ impl Program {
             path,
             arguments: arguments.to_vec(),
             fixed_endpoints: endpoints.fixed_endpoints,
+            zone: endpoints.zone.clone(),
             credentials: files.into_iter().filter_map(absolute).collect(),
             file_limit: raise_file_limit(slots)?,
             pool: Pool::new()?,
@@ -168,6 +170,7 @@ impl Program {
         let mut command = supervisor::command(self.file_limit, &self.path, &self.arguments);
         command
             .env("GAVEL_FIXED_ENDPOINTS", self.fixed_endpoints.to_string())
+            .envs(self.zone.iter().map(|zone| ("GAVEL_ZONE", zone)))
             .envs(self.credentials.iter().cloned())
             .env_remove(PARENT_VARIABLE)
             // The worker's own has nothing to do with any job.

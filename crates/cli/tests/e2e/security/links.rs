@@ -75,7 +75,14 @@ impl Link {
 
 fn hello(cluster: &Cluster) -> LinkHello {
     let cluster = cluster.authority().cluster().into();
-    LinkHello { lowest_version: 1, highest_version: 1000, cluster, name: "g".into(), address: "127.0.0.1:1".into() }
+    LinkHello {
+        lowest_version: 1,
+        highest_version: 1000,
+        cluster,
+        name: "g".into(),
+        address: "127.0.0.1:1".into(),
+        zone: String::new(),
+    }
 }
 
 fn item(id: u64, body: Body) -> LinkRequest {

@@ -52,6 +52,7 @@ impl Bulletin {
         let replica = ReplicaView {
             name: status.name.clone(),
             address: Some(monitor.address.clone()),
+            zone: monitor.zone.clone(),
             condition: condition.into(),
             unavailable: status.unavailable.clone(),
             epoch: status.epoch,

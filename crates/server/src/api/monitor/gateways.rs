@@ -14,6 +14,7 @@ pub(in crate::api) fn linked(replica: &Replica, own_name: &str) -> Vec<GatewayVi
     let view = |LinkedGateway { id, report, is_silent, .. }| GatewayView {
         name: id.name.to_string(),
         address: id.address.to_string(),
+        zone: (!id.zone.is_empty()).then(|| id.zone.to_string()),
         home: (report.is_home && !is_silent).then(|| own_name.into()),
         streams: report.streams as u64,
         delay_ms: report.delay.as_micros() as f64 / 1000.0,

@@ -18,6 +18,7 @@ use super::{
     Glance, Monitor,
     listings::{Shards, attachments},
     words::{Quorum, is_stalled, owed_for_ms},
+    zones,
 };
 use crate::{
     api::{access::Caller, service::Result},
@@ -180,6 +181,10 @@ impl Scrape {
         let Quorum { voters, counted, needed, .. } = Quorum::among(&self.replicas);
         page.gauge("gavel_voting_replicas", "Members that vote.", voters as u64)?;
         page.gauge("gavel_spare_replicas", "How many more can be lost. Negative without a majority.", counted as i64 - needed as i64)?;
+        let zones = zones::of(&self.replicas);
+        page.gauges("gavel_zone_voters", "Members that vote, by zone.", "zone", zones.iter().map(|zone| (zone.name, zone.voters as u64)))?;
+        let critical = zones.iter().filter(|zone| zone.is_critical).count();
+        page.gauge("gavel_critical_zones", "Zones outside which there are too few voters for a majority.", critical as u64)?;
         page.gauge("gavel_epoch", "The newest epoch applied.", status.epoch)?;
         if let Some(lag) = self.glance.load.lag {
             page.gauge("gavel_lag_seconds", "How much older its state is than the newest of its peers'.", lag.as_secs_f64())?;

@@ -14,6 +14,7 @@ pub(super) mod metrics;
 mod roster;
 mod survey;
 mod words;
+mod zones;
 
 use std::{
     path::PathBuf,
@@ -45,6 +46,7 @@ pub(super) struct Monitor {
     gateway: GatewayHandle,
     /// Where clients reach this replica.
     address: String,
+    zone: Option<String>,
     data: PathBuf,
     started_at_ms: u64,
     glance: Survey<Glance>,
@@ -95,6 +97,7 @@ impl Monitor {
     pub(super) fn new(service: Arc<Service>, gateway: GatewayHandle, address: String, data: PathBuf) -> Self {
         let (glance, listings, memory) = Default::default();
         Self {
+            zone: gateway.with(|gateway| gateway.zone().map(String::from)),
             service,
             gateway,
             address,
@@ -230,6 +233,7 @@ impl Monitor {
             summary: words::summary(&status.name, &replicas, takes_writes),
             warnings: words::replica_warnings(&replicas)
                 .chain(status.closed.then(|| words::CLOSED.into()))
+                .chain(zones::warning(&replicas))
                 .chain(gateways::warnings(&gateways))
                 .chain(memory.shard_warnings.sentences())
                 .collect(),

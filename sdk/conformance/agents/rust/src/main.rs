@@ -30,6 +30,7 @@ async fn main() {
     let fixed_endpoints = env::var("GAVEL_FIXED_ENDPOINTS").is_ok_and(|value| value == "true");
     let (cluster, credentials) = (env::var("GAVEL_CLUSTER").ok(), Credentials::from_env().unwrap());
     let mut options = Options { cluster, fixed_endpoints, credentials, ..Options::new(endpoints.split(',')) };
+    options.zone = env::var("GAVEL_ZONE").ok();
     if let Ok(millis) = env::var("KEEPALIVE_TIMEOUT_MS") {
         options.keepalive_timeout = Duration::from_millis(millis.parse().unwrap());
     }

@@ -159,7 +159,7 @@ class Link:
             case Attempt(target):
                 if self._participant and not self._stream and target.failures == _WARN_AFTER_FAILURES:
                     _log.log(logging.WARNING, "still looking for a gateway: %s", self._planner.problem())
-                hello = pb.Hello(protocol_version=_wire.VERSION, cluster=self.onward.cluster)
+                hello = pb.Hello(protocol_version=_wire.VERSION, cluster=self.onward.cluster, zone=self.onward.zone)
                 hello.shares_search = self._planner.endpoints.may_have_several()
                 hello.wants_pieces = self._planner.has_met_silence
                 self._attempts[Stream(target.address, self.onward.credentials, hello, self._on_news)] = action

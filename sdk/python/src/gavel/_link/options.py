@@ -19,6 +19,7 @@ class Options:
         credentials: Credentials | None,
         keepalive_timeout: float,
         fixed_endpoints: bool,
+        zone: str | None,
     ) -> None:
         if endpoints is None:
             endpoints = os.environ.get("GAVEL_ENDPOINTS") or _DEV_ENDPOINTS
@@ -31,6 +32,8 @@ class Options:
             raise ValueError("no endpoints were given; name at least one gateway or replica")
         self.fixed_endpoints = fixed_endpoints or os.environ.get("GAVEL_FIXED_ENDPOINTS") == "true"
         self.cluster = cluster or os.environ.get("GAVEL_CLUSTER", "")
+        # With fixed endpoints, it could not go where it was sent.
+        self.zone = "" if self.fixed_endpoints else zone or os.environ.get("GAVEL_ZONE", "")
         self.keepalive_timeout = keepalive_timeout
 
 

@@ -29,7 +29,7 @@ class Worker:
     """Takes jobs from a cluster, and keeps its lease while it runs them.
 
     Args:
-        endpoints, cluster, fixed_endpoints, credentials, keepalive_timeout: As for a client.
+        endpoints, cluster, fixed_endpoints, zone, credentials, keepalive_timeout: As for a client.
         name: Random by default. A worker that restarts under the same name gives up its old jobs at once, without
             waiting for the lease to run out.
         slots: How many jobs to run at once.
@@ -45,12 +45,13 @@ class Worker:
         grace: Seconds | None = None,
         cluster: str | None = None,
         fixed_endpoints: bool = False,
+        zone: str | None = None,
         credentials: Credentials | None = None,
         keepalive_timeout: float = 0.25,
     ) -> None:
         if slots < 1:
             raise ValueError("a worker needs at least one slot")
-        self._options = Options(endpoints, cluster, credentials, keepalive_timeout, fixed_endpoints)
+        self._options = Options(endpoints, cluster, credentials, keepalive_timeout, fixed_endpoints, zone)
         self._name, self._slots = name, slots
         self._handlers: dict[str, Handler] = {}
         self._session: Session | None = None
@@ -103,6 +104,7 @@ class Worker:
                 known.endpoints,
                 cluster=known.cluster,
                 fixed_endpoints=known.fixed_endpoints,
+                zone=known.zone,
                 credentials=known.credentials,
                 keepalive_timeout=known.keepalive_timeout,
             )

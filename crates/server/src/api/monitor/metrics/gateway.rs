@@ -68,6 +68,9 @@ pub(super) fn encode(stats: &Stats, page: &mut Page) -> fmt::Result {
     page.gauge("gavel_gateway_draining", "Whether it is sending its streams to other gateways.", u64::from(stats.is_draining))?;
     page.gauge("gavel_gateway_shedding", "Whether it is shedding load.", u64::from(stats.is_shedding))?;
     page.gauge("gavel_gateway_streams", "Streams connected to it.", stats.streams as u64)?;
+    page.gauges("gavel_zone_info", "The zone that this process is in. Always 1.", "zone", [(stats.zone.as_deref().unwrap_or_default(), 1u64)])?;
+    page.gauge("gavel_gateway_streams_from_other_zones", "Its streams that say that they are in another zone.", stats.streams_from_other_zones as u64)?;
+    page.gauge("gavel_gateway_home_in_other_zone", "Whether its home is outside its own zone.", u64::from(stats.is_home_in_other_zone))?;
     page.gauge("gavel_gateway_participants", "Shards and workers that it relays for.", stats.participants as u64)?;
     page.gauge("gavel_gateway_queued_calls", "Calls in its admission queue.", stats.queued_calls as u64)?;
     page.gauge("gavel_gateway_forwarded_calls", "Calls that wait for a replica's answer.", stats.forwarded_calls as u64)?;
