@@ -35,6 +35,7 @@ pub(crate) struct Streams {
     current: Option<(Outgoing, usize)>,
     attempts: BTreeMap<AttemptId, ConnectionId>,
     lingering: Option<Lingering>,
+    was_welcomed: bool,
     is_participant: bool,
     /// As the party last said.
     need: Need,
@@ -66,6 +67,7 @@ impl Streams {
             lingering: None,
             is_participant,
             need: Need::Nothing,
+            was_welcomed: false,
             last_call: 0,
             lost_through: 0,
         }
@@ -151,7 +153,10 @@ impl Streams {
         self.current.iter_mut().for_each(|(stream, _)| stream.hear(&frame));
         for reply in frame.items {
             match reply.body.expect("replies have bodies") {
-                reply::Body::Welcome(_) => news.push(News::Welcome),
+                reply::Body::Welcome(_) => {
+                    self.was_welcomed = true;
+                    news.push(News::Welcome);
+                }
                 reply::Body::GoAway(_) => env.referee.count("streams sent away"),
                 reply::Body::Unavailable(_) => env.referee.count("streams told of an outage"),
                 reply::Body::Addresses(_) => env.referee.count("lists of addresses heard"),
@@ -259,9 +264,15 @@ impl Streams {
         let connection = env.connect(Caller::Party(self.party), node);
         self.attempts.insert(id, connection);
         let shares_search = self.planner.can_share_search();
+        let cluster = if self.was_welcomed { crate::group::CLUSTER.into() } else { String::new() };
         let zone = env.profile.zones.known_to(None).into();
-        let hello =
-            request::Body::Hello(Hello { protocol_version: PROTOCOL_VERSION, shares_search, zone, ..Hello::default() });
+        let hello = request::Body::Hello(Hello {
+            protocol_version: PROTOCOL_VERSION,
+            shares_search,
+            zone,
+            cluster,
+            ..Hello::default()
+        });
         env.send(
             connection,
             Direction::FromCaller,

@@ -19,6 +19,7 @@ mod sick_disks;
 mod slowness;
 mod truncation;
 mod with_random_faults;
+mod zones;
 
 use gavel_core::Kind;
 use gavel_gateway::HomePolicy;

@@ -10,7 +10,7 @@ use gavel_sim::{Fault::*, Loss, Order, Slowness, World, ms};
 use crate::{GATEWAY, OTHER_GATEWAY, REPLICAS, SHARD, Script, WORKER, gateway_story, progress, story};
 
 /// Has a client send fifty transactions a second, which must all commit. Returns the longest that one took.
-fn worst_wait(world: &mut World, client: usize, span: Duration) -> Duration {
+pub(crate) fn worst_wait(world: &mut World, client: usize, span: Duration) -> Duration {
     let earlier = world.answers(client).len();
     let count = span.as_millis() as usize / 20;
     for nth in earlier..earlier + count {
