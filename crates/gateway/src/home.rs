@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use gavel_outlier::{Detector, SUSPECT_AFTER};
+use gavel_outlier::{Detector, SUSPECT_AFTER, is_outlier};
 
 use crate::{
     LinkId, REPLICAS_REMEMBERED,
@@ -115,6 +115,9 @@ impl Home {
         let cause = match current.zip(best) {
             Some((current, best)) => {
                 let home = &links[&self.link?];
+                // A far home is left for a near one, but its distance is not held against it afterwards.
+                let is_far = links.values().any(|other| other.is_serving(now) && is_far_beside(home, other));
+                let current = Drawbacks { is_slow: current.is_slow && !is_far, ..current };
                 let cause = self.cause_to_leave(current, best, home.delay(now).saturating_sub(slack), now)?;
                 if current.is_failing || current.is_slow {
                     self.avoid(&home.directory.replica, now);
@@ -168,8 +171,16 @@ impl Home {
         recent.map_or(FAILOVER_DELAY, |(_, delay)| delay)
     }
 
-    fn is_against_policy(&self, link: &Link) -> bool {
-        link.status.as_ref().is_some_and(|status| status.leads) != (self.policy == HomePolicy::Leader)
+    /// Sparing the leader is not worth a journey to another region and back.
+    fn is_against_policy(&self, link: &Link, links: &BTreeMap<LinkId, Link>, now: Duration) -> bool {
+        let leads = |link: &Link| link.status.as_ref().is_some_and(|status| status.leads);
+        let would_do = |other: &Link| {
+            !leads(other) && other.is_serving(now) && !is_far_beside(other, link) && !is_shunned(other, links, now)
+        };
+        match self.policy {
+            HomePolicy::Follower => leads(link) && links.values().any(would_do),
+            HomePolicy::Leader => !leads(link),
+        }
     }
 
     fn count_sound_replicas(&mut self, links: &BTreeMap<LinkId, Link>, now: Duration) {
@@ -188,7 +199,7 @@ impl Home {
 
     fn find_slow(&mut self, links: &BTreeMap<LinkId, Link>, now: Duration) {
         // The leader applies each entry first, so it is no measure of what a follower should achieve. Nor is one that is left idle.
-        let is_a_measure = |link: &Link| !self.is_against_policy(link) && !is_shunned(link, links, now);
+        let is_a_measure = |link: &Link| !self.is_against_policy(link, links, now) && !is_shunned(link, links, now);
         let comparable = links.values().filter(|link| link.is_serving(now) && is_a_measure(link));
         let best = comparable.map(|link| link.delay(now).max(link.average_delay.get())).min();
 
@@ -209,7 +220,7 @@ impl Home {
             Drawbacks {
                 is_failing: is_failing(link, links, now),
                 is_leaving: status.is_leaving,
-                is_against_policy: self.is_against_policy(link) && !self.keeps_although_it_leads(id, now),
+                is_against_policy: self.is_against_policy(link, links, now) && !self.keeps_although_it_leads(id, now),
                 is_slow: self.slowness[&id].late_for() >= SUSPECT_AFTER,
                 was_found_slow: self.link != Some(id) && is_shunned(link, links, now),
                 was_slow: self.link != Some(id) && self.is_avoided(link, now),
@@ -225,6 +236,10 @@ impl Home {
 /// gateway's own network is the likelier cause, and sending everything twice would make that worse.
 pub(crate) fn is_failing(link: &Link, links: &BTreeMap<LinkId, Link>, now: Duration) -> bool {
     count_far_better(link, links, now) > 0
+}
+
+fn is_far_beside(link: &Link, other: &Link) -> bool {
+    is_outlier(link.distance(), other.distance())
 }
 
 /// Whether a replica was lately found slow by its peers, and can be spared. The leader and two more must be left, or
@@ -243,5 +258,5 @@ fn count_far_better(link: &Link, links: &BTreeMap<LinkId, Link>, now: Duration) 
     let delay = link.delay(now);
     let is_far_better =
         |other: &&Link| other.is_serving(now) && 4 * other.delay(now).max(other.average_delay.get()) < delay;
-    if delay > FAILOVER_DELAY { links.values().filter(is_far_better).count() } else { 0 }
+    if delay > link.distance() + FAILOVER_DELAY { links.values().filter(is_far_better).count() } else { 0 }
 }

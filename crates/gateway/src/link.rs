@@ -7,7 +7,7 @@ use gavel_proto::{Directory, LinkPing, LinkRequest, LinkRequests, LinkStatus, Pr
 use crate::{
     MovingAverage,
     call::Call,
-    tuning::{FRAMES_IN_FLIGHT, LINK_TIMEOUT, OVERDUE_AFTER},
+    tuning::{FRAMES_IN_FLIGHT, LINK_TIMEOUT, LONGEST_DISTANCE, OVERDUE_AFTER},
 };
 
 /// Enough to measure a delay of a second. A replica that is further behind is measured by its oldest pings alone.
@@ -75,6 +75,8 @@ pub(crate) struct Link {
     last_delay: Duration,
     pub(crate) least_delay: Option<Duration>,
     pub(crate) average_delay: MovingAverage,
+    /// The shortest time that a frame has taken to be acknowledged. Unlike a delay, it never includes a disk's.
+    least_round_trip: Option<Duration>,
 }
 
 /// A frame that is being filled.
@@ -118,6 +120,11 @@ impl Link {
         self.unacknowledged.front().map_or(Duration::ZERO, |&(_, sent_at)| now - sent_at)
     }
 
+    /// The part of every round trip that is neither a queue nor a failure.
+    pub(crate) fn distance(&self) -> Duration {
+        self.least_round_trip.unwrap_or_default()
+    }
+
     /// How late the replica is now. One figure covers its network, its processor, its disk and its link to the leader.
     pub(crate) fn delay(&self, now: Duration) -> Duration {
         self.unmet.front().map_or(Duration::ZERO, |ping| now - ping.sent_at).max(self.last_delay)
@@ -146,6 +153,7 @@ impl Link {
     pub(crate) fn take_status(&mut self, status: LinkStatus, newest_index: u64, now: Duration) {
         while let Some((_, sent_at)) = self.unacknowledged.pop_front_if(|(id, _)| *id <= status.ping) {
             self.status_since = sent_at;
+            self.least_round_trip = Some(self.least_round_trip.unwrap_or(LONGEST_DISTANCE).min(now - sent_at));
         }
 
         // An index that no replica reports any more may have been false, and must not hold up the later pings for ever.
