@@ -7,7 +7,7 @@ use gavel_proto::{Directory, LinkPing, LinkRequest, LinkRequests, LinkStatus, Pr
 use crate::{
     MovingAverage,
     call::Call,
-    tuning::{FRAMES_IN_FLIGHT, LINK_TIMEOUT, LONGEST_DISTANCE, OVERDUE_AFTER},
+    tuning::{FAR_FRAME_SPACING, FRAMES_IN_FLIGHT, LINK_TIMEOUT, LONGEST_DISTANCE, OVERDUE_AFTER},
 };
 
 /// Enough to measure a delay of a second. A replica that is further behind is measured by its oldest pings alone.
@@ -201,7 +201,14 @@ impl Link {
     /// Whether a frame should be sent now, given whether the gateway has more for this link than it holds.
     pub(crate) fn wants_frame(&self, has_more: bool, now: Duration) -> bool {
         let has_news = !self.urgent.is_empty() || has_more || now >= self.next_ping_at;
-        has_news && now >= self.next_frame_at && self.unacknowledged.len() < FRAMES_IN_FLIGHT
+        has_news && now >= self.next_frame_at && self.may_add_frame(now)
+    }
+
+    /// Frames that cannot have been acknowledged yet hold no other up, or a long link would stand idle most of the time.
+    fn may_add_frame(&self, now: Duration) -> bool {
+        let Some(&(_, last_allowed_at)) = self.unacknowledged.get(FRAMES_IN_FLIGHT - 1) else { return true };
+        now < last_allowed_at + self.distance()
+            && self.unacknowledged.back().is_some_and(|&(_, sent_at)| now >= sent_at + FAR_FRAME_SPACING)
     }
 
     /// Starts a frame with what is urgent.

@@ -105,6 +105,26 @@ fn only_an_idle_embedded_gateway_skips_ticks_and_it_does_not_take_that_for_delay
 }
 
 #[test]
+fn a_long_link_is_kept_busy_until_its_acknowledgements_are_late() {
+    let mut fixture = Fixture::new(1, false);
+    fixture.gateway.close_link(fixture.replicas[0].link);
+    fixture.replicas[0].link = fixture.gateway.open_link();
+    let mut frames_in_a_second = |round_trip| {
+        fixture.replicas[0].round_trip = round_trip;
+        let before = fixture.gateway.counters.frames;
+        for _ in 0..100 {
+            let read = Request { body: Some(request::Body::GetJob(Default::default())), ..Request::default() };
+            fixture.gateway.take_request(fixture.streams[0], read);
+            fixture.run(ms(10));
+        }
+        fixture.gateway.counters.frames - before
+    };
+    frames_in_a_second(ms(80));
+    assert_eq!(frames_in_a_second(ms(80)), 100, "no call waits for another's acknowledgement");
+    assert!(frames_in_a_second(ms(5000)) < 5);
+}
+
+#[test]
 fn one_quick_link_hides_no_congestion_and_one_slow_link_shows_none() {
     for (links, slow, is_congested) in [(3, 2, true), (3, 1, false), (2, 1, false)] {
         let mut fixture = Fixture::new(links, false);

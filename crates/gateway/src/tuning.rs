@@ -10,6 +10,9 @@ pub const PING_EVERY: Duration = Duration::from_millis(20);
 /// frames grow with the load. One would add half a round trip to every request. Metric: `gavel_gateway_frames_total`.
 pub const FRAMES_IN_FLIGHT: usize = 2;
 
+/// On a long link, further frames follow those this far apart. Metric: `gavel_gateway_frames_total`.
+pub const FAR_FRAME_SPACING: Duration = Duration::from_millis(2);
+
 /// The longest round trip that is put down to distance, so that a link which has only ever been slow is not excused.
 /// Metric: `gavel_gateway_link_delay_seconds`.
 pub const LONGEST_DISTANCE: Duration = Duration::from_millis(200);
