@@ -95,6 +95,12 @@ impl Consensus {
         distances.get(self.roster().voters().count() / 2).copied()
     }
 
+    /// The least time that the network adds to a commit that this replica asks for.
+    pub fn commit_distance(&self) -> Option<Duration> {
+        let leader = self.leader()?;
+        Some(self.distance_to(leader) + self.candidacy_of(leader).majority_distance?)
+    }
+
     pub(super) fn rank_of(&self, id: ReplicaId) -> Rank {
         let Candidacy { is_unfit, preference, majority_distance, streams } = self.candidacy_of(id);
         let in_touch = self.roster().voters().filter(|&other| self.is_in_touch(other));

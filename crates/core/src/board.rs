@@ -46,6 +46,8 @@ pub struct Advice {
     pub(crate) leadership: Leadership,
     pub(crate) directory: Arc<Directory>,
     pub(crate) network_delay: Option<Duration>,
+    /// The least time that the network adds to a commit.
+    pub(crate) commit_distance: Duration,
     pub(crate) was_found_slow: bool,
     pub(crate) outliers: Vec<GatewayId>,
     /// The gateways that should pass on streams, each with the address to pass them to.

@@ -39,6 +39,8 @@ pub(crate) const RATE_PERIOD: Duration = Duration::from_millis(50);
 /// The gateways' window holds at least what the replica has lately saved in this time. They may fill about half of it.
 /// Metric: `gavel_gateway_link_window_bytes`.
 pub(crate) const WINDOW_SPAN: Duration = Duration::from_millis(100);
+/// That time grows by this many times the network's part in a commit, since a gateway may be as far away again.
+pub(crate) const WINDOW_DISTANCES: u32 = 4;
 /// For that it grows to at most so many times its setting, and to no more than the size after that.
 pub(crate) const WINDOW_GROWTH: usize = 8;
 pub(crate) const LARGEST_GROWN_WINDOW: usize = 32 << 20;

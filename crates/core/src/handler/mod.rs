@@ -23,7 +23,7 @@ use crate::{
     Advice, Board, CallerId, Code, Found, LookUp, Mail, Refusal, Settings, Ticket, Usage,
     mail::{ApplierToHandler, Closing, HandlerToApplier, HandlerToReplica, Service, Waiter},
     state::{Outgoing, View},
-    tuning::{LARGEST_GROWN_WINDOW, RATE_PERIOD, WINDOW_GROWTH, WINDOW_SPAN},
+    tuning::{LARGEST_GROWN_WINDOW, RATE_PERIOD, WINDOW_DISTANCES, WINDOW_GROWTH, WINDOW_SPAN},
 };
 
 #[derive(Debug)]
@@ -181,7 +181,8 @@ impl Handler {
     /// What all gateways together may have unsaved. It grows with the rate, so that it always covers a slow commit.
     fn window_bytes(&self) -> usize {
         let saved = self.others.recent_saved_bytes + self.saved_bytes.recent();
-        let by_rate = saved * (WINDOW_SPAN.as_millis() / RATE_PERIOD.as_millis()) as usize;
+        let span = WINDOW_SPAN + WINDOW_DISTANCES * self.advice.commit_distance;
+        let by_rate = saved * (span.as_millis() / RATE_PERIOD.as_millis()) as usize;
         by_rate.min(LARGEST_GROWN_WINDOW).clamp(self.least_window_bytes, WINDOW_GROWTH * self.least_window_bytes)
     }
 
