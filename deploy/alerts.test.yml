@@ -14,6 +14,16 @@ tests:
         expr: count by (alertname) (ALERTS{alertstate="firing"})
         exp_samples: [{labels: '{alertname="GavelNotTakingWrites"}', value: 1}]
 
+  - name: a zone that every majority needs warns, once that has lasted
+    interval: 1m
+    input_series:
+      - {series: 'gavel_critical_zones{job="gavel", instance="a"}', values: 1x40}
+    promql_expr_test:
+      - {eval_time: 20m, expr: 'count(ALERTS{alertstate="firing"})', exp_samples: []}
+      - eval_time: 35m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples: [{labels: '{alertname="GavelZoneHoldsMajority"}', value: 1}]
+
   - name: a cluster that is gone altogether pages
     interval: 15s
     input_series:

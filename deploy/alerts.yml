@@ -32,6 +32,16 @@ groups:
           description: "Restart no replica until the missing ones are back. `gavel cluster status` names them."
           runbook_url: docs/operations.md#a-replica-is-down-or-not-serving
 
+      - alert: GavelZoneHoldsMajority
+        expr: max by (job) (gavel_critical_zones) > 0
+        # Replacing a replica can tip the balance for a while.
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.job }} will stop taking writes if it loses one zone"
+          description: "`gavel cluster status` names the zone. Move replicas until every zone has under half of them."
+          runbook_url: docs/zones.md#placing-the-replicas
+
       - alert: GavelReplicaNotServing
         expr: gavel_serving == 0 and on (job) max by (job) (gavel_serving) == 1
         for: 5m

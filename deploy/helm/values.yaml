@@ -29,7 +29,7 @@ replicas:
     # which is why this is off. Turn it on for groups that span zones. See journal/decisions/containers.md.
     className: ""
     size: 1Gi
-  # More flags for `gavel server`, such as --key-retention=7d.
+  # More flags for `gavel server`, such as --key-retention=7d or --leader-zones=eu-1a,eu-1b.
   args: []
   # No limit on the processor: a leader that is throttled for 50 ms can be replaced.
   resources:

@@ -127,6 +127,8 @@ class Nodes:
         match variable.get("valueFrom"):
             case {"fieldRef": {"fieldPath": "metadata.name"}}:
                 return pod["metadata"]["name"]
+            case {"fieldRef": {"fieldPath": "metadata.labels['topology.kubernetes.io/zone']"}}:
+                return pod["metadata"].get("labels", {}).get("topology.kubernetes.io/zone", "")
             case {"configMapKeyRef": {"name": name, "key": key}}:
                 return self.objects["ConfigMap", name]["data"][key]
         return variable["value"]

@@ -62,6 +62,10 @@ readinessProbe:
 - name: GAVEL_NAME
   valueFrom:
     fieldRef: {fieldPath: metadata.name}
+# Kubernetes 1.35 and later copy this label from the node. Without it, the pod has no zone.
+- name: GAVEL_ZONE
+  valueFrom:
+    fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}
 - name: GAVEL_CLUSTER
   valueFrom:
     configMapKeyRef: {name: {{ .Release.Name }}-cluster, key: id}

@@ -165,4 +165,11 @@ async fn the_installer_takes_names_and_ipv6_addresses() {
     let unit = fs::read_to_string(site.path("machines/localhost/etc/systemd/system/gavel.service.d/witness.conf"));
     assert_mentions(&unit.unwrap(), &["ReadWritePaths=/var/second/gavel\n"]);
     assert!(site.path("machines/localhost/var/second/gavel").is_dir());
+
+    fs::write(site.path("a.own.toml"), "\u{feff}zone = 'west'").unwrap();
+    let mut install = Command::new(sources.join("../../deploy/install"));
+    install.arg("a=localhost").env("PATH", &path).env_remove("GAVEL_AUTHORITY");
+    assert_mentions(&in_site(install).await.exits(0).stderr, &["a has no lasting witness"]);
+    let settings = fs::read_to_string(site.path("machines/localhost/etc/gavel/gavel.toml")).unwrap();
+    assert_mentions(&settings, &["\nzone = 'west'"]);
 }
