@@ -14,7 +14,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from .waiting import until
+from .waiting import PATIENCE, until
 
 LEASE = 2.0
 _STRETCHED_FOR = 5.0
@@ -147,6 +147,11 @@ def is_ready(endpoint: str) -> bool:
             return True
     except OSError:
         return False
+
+
+def metric(endpoint: str, series: str) -> float:
+    with _http.open(f"http://{endpoint}/metrics", timeout=PATIENCE) as page:
+        return next(float(line.split()[1]) for line in page if line.startswith(f"{series} ".encode()))
 
 
 def _status(endpoint: str) -> Any:

@@ -45,3 +45,4 @@ mod traces;
 mod transactions;
 mod values;
 mod workers;
+mod zones;

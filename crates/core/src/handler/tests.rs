@@ -960,3 +960,14 @@ fn a_call_that_was_sent_only_in_an_epoch_that_is_over_is_no_longer_in_doubt() {
     fixture.flush();
     assert!(matches!(fixture.answer_to(call), Some(Reply::Refused(why)) if why.code == Code::NoQuorum));
 }
+
+#[test]
+fn the_gateways_window_covers_a_distant_commit() {
+    let mut fixture = Fixture::new(Settings::default());
+    let handler = fixture.handler();
+    // That is 40 MiB a second.
+    handler.saved_bytes.add(2 << 20);
+    assert_eq!(handler.window_bytes(), 4 << 20);
+    std::sync::Arc::make_mut(&mut handler.advice).commit_distance = Duration::from_millis(100);
+    assert_eq!(handler.window_bytes(), 20 << 20);
+}

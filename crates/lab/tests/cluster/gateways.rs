@@ -5,7 +5,7 @@ use crate::{
     lab::{Lab, lacked_privileges, text, workload},
 };
 
-fn passes_small(name: &str, settings: &[&str]) {
+pub fn passes_small(name: &str, settings: &[&str]) {
     let settings = ["warmup_s=2"].iter().chain(settings).flat_map(|setting| ["--set", setting]);
     passes(name, &Vec::from_iter(SMALL.iter().copied().chain(settings)));
 }

@@ -8,3 +8,4 @@ mod secured;
 mod slow;
 mod tool;
 mod versus;
+mod zones;
