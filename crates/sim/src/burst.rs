@@ -6,7 +6,7 @@ use crate::{
     clock::ms,
     env::{Env, Event},
     fault::Fault,
-    party::new_origin,
+    party::{new_origin, with_controls},
     work::{LONG_ERROR, LONG_VOTE, Order, QUEUES, SLOW},
     world::World,
 };
@@ -49,7 +49,7 @@ impl Burst {
 
     fn order(self, env: &mut Env) -> Order {
         let job = match self {
-            Self::DelayedJobs => job("", env).delay(ms(500)),
+            Self::DelayedJobs => with_controls(job("", env).delay(ms(500)), env),
             Self::JobsThatTimeOut => job(SLOW, env).timeout(ms(400)).retries(2, ms(50)),
             Self::JobsOfADyingWorker => job(SLOW, env),
             Self::JobsWithLongErrors => job(LONG_ERROR, env).retries(2, ms(300)),

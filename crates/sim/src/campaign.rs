@@ -33,6 +33,8 @@ pub const GATEWAY_SEEDS: u64 = 2_000_000_000;
 pub const RESTORING_SEEDS: u64 = 3_000_000_000;
 /// From this seed on, an operator keeps schedules, aborts transactions, and either removes a shard or restores a backup.
 pub const INTERVENING_SEEDS: u64 = 7_000_000_000;
+/// From this seed on, jobs have concurrency keys and times to run at, and queues have limits. Some clusters are restored.
+pub const JOB_CONTROL_SEEDS: u64 = 8_000_000_000;
 /// From this seed on, the cluster goes back under running shards, or shards move between copies of their disks.
 pub const DIVERGING_SEEDS: u64 = 9_000_000_000;
 
@@ -78,9 +80,11 @@ pub fn run_seed(seed: u64) -> Result<Tally, Failure> {
         return catch_failure(seed, || divergence::run(random));
     }
     let mut profile = Profile::draw(&mut random);
-    profile.has_interventions = seed >= INTERVENING_SEEDS;
+    profile.has_interventions = (INTERVENING_SEEDS..JOB_CONTROL_SEEDS).contains(&seed);
     if profile.has_interventions && seed.is_multiple_of(2) {
         profile.shards = profile.shards.max(2);
+    } else if seed >= JOB_CONTROL_SEEDS {
+        profile.add_job_controls(&mut random);
     } else if seed >= RESTORING_SEEDS {
         profile.add_restores(&mut random);
     } else if seed >= GATEWAY_SEEDS {
@@ -148,6 +152,9 @@ impl World {
         self.run_until(RESUME_WITHIN, |world| world.env.referee.log.model.applied().0 > 2);
         self.grow();
         self.start_interventions();
+        if self.env.profile.limits_queues {
+            self.review_limits();
+        }
         if self.env.profile.restores > 0 {
             self.lose_and_restore();
         } else if self.env.profile.burst_size > 0 {

@@ -43,6 +43,7 @@ pub(crate) enum Event {
     /// The operator looks at what a restore has left in doubt.
     ReviewDoubts,
     Intervene,
+    ReviewLimits,
 }
 
 pub(crate) struct Env {

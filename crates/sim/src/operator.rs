@@ -1,17 +1,18 @@
 //! A careful operator, who reads the shards' own data to settle the transactions that a restore has left in doubt,
-//! and reopens the cluster only when no key from after the backup will be sent again.
+//! and reopens the cluster only when no key from after the backup will be sent again. The same operator limits queues.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use gavel_core::{
     Key,
-    state::{Doubt, Evidence, Order},
+    state::{Doubt, Evidence, Order, QueueChange, QueueLimits},
 };
 
 use crate::{
     clock::{ms, true_wall},
     env::Event,
     party::{Party, Role},
+    work::QUEUES,
     world::World,
 };
 
@@ -47,6 +48,27 @@ impl World {
             let Some(commit) = earlier.or_else(|| self.reach_verdict(&doubt)) else { continue };
             self.give_order(machine, Order::Settle { key: doubt.key, commit, despite_silent_shards: false });
         }
+    }
+
+    /// Changes a queue's limits now and then or, once the faults are over, lifts them.
+    pub(crate) fn review_limits(&mut self) {
+        self.env.schedule(self.env.now + REVIEW_EVERY, Event::ReviewLimits);
+        let random = &mut self.env.random;
+        let (machine, queue) = (random.usize(..self.machines.len()), QUEUES[random.usize(..QUEUES.len())]);
+        let mut change = QueueChange::default();
+        if self.env.profile.limits_queues {
+            match random.u8(..10) {
+                0 | 1 => change.paused = Some(random.u8(..4) == 0),
+                2 => change.max_running = random.choice([None, Some(1), Some(2), Some(5)]),
+                3 => change.max_per_s = random.choice([None, Some(2.5), Some(10.), Some(45.)]),
+                _ => return,
+            }
+        } else if self.env.referee.log.model.queue_limits(queue) == QueueLimits::default() {
+            return;
+        } else {
+            change = QueueChange { paused: Some(false), max_running: Some(None), max_per_s: Some(None) };
+        }
+        self.give_order(machine, Order::LimitQueue(queue.into(), change));
     }
 
     fn is_safe_to_reopen(&mut self) -> bool {

@@ -68,6 +68,10 @@ pub(crate) struct Profile {
     /// How often the whole cluster is lost, and restored from a backup.
     pub(crate) restores: usize,
     pub(crate) has_interventions: bool,
+    /// How many keys jobs share. With zero, no job has a key or a `run_at`.
+    pub(crate) concurrency_keys: usize,
+    /// An operator keeps pausing the queues, and changing their limits.
+    pub(crate) limits_queues: bool,
 }
 
 /// The key retentions that replicas may be given.
@@ -147,6 +151,8 @@ impl Profile {
             fault_every: ms(1000),
             restores: 0,
             has_interventions: false,
+            concurrency_keys: 0,
+            limits_queues: false,
         }
     }
 
@@ -197,6 +203,8 @@ impl Profile {
             fault_every: pick(random, &[ms(100), ms(300), ms(900)]),
             restores: 0,
             has_interventions: false,
+            concurrency_keys: 0,
+            limits_queues: false,
         }
     }
 
@@ -250,6 +258,14 @@ impl Profile {
         self.burst_size = pick(random, &[0, 40, 40, 200]);
     }
 
+    pub(crate) fn add_job_controls(&mut self, random: &mut fastrand::Rng) {
+        self.concurrency_keys = pick(random, &[2, 4, 12]);
+        self.limits_queues = random.bool();
+        if random.f64() < 0.3 {
+            self.add_restores(random);
+        }
+    }
+
     /// The group starts smaller, so that disks can go back to then.
     pub(crate) fn add_growth(&mut self, random: &mut fastrand::Rng) {
         if self.replicas == 5 && random.bool() {
@@ -291,5 +307,6 @@ impl Profile {
 
     pub(crate) fn calm_down(&mut self) {
         (self.spikes, self.loss, self.repeats) = (0.0, 0.0, 0.0);
+        self.limits_queues = false;
     }
 }

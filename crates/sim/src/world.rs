@@ -190,6 +190,7 @@ impl World {
             Event::Fetch { .. } | Event::FetchLost { .. } => {}
             Event::Repair(machine) => self.repair(machine),
             Event::Fault(fault) => self.inject(fault),
+            Event::ReviewLimits => self.review_limits(),
             Event::ReviewDoubts => self.review_doubts(),
             Event::Intervene => self.intervene(),
         }

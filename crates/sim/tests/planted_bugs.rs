@@ -35,6 +35,7 @@ const SEEDS: Tests = Tests { target: "--test=seeds", filter: "random_faults", ve
 const DIVERGENCE: Tests = Tests { filter: "its_past_is_the_clusters", verdict: "must not serve", ..SEEDS };
 const RESTORES: Tests = Tests { filter: "restoring_a_backup", ..SEEDS };
 const INTERVENTIONS: Tests = Tests { filter: "schedules_aborts_and_removals", ..SEEDS };
+const JOB_CONTROLS: Tests = Tests { filter: "ordering_and_limiting", ..SEEDS };
 const SCENARIOS: Tests = Tests { target: "--test=scenarios", filter: "", verdict: "must" };
 const DISKS: Tests = Tests { filter: "disks::", ..SCENARIOS };
 const MEMBERSHIP: Tests = Tests { filter: "membership::", ..SCENARIOS };
@@ -618,6 +619,69 @@ const BUGS: &[Bug] = &[
         sound: "if let Some(completion) = body.terms()",
         broken: "if PLANTED { self.release_jobs_of(self.transactions.rows[slot].id); } if let Some(completion) = body.terms()",
         caught_by: Tests { verdict: "before every shard has applied", ..SEEDS },
+    },
+    Bug {
+        name: "job controls: a key's next job that is ready before the last has started",
+        file: "state/src/jobs/concurrency.rs",
+        sound: "if key.has_unstarted ||",
+        broken: "if (key.has_unstarted && !PLANTED) ||",
+        caught_by: Tests { verdict: "must start in the order saved", ..JOB_CONTROLS },
+    },
+    Bug {
+        name: "job controls: a key with one holder too many",
+        file: "state/src/jobs/concurrency.rs",
+        sound: "key.holders < job.concurrency_limit()",
+        broken: "key.holders < job.concurrency_limit() + u32::from(PLANTED)",
+        caught_by: Tests { verdict: "must keep to its concurrency_limit", ..JOB_CONTROLS },
+    },
+    Bug {
+        name: "job controls: a held job that has no place in its line",
+        file: "state/src/jobs.rs",
+        sound: ".filter(|_| matches!(wait, Phase::Ready))",
+        broken: ".filter(|_| matches!(wait, Phase::Ready) && !(PLANTED && held_by.is_some()))",
+        caught_by: Tests { verdict: "must start in the order saved", ..JOB_CONTROLS },
+    },
+    Bug {
+        name: "job controls: a key that is freed before its completion is applied",
+        file: "state/src/jobs/attempts.rs",
+        sound: "self.pass_key_to(transaction, slot);",
+        broken: "if !PLANTED { self.pass_key_to(transaction, slot); }",
+        caught_by: Tests { verdict: "must keep to its concurrency_limit", ..JOB_CONTROLS },
+    },
+    Bug {
+        name: "job controls: a run_at that comes early",
+        file: "state/src/jobs/timers.rs",
+        sound: "rank.wall() <= self.wall()",
+        broken: "rank.wall().0 <= self.wall().0 + u64::from(PLANTED)",
+        caught_by: Tests { verdict: "must wait for its run_at", ..JOB_CONTROLS },
+    },
+    Bug {
+        name: "job controls: a pause that waits for running jobs",
+        file: "state/src/queues/limits.rs",
+        sound: "        self.limits.paused\n",
+        broken: "(self.limits.paused && !(PLANTED && running > 0))\n",
+        caught_by: Tests { verdict: "a paused queue must start no job", ..JOB_CONTROLS },
+    },
+    Bug {
+        name: "job controls: limits that are checked once for each round of starts",
+        file: "state/src/queues.rs",
+        sound: "&& !self.is_held_back(id);",
+        broken: "&& (PLANTED || !self.is_held_back(id));",
+        caught_by: Tests { verdict: "must keep to its max_", ..JOB_CONTROLS },
+    },
+    Bug {
+        name: "job controls: one job more than max_running",
+        file: "state/src/queues/limits.rs",
+        sound: "running >= most as usize",
+        broken: "running >= most as usize + usize::from(PLANTED)",
+        caught_by: Tests { verdict: "must keep to its max_running", ..JOB_CONTROLS },
+    },
+    Bug {
+        name: "job controls: a rate that an outage earns in full",
+        file: "state/src/queues/limits.rs",
+        sound: "next + BURST >= now",
+        broken: "PLANTED || next + BURST >= now",
+        caught_by: Tests { verdict: "must keep to its max_per_s", ..JOB_CONTROLS },
     },
     Bug {
         name: "a lost worker that is charged to all its jobs",

@@ -1,6 +1,6 @@
 //! Random faults, from many seeds.
 
-use gavel_sim::{GATEWAY_SEEDS, REGROUPING_SEEDS, RESTORING_SEEDS, run_seed, run_seeds};
+use gavel_sim::{GATEWAY_SEEDS, JOB_CONTROL_SEEDS, REGROUPING_SEEDS, RESTORING_SEEDS, run_seed, run_seeds};
 
 #[test]
 fn random_faults_break_no_promise() {
@@ -132,6 +132,22 @@ fn schedules_aborts_and_removals_break_none() {
         "transactions written off",
     ] {
         assert!(tally.counts.get(what).is_some_and(|&count| count >= 20), "too few {what}: {tally:?}");
+    }
+}
+
+#[test]
+fn ordering_and_limiting_jobs_breaks_none() {
+    let tally =
+        run_seeds(JOB_CONTROL_SEEDS..JOB_CONTROL_SEEDS + 400, || {}).unwrap_or_else(|failure| panic!("{failure:?}"));
+    for what in [
+        "first restores",
+        "jobs completed by transactions",
+        "jobs started after their run_at",
+        "jobs that waited for their keys",
+        "starts that reached a max_running",
+        "starts under a max_per_s",
+    ] {
+        assert!(tally.counts.get(what).is_some_and(|&count| count >= 100), "too few {what}: {tally:?}");
     }
 }
 

@@ -105,5 +105,20 @@ fn draw_job(origin: &Origin, env: &mut Env) -> JobSpec {
     if env.chance(0.2) {
         job = job.timeout(ms(env.random.u64(1..500)));
     }
+    job = with_controls(job, env);
     if env.chance(0.3) { job.at_most_once() } else { job.retries(env.random.u32(1..=4), ms(50)) }
+}
+
+pub(crate) fn with_controls(mut job: JobSpec, env: &mut Env) -> JobSpec {
+    if env.profile.concurrency_keys == 0 {
+        return job;
+    }
+    if env.chance(0.7) {
+        job.concurrency_key = Some(format!("parcel-{}", env.random.usize(..env.profile.concurrency_keys)));
+        job.concurrency_limit = [None, None, Some(2), Some(3)][env.random.usize(..4)];
+    }
+    if job.delay_ms == 0 && env.chance(0.2) {
+        job.run_at_ms = Some(true_wall(env.now + env.up_to(ms(1500))).0 - 100);
+    }
+    job
 }

@@ -16,7 +16,7 @@ use gavel_sdk::{participant::Event as Heard, planner::Need};
 
 pub use client::Answer;
 pub(crate) use client::Client;
-pub(crate) use ideas::new_origin;
+pub(crate) use ideas::{new_origin, with_controls};
 pub(crate) use parties::Parties;
 pub(crate) use shard::{Platter, ShardHost};
 pub(crate) use worker::WorkerHost;

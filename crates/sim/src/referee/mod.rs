@@ -3,6 +3,7 @@
 mod attempts;
 mod cancellations;
 mod closing;
+mod controls;
 mod cost;
 mod interventions;
 mod keys;
@@ -69,6 +70,7 @@ pub(crate) struct Referee {
     /// The payloads of the parts that shards have committed.
     committed_parts: BTreeSet<Bytes>,
     cancellations: cancellations::CancellationReferee,
+    controls: controls::ControlReferee,
     cost: cost::CostReferee,
     reopening: reopening::ReopeningReferee,
     quarantines: quarantines::QuarantineReferee,
@@ -91,6 +93,7 @@ impl Referee {
             attempts: Default::default(),
             committed_parts: BTreeSet::new(),
             cancellations: Default::default(),
+            controls: Default::default(),
             cost: Default::default(),
             reopening: Default::default(),
             quarantines: Default::default(),
@@ -128,6 +131,7 @@ impl Referee {
         applied.applied.finished.pages().iter().for_each(|_| self.count("pages shelved"));
         self.check_cost(&applied);
         self.check_attempts(&applied);
+        self.check_controls(&applied);
         self.check_leases(&applied);
         self.check_retention(&applied, now);
         self.check_reopening(&applied, now);

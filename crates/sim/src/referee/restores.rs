@@ -130,6 +130,7 @@ impl Referee {
         self.restores.lost = self.restores.issued;
         let backup = State::restore(backup);
         self.cancellations.note_restore(backup.applied());
+        self.controls.note_restore(backup.applied());
         self.retention.note_restore(&backup, &finished, now);
         self.reopening.note_restore(&backup, plan, now);
         self.restores.may_reopen = false;
