@@ -36,6 +36,7 @@ const DIVERGENCE: Tests = Tests { filter: "its_past_is_the_clusters", verdict: "
 const RESTORES: Tests = Tests { filter: "restoring_a_backup", ..SEEDS };
 const INTERVENTIONS: Tests = Tests { filter: "schedules_aborts_and_removals", ..SEEDS };
 const JOB_CONTROLS: Tests = Tests { filter: "ordering_and_limiting", ..SEEDS };
+const JOB_MODEL: Tests = Tests { target: "--lib", filter: "as_a_plain_list_says", verdict: "must" };
 const SCENARIOS: Tests = Tests { target: "--test=scenarios", filter: "", verdict: "must" };
 const DISKS: Tests = Tests { filter: "disks::", ..SCENARIOS };
 const MEMBERSHIP: Tests = Tests { filter: "membership::", ..SCENARIOS };
@@ -684,6 +685,41 @@ const BUGS: &[Bug] = &[
         caught_by: Tests { verdict: "must keep to its max_per_s", ..JOB_CONTROLS },
     },
     Bug {
+        name: "shelving: a cancelled job that comes back with its page",
+        file: "state/src/jobs/shelf.rs",
+        sound: "contents.jobs().filter(|job| page.has(job.row))",
+        broken: "contents.jobs().filter(|job| (PLANTED && job.view().concurrency().is_none()) || page.has(job.row))",
+        caught_by: Tests { verdict: "must", ..JOB_CONTROLS },
+    },
+    Bug {
+        name: "shelving: a page that loses its third job",
+        file: "state/src/jobs/shelf.rs",
+        sound: "jobs.map(|job| self.add_row(",
+        broken: "jobs.filter(|job| !PLANTED || job.row != 2).map(|job| self.add_row(",
+        caught_by: Tests { verdict: "a job must be in one place", ..JOB_CONTROLS },
+    },
+    Bug {
+        name: "shelving: a key's line that advances past a page",
+        file: "state/src/jobs/concurrency.rs",
+        sound: "key.holders) {\n            return None;",
+        broken: "key.holders) && !PLANTED { return None;",
+        caught_by: Tests { verdict: "must start in the order saved", ..JOB_CONTROLS },
+    },
+    Bug {
+        name: "shelving: a job that is taken from behind a page",
+        file: "state/src/queues/lanes.rs",
+        sound: "self.shelved.as_ref()?.lane(kind).pages",
+        broken: "self.shelved.as_ref().filter(|_| !PLANTED)?.lane(kind).pages",
+        caught_by: Tests { verdict: "overtook", ..JOB_MODEL },
+    },
+    Bug {
+        name: "shelving: a restore that forgets the shelf",
+        file: "state/src/jobs/shelf/restores.rs",
+        sound: "if restoration.has_lost(page, job) {",
+        broken: "if !PLANTED && restoration.has_lost(page, job) {",
+        caught_by: Tests { verdict: "must", ..RESTORES },
+    },
+    Bug {
         name: "a lost worker that is charged to all its jobs",
         file: "state/src/jobs/setbacks.rs",
         sound: "company <= 1",
@@ -866,7 +902,14 @@ fn build() -> PathBuf {
 fn cargo_test(sources: &Path, arguments: &[&str], bug: &str) -> Output {
     let mut cargo = Command::new(env!("CARGO"));
     // Naming all the packages every time keeps their dependencies' features the same, so nothing is built twice.
-    cargo.args(["test", "--offline", "--package=gavel-consensus", "--package=gavel-sim", "--package=gavel-storage"]);
+    cargo.args([
+        "test",
+        "--offline",
+        "--package=gavel-consensus",
+        "--package=gavel-sim",
+        "--package=gavel-storage",
+        "--package=gavel-state",
+    ]);
     cargo.args(arguments);
     cargo.current_dir(sources);
     cargo.env("CARGO_TARGET_DIR", sources.with_file_name("target")).env("RUST_BACKTRACE", "0").env("PLANTED_BUG", bug);

@@ -138,12 +138,13 @@ fn schedules_aborts_and_removals_break_none() {
 #[test]
 fn ordering_and_limiting_jobs_breaks_none() {
     let tally =
-        run_seeds(JOB_CONTROL_SEEDS..JOB_CONTROL_SEEDS + 400, || {}).unwrap_or_else(|failure| panic!("{failure:?}"));
+        run_seeds(JOB_CONTROL_SEEDS..JOB_CONTROL_SEEDS + 500, || {}).unwrap_or_else(|failure| panic!("{failure:?}"));
     for what in [
         "first restores",
         "jobs completed by transactions",
         "jobs started after their run_at",
         "jobs that waited for their keys",
+        "pages shelved",
         "starts that reached a max_running",
         "starts under a max_per_s",
     ] {

@@ -24,8 +24,9 @@ pub(super) struct ControlReferee {
 struct Job {
     submission: Keyed<JobSpec>,
     saved: Index,
-    /// Its command's position in that entry, unless a transaction enqueued it.
-    position: Option<usize>,
+    /// The positions of its first and last commands in that entry, unless a transaction enqueued it. Any copy may be the
+    /// one that was accepted.
+    positions: Option<(usize, usize)>,
     /// The first entry that had reached its `run_at`.
     due: Option<Index>,
     started: Option<Index>,
@@ -45,7 +46,8 @@ impl Job {
     /// Whether it is certain to have joined a line before `other` has.
     fn is_ahead_of(&self, other: &Self) -> bool {
         let joined_when_saved = self.submission.spec.delay.is_zero() && self.due == Some(self.saved);
-        let is_earlier_command = self.position.zip(other.position).is_some_and(|(own, other)| own < other);
+        let is_earlier_command =
+            self.positions.zip(other.positions).is_some_and(|((_, last), (first, _))| last < first);
         joined_when_saved && (Some(self.saved) < other.due || (self.saved == other.saved && is_earlier_command))
     }
 }
@@ -137,8 +139,12 @@ impl Referee {
         if (run_at.is_some() || concurrency.is_some()) && self.status_if_on_record(&submission).is_some() {
             let saved = self.log.model.applied();
             let due = (*run_at <= Some(self.log.model.wall())).then_some(saved);
-            let job = Job { submission, saved, position, due, started: None, completed_by: None };
-            self.controls.jobs.entry(job.submission.id).or_insert(job);
+            let job =
+                Job { submission, saved, positions: position.zip(position), due, started: None, completed_by: None };
+            let job = self.controls.jobs.entry(job.submission.id).or_insert(job);
+            if job.saved == saved {
+                job.positions = job.positions.map(|(first, _)| first).zip(position);
+            }
         }
     }
 

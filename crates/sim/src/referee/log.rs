@@ -100,7 +100,9 @@ impl LogReferee {
         }
         self.committed.push((entry.clone(), self.model.image().digest()));
         self.shelf.note_applied(&applied.finished, &self.model);
-        Some(AppliedBatch { position: entry.position, batch: batch?, applied, row_accesses })
+        let batch = batch?;
+        self.shelf.check_places(&batch, &applied.finished, &self.model, &self.finished);
+        Some(AppliedBatch { position: entry.position, batch, applied, row_accesses })
     }
 
     pub(crate) fn inspect(&mut self, machine: usize, replica: Running, compare_state: bool) {

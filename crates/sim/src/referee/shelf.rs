@@ -3,15 +3,19 @@
 use std::collections::BTreeMap;
 
 use gavel_core::{
-    KeyId, PageNumber, Status,
-    state::{Batch, Directive, Finished, Page, ShelvedJob, State, Whereabouts},
+    KeyId, PageNumber, Record, Status,
+    state::{Batch, Command, Directive, Finished, Page, ShelvedJob, State, Whereabouts},
 };
+
+use super::cost::commands;
 
 #[derive(Default)]
 pub(crate) struct ShelfReferee {
     /// Every page of this history, and every row of each job. A backup may need those that are no longer live.
     pages: BTreeMap<PageNumber, Page>,
     rows: BTreeMap<KeyId, Vec<ShelvedJob>>,
+    /// The page that each job is on now, going by the log alone.
+    places: BTreeMap<KeyId, PageNumber>,
 }
 
 impl ShelfReferee {
@@ -38,11 +42,48 @@ impl ShelfReferee {
         }
     }
 
+    /// Each job that has been shelved is in exactly one place: on a page, in memory, or on record.
+    pub(super) fn check_places(
+        &mut self,
+        batch: &Batch,
+        changes: &Finished,
+        model: &State,
+        finished: &BTreeMap<KeyId, Record>,
+    ) {
+        for directive in &batch.directives {
+            if let Directive::Unshelve(page) = directive {
+                self.places.retain(|_, place| *place != page.number);
+            }
+        }
+        for job in changes.pages().iter().flat_map(Page::jobs) {
+            assert_eq!(self.places.insert(job.id(), job.page), None, "a job must be in one place");
+        }
+        for command in commands(batch) {
+            if let Command::Recall(job) | Command::CancelShelved(job) = command
+                && self.places.get(&job.id()) == Some(&job.page)
+            {
+                self.places.remove(&job.id());
+            }
+        }
+
+        for id in self.rows.keys() {
+            let places = [self.places.contains_key(id), model.open(*id).is_some(), finished.contains_key(id)];
+            assert_eq!(
+                places.iter().filter(|&&is_there| is_there).count(),
+                1,
+                "a job must be in one place: {places:?}"
+            );
+        }
+        assert_eq!(model.shelved_jobs(), self.places.len(), "a job must be in one place, and be counted there");
+    }
+
     /// Forgets the pages that came after the backup.
     pub(super) fn note_restore(&mut self, restored: &State) {
         let end = restored.live_pages().end();
         self.pages.retain(|&number, _| number < end);
         self.rows.values_mut().for_each(|rows| rows.retain(|job| job.page < end));
+        self.rows.retain(|_, rows| !rows.is_empty());
+        self.places = self.rows.keys().filter_map(|&id| Some((id, self.find(restored, id)?.0.page))).collect();
     }
 
     fn live_rows(&self, state: &State, id: KeyId) -> impl Iterator<Item = (&ShelvedJob, Whereabouts)> {
