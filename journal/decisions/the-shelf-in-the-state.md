@@ -54,6 +54,7 @@ Two shapes miss 200,000 a second by far. With 5 million jobs on a busy machine, 
 - **Planning the reads was 60% of draining.** A lane's front is walked to see how far ahead its pages are. That was done after each quarter of the front, and again when the last page came: about eight visits to each row, each a cache miss.
   Planning after each half, and not again, took the busy machine's 6.7 µs a job to 2.6.
 - **A job ahead of a page could wait 100 ms beside a free slot.** A queue was checked only when its lane had been nearly empty, but any number of jobs may be behind a page. The test against a plain list found it.
+- **A shelved job from a backup was dated by the cluster's time when its page was read.** One of 2,500 seeds read a page while that time was two days slow, and the job waited two days. Such jobs now go by the time that the reopening checked, carried forward by the log's.
 - **A late page gave the queue's slots away.** See [order and limits](order-and-limits.md#slow-queues).
 
 ## Not built

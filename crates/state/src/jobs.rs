@@ -241,7 +241,7 @@ impl State {
     }
 
     pub(super) fn restore_jobs(&mut self, table: Table<Job>, keys: ConcurrencyRows, shelf: ShelfRows) {
-        self.queues.set_closed(&self.jobs.lanes, self.is_closed());
+        self.queues.set_checked_origin(&self.jobs.lanes, self.checked_origin());
         self.jobs.concurrency = ConcurrencyKeys::restore(keys);
         self.jobs.rows = Rows::restore(table);
         for slot in self.jobs.rows.slots_by_age() {

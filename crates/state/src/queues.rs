@@ -8,7 +8,7 @@ use std::{
     sync::Arc,
 };
 
-use gavel_types::{LogTime, Name, Token};
+use gavel_types::{LogTime, Name, Token, UnixMillis};
 use serde::{Deserialize, Serialize};
 use slab::Slab;
 
@@ -120,8 +120,8 @@ pub(super) struct Queues {
     with_pages: BTreeSet<QueueId>,
     /// The lanes that may need more of their pages read. Only a leader takes any out.
     lanes_to_plan: BTreeSet<(QueueId, LaneKind)>,
-    /// See [`State::is_closed`].
-    is_closed: bool,
+    /// See [`State::checked_origin`].
+    checked_origin: Option<(LogTime, UnixMillis)>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

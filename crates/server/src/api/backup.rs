@@ -144,8 +144,8 @@ fn list_doubts(state: &State, after: Key) -> proto::ListDoubtsResponse {
     proto::ListDoubtsResponse {
         backup_time_ms: restoration.backup_time.0,
         restore_time_ms: restoration.time.0,
-        lost_jobs: restoration.lost_jobs,
-        held_jobs: restoration.held_jobs() as u64,
+        lost_jobs: state.jobs_lost_by_restore(),
+        held_jobs: state.jobs_held_by_restore() as u64,
         cut_off_ms: restoration.cut_off().map(|time| time.0),
         lost_deliveries: state.lost_deliveries(),
         silent_shards: state.shards_owing_inventories().map(ToString::to_string).collect(),

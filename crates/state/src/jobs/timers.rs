@@ -57,11 +57,14 @@ impl State {
 
     /// Gives a job that a restore has kept its timer again.
     pub(crate) fn make_due_at(&mut self, slot: Slot, due: UnixMillis) {
+        let job = &self.jobs.rows[slot];
+        let now = self.wall_since_reopening();
+        let awaits_run_at = job.attempts == 0 && job.view().run_at().is_some();
         // On the wall clock a time can be in the past, so overdue jobs still join their keys' lines in order.
-        if self.jobs.rows[slot].has_controls {
+        if awaits_run_at || (job.has_controls && due <= now.min(self.wall())) {
             self.set_phase(slot, Phase::Scheduled { at: due });
         } else {
-            self.delay_until(slot, self.time() + due.since(self.wall()));
+            self.delay_until(slot, self.time() + due.since(now));
         }
     }
 

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use gavel_types::PageNumber;
+use gavel_types::{LogTime, PageNumber, UnixMillis};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -164,7 +164,11 @@ impl Queues {
     fn review_timers(&mut self, lanes: &Lanes, id: QueueId, clock: Clock) {
         let queue = &mut self.records[id.index()];
         let kind = LaneKind::Timers(clock);
-        let restored = queue.first_page(LaneKind::Restored).filter(|_| clock == Clock::Wall && !self.is_closed);
+        let restored =
+            queue.first_page(LaneKind::Restored).zip(self.checked_origin).map(|(rank, (time, wall))| match clock {
+                Clock::Log => Rank::by_time(time + rank.wall().since(wall), 0),
+                Clock::Wall => rank,
+            });
         let page = queue.first_page(kind).into_iter().chain(restored).min();
         let first = lanes.first(&queue.lanes[kind.index()]).filter(|&(rank, _)| page.is_none_or(|page| rank < page));
 
@@ -183,9 +187,9 @@ impl Queues {
         self.timers[clock as usize].first().copied()
     }
 
-    /// While a restored cluster is closed, the pages that it has kept hold up no other timer.
-    pub(crate) fn set_closed(&mut self, lanes: &Lanes, is_closed: bool) {
-        self.is_closed = is_closed;
+    /// There is none while a restored cluster is closed, so the pages that it has kept hold up no other timer.
+    pub(crate) fn set_checked_origin(&mut self, lanes: &Lanes, origin: Option<(LogTime, UnixMillis)>) {
+        self.checked_origin = origin;
         for id in self.with_pages.clone() {
             self.review_timers(lanes, id, Clock::Wall);
         }

@@ -109,6 +109,18 @@ impl Restoration {
 }
 
 impl State {
+    /// What both clocks read when the restored cluster started, once its reopening has checked that.
+    pub(crate) fn checked_origin(&self) -> Option<(LogTime, UnixMillis)> {
+        let point = self.restoration()?.points.last()?;
+        Some((point.resumed, point.resumed_wall?))
+    }
+
+    /// The clock by which the delays of a backup's jobs are dated: the checked one, carried forward by the log's time.
+    /// Such a job may be read from the shelf long afterwards, and the cluster's time may be wrong by then.
+    pub(crate) fn wall_since_reopening(&self) -> UnixMillis {
+        self.checked_origin().map_or(self.wall(), |(time, wall)| wall + self.time().since(time))
+    }
+
     /// Records the restore that is under way, and forgets those that no page is left from.
     pub(crate) fn add_restore_point(&mut self, rerun_jobs: bool) -> RestorePoint {
         let pages = self.live_pages();

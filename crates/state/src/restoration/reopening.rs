@@ -43,7 +43,7 @@ impl Restoration {
         self.cut_off
     }
 
-    /// How many delayed jobs the restore has kept, and not yet released.
+    /// How many delayed jobs in memory the restore has kept, and not yet released.
     pub fn held_jobs(&self) -> usize {
         self.held.size()
     }
@@ -123,7 +123,7 @@ impl State {
         for point in &mut self.restoration_mut().points {
             point.resumed_wall.get_or_insert(resumed_wall);
         }
-        self.queues.set_closed(self.jobs.lanes(), false);
+        self.queues.set_checked_origin(self.jobs.lanes(), self.checked_origin());
         self.restoration_mut().started = cut_off.map(|now| now.saturating_sub(running_for));
         Verdict::Done
     }

@@ -157,6 +157,7 @@ fn a_restore_loses_ready_jobs_on_the_shelf_without_reading_them() {
     let shelved = log.state.shelved_jobs();
     log.restore(restores::plan(&log));
     assert_eq!((log.state.open_jobs(), locate(&log, "job-150")), (shelved, Whereabouts::Doomed));
+    assert_eq!(log.state.jobs_lost_by_restore(), 200);
     assert!(log.list(&JobFilter::default(), 10).is_empty());
     assert_eq!(log.cancel("job-150"), Verdict::NotOpen);
 
@@ -196,7 +197,7 @@ fn shelved_jobs_that_are_not_yet_due_keep_their_times_through_two_restores() {
     log.wait(20 * HOUR);
     assert!(settle(&mut log).is_empty(), "the cluster is closed");
     assert!(names(0..100).iter().all(|key| is_lost(&log, key)));
-    assert_eq!(log.state.open_jobs(), 100);
+    assert_eq!((log.state.open_jobs(), log.state.jobs_held_by_restore()), (100, 100));
     let row = log.shelved(KeyId::new(Kind::Job, "job-151")).unwrap();
     assert_eq!(log.state.shelved_progress(&row).waits_for, Awaited::Reopening(START + due_after(151)));
 
@@ -252,4 +253,23 @@ fn a_restoring_clock_that_reads_before_the_backup_starts_no_job_early() {
     assert!(settle(&mut log).is_empty());
     log.wait(seconds(2));
     assert_eq!(settle(&mut log).len(), 100);
+}
+
+#[test]
+fn a_clock_that_goes_wrong_after_the_reopening_moves_no_shelved_jobs_delay() {
+    for wrong in [START.saturating_sub(9 * HOUR), START + 9 * HOUR] {
+        let mut log = backlog(100, |number| JobSpec {
+            delay: 3 * HOUR,
+            concurrency: sharing("key", 99).filter(|_| number % 2 == 0),
+            ..job_in("q")
+        });
+        log.restore(RestorePlan { now: START + HOUR, ..restores::plan(&log) });
+        log.worker("w", &["q"], 500);
+        log.reopen();
+        log.wall = wrong;
+        log.wait(2 * HOUR - seconds(1));
+        assert!(settle(&mut log).is_empty());
+        log.wait(seconds(2));
+        assert_eq!(settle(&mut log), names(0..100));
+    }
 }

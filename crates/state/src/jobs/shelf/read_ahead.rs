@@ -111,7 +111,8 @@ impl State {
             LaneKind::Ready(_) | LaneKind::Lost => true,
             LaneKind::Timers(Clock::Log) => rank.due() <= self.time() + TIMER_LEAD,
             LaneKind::Restored if self.is_closed() => false,
-            LaneKind::Timers(Clock::Wall) | LaneKind::Restored => rank.wall() <= self.wall() + TIMER_LEAD,
+            LaneKind::Restored => rank.wall() <= self.wall().max(self.wall_since_reopening()) + TIMER_LEAD,
+            LaneKind::Timers(Clock::Wall) => rank.wall() <= self.wall() + TIMER_LEAD,
             // Each key asks for its own.
             LaneKind::Blocked => false,
         }

@@ -11,6 +11,21 @@ use crate::{
 };
 
 impl State {
+    /// How many jobs the latest restore has lost. A page whose first job is lost counts in full until it has been read.
+    pub fn jobs_lost_by_restore(&self) -> u64 {
+        self.restoration().map_or(0, |restoration| restoration.lost_jobs + self.shelved_in(LaneKind::Lost) as u64)
+    }
+
+    /// How many delayed jobs wait for the reopening.
+    pub fn jobs_held_by_restore(&self) -> usize {
+        let shelved = if self.is_closed() { self.shelved_in(LaneKind::Restored) } else { 0 };
+        self.restoration().map_or(0, |restoration| restoration.held_jobs() + shelved)
+    }
+
+    fn shelved_in(&self, kind: LaneKind) -> usize {
+        self.queues.with_pages().filter_map(|queue| self.queues.shelved(queue)).map(|it| it.lane(kind).jobs).sum()
+    }
+
     /// Moves each page to the lane that has it read when that is needed.
     pub(in crate::jobs) fn refile_pages(&mut self, point: &RestorePoint) {
         for number in self.live_pages().iter() {
