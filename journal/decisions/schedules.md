@@ -26,3 +26,9 @@ So the cursor follows the clock, and a schedule keeps up to 16 stretches of time
 One of those was real: a schedule that was put while the clocks were ahead made up no missed tick until that time came.
 Seed 7000000405 showed a clock that went back before a restore, and returned, making 1,000 lost jobs. A leap now limits those as it does `all`. The seed also showed that the referee took a tick for timely if only its own entry's clock was right; it now allows for a leap over a tick from before the clock was last wrong.
 `crates/cli/tests/e2e/schedules.rs` runs 20 schedules of a tick a second under load, while leaders are paused and killed.
+
+At the limit, 10,000 schedules of a tick a second ran on three replicas, a gateway and four workers, all on four cores of a busy machine, in a test build. The leader was killed once.
+After 345,509 jobs, each schedule's count equalled its ticks. From 3 s after the kill, none of five listings showed a tick over 0.06 s overdue. That is one run.
+
+Of 2,000 fresh seeds from 7,000,100,000, **7000101331 fails, and is not fixed**: "a new key must be accepted for 1.5s, and is refused after 1.123s". Every clock goes 3 s ahead at 240 ms, and the horizon ends up 377 ms too far on.
+By the code, only the cluster's first timed key can move it so, if it comes from a fast client, as some do in that seed; that was not traced. It is the [limit](../../docs/limits.md#clocks) of fast replicas and a client that agrees with them. Schedules do not touch the horizon so early.
