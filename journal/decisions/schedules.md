@@ -24,7 +24,7 @@ So the cursor follows the clock, and a schedule keeps up to 16 stretches of time
 
 `crates/core/src/timetable/tests.rs` sets the clock: daylight saving, steps, leaps, restores, full queues and the limit. The simulator's seeds from 7,000,000,000 put, replace and delete schedules amid faults, and its referee checks every tick; five planted bugs show that it does.
 One of those was real: a schedule that was put while the clocks were ahead made up no missed tick until that time came.
-Seed 7000000405 showed a clock that went back before a restore, and returned, making 1,000 lost jobs. A leap now limits those as it does `all`. The seed also showed that the referee took a tick for timely if only its own entry's clock was right; it now allows for a leap over a tick from before the clock was last wrong.
+Seed 7000000405 showed a clock that went back before a restore, and returned, making 1,000 lost jobs. A leap now limits those as it does `all`, and only if they are late enough to be missed (seed 7000000255). The seed also showed that the referee took a tick for timely if only its own entry's clock was right; it now allows for a leap over a tick from before the clock was last wrong.
 `crates/cli/tests/e2e/schedules.rs` runs 20 schedules of a tick a second under load, while leaders are paused and killed.
 
 At the limit, 10,000 schedules of a tick a second ran on three replicas, a gateway and four workers, all on four cores of a busy machine, in a test build. The leader was killed once.

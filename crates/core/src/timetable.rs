@@ -98,15 +98,17 @@ impl Timetable {
             return Need::Wait(next);
         }
 
+        let missed_through = now.saturating_sub(schedule.spec.missed_after);
         if let Some(lost_through) = state.ticks_lost_through().filter(|&through| next <= through) {
             // A clock that has been back before the restore, and leaps on again, has passed over nothing that ran.
-            let most = if next > leapt_to || next <= self.chosen_through { MOST_TICKS_MADE_UP } else { 1 };
-            return self.make_up(schedule, next, lost_through.min(now), most);
+            if next <= leapt_to.min(missed_through) && next > self.chosen_through {
+                return self.make_up(schedule, next, lost_through.min(missed_through), 1);
+            }
+            return self.make_up(schedule, next, lost_through.min(now), MOST_TICKS_MADE_UP);
         }
         if state.is_closed() {
             return Need::Wait(now + SCHEDULE_RETRY);
         }
-        let missed_through = now.saturating_sub(schedule.spec.missed_after);
         if next > missed_through {
             return Need::Tick(next, TickKind::Next);
         }
