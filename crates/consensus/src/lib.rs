@@ -277,7 +277,6 @@ impl Consensus {
         }
         let before = (self.term(), self.node.raft.vote, self.leader());
         let matched = self.matched(header.from);
-        let was = (self.node.raft.state, self.node.raft.raft_log.commit_info().1);
         let (settled, offered) = (self.commit(), membership::rosters_in(&message));
         match self.node.step(message.into_library(header.from, self.id)) {
             Ok(()) => self.track_rosters(settled, offered),
@@ -286,12 +285,6 @@ impl Consensus {
         }
         if before != (self.term(), self.node.raft.vote, self.leader()) {
             self.note_election_progress();
-        }
-        if was.0 != self.node.raft.state {
-            tracing::info!("X {:?}", self.node.raft.state);
-        }
-        if was.1 != self.node.raft.raft_log.commit_info().1 {
-            tracing::info!("X committed");
         }
         if self.matched(header.from) > matched {
             self.peers.entry(header.from).and_modify(|peer| peer.kept_up_at = self.now);

@@ -98,10 +98,6 @@ impl Consensus {
         if self.peers.get(&header.from).is_none_or(|peer| peer.boot != Some(header.from_boot)) {
             self.meet(header.from, header.from_boot);
         }
-        let ms = self.last_heard(header.from).map_or(0, |at| (self.now - at).as_millis());
-        if ms > 30 && self.leader() == Some(header.from) {
-            tracing::info!(ms, "X silence");
-        }
         let peer = self.peers.get_mut(&header.from).expect("it was just found");
         // A repeat, or a message that was overtaken, does not show that the sender is still there.
         if Some(header.written_at) > peer.newest {
