@@ -62,3 +62,7 @@ So the single passes of the last two on e1b217b showed no cure, and both are mar
 ## Test
 
 All three are expected to fail in `scripts/full-size-faults`. The last two have passed now and then, and the script then reports their marks as stale.
+
+## Since then
+
+A lossy leader is now replaced before a backlog forms, so its mark has been removed, on the strength of [one shortened run](../runs/failover-timelines.md). The other two still fail.
