@@ -17,6 +17,10 @@ CREATE TEMP VIEW claims (claim, holds) AS VALUES
     ('the stock adds up', (SELECT bool_and(on_shelf + sold = delivered AND reserved = 0) FROM by_item)),
     ('each order has one record and one shipment',
         (SELECT bool_and(records = 1 AND shipments = 1) FROM by_order WHERE status = 201)),
+    ('each parcel has its three events, in order',
+        (SELECT bool_and(ARRAY(SELECT event FROM tracking WHERE order_id = id ORDER BY position) = '{labelled,collected,delivered}')
+        FROM orders)),
+    ('each tick of the schedule made one report', (SELECT count(*) > 0 AND count(*) = count(DISTINCT tick) FROM reports)),
     ('a refused order left no trace', (SELECT bool_and(records + shipments = 0) FROM by_order WHERE status <> 201)),
     ('the paused shipper lost jobs to the other', EXISTS (SELECT FROM shipments WHERE attempt > 1));
 

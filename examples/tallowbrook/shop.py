@@ -42,4 +42,8 @@ class Shop(BaseHTTPRequestHandler):
         self.wfile.write(f"{text}\n".encode())
 
 
+# Both are kept by the cluster, and repeating them changes nothing, so each start of the shop can say them again.
+client.limit_rate("carrier", 100)  # The carrier allows so many calls a second, however many shippers there are.
+client.put_schedule("report", "*/2 * * * * *", gavel.JobSpec("reports"), timezone="Europe/London")
+
 ThreadingHTTPServer(("127.0.0.1", int(sys.argv[1])), Shop).serve_forever()
