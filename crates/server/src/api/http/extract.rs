@@ -68,7 +68,10 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for JsonBody<T> {
         // Keeping track of the field costs time, so only a body that is bad is read again to name it.
         let name_field = |why: serde_json::Error| {
             let again = serde_path_to_error::deserialize::<_, T>(&mut serde_json::Deserializer::from_slice(&body));
-            again.err().filter(|_| why.is_data()).map_or_else(|| why.to_string(), |named| named.to_string())
+            again.err().filter(|_| why.is_data()).map_or_else(
+                || why.to_string(),
+                |named| format!("{:.100}: {}", named.path().to_string(), named.inner()),
+            )
         };
         // It may quote any part of the body.
         let complain = |why: String| invalid(format!("the body is not as /openapi.json describes: {why:.500}"));
