@@ -103,7 +103,8 @@ fn late_repeats_do_not_keep_a_cut_off_leader_alive() {
         world.run(ms(50));
         world.inject(Partition(vec![a]));
         let is_replaced = |world: &World| world.leader().is_some_and(|leader| leader != a);
-        assert!(world.run_until(ms(1000), is_replaced), "the leader must be replaced");
+        // Sooner than its followers would depose it for being slow.
+        assert!(world.run_until(ms(300), is_replaced), "the leader must be replaced");
         world.save(b, "x");
     });
 }
