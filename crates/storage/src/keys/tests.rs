@@ -1,3 +1,5 @@
+mod power_cuts;
+
 use std::{fs, time::Duration};
 
 use gavel_core::*;
