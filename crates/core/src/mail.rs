@@ -147,6 +147,8 @@ pub enum HandlerToApplier {
 pub enum Question {
     /// Which of the ids from format 4 the state has first: of the call's key, and of the job that it completes.
     Locate { key: Vec<KeyId>, completed_job: Vec<KeyId> },
+    /// Whether jobs that the disk lacked, as of the entry `through`, may have come back from the shelf just before it was read.
+    Confirm { ids: Vec<KeyId>, through: Index },
     /// Whether a submission is worth its place in the log.
     Screen {
         id: KeyId,
@@ -298,6 +300,9 @@ pub enum Outcome {
         completed_job: Option<KeyId>,
         as_of: Index,
     },
+    Confirmed {
+        may_have_moved: bool,
+    },
     /// The submission's key is open already.
     Open,
     Screened {
@@ -314,7 +319,7 @@ impl Outcome {
             Self::Status { took_effect, .. } | Self::NotOpen { took_effect, .. } => !took_effect,
             Self::Mismatch(_) | Self::CheckAgain | Self::Refused(_) | Self::Open => true,
             Self::Screened { refusal, .. } => refusal.is_some(),
-            Self::InDoubt(_) | Self::Located { .. } | Self::Moved | Self::Recall(_) => false,
+            Self::InDoubt(_) | Self::Located { .. } | Self::Confirmed { .. } | Self::Moved | Self::Recall(_) => false,
         }
     }
 }

@@ -16,6 +16,9 @@ pub(super) fn answer(question: Question, state: &State, as_of: Index) -> Outcome
             completed_job: completed_job.into_iter().find(is_in_state),
             as_of,
         },
+        Question::Confirm { ids, through } => Outcome::Confirmed {
+            may_have_moved: ids.into_iter().any(|id| state.locate(id, None, through) != Whereabouts::Absent),
+        },
         Question::Screen { id, .. } if state.open(id).is_some() => Outcome::Open,
         Question::Screen { action, other_job_ids, scope, .. } => {
             let imported_job = find_imported_job(&other_job_ids, state);
@@ -56,7 +59,7 @@ fn check_completed_queue(action: &Action, scope: &QueueScope, state: &State) -> 
     if is_within { Ok(()) } else { Err(scope.refusal()) }
 }
 
-/// The first of these jobs' ids that the state has. What it lacks now can only be on the disk.
+/// The first of these jobs' ids that the state has.
 fn find_imported_job(other_ids: &[(usize, KeyId)], state: &State) -> Option<ImportedJob> {
     other_ids.iter().find_map(|&(position, id)| {
         let open = state.open(id).map(|_| ImportedJob::OnRecord(position));

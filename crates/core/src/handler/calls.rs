@@ -42,10 +42,14 @@ enum Phase {
     Asking,
     /// The disk is being asked whether the key was stored in another letter case.
     Resolving {
-        otherwise: KeyId,
+        in_state: Option<usize>,
     },
+    /// The key has this id, if the applier confirms that the disk has missed no other.
+    Resolved(KeyId),
     /// The disk is being asked whether the key has finished.
     Checking,
+    /// It had not by this entry. The applier is confirming that the disk has missed none of its jobs' other ids.
+    Checked(Index),
     InLog,
     /// The key was not open at this entry, so the disk has the answer, if the key had finished by then.
     Fetching(Index),
@@ -278,10 +282,13 @@ impl Handler {
         let is_too_late = |record: &Record| matches!(phase, Phase::Fetching(at) if record.finished_at > at);
         let has_later_record = record.as_deref().is_some_and(is_too_late);
         match (phase, record.filter(|record| !self.view.has_forgotten(record) && !is_too_late(record))) {
-            (Phase::Resolving { otherwise }, _) => self.take_resolution(ticket, taken_job, otherwise),
+            (Phase::Resolving { in_state }, _) => self.take_resolution(ticket, taken_job.or(in_state), through),
             (_, Some(record)) => self.answer_from_record(ticket, *record),
             // It repeats open work, of which this replica may have old news.
             (Phase::Checking, None) if shelved.is_some() => self.forward(ticket, &Outgoing::Barrier),
+            (Phase::Checking, None) if !is_imported && taken_job.is_none() && self.view.has_imported_keys() => {
+                self.confirm_other_job_ids(ticket, through)
+            }
             (Phase::Checking, None) if !is_imported => self.submit(ticket, through, taken_job),
             (_, None) => self.place(ticket, shelved, has_later_record, through),
         }
@@ -376,6 +383,7 @@ impl Handler {
             Outcome::InDoubt(why) if pending.is_read() => self.refuse(ticket, why),
             Outcome::InDoubt(why) => self.refuse(ticket, in_doubt(&why)),
             Outcome::Located { key, completed_job, as_of } => self.take_location(ticket, key, completed_job, as_of),
+            Outcome::Confirmed { may_have_moved } => self.take_confirmation(ticket, may_have_moved),
             Outcome::Open => self.forward(ticket, &Outgoing::Barrier),
             Outcome::Screened { refusal, imported_job, as_of } => {
                 if refusal.is_some() || imported_job.is_some() {

@@ -193,9 +193,11 @@ impl Fixture {
     fn answer_look_ups(&mut self) {
         for LookUp { ticket, key, job_keys, .. } in mem::take(&mut self.look_ups) {
             let record = self.records.iter().find(|(id, _)| *id == key).map(|(_, record)| record.clone().into());
-            let taken_job = job_keys.iter().position(|key| self.records.iter().any(|(id, _)| id == key));
+            let row_of = |id| self.pages.iter().rev().find_map(|page| page.find(id));
+            let is_taken = |&key: &KeyId| self.records.iter().any(|(id, _)| *id == key) || row_of(key).is_some();
+            let taken_job = job_keys.iter().position(is_taken);
             let through = self.state().applied();
-            let shelved = self.pages.iter().rev().find_map(|page| page.find(key)).map(Box::new);
+            let shelved = row_of(key).map(Box::new);
             self.handler().take_found(Found { ticket, record, shelved, taken_job, through });
         }
     }

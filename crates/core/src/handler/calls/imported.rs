@@ -4,9 +4,12 @@
 //! lower case, and then in upper case, and the first that exists is the one that is meant. Two that format 4 kept apart
 //! thus stay apart. New work always gets the folded id, so the other ids can only finish or expire, and never appear.
 //! The exception is a job of an imported transaction that is still undecided, whose id is reserved.
+//!
+//! The state is asked first, and then the disk. A job that leaves the shelf in between is in neither answer, and the log
+//! checks only the id that it is given. So the state must *confirm* each other id of a job that the disk lacks.
 
 use super::{Action, Call, Handler, Phase};
-use crate::{Code, Fingerprint, Index, JobSpec, KeyId, Keyed, Refusal, Ticket, mail::Question, state::View};
+use crate::{Code, Fingerprint, Index, JobSpec, KeyId, Keyed, Kind, Refusal, Ticket, mail::Question, state::View};
 
 /// The ids other than their own under which these jobs' keys may be stored, each with its job's position.
 pub(super) fn other_job_ids(jobs: &[Keyed<JobSpec>], view: &View) -> Vec<(usize, KeyId)> {
@@ -66,14 +69,48 @@ impl Handler {
         if ids.is_empty() {
             self.start_with(ticket, otherwise);
         } else {
-            self.look_up(ticket, ids, as_of, Phase::Resolving { otherwise });
+            self.look_up(ticket, ids, as_of, Phase::Resolving { in_state });
         }
     }
 
-    /// `on_disk` is the place of the first of the ids that has a record.
-    pub(super) fn take_resolution(&mut self, ticket: Ticket, on_disk: Option<usize>, otherwise: KeyId) {
-        let id = on_disk.map_or(otherwise, |place| ids_of_key(&self.calls.table[ticket].call, &self.view)[place]);
-        self.start_with(ticket, id);
+    /// `found` is the place of the first of the ids that the state has, or the disk as of the entry `through`.
+    pub(super) fn take_resolution(&mut self, ticket: Ticket, found: Option<usize>, through: Index) {
+        let call = &self.calls.table[ticket].call;
+        let mut ids = ids_of_key(call, &self.view);
+        let id = found.map_or(call.id, |place| ids[place]);
+        ids.truncate(found.unwrap_or(ids.len()));
+        ids.retain(|&missed| missed != id && missed.kind() == Kind::Job);
+        if ids.is_empty() {
+            self.start_with(ticket, id)
+        } else {
+            self.confirm(ticket, ids, through, Phase::Resolved(id))
+        }
+    }
+
+    /// Follows a check that has found neither the submission nor any of its jobs.
+    pub(super) fn confirm_other_job_ids(&mut self, ticket: Ticket, through: Index) {
+        let pending = &self.calls.table[ticket];
+        let ids = Vec::from_iter(other_job_ids(pending.call.action.jobs(), &self.view).into_iter().map(|(_, id)| id));
+        if ids.is_empty() || pending.objections.is_some() {
+            self.submit(ticket, through, None);
+        } else {
+            self.confirm(ticket, ids, through, Phase::Checked(through));
+        }
+    }
+
+    fn confirm(&mut self, ticket: Ticket, ids: Vec<KeyId>, through: Index, phase: Phase) {
+        self.ask(ticket, Question::Confirm { ids, through });
+        self.calls.table[ticket].phase = phase;
+    }
+
+    pub(super) fn take_confirmation(&mut self, ticket: Ticket, may_have_moved: bool) {
+        match self.calls.table[ticket].phase {
+            Phase::Resolved(_) if may_have_moved => self.resolve(ticket),
+            Phase::Resolved(id) => self.start_with(ticket, id),
+            Phase::Checked(_) if may_have_moved => self.screen(ticket),
+            Phase::Checked(through) => self.submit(ticket, through, None),
+            _ => unreachable!("no other call asks for one"),
+        }
     }
 
     fn start_with(&mut self, ticket: Ticket, id: KeyId) {

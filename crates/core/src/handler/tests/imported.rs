@@ -178,3 +178,35 @@ fn a_transaction_completes_an_imported_job_in_any_case() {
         assert!(fixture.state().open(id).is_some(), "it must be put to the vote, and not be aborted as stale");
     }
 }
+
+#[test]
+fn an_imported_job_that_leaves_its_page_while_the_disk_is_read_is_still_found() {
+    let order = Keyed::new(Kind::Transaction, "order".into(), transaction(LOWER));
+    let calls = [
+        (Kind::Job, UPPER, Action::Read),
+        (Kind::Job, UPPER, Action::Enqueue(Box::new(job(UPPER, 1)))),
+        (Kind::Job, LOWER, Action::Enqueue(Box::new(job(LOWER, 1)))),
+        (Kind::Transaction, "order", Action::Begin(Box::new(order))),
+    ];
+    let mut answers = Vec::new();
+    for stays_in_memory in [true, false] {
+        for (kind, key, action) in calls.clone() {
+            let mut fixture = upgraded(vec![enqueue("warm", 1), enqueue(UPPER, 1)]);
+            shelf::turn_on(&mut fixture);
+            assert_eq!(fixture.state().shelved_jobs(), 1);
+
+            let call = fixture.call(kind, key, action, Milestone::Saved);
+            let (ticket, through) = (fixture.take_look_ups()[0].ticket, fixture.state().applied());
+            fixture.now += Duration::from_secs(2);
+            shelf::unshelve(&mut fixture, stays_in_memory);
+            fixture.handler().take_found(Found { ticket, record: None, shelved: None, taken_job: None, through });
+            fixture.settle();
+            let refusal = match fixture.answer_to(call).expect("it is answered") {
+                Reply::Refused(refusal) => Some(refusal.code),
+                _ => None,
+            };
+            answers.push((refusal, fixture.state().open_jobs()));
+        }
+    }
+    assert_eq!(answers, [(None, 2), (None, 2), (None, 2), (Some(Code::KeyReused), 2)].repeat(2));
+}

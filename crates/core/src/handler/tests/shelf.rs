@@ -6,14 +6,18 @@ use crate::{ClusterSettings, JobState, Status};
 /// "cold" waits on the shelf, behind "warm".
 fn with_shelved_job() -> Fixture {
     let mut fixture = Fixture::new(Settings::default());
-    let settings = ClusterSettings { shelf_bytes: 1 << 30, hot_job_bytes: 1, ..ClusterSettings::default() };
-    direct(&mut fixture, vec![Directive::Configure(settings)]);
+    turn_on(&mut fixture);
     for key in ["warm", "cold"] {
         fixture.enqueue(key, 0, Milestone::Saved);
     }
     fixture.settle();
     sweep(&mut fixture);
     fixture
+}
+
+pub(super) fn turn_on(fixture: &mut Fixture) {
+    let settings = ClusterSettings { shelf_bytes: 1 << 30, hot_job_bytes: 1, ..ClusterSettings::default() };
+    direct(fixture, vec![Directive::Configure(settings)]);
 }
 
 fn direct(fixture: &mut Fixture, directives: Vec<Directive>) {
@@ -28,7 +32,7 @@ fn sweep(fixture: &mut Fixture) {
 }
 
 /// It stays in memory if `for_good`, and otherwise goes straight to another page.
-fn unshelve(fixture: &mut Fixture, for_good: bool) {
+pub(super) fn unshelve(fixture: &mut Fixture, for_good: bool) {
     let settings = ClusterSettings { hot_job_bytes: if for_good { 1 << 20 } else { 1 }, ..fixture.state().settings() };
     direct(fixture, vec![Directive::Configure(settings), Directive::Unshelve(fixture.pages[0].clone())]);
     assert_eq!(fixture.state().shelved_jobs(), usize::from(!for_good));
