@@ -160,6 +160,11 @@ impl Queues {
         offers
     }
 
+    fn review_both_clocks(&mut self, lanes: &Lanes, id: QueueId) {
+        self.review_timers(lanes, id, Clock::Log);
+        self.review_timers(lanes, id, Clock::Wall);
+    }
+
     /// Keeps the queue's entry in `timers` true.
     fn review_timers(&mut self, lanes: &Lanes, id: QueueId, clock: Clock) {
         let queue = &mut self.records[id.index()];
@@ -191,7 +196,7 @@ impl Queues {
     pub(crate) fn set_checked_origin(&mut self, lanes: &Lanes, origin: Option<(LogTime, UnixMillis)>) {
         self.checked_origin = origin;
         for id in self.with_pages.clone() {
-            self.review_timers(lanes, id, Clock::Wall);
+            self.review_both_clocks(lanes, id);
         }
     }
 
@@ -204,7 +209,7 @@ impl Queues {
         self.record_mut(id).shelved.as_mut().expect("the queue has pages")
     }
 
-    pub(crate) fn with_pages(&self) -> impl Iterator<Item = QueueId> {
+    pub(crate) fn with_pages(&self) -> impl ExactSizeIterator<Item = QueueId> {
         self.with_pages.iter().copied()
     }
 
@@ -222,8 +227,7 @@ impl Queues {
         shelved.lane_mut(kind).pages.insert(at);
         self.with_pages.insert(id);
         self.lanes_to_plan.insert((id, kind));
-        self.review_timers(lanes, id, Clock::Log);
-        self.review_timers(lanes, id, Clock::Wall);
+        self.review_both_clocks(lanes, id);
     }
 
     pub(crate) fn remove_page(
@@ -247,8 +251,7 @@ impl Queues {
             self.record_mut(id).shelved = None;
             self.with_pages.remove(&id);
         }
-        self.review_timers(lanes, id, Clock::Log);
-        self.review_timers(lanes, id, Clock::Wall);
+        self.review_both_clocks(lanes, id);
     }
 
     /// For a lane that has pages.
