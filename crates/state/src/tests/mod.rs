@@ -27,6 +27,7 @@ mod properties;
 mod recoveries;
 mod reopening;
 mod resolutions;
+mod restored_shelf;
 mod restores;
 mod sessions;
 mod shelf;

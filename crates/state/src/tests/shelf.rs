@@ -273,3 +273,71 @@ fn a_clock_that_goes_wrong_after_the_reopening_moves_no_shelved_jobs_delay() {
         assert_eq!(settle(&mut log), names(0..100));
     }
 }
+
+#[test]
+fn after_a_reopening_a_new_delay_waits_behind_the_backups_pages_as_it_does_in_a_snapshot() {
+    let mut log = backlog(100, |_| JobSpec { run_at: Some(START + HOUR), ..job_in("q") });
+    log.restore(RestorePlan { now: START + HOUR / 2, ..restores::plan(&log) });
+    let check = KeyCheck { origin: KeyOrigin::New, ..log.check(&[]) };
+    let new = keyed("new", JobSpec { delay: HOUR, ..job_in("q") });
+    assert_eq!(log.run(Command::Enqueue(new, check)), Verdict::Accepted);
+    log.worker("w", &["q"], 500);
+    log.reopen();
+    log.wait(2 * HOUR);
+    assert!(log.started().is_empty());
+    assert_eq!(settle(&mut log).len(), 101);
+}
+
+#[test]
+fn a_closed_cluster_does_not_fill_its_memory_from_pages_that_begin_with_a_lost_job() {
+    let mut log = Log::new();
+    log.keeps_restoring = false;
+    log.configure(|settings| *settings = with_shelf(8, 16));
+    log.enqueue("front", JobSpec { delay: HOUR, ..job_in("q") });
+    for page in 0..40 {
+        let spec = |row| JobSpec { delay: if row == 0 { HOUR } else { 9 * HOUR }, ..job_in("q") };
+        log.enqueue_many(&format!("page-{page}"), 16, spec);
+        log.wait(seconds(1));
+    }
+    log.keeps_restoring = true;
+    log.restore(RestorePlan { now: START + 2 * HOUR, ..restores::plan(&log) });
+    log.keeps_restoring = false;
+    log.worker("w", &["q"], 1000);
+    assert!(settle(&mut log).is_empty());
+    assert!(log.state.job_bytes() < 64 * ROW_BYTES, "{} bytes", log.state.job_bytes());
+
+    log.reopen();
+    log.wait(seconds(1));
+    assert!(settle(&mut log).is_empty());
+    assert!((0..40).all(|page| is_lost(&log, &format!("page-{page}-0").into())));
+    log.wait(8 * HOUR);
+    assert_eq!(settle(&mut log).len(), 40 * 15);
+}
+
+#[test]
+fn delayed_jobs_that_fall_due_with_no_worker_do_not_fill_memory_with_their_concurrency_keys() {
+    const JOBS: usize = 2000;
+    let mut log = Log::new();
+    log.keeps_restoring = false;
+    log.configure(|settings| *settings = ClusterSettings { backlog_bytes: 80 << 10, ..with_shelf(HOT_JOBS, 128) });
+    for batch in 0..JOBS / 40 {
+        let key = |number| sharing(&format!("{batch}-{number}"), 1);
+        log.enqueue_many(&batch.to_string(), 40, |n| JobSpec { delay: HOUR, concurrency: key(n), ..job_in("q") });
+        log.wait(seconds(1));
+    }
+    log.wait(2 * HOUR);
+    settle(&mut log);
+    assert!(log.state.concurrency_keys() < JOBS / 2, "{} keys", log.state.concurrency_keys());
+
+    let worker = log.worker("w", &["q"], 100);
+    let mut started = Vec::new();
+    for _ in 0..JOBS / 20 {
+        settle(&mut log);
+        let (_, running) = log.state.dispatches(worker);
+        let endings = running.iter().map(|dispatch| (dispatch.number, success())).collect();
+        started.extend(running.into_iter().map(|dispatch| dispatch.job.to_string()));
+        log.stall(seconds(1));
+        log.run(Command::WorkerReport(worker, WorkerReport { endings, goodbye: false }));
+    }
+    assert_eq!(started, Vec::from_iter((0..JOBS).map(|number| format!("{}-{}", number / 40, number % 40))));
+}

@@ -2,6 +2,8 @@
 //!
 //! A lane wants the pages that start within its *window*: half of what a sweep leaves it or, as in a file system's
 //! read-ahead, as much as it has just been reading. Timers want only those that are nearly due.
+//!
+//! Admission cannot refuse what comes back, so a lane whose jobs would go on taking memory waits while that is short.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -11,12 +13,12 @@ use super::PageRow;
 use crate::{
     ROW_BYTES, State,
     collections::Rank,
-    queues::{Clock, LaneKind, QueueId},
+    queues::{Class, Clock, LaneKind, QueueId},
 };
 
 /// A timer's page is read this long before it is due, which covers a slow disk and a failover.
 const TIMER_LEAD: Duration = Duration::from_secs(2);
-/// How often the timers' first pages are compared with the time.
+/// How often the timers' first pages are compared with the time, and lanes that wait for memory are looked at.
 const TIMER_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Demand is measured over this long. It must be more than a page takes from being wanted to being applied.
 const DEMAND_PERIOD: Duration = Duration::from_millis(100);
@@ -91,7 +93,7 @@ impl State {
 
     fn check_shelved_timers(&mut self) {
         self.jobs.shelf.wanted.timers_checked = self.time();
-        let kinds = [LaneKind::Timers(Clock::Log), LaneKind::Timers(Clock::Wall), LaneKind::Restored];
+        let kinds = [LaneKind::Timers(Clock::Log), LaneKind::Timers(Clock::Wall), LaneKind::Restored, LaneKind::Lost];
         let lanes = self.queues.with_pages().flat_map(|queue| kinds.map(|kind| (queue, kind)));
         for (queue, kind) in Vec::from_iter(lanes.filter(|&(queue, kind)| self.lacks_plan(queue, kind))) {
             self.queues.plan_later(queue, kind);
@@ -102,8 +104,31 @@ impl State {
     fn lacks_plan(&self, queue: QueueId, kind: LaneKind) -> bool {
         let first = self.queues.shelved(queue).and_then(|shelved| shelved.lane(kind).pages.first());
         first.is_some_and(|(rank, number)| {
-            self.is_nearly_due(kind, *rank) && !self.jobs.shelf.wanted.distances.contains_key(number)
+            self.may_read(queue, kind, *rank) && !self.jobs.shelf.wanted.distances.contains_key(number)
         })
+    }
+
+    fn may_read(&self, queue: QueueId, kind: LaneKind, rank: Rank) -> bool {
+        let must_wait = match kind {
+            LaneKind::Ready(_) | LaneKind::Blocked => false,
+            // Its other jobs may be kept, and no sweep can shelve those until the reopening has released them.
+            LaneKind::Lost => {
+                self.jobs.bytes > 2 * self.hot_bytes() && self.restoration().is_some_and(|it| it.held_jobs() > 0)
+            }
+            LaneKind::Timers(_) | LaneKind::Restored => self.must_drain_first(queue),
+        };
+        !must_wait && self.is_nearly_due(kind, rank)
+    }
+
+    /// A job that falls due takes memory for its concurrency key, even on the shelf. Once that is nearly used up, the
+    /// queues that have most of it run their ready jobs first. One that has none may need a timer to free a key.
+    fn must_drain_first(&self, queue: QueueId) -> bool {
+        let (used, limit) = (self.jobs.shelf.usage.memory_bytes, self.head.settings.backlog_bytes as u64);
+        used > limit - limit / 8
+            && self.queues.shelved(queue).is_some_and(|own| {
+                let average = used / self.queues.with_pages().len() as u64;
+                own.usage.memory_bytes > average / 2 && own.lane(LaneKind::Ready(Class::Fresh)).jobs > 0
+            })
     }
 
     fn is_nearly_due(&self, kind: LaneKind, rank: Rank) -> bool {
@@ -127,7 +152,7 @@ impl State {
         let mut jobs_ahead = 0;
         let mut distance = 0;
         let mut wanted = Vec::new();
-        for &(first, number) in shelved.lane(kind).pages.iter().take_while(|page| self.is_nearly_due(kind, page.0)) {
+        for &(first, number) in shelved.lane(kind).pages.iter().take_while(|page| self.may_read(queue, kind, page.0)) {
             while distance < window
                 && let Some((_, slot)) = jobs.next_if(|&(rank, _)| rank < first)
             {
