@@ -59,7 +59,7 @@ impl ShelfReferee {
             assert_eq!(self.places.insert(job.id(), job.page), None, "a job must be in one place");
         }
         for command in commands(batch) {
-            if let Command::Recall(job) | Command::CancelShelved(job) = command
+            if let Command::Recall(job) | Command::CancelShelved(job) | Command::CancelBy(_, Some(job), _) = command
                 && self.places.get(&job.id()) == Some(&job.page)
             {
                 self.places.remove(&job.id());
