@@ -1,9 +1,9 @@
 //! Crashes, failed writes and a full disk.
 
-use std::io::ErrorKind;
+use std::{io::ErrorKind, sync::Arc};
 
 use fastrand::Rng;
-use gavel_archive::{Error, Result};
+use gavel_archive::{Entry, Error, Result};
 
 use crate::replica::*;
 
@@ -127,4 +127,14 @@ fn expiry_frees_a_full_disk() {
     while !matches!(replica.maintainer.step(), Ok(false)) {}
     assert!(replica.disk.state().used() < used);
     replica.check();
+}
+
+#[test]
+#[should_panic(expected = "files of expired records must be deleted")]
+fn known_issue_one_record_that_expires_late_holds_back_all_later_files() {
+    let expiry = |n: u64| if n == 0 { 1 << 40 } else { n };
+    let entry = |n| Command::Append(Entry { key: key(n, Some(n)), expires: Some(expiry(n)), record: (n, Vec::new()) });
+    let commands = (0..600).map(entry).chain([Command::Expire(1000)]).collect();
+    let replica = Replica::finished(&Arc::new(Log { layout: TINY, commands }), SMALL);
+    assert!(replica.disk.files(".pages").len() <= 2, "files of expired records must be deleted");
 }

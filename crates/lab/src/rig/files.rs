@@ -77,9 +77,22 @@ pub fn set_back(folder: &Path, copy: &Path) -> Result<()> {
     tool("cp --archive --no-target-directory", &[copy, folder]).map(drop)
 }
 
+/// Leaves out what has been set aside, and all of the log but its newest segments. Nothing may read those again.
+fn live_files(folder: &Path) -> Vec<PathBuf> {
+    const LIVE_SEGMENTS: usize = 2;
+    let is_segment = |file: &PathBuf| {
+        let is_numbered = file.file_stem().is_some_and(|name| name.as_encoded_bytes().iter().all(u8::is_ascii_digit));
+        is_numbered && file.starts_with(folder.join("log"))
+    };
+    let (segments, mut files): (Vec<_>, Vec<_>) = list(folder).into_iter().partition(is_segment);
+    files.retain(|file| !file.starts_with(folder.join("damaged")));
+    files.extend(segments.into_iter().rev().take(LIVE_SEGMENTS));
+    files
+}
+
 /// Picks a byte that is not zero, since zeros are mostly space that was set aside and never used.
 pub fn flip_a_bit(folder: &Path, under: &str, rng: &mut Random) -> Result<String> {
-    let mut files = list(folder);
+    let mut files = live_files(folder);
     files.retain(|file| file.to_string_lossy().starts_with(&*folder.join(under).to_string_lossy()));
     files.shuffle(rng);
     for path in files {
@@ -106,4 +119,22 @@ pub fn search_for_keys(folder: &Path, keys: KeyCodec) -> Result<BTreeSet<Op>> {
     }
     found.remove(&Op::FOREIGN);
     Ok(found)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_files_that_will_be_read_again_are_damaged() {
+        let folder = tempfile::tempdir().unwrap();
+        let [live, dead] =
+            [["keys/1.pages", "log/3.log", "log/2.log"], ["log/0.log", "log/1.log", "damaged/1/snapshot"]]
+                .map(|names| names.map(|name| folder.path().join(name)));
+        for path in live.iter().chain(&dead) {
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, "x").unwrap();
+        }
+        assert_eq!(live_files(folder.path()), live);
+    }
 }
