@@ -48,6 +48,7 @@ fn a_queue_that_keeps_up_is_not_shelved_beside_one_that_does_not() {
     log.enqueue_many("short", 3, |_| job_in("short"));
     log.enqueue_many("job", 200, |_| job_in("q"));
     log.wait(seconds(5));
+    log.wait(Duration::ZERO);
     let summaries = log.state.count_queues().by_name();
     assert_eq!((summaries["short"].shelved, summaries["q"].shelved, summaries["q"].ready), (0, 196, 200));
     assert!(log.wanted_pages(1).is_empty());

@@ -24,6 +24,9 @@ const MOST_PAGE_JOBS: usize = u128::BITS as usize;
 /// Copying this much counts as a step, and so does counting this many jobs of a lane's front.
 const BYTES_PER_STEP: usize = 2 << 10;
 const COUNTED_JOBS_PER_STEP: usize = 8;
+/// Besides keeping up with arrivals, a sweep has one part in this many of an entry's steps, or about a page. Entries
+/// come every millisecond, so with much more the applying thread falls behind for as long as the sweep lasts.
+const BUDGET_DIVISOR: usize = 32;
 /// How soon a sweep that left too much in memory is repeated, if little has been added. Running jobs cannot be shelved.
 const REPEAT_AFTER: Duration = Duration::from_secs(1);
 
@@ -66,7 +69,8 @@ impl State {
             return;
         }
         let steps_of_arrivals = arrivals + entry_bytes / BYTES_PER_STEP;
-        let mut budget = Budget::new((self.head.settings.steps_per_entry / 4).max(1) + 2 * steps_of_arrivals);
+        let mut budget =
+            Budget::new((self.head.settings.steps_per_entry / BUDGET_DIVISOR).max(1) + 2 * steps_of_arrivals);
         while budget.has_room() && self.is_sweeping() {
             self.sweep_further(&mut budget);
         }
