@@ -276,6 +276,9 @@ impl Applier {
             self.state.apply(&entry, self.boot, &mut applied);
             cost_bytes += entry.bytes().max(mem::take(&mut applied.steps) * BYTES_PER_WORK_STEP);
             parcel = applied.verdicts.last().map(|&(number, _)| number).or(parcel);
+            if let Some(reading) = &mut self.read_ahead {
+                reading.note_applied(entry.bytes(), applied.finished.dropped());
+            }
             self.act_on(&mut applied, committed_at);
             self.store_records(applied.finished.take(), out);
         }
@@ -310,9 +313,6 @@ impl Applier {
         if self.state.shelved_jobs() > 0 || !applied.finished.pages().is_empty() {
             self.shelf_used_at = self.state.applied().next();
             self.note_shelved(applied.finished.pages());
-        }
-        if let Some(reading) = &mut self.read_ahead {
-            applied.finished.dropped().iter().for_each(|&page| reading.forget(page));
         }
         // Before the effects, which may answer a call that the same entry has saved.
         for (parcel, verdicts) in applied.verdicts.drain(..) {

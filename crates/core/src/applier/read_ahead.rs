@@ -7,32 +7,56 @@ use std::{collections::BTreeMap, time::Duration};
 use super::{Applier, Output};
 use crate::{Epoch, PageNumber, mail::ApplierToReplica, state::Page};
 
-/// How much may be between the disk and the state. It bounds how much of a drain other work queues behind in the log.
-const BYTES_IN_FLIGHT: usize = 4 << 20;
+/// The *window* is how much may be between the disk and the state, and so how much of a drain other work queues behind.
+/// It is this, and as much again as other work logged during a page's journey, so a drain outruns any steady load.
+/// `journal/decisions/pacing-the-shelf.md` has the figures.
+const LEAST_WINDOW: usize = 1 << 20;
+const LARGEST_WINDOW: usize = 8 << 20;
 const PAGES_IN_FLIGHT: usize = 256;
 /// How long a page that could not be read is left alone. A repair usually takes about this long.
 const READ_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 pub(super) struct ReadAhead {
     epoch: Epoch,
-    /// The pages that are being read or are on their way to the log, with their sizes.
-    in_flight: BTreeMap<PageNumber, usize>,
-    bytes_in_flight: usize,
+    /// The pages that are being read or are on their way to the log, each with its size and `other_bytes` at its start.
+    in_flight: BTreeMap<PageNumber, (usize, usize)>,
+    weight_in_flight: usize,
+    window: usize,
+    /// How much of the log that has been applied was not pages.
+    other_bytes: usize,
     /// Those that could not be read, and when to try again. They hold up no other page.
     unreadable: BTreeMap<PageNumber, Duration>,
 }
 
+/// What a page takes of the window. One of small jobs costs as much to apply as a full one, of 64 KiB.
+fn weight(bytes: usize) -> usize {
+    (3 * bytes).min(64 << 10).max(bytes)
+}
+
 impl ReadAhead {
     pub(super) fn new(epoch: Epoch) -> Self {
-        Self { epoch, in_flight: BTreeMap::new(), bytes_in_flight: 0, unreadable: BTreeMap::new() }
+        let (in_flight, unreadable) = Default::default();
+        Self { epoch, in_flight, weight_in_flight: 0, window: LEAST_WINDOW, other_bytes: 0, unreadable }
     }
 
-    pub(super) fn forget(&mut self, page: PageNumber) {
-        self.bytes_in_flight -= self.in_flight.remove(&page).unwrap_or(0);
+    /// An entry of this size has been applied, and has brought these pages back.
+    pub(super) fn note_applied(&mut self, entry_bytes: usize, returned: &[PageNumber]) {
+        let mut page_bytes = 0;
+        for &page in returned {
+            if let Some((bytes, other_bytes_then)) = self.forget(page) {
+                page_bytes += bytes;
+                self.window = LARGEST_WINDOW.min(LEAST_WINDOW + self.other_bytes - other_bytes_then);
+            }
+        }
+        self.other_bytes += entry_bytes.saturating_sub(page_bytes);
+    }
+
+    fn forget(&mut self, page: PageNumber) -> Option<(usize, usize)> {
+        self.in_flight.remove(&page).inspect(|&(bytes, _)| self.weight_in_flight -= weight(bytes))
     }
 
     fn has_room(&self) -> bool {
-        self.bytes_in_flight < BYTES_IN_FLIGHT && self.in_flight.len() < PAGES_IN_FLIGHT
+        self.weight_in_flight < self.window && self.in_flight.len() < PAGES_IN_FLIGHT
     }
 }
 
@@ -45,8 +69,9 @@ impl Applier {
             if !reading.has_room() {
                 break;
             }
-            if !reading.unreadable.contains_key(&page) && reading.in_flight.insert(page, bytes).is_none() {
-                reading.bytes_in_flight += bytes;
+            if !reading.unreadable.contains_key(&page) && !reading.in_flight.contains_key(&page) {
+                reading.in_flight.insert(page, (bytes, reading.other_bytes));
+                reading.weight_in_flight += weight(bytes);
                 pages.push(page);
             }
         }
