@@ -13,7 +13,8 @@ use crate::{Error, Extent, FORMAT, KeyStore, Marks, Result, Span, damaged, frame
 
 const MAGIC: &[u8] = b"gavel backup\n";
 const PIECE_BYTES: usize = 1 << 20;
-const LARGEST_FRAME: usize = 16 << 20;
+/// The header takes five bytes for each page of the shelf. Other frames are of a megabyte or so.
+const LARGEST_FRAME: usize = 1 << 30;
 const BAD_CHECKSUM: &str = "the backup is cut short, or fails a checksum";
 
 /// The first frame.

@@ -35,10 +35,9 @@ pub(super) enum Request {
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Reply {
-    Marks(Box<Marks>),
-    /// One of a span's pieces, or some of the snapshot.
+    /// One of a span's pieces, or some of the marks or the snapshot. A deep shelf's marks do not fit in one frame.
     Bytes(Bytes),
-    EndOfSnapshot,
+    End,
     /// There is no snapshot yet, or the pages never will be here.
     NotHeld,
     /// The sender's own copy is damaged, or is yet to be written.
@@ -61,7 +60,10 @@ pub(super) fn send(mut link: Link, keys: &KeyKeeper, core: &Handle) -> io::Resul
         match link.receive()? {
             Request::Marks => {
                 offered = keys.store.pin_saved();
-                link.send(&offered.as_ref().map_or(Reply::NotHeld, |it| Reply::Marks(Box::new(it.marks.clone()))))?;
+                match &offered {
+                    Some(offered) => send_marks(&mut link, &offered.marks)?,
+                    None => link.send(&Reply::NotHeld)?,
+                }
             }
             Request::Pages(span) => {
                 for piece in span.pieces() {
@@ -87,10 +89,30 @@ fn send_snapshot(link: &mut Link, keys: &KeyKeeper, core: &Handle) -> io::Result
     });
     let Some(encoded) = checked(encoded, core)? else { return link.send(&Reply::NotHeld) };
     kept_alive?;
-    for chunk in encoded.chunks(CHUNK_BYTES) {
+    send_in_chunks(link, &encoded)
+}
+
+fn send_marks(link: &mut Link, marks: &Marks) -> io::Result<()> {
+    send_in_chunks(link, &postcard::to_stdvec(marks).expect("marks always encode"))
+}
+
+fn send_in_chunks(link: &mut Link, bytes: &[u8]) -> io::Result<()> {
+    for chunk in bytes.chunks(CHUNK_BYTES) {
         link.send(&Reply::Bytes(Bytes::copy_from_slice(chunk)))?;
     }
-    link.send(&Reply::EndOfSnapshot)
+    link.send(&Reply::End)
+}
+
+fn ask_for_chunks(link: &mut Link, request: &Request) -> io::Result<Vec<u8>> {
+    link.send(request)?;
+    let mut whole = Vec::new();
+    loop {
+        match link.receive()? {
+            Reply::Bytes(bytes) => whole.extend_from_slice(&bytes),
+            Reply::End => return Ok(whole),
+            other => return Err(refused(&other)),
+        }
+    }
 }
 
 fn refused(reply: &Reply) -> io::Error {
@@ -105,11 +127,7 @@ fn refused(reply: &Reply) -> io::Error {
 pub(super) fn receive(mut link: Link, keys: &KeyKeeper, core: &Handle) -> io::Result<(Box<Snapshot>, Pinned)> {
     let (mut incoming, mut key_bytes) = (None, 0);
     loop {
-        link.send(&Request::Marks)?;
-        let marks = match link.receive()? {
-            Reply::Marks(marks) => *marks,
-            other => return Err(refused(&other)),
-        };
+        let marks = postcard::from_bytes(&ask_for_chunks(&mut link, &Request::Marks)?).map_err(io::Error::other)?;
         let bytes = receive_pages(&mut link, incoming.insert(checked(keys.store.expect(marks), core)?), core)?;
         key_bytes += bytes;
         if bytes < LAST_ROUND_BYTES {
@@ -117,15 +135,7 @@ pub(super) fn receive(mut link: Link, keys: &KeyKeeper, core: &Handle) -> io::Re
         }
     }
 
-    link.send(&Request::Snapshot)?;
-    let mut encoded = Vec::new();
-    loop {
-        match link.receive()? {
-            Reply::Bytes(bytes) => encoded.extend_from_slice(&bytes),
-            Reply::EndOfSnapshot => break,
-            other => return Err(refused(&other)),
-        }
-    }
+    let encoded = ask_for_chunks(&mut link, &Request::Snapshot)?;
     let last = checked(keys.store.expect(snapshot::decode_marks(&encoded).map_err(io::Error::other)?), core)?;
     key_bytes += receive_pages(&mut link, &last, core)?;
     tracing::info!(key_bytes, snapshot_bytes = encoded.len(), "fetched a snapshot");
@@ -204,7 +214,7 @@ mod tests {
         let unsent = pieces[10].pages.start;
         thread::spawn(move || {
             sending.receive::<Request>().unwrap();
-            sending.send(&Reply::Marks(Box::new(offered.marks.clone()))).unwrap();
+            send_marks(&mut sending, &offered.marks).unwrap();
             sending.receive::<Request>().unwrap();
             pieces[..10].iter().try_for_each(|it| sending.send(&Reply::Bytes(source.store.pages(it).unwrap().into())))
         });
