@@ -819,7 +819,7 @@ const BUGS: &[Bug] = &[
         file: "storage/src/keys/mod.rs",
         sound: "        self.pin_current().map(Some)",
         broken: "        self.pin_current().inspect(|it| if PLANTED { it.set.of(Part::Shelf).archive.saved(it.marks.of(Part::Shelf)) }).map(Some)",
-        caught_by: SEEDS,
+        caught_by: Tests { filter: "shelf::", ..POWER_CUTS },
     },
     Bug {
         name: "a snapshot is saved before the shelf is durable",

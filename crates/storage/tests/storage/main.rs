@@ -6,4 +6,5 @@ mod fetching;
 mod fuzz;
 mod machine;
 mod samples;
+mod shelf;
 mod standing;

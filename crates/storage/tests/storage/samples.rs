@@ -78,7 +78,7 @@ pub fn parcel() -> Parcel {
     Parcel { origin: BootId(1), number: 0, operations: 2, steps: 0, commands: bytes.into() }
 }
 
-fn job(key: &str) -> Keyed<JobSpec> {
+pub fn job(key: &str) -> Keyed<JobSpec> {
     let spec = JobSpec {
         queue: "parcels".into(),
         payload: "box".into(),
