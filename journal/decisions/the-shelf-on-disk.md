@@ -40,6 +40,8 @@ Five of six seeds have a shelf, with one to three jobs to a page. None of the 4,
 | 3000000195, and four more | a leader with the shelf turned off refused every queue that still had a page. Such pages now count against `--backlog-mib` |
 | 401 | the checker. It knew that a disk could go back before its witness, but not after, and so destroyed two disks of three |
 
+Seeds caught seven of eight planted bugs, by seed 210. Freeing room when a mark is taken, and not when it is saved, passed all 2,000: the moment between is too short. A test of the store catches it.
+
 ## Left as it is
 
 These come from reading, and were not run.
