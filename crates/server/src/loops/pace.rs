@@ -10,7 +10,7 @@ use std::{
 };
 
 thread_local! {
-    static POLLED_AT: Cell<Instant> = Cell::new(Instant::now());
+    pub(super) static POLLED_AT: Cell<Instant> = Cell::new(Instant::now());
 }
 
 /// The least time between two rests of a loop, in microseconds.

@@ -41,7 +41,7 @@ pub(super) struct Work {
     /// How long it has had tasks, and a core.
     pub(super) busy: Duration,
     pub(super) running: Duration,
-    /// How often it has run out of tasks.
+    /// How often it has run out of tasks. Tokio leaves out the times when one came during a paced wait.
     pub(super) rests: u64,
 }
 

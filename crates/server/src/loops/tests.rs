@@ -124,8 +124,11 @@ async fn a_paced_loop_wakes_no_more_often_than_it_may_and_misses_nothing() {
     let loops = Loops::start_unscaled(0);
     let began = std::time::Instant::now();
     loops.pace.set(PERIOD);
-    let read = async || timeout(PATIENCE, loops.first().spawn(Work::of_this_loop())).await.unwrap().unwrap().rests;
-    let first = read().await;
-    while read().await < first + 6 {}
+    let polled_at =
+        async || timeout(PATIENCE, loops.first().spawn(async { pace::POLLED_AT.get() })).await.unwrap().unwrap();
+    for _ in 0..6 {
+        let last = polled_at().await;
+        while polled_at().await == last {}
+    }
     assert!(began.elapsed() >= 5 * PERIOD);
 }
