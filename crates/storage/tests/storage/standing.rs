@@ -218,11 +218,13 @@ fn losing_the_newest_segment_makes_the_disk_stale() {
 
 #[test]
 fn a_rotten_witness_vouches_for_nothing() {
-    let machine = Machine::used();
-    let intact = fs::read(machine.witness()).unwrap();
-    // What follows the record was left by a longer one, and is never read.
-    for place in 0..frame::length(intact.first_chunk().unwrap()).unwrap() {
+    for place in 0.. {
         let machine = Machine::used();
+        let intact = fs::read(machine.witness()).unwrap();
+        // A record's length varies with its checksum. What follows it was left by a longer one, and is never read.
+        if place >= frame::length(intact.first_chunk().unwrap()).unwrap() {
+            break;
+        }
         edit(&machine.witness(), |bytes| bytes[place] ^= 1);
         assert_eq!(machine.standing(), Unvouched, "byte {place}");
     }
