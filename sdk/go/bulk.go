@@ -10,7 +10,7 @@ import (
 const (
 	// How many jobs are changed between two reports of progress.
 	bulkStep     uint32 = 5000
-	skippedNamed        = 100
+	skippedNamed int    = 100
 )
 
 // BulkOptions are for [Client.RetryJobs], [Client.DismissJobs] and [Client.CancelJobs].
