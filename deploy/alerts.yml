@@ -40,7 +40,7 @@ groups:
         annotations:
           summary: "{{ $labels.job }} will stop taking writes if it loses one zone"
           description: "`gavel cluster status` names the zone. Move replicas until every zone has under half of them."
-          runbook_url: docs/zones.md#placing-the-replicas
+          runbook_url: docs/operations.md#a-zone-holds-a-majority
 
       - alert: GavelReplicaNotServing
         expr: gavel_serving == 0 and on (job) max by (job) (gavel_serving) == 1

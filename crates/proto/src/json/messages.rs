@@ -137,11 +137,11 @@ object!(ClusterView, |view| {
     workers, oldest_open_ms, gateways,
 });
 
-object!(GatewayView, |gateway| { name, address, home, streams, delay_ms, draining, silent });
+object!(GatewayView, |gateway| { name, address, home, zone, streams, delay_ms, draining, silent });
 
 object!(ReplicaView, |replica| {
     name, address, votes, condition_for_ms, unavailable, epoch, applied_index, lag_ms, streams, version, started_at_ms,
-    disk_free_bytes, disk_size_bytes, shedding,
+    disk_free_bytes, disk_size_bytes, shedding, zone,
     condition: replica.condition().name(),
 });
 
