@@ -21,7 +21,7 @@ A third of that is sending, with the waking of each receiver, and the rest is fl
 | --- | --- |
 | single-threaded loops, more of them only while one is behind | row D: the same threads' cost from 168 µs to 84 to 105. Row A at 225,000 and 330,000: the same cost as before, 33 and 24 µs. Row E: no better |
 | whoever has input steps consensus | row F: p50 from 4.8 to 4.3, and 1.79 cores to 1.64. Row D: nothing that showed |
-| busy loops poll at intervals: 0.2 ms for one, 1 ms for several | row E: 46 / 129 with none, 27 / 116 at 0.5 ms, **22 / 52** at 1 ms. Row D at 0.2 ms: 0.7 cores fewer, and **0.5 ms more** at p50 |
+| busy loops poll at intervals: 0.2 ms, or 1 ms while several serve a crowd | row E: 46 / 129 with none, 27 / 116 at 0.5 ms, **22 / 52** at 1 ms. Row D at 0.2 ms: 0.7 cores fewer, and **0.5 ms more** at p50 |
 | the SDK's ping timer follows the frames, and the lab flushes on a timer only under faults | row E, together: workers from 58 to 62 µs to 43 to 47 |
 | streams start with buffers of 512 bytes | row E: nine gateways' memory from 2,080 MiB to 1,600 |
 | small pages for the lab's 2,600 processes | row E: from 49 to 208 huge-page faults a second to about 25. Its effect on the p99 was not timed apart |
@@ -38,6 +38,8 @@ A connection moves between loops with its socket and its tasks. [Lanes](gateway-
 | blocking the spare workers of Tokio's pool | not built. A task that has yielded waits on its worker's private list, and would be stuck there |
 | adding a loop only if one gets 75% of a core | built. On a full machine a gateway is behind long before that: row E took 61 / 338. The threshold is now 30% |
 | the embedded link's three tasks all on the first loop | built. They took 17 µs an operation there, which caps five replicas near 290,000 a second. Each now has a loop of its own when needed |
+| polling every 1 ms whenever several loops are in use | built. Row D's p99 was then 22 to 24 in three runs, against 14, and row A's 470 against 111 with no interval, in one. That is the likely cause, so it is now only for crowds, **which has not been timed** |
+| the lab's clients polling too | tried twice, on a host that took 7 cores: they spent a third of their time on run queues, against two thirds. It is the next thing to time |
 | the SDK driving HTTP/2 itself, in one task (0c91fdbe) | built. Clients cost 74 µs with it and without, in row D, and 93 in row E. Shards and workers gained about 4% |
 | no spacing of frames on the embedded link | row D: 6.7 / 14 against 7.1 / 15. Its one run of row A was spoilt by the host, so it was left |
 | Reno in the SDK; holding a shard's frames for 8 ms | each was tried only together with others, and showed nothing beyond the noise |

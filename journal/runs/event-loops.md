@@ -56,6 +56,21 @@ Row E warmed up for 8 s. All but its first had small pages in the lab, and small
 | A@225000 | and 0.5 ms | 112 / 397 | 8.8 |
 | A@225000 | and 1 ms | 90 / 271 | 8.5 |
 
+## All together (3726f389)
+
+Several loops polled every 1 ms, crowd or not. **The host spoilt every run of row E, so its 22 / 52 has not been repeated.**
+
+| row | variant | p50 / p99 | replicas' cores | stolen |
+| --- | --- | --- | --: | --: |
+| D | | 8.1 / 24, 9.5 / 24, 10.6 / 22 | 7.6, 7.8, 7.5 | 0, 0.9, 0 |
+| F | | 3.6 / 5.8 | 1.34 | 0 |
+| I | | 2.6 / 3.9 | 1.69 | 0 |
+| A@225000 | 22,500 refusals; loops cost 27 µs | 28 / 470 | 13.2 | 0.2 |
+| A@225000 | no interval; 34 µs | 23 / 111 | 15.0 | 0.3 |
+| E | | 960 / 2,034, 546 / 1,518, 485 / 1,641 | 4.3, 4.3, 4.6 | 9.6, 6.6, 6.1 |
+| E | the lab's clients poll every 1 ms | 304 / 1,679 | 4.2 | 7.7 |
+| E | and so does a replica's only loop | 141 / 561 | 4.3 | 6.8 |
+
 ## Moving connections, under faults
 
 On a busy machine, with the number of loops drawn at random at every review, `tallowbrook-failover` ran twice at a scale of 0.03: through three gateways, and through embedded ones with TLS. Neither broke a promise or left a call unanswered.

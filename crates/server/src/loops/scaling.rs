@@ -11,6 +11,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime;
 
 use super::Loops;
+use crate::meters::METERS;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(20);
 /// The same while all loops together are busy for less than [`QUIET_SHARE`] of the time.
@@ -28,10 +29,11 @@ const MOST_DOUBLINGS: u32 = 4;
 /// Work costs about so many times as much on two loops as on one.
 const COST_OF_SPLITTING: f64 = 1.6;
 
-/// How often loops poll while several are in use. Each hop between two of them waits up to that long.
-const POLL_EVERY: Duration = Duration::from_millis(1);
-/// The same for one alone.
-const POLL_ALONE_EVERY: Duration = Duration::from_micros(200);
+/// How often busy loops poll. Each hop to one of them waits up to that long.
+const POLL_EVERY: Duration = Duration::from_micros(200);
+/// The same while several serve a crowd, whose every call has packets of its own.
+const POLL_CROWD_EVERY: Duration = Duration::from_millis(1);
+const CROWD_CONNECTIONS: u64 = 1000;
 /// While all together are less busy than this, as with a lone caller, every packet wakes its loop at once.
 const PACED_SHARE: f64 = 0.35;
 
@@ -104,10 +106,10 @@ impl Scaler {
         }
     }
 
-    pub(super) fn poll_interval(&self, loops: &[Work], period: Duration) -> Duration {
+    pub(super) fn poll_interval(&self, loops: &[Work], period: Duration, connections: u64) -> Duration {
         match self.extra {
             _ if busy(loops) < period.mul_f64(PACED_SHARE) => Duration::ZERO,
-            0 => POLL_ALONE_EVERY,
+            1.. if connections >= CROWD_CONNECTIONS => POLL_CROWD_EVERY,
             _ => POLL_EVERY,
         }
     }
@@ -139,7 +141,7 @@ impl Loops {
             let period = began.elapsed();
             scaler.review(&work, period);
             self.extra.store(scaler.extra, Relaxed);
-            self.pace.set(scaler.poll_interval(&work, period));
+            self.pace.set(scaler.poll_interval(&work, period, METERS.connections.load(Relaxed)));
             pause = if busy(&work) < period.mul_f64(QUIET_SHARE) { QUIET_REVIEW_EVERY } else { REVIEW_EVERY };
         }
     }

@@ -110,13 +110,14 @@ fn a_loop_that_seldom_gets_a_core_is_not_split() {
 
 #[test]
 fn only_busy_loops_are_paced() {
-    let interval = |extra, busy| {
+    let interval = |extra, busy, connections| {
         let mut scaler = Scaler::default();
         scaler.extra = extra;
-        scaler.poll_interval(&[Work { busy, running: busy, rests: 100 }], PERIOD)
+        scaler.poll_interval(&[Work { busy, running: busy, rests: 100 }], PERIOD, connections)
     };
-    assert_eq!([0, 2].map(|extra| interval(extra, PERIOD / 5)), [Duration::ZERO; 2]);
-    assert!(Duration::ZERO < interval(0, PERIOD) && interval(0, PERIOD) < interval(2, PERIOD));
+    assert_eq!([0, 2].map(|extra| interval(extra, PERIOD / 5, 5000)), [Duration::ZERO; 2]);
+    let usual = interval(2, PERIOD, 20);
+    assert!(Duration::ZERO < usual && usual == interval(0, PERIOD, 5000) && usual < interval(2, PERIOD, 5000));
 }
 
 #[tokio::test]
