@@ -269,7 +269,7 @@ impl Restore {
         let Backup { header, label, snapshot: Snapshot { image, .. }, keys: count } =
             read_chain(&self.backup, Some(Destination { store: &keys, newest: newest.as_ref() }))?;
         if let Some(header) = header {
-            keys.adopt(keys.expect(header.marks)?, &image)?;
+            keys.adopt(keys.expect(header.marks)?, &image)?.context("the last backup needs pages that none has")?;
         }
 
         let others = listed.members.into_iter().filter(|member| member.id != first.id).collect();

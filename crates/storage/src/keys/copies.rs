@@ -39,12 +39,14 @@ impl Span {
 pub struct Extent {
     set: u64,
     ends: [(u64, u64); Part::ALL.len()],
+    shelved_rows: u64,
 }
 
 impl Marks {
     pub fn extent(&self) -> Extent {
         let ends = self.parts.each_ref().map(|mark| (mark.pages().end, mark.history().unwrap_or(mark.checksum())));
-        Extent { set: self.set.derive("gavel archive extents", 0), ends }
+        let shelved_rows = self.of(Part::Shelf).record_count();
+        Extent { set: self.set.derive("gavel archive extents", 0), ends, shelved_rows }
     }
 }
 
@@ -101,6 +103,10 @@ impl Pinned {
     pub fn spans_after(&self, base: Option<Extent>) -> Result<Option<Vec<Span>>> {
         let own = self.marks.extent();
         let base = base.unwrap_or(Extent { ends: Default::default(), ..own });
+        // A page's return moves no end, but a base from after it lacks that page.
+        if base.ends[Part::Shelf as usize] == own.ends[Part::Shelf as usize] && base.shelved_rows < own.shelved_rows {
+            return Ok(None);
+        }
         let mut spans = Vec::new();
         for (part, (end, check)) in Part::ALL.into_iter().zip(base.ends) {
             if base.set != own.set || !self.continues(part, end, check)? {

@@ -328,6 +328,20 @@ fn a_backup_continues_only_its_own_history() {
     assert_eq!([spans(&later, &forked), spans(&shared, &later)], [None, None]);
 }
 
+#[test]
+fn a_replica_that_still_has_a_page_cannot_continue_a_backup_from_after_its_return() {
+    let (_directory, store) = store_with(TINY);
+    store.append([], Some(FORMAT)).unwrap();
+    let set = store.current();
+    let shelf = || set.of(Part::Shelf).writer();
+    (0..2).for_each(|number| shelf().append_block(number, &[set::key_of(submission().id)], b"job").unwrap());
+    let behind = store.pin_current().unwrap();
+    shelf().free_blocks([0]).unwrap();
+    let ahead = store.pin_current().unwrap();
+    assert_eq!(ahead.spans_after(Some(behind.marks.extent())).unwrap(), Some(Vec::new()));
+    assert_eq!(behind.spans_after(Some(ahead.marks.extent())).unwrap(), None);
+}
+
 /// Finishes more keys, and forgets those that expire before the last of them.
 fn finish_and_expire(store: &KeyStore, records: &[(KeyId, Record)]) -> Pinned {
     store.append(records.to_vec(), Some(FORMAT)).unwrap();
