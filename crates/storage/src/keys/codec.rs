@@ -98,10 +98,7 @@ impl StatusShape {
 #[derive(Default)]
 pub(super) struct ItemCodec {
     shapes: Vec<Shape>,
-    finished_at: Delta,
-    finished: Delta,
-    /// From the finish to the expiry, from being underway to the finish, and from being saved to being underway.
-    spans: [Delta; 3],
+    stamps: Stamps,
     shards: Texts,
     details: Texts,
     queues: Texts,
@@ -109,6 +106,15 @@ pub(super) struct ItemCodec {
     /// The keys of one transaction's jobs usually differ only at their ends.
     job_key: Vec<u8>,
     scratch: Vec<u8>,
+}
+
+/// The last record's entry and times.
+#[derive(Default)]
+struct Stamps {
+    finished_at: Delta,
+    finished: Delta,
+    /// From the finish to the expiry, from being underway to the finish, and from being saved to being underway.
+    spans: [Delta; 3],
 }
 
 fn put_value(value: &impl Serialize, out: &mut Vec<u8>) {
@@ -129,6 +135,13 @@ fn take_text<'a>(texts: &mut Texts, bytes: &mut &[u8], scratch: &'a mut Vec<u8>)
 
 fn take_name(texts: &mut Texts, bytes: &mut &[u8], scratch: &mut Vec<u8>) -> Option<Name> {
     str::from_utf8(take_text(texts, bytes, scratch)?).ok().map(Name::from)
+}
+
+/// Turns the last key into the next.
+fn take_job_key(job_key: &mut Vec<u8>, bytes: &mut &[u8]) -> Option<()> {
+    job_key.truncate(take_number(bytes)?.try_into().ok()?);
+    job_key.extend_from_slice(take_bytes(bytes)?);
+    Some(())
 }
 
 impl Codec for ItemCodec {
@@ -164,28 +177,68 @@ impl Codec for ItemCodec {
             Shape::Listed => return take_value(bytes).map(Item::Listed),
         };
 
-        if head & 1 == 1 {
-            self.finished_at.take(bytes)?;
-            self.finished.take(bytes)?;
-        }
-        let finished = UnixMillis(self.finished.last());
+        let tag = self.stamps.take(head, expiry, bytes)?;
+        let Stamps { finished, spans, .. } = &self.stamps;
+        let finished = UnixMillis(finished.last());
         let expires = match expiry {
             Expiry::Never => None,
             Expiry::AtFinish => Some(finished),
-            Expiry::Other => Some(UnixMillis(finished.0.wrapping_add(self.spans[0].take(bytes)?))),
+            Expiry::Other => Some(UnixMillis(finished.0.wrapping_add(spans[0].last()))),
         };
-        let underway = UnixMillis(finished.0.wrapping_sub(self.spans[1].take(bytes)?));
-        let saved = UnixMillis(underway.0.wrapping_sub(self.spans[2].take(bytes)?));
-        let tag = u64::from_le_bytes(bytes.split_off(..8)?.try_into().ok()?);
+        let underway = UnixMillis(finished.0.wrapping_sub(spans[1].last()));
+        let saved = UnixMillis(underway.0.wrapping_sub(spans[2].last()));
 
         let record = Record {
             expires,
-            finished_at: Index(self.finished_at.last()),
+            finished_at: Index(self.stamps.finished_at.last()),
             fingerprint: Fingerprint::NONE,
             status: self.take_status(status, bytes)?,
             times: Times { saved_in, saved, underway, finished }.pack(expires),
         };
         Some(Item::Finished { tag, record })
+    }
+
+    fn skip(&mut self, bytes: &mut &[u8]) -> Option<()> {
+        let (&head, rest) = bytes.split_first()?;
+        let Some(&Shape::Finished { expiry, ref status, .. }) = self.shapes.get(usize::from(head >> 1)) else {
+            return self.decode(bytes).map(drop);
+        };
+        match *status {
+            StatusShape::Transaction { ref votes, jobs, .. } => {
+                *bytes = rest;
+                self.stamps.take(head, expiry, bytes)?;
+                for vote in votes {
+                    self.shards.take(bytes, |_| ())?;
+                    if vote.is_some() {
+                        self.details.take(bytes, |_| ())?;
+                    }
+                }
+                (0..jobs).try_for_each(|_| take_job_key(&mut self.job_key, bytes))
+            }
+            StatusShape::Succeeded { .. } => {
+                *bytes = rest;
+                self.stamps.take(head, expiry, bytes)?;
+                self.queues.take(bytes, |_| ())?;
+                self.results.take(bytes, |_| ())
+            }
+            StatusShape::Cancelled { .. } | StatusShape::Other => self.decode(bytes).map(drop),
+        }
+    }
+}
+
+impl Stamps {
+    /// Moves on to the next record's, and returns its tag.
+    fn take(&mut self, head: u8, expiry: Expiry, bytes: &mut &[u8]) -> Option<u64> {
+        if head & 1 == 1 {
+            self.finished_at.take(bytes)?;
+            self.finished.take(bytes)?;
+        }
+        if expiry == Expiry::Other {
+            self.spans[0].take(bytes)?;
+        }
+        self.spans[1].take(bytes)?;
+        self.spans[2].take(bytes)?;
+        Some(u64::from_le_bytes(bytes.split_off(..8)?.try_into().ok()?))
     }
 }
 
@@ -215,18 +268,18 @@ impl ItemCodec {
         };
         let shape = StatusShape::of(status);
         let is_rare = matches!(shape, StatusShape::Other);
-        let is_new_entry = (finished_at.0, finished.0) != (self.finished_at.last(), self.finished.last());
+        let is_new_entry = (finished_at.0, finished.0) != (self.stamps.finished_at.last(), self.stamps.finished.last());
         self.put_shape(&Shape::Finished { expiry, saved_in, status: shape }, is_new_entry, out);
 
         if is_new_entry {
-            self.finished_at.put(finished_at.0, out);
-            self.finished.put(finished.0, out);
+            self.stamps.finished_at.put(finished_at.0, out);
+            self.stamps.finished.put(finished.0, out);
         }
         if let Some(time) = expires.filter(|_| expiry == Expiry::Other) {
-            self.spans[0].put(time.0.wrapping_sub(finished.0), out);
+            self.stamps.spans[0].put(time.0.wrapping_sub(finished.0), out);
         }
-        self.spans[1].put(finished.0.wrapping_sub(underway.0), out);
-        self.spans[2].put(underway.0.wrapping_sub(saved.0), out);
+        self.stamps.spans[1].put(finished.0.wrapping_sub(underway.0), out);
+        self.stamps.spans[2].put(underway.0.wrapping_sub(saved.0), out);
         out.extend_from_slice(&tag.to_le_bytes());
 
         match status {
@@ -283,8 +336,7 @@ impl ItemCodec {
                     status.parts.push((shard, vote));
                 }
                 for _ in 0..jobs {
-                    job_key.truncate(take_number(bytes)?.try_into().ok()?);
-                    job_key.extend_from_slice(take_bytes(bytes)?);
+                    take_job_key(job_key, bytes)?;
                     status.jobs.push(str::from_utf8(job_key).ok()?.into());
                 }
                 Some(Status::Transaction(status))
