@@ -5,7 +5,7 @@ use std::ops::{Index, IndexMut};
 use bytes::Bytes;
 use gavel_types::KeyId;
 
-use super::{KeyIndex, Slot, Table, prefetch_start};
+use super::{KeyIndex, Slot, Table, prefetch_start, table::set_bits};
 use crate::budget::Budget;
 
 /// Copying this much counts as a step.
@@ -83,7 +83,7 @@ impl<T: Row> Rows<T> {
         self.by_key.prefetch(id);
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn insert(&mut self, row: T) -> Slot {
         let id = row.id();
         let slot = self.table.insert(row);
@@ -139,12 +139,6 @@ impl<T: Row> Rows<T> {
         }
         self.swept = 0;
     }
-}
-
-fn set_bits(word: u64) -> impl Iterator<Item = usize> + Clone {
-    let without_lowest = |rest: &u64| Some(rest & rest.wrapping_sub(1));
-    let rests = std::iter::successors(Some(word), without_lowest).take_while(|&rest| rest != 0);
-    rests.map(|rest| rest.trailing_zeros() as usize)
 }
 
 impl<T> Index<Slot> for Rows<T> {

@@ -2,6 +2,8 @@
 
 use std::{
     cell::Cell,
+    collections::VecDeque,
+    mem,
     num::NonZeroU32,
     ops::{Index, IndexMut},
 };
@@ -14,7 +16,11 @@ use super::{prefetch, prefetch_line};
 use crate::State;
 
 /// During a snapshot, each row that an entry changes may cost a copy of this many. Smaller pages make a clone dearer.
-const PAGE: usize = 16;
+const PAGE: usize = u16::BITS as usize;
+/// A page takes new rows once it has this many free slots.
+const LEAST_ROOM: u32 = 4;
+/// A slot is fetched this many insertions before it is filled.
+const PREFETCH_DISTANCE: usize = 2;
 
 thread_local! {
     static ROW_ACCESSES: Cell<u64> = const { Cell::new(0) };
@@ -53,18 +59,82 @@ impl Slot {
 #[derive(Clone, Debug)]
 pub(crate) struct Table<T> {
     pages: Vec<Arc<[Option<T>; PAGE]>>,
-    free: Vec<Slot>,
+    len: usize,
+    free: FreeSlots,
+}
+
+/// Slots are given out a page at a time. Rows that arrive together are then neighbours in memory, and as they are also
+/// changed together, they share their cache misses and their entries in the TLB.
+#[derive(Clone, Debug, Default)]
+struct FreeSlots {
+    /// Those to be filled next.
+    claimed: VecDeque<Slot>,
+    by_page: Vec<Room>,
+    /// The last is the likeliest to be cached still.
+    emptied_pages: Vec<u32>,
+    /// The first has had longest to lose its other rows.
+    pages_with_room: VecDeque<u32>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Room {
+    /// A bit for each slot that is free, and not claimed.
+    slots: u16,
+    /// Whether the page is in each list. It may have been filled again from the other.
+    is_listed_as_emptied: bool,
+    is_listed_with_room: bool,
+}
+
+impl FreeSlots {
+    #[inline]
+    fn add(&mut self, slot: Slot) {
+        let page = slot.index() / PAGE;
+        let room = &mut self.by_page[page];
+        room.slots |= 1 << (slot.index() % PAGE);
+        if room.slots == u16::MAX && !mem::replace(&mut room.is_listed_as_emptied, true) {
+            self.emptied_pages.push(page as u32);
+        } else if !room.is_listed_with_room && room.slots.count_ones() >= LEAST_ROOM {
+            room.is_listed_with_room = true;
+            self.pages_with_room.push_back(page as u32);
+        }
+    }
+
+    /// Claims enough to prefetch from, if there are so many.
+    fn claim_more(&mut self) {
+        while self.claimed.len() <= PREFETCH_DISTANCE + 1 {
+            if let Some(page) = self.emptied_pages.pop() {
+                self.by_page[page as usize].is_listed_as_emptied = false;
+                self.claim(page as usize);
+            } else if let Some(page) = self.pages_with_room.pop_front() {
+                self.by_page[page as usize].is_listed_with_room = false;
+                self.claim(page as usize);
+            } else {
+                return;
+            }
+        }
+    }
+
+    fn claim(&mut self, page: usize) {
+        let slots = mem::take(&mut self.by_page[page].slots);
+        set_bits(slots.into()).for_each(|bit| self.claimed.push_back(Slot::at(page * PAGE + bit)));
+    }
+}
+
+pub(super) fn set_bits(word: u64) -> impl Iterator<Item = usize> + Clone {
+    let without_lowest = |rest: &u64| Some(rest & rest.wrapping_sub(1));
+    let rests = std::iter::successors(Some(word), without_lowest).take_while(|&rest| rest != 0);
+    rests.map(|rest| rest.trailing_zeros() as usize)
 }
 
 impl<T> Default for Table<T> {
     fn default() -> Self {
-        Self { pages: Vec::new(), free: Vec::new() }
+        Self { pages: Vec::new(), len: 0, free: FreeSlots::default() }
     }
 }
 
 impl<T> Table<T> {
     pub(crate) fn len(&self) -> usize {
-        self.pages.len() * PAGE - self.free.len()
+        self.len
     }
 
     #[inline]
@@ -87,7 +157,7 @@ impl<T> Table<T> {
 
     /// The slot that a few more insertions would reach, as a hint for prefetching.
     pub(crate) fn soon_filled(&self) -> Option<Slot> {
-        self.free.iter().nth_back(2).copied()
+        self.free.claimed.get(PREFETCH_DISTANCE).copied()
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = (Slot, &T)> {
@@ -104,26 +174,33 @@ impl<T: Clone> Table<T> {
         slot
     }
 
+    #[inline]
     fn take_free_slot(&mut self) -> Slot {
-        if self.free.is_empty() {
-            self.add_page();
+        if self.free.claimed.len() <= PREFETCH_DISTANCE + 1 {
+            self.free.claim_more();
+            if self.free.claimed.is_empty() {
+                self.add_page();
+            }
         }
+        self.len += 1;
+        let slot = self.free.claimed.pop_front().expect("a page was just added");
         if let Some(soon) = self.soon_filled() {
             self.prefetch(soon);
         }
-        self.free.pop().expect("a page was just added")
+        slot
     }
 
     #[cold]
     #[inline(never)]
     fn add_page(&mut self) {
-        let first = self.pages.len() * PAGE;
         self.pages.push(Arc::new([const { None }; PAGE]));
-        self.free.extend((first..first + PAGE).rev().map(Slot::at));
+        self.free.by_page.push(Room { slots: u16::MAX, ..Room::default() });
+        self.free.claim(self.pages.len() - 1);
     }
 
     pub(crate) fn remove(&mut self, slot: Slot) {
-        self.free.push(slot);
+        self.free.add(slot);
+        self.len -= 1;
         let cell = self.cell_mut(slot);
         assert!(cell.is_some(), "an index names an empty slot");
         *cell = None;
@@ -202,6 +279,31 @@ mod tests {
         table.remove(slots[99]);
         assert!(frozen.iter().map(|(_, &row)| row).eq(0..100));
         assert_eq!((table.len(), table[slots[3]]), (99, -1));
+    }
+
+    #[test]
+    fn stragglers_leave_a_table_little_larger_than_its_rows() {
+        let (mut table, mut random) = (Table::default(), fastrand::Rng::with_seed(1));
+        let mut rows = Vec::from_iter((0..10_000).map(|row| (table.insert(row), row)));
+        for row in 10_000..200_000 {
+            let (slot, expected) = rows.swap_remove(random.usize(..rows.len()));
+            assert_eq!(table[slot], expected);
+            table.remove(slot);
+            rows.push((table.insert(row), row));
+        }
+        assert_eq!(table.len(), 10_000);
+        assert!(table.pages.len() <= 10_000 / (PAGE + 1 - LEAST_ROOM as usize) + 1);
+    }
+
+    #[test]
+    fn rows_that_arrive_together_are_neighbours_in_whatever_order_earlier_ones_left() {
+        let mut table = Table::default();
+        let mut slots = Vec::from_iter((0..100 * PAGE).map(|row| table.insert(row)));
+        fastrand::Rng::with_seed(1).shuffle(&mut slots);
+        slots.into_iter().for_each(|slot| table.remove(slot));
+        let mut pages = Vec::from_iter((0..10 * PAGE).map(|row| table.insert(row).index() / PAGE));
+        pages.dedup();
+        assert_eq!(pages.len(), 10);
     }
 
     /// `worst_entries` measures 0.4 µs for each row that is copied, so 200,000 take the failure timeout.
