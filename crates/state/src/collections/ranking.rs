@@ -8,7 +8,7 @@ const ROOT: usize = 1;
 /// The lowest key of nothing.
 const ABSENT: u128 = u128::MAX;
 /// The nodes before this are on so many paths that they stay cached.
-const FIRST_PREFETCHED_NODE: usize = 32;
+const FIRST_PREFETCHED_NODE: usize = 256;
 
 /// The lowest key under a node, and the lowest complement of a key.
 type Node = [u128; 2];
@@ -58,7 +58,9 @@ impl Ranking {
         let mut value = key.map_or(EMPTY, |key| [key, !key]);
         while node >= ROOT {
             let Children(pair) = &mut self.children[node / 2];
-            pair[node % 2] = value;
+            if std::mem::replace(&mut pair[node % 2], value) == value {
+                break;
+            }
             value = winners(value, pair[1 - node % 2]);
             node /= 2;
         }
