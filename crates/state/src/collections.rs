@@ -30,7 +30,7 @@ pub(crate) use table::{Slot, Table};
 /// A map from names, which are looked up as the bytes in an entry.
 pub(crate) type NameMap<V> = ClientKeyedMap<SmallVec<[u8; 16]>, V>;
 
-const CACHE_LINE_BYTES: usize = 64;
+pub(crate) const CACHE_LINE_BYTES: usize = 64;
 
 /// Starts to fetch the cache line at an address, and does not wait for it. Any address is harmless.
 #[inline(always)]

@@ -2,14 +2,14 @@
 //!
 //! A miss takes about as long as a whole command, and one leads to the next: a vote's number gives a cell in its shard's
 //! ring, that gives a row, and the row gives its parts. So the entry is scanned first, and while one item is applied,
-//! each link of that chain is fetched for an item further on (software pipelining). It only reads, so it cannot change
+//! each later link of that chain is fetched for an item further on (software pipelining). It only reads, so it cannot change
 //! what an entry means. Commands are still applied strictly in order.
 
 use gavel_types::{Index, KeyId, Kind, Sequence, SessionId};
 
 use super::{
     ShardId, State,
-    collections::prefetch,
+    collections::{CACHE_LINE_BYTES, prefetch_line},
     encoding::{CommandView, List, Section, Terms},
     parcel::ParcelView,
     transactions::PartRef,
@@ -90,13 +90,13 @@ impl Lookahead {
         }
         for parcel in parcels {
             let mut commands = List::of(parcel.commands);
-            let mut unfetched = commands.bytes;
+            let mut unfetched = commands.bytes.as_ptr();
             loop {
-                let fetched_ahead = commands.bytes.len().saturating_sub(unfetched.len());
-                let from = commands.bytes.get(fetched_ahead..).unwrap_or_default();
-                let due;
-                (due, unfetched) = from.split_at(from.len().min(SCAN_AHEAD_BYTES - fetched_ahead));
-                prefetch(due);
+                unfetched = unfetched.max(commands.bytes.as_ptr());
+                while unfetched < commands.bytes.as_ptr().wrapping_add(SCAN_AHEAD_BYTES) {
+                    prefetch_line(unfetched);
+                    unfetched = unfetched.wrapping_add(CACHE_LINE_BYTES);
+                }
                 let Some(command) = commands.pop() else { break };
                 self.list(command, state);
             }
@@ -106,12 +106,15 @@ impl Lookahead {
             self.is_named[shard.0] = false;
             state.shards.prefetch_next_delivery(shard);
         }
-        // In a loop this short, the processor overlaps the misses by itself.
+        // In loops this short, the processor overlaps the misses by itself.
+        for part in &mut self.parts.items {
+            part.found = state.shards.part(part.shard, part.number);
+        }
         for attempt in &mut self.attempts.items {
             attempt.place = state.workers.place_of(attempt.session);
         }
         (0..KEY_STRIDE).for_each(|_| self.next_key(state));
-        (0..4 * PART_STRIDE).for_each(|_| self.next_part(state));
+        (0..2 * PART_STRIDE).for_each(|_| self.next_part(state));
         (0..3 * ATTEMPT_STRIDE).for_each(|_| self.next_attempt(state));
     }
 
@@ -168,19 +171,13 @@ impl Lookahead {
     }
 
     /// Comes before each vote and acknowledgement.
+    #[inline(always)]
     pub(super) fn next_part(&mut self, state: &State) {
-        if let Some(part) = self.parts.behind(0) {
-            state.shards.prefetch_delivery(part.shard, part.number);
+        if let Some(&mut ReportedPart { found: Some(at), .. }) = self.parts.behind(0) {
+            state.transactions.prefetch_row(at.slot);
         }
-        if let Some(part) = self.parts.behind(PART_STRIDE) {
-            part.found = state.shards.part(part.shard, part.number);
-            part.found.inspect(|at| state.transactions.prefetch_row(at.slot));
-        }
-        if let Some(&mut ReportedPart { found: Some(at), .. }) = self.parts.behind(2 * PART_STRIDE) {
+        if let Some(&mut ReportedPart { found: Some(at), .. }) = self.parts.behind(PART_STRIDE) {
             state.prefetch_beyond_row(at);
-        }
-        if let Some(&mut ReportedPart { found: Some(at), .. }) = self.parts.behind(3 * PART_STRIDE) {
-            state.prefetch_decision(at);
         }
         self.parts.started += 1;
     }

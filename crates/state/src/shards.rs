@@ -235,6 +235,7 @@ impl Shards {
         self.epoch = epoch;
     }
 
+    #[inline]
     pub(super) fn named(&self, name: impl AsRef<[u8]>) -> Option<ShardId> {
         self.by_name.get(name.as_ref()).copied()
     }
@@ -284,7 +285,19 @@ impl Shards {
         }
     }
 
+    #[inline(always)]
     pub(super) fn next_number(&mut self, shard: ShardId) -> Sequence {
+        let Shard { issued, heard, .. } = &self.rows[shard.0];
+        if heard.issued_in != self.epoch || *issued == Sequence(0) {
+            self.note_first_delivery_of_epoch(shard);
+        }
+        let issued = &mut self.rows[shard.0].issued;
+        *issued = issued.next();
+        *issued
+    }
+
+    #[cold]
+    fn note_first_delivery_of_epoch(&mut self, shard: ShardId) {
         if self.rows[shard.0].heard.issued_in != self.epoch {
             self.challenge_if_outdated(shard);
         }
@@ -296,8 +309,6 @@ impl Shards {
             heard.issued_in = self.epoch;
             heard.issued_earlier = *issued;
         }
-        *issued = issued.next();
-        *issued
     }
 
     fn summary(&self, shard: ShardId) -> ShardSummary {

@@ -23,6 +23,7 @@ use super::{
     budget::Budget,
     collections::{KeyIndex, Lane, Lanes, Rank, Rows, Slot, Table, prefetch, prefetch_start},
     encoding::VoteView,
+    shards::Shards,
 };
 
 /// This much of a body holds its first job, but for the payload.
@@ -62,6 +63,7 @@ impl Transactions {
         }
     }
 
+    #[inline(always)]
     pub(super) fn prefetch_row(&self, slot: Slot) {
         self.rows.table().prefetch(slot);
         self.lanes.prefetch(slot);
@@ -80,6 +82,20 @@ impl Transactions {
     /// It waits behind those that fell due earlier, or a steady flow of such would keep them from timing out.
     fn make_due(&mut self, slot: Slot, now: LogTime) {
         self.change_voting(slot, |voting| voting.due = voting.due.min(now));
+    }
+}
+
+impl Transaction {
+    #[inline(always)]
+    fn finish_part(&mut self, at: PartRef, shards: &mut Shards) {
+        let part = &mut self.parts[usize::from(at.position)];
+        part.stage = Stage::Applied;
+        shards.discharge(part.shard(), part.share_of(self.bytes));
+        shards.remove_delivery(part.shard(), part.prepare, DeliveryKind::Prepare);
+    }
+
+    fn is_applied(&self) -> bool {
+        self.parts.iter().all(Part::is_applied)
     }
 }
 
@@ -125,13 +141,18 @@ impl State {
     }
 
     /// Fetches what a part's vote or acknowledgement may need, and only its row can locate.
+    #[inline(always)]
     pub(super) fn prefetch_beyond_row(&self, at: PartRef) {
-        let Some(transaction) = self.transactions.rows.table().peek(at.slot) else { return };
+        if let Some(transaction) = self.transactions.rows.table().peek(at.slot)
+            && (transaction.parts.spilled() || !transaction.job_keys.is_empty())
+        {
+            self.prefetch_parts_and_jobs(transaction, at);
+        }
+    }
+
+    fn prefetch_parts_and_jobs(&self, transaction: &Transaction, at: PartRef) {
         if let Some(Body(body)) = transaction.body_with_jobs() {
             prefetch_start(&body[..], PREFETCHED_BODY_BYTES);
-        }
-        if let Phase::Voting(_) = transaction.phase {
-            self.transactions.lanes.prefetch_neighbours(at.slot);
         }
         if !transaction.job_keys.is_empty() {
             self.jobs.prefetch_hold(transaction.id);
@@ -143,22 +164,16 @@ impl State {
         }
     }
 
-    /// Fetches the cell of a part's decision, which its acknowledgement clears.
-    pub(super) fn prefetch_decision(&self, at: PartRef) {
-        let row = self.transactions.rows.table().peek(at.slot);
-        if let Some(part) = row.and_then(|row| row.parts.get(usize::from(at.position)))
-            && let Some(number) = part.decision()
-        {
-            self.shards.prefetch_delivery(part.shard(), number);
-        }
-    }
-
+    #[inline(always)]
     pub(super) fn take_vote(&mut self, at: PartRef, vote: &VoteView) {
         let transaction = &mut self.transactions.rows[at.slot];
         let part = &mut transaction.parts[usize::from(at.position)];
         let (Some(_), Phase::Voting(voting)) = (part.payload.take(), &mut transaction.phase) else { return };
         voting.count(part.vote.insert(vote.to_vote()));
         self.shards.discharge(part.shard(), part.share_of(transaction.bytes));
+        if voting.decision_by_votes().is_none() {
+            return;
+        }
 
         let transaction = &self.transactions.rows[at.slot];
         let Some(decision) = self.decision_due(transaction) else { return };
@@ -286,26 +301,26 @@ impl State {
         part.set_decision(self.shards.issue_decision(part.shard(), at));
     }
 
+    #[inline(always)]
     pub(super) fn take_acknowledgement(&mut self, at: PartRef) {
-        let part = &self.transactions.rows[at.slot].parts[usize::from(at.position)];
-        if let Some(number) = part.decision() {
-            self.shards.remove_delivery(part.shard(), number, DeliveryKind::Decision);
-            self.finish_decided_part(at);
+        let transaction = &mut self.transactions.rows[at.slot];
+        let part = transaction.part(at);
+        let Some(number) = part.decision() else { return };
+        self.shards.remove_delivery(part.shard(), number, DeliveryKind::Decision);
+        transaction.finish_part(at, &mut self.shards);
+        if transaction.is_applied() {
+            self.retire_if_applied(at.slot);
         }
     }
 
     fn finish_decided_part(&mut self, at: PartRef) {
-        let transaction = &mut self.transactions.rows[at.slot];
-        let part = &mut transaction.parts[usize::from(at.position)];
-        part.stage = Stage::Applied;
-        self.shards.discharge(part.shard(), part.share_of(transaction.bytes));
-        self.shards.remove_delivery(part.shard(), part.prepare, DeliveryKind::Prepare);
+        self.transactions.rows[at.slot].finish_part(at, &mut self.shards);
         self.retire_if_applied(at.slot);
     }
 
     fn retire_if_applied(&mut self, slot: Slot) {
         let transaction = &mut self.transactions.rows[slot];
-        if !transaction.parts.iter().all(Part::is_applied) {
+        if !transaction.is_applied() {
             return;
         }
         self.transactions.bytes -= transaction.bytes;

@@ -99,12 +99,6 @@ impl Lanes {
         prefetch_line(self.links.as_ptr().wrapping_add(slot.index()));
     }
 
-    pub(crate) fn prefetch_neighbours(&self, slot: Slot) {
-        let Link { previous, next, .. } = self.links[slot.index()];
-        self.prefetch(previous.unwrap_or(slot));
-        self.prefetch(next.unwrap_or(slot));
-    }
-
     /// Some row that is soon after this one in its lane, as a hint for prefetching.
     pub(crate) fn follower(&self, slot: Slot) -> Option<Slot> {
         self.links.get(slot.index())?.next

@@ -57,15 +57,8 @@ impl Shards {
         self.backlogs[shard.0].deliveries.prefetch_end();
     }
 
-    /// The shard need not exist yet.
-    pub(crate) fn prefetch_delivery(&self, shard: ShardId, number: Sequence) {
-        if let Some(backlog) = self.backlogs.get(shard.0) {
-            backlog.deliveries.prefetch(number);
-        }
-    }
-
     /// The unfinished part whose prepare has this number. The shard need not exist yet.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn part(&self, shard: ShardId, number: Sequence) -> Option<PartRef> {
         self.backlogs.get(shard.0)?.deliveries.get(number).get(DeliveryKind::Prepare)
     }
@@ -110,6 +103,7 @@ impl Shards {
     }
 
     /// Gives a part's decision the shard's next number.
+    #[inline(always)]
     pub(crate) fn issue_decision(&mut self, shard: ShardId, part: PartRef) -> Sequence {
         let number = self.next_number(shard);
         self.add_delivery(shard, number, DeliveryKind::Decision, part);
