@@ -198,6 +198,12 @@ pub enum KeyOrigin {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ShardId(pub(super) usize);
 
+impl ShardId {
+    pub fn index(self) -> usize {
+        self.0
+    }
+}
+
 /// A process's claim on a shard's or worker's name.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Claim {

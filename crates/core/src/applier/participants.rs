@@ -37,7 +37,8 @@ const TIDY_EVERY: Duration = Duration::from_millis(400);
 pub(super) struct Participants {
     lines: HashMap<SessionId, Line>,
     by_address: BTreeMap<Address, SessionId>,
-    by_shard: HashMap<ShardId, SessionId>,
+    /// Every delivery is looked for here, and most are for shards that are attached elsewhere.
+    by_shard: Vec<Option<SessionId>>,
     /// Claims that the log has granted, and that have yet to be attached.
     granted: VecDeque<(Address, Grant, Sequence)>,
     due: VecDeque<SessionId>,
@@ -105,8 +106,13 @@ impl Participants {
         }
     }
 
+    fn session_of(&self, shard: ShardId) -> Option<SessionId> {
+        *self.by_shard.get(shard.index())?
+    }
+
+    #[inline(always)]
     fn deliver(&mut self, shard: ShardId, kind: DeliveryKind) {
-        let Some(&session) = self.by_shard.get(&shard) else { return };
+        let Some(session) = self.session_of(shard) else { return };
         if self.is_busy && kind == DeliveryKind::Decision {
             self.lines.get_mut(&session).expect("an attached shard has a line").has_held_decisions = true;
             self.holds_decisions = true;
@@ -207,7 +213,9 @@ impl Applier {
         vacant.insert(line);
         self.participants.by_address.insert(address, grant.session);
         if let Participant::Shard(shard) = grant.participant {
-            self.participants.by_shard.insert(shard, grant.session);
+            let by_shard = &mut self.participants.by_shard;
+            by_shard.resize(by_shard.len().max(shard.index() + 1), None);
+            by_shard[shard.index()] = Some(grant.session);
         }
         if has_work {
             self.participants.wake(grant.session);
@@ -220,7 +228,7 @@ impl Applier {
         let Line { address, grant, .. } = self.participants.lines.remove(&session)?;
         self.participants.by_address.remove(&address);
         if let Participant::Shard(shard) = grant.participant {
-            self.participants.by_shard.remove(&shard);
+            self.participants.by_shard[shard.index()] = None;
         }
         self.links.tell(address.stream, ApplierToHandler::Attached(address.id, None));
         Some(address)
@@ -260,6 +268,7 @@ impl Applier {
         }
     }
 
+    #[inline(always)]
     pub(crate) fn take_effect(&mut self, effect: Effect) {
         let participants = &mut self.participants;
         match effect {
@@ -272,7 +281,7 @@ impl Applier {
             Effect::Underway(id) => self.note_underway(id),
             Effect::Deliver(shard, kind) => participants.deliver(shard, kind),
             Effect::Hurry(shard) => {
-                if let Some(&session) = participants.by_shard.get(&shard) {
+                if let Some(session) = participants.session_of(shard) {
                     participants.wake(session);
                 }
             }

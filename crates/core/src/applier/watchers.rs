@@ -35,10 +35,42 @@ pub(super) struct Watchers {
     others: BTreeMap<(KeyId, StreamId, Ticket), Watcher>,
     /// The status with which each watched job was last shelved. Some that are no longer watched may be left.
     shelved: ClientKeyedMap<KeyId, Status>,
+    filter: Filter,
     bytes: usize,
     last_serial: u64,
     /// Those next in line to be evicted, the oldest last. Some may have gone. It is filled only when it is needed.
     eviction_queue: Vec<(KeyId, Watcher)>,
+}
+
+/// Counts the watchers by some bits of their keys. Every key is looked for twice, and few are watched on any one replica,
+/// so this spares most of them a search. Keys that are chosen to collide only lose that.
+struct Filter(Box<[u32; Self::COUNTS]>, Box<[u64; Self::COUNTS / 64]>);
+
+impl Default for Filter {
+    fn default() -> Self {
+        Self(Box::new([0; _]), Box::new([0; _]))
+    }
+}
+
+impl Filter {
+    const COUNTS: usize = 1 << 15;
+
+    /// These bytes are hash in every kind of id.
+    fn place(KeyId([.., high, low, _]): KeyId) -> usize {
+        usize::from(u16::from_le_bytes([high, low])) % Self::COUNTS
+    }
+
+    /// It reads a bit for each count that is not 0, since those stay cached.
+    fn may_have(&self, id: KeyId) -> bool {
+        self.1[Self::place(id) / 64] >> (Self::place(id) % 64) & 1 == 1
+    }
+
+    fn count(&mut self, id: KeyId, change: i32) {
+        let (Self(counts, bits), place) = (self, Self::place(id));
+        let was_empty = counts[place] == 0;
+        counts[place] = counts[place].checked_add_signed(change).expect("a watcher is removed once");
+        bits[place / 64] ^= u64::from(was_empty != (counts[place] == 0)) << (place % 64);
+    }
 }
 
 fn all_of(id: KeyId) -> RangeInclusive<(KeyId, StreamId, Ticket)> {
@@ -46,7 +78,12 @@ fn all_of(id: KeyId) -> RangeInclusive<(KeyId, StreamId, Ticket)> {
 }
 
 impl Watchers {
+    #[inline(always)]
     fn has(&self, id: KeyId) -> bool {
+        self.filter.may_have(id) && self.search(id)
+    }
+
+    fn search(&self, id: KeyId) -> bool {
         self.first.contains_key(&id) || (!self.others.is_empty() && self.others.range(all_of(id)).next().is_some())
     }
 
@@ -60,6 +97,7 @@ impl Watchers {
 
     fn add(&mut self, stream: StreamId, &Watch { ticket, id, until, bytes, .. }: &Watch, took_effect: bool) {
         self.last_serial += 1;
+        self.filter.count(id, 1);
         self.bytes += bytes as usize;
         let watcher = Watcher { stream, ticket, serial: self.last_serial, bytes, until, took_effect };
         match self.first.entry(id) {
@@ -72,18 +110,24 @@ impl Watchers {
         let is_first = self.first.get(&id).is_some_and(|first| (first.stream, first.ticket) == (stream, ticket));
         let watcher = if is_first { self.first.remove(&id) } else { self.others.remove(&(id, stream, ticket)) }?;
         self.bytes -= watcher.bytes as usize;
+        self.filter.count(id, -1);
         Some(watcher)
     }
 
     /// Removes those of a key's watchers that wait for no more than it has `reached`.
     fn take_satisfied(&mut self, id: KeyId, reached: Milestone) -> Few<Watcher> {
         let mut satisfied = Few::new();
-        if self.first.get(&id).is_some_and(|first| first.until <= reached) {
-            satisfied.extend(self.first.remove(&id));
+        if let Entry::Occupied(first) = self.first.entry(id)
+            && first.get().until <= reached
+        {
+            satisfied.push(first.remove());
+            self.filter.count(id, -1);
         }
-        if !self.others.is_empty() {
-            satisfied
-                .extend(self.others.extract_if(all_of(id), |_, other| other.until <= reached).map(|(_, other)| other));
+        if self.filter.may_have(id) {
+            for (_, other) in self.others.extract_if(all_of(id), |_, other| other.until <= reached) {
+                satisfied.push(other);
+                self.filter.count(id, -1);
+            }
         }
         self.bytes -= satisfied.iter().map(|watcher| watcher.bytes as usize).sum::<usize>();
         satisfied
@@ -168,6 +212,7 @@ impl Applier {
         }
     }
 
+    #[inline]
     pub(super) fn note_underway(&mut self, id: KeyId) {
         // If the same entry has finished it too, its record will answer.
         if self.watchers.has(id) && self.state.open(id).is_some() {
