@@ -68,18 +68,23 @@ impl<C: Codec> Writer<C> {
 
     /// Appends records of up to 256 MiB each. Batches of a few hundred are the cheapest. Any error stops the writer.
     pub fn append(&mut self, entries: &[Entry<C::Record>]) -> Result<()> {
-        self.change(|writer| entries.iter().try_for_each(|entry| writer.add(entry)))
+        self.append_with(entries, C::encode)
     }
 
-    fn add(&mut self, entry: &Entry<C::Record>) -> Result<()> {
+    /// The same for records in another form, such as borrowed ones. `encode` must do what the codec would.
+    pub fn append_with<R>(&mut self, entries: &[Entry<R>], encode: impl Fn(&mut C, &R, &mut Vec<u8>)) -> Result<()> {
+        self.change(|writer| entries.iter().try_for_each(|entry| writer.add(entry, &encode)))
+    }
+
+    fn add<R>(&mut self, entry: &Entry<R>, encode: impl Fn(&mut C, &R, &mut Vec<u8>)) -> Result<()> {
         let room = self.mark.layout.page_bytes - pages::HEADER_BYTES;
         let tail = &mut self.mark.tail;
         let before = tail.records.len();
-        self.codec.encode(&entry.record, &mut tail.records);
+        encode(&mut self.codec, &entry.record, &mut tail.records);
         if tail.bytes() + size_of::<Digest>() > room && !tail.digests.is_empty() {
             tail.records.truncate(before);
             self.seal()?;
-            self.codec.encode(&entry.record, &mut self.mark.tail.records);
+            encode(&mut self.codec, &entry.record, &mut self.mark.tail.records);
         }
         if self.mark.tail.records.len() > MAX_RECORD_BYTES {
             return Err(Error::Invalid("a record is longer than 256 MiB"));

@@ -88,6 +88,10 @@ impl Finished {
         self.rows[position].1.clone()
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = (KeyId, &Record)> {
+        self.rows.iter().map(|(id, record)| (*id, record))
+    }
+
     pub fn records(&self) -> impl Iterator<Item = (KeyId, Record)> {
         self.rows.iter().cloned()
     }

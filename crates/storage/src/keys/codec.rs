@@ -258,7 +258,7 @@ impl ItemCodec {
         }
     }
 
-    fn put_record(&mut self, tag: u64, record: &Record, out: &mut Vec<u8>) {
+    pub(super) fn put_record(&mut self, tag: u64, record: &Record, out: &mut Vec<u8>) {
         let Record { expires, finished_at, ref status, fingerprint: _, times: _ } = *record;
         let Times { saved_in, saved, underway, finished } = record.times();
         let expiry = match expires {

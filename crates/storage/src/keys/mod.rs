@@ -18,6 +18,7 @@ mod set;
 mod shelf;
 
 use std::{
+    borrow::Borrow,
     io::ErrorKind,
     sync::{
         Arc, Mutex, RwLock,
@@ -142,7 +143,7 @@ impl KeyStore {
         // A fetched snapshot has brought the earlier ones.
         let through = self.through();
         if finished.through() > through {
-            self.append(finished.records().filter(|(_, record)| record.finished_at > through), finished.format())?;
+            self.append_any(finished.iter().filter(|(_, record)| record.finished_at > through), finished.format())?;
             self.current().update_shelf(finished)?;
             self.0.through.store(finished.through().0, SeqCst);
         }
@@ -164,9 +165,17 @@ impl KeyStore {
         records: impl IntoIterator<Item = (KeyId, Record)>,
         format: Option<ArchiveFormat>,
     ) -> Result<()> {
+        self.append_any(records, format)
+    }
+
+    fn append_any<R: Borrow<Record>>(
+        &self,
+        records: impl IntoIterator<Item = (KeyId, R)>,
+        format: Option<ArchiveFormat>,
+    ) -> Result<()> {
         let (mut records, mut set) = (records.into_iter().peekable(), self.current());
         if set.id.is_provisional {
-            let is_earlier = |(_, record): &(KeyId, Record)| format.is_none_or(|it| record.finished_at < it.since);
+            let is_earlier = |(_, record): &(KeyId, R)| format.is_none_or(|it| record.borrow().finished_at < it.since);
             set.append(std::iter::from_fn(|| records.next_if(is_earlier)))?;
             let Some(format) = format else { return Ok(()) };
 

@@ -1,6 +1,7 @@
 //! A *set*: the archives that share one secret, and their files.
 
 use std::{
+    borrow::Borrow,
     collections::BTreeMap,
     io,
     sync::{
@@ -9,7 +10,7 @@ use std::{
     },
 };
 
-use gavel_archive::{Archive, Disk, DiskFile, Entry, Key, Layout, Maintainer, Mark, Settings, Writer};
+use gavel_archive::{Archive, Codec, Disk, DiskFile, Entry, Key, Layout, Maintainer, Mark, Settings, Writer};
 use gavel_core::{Fingerprint, KeyId, Record, Secret};
 use serde::{Deserialize, Serialize};
 
@@ -226,49 +227,56 @@ impl Set {
         }
     }
 
-    pub(super) fn append(&self, records: impl Iterator<Item = (KeyId, Record)>) -> Result<()> {
+    pub(super) fn append(&self, records: impl Iterator<Item = (KeyId, impl Borrow<Record>)>) -> Result<()> {
         let mut listed = Vec::new();
         self.append_records(records, &mut listed)?;
         self.append_listed(&listed)
     }
 
     /// Adds the failed and lost jobs among them to `listed`, which the caller appends in the order of finishing.
-    pub(super) fn append_records(
+    pub(super) fn append_records<R: Borrow<Record>>(
         &self,
-        records: impl Iterator<Item = (KeyId, Record)>,
+        records: impl Iterator<Item = (KeyId, R)>,
         listed: &mut Vec<Listed>,
     ) -> Result<()> {
         /// Few enough to stay in the processor's cache.
         const AT_ONCE: usize = 256;
         let mut batches = Part::WITH_RECORDS.map(|_| Vec::new());
+        let encode = |codec: &mut ItemCodec, (id, record): &(KeyId, R), out: &mut Vec<u8>| match record.borrow() {
+            record if self.id.is_provisional => codec.encode(&Item::Staged(*id, record.clone()), out),
+            record => codec.put_record(record.fingerprint.tag(self.id.secret), record, out),
+        };
         for (id, record) in records {
-            listed.extend(Listed::of(id, &record));
-            let expires = record.forgotten_at().filter(|_| !self.id.is_provisional).map(|time| time.0);
-            let item = match self.id.is_provisional {
-                true => Item::Staged(id, record),
-                false => Item::Finished { tag: record.fingerprint.tag(self.id.secret), record },
-            };
+            listed.extend(Listed::of(id, record.borrow()));
+            let expires = record.borrow().forgotten_at().filter(|_| !self.id.is_provisional).map(|time| time.0);
             let part = if expires.is_some() { Part::Expiring } else { Part::Kept };
             let batch = &mut batches[part as usize];
-            batch.push(Entry { key: key_of(id), expires, record: item });
+            batch.push(Entry { key: key_of(id), expires, record: (id, record) });
             if batch.len() == AT_ONCE {
-                self.append_to(part, batch)?;
+                self.append_to(part, batch, encode)?;
                 batch.clear();
             }
         }
-        Part::WITH_RECORDS.into_iter().try_for_each(|part| self.append_to(part, &batches[part as usize]))
+        Part::WITH_RECORDS.into_iter().try_for_each(|part| self.append_to(part, &batches[part as usize], encode))
     }
 
     pub(super) fn append_listed(&self, listed: &[Listed]) -> Result<()> {
         let entry = |&listed: &Listed| Entry { key: key_of(listed.id), expires: None, record: Item::Listed(listed) };
-        listed.chunks(256).try_for_each(|some| self.append_to(Part::Listed, &Vec::from_iter(some.iter().map(entry))))
+        listed
+            .chunks(256)
+            .try_for_each(|some| self.append_to(Part::Listed, &Vec::from_iter(some.iter().map(entry)), Codec::encode))
     }
 
-    fn append_to(&self, part: Part, entries: &[Entry<Item>]) -> Result<()> {
+    fn append_to<R>(
+        &self,
+        part: Part,
+        entries: &[Entry<R>],
+        encode: impl Fn(&mut ItemCodec, &R, &mut Vec<u8>),
+    ) -> Result<()> {
         if entries.is_empty() {
             return Ok(());
         }
-        self.of(part).writer().append(entries)?;
+        self.of(part).writer().append_with(entries, encode)?;
         self.limit_tables(part)
     }
 
