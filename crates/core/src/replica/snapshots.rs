@@ -13,12 +13,19 @@ const SHORTCUT_AGAIN_AFTER: Duration = Duration::from_secs(2);
 /// Even an idle cluster commits several times in this span.
 const STANDSTILL: Duration = Duration::from_secs(1);
 
+/// Log that comes faster than this is in large entries, which are quick to apply again after a restart. Snapshots then
+/// come no more often than at this rate, until the log between two is so many times the setting.
+const FULL_RATE_BYTES_PER_S: f64 = (32 << 20) as f64;
+const LONGEST_STRETCH: usize = 3;
+
+#[derive(Default)]
 pub(super) struct Snapshots {
     /// The last entry of the newest snapshot on disk that this replica's log continues from.
     pub(super) saved: Index,
     /// What the others are told of it. See [`PeerReport`](crate::PeerReport).
     pub(super) shortcut_below: u64,
     applied_bytes: usize,
+    taken_at: Duration,
     /// While a snapshot is being saved, what they will be told of that.
     saving: Option<u64>,
     trim_due: bool,
@@ -36,22 +43,16 @@ impl Snapshots {
     pub(super) fn new(saved: Index, own: ReplicaId, roster: &Roster, settings: &Settings) -> Self {
         // Replicas take theirs in turn, so a majority is never slowed at once, and somebody's is always fresh.
         let turn = roster.ids().filter(|&member| member < own).count();
-        Self {
-            saved,
-            shortcut_below: 0,
-            applied_bytes: settings.snapshot_every_bytes / roster.members.len() * turn,
-            saving: None,
-            trim_due: false,
-            sources: Vec::new(),
-            newest: Default::default(),
-            is_missed: false,
-            fetch_at: Duration::ZERO,
-            shortcut_at: Duration::ZERO,
-        }
+        Self { saved, applied_bytes: settings.snapshot_every_bytes / roster.members.len() * turn, ..Self::default() }
     }
 
     pub(super) fn note_applied(&mut self, bytes: usize) {
         self.applied_bytes += bytes;
+    }
+
+    fn is_due(&self, every_bytes: usize, now: Duration) -> bool {
+        let is_recent = now.saturating_sub(self.taken_at).as_secs_f64() * FULL_RATE_BYTES_PER_S < every_bytes as f64;
+        self.applied_bytes >= every_bytes * if is_recent { LONGEST_STRETCH } else { 1 }
     }
 }
 
@@ -60,7 +61,8 @@ impl Replica {
         let snapshots = &mut self.snapshots;
         // With a large backlog, snapshots come less often, so that they never write much more than the log does.
         let backlog = self.view.transaction_bytes + self.view.job_bytes;
-        let is_due = snapshots.applied_bytes >= self.settings.snapshot_every_bytes.max(backlog / 2);
+        let is_due =
+            snapshots.is_due(self.settings.snapshot_every_bytes, self.uptime) && snapshots.applied_bytes >= backlog / 2;
         // Until a snapshot follows the import, the keys are on the disk twice, and a start would import them again.
         let has_just_imported = self.view.has_imported_keys()
             && self.view.archive_format.is_some_and(|format| format.since > snapshots.saved);
@@ -69,6 +71,7 @@ impl Replica {
             let open = (self.view.open_transactions + self.view.open_jobs) as u64;
             let shortcut_below = self.view.operations.saturating_sub(open + self.settings.shortcut_operations);
             (snapshots.saving, snapshots.applied_bytes) = (Some(shortcut_below), 0);
+            snapshots.taken_at = self.uptime;
             self.intake.to_applier.push(ReplicaToApplier::TakeSnapshot(self.consensus.term()));
         }
         if std::mem::take(&mut snapshots.trim_due) {
@@ -136,5 +139,23 @@ impl Replica {
         self.close(Refusal::new(Code::Recovering, "this replica is catching up; try another"));
         self.snapshots.saved = image.position().index;
         self.hand_over_snapshot(image);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_quick_log_stretches_the_distance_between_snapshots_and_not_without_bound() {
+        let settings = Settings::default();
+        let distance_mib = |mib_per_s| {
+            let mut snapshots = Snapshots::default();
+            (1..).find(|&mib| {
+                snapshots.note_applied(1 << 20);
+                snapshots.is_due(settings.snapshot_every_bytes, Duration::from_secs(mib) / mib_per_s)
+            })
+        };
+        assert_eq!([1, 32, 64, 1000].map(distance_mib), [128, 128, 256, 384].map(Some));
     }
 }
