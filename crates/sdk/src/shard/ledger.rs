@@ -4,9 +4,10 @@
 //! the record of every decision applied and the tombstone of every abort: a prepare at or below it is never run
 //! again, and a decision cannot overtake its prepare. Only parts that await a decision need records of their own.
 
+mod awaiting;
 mod records;
 
-use std::{collections::BTreeMap, io, mem};
+use std::{io, mem};
 
 use bytes::Bytes;
 use gavel_proto::{
@@ -17,6 +18,7 @@ use serde::Serialize;
 
 use super::{Backend, HeldPart, Part, Receipts, Shard, Store, Writes, store::user_key};
 use crate::participant::{Fence, Rejection, Stopped};
+use awaiting::Awaiting;
 use records::{HEAD_KEY, Head, Record, VOTED_PREFIX, Voted, voted_key};
 
 /// A ledger's figures, for monitoring.
@@ -38,7 +40,9 @@ pub struct Ledger<S, B> {
     backend: B,
     head: Head,
     saved_head: Head,
-    voted: BTreeMap<u64, Voted>,
+    voted: Awaiting,
+    /// Those that have been voted on or decided since the last save.
+    unsaved_parts: Vec<u64>,
     unsaved: Writes,
     votes_owed: Vec<PartVote>,
     acknowledgements_owed: Vec<u64>,
@@ -75,7 +79,7 @@ impl<S, B> Ledger<S, B> {
     pub fn status(&self) -> LedgerStatus {
         LedgerStatus {
             epoch: self.head.fence.epoch(),
-            prepared: self.voted.values().filter(|part| part.yes).count(),
+            prepared: self.voted.iter().filter(|part| part.yes).count(),
             fenced: self.fenced,
             position: self.head.position,
         }
@@ -88,7 +92,7 @@ impl<S, B> Ledger<S, B> {
 
     /// What a restored cluster asks for. It is true of the disk once [`Ledger::save`] has returned.
     pub fn inventory(&self) -> Vec<Inventory> {
-        let held = self.voted.values().map(|Voted { number, transaction_key, yes, .. }| Held {
+        let held = self.voted.iter().map(|Voted { number, transaction_key, yes, .. }| Held {
             part: *number,
             transaction_key: transaction_key.clone(),
             voted_yes: *yes,
@@ -131,13 +135,14 @@ impl<S: Shard, B: Backend> Ledger<S, B> {
             return Err(io::Error::other(format!("this data belongs to shard {owner:?}; give {name:?} its own")));
         }
         let records = backend.scan(VOTED_PREFIX)?;
-        let voted = records.iter().map(|(_, bytes)| Voted::decode(bytes).map(|part| (part.number, part)));
+        let voted = records.iter().map(|(_, bytes)| Voted::decode(bytes));
         Ok(Self {
             voted: voted.collect::<io::Result<_>>()?,
             shard,
             backend,
             saved_head: head.clone(),
             head,
+            unsaved_parts: Vec::new(),
             unsaved: Writes::new(),
             votes_owed: Vec::new(),
             acknowledgements_owed: Vec::new(),
@@ -204,6 +209,9 @@ impl<S: Shard, B: Backend> Ledger<S, B> {
             return Ok(Err(rejection));
         }
         self.guarded(|ledger| {
+            let prepares = items.iter().filter(|item| matches!(item.step, Some(Step::Prepare(_)))).count();
+            ledger.votes_owed.reserve(prepares);
+            ledger.acknowledgements_owed.reserve(items.len() - prepares);
             for delivery in items {
                 if delivery.number > ledger.head.position + 1 {
                     return Ok(Err(Rejection::Gap));
@@ -211,7 +219,7 @@ impl<S: Shard, B: Backend> Ledger<S, B> {
                 ledger.take(delivery, epoch)?;
             }
             // Only a shard that has accepted data loss can still hold a part that the cluster has finished with.
-            while let Some((&number, part)) = ledger.voted.range(..floor).next() {
+            while let Some(part @ &Voted { number, .. }) = ledger.voted.first().filter(|part| part.number < floor) {
                 ledger.note_loss(number, &part.transaction_key, "the decision that it acknowledged")?;
                 tracing::error!(
                     key = part.transaction_key,
@@ -224,7 +232,7 @@ impl<S: Shard, B: Backend> Ledger<S, B> {
     }
 
     fn take(&mut self, delivery: Delivery, epoch: u64) -> io::Result<()> {
-        if let Some(Voted { transaction_key, yes, payload, .. }) = self.voted.get(&delivery.part) {
+        if let Some(Voted { transaction_key, yes, payload, .. }) = self.voted.get(delivery.part) {
             let held = HeldPart { transaction_key, payload: yes.then_some(payload) };
             held.check(&delivery).map_err(io::Error::other)?;
         }
@@ -239,12 +247,12 @@ impl<S: Shard, B: Backend> Ledger<S, B> {
                     self.prepare(Part { transaction_key, payload, number: part, epoch, traceparent })?;
                 }
                 // A repeat gets the same vote, or none if the part has since been decided.
-                if let Some(voted) = self.voted.get(&part) {
+                if let Some(voted) = self.voted.get(part) {
                     self.votes_owed.push(PartVote { part, vote: Some(voted.vote()) });
                 }
             }
             Step::Commit(commit) => {
-                let lacks_yes = self.voted.get(&part).map_or(is_new, |voted| !voted.yes);
+                let lacks_yes = self.voted.get(part).map_or(is_new, |voted| !voted.yes);
                 if commit && lacks_yes {
                     self.note_loss(part, &transaction_key, "the yes that it voted")?;
                     tracing::error!(key = transaction_key, "a committed part may be among the data lost; check it");
@@ -280,15 +288,15 @@ impl<S: Shard, B: Backend> Ledger<S, B> {
             retryable,
             truncated,
         };
-        self.unsaved.insert(voted_key(part.number), Some(voted.encode()));
-        self.voted.insert(part.number, voted);
+        self.unsaved_parts.push(part.number);
+        self.voted.insert(voted);
         Ok(())
     }
 
     /// Does nothing unless the part awaits its decision, which it does at most once.
     fn decide(&mut self, number: u64, commit: bool, epoch: u64, traceparent: String) -> io::Result<()> {
-        let Some(Voted { yes, transaction_key, payload, .. }) = self.voted.remove(&number) else { return Ok(()) };
-        self.unsaved.insert(voted_key(number), None);
+        let Some(Voted { yes, transaction_key, payload, .. }) = self.voted.remove(number) else { return Ok(()) };
+        self.unsaved_parts.push(number);
         if yes {
             let part = Part { transaction_key, payload, number, epoch, traceparent };
             let mut store = Store::new(&self.backend, &mut self.unsaved);
@@ -301,9 +309,16 @@ impl<S: Shard, B: Backend> Ledger<S, B> {
     /// After an error, here or in [`Ledger::receive`], the ledger refuses all work and must be opened again.
     pub fn save(&mut self) -> io::Result<Vec<ShardReport>> {
         self.guarded(|ledger| {
-            if ledger.head != ledger.saved_head || !ledger.unsaved.is_empty() {
-                ledger.unsaved.insert(HEAD_KEY.to_vec(), Some(ledger.head.encode()));
-                ledger.backend.write(mem::take(&mut ledger.unsaved))?;
+            if ledger.head != ledger.saved_head || !ledger.unsaved.is_empty() || !ledger.unsaved_parts.is_empty() {
+                ledger.backend.write_lazily(&mut || {
+                    let mut writes = mem::take(&mut ledger.unsaved);
+                    let record = |&number: &u64| (voted_key(number), ledger.voted.get(number).map(Voted::encode));
+                    writes.extend(ledger.unsaved_parts.iter().map(record));
+                    writes.insert(HEAD_KEY.to_vec(), Some(ledger.head.encode()));
+                    writes
+                })?;
+                ledger.unsaved.clear();
+                ledger.unsaved_parts.clear();
                 ledger.saved_head.position = ledger.head.position;
                 ledger.saved_head.receipts = ledger.head.receipts;
                 if ledger.saved_head != ledger.head {

@@ -20,6 +20,11 @@ pub trait Backend {
 
     /// Makes all of the changes or none, and returns once they would survive a crash.
     fn write(&mut self, writes: Writes) -> io::Result<()>;
+
+    /// The same, with the changes built only if they are wanted. A backend that keeps them has no need to override this.
+    fn write_lazily(&mut self, writes: &mut dyn FnMut() -> Writes) -> io::Result<()> {
+        self.write(writes())
+    }
 }
 
 /// A backend that forgets everything when dropped, for testing a shard's logic.

@@ -28,6 +28,10 @@ impl Backend for Discard {
     fn write(&mut self, _: Writes) -> io::Result<()> {
         Ok(())
     }
+
+    fn write_lazily(&mut self, _: &mut dyn FnMut() -> Writes) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 #[derive(Default)]

@@ -21,7 +21,7 @@ pub(super) struct Head {
 }
 
 /// A part that has been voted on and awaits its decision.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Voted {
     pub(super) number: u64,
     pub(super) transaction_key: String,
