@@ -14,6 +14,8 @@ use crate::{
 const ENQUEUED_SUFFIX: &str = ".job-0";
 pub const TEXT_PREFIX: &str = "order-";
 pub const TEXT_SUFFIX: &str = "-ship";
+/// A shorter number is padded to this length.
+const TEXT_ZEROS: &str = "000000000000";
 const HALF: u64 = (1 << 31) - 1;
 /// The bit of an operation that marks it as small. It is above any serial, and within the 62 bits that a UUID key holds.
 const SMALL: u64 = 1 << 55;
@@ -119,8 +121,10 @@ impl KeyCodec {
 
     fn submitted_op(&self, key: &str) -> Option<Op> {
         if self.style == KeyStyle::Text {
-            let op = Op(key.strip_prefix(TEXT_PREFIX)?.strip_suffix(TEXT_SUFFIX)?.parse().ok()?);
-            return (Self::text(op.submitted()) == key).then_some(op);
+            let digits = key.strip_prefix(TEXT_PREFIX)?.strip_suffix(TEXT_SUFFIX)?;
+            let op = Op(digits.parse().ok()?);
+            let length = (op.0.checked_ilog10().unwrap_or(0) as usize + 1).max(TEXT_ZEROS.len());
+            return (op == op.submitted() && digits.len() == length && !digits.starts_with('+')).then_some(op);
         }
         let uuid = Uuid::try_parse(key).ok()?;
         let (high, low) = uuid.as_u64_pair();
@@ -129,7 +133,9 @@ impl KeyCodec {
     }
 
     fn text(op: Op) -> String {
-        format!("{TEXT_PREFIX}{:012}{TEXT_SUFFIX}", op.0)
+        let mut digits = itoa::Buffer::new();
+        let digits = digits.format(op.0);
+        [TEXT_PREFIX, TEXT_ZEROS.get(digits.len()..).unwrap_or(""), digits, TEXT_SUFFIX].concat()
     }
 
     fn uuid(&self, op: Op, unix_ms: u64) -> Uuid {
@@ -163,7 +169,13 @@ mod tests {
             assert_eq!(Uuid::try_parse(&key).ok().map(|uuid| uuid.get_version_num()), version);
             assert_eq!((codec.op(&key), op.origin()), (op, Origin::Probe));
             assert_eq!(codec.op(&codec.key(op.enqueued(), 7)), op.enqueued());
-            for other in [&key[1..], "order-16-ship", "018f6e0a-7b3c-7def-8123-456789abcdef"] {
+            for other in [
+                &key[1..],
+                "order-16-ship",
+                "order-+00000000016-ship",
+                "order-000000000017-ship",
+                "018f6e0a-7b3c-7def-8123-456789abcdef",
+            ] {
                 assert_eq!(codec.op(other), Op::FOREIGN);
             }
         }

@@ -4,7 +4,7 @@
 mod arrivals;
 pub mod key;
 
-use std::{cell::RefCell, fmt::Write, time::Duration};
+use std::{cell::RefCell, time::Duration};
 
 use bytes::{Bytes, BytesMut};
 use gavel_sdk::{JobSpec, TransactionSpec};
@@ -176,7 +176,7 @@ fn rank(rng: &mut Random, zipf: &Zipf<f64>) -> u32 {
 }
 
 /// Has `write` make a payload of at most `most_bytes`, in a buffer that it shares with its neighbours.
-fn cut_payload(most_bytes: usize, write: impl FnOnce(&mut BytesMut)) -> Bytes {
+pub fn cut_payload(most_bytes: usize, write: impl FnOnce(&mut BytesMut)) -> Bytes {
     thread_local!(static BUFFER: RefCell<BytesMut> = RefCell::default());
     BUFFER.with_borrow_mut(|buffer| {
         if !buffer.try_reclaim(most_bytes) {
@@ -185,6 +185,20 @@ fn cut_payload(most_bytes: usize, write: impl FnOnce(&mut BytesMut)) -> Bytes {
         write(buffer);
         buffer.split().freeze()
     })
+}
+
+#[inline]
+pub fn append<const N: usize>(buffer: &mut BytesMut, pieces: [&str; N]) {
+    pieces.iter().for_each(|piece| buffer.extend_from_slice(piece.as_bytes()));
+}
+
+/// Takes a prefix, and the whole number that follows it.
+fn take_number_after(prefix: &str, text: &mut &[u8]) -> Option<i64> {
+    let signed = text.strip_prefix(prefix.as_bytes())?;
+    let sign;
+    (sign, *text) = signed.strip_prefix(b"-").map_or((1, signed), |rest| (-1, rest));
+    let digits = text.split_off(..text.iter().position(|byte| !byte.is_ascii_digit())?).filter(|it| !it.is_empty())?;
+    digits.iter().try_fold(0i64, |number, digit| number.checked_mul(10)?.checked_add(sign * i64::from(digit - b'0')))
 }
 
 impl PartPlan {
@@ -196,7 +210,8 @@ impl PartPlan {
     pub fn payload(&self) -> Bytes {
         const ALPHABET: &[u8; 64] = b"ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
         cut_payload((self.bytes as usize).max(UNPADDED_PART_BYTES), |json| {
-            write!(json, r#"{{"item":"{ITEM_PREFIX}{}","add":{},"pad":""#, self.item, self.add).expect("it is memory");
+            append(json, [r#"{"item":""#, ITEM_PREFIX, itoa::Buffer::new().format(self.item)]);
+            append(json, [r#"","add":"#, itoa::Buffer::new().format(self.add), r#","pad":""#]);
             let start = json.len();
             json.resize(start.max((self.bytes as usize).saturating_sub(2)), 0);
             Random::seed_from_u64(self.padding_seed).fill_bytes(&mut json[start..]);
@@ -207,10 +222,8 @@ impl PartPlan {
 
     /// The `item` and `add` of the plan that made this payload.
     pub fn movement_in(payload: &[u8]) -> Option<(u32, i64)> {
-        let json = str::from_utf8(&payload[..payload.len().min(UNPADDED_PART_BYTES)]).ok()?;
-        let (item, rest) = json.strip_prefix(r#"{"item":""#)?.strip_prefix(ITEM_PREFIX)?.split_once('"')?;
-        let (add, _) = rest.strip_prefix(r#","add":"#)?.split_once(',')?;
-        Some((item.parse().ok()?, add.parse().ok()?))
+        let rest = &mut payload.strip_prefix(br#"{"item":""#)?;
+        Some((take_number_after(ITEM_PREFIX, rest)?.try_into().ok()?, take_number_after(r#"","add":"#, rest)?))
     }
 }
 

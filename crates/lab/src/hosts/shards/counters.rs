@@ -11,7 +11,9 @@ use gavel_sdk::{
 };
 
 use super::{Audited, Level, Recorded};
-use crate::script::{INITIAL_STOCK, ITEM_PREFIX, PartPlan};
+use crate::script::{INITIAL_STOCK, ITEM_PREFIX, PartPlan, append, cut_payload};
+
+const DETAIL_BYTES: usize = 40;
 
 /// A backend that keeps nothing. A ledger reads its own records only when it is opened.
 pub(super) struct Discard;
@@ -58,7 +60,9 @@ impl Shard for Counters {
             return Ok(Vote::no(format!("{ITEM_PREFIX}{item} has {available} available, and {taken} were asked for")));
         };
         level.reserved += taken;
-        Ok(Vote::yes([r#"{"available":"#, itoa::Buffer::new().format(left), "}"].concat()))
+        Ok(Vote::yes(cut_payload(DETAIL_BYTES, |json| {
+            append(json, [r#"{"available":"#, itoa::Buffer::new().format(left), "}"])
+        })))
     }
 
     fn commit(&mut self, _: &mut Store, part: &Part) -> io::Result<()> {
