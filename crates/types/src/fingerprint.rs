@@ -14,7 +14,8 @@ use std::borrow::Cow;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Completion, JobSpec, KeyId, Keyed, Kind, PartSpec, Secret, Spelling, TransactionSpec, derived_job_key, key::digest,
+    Completion, JobSpec, KeyId, Keyed, Kind, PartSpec, Secret, Spelling, TransactionSpec, derived_job_key,
+    key::{digest, digest_of},
 };
 
 /// A digest of the fields that identify a request.
@@ -59,12 +60,12 @@ impl Fingerprinted for TransactionSpec {
     fn fingerprint(&self) -> Fingerprint {
         let Self { parts: _, jobs: _, completes, vote_timeout: _ } = self;
         let completed = completes.as_ref().map(|completion| completion.job);
-        self.finish_fingerprint(self.hash_parts(), |_| Spelling::Standard, completed)
+        self.finish_fingerprint(self.list_parts(), |_| Spelling::Standard, completed)
     }
 }
 
 impl TransactionSpec {
-    fn hash_parts(&self) -> blake3::Hasher {
+    fn list_parts(&self) -> Fields {
         let mut fields = Fields::new();
         // Order counts, because votes are reported, and jobs without keys are named, by position.
         fields.add(&self.parts.len());
@@ -72,19 +73,16 @@ impl TransactionSpec {
             fields.add(shard);
             fields.add_payload(payload);
         }
-        let mut hasher = blake3::Hasher::new();
-        hasher.update(&fields.0);
-        hasher
+        fields
     }
 
     /// `spelling` is that of the key of the job at each position.
     fn finish_fingerprint(
         &self,
-        mut parts: blake3::Hasher,
+        mut fields: Fields,
         spelling: impl Fn(usize) -> Spelling,
         completed: Option<KeyId>,
     ) -> Fingerprint {
-        let mut fields = Fields::new();
         fields.add(&self.jobs.len());
         // The job's own fingerprint stands for its spec, and its key for its id.
         for (position, Keyed { key, fingerprint, id: _, spec: _, trace: _ }) in self.jobs.iter().enumerate() {
@@ -97,7 +95,7 @@ impl TransactionSpec {
             fields.add(token);
             fields.add_payload(result);
         }
-        Fingerprint(digest(parts.update(&fields.0)))
+        fields.finish()
     }
 }
 
@@ -113,7 +111,7 @@ impl Keyed<TransactionSpec> {
         if self.spec.jobs.is_empty() && completed_job.is_none() {
             return false;
         }
-        let parts = self.spec.hash_parts();
+        let parts = self.spec.list_parts();
         Spelling::IN_FORMAT4.into_iter().any(|own| {
             Spelling::IN_FORMAT4.into_iter().any(|given| {
                 let spelling = |position| if self.has_derived_job_key(position) { own } else { given };
@@ -143,30 +141,48 @@ impl Fingerprinted for JobSpec {
 }
 
 /// The bytes to be hashed. Each field's encoding shows where it ends, so bytes cannot pass from one to the next.
-struct Fields(Vec<u8>);
+#[derive(Clone)]
+struct Fields {
+    /// Those before the latest, if they are many. A hasher is too large to be worth making for a few.
+    hashed: Option<Box<blake3::Hasher>>,
+    latest: Vec<u8>,
+}
 
 impl Fields {
+    const FEW_BYTES: usize = 1024;
+
     fn new() -> Self {
-        Self(Vec::with_capacity(1024))
+        Self { hashed: None, latest: Vec::with_capacity(Self::FEW_BYTES) }
     }
 
     fn add(&mut self, field: &impl Serialize) {
-        postcard::to_io(field, &mut self.0).expect("a request's fields always encode");
+        postcard::to_io(field, &mut self.latest).expect("a request's fields always encode");
     }
 
     fn add_payload(&mut self, payload: &[u8]) {
         let bytes = comparable(payload);
         self.add(&bytes.len());
-        self.0.extend_from_slice(&bytes);
+        self.latest.extend_from_slice(&bytes);
+        if self.latest.len() > 4 * Self::FEW_BYTES {
+            self.hashed.get_or_insert_default().update(&self.latest);
+            self.latest.clear();
+        }
     }
 
     fn finish(self) -> Fingerprint {
-        Fingerprint(digest(blake3::Hasher::new().update(&self.0)))
+        Fingerprint(match self.hashed {
+            Some(mut hasher) => digest(hasher.update(&self.latest)),
+            None => digest_of(&self.latest),
+        })
     }
 }
 
 /// A payload's canonical form if it is JSON that has one, and otherwise its own bytes.
 fn comparable(payload: &[u8]) -> Cow<'_, [u8]> {
+    // The parser's error costs more than hashing a short payload does.
+    if !matches!(payload.trim_ascii_end().last(), Some(b'}' | b']' | b'"' | b'e' | b'l' | b'0'..=b'9')) {
+        return Cow::Borrowed(payload);
+    }
     match serde_json::from_slice(payload).and_then(gavel_canonical_json::canonical) {
         Ok(text) => Cow::Owned(text.into_bytes()),
         Err(_) => Cow::Borrowed(payload),

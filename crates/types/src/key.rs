@@ -4,6 +4,7 @@ use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
 use smallstr::SmallString;
+use smallvec::SmallVec;
 
 use crate::{UnixMillis, schedule::tick_time};
 
@@ -37,7 +38,9 @@ impl KeyId {
 
     /// The id of exactly this text, which is what format 4 gave every key.
     pub fn as_written(kind: Kind, key: &str) -> Self {
-        let mut id: [u8; Self::BYTES] = digest(blake3::Hasher::new().update(&[kind as u8]).update(key.as_bytes()));
+        let mut text = SmallVec::<[u8; blake3::BLOCK_LEN]>::from_slice(&[kind as u8]);
+        text.extend_from_slice(key.as_bytes());
+        let mut id: [u8; Self::BYTES] = digest_of(&text);
         id[0] &= !TIMED;
         id[Self::BYTES - 1] = id[Self::BYTES - 1] & !1 | kind as u8;
         time_in(key).map_or(Self(id), |time| Self(id).dated(UnixMillis(time)))
@@ -135,6 +138,10 @@ pub fn derived_job_key(transaction: &str, position: usize) -> Key {
 
 pub fn digest<const N: usize>(hasher: &blake3::Hasher) -> [u8; N] {
     *hasher.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes")
+}
+
+pub(crate) fn digest_of<const N: usize>(bytes: &[u8]) -> [u8; N] {
+    *blake3::hash(bytes).as_bytes().first_chunk().expect("a hash has 32 bytes")
 }
 
 fn is_number(text: &str) -> bool {

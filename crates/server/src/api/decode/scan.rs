@@ -179,12 +179,19 @@ pub(super) enum Value<'a> {
 pub(super) fn take_field<'a>(bytes: &mut &'a [u8]) -> Result<(u32, Value<'a>), DecodeError> {
     let (number, kind) = decode_key(bytes)?;
     let start = *bytes;
-    skip_field(kind, number, bytes, DecodeContext::default())?;
-    let mut encoded = &start[..start.len() - bytes.len()];
     let value = match kind {
-        WireType::Varint => Value::Varint(encoded),
-        WireType::LengthDelimited => decode_varint(&mut encoded).map(|_| Value::Delimited(encoded))?,
-        _ => Value::Other,
+        WireType::Varint => decode_varint(bytes).map(|_| Value::Varint(&start[..start.len() - bytes.len()]))?,
+        WireType::LengthDelimited
+            if let Ok(length) = usize::try_from(decode_varint(bytes)?)
+                && let Some(contents) = bytes.split_off(..length) =>
+        {
+            Value::Delimited(contents)
+        }
+        // It also gives the error for a length that is too great.
+        _ => {
+            *bytes = start;
+            skip_field(kind, number, bytes, DecodeContext::default()).map(|()| Value::Other)?
+        }
     };
     Ok((number, value))
 }
