@@ -38,7 +38,7 @@ use super::{
 /// A shard that misses a vote is sent the abort. If it stays silent for this long too, it is taken to be gone.
 const GONE_AFTER: Duration = Duration::from_secs(5);
 /// A shard is usually sent no more than this at once.
-const PREFETCHED_DELIVERIES: usize = 8;
+const PREFETCHED_DELIVERIES: usize = 48;
 
 /// The fields before `claimed` are those that every part touches. They are kept together, and the rare ones boxed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -501,6 +501,13 @@ impl State {
         gone_at.is_some_and(|&due| self.head.outages.has_passed(due, GONE_AFTER, self.time()))
     }
 
+    /// Fetches the rows that [`deliveries_from`](Self::deliveries_from) will read.
+    pub fn prefetch_deliveries(&self, shard: ShardId, first: Sequence) {
+        for (.., part) in self.shards.issued_from(shard, first).take(PREFETCHED_DELIVERIES) {
+            self.transactions.rows().table().prefetch(part.slot);
+        }
+    }
+
     /// The numbers issued to the shard for its unfinished parts, in order, from `first` on. Each comes with its
     /// delivery, unless the log has the answer already. There are none while the shard is recovering.
     pub fn deliveries_from(
@@ -509,7 +516,7 @@ impl State {
         first: Sequence,
     ) -> impl Iterator<Item = (Sequence, Option<Delivery>)> {
         for (.., part) in self.shards.issued_from(shard, first).take(PREFETCHED_DELIVERIES) {
-            self.transactions.rows().table().prefetch(part.slot);
+            self.transactions.prefetch_payload(part);
         }
         let issued = (!self.shards.rows[shard.0].is_recovering()).then(|| self.shards.issued_from(shard, first));
         issued

@@ -16,6 +16,8 @@ pub(super) const PAGE_BYTES: usize = 256 << 10;
 /// What an item is taken to cost besides its payload: to build and to hold, and on the wire.
 const ITEM_OVERHEAD_BYTES: usize = 300;
 const ITEM_WIRE_BYTES: usize = 64;
+/// Room is made beforehand for up to this many.
+const USUAL_ITEMS: u64 = 64;
 
 pub(super) struct Line {
     pub(super) address: Address,
@@ -167,7 +169,9 @@ impl Line {
 
     fn read_deliveries(&mut self, shard: ShardId, state: &State, load: &mut Load) -> Reply {
         self.has_held_decisions = false;
-        let mut items = Vec::new();
+        state.prefetch_deliveries(shard, self.next);
+        let most = state.next_delivery(shard).0.saturating_sub(self.next.0);
+        let mut items = Vec::with_capacity(most.min(USUAL_ITEMS) as usize);
         for (number, delivery) in state.deliveries_from(shard, self.next) {
             self.next = number.next();
             load.add(if let Some(Delivery { step: Step::Prepare(payload), .. }) = &delivery {

@@ -145,7 +145,9 @@ impl Queues {
         let mut offers = SmallVec::new();
         for &class in classes {
             let lane = &queue.lanes[class as usize];
-            if !lane.is_empty() {
+            if class.depth() == 1 && queue.shelved.is_none() {
+                lanes.first(lane).into_iter().for_each(|(_, slot)| offers.push(slot));
+            } else if !lane.is_empty() {
                 let page = queue.first_page(LaneKind::Ready(class));
                 let front = lanes.iter(lane).take(class.depth());
                 front.filter(|&(rank, _)| page.is_none_or(|page| rank < page)).for_each(|(_, slot)| offers.push(slot));

@@ -9,7 +9,8 @@ use super::{
     row::{Phase, Transaction},
 };
 use crate::{
-    Awaited, Delivery, DeliveryKind, Open, OpenTransaction, Progress, ROW_BYTES, State, Step, collections::Slot,
+    Awaited, Delivery, DeliveryKind, Open, OpenTransaction, Progress, ROW_BYTES, State, Step,
+    collections::{Slot, prefetch_line},
 };
 
 impl Transactions {
@@ -52,7 +53,16 @@ impl Transactions {
         if kind == DeliveryKind::Decision { transaction.waits_since() } else { transaction.saved.at }
     }
 
+    pub(crate) fn prefetch_payload(&self, at: PartRef) {
+        if let Some(transaction @ Transaction { phase: Phase::Voting(voting), .. }) = self.rows.table().peek(at.slot)
+            && let Some(offset) = transaction.part(at).payload
+        {
+            prefetch_line(voting.body.part_at(offset).as_ptr());
+        }
+    }
+
     /// A prepare is delivered only until the shard has voted.
+    #[inline(always)]
     pub(crate) fn delivery(&self, at: PartRef, kind: DeliveryKind, now: LogTime) -> Option<Delivery> {
         let transaction = &self.rows[at.slot];
         let part = transaction.part(at);

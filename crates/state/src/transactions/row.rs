@@ -112,8 +112,12 @@ impl Body {
         self.terms().map_or(List::of(&[]), |terms| terms.jobs).iter()
     }
 
-    pub(super) fn payload(&self, PartOffset(from_end): PartOffset) -> Bytes {
-        let part: PartView = Section::of(&self.0[self.0.len() - from_end.get() as usize..]).open();
+    pub(super) fn part_at(&self, PartOffset(from_end): PartOffset) -> &[u8] {
+        &self.0[self.0.len() - from_end.get() as usize..]
+    }
+
+    pub(super) fn payload(&self, offset: PartOffset) -> Bytes {
+        let part: PartView = Section::of(self.part_at(offset)).open();
         self.0.slice_ref(part.payload)
     }
 }
