@@ -8,6 +8,7 @@ use std::{
     pin::Pin,
     sync::Arc,
     task::{Context, Poll, ready},
+    time::Duration,
 };
 
 use gavel_proto::{Code, Problem, reply};
@@ -30,6 +31,11 @@ const DEFAULT_WINDOW: usize = 4096;
 const BYTES_PER_PLACE: usize = 1024;
 /// Bounds the calls that hold no place too, so that a default batch stays within what a connection carries.
 const OPEN_CALLS_PER_PLACE: usize = 16;
+/// Among more calls than this, those that find the retry budget empty wait in line. If each kept asking for itself, a
+/// large backlog would take all of the process's time.
+const PARKING_FROM_CALLS: usize = 256;
+/// How often the first in line asks, if nothing else happens.
+const PARKED_ASK_EVERY: Duration = Duration::from_millis(100);
 
 type Readiness = Pin<Box<dyn Future<Output = Result<(), Problem>> + Send + Sync>>;
 
@@ -75,6 +81,9 @@ pub struct Batch<T> {
     /// Each call's `due` and slot, among others that are out of date. The timer is set for no later than the first.
     alarms: BinaryHeap<Reverse<(Instant, usize)>>,
     timer: Option<Pin<Box<Sleep>>>,
+    /// The slots and serials of the calls that wait for the budget, among some that have ended, and when it is next asked.
+    parked: VecDeque<(usize, u64)>,
+    ask_at: Option<Instant>,
 }
 
 /// A call that waits for room in the window.
@@ -104,6 +113,7 @@ enum Stage {
     Unsent,
     Sent,
     BackingOff(Box<Problem>),
+    Parked(Box<Problem>),
 }
 
 impl<T> Batch<T> {
@@ -123,6 +133,8 @@ impl<T> Batch<T> {
             readiness: None,
             alarms: BinaryHeap::new(),
             timer: None,
+            parked: VecDeque::new(),
+            ask_at: None,
         }
     }
 
@@ -323,6 +335,11 @@ impl<T> Batch<T> {
                 self.places_taken -= mem::take(&mut call.places);
                 self.enter(slot, Stage::BackingOff(Box::new(problem)), due);
             }
+            Next::Park => {
+                let due = call.retries.give_up_at;
+                self.parked.push_back((slot, call.serial));
+                self.enter(slot, Stage::Parked(Box::new(problem)), due);
+            }
             Next::Fail => {
                 let verdict = call.retries.verdict(problem, call.request.is_read());
                 self.finish(slot, Err(verdict));
@@ -333,6 +350,7 @@ impl<T> Batch<T> {
     fn end_stages(&mut self, now: Instant) {
         while let Some(&Reverse((_, slot))) = self.alarms.peek().filter(|Reverse((due, _))| *due <= now) {
             self.alarms.pop();
+            let may_park = self.calls.len() > PARKING_FROM_CALLS;
             let Some(call) = self.calls.get_mut(slot).filter(|call| call.due <= now) else { continue };
             match &mut call.stage {
                 Stage::Unsent => {
@@ -342,11 +360,29 @@ impl<T> Batch<T> {
                 Stage::Sent => self.take_problem(slot, unknown("the deadline passed with no answer"), now),
                 Stage::BackingOff(problem) => {
                     let problem = mem::take(&mut **problem);
-                    let next = call.retries.after_backoff(&problem, &self.client, now);
+                    let next = call.retries.after_backoff(&problem, &self.client, may_park, now);
                     self.follow(slot, next, problem, now);
+                }
+                Stage::Parked(problem) => {
+                    let problem = mem::take(&mut **problem);
+                    self.follow(slot, Next::Fail, problem, now);
                 }
             }
         }
+    }
+
+    fn send_parked(&mut self, now: Instant) {
+        while let Some(&(slot, serial)) = self.parked.front() {
+            if let Some(call) = self.calls.get_mut(slot).filter(|call| call.serial == serial) {
+                if !self.client.retry_budget.try_take(true) {
+                    break;
+                }
+                call.retries.note_try(now);
+                self.begin_try(slot, now);
+            }
+            self.parked.pop_front();
+        }
+        self.ask_at = (!self.parked.is_empty()).then(|| now + PARKED_ASK_EVERY);
     }
 
     fn finish(&mut self, slot: usize, result: Result<reply::Body, Problem>) {
@@ -383,6 +419,7 @@ impl<T> Batch<T> {
 
     fn poll_timer(&mut self, cx: &mut Context<'_>) -> Poll<()> {
         let &Reverse((due, _)) = self.alarms.peek().expect("each call has an alarm");
+        let due = self.ask_at.map_or(due, |ask_at| ask_at.min(due));
         let timer = self.timer.get_or_insert_with(|| Box::pin(sleep_until(due)));
         // A timer that fires early costs less than setting it again for each call.
         if due < timer.deadline() || (timer.is_elapsed() && due > timer.deadline()) {
@@ -408,6 +445,7 @@ impl<T> Batch<T> {
         responses.drain(..).for_each(|response| self.take_response(response, now));
         self.spare = responses;
         self.end_stages(now);
+        self.send_parked(now);
         self.start_queued(now);
         if self.unsent.is_empty() {
             // The connection looks for a gateway for as long as anybody waits for one.

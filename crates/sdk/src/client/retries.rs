@@ -16,6 +16,8 @@ const ANSWER_MARGIN: Duration = Duration::from_millis(250);
 pub(super) enum Next {
     Send,
     BackOffUntil(Instant),
+    /// Until the budget has a token for it, or it is time to give up.
+    Park,
     Fail,
 }
 
@@ -69,17 +71,21 @@ impl Retries {
         self.back_off(problem, now)
     }
 
-    pub(super) fn after_backoff(&mut self, problem: &Problem, client: &Client, now: Instant) -> Next {
+    pub(super) fn after_backoff(&mut self, problem: &Problem, client: &Client, may_park: bool, now: Instant) -> Next {
         if now >= self.deadline {
             // Nobody has polled the call in time. Another try would only turn a clear refusal into doubt.
             return Next::Fail;
         }
         self.backoff = (self.backoff * 2).min(LONGEST_BACKOFF);
         if problem.code() == Code::Overloaded && !client.retry_budget.try_take(self.backoff == LONGEST_BACKOFF) {
-            return self.back_off(problem, now);
+            return if may_park { Next::Park } else { self.back_off(problem, now) };
         }
-        self.tried_at = now;
+        self.note_try(now);
         Next::Send
+    }
+
+    pub(super) fn note_try(&mut self, now: Instant) {
+        self.tried_at = now;
     }
 
     fn back_off(&self, problem: &Problem, now: Instant) -> Next {
