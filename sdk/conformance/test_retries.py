@@ -131,3 +131,18 @@ def test_calls_that_wait_for_a_full_queue_leave_a_token_for_newer_ones(sdk: Sdk,
     enqueue(client, f"{name}-stuck", 200)
     until("they have spent the budget and 3 s of its refill", lambda: refuser.count() >= 200 + BUDGET + 12)
     assert outcomes(client, enqueue(client, name, 5, deadline_ms=2000)) == {"key_reused"}
+
+
+@pytest.mark.parametrize("is_over", [True, False])
+def test_a_batch_far_larger_than_the_budget_keeps_to_it(sdk: Sdk, proxy: Proxy, name: str, is_over: bool) -> None:
+    refuser = Refuser(proxy, lambda key, earlier: None if is_over and earlier else "overloaded")
+    calls = [{"key": f"{name}-{number}", "queue": name, "payload": 1} for number in range(600)]
+    client, began = sdk.client(), time.monotonic()
+    answer = client.call("batch", each="enqueue", calls=calls, wait="saved", deadline_ms=20_000 if is_over else 3000)
+    fates = {result.get("state") or result["code"] for result in answer["results"]}
+    if is_over:
+        assert fates == {"waiting"}
+    else:
+        # A try that is in flight at its deadline has an unknown outcome.
+        assert fates - {"outcome_unknown"} == {"overloaded"}
+        assert BUDGET <= refuser.count() - len(calls) <= BUDGET + REFILL_PER_SECOND * (time.monotonic() - began)
