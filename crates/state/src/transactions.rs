@@ -116,6 +116,7 @@ impl State {
         *bytes += transaction.bytes;
         *stray_bytes += if transaction.is_stray() { transaction.bytes } else { 0 };
         if let Phase::Voting(voting) = &transaction.phase {
+            *bytes -= voting.unused_bytes as usize;
             lanes.put(deadlines, Rank::by_time(voting.due, transaction.serial), slot);
         } else if let Phase::InDoubt(_) = &transaction.phase {
             doubts.add(transaction, slot);
@@ -169,7 +170,7 @@ impl State {
         let transaction = &mut self.transactions.rows[at.slot];
         let part = &mut transaction.parts[usize::from(at.position)];
         let (Some(_), Phase::Voting(voting)) = (part.payload.take(), &mut transaction.phase) else { return };
-        voting.count(part.vote.insert(vote.to_vote()));
+        self.transactions.bytes -= voting.count(part.vote.insert(vote.to_vote()));
         self.shards.discharge(part.shard(), part.share_of(transaction.bytes));
         if voting.decision_by_votes().is_none() {
             return;
@@ -199,6 +200,9 @@ impl State {
             }
         }
 
+        if let Phase::Voting(voting) = &transaction.phase {
+            self.transactions.bytes += voting.unused_bytes as usize;
+        }
         let bytes_before = transaction.bytes;
         transaction.bytes = transaction.bytes_once_decided();
         self.transactions.bytes = self.transactions.bytes - bytes_before + transaction.bytes;

@@ -156,6 +156,7 @@ impl State {
             affects_jobs: completes.is_some() || !job_keys.is_empty(),
             missing_yeses: shards.len() as u8,
             has_no: false,
+            unused_bytes: 0,
         };
         let serial = self.next_operation();
         let slot = self.transactions.rows.insert(Transaction {

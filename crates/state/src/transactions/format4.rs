@@ -104,8 +104,9 @@ fn convert_voting(old: OldVoting, old_parts: &[OldPart], parts: &mut [Part]) -> 
     for (part, old) in parts.iter_mut().zip(old_parts) {
         part.payload = PartOffset::of_next(&mut listed).filter(|_| old.payload.is_some());
     }
-    let mut voting = Voting { deadline, due, body, affects_jobs, missing_yeses: parts.len() as u8, has_no: false };
-    parts.iter().flat_map(|part| &part.vote).for_each(|vote| voting.count(vote));
+    let mut voting =
+        Voting { deadline, due, body, affects_jobs, missing_yeses: parts.len() as u8, has_no: false, unused_bytes: 0 };
+    parts.iter().flat_map(|part| &part.vote).for_each(|vote| _ = voting.count(vote));
     voting
 }
 

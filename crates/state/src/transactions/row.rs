@@ -60,6 +60,8 @@ pub(super) struct Voting {
     /// A count of the votes, so that each does not read all the others.
     pub(super) missing_yeses: u8,
     pub(super) has_no: bool,
+    /// The room for their details that those votes have not needed.
+    pub(super) unused_bytes: u32,
 }
 
 /// The bytes of a [`TransactionBody`](crate::encoding::TransactionBody). A stray has none.
@@ -135,9 +137,13 @@ impl Voting {
         self.body.terms().expect("a stray never votes").vote_timeout
     }
 
-    pub(super) fn count(&mut self, vote: &Vote) {
+    /// Returns the room that the vote has not needed.
+    pub(super) fn count(&mut self, vote: &Vote) -> usize {
         self.missing_yeses -= u8::from(vote.yes);
         self.has_no |= !vote.yes;
+        let unused = Vote::DETAIL_BYTES.saturating_sub(vote.detail.len());
+        self.unused_bytes += unused as u32;
+        unused
     }
 
     /// What its votes have made certain.
