@@ -44,8 +44,9 @@ impl Cell for Issued {
 }
 
 impl Shards {
-    pub(crate) fn prefetch_names(&self) {
+    pub(crate) fn prefetch_all(&self) {
         self.by_name.keys().for_each(|name| prefetch_line(name));
+        (0..self.len()).for_each(|shard| self.prefetch_shard(ShardId(shard)));
     }
 
     pub(crate) fn prefetch_shard(&self, shard: ShardId) {
@@ -53,8 +54,8 @@ impl Shards {
         prefetch(&self.backlogs[shard.0]);
     }
 
-    pub(crate) fn prefetch_next_delivery(&self, shard: ShardId) {
-        self.backlogs[shard.0].deliveries.prefetch_end();
+    pub(crate) fn prefetch_window(&self, shard: ShardId) {
+        self.backlogs[shard.0].deliveries.prefetch_window();
     }
 
     /// The unfinished part whose prepare has this number. The shard need not exist yet.

@@ -126,9 +126,10 @@ impl Body {
 
 impl PartOffset {
     /// Takes a part off a body's list, which is the last thing in the body.
-    pub(super) fn of_next<'a>(parts: &mut List<'a, PartView<'a>>) -> Option<Self> {
+    #[inline(always)]
+    pub(super) fn take<'a>(parts: &mut List<'a, PartView<'a>>) -> Option<(Self, PartView<'a>)> {
         let from_end = NonZeroU32::new(parts.bytes.len() as u32)?;
-        parts.pop().map(|_| Self(from_end))
+        parts.pop().map(|part| (Self(from_end), part))
     }
 }
 
