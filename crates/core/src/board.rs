@@ -49,8 +49,6 @@ pub struct Advice {
     /// The least time that the network adds to a commit.
     pub(crate) commit_distance: Duration,
     pub(crate) was_found_slow: bool,
-    /// Transactions are piling up behind some home. New work should wait at the gateways, before the state must refuse it.
-    pub(crate) narrows_windows: bool,
     pub(crate) outliers: Vec<GatewayId>,
     /// The gateways that should pass on streams, each with the address to pass them to.
     pub(crate) moves: Vec<(GatewayId, Name)>,

@@ -158,8 +158,6 @@ pub struct PeerReport {
     pub is_crowded: bool,
     /// Some gateway's streams have just lost their way to it.
     pub has_lost_streams: bool,
-    /// It is a gateway's home, and committed entries queue there.
-    pub is_backed_up: bool,
     /// How many streams its embedded gateway has, if that could take more.
     pub embedded_streams: Option<u32>,
 }

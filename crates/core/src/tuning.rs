@@ -45,11 +45,6 @@ pub(crate) const WINDOW_DISTANCES: u32 = 4;
 pub(crate) const WINDOW_GROWTH: usize = 8;
 pub(crate) const LARGEST_GROWN_WINDOW: usize = 32 << 20;
 
-/// A home is backed up if a committed entry has waited this long to be applied, and so have its shards. If transactions
-/// also hold a third of the backlog, every window shrinks to its setting over the divisor. Metric: `gavel_lag_seconds`.
-pub(crate) const BACKED_UP_AFTER: Duration = Duration::from_millis(30);
-pub(crate) const NARROW_WINDOW_DIVISOR: usize = 16;
-
 /// A handler tells the replica when the key store has answered none of its look-ups for this long. Metric: `gavel_serving`.
 pub(crate) const LOOK_UP_STALL: Duration = Duration::from_millis(100);
 

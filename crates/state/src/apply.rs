@@ -6,7 +6,7 @@ use gavel_types::{ArchiveFormat, BootId, LogTime, Names};
 use super::{
     BatchView, Command, Directive, Dismissal, State, Verdict,
     budget::Budget,
-    encoding::{CommandView, READABLE, ShardReportView, WorkerReportView},
+    encoding::{CommandView, List, READABLE, ShardReportView, WorkerReportView},
     lookahead::Lookahead,
     transactions::Candidate,
 };
@@ -28,12 +28,12 @@ impl State {
         self.watch_idle_shards();
         self.decision_budget = Budget::new(self.head.settings.steps_per_entry);
         let mut ahead = std::mem::take(&mut self.lookahead);
-        let commands = ahead.scan(&batch.parcels, self);
+        ahead.scan(&batch.parcels, self);
         self.sweep(ahead.items() + self.jobs.rows().len().saturating_sub(jobs_before), entry.len());
-        for (parcel, commands) in batch.parcels.into_iter().zip(commands) {
+        for parcel in batch.parcels {
             self.out.steps += parcel.steps as usize;
-            let mut verdicts = (parcel.origin == listener).then(|| Vec::with_capacity(commands.len()));
-            for command in commands {
+            let mut verdicts = (parcel.origin == listener).then(|| Vec::with_capacity(parcel.steps as usize));
+            for command in List::of(parcel.commands).iter() {
                 let verdict = self.execute(command, entry, &mut ahead);
                 if let Some(verdicts) = &mut verdicts {
                     verdicts.push(verdict);

@@ -38,14 +38,6 @@ pub(crate) fn prefetch_line<T>(address: *const T) {
     branches::prefetch_read_data::<T, 0>(address);
 }
 
-/// The same for room that is about to be written, and that another core may hold.
-#[inline(always)]
-pub(crate) fn prefetch_to_write<T>(room: &T) {
-    for offset in (0..size_of::<T>()).step_by(CACHE_LINE_BYTES) {
-        branches::prefetch_write_data::<T, 0>(std::ptr::from_ref(room).wrapping_byte_add(offset));
-    }
-}
-
 /// Starts to fetch all of a value.
 #[inline(always)]
 pub(crate) fn prefetch<T: ?Sized>(value: &T) {

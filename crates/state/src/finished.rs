@@ -2,7 +2,7 @@
 
 use gavel_types::{ArchiveFormat, Index, KeyId, PageNumber, Record};
 
-use crate::{Page, collections::prefetch_to_write};
+use crate::{Page, collections::prefetch};
 
 /// The room for a record is fetched this many records ahead, since another thread had it last.
 const PREFETCH_DISTANCE: usize = 4;
@@ -23,7 +23,7 @@ pub struct Finished {
 impl Finished {
     #[inline]
     pub(super) fn push(&mut self, id: KeyId, record: Record) {
-        self.rows.spare_capacity_mut().get(PREFETCH_DISTANCE).inspect(|&later| prefetch_to_write(later));
+        self.rows.spare_capacity_mut().get(PREFETCH_DISTANCE).inspect(|&later| prefetch(later));
         self.bytes += record.status.bytes();
         self.rows.push((id, record));
     }

@@ -274,14 +274,6 @@ impl State {
             .min()
     }
 
-    /// Starts to fetch what a later [`open`](Self::open) or [`status`](Self::status) will read first.
-    pub fn prefetch(&self, id: KeyId) {
-        match id.kind() {
-            Kind::Transaction => self.transactions.rows().prefetch_key(id),
-            Kind::Job => self.jobs.rows().prefetch_key(id),
-        }
-    }
-
     pub fn open(&self, id: KeyId) -> Option<Open> {
         match id.kind() {
             Kind::Transaction => self.transactions.open(id),

@@ -21,10 +21,8 @@ const PART_STRIDE: usize = 6;
 const ATTEMPT_STRIDE: usize = 2;
 /// How far the entry itself is fetched ahead of the scan. Another core wrote it.
 const SCAN_AHEAD_BYTES: usize = 2048;
-/// Of one parcel.
-const USUAL_COMMANDS: usize = 256;
-/// Prefetching this many shards costs about what one step of an entry loses by missing one.
-const SHARDS_PER_STEP: usize = 1;
+/// Prefetching this many shards' names costs about what one step of an entry loses by missing one.
+const SHARDS_PER_STEP: usize = 4;
 
 #[derive(Debug, Default)]
 pub(super) struct Lookahead {
@@ -80,19 +78,17 @@ impl<T> Pipeline<T> {
 }
 
 impl Lookahead {
-    /// Lists an entry's items, and fills the pipelines. Returns each parcel's commands.
-    pub(super) fn scan<'a>(&mut self, parcels: &[ParcelView<'a>], state: &State) -> Vec<Vec<CommandView<'a>>> {
+    /// Lists an entry's items, and fills the pipelines.
+    pub(super) fn scan(&mut self, parcels: &[ParcelView], state: &State) {
         self.keys.clear();
         self.parts.clear();
         self.attempts.clear();
         self.is_named.resize(state.shards.len(), false);
         // A hash table does not tell where a name is. But a large entry will read most of it anyway.
         if parcels.iter().map(|parcel| parcel.steps as usize).sum::<usize>() * SHARDS_PER_STEP >= state.shards.len() {
-            state.shards.prefetch_all();
+            state.shards.prefetch_names();
         }
-        let mut decoded = Vec::with_capacity(parcels.len());
         for parcel in parcels {
-            let views = decoded.push_mut(Vec::with_capacity((parcel.steps as usize).min(USUAL_COMMANDS)));
             let mut commands = List::of(parcel.commands);
             let mut unfetched = commands.bytes.as_ptr();
             loop {
@@ -102,13 +98,13 @@ impl Lookahead {
                     unfetched = unfetched.wrapping_add(CACHE_LINE_BYTES);
                 }
                 let Some(command) = commands.pop() else { break };
-                self.list(views.push_mut(command), state);
+                self.list(command, state);
             }
         }
 
         for shard in self.shards.drain(..) {
             self.is_named[shard.0] = false;
-            state.shards.prefetch_window(shard);
+            state.shards.prefetch_next_delivery(shard);
         }
         // In loops this short, the processor overlaps the misses by itself.
         for part in &mut self.parts.items {
@@ -120,11 +116,10 @@ impl Lookahead {
         (0..KEY_STRIDE).for_each(|_| self.next_key(state));
         (0..2 * PART_STRIDE).for_each(|_| self.next_part(state));
         (0..3 * ATTEMPT_STRIDE).for_each(|_| self.next_attempt(state));
-        decoded
     }
 
     #[inline(always)]
-    fn list(&mut self, command: &CommandView, state: &State) {
+    fn list(&mut self, command: CommandView, state: &State) {
         match command {
             CommandView::Begin(transaction, check, _) => {
                 self.keys.items.push((transaction.id(), check.through));

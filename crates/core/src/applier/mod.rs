@@ -318,7 +318,6 @@ impl Applier {
         for (parcel, verdicts) in applied.verdicts.drain(..) {
             self.take_verdicts(parcel, verdicts, committed_at);
         }
-        self.prefetch_answers(&applied.effects);
         for effect in applied.effects.drain(..) {
             self.take_effect(effect);
         }

@@ -10,7 +10,7 @@ use crate::{
     ClientKeyedMap, Few, KeyId, Kind, Milestone, Record, Status, StreamId, Ticket,
     handler::LARGE_ANSWER_BYTES,
     mail::{ApplierToHandler, Outcome, WaitEnd, Watch},
-    state::{Effect, Page, ShelvedJob, Verdict},
+    state::{Page, ShelvedJob, Verdict},
 };
 
 /// How large the calls that only wait may be together. Their gateways keep them, to send again, in twice this room.
@@ -210,20 +210,6 @@ impl Applier {
                 }
             }
         }
-    }
-
-    /// Overlaps the cache misses that these effects' answers would meet one after another.
-    pub(super) fn prefetch_answers(&self, effects: &[Effect]) {
-        let mut watched = Vec::new();
-        for effect in effects {
-            if let &Effect::Underway(id) = effect
-                && self.watchers.filter.may_have(id)
-            {
-                self.state.prefetch(id);
-                watched.push(id);
-            }
-        }
-        std::hint::black_box(watched.iter().filter(|id| self.watchers.first.contains_key(id)).count());
     }
 
     #[inline]

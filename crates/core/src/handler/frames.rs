@@ -207,7 +207,7 @@ impl Handler {
 
     fn take_status(&mut self) -> Option<LinkStatus> {
         // Each may have as much as is still free, as switches share their buffers (Choudhury and Hahne, 1998).
-        let free_bytes = self.window_for_calls().saturating_sub(self.others.unsaved_bytes + self.calls.unsaved_bytes());
+        let free_bytes = self.window_bytes().saturating_sub(self.others.unsaved_bytes + self.calls.unsaved_bytes());
         let gateway = self.frames.gateway.as_mut()?;
         let (advice, lineage) = (&self.advice, self.view.lineage);
         gateway.told = Some((self.service.clone(), advice.leadership, lineage));

@@ -23,7 +23,7 @@ use crate::{
     Advice, Board, CallerId, Code, Found, LookUp, Mail, Refusal, Settings, Ticket, Usage,
     mail::{ApplierToHandler, Closing, HandlerToApplier, HandlerToReplica, Service, Waiter},
     state::{Outgoing, View},
-    tuning::{LARGEST_GROWN_WINDOW, NARROW_WINDOW_DIVISOR, RATE_PERIOD, WINDOW_DISTANCES, WINDOW_GROWTH, WINDOW_SPAN},
+    tuning::{LARGEST_GROWN_WINDOW, RATE_PERIOD, WINDOW_DISTANCES, WINDOW_GROWTH, WINDOW_SPAN},
 };
 
 #[derive(Debug)]
@@ -184,10 +184,6 @@ impl Handler {
         let span = WINDOW_SPAN + WINDOW_DISTANCES * self.advice.commit_distance;
         let by_rate = saved * (span.as_millis() / RATE_PERIOD.as_millis()) as usize;
         by_rate.min(LARGEST_GROWN_WINDOW).clamp(self.least_window_bytes, WINDOW_GROWTH * self.least_window_bytes)
-    }
-
-    fn window_for_calls(&self) -> usize {
-        if self.advice.narrows_windows { self.least_window_bytes / NARROW_WINDOW_DIVISOR } else { self.window_bytes() }
     }
 
     pub fn has_ended(&self) -> bool {

@@ -7,7 +7,6 @@ use crate::{
     Index,
     mail::{ApplierToReplica, Progress, ReplicaToApplier},
     state::Image,
-    tuning::BACKED_UP_AFTER,
 };
 
 /// The applier is given this much at a time. The rest waits in consensus, which takes no more of the log beyond a limit.
@@ -18,8 +17,8 @@ const STUCK_AFTER: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(super) struct Applying {
-    /// The index and the bytes of each entry that the applier has, and has not reported, and when it got it.
-    handed: VecDeque<(Index, usize, Duration)>,
+    /// The index and the bytes of each entry that the applier has, and has not reported.
+    handed: VecDeque<(Index, usize)>,
     handed_bytes: usize,
     /// When the applier last reported progress, or had nothing to do.
     moved_at: Duration,
@@ -37,7 +36,7 @@ impl Replica {
             && self.uptime < applying.moved_at + STUCK_AFTER
             && let Some(entry) = self.consensus.next_committed()
         {
-            applying.handed.push_back((entry.position.index, entry.bytes(), self.uptime));
+            applying.handed.push_back((entry.position.index, entry.bytes()));
             applying.handed_bytes += entry.bytes();
             self.intake.to_applier.push(ReplicaToApplier::Entry(entry, self.now.monotonic));
         }
@@ -46,12 +45,6 @@ impl Replica {
     pub(super) fn hand_over_snapshot(&mut self, image: Image) {
         self.applying = Applying { installed: image.position().index, ..Applying::default() };
         self.intake.to_applier.push(ReplicaToApplier::Install(Box::new(image)));
-    }
-
-    pub(super) fn is_backed_up(&self) -> bool {
-        self.applying.handed.front().is_some_and(|&(.., handed_at)| self.uptime > handed_at + BACKED_UP_AFTER)
-            && self.intake.is_open()
-            && self.gateways.linked().any(|gateway| gateway.report.is_home)
     }
 
     /// Whether the applier has yet to report a snapshot that it was given.
@@ -80,7 +73,7 @@ impl Replica {
     fn take_progress(&mut self, Progress { view, at, cost_bytes, parcel, successor }: Progress) {
         assert!(view.applied > self.view.applied, "the state only moves forward");
         self.intake.outbox.note_applied(parcel, view.epoch > self.view.epoch, self.uptime);
-        while let Some((_, bytes, _)) = self.applying.handed.pop_front_if(|(index, ..)| *index <= view.applied) {
+        while let Some((_, bytes)) = self.applying.handed.pop_front_if(|(index, _)| *index <= view.applied) {
             self.applying.handed_bytes -= bytes;
         }
         self.applying.moved_at = self.uptime;

@@ -17,7 +17,6 @@ const EVICTIONS_PER_INSERTION: usize = 2;
 /// A ring of up to this many cells is never shrunk.
 const KEPT_CELLS: usize = 512;
 const LEAST_CELLS: usize = 4;
-const PREFETCHED_LINES: u64 = 12;
 
 /// What a number maps to. The default is vacant.
 pub(crate) trait Cell: Copy + Default {
@@ -64,21 +63,18 @@ impl<C: Cell> SequenceMap<C> {
         number.0.wrapping_sub(self.start) < self.span
     }
 
-    /// Fetches the start of the window, which answers usually clear, and where the next numbers will go.
-    pub(crate) fn prefetch_window(&self) {
-        let cells_per_line = (CACHE_LINE_BYTES / size_of::<C>()) as u64;
-        for line in 0..self.span.div_ceil(cells_per_line).min(PREFETCHED_LINES) {
-            prefetch_line(self.ring.as_ptr().wrapping_add(self.place(self.start + line * cells_per_line)));
-        }
-        self.prefetch(Sequence(self.start.wrapping_add(self.span)));
-    }
-
     /// Fetches the next line too, since a removal or an insertion goes on to the following cells.
     #[inline]
     pub(crate) fn prefetch(&self, number: Sequence) {
         let cell = self.ring.as_ptr().wrapping_add(self.place(number.0));
         prefetch_line(cell);
         prefetch_line(cell.wrapping_byte_add(CACHE_LINE_BYTES));
+    }
+
+    /// Fetches where the next numbers will go.
+    #[inline]
+    pub(crate) fn prefetch_end(&self) {
+        self.prefetch(Sequence(self.start.wrapping_add(self.span)));
     }
 
     #[inline(never)]

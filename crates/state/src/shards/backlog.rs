@@ -44,9 +44,8 @@ impl Cell for Issued {
 }
 
 impl Shards {
-    pub(crate) fn prefetch_all(&self) {
+    pub(crate) fn prefetch_names(&self) {
         self.by_name.keys().for_each(|name| prefetch_line(name));
-        (0..self.len()).for_each(|shard| self.prefetch_shard(ShardId(shard)));
     }
 
     pub(crate) fn prefetch_shard(&self, shard: ShardId) {
@@ -54,8 +53,8 @@ impl Shards {
         prefetch(&self.backlogs[shard.0]);
     }
 
-    pub(crate) fn prefetch_window(&self, shard: ShardId) {
-        self.backlogs[shard.0].deliveries.prefetch_window();
+    pub(crate) fn prefetch_next_delivery(&self, shard: ShardId) {
+        self.backlogs[shard.0].deliveries.prefetch_end();
     }
 
     /// The unfinished part whose prepare has this number. The shard need not exist yet.

@@ -41,17 +41,10 @@ impl<'a> Candidate<'a> {
 
 /// The memory that is set aside for a transaction until it is decided.
 pub(crate) fn voting_bytes(transaction: &impl Contents) -> usize {
-    transaction.payloads().map(part_bytes).sum::<usize>() + bytes_besides_parts(transaction)
-}
-
-fn part_bytes(payload: &[u8]) -> usize {
-    payload.len() + ROW_BYTES + Vote::DETAIL_BYTES
-}
-
-fn bytes_besides_parts(transaction: &impl Contents) -> usize {
+    let part_bytes: usize = transaction.payloads().map(|payload| payload.len() + ROW_BYTES + Vote::DETAIL_BYTES).sum();
     // A job's key is held twice: with the job, and in the list that outlasts the decision.
     let job_bytes: usize = transaction.jobs().map(|job| submission_bytes(&job) + key_bytes(job.header.key)).sum();
-    job_bytes + transaction.completes().map_or(0, |completion| completion.result.len() + ROW_BYTES)
+    part_bytes + job_bytes + transaction.completes().map_or(0, |completion| completion.result.len() + ROW_BYTES)
 }
 
 impl State {
@@ -139,13 +132,16 @@ impl State {
     }
 
     fn start_voting(&mut self, Candidate { header, body, body_bytes, entry }: &Candidate, shards: &[ShardId]) {
-        let (mut listed, mut bytes) = (body.parts, key_bytes(header.key) + bytes_besides_parts(body));
+        let mut listed = body.parts;
         let mut parts = Few::with_capacity(shards.len());
         for &shard in shards {
             let parts_on_shard = shards.iter().filter(|&&other| other == shard).count() as u8;
-            let (offset, part) = PartOffset::take(&mut listed).expect("each shard is a part's");
-            bytes += part_bytes(part.payload);
-            parts.push(Part::new(shard, parts_on_shard, self.shards.next_number(shard), Some(offset)));
+            parts.push(Part::new(
+                shard,
+                parts_on_shard,
+                self.shards.next_number(shard),
+                PartOffset::of_next(&mut listed),
+            ));
             self.out.effects.push(Effect::Deliver(shard, DeliveryKind::Prepare));
         }
 
@@ -170,7 +166,7 @@ impl State {
             fingerprint: header.fingerprint,
             epoch: self.epoch(),
             saved: self.saved_now(),
-            bytes,
+            bytes: key_bytes(header.key) + voting_bytes(body),
             parts,
             job_keys: job_keys.into(),
             phase: Phase::Voting(voting),

@@ -102,7 +102,7 @@ fn convert_voting(old: OldVoting, old_parts: &[OldPart], parts: &mut [Part]) -> 
 
     let mut listed = Section::<TransactionBody>::of(&body.0).open().parts;
     for (part, old) in parts.iter_mut().zip(old_parts) {
-        part.payload = PartOffset::take(&mut listed).map(|(offset, _)| offset).filter(|_| old.payload.is_some());
+        part.payload = PartOffset::of_next(&mut listed).filter(|_| old.payload.is_some());
     }
     let mut voting =
         Voting { deadline, due, body, affects_jobs, missing_yeses: parts.len() as u8, has_no: false, unused_bytes: 0 };

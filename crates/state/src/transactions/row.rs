@@ -126,10 +126,9 @@ impl Body {
 
 impl PartOffset {
     /// Takes a part off a body's list, which is the last thing in the body.
-    #[inline(always)]
-    pub(super) fn take<'a>(parts: &mut List<'a, PartView<'a>>) -> Option<(Self, PartView<'a>)> {
+    pub(super) fn of_next<'a>(parts: &mut List<'a, PartView<'a>>) -> Option<Self> {
         let from_end = NonZeroU32::new(parts.bytes.len() as u32)?;
-        parts.pop().map(|part| (Self(from_end), part))
+        parts.pop().map(|_| Self(from_end))
     }
 }
 
