@@ -1,14 +1,16 @@
 //! Retries and dismisses failed and lost jobs. The sender has read the job's record, which never changes.
 
-use gavel_types::{Code, Fingerprint, JobSpec, Keyed, Record, Refusal, Resolution, Status, UnixMillis};
+use gavel_types::{Code, Fingerprint, JobSpec, Keyed, Record, Refusal, Resolution, Status, UnixMillis, names_a_group};
 
 use crate::{Head, KeyCheck, State, Verdict, keys::check_form};
 
 impl State {
     /// Enqueues `job` in place of the one that `resolution` is about, unless another has taken that place.
     pub(crate) fn retry(&mut self, job: &Keyed<JobSpec>, resolution: Resolution, check: KeyCheck) -> Verdict {
-        // A stored job can be retried under a key that is made from its own, whatever that begins with.
-        let is_stored = job.spec.retry_of.as_ref().is_some_and(|original| job.key.starts_with(original.as_str()));
+        // A job with a reserved key can be retried under one that is made from it, unless that could be a tick's.
+        let reserved = job.spec.retry_of.as_ref().filter(|original| names_a_group(original));
+        let is_stored =
+            reserved.is_some_and(|original| job.key.starts_with(original.as_str())) && job.id.time().is_none();
         let is_free = self.check_free(job.id, job.key.as_str().into(), check.through, check.origin);
         if let Err(why) = is_free.and_then(|()| if is_stored { Ok(()) } else { check_form(job.key.as_str().into()) }) {
             return why.into();
