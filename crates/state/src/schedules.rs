@@ -129,15 +129,16 @@ impl State {
         }
 
         let act = Act { at: self.wall(), by };
-        match spec {
-            Some(spec) => self.put_schedule(&name, spec, act)?,
-            None => self.delete_schedule(&name, act)?,
-        }
-        if let Some(id) = request_id {
+        let is_deletion = spec.is_none();
+        let outcome = match spec {
+            Some(spec) => self.put_schedule(&name, spec, act),
+            None => self.delete_schedule(&name, act),
+        };
+        // A deletion that finds nothing is over too, and its caller may go on to put the schedule.
+        if let Some(id) = request_id.filter(|_| outcome.is_ok() || is_deletion) {
             remember(&mut self.head.schedules.request_ids, id);
         }
-        self.out.effects.push(Effect::ScheduleChanged(Box::new(name)));
-        Ok(())
+        outcome.map(|()| self.out.effects.push(Effect::ScheduleChanged(Box::new(name))))
     }
 
     fn put_schedule(&mut self, name: &Name, spec: ScheduleSpec, act: Act) -> Result<(), Refusal> {
