@@ -6,8 +6,9 @@ use axum::{
     extract::{FromRequest, FromRequestParts, Path, Query, Request},
     http::request::Parts,
 };
+use bytes::BytesMut;
 use gavel_proto::{Code, Problem, limits};
-use serde::de::DeserializeOwned;
+use serde::{Deserialize, de::DeserializeOwned};
 
 use crate::api::{
     drain::drain,
@@ -60,21 +61,45 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for JsonBody<T> {
     type Rejection = Failure;
 
     async fn from_request(request: Request, _: &S) -> Result<Self, Failure> {
-        let body = drain(request.into_body(), limits::FRAME_BYTES, DISCARD_BYTES).await;
-        let Some(body) = body.map_err(|why| invalid(format!("the body could not be read: {why}")))? else {
-            let detail = format!("a request's payloads may total {} bytes; send less", limits::PAYLOAD_BYTES);
-            return Err(Problem::new(Code::TooLarge, detail).into());
-        };
-        // Keeping track of the field costs time, so only a body that is bad is read again to name it.
-        let name_field = |why: serde_json::Error| {
-            let again = serde_path_to_error::deserialize::<_, T>(&mut serde_json::Deserializer::from_slice(&body));
-            again.err().filter(|_| why.is_data()).map_or_else(
-                || why.to_string(),
-                |named| format!("{:.100}: {}", named.path().to_string(), named.inner()),
-            )
-        };
-        // It may quote any part of the body.
-        let complain = |why: String| invalid(format!("the body is not as /openapi.json describes: {why:.500}"));
-        serde_json::from_slice(&body).map(Self).map_err(name_field).map_err(complain)
+        parse(&read(request).await?).map(Self)
     }
+}
+
+/// For a query or a body that must be empty. If a `dry_run` there were ignored, the change would be made.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct NoFields {}
+
+impl<S: Send + Sync> FromRequest<S> for NoFields {
+    type Rejection = Failure;
+
+    async fn from_request(request: Request, _: &S) -> Result<Self, Failure> {
+        let body = read(request).await?;
+        if !body.trim_ascii().is_empty() {
+            parse::<Option<Self>>(&body)?;
+        }
+        Ok(Self {})
+    }
+}
+
+async fn read(request: Request) -> Result<BytesMut, Failure> {
+    let body = drain(request.into_body(), limits::FRAME_BYTES, DISCARD_BYTES).await;
+    body.map_err(|why| invalid(format!("the body could not be read: {why}")))?.ok_or_else(|| {
+        let detail = format!("a request's payloads may total {} bytes; send less", limits::PAYLOAD_BYTES);
+        Problem::new(Code::TooLarge, detail).into()
+    })
+}
+
+fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Failure> {
+    // Keeping track of the field costs time, so only a body that is bad is read again to name it.
+    let name_field = |why: serde_json::Error| {
+        let again = serde_path_to_error::deserialize::<_, T>(&mut serde_json::Deserializer::from_slice(body));
+        again
+            .err()
+            .filter(|_| why.is_data())
+            .map_or_else(|| why.to_string(), |named| format!("{:.100}: {}", named.path().to_string(), named.inner()))
+    };
+    // It may quote any part of the body.
+    let complain = |why: String| invalid(format!("the body is not as /openapi.json describes: {why:.500}"));
+    serde_json::from_slice(body).map_err(name_field).map_err(complain)
 }

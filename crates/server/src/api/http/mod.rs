@@ -23,7 +23,7 @@ use gavel_proto::{
 use serde::{Deserialize, Serialize};
 
 use super::failure::Failure;
-use extract::{JsonBody, Key, Params, Traceparent};
+use extract::{JsonBody, Key, NoFields, Params, Traceparent};
 
 use super::{
     access::Caller,

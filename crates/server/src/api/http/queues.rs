@@ -11,7 +11,7 @@ use axum::{
 use gavel_proto::{BulkAction, ChangeJobsRequest, JobState, ListJobsRequest, Problem, RetryJobRequest, json::body};
 use serde::Deserialize;
 
-use super::{Answer, Api, JsonBody, Key, Params, Who, ok};
+use super::{Answer, Api, JsonBody, Key, NoFields, Params, Who, ok};
 use crate::api::{dead_letters::REQUEST_ID, monitor::Monitor, service::Service};
 
 pub(super) fn router(monitor: Arc<Monitor>) -> Router<Arc<Service>> {
@@ -88,16 +88,11 @@ struct BulkChange {
     page: Option<String>,
 }
 
-/// A `?dry_run=true` that was ignored would change the jobs.
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct NoParams {}
-
 async fn change_jobs(
     State(api): Api,
     Extension(caller): Who,
     Key(action): Key,
-    _: Params<NoParams>,
+    _: Params<NoFields>,
     JsonBody(change): JsonBody<BulkChange>,
 ) -> Answer {
     let actions = [BulkAction::Retry, BulkAction::Dismiss, BulkAction::Cancel];
@@ -116,6 +111,7 @@ async fn update_queue(
     Extension(caller): Who,
     Key(name): Key,
     headers: HeaderMap,
+    _: Params<NoFields>,
     JsonBody(change): JsonBody<body::Queue>,
 ) -> Answer {
     ok(api.update_queue(&caller, change.request(name), request_id(&headers)).await?)

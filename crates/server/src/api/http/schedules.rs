@@ -7,7 +7,7 @@ use gavel_proto::{ListSchedulesRequest, PutScheduleRequest, json::body};
 use serde::Deserialize;
 use serde_json::json;
 
-use super::{Answer, Api, JsonBody, Key, Params, Who, ok, queues::request_id};
+use super::{Answer, Api, JsonBody, Key, NoFields, Params, Who, ok, queues::request_id};
 use crate::api::service::Service;
 
 pub(super) fn router() -> Router<Arc<Service>> {
@@ -19,6 +19,7 @@ async fn put(
     Extension(caller): Who,
     Key(name): Key,
     headers: HeaderMap,
+    _: Params<NoFields>,
     JsonBody(body): JsonBody<body::Schedule>,
 ) -> Answer {
     let put = PutScheduleRequest { name, spec: Some(body.spec()?) };
@@ -29,7 +30,14 @@ async fn read(State(api): Api, Key(name): Key) -> Answer {
     ok(api.get_schedule(&name).await?)
 }
 
-async fn delete(State(api): Api, Extension(caller): Who, Key(name): Key, headers: HeaderMap) -> Answer {
+async fn delete(
+    State(api): Api,
+    Extension(caller): Who,
+    Key(name): Key,
+    headers: HeaderMap,
+    _: Params<NoFields>,
+    _: NoFields,
+) -> Answer {
     api.delete_schedule(&caller, &name, request_id(&headers)).await?;
     ok(json!({"name": name, "deleted": true}))
 }

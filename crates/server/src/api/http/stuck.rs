@@ -10,7 +10,7 @@ use axum::{
 use gavel_proto::RemoveShardRequest;
 use serde::Deserialize;
 
-use super::{Answer, Api, Key, Params, Who, ok};
+use super::{Answer, Api, Key, NoFields, Params, Who, ok};
 use crate::api::service::Service;
 
 pub(super) fn router() -> Router<Arc<Service>> {
@@ -34,6 +34,7 @@ async fn remove_shard(
     Extension(caller): Who,
     Key(name): Key,
     Params(Removal { dry_run, write_off, page }): Params<Removal>,
+    _: NoFields,
 ) -> Answer {
     ok(api.remove_shard(&caller, RemoveShardRequest { name, dry_run, write_off, page }).await?)
 }
