@@ -4,13 +4,14 @@ use std::{ops::RangeInclusive, time::Duration};
 
 use gavel_core::{
     Key, Keyed, Kind, MissedTicks, Name, ScheduleSpec, Timetable, UnixMillis,
-    state::{Act, Schedule},
+    state::{Act, Schedule, check_queue_name},
 };
 use gavel_proto::{self as proto, Problem, limits};
 
 use super::{
     inbound::{self, at_most, invalid, required},
     outbound::job_spec,
+    problem,
 };
 
 const CRON_BYTES: usize = 512;
@@ -60,6 +61,7 @@ fn template(job: proto::JobSpec) -> Result<gavel_core::JobSpec, Problem> {
     }
     at_most("the bytes of job.payload", job.payload.len(), limits::SCHEDULE_PAYLOAD_BYTES)?;
     let spec = inbound::job(Key::new(), job)?.spec;
+    check_queue_name(&spec.queue).map_err(problem)?;
     if spec.run_at.is_some() {
         return Err(invalid("job.run_at must be left out, since `cron` says when the jobs run"));
     }
