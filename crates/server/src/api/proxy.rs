@@ -29,6 +29,8 @@ use crate::gateway::{GatewayHandle, dialer::Dialer};
 
 /// A proxied request holds a few keys and names at most.
 pub(super) const REQUEST_BYTES: usize = 16 << 10;
+/// Except for a schedule in JSON, where each byte of its payload may be written as six.
+const SCHEDULE_BYTES: usize = REQUEST_BYTES + 6 * gavel_proto::limits::SCHEDULE_PAYLOAD_BYTES;
 /// Only these are passed on. The rest describe the caller's own connection.
 const HEADERS: [HeaderName; 4] =
     [header::AUTHORIZATION, header::CONTENT_TYPE, header::TE, HeaderName::from_static(REQUEST_ID)];
@@ -112,10 +114,11 @@ async fn forward(State(proxy): State<Arc<Proxy>>, route: MatchedPath, request: R
     // Or a second copy of a retry could find that the first one's job has failed, and start another.
     parts.headers.entry(REQUEST_ID).or_insert_with(|| crate::machine::random().into());
     let is_grpc = is_grpc(&parts.headers);
-    let body = match drain(body, REQUEST_BYTES, gavel_proto::limits::FRAME_BYTES).await {
+    let most_bytes = if route.as_str() == "/v1/schedules/{name}" { SCHEDULE_BYTES } else { REQUEST_BYTES };
+    let body = match drain(body, most_bytes, gavel_proto::limits::FRAME_BYTES).await {
         Ok(Some(body)) => body.freeze(),
         Ok(None) => {
-            let detail = format!("this request may be {REQUEST_BYTES} bytes at most; send less");
+            let detail = format!("this request may be {most_bytes} bytes at most; send less");
             return refuse(Problem::new(Code::TooLarge, detail), is_grpc);
         }
         Err(why) => return refuse(Problem::new(Code::Invalid, format!("the body could not be read: {why}")), is_grpc),
