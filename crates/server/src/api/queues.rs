@@ -36,8 +36,7 @@ impl Service {
         self.inspect_state(move |state| state.check_queues_in_use(&names)).await?.map_err(wire::problem)?;
 
         self.order_once(Order::LimitQueue(name.clone(), change), request_id).await?;
-        let saved = |_| Problem::new(Code::OutcomeUnknown, "the change is saved, but this replica has since stopped");
-        let limits = self.inspect_state(move |state| state.queue_limits(&name)).await.map_err(saved)?;
+        let limits = self.inspect_after_order(move |state| state.queue_limits(&name)).await?;
         let (paused, max_running, max_per_s) = (limits.paused, limits.max_running, limits.max_per_s);
         tracing::info!(queue = update.name, paused, max_running, max_per_s, "changed a queue's limits");
         Ok(QueueLimits { name: update.name, paused, max_running, max_per_s })

@@ -2,7 +2,7 @@
 
 use gavel_core::{
     Name, ScheduleSpec, digest,
-    state::{Order, ScheduleChange, State},
+    state::{Order, Schedule, ScheduleChange, State},
 };
 use gavel_proto as proto;
 
@@ -14,6 +14,15 @@ use crate::wire::{self, schedules};
 
 /// A page ends once its payloads have this many bytes, so that it fits in any client's message.
 const PAGE_BYTES: usize = 1 << 20;
+
+/// Also says whether the cluster is closed.
+fn find(state: &State, name: &str) -> Result<(Schedule, bool)> {
+    Ok((state.schedule(name).map_err(wire::problem)?.clone(), state.is_closed()))
+}
+
+fn describe(found: Result<(Schedule, bool)>) -> Result<proto::Schedule> {
+    found.map(|(schedule, is_closed)| schedules::describe(&schedule, is_closed))
+}
 
 impl Service {
     /// `request_id` is empty if the caller has given no [`REQUEST_ID`](super::dead_letters::REQUEST_ID).
@@ -27,7 +36,7 @@ impl Service {
         let now = self.inspect_state(State::wall).await?;
         let spec = self.read_disk(move || schedules::spec(put.spec, now)).await??;
         self.change_schedule(caller, name.clone(), Some(spec), request_id).await?;
-        self.read_schedule(name).await
+        describe(self.inspect_after_order(move |state| find(state, &name)).await?)
     }
 
     pub(super) async fn delete_schedule(&self, caller: &Caller, name: &str, request_id: &[u8]) -> Result<()> {
@@ -56,13 +65,7 @@ impl Service {
     pub(super) async fn get_schedule(&self, name: &str) -> Result<proto::Schedule> {
         let name = schedules::name(name)?;
         self.catch_up().await?;
-        self.read_schedule(name).await
-    }
-
-    async fn read_schedule(&self, name: Name) -> Result<proto::Schedule> {
-        let look = move |state: &State| (state.schedule(&name).cloned(), state.is_closed());
-        let (schedule, is_closed) = self.inspect_state(look).await?;
-        Ok(schedules::describe(&schedule.map_err(wire::problem)?, is_closed))
+        describe(self.inspect_state(move |state| find(state, &name)).await?)
     }
 
     pub(super) async fn list_schedules(

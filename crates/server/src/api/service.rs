@@ -165,6 +165,15 @@ impl Service {
         self.core.inspect_state(look).await.ok_or_else(stopped)
     }
 
+    /// For the answer to an order that has been saved, which no refusal may deny.
+    pub(super) async fn inspect_after_order<T: Send + 'static>(
+        &self,
+        look: impl FnOnce(&State) -> T + Send + 'static,
+    ) -> Result<T> {
+        let saved = || Problem::new(Code::OutcomeUnknown, "the change is saved, but this replica has since stopped");
+        self.core.inspect_state(look).await.ok_or_else(saved)
+    }
+
     pub(super) async fn read_keys<T: Send + 'static>(
         &self,
         read: impl FnOnce(&KeyStore) -> gavel_storage::Result<T> + Send + 'static,

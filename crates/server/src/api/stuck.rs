@@ -64,7 +64,7 @@ impl Service {
 
         self.order(Order::RemoveShard(name.clone(), mark, caller.actor())).await?;
         tracing::warn!(%name, by = caller.actor().as_deref(), written_off = listing.total, "removed a shard for good");
-        let removal = self.inspect_state(move |state| state.shard_removal(&name).cloned()).await?;
+        let removal = self.inspect_after_order(move |state| state.shard_removal(&name).cloned()).await?;
         Ok(as_removed(listing, removal.expect("a removal is never undone")))
     }
 
