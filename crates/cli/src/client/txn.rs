@@ -253,6 +253,8 @@ fn verdict(transaction: &Transaction, wait: Wait) -> Exit {
         (TransactionState::Aborted, _) => Exit::Unsuccessful,
         (_, Wait::Saved) | (TransactionState::Committed, Wait::Decided) => Exit::Success,
         (TransactionState::Committed, Wait::Applied) if transaction.applied => Exit::Success,
+        // Waiting longer would be in vain, and a script that took it for an abort would do the work again.
+        _ if transaction.parts.iter().any(|part| part.written_off) => Exit::Failure,
         _ => Exit::StillWaiting,
     }
 }
