@@ -21,8 +21,8 @@ pub fn payload(value: &RawValue) -> Result<Bytes, Problem> {
 
 /// Reads a job's `run_at`.
 pub fn run_at(text: &str) -> Result<SystemTime, Problem> {
-    let detail =
-        || format!("run_at must be an RFC 3339 time with an offset, like 2027-01-31T09:00:00Z, not \"{text:.60}\"");
+    let form = "an RFC 3339 time with an offset, like 2027-01-31T09:00:00Z, and before the year 3000";
+    let detail = || format!("run_at must be {form}, not \"{text:.60}\"");
     text.parse::<jiff::Timestamp>().and_then(SystemTime::try_from).map_err(|_| Problem::new(Code::Invalid, detail()))
 }
 
