@@ -2,7 +2,7 @@
 
 use std::{fs, time::Duration};
 
-use gavel_sdk::{JobSpec, ScheduleSpec};
+use gavel_sdk::{JobSpec, JobWait, ScheduleSpec, worker::Failure};
 use nix::sys::signal::Signal::{SIGCONT, SIGKILL, SIGSTOP};
 use reqwest::Method;
 use serde_json::{Value, json};
@@ -115,6 +115,7 @@ async fn a_bad_schedule_names_its_field_and_changes_nothing() {
         (json!({"tz": "UTC"}), "tz"),
         (json!({"job": {"key": "k", "queue": "q", "payload": 1}}), "job.key"),
         (json!({"job": {"queue": "", "payload": 1}}), "queue"),
+        (json!({"job": {"queue": " sms", "payload": 1}}), "queue"),
     ] {
         http.put("/v1/schedules/s", each_second(change)).await.is_problem(400, "invalid", &[field]);
     }
@@ -135,6 +136,47 @@ async fn no_client_can_take_the_key_of_a_tick() {
     let body = json!({"queue": "q", "payload": 1});
     let taken = cluster.http("replica-1").put("/v1/jobs/~0~s.1@2099-01-01T00:00:00Z", body).await;
     taken.is_problem(400, "invalid", &["reserved"]);
+}
+
+#[tokio::test]
+async fn nor_can_a_retry_take_the_key_of_a_tick() {
+    let cluster = Cluster::start("--replicas 1 --shards 0 --workers 0").await;
+    let (client, http) = (cluster.client(), cluster.http("replica-1"));
+    let mut worker = ManualWorker::start(&cluster.connect(), &["ticks"], 1);
+    let retry = async |path: &str| http.send(Method::POST, &format!("/v1/jobs/{path}"), "").await;
+    client.enqueue(JobSpec::new("ticks", "").key("~")).await.unwrap();
+    worker.next().await.fail(Failure::permanent("no"));
+    client.wait_for_job("~", JobWait::Finished).await.unwrap();
+    for reserved in ["~0~s.1@2099-01-01T00:00:00Z", "~1~job"] {
+        retry(&format!("~/retry?new_key={reserved}")).await.is_problem(400, "invalid", &["reserved"]);
+    }
+
+    http.put("/v1/schedules/s", each_second(json!({}))).await.with_status(200);
+    worker.next().await.fail(Failure::permanent("no"));
+    let failed =
+        async || http.get("/v1/jobs?state=failed&prefix=~0~").await.json["jobs"][0]["key"].as_str().map(str::to_owned);
+    let tick = until_some("a tick's job has failed", failed).await;
+    retry(&format!("{tick}/retry")).await.with_status(200);
+}
+
+#[tokio::test]
+async fn a_late_copy_of_a_deletion_that_found_nothing_spares_a_later_schedule() {
+    let cluster = Cluster::start("--replicas 1 --shards 0 --workers 0").await;
+    let (http, sender) = (cluster.http("replica-1"), reqwest::Client::builder().no_proxy().build().unwrap());
+    let delete = || sender.delete(format!("{}/v1/schedules/s", http.0)).header("idempotency-key", "one").send();
+    assert_eq!(delete().await.unwrap().status(), 404);
+    http.put("/v1/schedules/s", each_second(json!({}))).await.with_status(200);
+    delete().await.unwrap();
+    http.get("/v1/schedules/s").await.with_status(200);
+}
+
+/// Go writes `<` so, and Python any letter outside ASCII.
+#[tokio::test]
+async fn a_gateway_takes_the_largest_payload_however_it_is_escaped() {
+    let cluster = Cluster::start("--replicas 1 --gateways 1 --shards 0 --workers 0").await;
+    let body = format!(r#"{{"cron": "@daily", "job": {{"queue": "q", "payload": "{}"}}}}"#, r"\u003c".repeat(8190));
+    let schedule = cluster.http("gateway-1").send(Method::PUT, "/v1/schedules/s", body).await.with_status(200);
+    assert_eq!(schedule["job"]["payload"], "<".repeat(8190));
 }
 
 #[tokio::test]

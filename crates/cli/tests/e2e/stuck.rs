@@ -62,10 +62,30 @@ async fn a_shard_is_removed_only_with_a_word_for_what_that_writes_off() {
     let ship = client.wait_for_job("ship", JobWait::Finished).await.unwrap();
     assert_eq!((ship.state(), ship.attempts, cluster.stock(0).await), (JobState::Lost, 0, (1, 0)));
 
+    assert_mentions(&cluster.cli("txn get order --wait applied").await.exits(1).stdout, &["written off"]);
     assert_mentions(&cluster.cli("txn list").await.exits(0).stdout, &["no transaction is open"]);
     assert_mentions(&cluster.cli("txn history order").await.exits(0).stdout, &["shard-1 was removed before"]);
     assert!(!cluster.cli("cluster shards").await.exits(0).stdout.contains("shard-1"));
     assert_eq!(client.remove_shard("shard-1", None).await.unwrap().total, 1);
     assert_mentions(&client.transact(movement("new", &[(1, 1)])).await.unwrap_err().to_string(), &["for good"]);
     assert_mentions(&run(cluster.argv("shard-1", &["--accept-data-loss"])).await.exits(1).stderr, &["for good"]);
+}
+
+#[tokio::test]
+async fn a_dry_run_that_is_asked_for_in_the_wrong_place_changes_nothing() {
+    let cluster = Cluster::start("--replicas 1 --gateways 1 --shards 1 --workers 0").await;
+    let gateway = cluster.http("gateway-1");
+    let schedule = json!({"cron": "@daily", "job": {"queue": "q", "payload": 1}});
+    gateway.put("/v1/schedules/s", &schedule).await.with_status(200);
+    for (method, path, body) in [
+        (Method::DELETE, "/v1/shards/shard-0", json!({"dry_run": true})),
+        (Method::DELETE, "/v1/schedules/s", json!({"dry_run": true})),
+        (Method::DELETE, "/v1/schedules/s?dry_run=true", json!({})),
+        (Method::PUT, "/v1/schedules/s?dry_run=true", schedule),
+        (Method::PUT, "/v1/queues/q?dry_run=true", json!({"paused": true})),
+    ] {
+        gateway.send(method, path, body).await.is_problem(400, "invalid", &["dry_run"]);
+    }
+    cluster.commit(movement("restock", &[(0, 1)])).await;
+    gateway.send(Method::DELETE, "/v1/schedules/s", "{}").await.with_status(200);
 }
