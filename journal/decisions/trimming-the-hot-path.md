@@ -30,7 +30,7 @@ Instructions are for each operation of `examples/apply.rs`, by Callgrind, from 7
 | a ledger keeps its parts in a queue, and encodes them only to save them; the lab does without formatting | shards, from 8.6 to 9.3 down to 8.1. The lab's shards keep nothing, so a real one gains less |
 | snapshots are up to three times as far apart while the log is quick | their thread took 0.1 to 0.8 cores, and 0.2 to 0.6 before. Runs of 6 s cannot show it. A restart was not timed |
 | scattered repeats cause no screening. One in 200 had caused it for a sixth of all submissions | the `check` stage, from 1.3 to 4.4 ms to nothing in row A, and from 5.6 to 0.1 in B |
-| the room for a vote's detail is freed when the vote comes | not timed apart. Afterwards no overload was refused as `shard_unavailable` |
+| the room for a vote's detail is freed when the vote comes | not timed apart. Afterwards, metrics read during five overloads had no `shard_unavailable` |
 | a large Rust batch keeps refused calls in line for the retry budget; short requests are hashed in one call | not timed apart |
 
 ## What lost
@@ -38,9 +38,9 @@ Instructions are for each operation of `examples/apply.rs`, by Callgrind, from 7
 | | |
 | --- | --- |
 | gathering participants' work for up to 6 ms (34e56d2f), tried again | at 300,000 a second, shards cost 6.8 with it and 8.1 without, but p50 was 81 ms against 45, and applying gained nothing |
-| narrowing every window while one home lags (NARROW) | 279,000 of 450,000 carried, against 289,000 |
-| decoding each command once, and prefetching every shard's row and ring (DECODE), and records' room for writing (WRITE) | 80 instructions more, and the rings' cells were still the largest misses after the rows |
-| ending a change to the ranking at the first node that stays the same (EARLY) | 32 instructions fewer. A worker whose job has ended is usually among the least busy |
+| narrowing every window while one home lags (6f0cedfb) | 279,000 of 450,000 carried, against 289,000 |
+| decoding each command once, and prefetching every shard's row and ring (f70a2e6f), and records' room for writing (ab9019e4) | 80 instructions more, and the rings' cells were still the largest misses after the rows |
+| ending a change to the ranking at the first node that stays the same (e8a8281e) | 32 instructions fewer. A worker whose job has ended is usually among the least busy |
 | jemalloc and tcmalloc, preloaded | 320,000 and 294,000 carried of 350,000. mimalloc carried 302,000, 343,000 and 350,000 |
 | fat LTO with one unit for each crate | the build had not ended after 290 s, so it was not timed |
 
