@@ -147,7 +147,7 @@ def _record(options, name, route):
         folder.mkdir()
         credentials.make(options.gavel, folder / "credentials", gateways)
         arguments += ["--credentials", folder / "credentials"]
-    machines = len(plan.FOUNDERS) + plan.CROWD_MACHINES if name == "crowd" else options.machines
+    machines = len(plan.FOUNDERS) + plan.CROWD_MACHINES if name in plan.CROWDS else options.machines
     subprocess.run([*local.UNSHARE, *local.RUN, "namespaces", str(machines + gateways), folder, *arguments])
 
 
@@ -207,7 +207,8 @@ def _all(options):
     with ThreadPoolExecutor(min(len(os.sched_getaffinity(0)), MOST_INCIDENTS_AT_ONCE)) as pool:
         lanes += pool.map(lane, [[(name, route)] for name in incidents for route in options.through])
     lanes.append(lane(runs(["crowd"], options.through)))
-    worst = max((code for codes in lanes for code in codes), key=BY_SEVERITY.index)
+    lanes.append(lane(runs([plan.LIMITED_CROWD], set(options.through) & {"embedded"})))
+    worst = max((code for codes in lanes for code in codes), key=BY_SEVERITY.index, default=2)
     if left_out:
         print("not run, for want of --old-gavel and --old-sdks:", *left_out)
     print(*sorted(failures), VERDICTS[worst], sep="\n")
@@ -247,7 +248,7 @@ def main():
         os._exit(0)
     options.gateways = _gateway_count(options, options.scenario if options.command == "machine" else None)
     if options.command == "machine" and len(options.addresses) - options.gateways < len(plan.FOUNDERS) + (
-        options.scenario == "crowd"
+        options.scenario in plan.CROWDS
     ):
         print("give five addresses, one more for each gateway, and in `crowd` some for the crowd", file=sys.stderr)
         return 2

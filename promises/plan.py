@@ -7,7 +7,10 @@ FOUNDERS = [f"replica-{n}" for n in range(5)]
 REPLICAS = [*FOUNDERS, "replica-5", "replica-6"]
 POSTGRES_SHARDS = ["prepared-0", "reserve-0"]
 KEY_RETENTION_S = 30
-SCENARIOS = ["faults", "members", "restore", "overload", "upgrade", "crowd"]
+# The same load and faults as `crowd`, on embedded gateways that keep their default limit.
+LIMITED_CROWD, MOST_EMBEDDED_STREAMS = "crowd_at_the_limit", 1024
+CROWDS = ["crowd", LIMITED_CROWD]
+SCENARIOS = ["faults", "members", "restore", "overload", "upgrade", *CROWDS]
 # How many streams that is, and how many machines it has to itself when they are namespaces.
 CROWD, CROWD_MACHINES = 2100, 7
 # Between steps: time to recover, and then to move the leadership to the next victim.
@@ -290,11 +293,11 @@ def timetable(scenario, seed, machines, gateway_count):
         steps = _overloaded(rng, gateways)
     # The blackout is last so that no request is still in a socket when the final reads begin.
     steps = _disaster() if scenario == "restore" else [*steps, _blackout(members, machines + gateway_count)]
-    if scenario == "crowd":
+    if scenario in CROWDS:
         steps = _crowded(rng, machines)
     if gateways:
         _add_gateways(steps, scenario, seed, gateways)
-    at = 8 if scenario == "crowd" else 5
+    at = 8 if scenario in CROWDS else 5
     for step in steps:
         step.at = at
         at = step.end + CALM_S

@@ -3,7 +3,7 @@
 import math
 from collections import Counter
 
-from ..plan import FOUNDERS
+from ..plan import CROWDS, FOUNDERS
 from . import timing
 from .history import SKEW_S, grouped
 
@@ -65,7 +65,7 @@ def the_crowd_was_short_of_packets(history, expect):
 
 
 def the_crowd_waited(history, expect):
-    if history.run["scenario"] == "crowd":
+    if history.run["scenario"] in CROWDS:
         waits = history.events["wait"]
         expect(len(waits) >= CROWDED, "few streams waited", len(waits))
         expect(any(wait["how"] == "welcomed" for wait in waits), "no wait ended in a welcome")

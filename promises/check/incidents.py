@@ -5,7 +5,7 @@ A call here is an SDK's, with all of its own retries, so the checks of single tr
 
 from collections.abc import Callable
 
-from . import doctor, effects, keys
+from . import doctor, effects, keys, queues
 from .history import REFUSALS, History
 from .sessions import Event
 from .timing import REFUSE_S, RESUME_S
@@ -182,9 +182,11 @@ SAFETY_TRIALS = {
     "durability": "no_save_outruns_its_sync",
     "endings": "an_attempt_counts_as_its_ending_says",
     "failures": "a_failed_job_stays_until_it_is_dealt_with",
+    "filters": "a_bulk_change_takes_each_match_once_and_no_other",
     "follow-ups": "a_job_whose_rows_are_missing_never_starts",
     "forms": "a_key_of_any_form_runs_once",
     "group": "the_group_is_as_its_commands_said",
+    "operators": "an_abort_or_a_removal_changes_no_decision",
     "order": "jobs_keep_to_their_options",
     "payloads of others": "a_shard_applies_only_what_was_committed",
     "programs": "a_program_ends_with_its_attempt",
@@ -197,6 +199,7 @@ SAFETY_TRIALS = {
     "retries": "a_retry_by_hand_makes_one_job",
     "sameness": "another_request_is_not_a_repeat",
     "shards": "a_shard_counts_each_commit_once",
+    "shelves": "a_shelved_job_is_like_any_other",
     "surroundings": "no_node_stops_for_its_log_or_a_hangup",
     "unknowns": "what_is_not_understood_is_invalid",
     "upgrades": "an_upgrade_keeps_what_was_stored",
@@ -231,6 +234,7 @@ GROUPS = {
     "record": [the_incident_went_as_planned],
     "safety": [
         *SHARED_CHECKS,
+        *queues.CHECKS,
         a_job_ends_for_a_reason,
         a_job_waits_for_its_rows,
         a_sound_job_outlives_faulty_workers,
@@ -251,6 +255,7 @@ GROUPS = {
     ],
 }
 FORGERIES += [(check, forgery) for check, forgery in doctor.FORGERIES if check in SHARED_CHECKS]
+FORGERIES += queues.FORGERIES
 
 
 def _ran_once(h):

@@ -6,7 +6,7 @@ from collections import Counter
 from statistics import fmean, median
 
 from ..plan import FOUNDERS, POSTGRES_SHARDS
-from . import crowd, doctor, effects, incidents, keys, timing
+from . import admission, crowd, doctor, effects, incidents, keys, timing
 from .history import History, grouped, read
 
 SHOWN = 3
@@ -157,6 +157,9 @@ def _describe_crowd(history):
     for machine, [queue] in sorted(grouped(history.events["packets"], "machine").items()):
         name = FOUNDERS[machine] if machine < len(FOUNDERS) else history.gateways[machine - history.run["machines"]]
         yield f"packets of {name}", f"{queue['sent']:,} sent, {queue['overlimits']:,} waits, {queue['drops']:,} dropped"
+    if entries := history.events["entry"]:
+        yield "first answers", _tally(entry["code"] for entry in entries)
+        yield "refusals", _over(timing.REFUSE_S, [e["at"] - e["began"] for e in entries if e["code"] != "ok"])
     yield "the crowd's streams", totals("frames", "pings", "dials", "moved", "silent", "broken")
     yield "the crowd's waits", _tally(wait["how"] for wait in history.events["wait"])
     yield "pings in those waits", totals("prompt_pings_in_waits", "late_pings_in_waits")
@@ -186,9 +189,12 @@ def groups():
             every_kind_of_refusal_was_given,
             crowd.the_crowd_was_short_of_packets,
             crowd.the_crowd_waited,
+            admission.the_crowd_met_the_limit,
         ],
-        "safety": keys.CHECKS + effects.CHECKS + [crowd.greetings_are_in_due_form],
-        "timing": timing.CHECKS + crowd.CHECKS,
+        "safety": keys.CHECKS
+        + effects.CHECKS
+        + [crowd.greetings_are_in_due_form, admission.only_a_newcomer_is_turned_away],
+        "timing": timing.CHECKS + crowd.CHECKS + [admission.the_limit_is_kept_and_the_rest_hear_within_2_s],
     }
 
 

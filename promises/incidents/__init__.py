@@ -7,6 +7,7 @@ from . import (
     aborts,
     archives,
     batches,
+    bulk,
     clocks,
     combined,
     disks,
@@ -15,6 +16,7 @@ from . import (
     jobs,
     keys,
     leases,
+    limits,
     links,
     newer_requests,
     operators,
@@ -25,6 +27,9 @@ from . import (
     restores,
     retries,
     reverts,
+    schedules,
+    shelves,
+    stuck,
     surroundings,
     upgrades,
     workers,
@@ -32,6 +37,7 @@ from . import (
 
 # The longest come first, so that the others run beside them.
 SUBJECTS = [combined, power, reopening, upgrades, restores, reverts, workers, retries, follow_ups, keys]
+SUBJECTS += [shelves, limits, bulk, schedules, stuck]
 SUBJECTS += [leases, clocks, disks, links, requests, jobs, participants, operators]
 SUBJECTS += [archives, batches, aborts, endings, surroundings, newer_requests]
 INCIDENTS = {incident.__name__: incident for subject in SUBJECTS for incident in subject.INCIDENTS}

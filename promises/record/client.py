@@ -114,7 +114,7 @@ class Client:
         dial = self.streams.get(endpoint)
         if not dial or (dial.done() and (not dial.result() or dial.result().ended)):
             dial = self.streams[endpoint] = asyncio.create_task(
-                Exchange.open(self.site.address(endpoint), self.tls, self.token)
+                Exchange.open(self.site.address(endpoint), self.tls, self.token, **self.site.hello)
             )
         if stream := await asyncio.shield(dial):
             return stream

@@ -20,23 +20,26 @@ class Crowd(Load):
         self.node_at = {site.listen(node): node for node in FOUNDERS + site.gateways}
         self.listings = set()
         self.counts, self.members = {}, []
+        # The members that calls go through. Where some will be turned away, each joins once it has been let in.
+        self.callers = []
 
     async def run(self):
         self.members = [
             Member(self, None if n % ONE_WORKER_IN else ProbeWorker(self.site, self, f"worker-crowd{n}"))
             for n in range(CROWD // (len(self.site.hosts) - len(FOUNDERS)))
         ]
+        self.callers = [member for member in self.members if not member.meets_limit]
         async with asyncio.TaskGroup() as group:
             keepers = [group.create_task(each) for each in (self._report(), *(m.run() for m in self.members))]
             await asyncio.gather(super().run(), self._chatter())
-            self.members = []
+            self.members, self.callers = [], []
             for keeper in keepers:
                 keeper.cancel()
 
     async def route(self):
-        if not self.members:
+        if not self.callers:
             return await super().route()
-        member = self.rng.choice(self.members)
+        member = self.rng.choice(self.callers)
         stream = await member.serving_stream()
         return member.endpoint, "crowd", stream
 
@@ -45,9 +48,9 @@ class Crowd(Load):
         async with asyncio.TaskGroup() as group:
             while last < self.progress.until:
                 await asyncio.sleep(0.01)
-                due, last = min(time.time() - last, 0.5) * CALLS_PER_S * len(self.members), time.time()
+                due, last = min(time.time() - last, 0.5) * CALLS_PER_S * len(self.callers), time.time()
                 # Callers that are kept waiting ask for no more, beyond two seconds' worth.
-                room = 2 * CALLS_PER_S * len(self.members) - len(calls)
+                room = 2 * CALLS_PER_S * len(self.callers) - len(calls)
                 for _ in range(min(int(due + self.rng.random()), room) if self.saved else 0):
                     verb, work = self.rng.choice(["get", "submit"]), self.rng.choice(self.saved[-200:])
                     calls.add(call := group.create_task(self.attempt(verb, work, "saved")))

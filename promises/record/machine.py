@@ -28,7 +28,7 @@ class Machine:
         self.steps, self.members = site.timetable()
         self.client, self.disk, self.nodes = Client(site), host.Disk(site.disk), {}
         # The replicas' machines are short of packets, and the others hold the crowd.
-        is_crowd, has_replica = options.scenario == "crowd", site.index < len(plan.FOUNDERS)
+        is_crowd, has_replica = options.scenario in plan.CROWDS, site.index < len(plan.FOUNDERS)
         self.network = host.short_of_packets(site) if is_crowd and has_replica else contextlib.nullcontext()
         self.load = (Crowd if is_crowd and not has_replica else Load)(site, self.client)
         self.probe_shard = ProbeShard(site, self.load)

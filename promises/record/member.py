@@ -9,7 +9,9 @@ import math
 import random
 import time
 from collections import defaultdict
+from functools import partial
 
+from ..plan import LIMITED_CROWD
 from ..wire.exchange import GREETING, Exchange
 
 HEARTBEAT_S, LINGER_S, LAST_ANSWERS_S = 0.8, 30, 1
@@ -40,13 +42,15 @@ class Member:
         self.waiting_since = self.unavailable_since = self.unserved_since = None
         self.pinged_at, self.silent_at = None, math.inf
         self.due = self.heartbeat_at = math.inf
+        self.meets_limit, self.refused_by = self.site.options.scenario == LIMITED_CROWD, set()
+        self.first_dial_at, self.is_let_in, self.turned_away = None, False, asyncio.Event()
 
     async def run(self):
         await asyncio.sleep(random.uniform(0, 2))
         try:
             self.running = True
             self._step()
-            await asyncio.Future()
+            await self.turned_away.wait()
         finally:
             self.running = False
             for each in filter(None, [self.search, self.timer]):
@@ -134,6 +138,10 @@ class Member:
 
     def _note_greeting(self, reply):
         if "welcome" in reply:
+            if self.meets_limit and not self.is_let_in:
+                self._note_entry("ok")
+                self.is_let_in = True
+                self.crowd.callers.append(self)
             self.hello.setdefault("cluster", reply["welcome"]["cluster"])
             if self.unavailable_since:
                 self.backlog_until = time.time() + min(time.time() - self.unavailable_since, LONGEST_BACKLOG_S)
@@ -146,9 +154,25 @@ class Member:
                 self.stays_until = time.time() + PROVISIONAL_S
             self.unavailable_since = self.unavailable_since or time.time()
             self.site.note("unavailable", endpoint=self.endpoint, problem=reply["unavailable"].get("problem"))
+        elif "problem" in reply:
+            self._on_refusal(self.endpoint, reply["problem"]["code"])
         if listing := reply.get("welcome") or reply.get("addresses"):
             self.listed = listing["addresses"]
             self.crowd.note_addresses(self.endpoint, listing["addresses"])
+
+    def _note_entry(self, code):
+        self.site.note("entry", code=code, began=self.first_dial_at, was_let_in=self.is_let_in)
+
+    def _on_refusal(self, endpoint, code):
+        """A newcomer stops for good once every endpoint has refused it."""
+        if self.meets_limit and self.running:
+            self.refused_by.add(endpoint)
+            if self.is_let_in or code != "too_large":
+                self._note_entry(code)
+            elif len(self.refused_by) == len(self.round):
+                self._note_entry(code)
+                self.running = False
+                self.turned_away.set()
 
     def _end_wait(self, how):
         if self.unavailable_since:
@@ -354,11 +378,12 @@ class Member:
 
     async def _dial(self, endpoint):
         address, token = self.site.address(endpoint), self.site.token("worker" if self.worker else "client")
-        limit = asyncio.timeout(None)
+        limit, self.first_dial_at = asyncio.timeout(None), self.first_dial_at or time.time()
         timer = asyncio.get_running_loop().call_later(ATTEMPT_S, self._run_out_of_time, endpoint, limit)
         try:
             async with limit:
-                return await Exchange.open(address, self.crowd.client.tls, token, STRAGGLER_S, **self.hello)
+                on_refusal = partial(self._on_refusal, endpoint)
+                return await Exchange.open(address, self.crowd.client.tls, token, STRAGGLER_S, on_refusal, **self.hello)
         except TimeoutError:
             return None
         finally:

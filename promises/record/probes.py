@@ -31,7 +31,7 @@ class Probe:
         while True:
             address = self.site.address(random.choice(self.load.endpoints))
             leader_only = not self.site.gateways and random.random() < 0.8
-            stream = await Exchange.open(address, tls, token, leader_only=leader_only)
+            stream = await Exchange.open(address, tls, token, leader_only=leader_only, **self.site.hello)
             if stream and stream.welcome:
                 stream.listener = self.hear
                 self.adopt(stream)

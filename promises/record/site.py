@@ -41,6 +41,8 @@ class Site:
         self.postgres_shards = POSTGRES_SHARDS if options.postgres else []
         # A probe does not take an inventory, so it could not serve after a restore.
         self.probe_shards = [] if options.scenario == "restore" else [f"probe-{n}" for n in range(len(self.hosts))]
+        # Probes and plain clients come before a crowd. As they move they name their cluster, as an SDK would.
+        self.hello = {"cluster": CLUSTER} if options.scenario == plan.LIMITED_CROWD else {}
         self.out.mkdir(parents=True, exist_ok=True)
         self.file = RecordFile(self.out / "record.jsonl.gz")
 

@@ -22,7 +22,7 @@ class Exchange:
         self.greeted = asyncio.Event()
         # What the gateway last said of itself. Exactly one of the first two is set on a stream that is open.
         self.welcome = self.unavailable = self.go_away_at = None
-        self.gateway = self.try_first = None
+        self.gateway = self.try_first = self.refusal = None
         self.heard_at = time.time()
         self.last_frame_was_empty = self.ended = False
         self.ping_after_s = self.slack_s = self.frame_spacing_s = self.flushed_at = 0
@@ -34,7 +34,7 @@ class Exchange:
         reading.add_done_callback(_reading.discard)
 
     @classmethod
-    async def open(cls, address, tls=None, token=None, timeout=1, **hello):
+    async def open(cls, address, tls=None, token=None, timeout=1, on_refusal=None, **hello):
         """A stream whose Hello has had a Welcome or an Unavailable, or None."""
         stream = None
         try:
@@ -47,6 +47,8 @@ class Exchange:
                 stream.close()
             if not isinstance(error, OSError | EOFError):
                 raise
+        if stream and stream.refusal and on_refusal:
+            on_refusal(stream.refusal)
         return stream if stream and not stream.ended else None
 
     @property
@@ -113,6 +115,7 @@ class Exchange:
             self.go_away_at = self.go_away_at or self.heard_at
             self.try_first = reply["go_away"]["try_first"]
         elif "problem" in reply:
+            self.refusal = reply["problem"]["code"]
             self.close()
         if self.welcome:
             self.gateway = self.welcome["gateway"]

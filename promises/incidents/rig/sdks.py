@@ -7,8 +7,8 @@ import subprocess
 import time
 
 SDKS = ["rust", "go", "python"]
-# An answer can carry a whole result.
-LONGEST_LINE = 1 << 22
+# An answer can carry a whole result, or a listing with its payloads.
+LONGEST_LINE = 1 << 26
 
 
 def build(checkout):

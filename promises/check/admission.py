@@ -1,0 +1,39 @@
+"""What only `crowd_at_the_limit` has to show: who was let in, and how the rest were told."""
+
+from collections.abc import Callable
+
+from ..plan import CROWD, FOUNDERS, LIMITED_CROWD, MOST_EMBEDDED_STREAMS
+from .history import History
+from .sessions import Event
+from .timing import REFUSE_S
+
+Expect = Callable[..., None]
+# A machine's shard, worker, probes, plain clients and jobs' commands have streams too.
+OTHER_STREAMS_EACH = 16
+
+
+def entries(history: History, code: str) -> list[Event]:
+    return [entry for entry in history.events["entry"] if entry["code"] == code]
+
+
+def the_crowd_met_the_limit(history: History, expect: Expect) -> None:
+    if history.run["scenario"] == LIMITED_CROWD:
+        expect(len(history.events["packets"]) == len(FOUNDERS), "not every replica was limited in packets")
+        machines = history.run["machines"] - len(FOUNDERS)
+        answered = sum(not entry["was_let_in"] for entry in history.events["entry"])
+        expect(answered == CROWD // machines * machines, "only so many were let in or refused", answered)
+
+
+def only_a_newcomer_is_turned_away(history: History, expect: Expect) -> None:
+    for entry in history.events["entry"]:
+        expect(entry["code"] in ("ok", "too_large") and not entry["was_let_in"], "wrongly refused", entry)
+
+
+def the_limit_is_kept_and_the_rest_hear_within_2_s(history: History, expect: Expect) -> None:
+    """The count is about timing too, since replicas learn each other's from reports."""
+    if history.run["scenario"] == LIMITED_CROWD:
+        room = MOST_EMBEDDED_STREAMS - len(entries(history, "ok"))
+        expect(room >= 0, "let in beyond the limit", -room)
+        expect(room <= OTHER_STREAMS_EACH * history.run["machines"], "refused with room for so many", room)
+    for entry in entries(history, "too_large"):
+        expect(entry["at"] - entry["began"] <= REFUSE_S, "refused late", entry)
