@@ -155,7 +155,7 @@ class Member:
             self.unavailable_since = self.unavailable_since or time.time()
             self.site.note("unavailable", endpoint=self.endpoint, problem=reply["unavailable"].get("problem"))
         elif "problem" in reply:
-            self._on_refusal(self.endpoint, reply["problem"]["code"])
+            self._on_refusal(self.endpoint, self.is_let_in, reply["problem"]["code"])
         if listing := reply.get("welcome") or reply.get("addresses"):
             self.listed = listing["addresses"]
             self.crowd.note_addresses(self.endpoint, listing["addresses"])
@@ -163,9 +163,9 @@ class Member:
     def _note_entry(self, code):
         self.site.note("entry", code=code, began=self.first_dial_at, was_let_in=self.is_let_in)
 
-    def _on_refusal(self, endpoint, code):
-        """A newcomer stops for good once every endpoint has refused it."""
-        if self.meets_limit and self.running:
+    def _on_refusal(self, endpoint, was_let_in, code):
+        """A newcomer stops for good once every endpoint has refused it. One may let it in while another refuses."""
+        if self.meets_limit and self.running and was_let_in == self.is_let_in:
             self.refused_by.add(endpoint)
             if self.is_let_in or code != "too_large":
                 self._note_entry(code)
@@ -382,7 +382,7 @@ class Member:
         timer = asyncio.get_running_loop().call_later(ATTEMPT_S, self._run_out_of_time, endpoint, limit)
         try:
             async with limit:
-                on_refusal = partial(self._on_refusal, endpoint)
+                on_refusal = partial(self._on_refusal, endpoint, self.is_let_in)
                 return await Exchange.open(address, self.crowd.client.tls, token, STRAGGLER_S, on_refusal, **self.hello)
         except TimeoutError:
             return None
