@@ -77,7 +77,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         let (program, connection, phase) = (program.clone(), connection.clone(), phase.subscribe());
         async move {
             match program {
-                Some(program) => program.run(attempt, &connection.endpoints(), phase).await,
+                Some(program) => program.run(attempt, &connection, phase).await,
                 None => Ok(attempt.payload),
             }
         }

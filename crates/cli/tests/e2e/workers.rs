@@ -42,6 +42,14 @@ async fn the_program_gets_the_payload_and_the_attempt_and_prints_the_result() {
 }
 
 #[tokio::test]
+async fn a_program_can_call_the_cluster_when_newcomers_are_refused() {
+    let cluster = Cluster::start(&format!("{NO_WORKERS} -- --max-embedded-streams 2")).await;
+    let _worker = worker(&cluster, "$GAVEL job submit next --queue unserved");
+    let job = run_once(&cluster, JobSpec::new("default", "")).await;
+    assert_eq!(job.state(), JobState::Succeeded, "{}", job.error);
+}
+
+#[tokio::test]
 async fn failures_carry_the_end_of_stderr_and_all_output_is_bounded() {
     let cluster = Cluster::start(NO_WORKERS).await;
     let _worker = worker(&cluster, r#"eval "$GAVEL_JOB_KEY""#);

@@ -112,7 +112,7 @@ impl Driver {
         self.planner.hear(&frame);
         for body in frame.items.iter().filter(|reply| reply.id == 0).flat_map(|reply| &reply.body) {
             if let reply::Body::Welcome(welcome) = body {
-                self.options.cluster.get_or_insert_with(|| welcome.cluster.clone());
+                self.multiplexer.cluster.get_or_init(|| welcome.cluster.clone());
             }
             self.multiplexer.endpoints.send_replace(self.planner.addresses());
         }
@@ -155,7 +155,13 @@ impl Driver {
                 self.options.report(StreamEvent::Attempted);
                 let hello = Hello {
                     protocol_version: PROTOCOL_VERSION,
-                    cluster: self.options.cluster.clone().unwrap_or_default(),
+                    cluster: self
+                        .options
+                        .cluster
+                        .as_ref()
+                        .or(self.multiplexer.cluster.get())
+                        .cloned()
+                        .unwrap_or_default(),
                     leader_only: self.options.leader_only,
                     wants_pieces: self.planner.has_met_silence(),
                     shares_search: self.planner.can_share_search(),

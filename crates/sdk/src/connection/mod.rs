@@ -61,6 +61,11 @@ impl Connection {
         self.multiplexer.endpoints.borrow().clone()
     }
 
+    /// The cluster's ID, once a gateway has welcomed it. Give that to such a process too.
+    pub fn cluster(&self) -> Option<&str> {
+        self.multiplexer.cluster.get().map(String::as_str)
+    }
+
     /// Drops the current stream, and connects to another gateway.
     pub fn reconnect(&self) {
         self.multiplexer.give_up_stream();

@@ -2,7 +2,7 @@
 
 use std::{
     ops::Range,
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{Arc, Mutex, MutexGuard, OnceLock},
 };
 
 use foldhash::HashMap;
@@ -27,6 +27,8 @@ pub(super) struct Multiplexer {
     pub(super) service: watch::Sender<Result<String, Problem>>,
     /// See [`Connection::endpoints`](super::Connection::endpoints).
     pub(super) endpoints: watch::Sender<Vec<String>>,
+    /// What the first `Welcome` called the cluster.
+    pub(super) cluster: OnceLock<String>,
     /// Wakes the driver, because the need has grown or the stream has been given up.
     pub(super) changed: Notify,
 }
@@ -85,7 +87,7 @@ impl Multiplexer {
     pub(super) fn new(planner: &Planner) -> Self {
         let service = watch::Sender::new(Err(planner.problem().unwrap_or_else(moving)));
         let endpoints = watch::Sender::new(planner.addresses());
-        Self { users: Mutex::default(), service, endpoints, changed: Notify::new() }
+        Self { users: Mutex::default(), service, endpoints, cluster: OnceLock::new(), changed: Notify::new() }
     }
 
     fn users(&self) -> MutexGuard<'_, Users> {

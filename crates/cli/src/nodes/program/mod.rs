@@ -21,7 +21,7 @@ use std::{
 
 use anyhow::{anyhow, ensure};
 use gavel_sdk::{
-    Bytes,
+    Bytes, Connection,
     worker::{Attempt, Failure},
 };
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -94,10 +94,10 @@ impl Program {
     pub async fn run(
         &self,
         attempt: Attempt,
-        endpoints: &[String],
+        connection: &Connection,
         phase: watch::Receiver<Phase>,
     ) -> Result<Bytes, Failure> {
-        let ending = self.carry_out(&messages::encode(&order(&attempt, endpoints)), &phase).await;
+        let ending = self.carry_out(&messages::encode(&order(&attempt, connection)), &phase).await;
         let (what, why, failure): (_, _, fn(String) -> Failure) = match ending {
             Ending::Succeeded(result) => return Ok(result),
             Ending::Snoozed(delay) => return Err(Failure::snooze(delay)),
@@ -183,17 +183,19 @@ impl Program {
     }
 }
 
-fn order(attempt: &Attempt, endpoints: &[String]) -> Order {
+fn order(attempt: &Attempt, connection: &Connection) -> Order {
     let variables = [
         ("GAVEL_JOB_KEY", attempt.key.clone()),
         ("GAVEL_QUEUE", attempt.queue.clone()),
         ("GAVEL_ATTEMPT", attempt.number.to_string()),
         ("GAVEL_FENCING_TOKEN", attempt.token.to_string()),
         ("GAVEL_EPOCH", attempt.epoch.to_string()),
-        ("GAVEL_ENDPOINTS", endpoints.join(",")),
+        ("GAVEL_ENDPOINTS", connection.endpoints().join(",")),
     ];
     let trace = (!attempt.traceparent.is_empty()).then(|| (TRACE_VARIABLE, attempt.traceparent.clone()));
-    let variables = variables.into_iter().chain(trace).map(|(name, value)| (name.into(), value));
+    // A program that did not name its cluster would be a newcomer, and replicas that hold many streams refuse those.
+    let cluster = connection.cluster().map(|id| ("GAVEL_CLUSTER", id.to_owned()));
+    let variables = variables.into_iter().chain(trace).chain(cluster).map(|(name, value)| (name.into(), value));
     Order { variables: variables.collect(), payload: attempt.payload.clone() }
 }
 
