@@ -1,7 +1,28 @@
 # Timing the queues' controls
 
-`python sdk/benchmarks/queues.py GAVEL`, with a release build of 8fbf7acf, three replicas on one machine, and payloads of 100 bytes.
+`python sdk/benchmarks/queues.py GAVEL`, with release builds (5e192129 on the quiet machine, and about 8fbf7acf on the busy one), three replicas on one machine, and payloads of 100 bytes.
 The Rust, Go and Python rows go through the conformance agents, and so include writing and parsing the calls and their answers as JSON.
+
+## On a quiet machine with 32 cores
+
+One run. It printed every row, and was then ended by my limit of 150 s before it had exited. Milliseconds for 10 jobs / for 20,000.
+
+| | save in batches | list | cancel | dry run | retry | dismiss | pause |
+| --- | --: | --: | --: | --: | --: | --: | --: |
+| Rust | 4 / 309 | 4 / 531 | 7 / 333 | 4 / 367 | 6 / 663 | 7 / 526 | 3 / 2 |
+| Go | 5 / 290 | 4 / 484 | 5 / 204 | 6 / 297 | 6 / 504 | 7 / 534 | 2 / 3 |
+| Python | 5 / 431 | 7 / 1,863 | 10 / 200 | 7 / 377 | 9 / 616 | 10 / 617 | 4 / 4 |
+| unary gRPC | 4 / 190 | 6 / 241 | 8 / 313 | 5 / 293 | 6 / 599 | 6 / 443 | 3 / 2 |
+| HTTP | 2 / 264 | 4 / 337 | 4 / 274 | 5 / 255 | 6 / 487 | 6 / 589 | 2 / 4 |
+| the command | 12 / 648 | 12 / 895 | 20 / 262 | 13 / 326 | 32 / 722 | 17 / 476 | 18 / 14 |
+
+| a lone caller's commits, with ten million waiting | p50, ms | p99, ms | a page, ms |
+| --- | --: | --: | --: |
+| alone, just after the fill | 1.76 | 11.15 | |
+| beside a listing without rests | 2.06 | 7.34 | 32 |
+| beside a search that finds nothing | 1.80 | 6.20 | 1,439 |
+
+Counting all ten million took 31 s. Listing beside a cluster at its peak rate was not measured.
 
 ## On four cores of a busy machine
 
