@@ -20,6 +20,8 @@ The new one is `imports_give_equal_bytes_wherever_the_snapshot_was_and_whatever_
 The last matters most. `test_crashes_during_the_upgrade_are_harmless` and the upgrade incidents kill processes around an import, but drop no unsynced writes, and do not know whether they hit it.
 The simulator's disks of format 4 hold no finished keys.
 
+`crates/storage/src/keys/tests/power_cuts.rs` [has since been added](the-shelf-and-order-by-key.md). It covers the power cuts, and which archive each record is in.
+
 The same commit changed the pinned digest of the mark in `the_bytes_of_format_1_never_change`. Those of the pages and the index stayed, and no release has that format.
 
 ## `steady_load`

@@ -342,3 +342,14 @@ fn delayed_jobs_that_fall_due_with_no_worker_do_not_fill_memory_with_their_concu
     }
     assert_eq!(started, Vec::from_iter((0..JOBS).map(|number| format!("{}-{}", number / 40, number % 40))));
 }
+
+#[test]
+#[should_panic(expected = "it was saved after the other fell due")]
+fn known_issue_a_new_job_overtakes_a_due_one_of_its_key_whose_page_is_late() {
+    let key = || sharing("key", 1);
+    let mut log = backlog(100, |n| JobSpec { delay: HOUR, concurrency: key().filter(|_| n == 99), ..job_in("q") });
+    log.worker("w", &["q"], 500);
+    log.wait(HOUR + seconds(1));
+    log.enqueue("new", JobSpec { concurrency: key(), ..job_in("q") });
+    assert!(!settle(&mut log).contains(&"new".into()), "it was saved after the other fell due");
+}
