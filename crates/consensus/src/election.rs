@@ -81,6 +81,11 @@ impl Consensus {
         self.now = now;
     }
 
+    /// The time that was last set leaves out a pause of this process.
+    pub fn note_pause(&mut self) {
+        self.resumed_at = self.now;
+    }
+
     /// How soon [`Consensus::tick`] has something to do.
     pub fn due_in(&self) -> Duration {
         let election = match self.leader() {

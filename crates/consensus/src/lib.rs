@@ -131,6 +131,8 @@ pub struct Consensus {
     last_write_took: Duration,
     syncs: disks::Syncs,
     now: Duration,
+    /// When this process last ran again after a pause, which `now` leaves out.
+    resumed_at: Duration,
     cache_bytes: usize,
     committed_lately: flow::Recent,
 
@@ -207,6 +209,7 @@ impl Consensus {
             last_write_took: Duration::ZERO,
             syncs: Default::default(),
             now: Duration::ZERO,
+            resumed_at: Duration::ZERO,
             cache_bytes: settings.log_cache_bytes,
             committed_lately: Default::default(),
             actions: Vec::new(),

@@ -185,7 +185,7 @@ impl Consensus {
     }
 
     pub fn take_pulse(&mut self, header: Header, pulse: Pulse) {
-        let Header { from, written_at, counts, generation, revision, .. } = header;
+        let Header { from, written_at, counts, generation, revision, you_wrote_at, .. } = header;
         if self.shows_fork(from, &pulse) {
             self.has_forked = true;
             return;
@@ -203,7 +203,8 @@ impl Consensus {
             peer.pulse.is_some().then(|| (self.now - peer.pulse_heard_at, written_at - peer.pulse_written_at));
         peer.pulse_heard_at = self.now;
         peer.round_trip = pulse.echo.map_or(Duration::ZERO, |echo| self.now.saturating_sub(echo));
-        if pulse.echo.is_some() {
+        // A round trip seems too short if it spans a pause of ours, or a silence in which the two clocks have drifted.
+        if pulse.echo.is_some() && pulse.hears_you && you_wrote_at > Some(self.resumed_at) {
             // A route can get longer for good, so the least rises by a millisecond a second.
             let aged = peer.least_round_trip.map(|least| least + HEARTBEAT_EVERY / 1000);
             peer.least_round_trip = aged.into_iter().chain([peer.round_trip]).min();

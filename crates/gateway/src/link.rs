@@ -77,6 +77,8 @@ pub(crate) struct Link {
     pub(crate) average_delay: MovingAverage,
     /// The shortest time that a frame has taken to be acknowledged. Unlike a delay, it never includes a disk's.
     least_round_trip: Option<Duration>,
+    /// When the gateway last ran again after a pause. Its time leaves that out, so earlier frames seem too quick.
+    pub(crate) resumed_at: Duration,
 }
 
 /// A frame that is being filled.
@@ -153,7 +155,9 @@ impl Link {
     pub(crate) fn take_status(&mut self, status: LinkStatus, newest_index: u64, now: Duration) {
         while let Some((_, sent_at)) = self.unacknowledged.pop_front_if(|(id, _)| *id <= status.ping) {
             self.status_since = sent_at;
-            self.least_round_trip = Some(self.least_round_trip.unwrap_or(LONGEST_DISTANCE).min(now - sent_at));
+            if sent_at >= self.resumed_at {
+                self.least_round_trip = Some(self.least_round_trip.unwrap_or(LONGEST_DISTANCE).min(now - sent_at));
+            }
         }
 
         // An index that no replica reports any more may have been false, and must not hold up the later pings for ever.
@@ -163,7 +167,9 @@ impl Link {
         while let Some(ping) = self.unmet.pop_front_if(is_met) {
             let delay = now - ping.sent_at;
             longest.get_or_insert(delay);
-            self.least_delay = Some(self.least_delay.map_or(delay, |least| least.min(delay)));
+            if ping.sent_at >= self.resumed_at {
+                self.least_delay = Some(self.least_delay.map_or(delay, |least| least.min(delay)));
+            }
         }
         self.last_delay = longest.unwrap_or(self.last_delay);
 

@@ -125,6 +125,19 @@ fn a_long_link_is_kept_busy_until_its_acknowledgements_are_late() {
 }
 
 #[test]
+fn a_long_link_does_not_pass_for_a_short_one_after_a_pause() {
+    let mut fixture = Fixture::new(1, false);
+    fixture.gateway.close_link(fixture.replicas[0].link);
+    let link = fixture.gateway.open_link();
+    (fixture.replicas[0].link, fixture.replicas[0].round_trip) = (link, ms(80));
+    fixture.run(ms(1000));
+    fixture.gateway.set_time(fixture.gateway.clock + ms(200));
+    fixture.run(ms(1000));
+    assert_eq!(fixture.gateway.links[&link].distance(), ms(80));
+    assert_eq!(fixture.gateway.links[&link].last_queueing_delay(), Duration::ZERO);
+}
+
+#[test]
 fn one_quick_link_hides_no_congestion_and_one_slow_link_shows_none() {
     for (links, slow, is_congested) in [(3, 2, true), (3, 1, false), (2, 1, false)] {
         let mut fixture = Fixture::new(links, false);

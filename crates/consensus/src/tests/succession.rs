@@ -100,3 +100,32 @@ fn a_sound_replica_with_few_streams_follows_a_lost_leader() {
     cluster.run_until(has_successor);
     assert_eq!(cluster.leader(), Some(E));
 }
+
+#[test]
+fn a_remote_replica_does_not_pass_for_a_near_one_after_a_pause() {
+    for pause in [50, 1000] {
+        let mut cluster = three_regions(A);
+        let before = (cluster[E].majority_distance(), cluster[E].network_delay());
+        cluster.node(E).is_paused = true;
+        cluster.run(pause);
+        cluster.node(E).is_paused = false;
+        cluster[E].note_pause();
+        cluster.run(5000);
+        assert_eq!(cluster.leader(), Some(A));
+        assert_eq!((cluster[E].majority_distance(), cluster[E].network_delay()), before);
+    }
+}
+
+#[test]
+fn nor_does_one_whose_clock_ran_slow_while_it_was_cut_off() {
+    let mut cluster = three_regions(A);
+    let before = cluster[E].majority_distance();
+    cluster.partition(&[E]);
+    for (is_paused, millis) in [(false, 3000), (true, 10), (false, 100)] {
+        cluster.node(E).is_paused = is_paused;
+        cluster.run(millis);
+    }
+    cluster.partition(&[]);
+    cluster.run(1000);
+    assert_eq!(cluster[E].majority_distance(), before);
+}

@@ -167,6 +167,9 @@ impl Replica {
         self.intake.outbox.note_pause(pause);
         self.now = now;
         self.consensus.set_time(self.uptime);
+        if !pause.is_zero() {
+            self.consensus.note_pause();
+        }
     }
 
     pub fn handle(&mut self, input: Input) {

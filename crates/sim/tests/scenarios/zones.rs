@@ -179,3 +179,15 @@ fn distance_is_not_taken_for_congestion_slowness_or_failure() {
         });
     }
 }
+
+#[test]
+fn a_pause_makes_no_far_replica_seem_near_or_congested() {
+    story(Zones { parties: "c", preferred: "", ..regions() }, |world, client| {
+        world.inject(Order(0, Change::Lead(0)));
+        world.run(ms(2000));
+        world.all([4, GATEWAY_IN_C].map(|node| Pause(node, ms(150))));
+        worst_wait(world, client, ms(8000));
+        assert_eq!(world.leader(), Some(0));
+        assert_eq!(world.gateway_stats(GATEWAY_IN_C).frame_spacing, Duration::ZERO);
+    });
+}
