@@ -270,7 +270,10 @@ impl Consensus {
             self.forget_leader();
             self.timers.wait_for_election(self.now);
         } else if self.now >= self.timers.handover_until {
-            self.node.raft.abort_leader_transfer();
+            if let Some(successor) = self.node.raft.lead_transferee {
+                self.node.raft.abort_leader_transfer();
+                self.note_failure_to_lead(ReplicaId(successor));
+            }
             if (self.timers.making_way || self.must_hand_over())
                 && let Some(successor) = self.successor()
             {

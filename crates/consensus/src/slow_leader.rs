@@ -54,6 +54,9 @@ impl Consensus {
     pub(super) fn review_leader(&mut self) {
         let Some(id) = self.leader().or(self.current_record().map(|record| record.id)) else { return };
         let (term, now) = (self.term(), self.now);
+        if let Some(last) = self.leader_record.filter(|last| last.term != term) {
+            self.note_end_of_term(last.id, now - last.since);
+        }
         let mut record = self.leader_record.filter(|record| record.term == term).unwrap_or_else(|| {
             let relieved = self.leader_record.filter(|last| last.slow_since.is_some()).map(|last| last.id);
             LeaderRecord { term, id, since: now, slow_since: None, relieved, deposed_until: None }

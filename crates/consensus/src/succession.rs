@@ -5,19 +5,21 @@
 //! is sent as soon as a leader is given up. So a replica stands at the moment that they show that it would win, unless
 //! one that comes before it in the *order of succession* might win too. Then it gives that one a short turn first.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use gavel_outlier::is_outlier;
 use gavel_types::{Epoch, Position, ReplicaId};
 use serde::{Deserialize, Serialize};
 
 use super::Consensus;
-use crate::tuning::{BETTER_PLACED_FOR, CAMPAIGN_STAGGER};
+use crate::tuning::{BETTER_PLACED_FOR, CAMPAIGN_STAGGER, SLOW_LEADER_RETRY};
 
 /// Distances that differ by less than this are taken as equal.
 const SAME_DISTANCE: Duration = Duration::from_millis(5);
 /// Fewer streams than this move at no cost worth avoiding.
 const MANY_STREAMS: usize = 8;
+/// A replica that keeps failing as the leader is still tried about every three minutes.
+const MOST_DOUBLINGS: u32 = 6;
 
 /// What a replica says in each pulse of how well it would lead.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -51,8 +53,10 @@ pub(super) struct Succession {
     preference: u8,
     streams: Option<usize>,
     vacancy: Option<Vacancy>,
-    /// On a leader, since when a follower of a better rank has been ready.
-    outranked_since: Option<Duration>,
+    /// On a leader, since when each follower of a better rank has been ready.
+    outranked_since: BTreeMap<ReplicaId, Duration>,
+    /// How many times in a row each replica has led only briefly, or failed to take over.
+    failures: BTreeMap<ReplicaId, u32>,
 }
 
 /// A leader that this replica has given up. It lasts until the term ends, or this replica has had its turn.
@@ -189,22 +193,40 @@ impl Consensus {
         self.succession.vacancy.take_if(|_| has_come).is_some()
     }
 
-    /// On a leader, the follower of the best rank that could take over at once, if that is better than its own.
-    fn better_placed_follower(&self) -> Option<(Rank, ReplicaId)> {
+    /// On a leader, the followers of a better rank than its own that could take over at once.
+    fn better_placed_followers(&self) -> impl Iterator<Item = (Rank, ReplicaId)> {
         let own =
             Rank { is_unfit: false, is_slow: false, is_further: false, is_loaded: false, ..self.rank_of(self.id) };
         let ready = self.roster().voters().filter(|&id| self.is_leader() && id != self.id && self.is_ready(id));
-        ready.map(|id| (self.rank_of(id), id)).min().filter(|&(rank, _)| rank < own)
+        ready.map(|id| (self.rank_of(id), id)).filter(move |&(rank, _)| rank < own)
     }
 
     pub(super) fn review_placement(&mut self) {
-        let since = self.succession.outranked_since.unwrap_or(self.now);
-        self.succession.outranked_since = self.better_placed_follower().map(|_| since);
+        let since = |id| self.succession.outranked_since.get(&id).copied().unwrap_or(self.now);
+        self.succession.outranked_since = self.better_placed_followers().map(|(_, id)| (id, since(id))).collect();
     }
 
     fn lastingly_better_follower(&self) -> Option<(Rank, ReplicaId)> {
-        self.succession.outranked_since.filter(|&since| self.now >= since + BETTER_PLACED_FOR)?;
-        self.better_placed_follower()
+        let Succession { outranked_since, failures, .. } = &self.succession;
+        if outranked_since.is_empty() {
+            return None;
+        }
+        // Its fault may show only while it leads, and each try would then cost two changes of leader.
+        let doublings = |id| failures.get(&id).map_or(0, |failures| MOST_DOUBLINGS.min(failures - 1));
+        let due_at = |id| Some(*outranked_since.get(&id)? + BETTER_PLACED_FOR * (1 << doublings(id)));
+        self.better_placed_followers().filter(|&(_, id)| due_at(id).is_some_and(|at| self.now >= at)).min()
+    }
+
+    pub(super) fn note_end_of_term(&mut self, leader: ReplicaId, length: Duration) {
+        if length >= SLOW_LEADER_RETRY {
+            self.succession.failures.remove(&leader);
+        } else {
+            self.note_failure_to_lead(leader);
+        }
+    }
+
+    pub(super) fn note_failure_to_lead(&mut self, id: ReplicaId) {
+        *self.succession.failures.entry(id).or_default() += 1;
     }
 
     /// On a leader, a follower that the operator prefers to it, and that has been ready for a while.
@@ -221,6 +243,6 @@ impl Consensus {
 
     /// A transfer stops proposals for a moment, so one that fails must not be tried again at once.
     pub(super) fn note_transfer(&mut self) {
-        self.succession.outranked_since = None;
+        self.succession.outranked_since.clear();
     }
 }

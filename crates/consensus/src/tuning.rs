@@ -38,7 +38,8 @@ pub const ELECTION_TIMEOUT: Duration = Duration::from_millis(100);
 /// turn risks a split vote on a busy machine, and a longer one is lost if that replica is late. Metric: `gavel_epoch`.
 pub const CAMPAIGN_STAGGER: Duration = Duration::from_millis(8);
 
-/// How long a follower that is better placed must have been ready before it is given the leadership. Metric: `gavel_epoch`.
+/// How long a follower that is better placed must have been ready before it is given the leadership. It doubles each
+/// further time that it leads only briefly, or does not take over. Metric: `gavel_epoch`.
 pub const BETTER_PLACED_FOR: Duration = Duration::from_secs(3);
 
 /// How long a leader may be slow if it has just relieved a slow one, or could not be replaced. Metric: `gavel_epoch`.

@@ -129,3 +129,50 @@ fn nor_does_one_whose_clock_ran_slow_while_it_was_cut_off() {
     cluster.run(1000);
     assert_eq!(cluster[E].majority_distance(), before);
 }
+
+/// How often the leadership is offered to the preferred replica in a minute.
+fn offers_to(preferred: ReplicaId, cluster: &mut Cluster, each_step: impl Fn(&mut Cluster)) -> usize {
+    [A, B, C].into_iter().for_each(|id| cluster[id].set_preference(u8::from(id != preferred)));
+    let mut offers = 0;
+    for _ in 0..6000 {
+        each_step(cluster);
+        cluster.run(10);
+        if let Some(leader) = cluster.leader()
+            && let Some(successor) = cluster[leader].preferred_successor()
+        {
+            cluster[leader].hand_over(successor);
+            offers += 1;
+        }
+    }
+    offers
+}
+
+#[test]
+fn a_preferred_replica_that_is_slow_whenever_it_leads_is_tried_ever_more_seldom() {
+    let offers = offers_to(C, &mut Cluster::new(3), |cluster| {
+        let latency = if cluster[C].is_leader() { 45 } else { 0 };
+        cluster.set_latency(move |from, _| if from == C { latency } else { 0 });
+    });
+    assert!((3..=5).contains(&offers), "{offers}");
+}
+
+/// Each offer holds writes up until it is withdrawn.
+#[test]
+fn so_is_one_that_never_takes_over() {
+    let mut cluster = Cluster::new(3);
+    cluster.drop_if(|packet| matches!(packet.raft(), Some(RaftBody::TakeOver)));
+    let offers = offers_to(C, &mut cluster, |_| {});
+    assert!((3..=5).contains(&offers), "{offers}");
+}
+
+#[test]
+fn a_replica_that_has_just_returned_is_not_credited_with_anothers_time_in_readiness() {
+    let mut cluster = Cluster::new(5);
+    cluster.partition(&[E]);
+    cluster.run(300);
+    [(A, 2), (B, 2), (C, 2), (D, 1)].into_iter().for_each(|(id, preference)| cluster[id].set_preference(preference));
+    cluster.run(2900);
+    cluster.partition(&[]);
+    cluster.run(200);
+    assert_ne!(cluster[A].preferred_successor(), Some(E));
+}
