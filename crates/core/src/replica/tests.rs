@@ -163,3 +163,22 @@ fn applying_pauses_while_many_records_wait_for_the_key_store() {
         assert_eq!(alone.applier.state().applied() > before, applies);
     }
 }
+
+#[test]
+fn the_last_gateway_in_a_zone_is_not_sent_all_of_its_streams() {
+    let Alone { mut replica, .. } = Alone::start();
+    for (on_last, on_others, is_listed) in
+        [(2999, 0, true), (3000, 1000, false), (5000, 4000, true), (8000, 4000, false)]
+    {
+        for (n, zone, streams) in [(10, "a", on_last), (11, "b", on_others), (12, "b", on_others)] {
+            let name = crate::Name::from(n.to_string());
+            let id = handler::GatewayId { address: name.clone(), name, zone: zone.into(), is_embedded: false };
+            replica.take_from_handler(StreamId(n), HandlerToReplica::Hello(id));
+            replica.take_from_handler(
+                StreamId(n),
+                HandlerToReplica::Ping(handler::GatewayReport { streams, ..Default::default() }),
+            );
+        }
+        assert_eq!(replica.destinations().iter().any(|it| &*it.zone == "a"), is_listed, "with {on_last}");
+    }
+}

@@ -8,6 +8,8 @@ use crate::{Epoch, Name, Settings, handler::Destination};
 
 /// A replica that comes to lead this soon after an operator named it is taken to lead for that reason.
 const ORDERED_TRANSFER_WITHIN: Duration = Duration::from_secs(3);
+/// What the guide allows one gateway.
+const STREAMS_PER_GATEWAY: usize = 3000;
 
 /// What `gavel cluster lead` has asked of this replica, which outranks the preferred zones until the next election.
 #[derive(Default)]
@@ -43,8 +45,11 @@ impl Replica {
 
     /// The gateways, embedded or not, that have a zone and could take more streams.
     pub(super) fn destinations(&self) -> Vec<Destination> {
+        let separate = self.gateways.linked().filter(|gateway| !gateway.id.is_embedded);
+        let most = most_streams(&Vec::from_iter(separate.filter_map(|gateway| gateway.streams_if_welcoming())));
         let linked = self.gateways.linked().map(|gateway| {
-            let has_room = gateway.streams_if_welcoming().is_some() && !gateway.report.is_congested;
+            let has_room =
+                gateway.streams_if_welcoming().is_some_and(|streams| streams < most) && !gateway.report.is_congested;
             (&gateway.id.address, &gateway.id.zone, has_room)
         });
         let embedded_elsewhere = in_touch(&self.reports, &self.consensus).map(|(_, report)| {
@@ -53,6 +58,12 @@ impl Replica {
         });
         destinations_among(linked.chain(embedded_elsewhere).collect())
     }
+}
+
+/// A gateway with this many is sent no more, or the last one in a zone would get the streams of all that have failed.
+fn most_streams(of_each_gateway: &[usize]) -> usize {
+    let mean = of_each_gateway.iter().sum::<usize>() / of_each_gateway.len().max(1);
+    STREAMS_PER_GATEWAY.max(mean * 3 / 2)
 }
 
 /// Takes each gateway's address and zone, and whether it has room. A balancer's address that leads to several zones is
