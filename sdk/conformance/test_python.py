@@ -7,6 +7,7 @@ import gc
 import os
 import pickle
 import signal
+import socket
 import subprocess
 import sys
 import tempfile
@@ -522,3 +523,17 @@ def test_no_false_value_passes_for_a_key_that_was_left_out(control: gavel.Client
         control.enqueue(name, key=key)
     with pytest.raises((TypeError, gavel.Invalid)):
         control.transact(gavel.Part("shard-0", None), key=key)
+
+
+def test_an_endpoint_that_cannot_be_reached_does_not_hide_anothers_refusal(cluster: Cluster) -> None:
+    with socket.create_server(("127.0.0.1", 0)) as deaf:
+        endpoints = [cluster.endpoints[0], f"127.0.0.1:{deaf.getsockname()[1]}"]
+        with gavel.Client(endpoints, cluster="another", deadline=0.1) as client:
+
+            def names_the_refusal() -> bool:
+                with pytest.raises(gavel.Error) as raised:
+                    client.get_job("k")
+                return "this is cluster" in str(raised.value)
+
+            until("it is refused", names_the_refusal)
+            assert all(names_the_refusal() for _ in range(50))

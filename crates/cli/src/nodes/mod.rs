@@ -27,6 +27,7 @@ fn join(endpoints: &Endpoints) -> anyhow::Result<Connection> {
     tokio::spawn(async move {
         while timeout(COMPLAIN_EVERY, watched.ready()).await.is_err() {
             tracing::warn!(
+                why = watched.trouble().detail,
                 "no replica is serving at {}; still trying (see --endpoints and --ca-file)",
                 watched.endpoints().join(",")
             );

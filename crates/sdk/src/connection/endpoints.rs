@@ -107,12 +107,17 @@ impl Endpoints {
         self.known.iter_mut().for_each(|known| known.refusal = None);
     }
 
+    /// These say more of why there is no stream than an endpoint that does not answer.
+    pub(super) fn refusals(&self) -> impl Iterator<Item = &Problem> {
+        self.known.iter().flat_map(|known| &known.refusal)
+    }
+
     /// Why to stop trying: every gateway has refused for good, or most have refused the token.
     /// A learned address that gives no answer may only be out of reach from here, and is not counted.
     pub(super) fn final_refusal(&self) -> Option<Problem> {
         let is_counted = |known: &&Known| known.is_given || !known.has_failed || known.refusal.is_some();
         let counted = self.known.iter().filter(is_counted).count();
-        let refusals: Vec<_> = self.known.iter().flat_map(|known| &known.refusal).collect();
+        let refusals: Vec<_> = self.refusals().collect();
         let of_token: Vec<_> = refusals.iter().filter(|problem| problem.code() == Code::Unauthenticated).collect();
         if 2 * of_token.len() > counted {
             return Some(Problem::clone(of_token[0]));

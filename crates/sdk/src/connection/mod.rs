@@ -84,7 +84,7 @@ impl Connection {
     }
 
     /// Why it is not connected.
-    pub(crate) fn trouble(&self) -> Problem {
+    pub fn trouble(&self) -> Problem {
         self.multiplexer.service.borrow().clone().err().unwrap_or_else(moving)
     }
 

@@ -124,6 +124,16 @@ func (e *endpoints) forgetRefusals() {
 	}
 }
 
+// anyRefusal says more of why there is no stream than an endpoint that does not answer.
+func (e *endpoints) anyRefusal() *pb.Problem {
+	for _, known := range e.known {
+		if known.refusal != nil {
+			return known.refusal
+		}
+	}
+	return nil
+}
+
 // finalRefusal is why to stop trying, if every gateway has refused for good, or most have refused the token.
 // A learned address that gives no answer may only be out of reach from here, and is not counted.
 func (e *endpoints) finalRefusal() *pb.Problem {

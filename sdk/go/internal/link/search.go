@@ -102,7 +102,7 @@ func (p *planner) takeGreeting(a *attempt, frame *pb.Replies) bool {
 func (p *planner) failAttempt(a *attempt, why *pb.Problem) {
 	p.forgetAttempt(a)
 	a.target.note(why)
-	p.lastFailure = why.Detail
+	p.lastFailure = cmp.Or(p.endpoints.anyRefusal(), why).Detail
 }
 
 func (p *planner) forgetAttempt(a *attempt) {

@@ -102,7 +102,7 @@ impl Planner {
     /// An attempt got no greeting. A problem that is not retryable is that gateway's last word.
     pub fn fail_attempt(&mut self, id: AttemptId, why: Problem) {
         if self.end_attempt(id, Some(&why)).is_some() {
-            self.last_failure = why.detail;
+            self.last_failure = self.endpoints.refusals().next().unwrap_or(&why).detail.clone();
         }
     }
 

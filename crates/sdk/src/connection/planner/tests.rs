@@ -705,3 +705,16 @@ fn patience_lasts_only_while_answers_need_it() {
         assert_eq!(move_for_silence(&mut rig), patience);
     }
 }
+
+#[test]
+fn an_endpoint_that_cannot_be_reached_does_not_hide_anothers_refusal() {
+    let mut rig = Rig::new(&["full", "gone"], Need::Deliveries, 1);
+    for _ in 0..2 {
+        let (_, address) = rig.next_attempt();
+        let why = if address == "full" { Problem::new(Code::TooLarge, "full") } else { broken() };
+        rig.planner.fail_attempt(rig.latest, why);
+    }
+    while rig.next_attempt().1 != "gone" {}
+    rig.planner.fail_attempt(rig.latest, broken());
+    assert_eq!(rig.planner.problem(), Some(Problem::new(Code::NoQuorum, "full")));
+}

@@ -87,6 +87,10 @@ class Endpoints:
         for known in self._known:
             known.refusal = None
 
+    def any_refusal(self) -> Error | None:
+        """It says more of why there is no stream than an endpoint that does not answer."""
+        return next((known.refusal for known in self._known if known.refusal), None)
+
     def final_refusal(self) -> Error | None:
         """Why to stop trying: every gateway has refused for good, or most have refused the token.
 

@@ -301,7 +301,7 @@ class Planner:
     def fail_attempt(self, attempt: Attempt, why: Error) -> None:
         """An attempt got no greeting. An error that is not retryable is that gateway's last word."""
         self._end_attempt(attempt, why)
-        self._last_failure = why.detail
+        self._last_failure = (self.endpoints.any_refusal() or why).detail
 
     def close(self) -> None:
         for attempt in self._attempts:
