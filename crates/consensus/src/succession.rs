@@ -52,6 +52,7 @@ pub(super) struct Rank {
 pub(super) struct Succession {
     preference: u8,
     streams: Option<usize>,
+    is_behind: bool,
     vacancy: Option<Vacancy>,
     /// On a leader, since when each follower of a better rank has been ready.
     outranked_since: BTreeMap<ReplicaId, Duration>,
@@ -79,12 +80,17 @@ impl Consensus {
         self.succession.streams = streams;
     }
 
+    /// Whether this replica's state trails the leader's, however level its log is.
+    pub fn set_is_behind(&mut self, is_behind: bool) {
+        self.succession.is_behind = is_behind;
+    }
+
     pub(super) fn candidacy_of(&self, id: ReplicaId) -> Candidacy {
         if id != self.id {
             return self.pulse_of(id).map(|pulse| pulse.candidacy).unwrap_or_default();
         }
         Candidacy {
-            is_unfit: !self.is_willing_to_lead() || self.has_backlog(),
+            is_unfit: !self.is_willing_to_lead() || self.has_backlog() || self.succession.is_behind,
             preference: self.succession.preference,
             majority_distance: self.majority_distance(),
             streams: self.succession.streams,

@@ -176,3 +176,14 @@ fn a_replica_that_has_just_returned_is_not_credited_with_anothers_time_in_readin
     cluster.run(200);
     assert_ne!(cluster[A].preferred_successor(), Some(E));
 }
+
+#[test]
+fn a_preferred_replica_is_not_ready_until_it_has_applied_what_it_has_caught_up_on() {
+    let mut cluster = Cluster::new(3);
+    [A, B].into_iter().for_each(|id| cluster[id].set_preference(1));
+    for (is_behind, millis, successor) in [(true, 4000, None), (false, 2900, None), (false, 200, Some(C))] {
+        cluster[C].set_is_behind(is_behind);
+        cluster.run(millis);
+        assert_eq!(cluster[A].preferred_successor(), successor);
+    }
+}

@@ -104,7 +104,7 @@ impl Replica {
         }
     }
 
-    fn is_behind(&self) -> bool {
+    pub(super) fn is_behind(&self) -> bool {
         let Some(leader) = self.consensus.leader().filter(|&leader| leader != self.id) else { return false };
         self.reports.get(&leader).is_none_or(|report| report.time.since(self.view.time) > CATCHING_UP_LAG)
     }
