@@ -144,7 +144,7 @@ const BUGS: &[Bug] = &[
         name: "no abort tombstone",
         file: LEDGER,
         sound: "if is_new {\n                    self.prepare(",
-        broken: "if is_new || (PLANTED && !self.voted.contains_key(&part)) { self.prepare(",
+        broken: "if is_new || (PLANTED && self.voted.get(part).is_none()) { self.prepare(",
         caught_by: SEEDS,
     },
     Bug {
