@@ -38,8 +38,6 @@ const INTERVENTIONS: Tests = Tests { filter: "schedules_aborts_and_removals", ..
 const JOB_CONTROLS: Tests = Tests { filter: "ordering_and_limiting", ..SEEDS };
 const JOB_MODEL: Tests = Tests { target: "--lib", filter: "as_a_plain_list_says", verdict: "must" };
 const SCENARIOS: Tests = Tests { target: "--test=scenarios", filter: "", verdict: "must" };
-const DISKS: Tests = Tests { filter: "disks::", ..SCENARIOS };
-const MEMBERSHIP: Tests = Tests { filter: "membership::", ..SCENARIOS };
 /// The exact schedules among consensus's unit tests.
 const SCHEDULES: Tests = Tests { target: "--lib", filter: "tests::rejoin", verdict: "must" };
 const TWO_LEADERS: Tests = Tests { verdict: "an epoch must have one leader", ..SCHEDULES };
@@ -77,7 +75,7 @@ const BUGS: &[Bug] = &[
         file: "state/src/schedules.rs",
         sound: "schedule.since = schedule.since.min(instant);",
         broken: "if !PLANTED { schedule.since = schedule.since.min(instant); }",
-        caught_by: INTERVENTIONS,
+        caught_by: Tests { target: "--lib", filter: "made_under_a_fast_clock", verdict: "must be made up" },
     },
     Bug {
         name: "schedules: a failover misses ticks",
@@ -270,7 +268,7 @@ const BUGS: &[Bug] = &[
     Bug { name: "a proposal that is taken after its closing", file: "core/src/replica/intake.rs", sound: "if closing == self.closings {", broken: "if PLANTED && closing != self.closings { self.outbox.push(parcel, Vec::new()); } else if closing == self.closings {", caught_by: SEEDS },
     Bug { name: "a look-up that is dated by the applier's view", file: "core/src/handler/calls.rs", sound: "self.submit(ticket, through, taken_job)", broken: "self.submit(ticket, if PLANTED { through.max(self.view.applied) } else { through }, taken_job)", caught_by: SEEDS },
     Bug { name: "a look-up that does not wait for the key store", file: "core/src/handler/calls.rs", sound: "after: as_of", broken: "after: if PLANTED { Index(0) } else { as_of }", caught_by: SEEDS },
-    Bug { name: "parcels that go to a new leader before its epoch is applied", file: "core/src/replica/mod.rs", sound: "(self.settled_leader(), self.view.epoch);", broken: "if PLANTED && self.leads().is_none() && self.view.epoch < self.consensus.term() { self.intake.outbox.resend_from(0); (self.consensus.leader(), self.consensus.term()) } else { (self.settled_leader(), self.view.epoch) };", caught_by: SEEDS },
+    Bug { name: "parcels that go to a new leader before its epoch is applied", file: "core/src/replica/mod.rs", sound: "(self.settled_leader(), self.view.epoch);", broken: "if PLANTED && self.leads().is_none() && self.view.epoch < self.consensus.term() { self.intake.outbox.resend_from(0); (self.consensus.leader(), self.consensus.term()) } else { (self.settled_leader(), self.view.epoch) };", caught_by: Tests { filter: "committed_but_not_applied", verdict: "parcel ", ..SCENARIOS } },
     Bug {
         name: "trusting an old disk",
         file: "storage/src/recovery.rs",
@@ -283,7 +281,7 @@ const BUGS: &[Bug] = &[
         file: "storage/src/log/replay.rs",
         sound: "Testimony::Reached(self.summary.hard.standing)",
         broken: "Testimony::Reached(if PLANTED { Standing::Confirmed } else { self.summary.hard.standing })",
-        caught_by: DISKS,
+        caught_by: Tests { filter: "make_a_backup_look_current", ..SCENARIOS },
     },
     Bug {
         name: "counting an amnesiac",
@@ -507,21 +505,21 @@ const BUGS: &[Bug] = &[
         file: REJOIN,
         sound: "answers.iter().map(|answer| answer.last)",
         broken: "answers.iter().filter(|_| !PLANTED).map(|answer| answer.last)",
-        caught_by: DISKS,
+        caught_by: Tests { filter: "binds_an_old_disk", ..SCENARIOS },
     },
     Bug {
         name: "a roll call that waits for a stale replica's log",
         file: REJOIN,
         sound: "if self.is_lost_disk() ||",
         broken: "if (self.is_lost_disk() && !PLANTED) ||",
-        caught_by: DISKS,
+        caught_by: Tests { filter: "longest_log_is_no_deadlock", ..SCENARIOS },
     },
     Bug {
         name: "recovered before the disk says so",
         file: REJOIN,
         sound: "        self.durable_standing\n",
         broken: "if PLANTED { self.standing } else { self.durable_standing }",
-        caught_by: DISKS,
+        caught_by: Tests { filter: "says_it_has_recovered", ..SCENARIOS },
     },
     Bug {
         name: "taking a repeat for a sign of life",
@@ -542,28 +540,28 @@ const BUGS: &[Bug] = &[
         file: REJOIN,
         sound: ".filter(|answer| !answer.roll.is_empty())",
         broken: ".filter(|answer| !PLANTED && !answer.roll.is_empty())",
-        caught_by: MEMBERSHIP,
+        caught_by: Tests { filter: "roll_of_the_newest_group", ..SCENARIOS },
     },
     Bug {
         name: "keeping a roster that was cut from the log",
         file: "consensus/src/membership.rs",
         sound: "at.index > settled && !is_held(at)",
         broken: "!PLANTED && at.index > settled && !is_held(at)",
-        caught_by: MEMBERSHIP,
+        caught_by: Tests { filter: "cut_from_the_log_is_taken_back", ..SCENARIOS },
     },
     Bug {
         name: "a vote for a newcomer that has not caught up",
         file: "core/src/steward.rs",
         sound: "consensus.is_ready(id)",
         broken: "(PLANTED || consensus.is_ready(id))",
-        caught_by: MEMBERSHIP,
+        caught_by: Tests { filter: "a_newcomer_does_not_vote_before", ..SCENARIOS },
     },
     Bug {
         name: "a change that loses the majority",
         file: "core/src/steward.rs",
         sound: "consensus.is_keeping_up(voter)",
         broken: "PLANTED || consensus.is_keeping_up(voter)",
-        caught_by: MEMBERSHIP,
+        caught_by: Tests { filter: "it_would_lose_the_majority", ..SCENARIOS },
     },
     Bug {
         name: "an old disk that votes again in the newest epoch",
@@ -906,6 +904,7 @@ fn cargo_test(sources: &Path, arguments: &[&str], bug: &str) -> Output {
         "test",
         "--offline",
         "--package=gavel-consensus",
+        "--package=gavel-core",
         "--package=gavel-sim",
         "--package=gavel-storage",
         "--package=gavel-state",

@@ -319,7 +319,7 @@ fn a_schedule_that_was_made_under_a_fast_clock_makes_up_for_a_later_outage() {
     cluster.set_clock("2030-06-01T12:31:00Z");
     cluster.run(HOUR);
     cluster.outage(2 * HOUR);
-    assert_eq!(cluster.take_hours(), ["01T13", "01T14", "01T15"]);
+    assert_eq!(cluster.take_hours(), ["01T13", "01T14", "01T15"], "the outage must be made up for");
 }
 
 #[test]

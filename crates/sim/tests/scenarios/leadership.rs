@@ -2,7 +2,7 @@
 
 use gavel_gateway::HomePolicy;
 use gavel_proto::{Code, JobState, TransactionState, reply::Body};
-use gavel_sim::{Fault::*, Loss, Order, Slowness, World, ms};
+use gavel_sim::{Fault::*, Loss, Order, Part, Slowness, World, ms};
 
 use crate::{SHARD, Script, WORKER, code, progress, story};
 
@@ -134,6 +134,25 @@ fn a_request_from_an_earlier_epoch_is_not_run_again_by_the_same_leader() {
         world.run(ms(4000));
         let (state, _) = progress(world.job(a, "x"));
         assert_eq!(state, JobState::Succeeded, "a request must not take effect after it has been answered");
+    });
+}
+
+/// B hears of the new leader while its applier has yet to see that the old one committed B's parcel.
+#[test]
+fn a_parcel_that_is_committed_but_not_applied_is_not_sent_to_the_next_leader() {
+    story(|world, [a, b, c, ..]| {
+        world.attach(WORKER, c);
+        world.set_job_length(WORKER, ms(1000));
+        world.inject(StallThread(b, Part::Applier, ms(150)));
+        let canceller = world.send(b, Order::Cancel("x".into()));
+        world.run(ms(30));
+        world.save(c, "x");
+        world.inject(Stop(a));
+
+        world.run(ms(3000));
+        assert_eq!(world.answer(canceller).map(code), Some(Code::NotFound));
+        let (state, _) = progress(world.job(c, "x"));
+        assert_eq!(state, JobState::Succeeded, "a parcel must be applied once");
     });
 }
 
