@@ -28,7 +28,7 @@ Instructions are for each operation of `examples/apply.rs`, by Callgrind, from 7
 | the applier finds attached shards in an array and watchers through a filter, and prefetches a message's rows | not timed apart |
 | the archive encodes records where they lie, and reads skip records without building them | its thread, from 3.1 to 3.3 down to 2.2 to 3.0 |
 | a ledger keeps its parts in a queue, and encodes them only to save them; the lab does without formatting | shards, from 8.6 to 9.3 down to 8.1. The lab's shards keep nothing, so a real one gains less |
-| snapshots are up to three times as far apart while the log is quick | their thread took 0.1 to 0.8 cores, and 0.2 to 0.6 before. Runs of 6 s cannot show it. A restart was not timed |
+| a replica skips up to two turns to take a snapshot while the log is quick | their thread took 0.1 to 0.8 cores, and 0.2 to 0.6 before. Runs of 6 s cannot show it. A restart was not timed |
 | scattered repeats cause no screening. One in 200 had caused it for a sixth of all submissions | the `check` stage, from 1.3 to 4.4 ms to nothing in row A, and from 5.6 to 0.1 in B |
 | the room for a vote's detail is freed when the vote comes | not timed apart. Afterwards, metrics read during five overloads had no `shard_unavailable` |
 | a large Rust batch keeps refused calls in line for the retry budget; short requests are hashed in one call | not timed apart |

@@ -133,7 +133,7 @@ pub struct Tuning {
     #[arg(long, default_value_t = Settings::default().max_embedded_streams)]
     pub max_embedded_streams: u32,
 
-    /// How much log is applied between snapshots
+    /// How much log is applied between snapshots. It is up to three times this while the log grows by over 32 MiB a second
     #[arg(long, default_value_t = Settings::default().snapshot_every_bytes as u64 / MIB, value_parser = value_parser!(u64).range(1..=1 << 20))]
     pub snapshot_every_mib: u64,
 

@@ -26,6 +26,7 @@ pub(super) struct Snapshots {
     pub(super) shortcut_below: u64,
     applied_bytes: usize,
     taken_at: Duration,
+    skipped_turns: usize,
     /// While a snapshot is being saved, what they will be told of that.
     saving: Option<u64>,
     trim_due: bool,
@@ -50,9 +51,20 @@ impl Snapshots {
         self.applied_bytes += bytes;
     }
 
-    fn is_due(&self, every_bytes: usize, now: Duration) -> bool {
+    fn note_taken(&mut self, now: Duration) {
+        (self.applied_bytes, self.skipped_turns, self.taken_at) = (0, 0, now);
+    }
+
+    /// Only whole turns are skipped. If time alone could end the wait, a lull would put every replica in step for good.
+    fn is_due(&mut self, every_bytes: usize, now: Duration) -> bool {
+        let turn = self.skipped_turns + 1;
+        if self.applied_bytes < every_bytes * turn {
+            return false;
+        }
         let is_recent = now.saturating_sub(self.taken_at).as_secs_f64() * FULL_RATE_BYTES_PER_S < every_bytes as f64;
-        self.applied_bytes >= every_bytes * if is_recent { LONGEST_STRETCH } else { 1 }
+        let skips = is_recent && turn < LONGEST_STRETCH;
+        self.skipped_turns += usize::from(skips);
+        !skips
     }
 }
 
@@ -61,17 +73,18 @@ impl Replica {
         let snapshots = &mut self.snapshots;
         // With a large backlog, snapshots come less often, so that they never write much more than the log does.
         let backlog = self.view.transaction_bytes + self.view.job_bytes;
-        let is_due =
-            snapshots.is_due(self.settings.snapshot_every_bytes, self.uptime) && snapshots.applied_bytes >= backlog / 2;
+        let is_due = |it: &mut Snapshots| {
+            it.is_due(self.settings.snapshot_every_bytes, self.uptime) && it.applied_bytes >= backlog / 2
+        };
         // Until a snapshot follows the import, the keys are on the disk twice, and a start would import them again.
         let has_just_imported = self.view.has_imported_keys()
             && self.view.archive_format.is_some_and(|format| format.since > snapshots.saved);
-        if snapshots.saving.is_none() && (is_due || has_just_imported) {
+        if snapshots.saving.is_none() && (is_due(snapshots) || has_just_imported) {
             // Open work must be copied whole, so it spares nothing.
             let open = (self.view.open_transactions + self.view.open_jobs) as u64;
             let shortcut_below = self.view.operations.saturating_sub(open + self.settings.shortcut_operations);
-            (snapshots.saving, snapshots.applied_bytes) = (Some(shortcut_below), 0);
-            snapshots.taken_at = self.uptime;
+            snapshots.saving = Some(shortcut_below);
+            snapshots.note_taken(self.uptime);
             self.intake.to_applier.push(ReplicaToApplier::TakeSnapshot(self.consensus.term()));
         }
         if std::mem::take(&mut snapshots.trim_due) {
@@ -157,5 +170,27 @@ mod tests {
             })
         };
         assert_eq!([1, 32, 64, 1000].map(distance_mib), [128, 128, 256, 384].map(Some));
+    }
+
+    #[test]
+    fn replicas_still_take_turns_after_a_burst_and_a_lull() {
+        const EVERY_MIB: usize = 125;
+        for head_start in [0, 25, 50, 75, 100] {
+            let mut snapshots = Snapshots { applied_bytes: head_start << 20, ..Snapshots::default() };
+            let (mut now, mut log_mib, mut taken) = (Duration::from_secs(60), 0, Vec::new());
+            for (ticks, mib_per_tick) in [(350, 1), (1000, 0), (350, 1)] {
+                for _ in 0..ticks {
+                    now += Duration::from_millis(10);
+                    log_mib += mib_per_tick;
+                    snapshots.note_applied(mib_per_tick << 20);
+                    if snapshots.is_due(EVERY_MIB << 20, now) {
+                        snapshots.note_taken(now);
+                        taken.push(log_mib);
+                    }
+                }
+            }
+            let is_its_turn = |mib: &usize| (mib + head_start).is_multiple_of(EVERY_MIB);
+            assert!(taken.len() > 1 && taken.iter().all(is_its_turn), "{taken:?} after a start of {head_start}");
+        }
     }
 }
