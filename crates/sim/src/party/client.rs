@@ -94,7 +94,7 @@ impl Client {
         } else if let reply::Body::Problem(problem) = &answer
             && persists
             && problem.code().is_retryable()
-            && !self.would_hold_up_the_reopening(problem.code(), &sent.order, env)
+            && !self.would_hold_up_the_reopening(problem, &sent.order, env)
         {
             if problem.code() == Code::Overloaded && self.retry_at <= env.now {
                 self.retry_at = env.now + ms(problem.retry_after_ms.into());
@@ -105,7 +105,7 @@ impl Client {
 
     /// A queue that is full of what a restore has kept has no room until the reopening, for which the operator may be
     /// waiting until every client has stopped.
-    fn would_hold_up_the_reopening(&self, code: Code, order: &Order, env: &Env) -> bool {
+    fn would_hold_up_the_reopening(&self, problem: &gavel_proto::Problem, order: &Order, env: &Env) -> bool {
         let model = &env.referee.log.model;
         let is_awaited = self.next_idea_at.is_none() && model.is_closed() && env.referee.restores.resends_everything;
         let jobs = match order {
@@ -117,7 +117,8 @@ impl Client {
             let summary = model.count_queues().by_name().remove(queue).unwrap_or_default();
             summary.delayed > 0 && summary.ready + summary.running == 0
         };
-        code == Code::Overloaded && is_awaited && jobs.iter().any(|job| has_only_delayed_jobs(&job.queue))
+        let is_full = |queue: &str| problem.detail.contains(&format!("queue {queue:?}, which has used its share"));
+        is_awaited && jobs.iter().any(|job| is_full(&job.queue) && has_only_delayed_jobs(&job.queue))
     }
 
     pub(super) fn wake(&mut self, transport: &mut Transport, env: &mut Env) {
