@@ -1,6 +1,7 @@
-//! Ids are stored, so a key must keep the one that format 4 gave its text.
+//! Ids and fingerprints are stored, so each must stay as format 4 made it.
 
-use gavel_types::{KeyId, Kind};
+use gavel_format4::convert;
+use gavel_types::{Fingerprinted, KeyId, Kind, TransactionSpec};
 use proptest::prelude::*;
 
 proptest! {
@@ -12,5 +13,19 @@ proptest! {
     ) {
         let key = stem + &suffix;
         prop_assert_eq!(KeyId::as_written(Kind::Job, &key).0, gavel_format4::KeyId::new(gavel_format4::Kind::Job, &key).0);
+    }
+}
+
+/// Each way that JSON can end, near misses, and lengths on both sides of where hashing goes piecemeal.
+const PAYLOAD: &str = r#"[ \n]?(true|false|null|-?[0-9]{1,2}|\[1, 2\]|\{"b": 1, "a": 2\}|"(\\u0061)?x{0,3000}"|[a-z]{0,3})[ \t\r\n\x0c]{0,2}"#;
+
+proptest! {
+    #[test]
+    fn a_transaction_has_the_fingerprint_that_format_4_gave_it(payloads in prop::collection::vec(PAYLOAD, 0..64)) {
+        let part = |payload: String| gavel_format4::PartSpec { shard: "s".into(), payload: payload.into() };
+        let parts = payloads.into_iter().map(part).collect();
+        let old = gavel_format4::TransactionSpec { parts, jobs: Vec::new(), completes: None, vote_timeout: Default::default() };
+        let expected = convert(&gavel_format4::Fingerprinted::fingerprint(&old));
+        prop_assert_eq!(convert::<TransactionSpec>(&old).fingerprint(), expected);
     }
 }
