@@ -218,8 +218,9 @@ fn has_job_beside_free_slot(state: &State) -> bool {
     let workers = state.review_workers();
     let free = workers.iter().filter(|worker| worker.running < worker.slots as usize);
     free.flat_map(|worker| jobs.iter().map(move |job| (worker, job))).any(|(worker, job)| {
+        let has_limits = state.queues.limits(job.queue()) != Default::default();
         let could_start = job.is_ready()
-            && !state.queues.is_held_back(job.queue())
+            && !(has_limits && state.queues.is_held_back(job.queue()))
             && worker.queues.contains(state.queues.name(job.queue()));
         let has_pages = state.queues.shelved(job.queue()).is_some();
         let mut served = worker.queues.iter().filter_map(|queue| state.queues.find(queue));
@@ -286,6 +287,8 @@ impl Told {
 
 /// Lets every deadline pass, and has healthy participants do all that they are asked.
 fn heal(log: &mut Log, told: &mut Told) {
+    // A `run_at` rightly waits for a wall clock that has gone back.
+    log.wall = log.wall.max(START);
     log.configure(|_| {});
     told.hear(log, &[]);
     let sessions: std::collections::BTreeSet<_> = log.state.worker_sessions().collect();
