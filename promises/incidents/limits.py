@@ -98,8 +98,8 @@ async def queues_keep_their_limits(cluster: Cluster, load: Load) -> None:
     await ending.each(((load, job) for job in narrow + slow), queues.save, 16)
     began = time.time()
     await queues.workers_for(load, "slow")
-    for worker in await queues.workers_for(load, "narrow"):
-        queues.release_soon(load, worker, 0.15)
+    for sdk in SDKS:
+        queues.release_soon(load, await load.worker(sdk, "narrow"), 0.15)
     async with failovers.recurring(cluster):
         await asyncio.sleep(5)
     with site.outage():
