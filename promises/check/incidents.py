@@ -209,6 +209,7 @@ TIMING_TRIALS = {
     "deadlines": "deadlines_end_while_work_is_saved",
     "gone": "a_shard_that_is_gone_locks_nothing",
     "names": "a_name_with_several_addresses_gives_failover",
+    "newcomers": "an_sdk_is_let_in_or_promptly_refused",
     "payloads": "the_largest_payload_gets_through",
     "room": "full_disks_refuse_only_new_work",
     "slots": "slow_jobs_leave_slots_to_other_queues",

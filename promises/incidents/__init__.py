@@ -18,6 +18,7 @@ from . import (
     leases,
     limits,
     links,
+    newcomers,
     newer_requests,
     operators,
     participants,
@@ -37,7 +38,7 @@ from . import (
 
 # The longest come first, so that the others run beside them.
 SUBJECTS = [combined, power, reopening, upgrades, restores, reverts, workers, retries, follow_ups, keys]
-SUBJECTS += [shelves, limits, bulk, schedules, stuck]
+SUBJECTS += [shelves, limits, bulk, schedules, stuck, newcomers]
 SUBJECTS += [leases, clocks, disks, links, requests, jobs, participants, operators]
 SUBJECTS += [archives, batches, aborts, endings, surroundings, newer_requests]
 INCIDENTS = {incident.__name__: incident for subject in SUBJECTS for incident in subject.INCIDENTS}

@@ -126,10 +126,13 @@ class Load:
         (self.site.disk / name).mkdir(exist_ok=True)
         return self._agent(sdk, "shard", name, [name, self.site.disk / name])
 
-    async def _agent(self, sdk, role, name, arguments, given=None, machine=network.PROGRAMS, token=None, fixed=False):
+    async def _agent(
+        self, sdk, role, name, arguments, given=None, machine=network.PROGRAMS, token=None, fixed=False, named=True
+    ):
         site = self.site
         env = {name: value for name, value in os.environ.items() if not name.startswith("GAVEL_")}
-        env |= {"GAVEL_ENDPOINTS": ",".join(map(site.listen, given or site.endpoints)), "GAVEL_CLUSTER": CLUSTER}
+        env |= {"GAVEL_ENDPOINTS": ",".join(map(site.listen, given or site.endpoints))}
+        env |= {"GAVEL_CLUSTER": CLUSTER} if named else {}
         env |= {"GAVEL_FIXED_ENDPOINTS": "true"} if fixed else {}
         if site.credentials:
             env["GAVEL_CA_FILE"] = str(site.credentials / "ca.pem")
