@@ -231,7 +231,9 @@ impl ShardHost {
             Stopped::Storage(_) => {}
             // A dead process's last claim may land just after its successor has asked who holds the name.
             Stopped::Replaced(_) => env.referee.count("participants replaced"),
-            Stopped::Quarantined(_) if env.referee.log.model.shard_removal(&self.name).is_some() => {
+            Stopped::Quarantined(why)
+                if why.contains("was removed") && env.referee.log.model.shard_removal(&self.name).is_some() =>
+            {
                 self.swap_in_current_disk();
                 self.is_removed = true;
             }

@@ -68,15 +68,18 @@ impl Referee {
         let spec = self.keys.by_origin[origin].transaction().expect("it is a transaction");
         let votes: Vec<_> = status.parts.iter().map(|(_, vote)| vote.as_ref().map(|vote| vote.yes)).collect();
         assert_eq!(votes.len(), spec.parts.len(), "{key}'s record must have every part");
-        for (part, (_, recorded)) in spec.parts.iter().zip(&status.parts) {
+        for (position, (part, (_, recorded))) in spec.parts.iter().zip(&status.parts).enumerate() {
             let vote = recorded.as_ref().map(|vote| vote.yes);
             let agrees = !part.payload.ends_with(REFUSE.as_bytes());
             assert!(vote.is_none_or(|yes| yes == agrees), "{key}'s record must have the votes that were cast");
             let expected = agrees.then_some(if committed { Deed::Commit } else { Deed::Abort });
             // Only a part that was aborted before its vote was counted may have been skipped.
             let found = diaries.remove(&part.payload[..]).or(expected.filter(|_| !committed && vote.is_none()));
-            // A removed shard may stop short, but then a commit must not read as applied.
-            let may_stop_short = self.log.model.shard_removal(&part.shard).is_some() && !(committed && status.applied);
+            // A removed shard may stop short, but then its part of a commit must read as written off.
+            let is_removed = self.log.model.shard_removal(&part.shard).is_some();
+            let is_written_off = status.written_off >> position & 1 == 1;
+            assert!(!is_written_off || (is_removed && committed), "{key} must write off only a removed shard's commit");
+            let may_stop_short = is_removed && (!committed || (is_written_off && !status.applied));
             if !(may_stop_short && found == Some(Deed::Prepare)) {
                 assert_eq!(found, expected, "every shard must apply {key}'s decision");
             }

@@ -15,6 +15,8 @@ use crate::clock::true_wall;
 
 /// The operator cancels so many jobs at a time.
 const MOST_CANCELLED: usize = 6;
+/// A leap is a step of over 10 s, so the clock is wrong by more than this on one side of it.
+const HALF_A_LEAP_MS: u64 = 5000;
 
 #[derive(Default)]
 pub(super) struct ScheduleReferee {
@@ -26,7 +28,7 @@ pub(super) struct ScheduleReferee {
     made_by_lost_clusters: BTreeSet<(Name, UnixMillis)>,
     /// The latest tick of each revision of each schedule, if the cluster's time has been right ever since.
     latest: BTreeMap<(u64, u64), UnixMillis>,
-    /// The true time at which the cluster's was last wrong. An earlier tick may have been passed over by a leap.
+    /// The true time at which the cluster's was last far out. An earlier tick may have been passed over by a leap.
     wrong_at: UnixMillis,
 }
 
@@ -45,8 +47,10 @@ impl Referee {
             }
         }
         let true_time = true_wall(self.retention.appended_at(*position));
-        if batch.wall != true_time {
+        if batch.wall.0.abs_diff(true_time.0) > HALF_A_LEAP_MS {
             self.schedules.wrong_at = true_time;
+        }
+        if batch.wall != true_time {
             self.schedules.latest.clear();
         }
         self.note_schedules();
