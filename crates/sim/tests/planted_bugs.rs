@@ -268,7 +268,7 @@ const BUGS: &[Bug] = &[
     Bug { name: "a proposal that is taken after its closing", file: "core/src/replica/intake.rs", sound: "if closing == self.closings {", broken: "if PLANTED && closing != self.closings { self.outbox.push(parcel, Vec::new()); } else if closing == self.closings {", caught_by: SEEDS },
     Bug { name: "a look-up that is dated by the applier's view", file: "core/src/handler/calls.rs", sound: "self.submit(ticket, through, taken_job)", broken: "self.submit(ticket, if PLANTED { through.max(self.view.applied) } else { through }, taken_job)", caught_by: SEEDS },
     Bug { name: "a look-up that does not wait for the key store", file: "core/src/handler/calls.rs", sound: "after: as_of", broken: "after: if PLANTED { Index(0) } else { as_of }", caught_by: SEEDS },
-    Bug { name: "parcels that go to a new leader before its epoch is applied", file: "core/src/replica/mod.rs", sound: "(self.settled_leader(), self.view.epoch);", broken: "if PLANTED && self.leads().is_none() && self.view.epoch < self.consensus.term() { self.intake.outbox.resend_from(0); (self.consensus.leader(), self.consensus.term()) } else { (self.settled_leader(), self.view.epoch) };", caught_by: Tests { filter: "committed_but_not_applied", verdict: "parcel ", ..SCENARIOS } },
+    Bug { name: "parcels that go to a new leader before its epoch is applied", file: "core/src/replica/mod.rs", sound: "(self.settled_leader(), self.view.epoch);", broken: "if PLANTED && self.leads().is_none() && self.view.epoch < self.consensus.term() { self.intake.outbox.resend_from(0); (self.consensus.leader(), self.consensus.term()) } else { (self.settled_leader(), self.view.epoch) };", caught_by: Tests { filter: "committed_but_not_applied", verdict: "must be applied once", ..SCENARIOS } },
     Bug {
         name: "trusting an old disk",
         file: "storage/src/recovery.rs",
@@ -796,14 +796,14 @@ const BUGS: &[Bug] = &[
         file: "core/src/applier/questions.rs",
         sound: "&& call.has_later_record =>",
         broken: "&& call.has_later_record && !PLANTED =>",
-        caught_by: SEEDS,
+        caught_by: Tests { target: "--lib", filter: "only_after_the_job_has_finished", verdict: "nothing has been saved" },
     },
     Bug {
         name: "a repeat of a shelved job is answered without a barrier",
         file: "core/src/handler/calls.rs",
         sound: "if shelved.is_some() => self.forward(ticket, &Outgoing::Barrier),",
         broken: "if shelved.is_some() => if PLANTED { self.place(ticket, shelved, false, through) } else { self.forward(ticket, &Outgoing::Barrier) },",
-        caught_by: SEEDS,
+        caught_by: Tests { target: "--lib", filter: "a_repeat_of_a_shelved_job", verdict: "must not give old news" },
     },
     Bug {
         name: "a new leader reads the shelf under an old epoch",

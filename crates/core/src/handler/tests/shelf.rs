@@ -38,6 +38,13 @@ pub(super) fn unshelve(fixture: &mut Fixture, for_good: bool) {
     assert_eq!(fixture.state().shelved_jobs(), usize::from(!for_good));
 }
 
+fn commit_and_hold_look_up(fixture: &mut Fixture) -> LookUp {
+    fixture.flush();
+    let (time, parcels) = (fixture.state().time(), mem::take(&mut fixture.parcels));
+    fixture.apply(Batch { time, wall: UnixMillis(0), directives: Vec::new(), parcels }.encode());
+    fixture.take_look_ups().remove(0)
+}
+
 #[track_caller]
 fn state_in(fixture: &Fixture, call: u64) -> JobState {
     match fixture.answer_to(call) {
@@ -62,11 +69,7 @@ fn a_job_that_moves_while_the_disk_is_read_is_still_read_or_cancelled() {
             let (action, until) =
                 if cancels { (Action::Cancel, Milestone::Finished) } else { (Action::Read, Milestone::Saved) };
             let call = fixture.call(Kind::Job, "cold", action, until);
-            fixture.flush();
-            let (time, parcels) = (fixture.state().time(), mem::take(&mut fixture.parcels));
-            fixture.apply(Batch { time, wall: UnixMillis(0), directives: Vec::new(), parcels }.encode());
-
-            let LookUp { ticket, key, .. } = fixture.take_look_ups().remove(0);
+            let LookUp { ticket, key, .. } = commit_and_hold_look_up(&mut fixture);
             let shelved = fixture.pages[0].find(key).map(Box::new).filter(|_| sees_old_row);
             let through = fixture.state().applied();
             move_it(&mut fixture);
@@ -77,6 +80,34 @@ fn a_job_that_moves_while_the_disk_is_read_is_still_read_or_cancelled() {
             assert_eq!(state_in(&fixture, call), expected);
         }
     }
+}
+
+#[test]
+fn a_read_that_the_disk_answers_only_after_the_job_has_finished_still_finds_it() {
+    let mut fixture = with_shelved_job();
+    let read = fixture.call(Kind::Job, "cold", Action::Read, Milestone::Saved);
+    let ticket = commit_and_hold_look_up(&mut fixture).ticket;
+    fixture.call(Kind::Job, "cold", Action::Cancel, Milestone::Finished);
+    fixture.settle();
+
+    let (record, through) = (Some(Box::new(fixture.records[0].1.clone())), fixture.state().applied());
+    fixture.handler().take_found(Found { ticket, record, shelved: None, taken_job: None, through });
+    fixture.settle();
+    assert_eq!(state_in(&fixture, read), JobState::Cancelled);
+}
+
+#[test]
+fn a_repeat_of_a_shelved_job_is_answered_only_once_the_replica_has_caught_up() {
+    let mut fixture = with_shelved_job();
+    fixture.claim_worker();
+    fixture.settle();
+    let repeat = fixture.enqueue("cold", 0, Milestone::Saved);
+    fixture.flush();
+
+    // The other replicas applied this entry before the call began.
+    unshelve(&mut fixture, true);
+    fixture.settle();
+    assert_eq!(state_in(&fixture, repeat), JobState::Running, "a replica that is behind must not give old news");
 }
 
 #[test]
