@@ -301,15 +301,10 @@ impl World {
                 client.next_idea_at = None;
             }
         }
-        // Long enough for whatever is still in the network to land.
-        let mut quiet_for = Duration::ZERO;
         let deadline = self.env.now + FINISH_WITHIN;
-        while quiet_for < ms(500) {
-            assert!(self.env.now < deadline, "all work must finish: {}", self.describe());
-            let operations = self.env.referee.log.model.operations();
-            self.run(ms(50));
-            let is_quiet = self.is_idle() && operations == self.env.referee.log.model.operations();
-            quiet_for = if is_quiet { quiet_for + ms(50) } else { Duration::ZERO };
+        self.await_quiet(deadline);
+        while !self.mend_archives().expect("every archive must be readable") {
+            self.await_quiet(deadline);
         }
         let shards = self.parties.iter_mut().take(self.env.profile.shards);
         let diaries = shards.flat_map(|party| party.shard().diary().collect::<Vec<_>>()).collect();
@@ -322,6 +317,18 @@ impl World {
             });
         }
         self.env.referee.close(diaries);
+    }
+
+    fn await_quiet(&mut self, deadline: Duration) {
+        // Long enough for whatever is still in the network to land.
+        let mut quiet_for = Duration::ZERO;
+        while quiet_for < ms(500) {
+            assert!(self.env.now < deadline, "all work must finish: {}", self.describe());
+            let operations = self.env.referee.log.model.operations();
+            self.run(ms(50));
+            let is_quiet = self.is_idle() && operations == self.env.referee.log.model.operations();
+            quiet_for = if is_quiet { quiet_for + ms(50) } else { Duration::ZERO };
+        }
     }
 
     fn is_idle(&self) -> bool {

@@ -1,7 +1,7 @@
 //! Copies snapshots and the archive's pages between replicas, and checks that the replicas' pages are equal.
 
 use gavel_core::Input;
-use gavel_storage::{Error, Part, Result, Span, snapshot};
+use gavel_storage::{Damage, Error, KeyStore, Part, Result, Span, snapshot};
 
 use crate::{
     group::{self, id},
@@ -72,18 +72,40 @@ impl World {
         Ok(())
     }
 
+    fn archives(&self) -> Vec<(usize, KeyStore)> {
+        let members = self.env.referee.log.roster().ids().map(group::machine);
+        members.map(|machine| (machine, self.machines[machine].storage.key_store().clone())).collect()
+    }
+
     /// Lets each scrub finish. The cluster must be idle, and free of faults.
-    pub(crate) fn compare_archives(&mut self) -> Result<()> {
-        let members = Vec::from_iter(self.env.referee.log.roster().ids().map(group::machine));
-        let stores = Vec::from_iter(members.iter().map(|&machine| self.machines[machine].storage.key_store().clone()));
-        for (&machine, store) in members.iter().zip(&stores) {
+    ///
+    /// As in the server, a replica that needs a damaged page that every other has deleted stops, and is rebuilt.
+    /// Returns false if one has stopped.
+    pub(crate) fn mend_archives(&mut self) -> Result<bool> {
+        let archives = self.archives();
+        for (machine, store) in &archives {
             for part in [Part::ALL; 2].concat() {
                 while !store.scrub(part)? {}
             }
-            self.try_repair(machine)?;
+            self.try_repair(*machine)?;
             while store.tidy()? {}
-        }
 
+            let is_lost = |damage: &Damage| {
+                let mut others = archives.iter().filter(|(other, _)| other != machine);
+                damage.is_needed && others.all(|(_, it)| matches!(it.pages(&damage.span), Err(Error::Unusable(_))))
+            };
+            let can_be_rebuilt = archives.len() > 2;
+            if can_be_rebuilt && store.damage()?.iter().any(is_lost) {
+                let error = Error::Damaged("no other replica has a page that is needed".into());
+                self.machines[*machine].fail(&error, &mut self.env);
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    pub(crate) fn compare_archives(&mut self) -> Result<()> {
+        let stores = Vec::from_iter(self.archives().into_iter().map(|(_, store)| store));
         let first = stores[0].pin_current()?;
         for store in &stores[1..] {
             let other = store.pin_current()?;
