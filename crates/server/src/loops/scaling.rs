@@ -29,10 +29,11 @@ const MOST_DOUBLINGS: u32 = 4;
 /// Work costs about so many times as much on two loops as on one.
 const COST_OF_SPLITTING: f64 = 1.6;
 
-/// How often busy loops poll. Each hop to one of them waits up to that long.
+/// How often a busy loop polls for a crowd, whose every call has packets of its own. Each hop waits up to that long.
 const POLL_EVERY: Duration = Duration::from_micros(200);
-/// The same while several serve a crowd, whose every call has packets of its own.
-const POLL_CROWD_EVERY: Duration = Duration::from_millis(1);
+/// The same while several serve it.
+const POLL_SEVERAL_EVERY: Duration = Duration::from_millis(1);
+/// With fewer, calls already share packets, and polling would lengthen their slowest waits.
 const CROWD_CONNECTIONS: u64 = 1000;
 /// While all together are less busy than this, as with a lone caller, every packet wakes its loop at once.
 const PACED_SHARE: f64 = 0.35;
@@ -108,9 +109,9 @@ impl Scaler {
 
     pub(super) fn poll_interval(&self, loops: &[Work], period: Duration, connections: u64) -> Duration {
         match self.extra {
-            _ if busy(loops) < period.mul_f64(PACED_SHARE) => Duration::ZERO,
-            1.. if connections >= CROWD_CONNECTIONS => POLL_CROWD_EVERY,
-            _ => POLL_EVERY,
+            _ if connections < CROWD_CONNECTIONS || busy(loops) < period.mul_f64(PACED_SHARE) => Duration::ZERO,
+            0 => POLL_EVERY,
+            _ => POLL_SEVERAL_EVERY,
         }
     }
 
