@@ -239,7 +239,7 @@ struct Told {
     decisions: HashMap<Key, Step>,
     attempts: HashMap<Key, u32>,
     token: Token,
-    jobs_with_keys: usize,
+    jobs_with_keys: std::collections::BTreeSet<KeyId>,
 }
 
 impl Told {
@@ -250,7 +250,7 @@ impl Told {
                 Command::Begin(transaction, _) => &transaction.spec.jobs,
                 _ => &[],
             };
-            self.jobs_with_keys += jobs.iter().filter(|job| job.spec.concurrency.is_some()).count();
+            self.jobs_with_keys.extend(jobs.iter().filter(|job| job.spec.concurrency.is_some()).map(|job| job.id));
         }
         for effect in &log.effects {
             match effect {
@@ -298,8 +298,18 @@ fn heal(log: &mut Log, told: &mut Told) {
     told.hear(log, &[]);
     log.entry(Vec::new(), &QUEUES.map(|queue| limit(queue, false, None, None)));
     told.hear(log, &[]);
-    // Jobs that share a concurrency key take a round each.
-    for _ in 0..4 + told.jobs_with_keys {
+    work_for_rounds(4, log, told);
+    assert_eq!(log.state.open_transactions(), 0);
+    // Only jobs that share a concurrency key may be left, and they take a round each.
+    let is_open =
+        |&&id: &&KeyId| log.state.open(id).is_some() || (log.shelved(id).is_some() && !log.disk.contains_key(&id));
+    let left = told.jobs_with_keys.iter().filter(is_open).count();
+    assert!(log.state.open_jobs() <= left);
+    work_for_rounds(left, log, told);
+}
+
+fn work_for_rounds(rounds: usize, log: &mut Log, told: &mut Told) {
+    for _ in 0..rounds {
         while log.take_due_step() {
             told.hear(log, &[]);
         }
