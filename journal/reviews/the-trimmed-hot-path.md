@@ -25,7 +25,7 @@ The log is trimmed only after a snapshot, so it can pass `log-mib` by 384 MiB wh
 
 Three were wider than their causes:
 
-- The state's properties give every log one more round for each job with a concurrency key that was ever submitted. **That is not mended:** all other work should still have to end in four.
+- The state's properties gave every log one more round for each job with a concurrency key that was ever submitted. Now all other work must end in four.
   The extra rounds had hidden a fault in the test: a `run_at` in 2040 rightly outwaits four rounds on a clock that has gone back to 1970. Healing now mends the clock.
 - They believed the state that a queue was held back. Now the queue must also have limits.
 - A simulated client gave up before a reopening on any `overloaded`. Now the refusal must name the full queue.
