@@ -20,11 +20,13 @@ from multiprocessing import get_context
 from pathlib import Path
 from typing import Any
 
-import gavel
 import grpc
-from gavel.v1 import queues_pb2, types_pb2
 from google.protobuf.json_format import ParseDict
 from interfaces import PORT, main, run, seconds_for
+
+# isort: split
+import gavel
+from gavel.v1 import queues_pb2, types_pb2
 
 Json = dict[str, Any]
 Call = Callable[..., object]
