@@ -9,8 +9,9 @@ All runs were on a busy machine with 32 cores, so processor time says more than 
 | 1 | the same, with that mended | passed, in 3,488 s of processor time | **two were still not caught** when stopped, after 127 s and about 300 s of processor time. Three more were stopped once their scenario had failed |
 | 2 | ee7acf56, with stricter checks and a new test | passed, in 3,332 s | the seeds and scenarios caught all of theirs, in 515 s. **One was missed** by the unit test that it had just been given |
 | 3 | ffdbc29f, by `scripts/test` | **seed 1360 failed.** Seeds 1361 to 1999 passed apart. The stage was stopped for the fix | all caught, in 0:46, 0:49, 0:56 and 1:33 on four lanes; the control took 2:48 |
+| 4 | 3a883ad1 | passed, in 3,370 s | all 128 caught, in 610 s |
 
-No run gave a wrong answer.
+Runs 1, 2 and 4 ran the test programs of the copy with planted bugs directly, with no bug on for the seeds and scenarios. No run gave a wrong answer.
 
 ## Seed 1360
 
@@ -36,9 +37,9 @@ Taking a snapshot would have expired the page, and spared the rebuild. That was 
 | a shelved job that finishes during its look-up is not found | first caught by seed 348. The existing test of moving jobs missed it, since its disk always answered as of before the move | a new test of the handler |
 | parcels that go to a new leader before its epoch is applied | first caught by seed 203 | a new scenario |
 
-Eight more each ran a whole module of scenarios, and now run only the one or two that catch them. All the bugs together took over 1,500 s of processor time in run 1, and 515 s in run 2.
+Eight more each ran a whole module of scenarios, and now run only the one or two that catch them. All the bugs together took over 1,500 s of processor time in run 1, and 610 s in run 4.
 
-The rarest that are still left to the plain seeds are "trusting a copy" (seed 118 of 2,000) and "a proposal that is taken after its closing" (115).
+The rarest that are still left to the plain seeds are "trusting a copy" (seed 277 of 2,000, and 118 before the last redraw) and "a proposal that is taken after its closing" (115).
 
 ## Checks that changed
 
