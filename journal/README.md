@@ -14,6 +14,7 @@ with `*Superseded` or `*Partly superseded`, and link to what replaced it.
 | [A lab that leaves the cores to Gavel](decisions/a-cheap-lab.md) | current |
 | [A hundred machines](decisions/a-hundred-machines.md) | partly superseded |
 | [A second clock in a backup](decisions/a-second-clock-in-a-backup.md) | current |
+| [A shorter failure timeout under load, and keepalives](decisions/a-shorter-timeout-under-load.md) | current |
 | [A thin leader: votes, reads and time all go through the log](decisions/a-thin-leader.md) | current |
 | [The promise check's timetable waits for whatever is late](decisions/a-timetable-that-waits.md) | current |
 | [An outage in a crowd](decisions/an-outage-in-a-crowd.md) | partly superseded |
@@ -31,6 +32,8 @@ with `*Superseded` or `*Partly superseded`, and link to what replaced it.
 | [A restored cluster is closed until it is reopened](decisions/closed-after-a-restore.md) | current |
 | [Congestion control](decisions/congestion-control.md) | current |
 | [In containers, a script founds the cluster, and no pod that serves can](decisions/containers.md) | current |
+| [Three narrower rules for crowds](decisions/crowds-tokens-and-leases.md) | current |
+| [As few event loops as keep up, and fewer hand-offs](decisions/event-loops.md) | current |
 | [Fencing](decisions/fencing.md) | current |
 | [What makes two requests the same](decisions/fingerprints.md) | current |
 | [fjall or RocksDB for the finished keys](decisions/fjall-or-rocksdb.md) | current |
@@ -46,15 +49,21 @@ with `*Superseded` or `*Partly superseded`, and link to what replaced it.
 | [Learning addresses](decisions/learning-addresses.md) | partly superseded |
 | [Nothing is dropped at the edge](decisions/nothing-is-dropped-at-the-edge.md) | current |
 | [Old and empty disks](decisions/old-disks.md) | current |
+| [One outlier detector, and followers that depose a slow leader](decisions/one-outlier-detector.md) | current |
 | [One sync for each write](decisions/one-sync.md) | current |
 | [Opening format 4](decisions/opening-format-4.md) | current |
 | [Operating gateways](decisions/operating-gateways.md) | current |
+| [Order by key, queues' limits and `run_at`](decisions/order-and-limits.md) | current |
 | [Overload](decisions/overload.md) | partly superseded |
+| [Pacing the shelf](decisions/pacing-the-shelf.md) | current |
 | [The PostgreSQL shard: poolers, silent servers and passing errors](decisions/postgres-connections-and-conflicts.md) | current |
 | [The PostgreSQL shard](decisions/postgres.md) | current |
 | [Python's calls where gRPC cannot run](decisions/python-calls-where-grpc-cannot-run.md) | current |
 | [Remembering what each replica has stored](decisions/remembering-what-each-replica-stored.md) | current |
+| [Stuck transactions, and removing a shard](decisions/removing-a-shard.md) | current |
 | [A retry budget that binds](decisions/retry-budget.md) | current |
+| [Running a queue from outside](decisions/running-a-queue-from-outside.md) | current |
+| [Schedules](decisions/schedules.md) | current |
 | [SDKs for Python and Go](decisions/sdks.md) | current |
 | [Security](decisions/security.md) | current |
 | [Seeing into a cluster without slowing it](decisions/seeing.md) | current |
@@ -66,13 +75,17 @@ with `*Superseded` or `*Partly superseded`, and link to what replaced it.
 | [Spacing entries by time](decisions/spacing-entries.md) | current |
 | [The state's layout](decisions/state-layout.md) | current |
 | [The released binary is linked statically with glibc](decisions/static-binary.md) | current |
+| [An order of succession](decisions/succession.md) | current |
 | [Carrying the peak through a failover](decisions/surviving-a-failover.md) | partly superseded |
 | [Running the tests in lanes](decisions/tests-in-lanes.md) | current |
 | [Following the bottleneck](decisions/the-bottleneck.md) | current |
+| [Which jobs go on the shelf, and how they come back](decisions/the-shelf-in-the-state.md) | current |
+| [The shelf on disk, and finding a job that moves](decisions/the-shelf-on-disk.md) | current |
 | [The SDKs' rules for gateways](decisions/thin-sdks.md) | current |
 | [Calls, consensus and applying on threads of their own](decisions/three-threads.md) | current |
 | [Carrying a trace](decisions/traces.md) | current |
 | [Two trade-offs: where to connect, and how soon to give up on a replica](decisions/trade-offs.md) | current |
+| [Trimming the hot path](decisions/trimming-the-hot-path.md) | current |
 | [Truncation](decisions/truncation.md) | current |
 | [Trusting only the original](decisions/trusting-only-the-original.md) | current |
 | [Tying every file to the log](decisions/tying-files-to-the-log.md) | current |
@@ -81,6 +94,7 @@ with `*Superseded` or `*Partly superseded`, and link to what replaced it.
 | [What becomes of a job](decisions/what-becomes-of-a-job.md) | current |
 | [What surrounds a node cannot stop it](decisions/what-surrounds-a-node-cannot-stop-it.md) | current |
 | [Writing the log](decisions/writing-the-log.md) | current |
+| [Keeping traffic within zones](decisions/zones.md) | current |
 
 ## Runs
 
@@ -92,6 +106,8 @@ Measurements and checks, as they came.
 - [Every run on one machine: `11416dc`, and the baseline `a1ec60c`](runs/benchmarks.md)
 - [What the fixes of 8 January 2027 cost](runs/cost-of-closing-the-wrong-answers.md)
 - [What the fixes cost, and how they did at full size](runs/cost-of-the-fixes.md)
+- [Runs for the event loops](runs/event-loops.md)
+- [Failover, millisecond by millisecond](runs/failover-timelines.md)
 - [Fresh seeds after the changes to old disks, restores, shards and jobs](runs/fresh-seeds-after-format-4.md)
 - [The simulator and its planted bugs after the redesign](runs/fresh-seeds-after-the-redesign.md)
 - [Fresh seeds over the old-disk families](runs/fresh-seeds.md)
@@ -105,6 +121,8 @@ Measurements and checks, as they came.
 - [Performance before gateways](runs/performance-before-gateways.md)
 - [The promise check after the redesign for speed](runs/promise-check-after-the-redesign.md)
 - [The promise check before the redesign for speed](runs/promise-check-before-the-redesign.md)
+- [Every incident, on the redesign](runs/promise-check-of-every-incident.md)
+- [The outside check on the shelf, the job controls and the new failover](runs/promise-check-of-the-job-queue.md)
 - [The promise check on 1ceb87d, before the fixes to wrong answers](runs/promise-check-on-1ceb87d.md)
 - [The promise check on the fixes to wrong answers](runs/promise-check-on-the-fixes.md)
 - [Every run of the promise check](runs/promise-check-runs.md)
@@ -116,6 +134,9 @@ Measurements and checks, as they came.
 - [The log's path, change by change](runs/the-logs-path.md)
 - [The redesign against 0.1.0](runs/the-redesign-against-0-1-0.md)
 - [The redesign, merged](runs/the-redesign-merged.md)
+- [The simulator on the merge of the shelf, schedules, the succession and zones](runs/the-simulator-on-the-merge.md)
+- [Timing the queues' controls](runs/timing-the-queues-controls.md)
+- [Runs while trimming the hot path](runs/trimming-the-hot-path.md)
 - [Where the redesign spends its time](runs/where-the-redesign-spends-its-time.md)
 
 ## Reviews
@@ -130,7 +151,9 @@ Reviews of the code, and of tests that were changed.
 - [Tests of the SDKs that changed with gateways](reviews/changed-tests-gateways-sdks.md)
 - [Tests changed while putting gateways in the simulator](reviews/changed-tests-gateways-simulator.md)
 - [Fault tests that were changed after failing](reviews/changed-tests.md)
+- [Four changes to the outside check](reviews/changes-to-the-outside-check.md)
 - [Checking the gateways from outside](reviews/checking-gateways.md)
+- [Review of the succession, the server's threads, zones, and the rules for crowds](reviews/elections-threads-and-zones.md)
 - [Review of the fixes for old disks, and of the upgrade from format 4](reviews/old-disks-and-the-upgrade.md)
 - [Checking the promises from outside](reviews/release-check.md)
 - [A review of restores, reopening and keys](reviews/reopen.md)
@@ -143,9 +166,13 @@ Reviews of the code, and of tests that were changed.
 - [Review of pacing and balance](reviews/review-of-pacing.md)
 - [A review of backup and restore](reviews/review-of-restore.md)
 - [Review of the changed checks](reviews/review-of-the-changed-checks.md)
+- [Review of schedules, stuck transactions and the queues' controls](reviews/schedules-and-queue-controls.md)
 - [Review of the shards' receipts, the PostgreSQL shard, and what surrounds a node](reviews/shards-and-edges.md)
 - [Review of the state's rewrite, of two fixes, and of the SDKs' batches](reviews/state-and-batches.md)
+- [The tests that went with the old key store](reviews/tests-removed-with-the-key-store.md)
 - [Review of the archive](reviews/the-archive.md)
+- [The shelf, and order by key](reviews/the-shelf-and-order-by-key.md)
+- [The trimmed hot path, and the tests that changed with it](reviews/the-trimmed-hot-path.md)
 - [Review: the three threads, and the log](reviews/three-threads-and-the-log.md)
 - [Review: what becomes of a job](reviews/what-becomes-of-a-job.md)
 
@@ -183,6 +210,7 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [A test killed a restored cluster's newcomer before it had its vote](bugs/a-test-killed-a-newcomer-before-its-vote.md)
 - [A test read one replica's view after waiting for another's](bugs/a-test-waits-for-the-wrong-view.md)
 - [A trusted disk was taken for stale](bugs/a-trusted-disk-under-a-slow-clock.md)
+- [A worker's programs were refused at the limit on streams](bugs/a-workers-programs-were-refused-at-the-limit.md)
 - [A replica that was behind refused a sound `add`](bugs/an-add-refused-by-a-replica-that-is-behind.md)
 - [An election beside a hung disk took 3 s](bugs/an-election-beside-a-hung-disk.md)
 - [An election brought back a shard that was gone](bugs/an-election-brought-back-a-gone-shard.md)
@@ -292,6 +320,7 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [Three workloads miss their own limits at full size](bugs/three-workloads-miss-their-limits.md)
 - [A second restore under a slow clock reused fencing tokens](bugs/tokens-after-a-second-restore.md)
 - [`orphan-suffix` made too few orphans at full size](bugs/too-few-orphans-at-full-size.md)
+- [Two restores shared a lineage](bugs/two-restores-shared-a-lineage.md)
 - [Two restores with the same `--epoch-above` got the same epoch and tokens](bugs/two-restores-with-one-epoch.md)
 - [Two lab runs that began together shared their witnesses](bugs/two-runs-with-one-name.md)
 - [An error came after 2 s when a link fell silent late in a replica's hold](bugs/two-waits-add-up.md)
