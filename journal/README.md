@@ -104,6 +104,7 @@ Measurements and checks, as they came.
 - [The baseline](runs/baseline.md)
 - [The release's runs on one machine](runs/benchmarks-release.md)
 - [Every run on one machine: `11416dc`, and the baseline `a1ec60c`](runs/benchmarks.md)
+- [Checks after the shelf, the job controls and the new election](runs/checks-after-the-shelf.md)
 - [What the fixes of 8 January 2027 cost](runs/cost-of-closing-the-wrong-answers.md)
 - [What the fixes cost, and how they did at full size](runs/cost-of-the-fixes.md)
 - [Runs for the event loops](runs/event-loops.md)

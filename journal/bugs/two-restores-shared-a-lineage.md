@@ -17,6 +17,7 @@ Replicas still greet each other with the roster's lineage, which they need befor
 
 ## Two other seeds
 
-- **3300001116,** "must wait out its delay", was the referee's fault. A restore with `--rerun-jobs`, on a machine whose clock read before the backup, kept a transaction's delayed job and started it 0.5 s early. The referee excuses kept jobs after such a clock, but judged only keys that somebody had asked about.
+- **3300001116,** "must wait out its delay", was a fault of both the referee and the state. A restore with `--rerun-jobs`, on a machine whose clock read before the backup, kept a transaction's delayed job and started it 0.5 s early. The referee excuses kept jobs after such a clock, but judged only keys that somebody had asked about.
   It now judges every job that is open in the backup, which also holds those to the rest of a restore's rules.
+  That excuse was wider than the documented limit, so such jobs are now dated at the reopening, by the cluster's clock (056be7f7).
 - **2300000035** misses the 5 s, with nothing lost: 1,500 streams, 4,000 packets a second, a tenth of them lost, and one step for each entry. Its gateway restarts, and 2 s later sends 610 streams away as slow. The cause was not traced further.
