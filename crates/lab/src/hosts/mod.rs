@@ -130,6 +130,15 @@ impl Host {
     /// With one thread, the process has no other: thousands of them may share a machine.
     fn runtime(&self, threads: usize) -> Result<Runtime> {
         let mut builder = if threads > 1 { Builder::new_multi_thread() } else { Builder::new_current_thread() };
+        let p = { static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("XP").map_or(0, |v| v.parse().unwrap())); *V };
+        if p > 0 && matches!(self.role, Role::Client) {
+            let last = std::sync::Mutex::new(std::time::Instant::now());
+            builder.on_thread_park(move || {
+                let mut last = last.lock().unwrap();
+                if let Some(left) = Duration::from_micros(p as u64).checked_sub(last.elapsed()) { std::thread::sleep(left); }
+                *last = std::time::Instant::now();
+            });
+        }
         let runtime = builder.worker_threads(threads.max(1)).enable_all().build()?;
         if self.args.no_faults {
             return Ok(runtime);
