@@ -39,7 +39,7 @@ A connection moves between loops with its socket and its tasks. [Lanes](gateway-
 | adding a loop only if one gets 75% of a core | built. On a full machine a gateway is behind long before that: row E took 61 / 338. The threshold is now 30% |
 | the embedded link's three tasks all on the first loop | built. They took 17 µs an operation there, which caps five replicas near 290,000 a second. Each now has a loop of its own when needed |
 | polling every 1 ms whenever several loops are in use | built. Row D's p99 was then 22 to 24 in three runs, against 14, and row A's 470 against 111 with no interval, in one. That is the likely cause, so it is now only for crowds. [Later runs](../runs/failover-and-capacity-against-0-1-0.md) left the 0.2 ms only to crowds too |
-| the lab's clients polling too | tried twice, on a host that took 7 cores: they spent a third of their time on run queues, against two thirds. It is the next thing to time |
+| the lab's clients polling too (50c6b478) | tried twice, on a host that took 7 cores: they spent a third of their time on run queues, against two thirds. It is the next thing to time |
 | the SDK driving HTTP/2 itself, in one task (0c91fdbe) | built. Clients cost 74 µs with it and without, in row D, and 93 in row E. Shards and workers gained about 4% |
 | no spacing of frames on the embedded link | row D: 6.7 / 14 against 7.1 / 15. Its one run of row A was spoilt by the host, so it was left |
 | Reno in the SDK; holding a shard's frames for 8 ms | each was tried only together with others, and showed nothing beyond the noise |
