@@ -3,7 +3,7 @@
 import math
 from collections import Counter
 
-from ..plan import CROWDS, FOUNDERS
+from ..plan import CROWD, CROWDS, FOUNDERS, LIMITED_CROWD, MOST_EMBEDDED_STREAMS
 from . import timing
 from .history import SKEW_S, grouped
 
@@ -40,10 +40,11 @@ def most_streams(history):
 
 
 def crowded_seconds(history, endpoint):
-    """What its queue did in each second that ended with a crowd being served there."""
+    """What its queue did in each second that ended with a crowd being served there. A limit makes crowds smaller."""
+    least = CROWDED * MOST_EMBEDDED_STREAMS // CROWD if history.run["scenario"] == LIMITED_CROWD else CROWDED
     crowds = streams_by_second(history)
     queues = grouped(history.events["queue"], "machine")[holders(history)[endpoint]]
-    return [queue for queue in queues if crowds.get((endpoint, queue["second"]), 0) >= CROWDED]
+    return [queue for queue in queues if crowds.get((endpoint, queue["second"]), 0) >= least]
 
 
 def mostly_waited(queues):
@@ -52,7 +53,7 @@ def mostly_waited(queues):
 
 def the_crowd_was_short_of_packets(history, expect):
     """The whole run counts too, since crowded seconds leave out the outages, which matter most."""
-    if history.run["scenario"] == "crowd":
+    if history.run["scenario"] in CROWDS:
         queues = grouped(history.events["packets"], "machine")
         expect(len(queues) == len(FOUNDERS + history.gateways), "only these were limited", sorted(queues))
         for endpoint, machine in holders(history).items():

@@ -6,6 +6,7 @@ One that turns an answer into a refusal spares keys from before a restore, which
 
 import zlib
 
+from ..plan import CROWDS
 from . import admission, crowd, effects, keys, timing
 from .history import FINISHED, REFUSALS, SKEW_S, History, grouped
 
@@ -344,14 +345,14 @@ def a_gateway_sits_on_a_dispatch(h):
 
 @forges(crowd.the_crowd_was_short_of_packets)
 def one_endpoint_has_packets_to_spare(h):
-    for endpoint in crowd.holders(h) if h.run["scenario"] == "crowd" and h.events["packets"] else []:
+    for endpoint in crowd.holders(h) if h.run["scenario"] in CROWDS and h.events["packets"] else []:
         if crowd.mostly_waited(seconds := crowd.crowded_seconds(h, endpoint)):
             yield [(queue, {"overlimits": 0}) for queue in seconds]
 
 
 @forges(crowd.the_crowd_was_short_of_packets)
 def one_endpoints_shortage_is_brief(h):
-    for queue in h.events["packets"] if h.run["scenario"] == "crowd" else []:
+    for queue in h.events["packets"] if h.run["scenario"] in CROWDS else []:
         if queue["machine"] in crowd.holders(h).values() and crowd.mostly_waited([queue]):
             yield [(queue, {"sent": 2 * queue["overlimits"]})]
 
@@ -359,7 +360,7 @@ def one_endpoints_shortage_is_brief(h):
 @forges(crowd.the_crowd_was_short_of_packets)
 def one_endpoint_has_no_crowd(h):
     reports = grouped(h.events["crowd"], "endpoint")
-    for endpoint in crowd.holders(h) if h.run["scenario"] == "crowd" and h.events["packets"] else []:
+    for endpoint in crowd.holders(h) if h.run["scenario"] in CROWDS and h.events["packets"] else []:
         if len(crowd.crowded_seconds(h, endpoint)) >= crowd.CROWDED_S:
             yield [(report, {"streams": 0}) for report in reports[endpoint]]
 
@@ -421,6 +422,11 @@ def only_the_crowd_waits(h):
 @forges(admission.only_a_newcomer_is_turned_away)
 def a_stream_that_moves_is_refused(h):
     return ([(entry, {"again": True, "code": "too_large", "was_let_in": True})] for entry in admission.entries(h, "ok"))
+
+
+@forges(admission.only_a_newcomer_is_turned_away)
+def a_newcomer_is_refused_with_another_code(h):
+    return ([(entry, {"code": "invalid"})] for entry in admission.entries(h, "ok"))
 
 
 @forges(admission.the_limit_is_kept_and_the_rest_hear_within_2_s)

@@ -171,6 +171,17 @@ def only_a_fault_leaves_a_bad_call_in_doubt(history: History, expect: Callable[.
         expect(call["code"] == "invalid", f"{call['code']} with no fault", call)
 
 
+def modest_calls(history: History) -> list[Event]:
+    """Single tries, at a gateway that another token floods."""
+    return [call for call in history.events["call"] if call.get("modest")]
+
+
+def a_token_that_sends_too_fast_is_shed_alone(history: History, expect: Callable[..., None]) -> None:
+    """This is about timing, since any call is shed once it has waited for half a second."""
+    for call in modest_calls(history):
+        expect(call["code"] != "overloaded", "shed with it", call)
+
+
 SAFETY_TRIALS = {
     "aborts": "an_abort_says_whether_its_cause_will_pass",
     "archives": "a_finished_key_keeps_its_result",
@@ -185,11 +196,13 @@ SAFETY_TRIALS = {
     "filters": "a_bulk_change_takes_each_match_once_and_no_other",
     "follow-ups": "a_job_whose_rows_are_missing_never_starts",
     "forms": "a_key_of_any_form_runs_once",
+    "full shelf": "a_queue_gets_its_share_of_the_shelf",
     "group": "the_group_is_as_its_commands_said",
     "operators": "an_abort_or_a_removal_changes_no_decision",
     "order": "jobs_keep_to_their_options",
     "payloads of others": "a_shard_applies_only_what_was_committed",
     "programs": "a_program_ends_with_its_attempt",
+    "queue tokens": "a_token_sees_and_changes_only_its_queues",
     "reminders": "a_job_that_is_not_yet_due_survives_a_restore",
     "repair": "a_damaged_replica_is_rebuilt",
     "restores": "a_restore_works_and_repeats_nothing",
@@ -200,11 +213,13 @@ SAFETY_TRIALS = {
     "sameness": "another_request_is_not_a_repeat",
     "shards": "a_shard_counts_each_commit_once",
     "shelves": "a_shelved_job_is_like_any_other",
+    "spread": "a_zone_with_a_majority_is_named",
     "surroundings": "no_node_stops_for_its_log_or_a_hangup",
     "unknowns": "what_is_not_understood_is_invalid",
     "upgrades": "an_upgrade_keeps_what_was_stored",
 }
 TIMING_TRIALS = {
+    "bystanders": "a_deep_queue_gets_no_other_refused",
     "commands": "a_command_leaves_a_stalled_replica",
     "deadlines": "deadlines_end_while_work_is_saved",
     "gone": "a_shard_that_is_gone_locks_nothing",
@@ -214,6 +229,7 @@ TIMING_TRIALS = {
     "room": "full_disks_refuse_only_new_work",
     "slots": "slow_jobs_leave_slots_to_other_queues",
     "stops": "a_node_stops_cleanly_when_asked",
+    "zones": "leaders_homes_and_streams_go_to_their_zones",
 }
 TRIALS = {promise: effects.trials_of(promise, name) for promise, name in (SAFETY_TRIALS | TIMING_TRIALS).items()}
 
@@ -252,6 +268,7 @@ GROUPS = {
         each_call_ends_by_its_deadline,
         healthy_workers_keep_their_jobs,
         only_a_fault_leaves_a_bad_call_in_doubt,
+        a_token_that_sends_too_fast_is_shed_alone,
         *map(TRIALS.get, TIMING_TRIALS),
     ],
 }
@@ -340,6 +357,11 @@ def a_call_outlives_its_deadline(h):
 @forges(only_a_fault_leaves_a_bad_call_in_doubt)
 def an_sdk_reports_doubt_for_a_plain_refusal(h):
     return ([(call, {"code": "outcome_unknown"})] for call in undisturbed_bad_calls(h) if call["code"] == "invalid")
+
+
+@forges(a_token_that_sends_too_fast_is_shed_alone)
+def a_gateway_sheds_everybody_alike(h):
+    return ([(call, {"code": "overloaded"})] for call in modest_calls(h) if call["code"] == "ok")
 
 
 for _promise, _check in TRIALS.items():

@@ -168,6 +168,16 @@ def a_tick_has_exactly_one_job(history: History, expect: Expect) -> None:
             expect(existed, "there was no such schedule then", starts[0])
 
 
+def missed_ticks_follow_their_policy(history: History, expect: Expect) -> None:
+    starts = _ticks(history)
+    for late in history.events["late_ticks"]:
+        ticks, policy = late["ticks"], late["policy"] if late["are_missed"] else "all"
+        made = sorted(at for name, at in starts if name == late["name"])
+        expect(made == {"all": ticks, "latest": ticks[-1:], "skip": []}[policy], "jobs for these", made, late)
+        tokens = [start["token"] for at in made for start in starts[late["name"], at] if start["attempt"] == 1]
+        expect(tokens == sorted(tokens), "out of order", tokens, late)
+
+
 CHECKS = [
     jobs_start_in_their_order,
     a_key_is_held_by_no_more_than_its_limit,
@@ -175,6 +185,7 @@ CHECKS = [
     no_job_starts_before_its_run_at,
     a_job_that_stays_is_listed_exactly_once,
     a_tick_has_exactly_one_job,
+    missed_ticks_follow_their_policy,
 ]
 
 
@@ -257,3 +268,29 @@ def a_deleted_schedule_ticks_on(h: History) -> Edits:
     for life in h.events["schedule"]:
         if any(name == life["name"] and life["began"] + 1 < at < life["at"] - 1 for name, at in _ticks(h)):
             yield [(life, {"at": life["began"]})]
+
+
+def _late_starts(h: History, policy: str) -> Iterator[list[Event]]:
+    for late in h.events["late_ticks"]:
+        if late["policy"] == policy:
+            yield [start for at in late["ticks"] for start in _ticks(h).get((late["name"], at), [])]
+
+
+@forges(missed_ticks_follow_their_policy)
+def the_latest_tick_is_skipped_too(h: History) -> Edits:
+    return ([(start, None) for start in starts] for starts in _late_starts(h, "latest"))
+
+
+@forges(missed_ticks_follow_their_policy)
+def a_tick_that_is_only_late_is_skipped(h: History) -> Edits:
+    return ([(start, None) for start in starts] for starts in _late_starts(h, "skip"))
+
+
+@forges(missed_ticks_follow_their_policy)
+def an_outage_ends_in_a_flood(h: History) -> Edits:
+    return ([(late, {"again": True, "policy": "latest"})] for late in h.events["late_ticks"] if late["policy"] == "all")
+
+
+@forges(missed_ticks_follow_their_policy)
+def missed_ticks_run_backwards(h: History) -> Edits:
+    return ([(start, {"token": -start["token"]}) for start in starts] for starts in _late_starts(h, "all"))

@@ -13,6 +13,7 @@ from . import (
     disks,
     endings,
     follow_ups,
+    full_shelf,
     jobs,
     keys,
     leases,
@@ -32,13 +33,15 @@ from . import (
     shelves,
     stuck,
     surroundings,
+    tokens,
     upgrades,
     workers,
+    zones,
 )
 
 # The longest come first, so that the others run beside them.
 SUBJECTS = [combined, power, reopening, upgrades, restores, reverts, workers, retries, follow_ups, keys]
-SUBJECTS += [shelves, limits, bulk, schedules, stuck, newcomers]
+SUBJECTS += [full_shelf, shelves, zones, tokens, limits, bulk, schedules, stuck, newcomers]
 SUBJECTS += [leases, clocks, disks, links, requests, jobs, participants, operators]
 SUBJECTS += [archives, batches, aborts, endings, surroundings, newer_requests]
 INCIDENTS = {incident.__name__: incident for subject in SUBJECTS for incident in subject.INCIDENTS}

@@ -164,8 +164,9 @@ class Member:
         self.site.note("entry", code=code, began=self.first_dial_at, was_let_in=self.is_let_in)
 
     def _on_refusal(self, endpoint, was_let_in, code):
-        """A newcomer stops for good once every endpoint has refused it. One may let it in while another refuses."""
-        if self.meets_limit and self.running and was_let_in == self.is_let_in:
+        """A newcomer stops for good once every endpoint has refused it. One may let it in while another has no room."""
+        raced_its_welcome = code == "too_large" and self.is_let_in and not was_let_in
+        if self.meets_limit and self.running and not raced_its_welcome:
             self.refused_by.add(endpoint)
             if self.is_let_in or code != "too_large":
                 self._note_entry(code)

@@ -1,6 +1,7 @@
 """An incident's replicas and gateways, and what can be done to them."""
 
 import asyncio
+import re
 import shutil
 import signal
 import struct
@@ -37,7 +38,7 @@ class Replica(nodes.Node):
         self.argv += [site.options.gavel, "server", "--name", self.name, "--cluster", CLUSTER, *cluster.flags]
         self.argv += ["--peers", ",".join(map(site.peer, self.peers or cluster.members))]
         self.argv += ["--data", self.data, "--witness", self.witness, "--listen", site.listen(self.name)]
-        self.argv += nodes.security(site, self.name)
+        self.argv += [*nodes.security(site, self.name), *cluster.zone_flags(self.name)]
         await super().start()
 
     def set_clock(self, off_by_s):
@@ -79,6 +80,8 @@ class Cluster:
         self.site, self.network, self.client = site, network.Network(), Client(site)
         self.nodes = {name: Replica(self, name) for name in REPLICAS}
         self.members, self.flags, self.shim = [], [], site.data / "shim.so"
+        # The zone of each replica, gateway or SDK that has one. A change counts from its next start.
+        self.zones = {}
 
     def __getitem__(self, name):
         return self.nodes[name]
@@ -95,6 +98,9 @@ class Cluster:
         site.credentials = site.data / "credentials"
         credentials.make(site.options.gavel, site.credentials, len(site.gateways))
         self.client = Client(site)
+
+    def zone_flags(self, name):
+        return ["--zone", self.zones[name]] if name in self.zones else []
 
     def shimmed(self, clock_s):
         return ["env", f"LD_PRELOAD={self.shim}", f"CLOCK_SHIFT_S={clock_s}"]
@@ -128,7 +134,7 @@ class Cluster:
         await self.lead(self.members[0])
         for name in self.site.gateways:
             gateway = self.nodes[name] = nodes.gateway(self.site, name, self.members)
-            gateway.argv = [*network.enter(name), *gateway.argv]
+            gateway.argv = [*network.enter(name), *gateway.argv, *self.zone_flags(name)]
             await gateway.start()
         await self.await_ready(*self.site.gateways)
         await asyncio.sleep(LISTING_S if self.site.gateways else 0)
@@ -178,6 +184,12 @@ class Cluster:
 
     async def status(self, name):
         return await self.client.http[name].get("/v1/status", self.client.admin_token) or {}
+
+    async def metric(self, name, metric):
+        """The first sample of that name, or None."""
+        text = await self.client.http[name].get("/metrics", self.client.admin_token, parse=bytes.decode)
+        found = re.search(rf"(?m)^{metric}\b\S* (\S+)", text or "")
+        return found and float(found[1])
 
     async def leader(self, among=None):
         async def find():

@@ -134,6 +134,7 @@ class Load:
         env |= {"GAVEL_ENDPOINTS": ",".join(map(site.listen, given or site.endpoints))}
         env |= {"GAVEL_CLUSTER": CLUSTER} if named else {}
         env |= {"GAVEL_FIXED_ENDPOINTS": "true"} if fixed else {}
+        env |= {"GAVEL_ZONE": self.cluster.zones[sdk]} if sdk in self.cluster.zones else {}
         if site.credentials:
             env["GAVEL_CA_FILE"] = str(site.credentials / "ca.pem")
             env["GAVEL_TOKEN_FILE"] = str(site.credentials / f"{token or role}.token")
@@ -189,21 +190,21 @@ class Load:
         """One try of a submission, likewise."""
         return self._over_http("submit", endpoint, work, **labels)
 
-    async def _over_http(self, verb, endpoint, work, timeout=5, **labels):
+    async def _over_http(self, verb, endpoint, work, timeout=5, token=None, **labels):
         client, began, path = self.cluster.client, time.time(), f"/v1/{work.noun}s/{work.spelt or work.key}"
         request = ("GET", path) if verb == "get" else ("PUT", f"{path}?wait=saved", json.dumps(work.body).encode())
         try:
-            _, answer = await client.http[endpoint].request(*request, token=client.token, timeout=timeout)
+            _, answer = await client.http[endpoint].request(*request, token=token or client.token, timeout=timeout)
         except (OSError, EOFError):
             answer = {"code": "unanswered"}
         return self.note_call(verb, work, endpoint, "http", began, answer, **labels)
 
-    async def ask(self, method, path, body=None, endpoint=None):
+    async def ask(self, method, path, body=None, endpoint=None, token=None):
         """One request over HTTP that no key's history has a place for. A refusal has a `code`."""
         client, content = self.cluster.client, body and json.dumps(body).encode()
         try:
             http = client.http[endpoint or self.rng.choice(self.site.endpoints)]
-            return (await http.request(method, path, content, client.token))[1]
+            return (await http.request(method, path, content, token or client.token))[1]
         except (OSError, EOFError):
             return {"code": "unanswered"}
 

@@ -1,7 +1,6 @@
 """How an incident fills, lists and watches a queue."""
 
 import asyncio
-import re
 import time
 from typing import Any
 from urllib.parse import urlencode
@@ -83,10 +82,9 @@ async def note_lull(load: Load, queue: str) -> None:
 
 async def need_shelved(cluster: Cluster, count: int) -> None:
     async def has_enough() -> bool:
-        text = await cluster.client.http[await cluster.leader()].get("/metrics", parse=bytes.decode)
-        found = re.search(r"(?m)^gavel_shelved_jobs\S* (\d+)", text or "")
-        cluster.site.note("shelved", count=found and int(found[1]))
-        return bool(found and int(found[1]) >= count)
+        found = await cluster.metric(await cluster.leader(), "gavel_shelved_jobs")
+        cluster.site.note("shelved", count=found)
+        return bool(found and found >= count)
 
     await need(f"{count} jobs to be on the shelf", has_enough)
 
