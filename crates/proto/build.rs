@@ -17,6 +17,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         .bytes(".")
         .boxed(".gavel.v1.Job.spec")
         .boxed(".gavel.v1.Job.details")
+        .boxed(".gavel.v1.TakenJob.dispatch")
         .extern_path(".gavel.v1.LinkReply", "crate::LinkReply")
         .build_server(false)
         .compile_fds_with_config(descriptors, messages)?;

@@ -44,7 +44,7 @@ impl Exit {
             }
             Code::OutcomeUnknown => Self::OutcomeUnknown,
             Code::Unauthenticated | Code::Forbidden => Self::Denied,
-            Code::Unspecified => Self::Failure,
+            Code::Unspecified | Code::AttemptSuperseded => Self::Failure,
         }
     }
 }

@@ -14,7 +14,10 @@ use crate::{
     Status, StreamId, Ticket,
     consensus::Entry,
     handler::{Action, Departure, GatewayId, GatewayReport, Reply},
-    state::{Directive, Grant, Image, KeyOrigin, Page, Parcel, ShelvedJob, View, leases::Hearing},
+    state::{
+        AttemptStatus, Directive, Grant, Image, KeyOrigin, Page, Parcel, ShelvedJob, TakeId, TakeProgress, View,
+        leases::Hearing,
+    },
 };
 
 /// The messages that one step of one part has for another.
@@ -104,6 +107,8 @@ pub enum Waiter {
     Claim(u64, Sequence),
     Inventory(u64),
     Order(u64),
+    /// With the id of the take, unless it is a report.
+    WorkerCall(u64, Option<TakeId>),
 }
 
 /// What a call waits for, once its command has been applied.
@@ -249,6 +254,7 @@ pub enum ApplierToHandler {
     /// The call's job is on the shelf, and the call waits for more.
     Watching(Ticket, KeyId),
     Obeyed(u64, Result<(), Refusal>),
+    WorkerCall(u64, Epoch, WorkerOutcome),
     /// The participant with this id speaks under this grant from now on, or under none.
     Attached(u64, Option<Grant>),
     /// For a participant, only while it is attached. With the bytes of work in it.
@@ -268,6 +274,14 @@ pub enum ApplierToHandler {
     /// Comes after an outcome for each call that is watching or in doubt. No other call's command will be applied.
     Close(Closing),
     Wake,
+}
+
+/// The applier's word on a take, or on a report of its attempt.
+#[derive(Debug)]
+pub enum WorkerOutcome {
+    Take(TakeProgress),
+    Reported(AttemptStatus),
+    Refused(Refusal),
 }
 
 /// The applier's word on one call. Any `as_of` is the last entry that it had applied.

@@ -27,6 +27,18 @@ const QUANTUM_BYTES: isize = 16 << 10;
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct TokenDigest(pub(crate) u64);
 
+/// A token's takes, and its heartbeats and results, take turns as tokens of their own. Otherwise a flood of submissions
+/// would shed the calls that work it off, and cost running jobs their leases.
+impl TokenDigest {
+    pub(crate) fn for_takes(self) -> Self {
+        Self(self.0 ^ 1)
+    }
+
+    pub(crate) fn for_reports(self) -> Self {
+        Self(self.0 ^ 2)
+    }
+}
+
 type Calls = Vec<Box<Call>>;
 
 #[derive(Default)]

@@ -101,6 +101,7 @@ fn duplicate_flags(answer: &mut reply::Body) -> Option<(&mut bool, &mut bool)> {
     match answer {
         reply::Body::Transaction(transaction) => Some((&mut transaction.duplicate, &mut transaction.resent)),
         reply::Body::Job(job) => Some((&mut job.duplicate, &mut job.resent)),
+        reply::Body::AttemptStatus(status) => Some((&mut status.duplicate, &mut status.resent)),
         _ => None,
     }
 }

@@ -4,6 +4,7 @@
 
 pub mod body;
 mod messages;
+pub mod workers;
 
 use std::time::SystemTime;
 

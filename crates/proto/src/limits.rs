@@ -39,6 +39,10 @@ pub const FRAME_TARGET_BYTES: usize = 256 << 10;
 
 /// How long a request waits if it does not say.
 pub const DEFAULT_WAIT_MS: u64 = 30_000;
+/// The longest that a take waits for a job, whatever it asks for.
+pub const TAKE_WAIT_MS: u64 = 300_000;
+/// The leases that a take may ask for.
+pub const LEASE_MS: std::ops::RangeInclusive<u64> = 100..=12 * 3_600_000;
 /// A transaction that has been open for this long counts as stuck.
 pub const STUCK_AFTER_MS: u64 = 5000;
 

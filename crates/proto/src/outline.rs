@@ -23,6 +23,9 @@ pub enum RequestKind {
     Reached(Box<str>),
     /// A call that changes nothing.
     Read,
+    /// From a worker that has no session: a request for a job, and a heartbeat or an ending.
+    Take,
+    AttemptReport,
     /// Any other call, which may be of a kind that this version does not know.
     Write,
     /// A [`UnaryCall`], which is not relayed over a link.
@@ -36,7 +39,7 @@ pub enum RequestKind {
 struct Outline {
     #[prost(uint64, tag = 1)]
     id: u64,
-    #[prost(oneof = "Body", tags = "2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15")]
+    #[prost(oneof = "Body", tags = "2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17")]
     body: Option<Body>,
 }
 
@@ -70,6 +73,10 @@ enum Body {
     Reached(Bytes),
     #[prost(bytes = "bytes", tag = 15)]
     Unary(Bytes),
+    #[prost(bytes = "bytes", tag = 16)]
+    TakeJob(Bytes),
+    #[prost(bytes = "bytes", tag = 17)]
+    ReportAttempt(Bytes),
 }
 
 impl EncodedRequest {
@@ -80,6 +87,8 @@ impl EncodedRequest {
             Some(Body::Moved(_)) => RequestKind::Moved,
             Some(Body::Reached(reached)) => RequestKind::Reached(Reached::decode(reached)?.address.into()),
             Some(Body::Unary(_)) => RequestKind::Unary,
+            Some(Body::TakeJob(_)) => RequestKind::Take,
+            Some(Body::ReportAttempt(_)) => RequestKind::AttemptReport,
             Some(Body::GetTransaction(_) | Body::GetJob(_)) => RequestKind::Read,
             Some(Body::SubmitTransaction(_) | Body::SubmitJob(_) | Body::CancelJob(_)) | None => RequestKind::Write,
             Some(
@@ -122,6 +131,8 @@ mod tests {
                 Some(request::Body::Moved(_)) => RequestKind::Moved,
                 Some(request::Body::Reached(reached)) => RequestKind::Reached(reached.address.into()),
                 Some(request::Body::Unary(_)) => RequestKind::Unary,
+                Some(request::Body::TakeJob(_)) => RequestKind::Take,
+                Some(request::Body::ReportAttempt(_)) => RequestKind::AttemptReport,
                 Some(request::Body::GetJob(_) | request::Body::GetTransaction(_)) => RequestKind::Read,
                 Some(
                     request::Body::SubmitTransaction(_) | request::Body::SubmitJob(_) | request::Body::CancelJob(_),

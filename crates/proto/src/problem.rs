@@ -30,7 +30,7 @@ impl Code {
             Self::Conflict => tonic::Code::Aborted,
             Self::OutcomeUnknown => tonic::Code::DeadlineExceeded,
             Self::KeyReused => tonic::Code::AlreadyExists,
-            Self::KeyExpired => tonic::Code::FailedPrecondition,
+            Self::KeyExpired | Self::AttemptSuperseded => tonic::Code::FailedPrecondition,
             Self::NotFound => tonic::Code::NotFound,
             Self::Invalid | Self::TooLarge => tonic::Code::InvalidArgument,
             Self::Unauthenticated => tonic::Code::Unauthenticated,
@@ -47,7 +47,8 @@ impl Problem {
 
     /// Whether it also speaks for earlier copies of the request, which went unanswered.
     pub fn holds_for_every_copy(&self) -> bool {
-        matches!(self.code(), Code::KeyReused | Code::KeyExpired | Code::OutcomeUnknown) && !self.ends_at_reopen
+        matches!(self.code(), Code::KeyReused | Code::KeyExpired | Code::OutcomeUnknown | Code::AttemptSuperseded)
+            && !self.ends_at_reopen
     }
 
     pub fn empty_key() -> Self {

@@ -82,8 +82,14 @@ fn content_bytes(reply: &Reply) -> usize {
             let dispatches = work.dispatches.iter().map(|it| size_of::<Dispatch>() + it.job.len() + it.payload.len());
             dispatches.sum::<usize>() + (work.settled.len() + work.revoked.len()) * size_of::<Sequence>()
         }
-        Reply::Obeyed | Reply::Refused(_) | Reply::Dismissed(_) => 0,
+        Reply::Taken(_, attempt) => attempt.as_ref().map_or(0, |(dispatch, _)| dispatch.payload.len()),
+        Reply::Obeyed | Reply::Refused(_) | Reply::Dismissed(_) | Reply::Reported { .. } => 0,
     }
+}
+
+/// Whether it is large, and its caller can ask for it again.
+fn is_large_answer(reply: &Reply, bytes: usize) -> bool {
+    bytes >= LARGE_ANSWER_BYTES && matches!(reply, Reply::Status { .. } | Reply::Taken(..))
 }
 
 impl Cost {
@@ -95,7 +101,7 @@ impl Cost {
     /// Returns the bytes of the reply's contents.
     fn add(&mut self, reply: &Reply) -> usize {
         let bytes = content_bytes(reply);
-        let is_large = bytes >= LARGE_ANSWER_BYTES && matches!(reply, Reply::Status { .. });
+        let is_large = is_large_answer(reply, bytes);
         *(if is_large { &mut self.large } else { &mut self.rest }) += bytes;
         self.rest += REPLY_BYTES;
         bytes
@@ -118,7 +124,7 @@ impl Unread {
         let mut cost = Cost::of_head(directory.as_deref());
         for (_, reply) in &mut items {
             let has_room = queue.held.large + cost.large < free.saturating_sub(cost.large).max(OWN_LARGE_BYTES);
-            if !has_room && matches!(reply, Reply::Status { status, .. } if status.bytes() >= LARGE_ANSWER_BYTES) {
+            if !has_room && is_large_answer(reply, content_bytes(reply)) {
                 *reply = Reply::withheld();
             }
             cost.add(reply);

@@ -31,6 +31,8 @@ pub const REGROUPING_SEEDS: u64 = 1_000_000_000;
 pub const GATEWAY_SEEDS: u64 = 2_000_000_000;
 /// From this seed on, the whole cluster is instead lost, and restored from a backup.
 pub const RESTORING_SEEDS: u64 = 3_000_000_000;
+/// From this seed on, some workers take their jobs over HTTP. The even ones are otherwise like [`JOB_CONTROL_SEEDS`].
+pub const HTTP_WORKER_SEEDS: u64 = 6_000_000_000;
 /// From this seed on, an operator keeps schedules, aborts transactions, and either removes a shard or restores a backup.
 pub const INTERVENING_SEEDS: u64 = 7_000_000_000;
 /// From this seed on, jobs have concurrency keys and times to run at, and queues have limits. Some clusters are restored.
@@ -81,10 +83,13 @@ pub fn run_seed(seed: u64) -> Result<Tally, Failure> {
     }
     let mut profile = Profile::draw(&mut random);
     profile.has_interventions = (INTERVENING_SEEDS..JOB_CONTROL_SEEDS).contains(&seed);
+    let has_http_workers = (HTTP_WORKER_SEEDS..INTERVENING_SEEDS).contains(&seed);
     if profile.has_interventions && seed.is_multiple_of(2) {
         profile.shards = profile.shards.max(2);
-    } else if seed >= JOB_CONTROL_SEEDS {
+    } else if seed >= JOB_CONTROL_SEEDS || (has_http_workers && seed.is_multiple_of(2)) {
         profile.add_job_controls(&mut random);
+    } else if has_http_workers {
+        profile.workers = 1;
     } else if seed >= RESTORING_SEEDS {
         profile.add_restores(&mut random);
     } else if seed >= GATEWAY_SEEDS {
@@ -99,7 +104,13 @@ pub fn run_seed(seed: u64) -> Result<Tally, Failure> {
         profile.add_gateways(random.usize(1..=3), &mut random);
     }
     tracing::info!(?profile);
-    catch_failure(seed, || World::new(random, profile).campaign())
+    catch_failure(seed, || {
+        let mut world = World::new(random, profile);
+        if has_http_workers {
+            world.add_http_workers();
+        }
+        world.campaign()
+    })
 }
 
 fn catch_failure(seed: u64, run: impl FnOnce() -> Tally) -> Result<Tally, Failure> {

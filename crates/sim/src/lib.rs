@@ -38,8 +38,8 @@ mod world;
 mod zones;
 
 pub use campaign::{
-    DIVERGING_SEEDS, Failure, GATEWAY_SEEDS, INTERVENING_SEEDS, JOB_CONTROL_SEEDS, REGROUPING_SEEDS, RESTORING_SEEDS,
-    Tally, run_seed, run_seeds, run_seeds_while,
+    DIVERGING_SEEDS, Failure, GATEWAY_SEEDS, HTTP_WORKER_SEEDS, INTERVENING_SEEDS, JOB_CONTROL_SEEDS, REGROUPING_SEEDS,
+    RESTORING_SEEDS, Tally, run_seed, run_seeds, run_seeds_while,
 };
 pub use clock::ms;
 pub use fault::{Fault, File, Loss, Move, Part, Slowness, Substitute};

@@ -23,7 +23,7 @@ use crate::{
     machine::{Machine, Running},
     network::{Caller, ConnectionId, Direction, Packet, Payload},
     operator::Operator,
-    party::{Client, Parties, Party, Role, ShardHost, WorkerHost},
+    party::{Client, HttpWorker, Parties, Party, Role, ShardHost, WorkerHost},
     profile::Profile,
 };
 
@@ -107,6 +107,14 @@ impl World {
             next_fault_at: Duration::ZERO,
             transfers_hang_until,
             trace,
+        }
+    }
+
+    /// Adds workers that poll over HTTP. The first two share a name, as two threads of one process would.
+    pub(crate) fn add_http_workers(&mut self) {
+        for name in ["http-a", "http-a", "http-b"] {
+            let worker = HttpWorker::new(name.into(), &mut self.env);
+            self.parties.push(Party::polling(self.parties.len(), worker, draw_endpoints(&mut self.env), ms(500)));
         }
     }
 
@@ -383,7 +391,7 @@ impl World {
             Fault::RepeatToParty(party) => match &mut self.parties[party].role {
                 Role::Shard(shard) => shard.repeat_old_message(env),
                 Role::Worker(worker) => worker.repeat_old_message(env),
-                Role::Client(_) => {}
+                Role::Client(_) | Role::HttpWorker(_) => {}
             },
             Fault::CrashShardWhileSaving(party) => self.parties[party].shard().crash_at_next_save(env),
             Fault::GiveShardOldDisk(party) => {

@@ -152,6 +152,15 @@ fn ordering_and_limiting_jobs_breaks_none() {
     }
 }
 
+#[test]
+fn workers_that_poll_over_http_break_none() {
+    let first = gavel_sim::HTTP_WORKER_SEEDS;
+    let tally = run_seeds(first..first + 200, || {}).unwrap_or_else(|failure| panic!("{failure:?}"));
+    for what in ["endings repeated over HTTP", "jobs taken over HTTP", "leases of takes lapsed", "takes repeated"] {
+        assert!(tally.counts.get(what) >= Some(&10), "too few {what}: {tally:?}");
+    }
+}
+
 /// What a seed does changes whenever the core does, so each bug also has a scenario of its own.
 #[test]
 fn seeds_that_once_failed() {

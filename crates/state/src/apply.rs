@@ -52,12 +52,16 @@ impl State {
 
     pub(super) fn obey(&mut self, directive: Directive, last_entry: LogTime) {
         match directive {
-            Directive::RestartDeadlines => self.head.outages.note(last_entry, self.head.time),
+            Directive::RestartDeadlines => {
+                self.head.outages.note(last_entry, self.head.time);
+                self.doubt_waits();
+            }
             Directive::Configure(settings) => self.head.settings = settings,
             Directive::Admit(replica, generation) => _ = self.head.admitted.raise(replica, generation),
             Directive::ExpireWorker(session) => {
                 self.head.annals.tally.workers_lost += u64::from(self.workers.holder(session).is_some());
                 self.end_worker(session, Dismissal::Expired(session));
+                self.expire_take(session);
             }
             Directive::MissWorker(session, overdue) => self.miss_worker(session, overdue),
             Directive::Unshelve(page) => self.unshelve(&page),
@@ -107,6 +111,12 @@ impl State {
             Command::Inventory(shard, session, inventory) => self.take_inventory(shard, session, inventory),
             Command::DetachWorker(session, serial) => {
                 self.detach_worker(session, serial);
+                Verdict::Done
+            }
+            Command::Take(take) => self.take(*take),
+            Command::ReportAttempt(report) => self.report_attempt(*report),
+            Command::Withdraw(take, unsent) => {
+                self.withdraw(take, unsent);
                 Verdict::Done
             }
             Command::Begin(..)

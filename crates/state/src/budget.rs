@@ -48,8 +48,12 @@ impl State {
             Self::run_job_timers,
             Self::run_wall_timers,
             Self::end_throttles,
-            // Last, so that every dispatch of an entry still stands when the entry's effects are read.
+            Self::review_idle_pollers,
+            Self::end_doubted_waits,
+            // After all that ends attempts, so that every dispatch of an entry still stands when the entry's effects are read.
             Self::assign_jobs,
+            // After that, so that a take which does not wait can have a job.
+            Self::end_overdue_waits,
         ];
         for work in kinds {
             let mut budget = Budget::new(self.head.settings.steps_per_entry);
@@ -68,6 +72,7 @@ impl State {
             || !self.head.job_releases.is_empty()
             || self.is_sweeping()
             || self.workers.has_ended_sessions()
+            || self.takes.first_doubted_wait().is_some()
             || (self.workers.pools().has_pending() && !self.is_regrowing())
             || self.next_timer().is_some_and(|due| due <= self.time())
     }

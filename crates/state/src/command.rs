@@ -5,12 +5,15 @@ use std::{borrow::Borrow, time::Duration};
 use bytes::Bytes;
 use gavel_types::{
     Actor, ClusterSettings, Few, Generation, Index, JobSpec, Key, KeyId, Keyed, LogTime, Member, Name, Names,
-    ReplicaId, Resolution, Secret, Sequence, SessionId, TransactionSpec, UnixMillis, Vote,
+    ReplicaId, Resolution, Secret, Sequence, SessionId, Token, TransactionSpec, UnixMillis, Vote,
 };
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use super::{Page, Parcel, QueueChange, RemovalMark, ScheduleChange, ShelvedJob, Tick, Trouble, parcel::ParcelView};
+use super::{
+    AttemptReport, Page, Parcel, QueueChange, RemovalMark, ScheduleChange, ShelvedJob, Take, TakeId, Tick, Trouble,
+    parcel::ParcelView,
+};
 
 /// Tells a batch from the entries that consensus writes for itself, and from format 4's, which start with `B`.
 const MARK: u8 = b'C';
@@ -123,6 +126,10 @@ pub enum CommandOf<T, J> {
     CancelShelved(ShelvedJob),
     /// A `Cancel`, or with a row a `CancelShelved`, that records who asked.
     CancelBy(KeyId, Option<ShelvedJob>, Actor),
+    Take(Box<Take>),
+    /// The caller of one copy of a take has gone. With the attempt that this copy had claimed, and was not told of.
+    Withdraw(TakeId, Option<Token>),
+    ReportAttempt(Box<AttemptReport>),
 }
 
 impl<T: Borrow<Keyed<TransactionSpec>>, J> CommandOf<T, J> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use gavel_types::{Key, KeyId, Name, Refusal, ReplicaId, Sequence, SessionId, Token, Trace, UnixMillis};
 
-use super::{Finished, ShardId};
+use super::{AttemptStatus, Finished, ShardId, TakeId};
 
 /// The caller drains these lists, and hands them in again with the next entry.
 #[derive(Debug, Default)]
@@ -44,6 +44,8 @@ pub enum Effect {
     /// The session has made a new claim, so the stream of its earlier one no longer speaks for it.
     SessionMoved(SessionId),
     Dismiss(SessionId, Dismissal),
+    /// The take no longer waits for a job: see [`State::take_progress`](super::State::take_progress).
+    WaitEnded(TakeId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -116,6 +118,9 @@ pub enum Verdict {
     /// A claim was granted.
     Opened(Grant),
     Dismissed(Dismissal),
+    /// A take stands, and this copy of it has this number.
+    Taking(SessionId),
+    Reported(AttemptStatus),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -13,6 +13,7 @@ use super::{
     pools::{PendingChecks, PoolId},
     queues::QueueDetails,
     shards::{Shard, Shards},
+    takes::{TakeRows, Takes},
     transactions::{OldTransaction, Transaction},
     workers::Worker,
 };
@@ -42,6 +43,8 @@ pub struct Image {
     /// Before the log's [`Upgrade`](super::Upgrade), this holds the work, and only the head is filled in beside it.
     #[serde(default)]
     pub(super) format4: Option<Arc<gavel_format4::state::Image>>,
+    #[serde(default)]
+    takes: TakeRows,
 }
 
 /// Format 4's image. Its fields are matched by name, and only its open work and its keys differ in more than added fields.
@@ -120,7 +123,7 @@ impl Image {
         } = &self.head;
         let head = (counters, roster, orders, restoration, recovering_shards, returned_shards, forgotten_shards);
         let head = (head, &self.head.job_releases);
-        let jobs = (jobs, &self.queue_details, self.concurrency.in_order(), &self.shelf.pages);
+        let jobs = (jobs, &self.queue_details, self.concurrency.in_order(), &self.shelf.pages, &self.takes);
         let head = (head, &self.head.schedules, &self.head.removed_shards);
         let work = (head, &self.shards, &self.workers, &self.pending_checks, &self.queues, transactions, jobs);
         postcard::to_io(&work, blake3::Hasher::new()).expect("rows always encode").finalize().into()
@@ -146,6 +149,7 @@ impl State {
             concurrency: self.jobs.concurrency.rows(),
             shelf: self.jobs.shelf.rows(),
             format4: None,
+            takes: self.takes.rows(),
         }
     }
 
@@ -164,6 +168,7 @@ impl State {
         for worker in workers {
             state.workers.add(worker);
         }
+        state.takes = Takes::restore(image.takes);
         for (queue, served) in queues {
             state.queues.open(queue.as_str().into(), served);
         }

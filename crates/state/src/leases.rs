@@ -120,7 +120,7 @@ impl Leases {
     pub fn check(&mut self, state: &State, time: LogTime, directives: &mut Vec<Directive>) {
         self.failure_at.get_or_insert(time);
         let heard_early = std::mem::take(&mut self.heard_early);
-        for session in state.worker_sessions() {
+        for session in state.lease_ids() {
             let lease = self.sessions.entry(session).or_insert_with(|| {
                 let news = if heard_early.contains(&session) { News::Heard } else { News::None };
                 Some(Lease { since: time, is_heard: false, congested_at: None, news })
@@ -133,7 +133,7 @@ impl Leases {
                     Directive::MissWorker(..) => Some(News::MarkProposed),
                     Directive::HearWorker(_) => Some(News::UnmarkProposed),
                     _ => {
-                        let worker = state.worker_name(session).map(|name| name.as_str());
+                        let worker = state.leaseholder(session).map(|name| name.as_str());
                         tracing::warn!(worker, "a worker has fallen silent, so its jobs move on");
                         None
                     }
@@ -142,8 +142,8 @@ impl Leases {
                 directives.push(directive);
             }
         }
-        if self.sessions.len() > state.worker_count() {
-            self.sessions.retain(|&session, _| state.worker_name(session).is_some());
+        if self.sessions.len() > state.lease_count() {
+            self.sessions.retain(|&session, _| state.leaseholder(session).is_some());
         }
     }
 

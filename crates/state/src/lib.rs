@@ -43,6 +43,7 @@ mod schedules;
 mod session;
 mod shards;
 mod survey;
+mod takes;
 mod transactions;
 mod upgrade;
 mod view;
@@ -83,6 +84,7 @@ pub use restoration::{Restoration, RestorePlan};
 pub use schedules::{Schedule, ScheduleChange, Tick, TickKind};
 pub use shards::{Hindrance, Removal, RemovalMark, ShardSummary, Trouble, UnappliedPart};
 pub use survey::*;
+pub use takes::{AttemptReport, AttemptState, AttemptStatus, Take, TakeId, TakeProgress};
 pub use transactions::{Doubt, Evidence};
 pub use upgrade::{Upgrade, convert_record};
 pub use view::View;
@@ -153,6 +155,7 @@ pub struct State {
     jobs: jobs::Jobs,
     queues: queues::Queues,
     workers: workers::Workers,
+    takes: takes::Takes,
     /// What is left, in the entry being applied, for deciding transactions as their votes arrive.
     decision_budget: budget::Budget,
     /// No record that the entry being applied finishes expires before this. It is worked out for the first of them.
@@ -271,6 +274,7 @@ impl State {
         [self.transactions.next_deadline(), self.next_job_timer(), self.workers.pools().next_stall_check()]
             .into_iter()
             .flatten()
+            .chain(self.takes.next_deadline())
             .min()
     }
 

@@ -26,3 +26,13 @@ pub(super) const REMOVED_SHARDS: usize = 1 << 16;
 pub(super) const SCHEDULES: usize = 10_000;
 /// How many deleted schedules are remembered, and how many requests that changed one.
 pub(super) const SCHEDULE_CHANGES: usize = 4096;
+/// The takes that wait for a job, or hold one.
+pub(super) const OPEN_TAKES: usize = 1 << 16;
+/// The sessions of workers that poll. They leave the rest to workers that have streams.
+pub(super) const POLLERS: usize = WORKER_SESSIONS / 2;
+/// The queues that are polled under one name.
+pub(super) const POLLED_QUEUES: usize = 256;
+/// The endings of takes' attempts are remembered for this long, up to the first number, and after that up to the second.
+pub(super) const ENDINGS_KEPT_FOR: Duration = Duration::from_secs(600);
+pub(super) const RECENT_ENDINGS: usize = 1 << 18;
+pub(super) const OLD_ENDINGS: usize = 1 << 14;

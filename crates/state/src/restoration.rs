@@ -199,6 +199,7 @@ impl Image {
         state.doubt_open_transactions();
         state.lose_open_jobs(plan.rerun_jobs);
         state.workers = Default::default();
+        state.takes.keep_only_endings();
         state.shards.await_inventories();
         state.head.recovering_shards.clear();
 

@@ -48,9 +48,13 @@ pub(super) fn judge(holder: Option<Holder>, claim: &Claim) -> Result<Ruling, Ver
 }
 
 impl State {
-    pub(super) fn start_session(&mut self, claim: &Claim) -> Holder {
+    pub(super) fn next_session(&mut self) -> SessionId {
         self.head.counters.session = self.head.counters.session.next();
-        Holder { session: self.head.counters.session, incarnation: claim.incarnation, serial: claim.serial }
+        self.head.counters.session
+    }
+
+    pub(super) fn start_session(&mut self, claim: &Claim) -> Holder {
+        Holder { session: self.next_session(), incarnation: claim.incarnation, serial: claim.serial }
     }
 
     pub(super) fn note_moved(&mut self, holder: Holder) {

@@ -2,6 +2,7 @@
 
 mod health;
 mod isolation;
+mod polling;
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -59,6 +60,8 @@ enum Life {
         #[serde(default)]
         attempts: u32,
     },
+    /// It is open, and has no stream, no lease and no claim on its name: see `takes`.
+    Polling,
 }
 
 /// A worker's row, with its indexes.
@@ -78,13 +81,40 @@ pub(super) struct Workers {
     entries: Places<WorkerEntry>,
     /// Where each is among those. Places differ from replica to replica.
     places: HashMap<SessionId, usize>,
-    /// The open sessions.
+    /// The open sessions that have streams.
     by_name: ClientKeyedMap<Name, SessionId>,
     ended: BTreeSet<SessionId>,
     pools: Pools,
 }
 
 impl Worker {
+    fn new(name: Name, holder: Holder, pool: PoolId, slots: u32, lease: Duration) -> Self {
+        Self {
+            name,
+            holder,
+            pool,
+            slots,
+            lease,
+            missed_at: None,
+            issued: Sequence(0),
+            latest_token: Token(0),
+            life: Life::Open,
+            health: Health::default(),
+            last_start: LogTime(0),
+            last_suspect_start: LogTime(0),
+            left_after: None,
+        }
+    }
+
+    fn is_open(&self) -> bool {
+        !matches!(self.life, Life::Ended { .. })
+    }
+
+    /// One that polls has no slot between two takes.
+    fn takes_jobs(&self) -> bool {
+        self.slots > 0 || (self.life == Life::Polling && self.left_after.is_none())
+    }
+
     fn leave(&mut self, newest_session: SessionId) {
         self.slots = 0;
         self.left_after.get_or_insert(newest_session);
@@ -93,7 +123,7 @@ impl Worker {
 
 impl WorkerEntry {
     fn standing(&self) -> Option<Standing> {
-        (self.worker.slots > 0).then(|| self.worker.health.standing())
+        self.worker.takes_jobs().then(|| self.worker.health.standing())
     }
 
     pub(super) fn has_free_slot_in(&self, pool: PoolId) -> bool {
@@ -147,6 +177,7 @@ impl Workers {
         match worker.life {
             Life::Open => _ = self.by_name.insert(worker.name.clone(), session),
             Life::Ended { .. } => _ = self.ended.insert(session),
+            Life::Polling => {}
         }
 
         let (pool, seat) = (worker.pool, self.pools.join(worker.pool));
@@ -175,7 +206,7 @@ impl Workers {
 
     /// The session's entry, unless the session has ended.
     fn open(&self, session: SessionId) -> Option<&WorkerEntry> {
-        self.entry_if_kept(session).filter(|entry| entry.worker.life == Life::Open)
+        self.entry_if_kept(session).filter(|entry| entry.worker.is_open())
     }
 
     pub(super) fn entry(&self, session: SessionId) -> &WorkerEntry {
@@ -218,7 +249,7 @@ impl Workers {
     }
 
     fn all_open(&self) -> impl Iterator<Item = &WorkerEntry> {
-        self.entries.iter().filter(|entry| entry.worker.life == Life::Open)
+        self.entries.iter().filter(|entry| entry.worker.is_open())
     }
 
     /// Changes an entry, if it is still there, and keeps its pool's ranking true.
@@ -306,7 +337,7 @@ impl Workers {
         if let Some((dispatch, Some(job))) = entry.running.iter_from(*next_to_release).next() {
             *next_to_release = dispatch.next();
             budget.spend(1);
-            return Some((job, if *attempts > 1 { Ending::WorkerLostAmong(*attempts) } else { Ending::WorkerLost }));
+            return Some((job, Ending::lost_among(*attempts)));
         }
 
         budget.spend(self.pools.leave(entry.worker.pool, entry.seat, queues));
@@ -342,21 +373,7 @@ impl State {
                 }
                 let holder = self.start_session(&claim);
                 self.workers.pools.ensure(pool, queues.into(), &mut self.queues);
-                self.workers.add(Worker {
-                    name: claim.name,
-                    holder,
-                    pool,
-                    slots,
-                    lease: self.head.settings.worker_lease,
-                    missed_at: None,
-                    issued: Sequence(0),
-                    latest_token: Token(0),
-                    life: Life::Open,
-                    health: Health::default(),
-                    last_start: LogTime(0),
-                    last_suspect_start: LogTime(0),
-                    left_after: None,
-                });
+                self.workers.add(Worker::new(claim.name, holder, pool, slots, self.head.settings.worker_lease));
                 holder
             }
         };
@@ -364,6 +381,10 @@ impl State {
     }
 
     pub(super) fn detach_worker(&mut self, session: SessionId, serial: u64) {
+        // A gateway may name any session.
+        if self.workers.open(session).is_some_and(|entry| entry.worker.life == Life::Polling) {
+            return;
+        }
         if self.workers.holder(session).is_some_and(|holder| holder.serial == serial) {
             self.workers.change(session, |entry| entry.worker.leave(self.head.counters.session));
         }
@@ -372,6 +393,7 @@ impl State {
     pub(super) fn miss_worker(&mut self, session: SessionId, overdue: Duration) {
         let due = self.head.outages.served(self.head.time).saturating_sub(overdue);
         self.workers.change(session, |entry| _ = entry.worker.missed_at.get_or_insert(due));
+        self.takes.miss(session, due);
     }
 
     pub(super) fn hear_worker(&mut self, session: SessionId) {
@@ -385,7 +407,9 @@ impl State {
             entry.worker.leave(self.head.counters.session);
             entry.worker.life = Life::Ended { next_to_release: Sequence(0), attempts: entry.running.len() as u32 };
         });
-        self.workers.by_name.remove(&name);
+        if self.worker_session(&name) == Some(session) {
+            self.workers.by_name.remove(&name);
+        }
         self.workers.ended.insert(session);
         self.out.effects.push(Effect::Dismiss(session, why));
     }
@@ -430,14 +454,16 @@ impl State {
         self.workers.open(session).map(|entry| &entry.worker.name)
     }
 
-    /// How long an open session may be silent.
+    /// How long an open session, or an attempt that a take holds, may be silent.
     pub fn worker_lease(&self, session: SessionId) -> Option<Duration> {
-        self.workers.open(session).map(|entry| entry.worker.lease)
+        let of_take = || self.takes.lease(session, self.head.settings.worker_lease);
+        self.workers.open(session).map(|entry| entry.worker.lease).or_else(of_take)
     }
 
     /// How long the cluster has served since a leader missed the worker, unless one has heard from it since.
     pub fn worker_missed_for(&self, session: SessionId) -> Option<Duration> {
-        let missed_at = self.workers.open(session)?.worker.missed_at?;
+        let missed_at =
+            self.workers.open(session).map_or_else(|| self.takes.missed_at(session), |entry| entry.worker.missed_at)?;
         Some(self.head.outages.served(self.head.time).saturating_sub(missed_at))
     }
 
@@ -463,6 +489,21 @@ impl State {
     }
 
     pub fn worker_count(&self) -> usize {
-        self.workers.by_name.len()
+        self.workers.entries.len() - self.workers.ended.len()
+    }
+
+    /// The leases that the leader watches: those of the sessions that have streams, and of takes' attempts.
+    pub fn lease_ids(&self) -> impl Iterator<Item = SessionId> {
+        let with_streams = self.workers.entries.iter().filter(|entry| entry.worker.life == Life::Open);
+        with_streams.map(WorkerEntry::session).chain(self.takes.lease_ids())
+    }
+
+    pub(crate) fn lease_count(&self) -> usize {
+        self.workers.by_name.len() + self.takes.lease_ids().len()
+    }
+
+    /// The worker that has one of those leases.
+    pub fn leaseholder(&self, lease: SessionId) -> Option<&Name> {
+        self.worker_name(lease).or_else(|| self.takes.leaseholder(lease))
     }
 }

@@ -414,4 +414,5 @@ pub enum Code {
     NotFound,
     Invalid,
     Forbidden,
+    AttemptSuperseded,
 }

@@ -22,6 +22,7 @@ mod gateways;
 mod grpc;
 mod harness;
 mod http;
+mod http_workers;
 mod job_lists;
 mod jobs;
 mod keys;

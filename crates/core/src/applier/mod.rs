@@ -9,6 +9,7 @@ mod links;
 mod participants;
 mod questions;
 mod read_ahead;
+mod takes;
 pub(crate) mod ticker;
 mod watchers;
 
@@ -85,6 +86,7 @@ pub struct Applier {
     links: links::Links,
     watchers: watchers::Watchers,
     participants: participants::Participants,
+    waiting_takes: takes::WaitingTakes,
     leases: Option<leases::LeaseWatch>,
     /// Present while this replica leads.
     read_ahead: Option<read_ahead::ReadAhead>,
@@ -116,6 +118,7 @@ impl Applier {
             links: Default::default(),
             watchers: Default::default(),
             participants: Default::default(),
+            waiting_takes: Default::default(),
             leases: None,
             read_ahead: None,
             shelf_used_at: state.applied(),
@@ -235,6 +238,7 @@ impl Applier {
             }
         }
         self.interrupt_waits();
+        self.waiting_takes.clear();
         self.detach_all();
         self.links.tell_all(|| ApplierToHandler::Close(closing.clone()));
         self.closing = closing.number;
@@ -359,6 +363,9 @@ impl Applier {
                     self.links.reply(Address { stream, id }, Reply::Refused(why))
                 }
                 (Waiter::Inventory(_), _) => {}
+                (Waiter::WorkerCall(id, take), verdict) => {
+                    self.take_worker_verdict(Address { stream, id }, take, verdict)
+                }
                 (Waiter::Order(id), verdict) => {
                     let outcome = if let Verdict::Refused(why) = verdict { Err(why) } else { Ok(()) };
                     self.links.tell(stream, ApplierToHandler::Obeyed(id, outcome));

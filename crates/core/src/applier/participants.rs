@@ -302,6 +302,7 @@ impl Applier {
                     self.links.tell(address.stream, ApplierToHandler::RepeatEndings(address.id));
                 }
             }
+            Effect::WaitEnded(take) => self.note_wait_ended(take),
             Effect::SessionMoved(session) => _ = self.detach(session),
             Effect::Dismiss(session, why) => {
                 if let Some(address) = self.detach(session) {

@@ -4,10 +4,10 @@ use std::{sync::Arc, time::Duration};
 
 use crate::{
     CallerId, Code, Epoch, Fingerprint, Index, JobSpec, Key, KeyId, Keyed, Lineage, Milestone, Name, Names, QueueScope,
-    Refusal, Resolution, Sequence, SessionId, Status, TransactionSpec,
+    Refusal, Resolution, Sequence, SessionId, Status, Token, TransactionSpec,
     state::{
-        Delivery, Dismissal, Dispatch, Grant, Inventory, KeyOrigin, OpenShard, OpenWorker, Order, Outgoing,
-        Participant, ShardReport, ShelvedJob, State, View, WorkerReport,
+        AttemptReport, AttemptStatus, Delivery, Dismissal, Dispatch, Grant, Inventory, KeyOrigin, OpenShard,
+        OpenWorker, Order, Outgoing, Participant, ShardReport, ShelvedJob, State, Take, View, WorkerReport,
     },
 };
 
@@ -35,6 +35,15 @@ pub enum Request {
     OpenWorker(OpenWorker, Sequence),
     WorkerReport(WorkerReport),
     Order(Order),
+    WorkerCall(Box<WorkerCall>),
+}
+
+/// A call from a worker that has no stream.
+#[derive(Clone, Debug)]
+pub enum WorkerCall {
+    Take(Take),
+    /// With the job's key, as it was written.
+    Report(Key, AttemptReport),
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -264,6 +273,14 @@ pub enum Reply {
         has_more: bool,
     },
     Assignments(Assignments),
+    /// Answers a take, with its attempt and the length of the lease, unless there was no job.
+    Taken(Epoch, Option<(Box<Dispatch>, Duration)>),
+    Reported {
+        epoch: Epoch,
+        key: Key,
+        token: Token,
+        status: AttemptStatus,
+    },
 }
 
 impl Reply {

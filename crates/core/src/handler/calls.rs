@@ -146,21 +146,28 @@ fn in_doubt(why: &Refusal) -> Refusal {
     Refusal::new(Code::OutcomeUnknown, detail)
 }
 
+pub(super) fn too_many_requests() -> Refusal {
+    Refusal::overloaded("this replica has too many requests in hand")
+}
+
 impl Handler {
     fn has_room_for(&self, call: &Call) -> bool {
+        self.has_room_beside(if matches!(call.action, Action::Read) { self.max_calls / 8 } else { 0 })
+    }
+
+    /// Whether one more call would leave room for so many others.
+    pub(super) fn has_room_beside(&self, kept_free: usize) -> bool {
         let (own, others) = (&self.calls, &self.others);
         // A caller that hangs up leaves its command or its look-up behind.
-        let calls = (own.len() + others.calls).max(own.look_ups.len() + others.look_ups);
+        let calls = (own.len() + self.worker_calls.len() + others.calls).max(own.look_ups.len() + others.look_ups);
         let unsaved_bytes =
             (own.unsaved_bytes() + others.unsaved_bytes).max(self.proposals.weight().calls + others.proposed_bytes);
-        let kept_from_reads = if matches!(call.action, Action::Read) { self.max_calls / 8 } else { 0 };
-        calls + kept_from_reads < self.max_calls && unsaved_bytes <= self.least_window_bytes + OVERDRAFT_BYTES
+        calls + kept_free < self.max_calls && unsaved_bytes <= self.least_window_bytes + OVERDRAFT_BYTES
     }
 
     pub(super) fn take_call(&mut self, id: u64, caller: CallerId, call: Call) {
         if !self.has_room_for(&call) {
-            let refusal = Refusal::overloaded("this replica has too many requests in hand");
-            return self.frames.send(id, Reply::Refused(refusal));
+            return self.frames.send(id, Reply::Refused(too_many_requests()));
         }
         self.calls.taken += 1;
         let ticket = self.calls.table.insert(Pending {

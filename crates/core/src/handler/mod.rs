@@ -8,6 +8,7 @@ mod calls;
 mod frames;
 mod participants;
 mod proposals;
+mod takes;
 #[cfg(test)]
 mod tests;
 mod timings;
@@ -66,6 +67,7 @@ pub struct Handler {
     frames: frames::Frames,
     calls: calls::Calls,
     participants: participants::Participants,
+    worker_calls: takes::WorkerCalls,
     /// The ids of those who wait for an order to be applied.
     orders: Vec<u64>,
     proposals: proposals::Proposals,
@@ -117,6 +119,10 @@ pub(crate) fn stopping() -> Refusal {
     Refusal::new(Code::Recovering, "this replica is shutting down; try another")
 }
 
+fn safe_to_repeat(why: &Refusal) -> Refusal {
+    Refusal::new(Code::OutcomeUnknown, format!("it may yet take effect, and is safe to repeat ({})", why.detail))
+}
+
 impl Handler {
     pub(crate) fn new(settings: &Settings, service: Service, closing: u64, board: &mut Board) -> Self {
         let mut handler = Self {
@@ -134,6 +140,7 @@ impl Handler {
             frames: Default::default(),
             calls: Default::default(),
             participants: Default::default(),
+            worker_calls: Default::default(),
             orders: Vec::new(),
             proposals: Default::default(),
             saved_bytes: Rate::default(),
@@ -163,7 +170,7 @@ impl Handler {
     fn usage(&self) -> Usage {
         let is_unfinished = self.service.is_open() || self.calls.len() > 0 || self.frames.is_due();
         Usage {
-            calls: self.calls.len(),
+            calls: self.calls.len() + self.worker_calls.len(),
             unsaved_bytes: self.calls.unsaved_bytes(),
             proposed_bytes: self.proposals.weight().calls,
             report_bytes: self.proposals.weight().reports,
@@ -218,12 +225,13 @@ impl Handler {
                 (Request::Hello(gateway), _) => self.greet(gateway),
                 (Request::Ping(report), _) => self.take_ping(id, report),
                 (Request::Release, _) => self.release(id),
-                (Request::Call(_) | Request::Order(_), Service::Closed(why)) => {
+                (Request::Call(_) | Request::Order(_) | Request::WorkerCall(_), Service::Closed(why)) => {
                     self.frames.send(id, Reply::Refused(why.clone()));
                 }
                 // The gateway is told that this replica is closed, and has its participants claim again.
                 (_, Service::Closed(_)) => {}
                 (Request::Call(call), _) => self.take_call(id, caller, call),
+                (Request::WorkerCall(call), _) => self.take_worker_call(id, *call),
                 (Request::OpenShard(open), _) => self.take_shard_claim(from, open),
                 (Request::OpenWorker(open, received), _) => self.take_worker_claim(from, open, received),
                 (Request::ShardReport(report), _) => self.take_shard_report(from, report),
@@ -243,12 +251,14 @@ impl Handler {
     /// Forgets the call or the participant with this id.
     fn release(&mut self, id: u64) {
         self.release_call(id);
+        self.release_worker_call(id);
         self.hang_up(id);
     }
 
     fn close_link(&mut self) {
         self.life = Life::Draining;
         self.release_all_calls();
+        self.release_all_worker_calls();
         self.hang_up_all();
         self.frames = Default::default();
         self.to_replica.push_quietly(HandlerToReplica::LinkClosed);
@@ -266,6 +276,7 @@ impl Handler {
                 self.orders.retain(|&waiting| waiting != id);
                 self.frames.send(id, outcome.map_or_else(Reply::Refused, |()| Reply::Obeyed));
             }
+            ApplierToHandler::WorkerCall(id, epoch, outcome) => self.take_worker_outcome(id, epoch, outcome),
             ApplierToHandler::Attached(id, grant) => self.set_grant(id, grant),
             ApplierToHandler::Work(id, work, bytes) => self.pass_work_on(id, work, bytes),
             ApplierToHandler::WorkHeldUp => self.frames.is_work_held_up = true,
@@ -304,9 +315,9 @@ impl Handler {
             self.to_replica.push(HandlerToReplica::Detach(grant));
         }
         self.abandon_calls(&why);
+        self.abandon_worker_calls(&why);
         for id in mem::take(&mut self.orders) {
-            let detail = format!("it may yet take effect, and is safe to repeat ({})", why.detail);
-            self.frames.send(id, Reply::Refused(Refusal::new(Code::OutcomeUnknown, detail)));
+            self.frames.send(id, Reply::Refused(safe_to_repeat(&why)));
         }
         self.participants = Default::default();
         self.set_service(Service::Closed(why));

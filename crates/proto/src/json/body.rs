@@ -39,7 +39,7 @@ struct Completion {
 }
 
 /// Tells `null` from a field that is left out.
-fn even_if_null<'de, D: Deserializer<'de>, T: Deserialize<'de>>(value: D) -> Result<Option<T>, D::Error> {
+pub(super) fn even_if_null<'de, D: Deserializer<'de>, T: Deserialize<'de>>(value: D) -> Result<Option<T>, D::Error> {
     Deserialize::deserialize(value).map(Some)
 }
 

@@ -59,6 +59,23 @@ object!(Job, |job| {
     spec, details,
 });
 
+object!(TakenJob, |taken| {
+    key: taken.dispatch.as_ref().map(|it| &it.job_key),
+    retry_key: taken.dispatch.as_ref().and_then(|it| non_empty(&it.retry_key)),
+    queue: taken.dispatch.as_ref().map(|it| &it.queue),
+    attempt: taken.dispatch.as_ref().map(|it| it.attempt),
+    token: taken.dispatch.as_ref().map(|it| it.token),
+    epoch, lease_ms,
+    payload => taken.dispatch.as_ref().map_or(&[], |it| &it.payload[..]),
+    traceparent: taken.dispatch.as_ref().and_then(|it| non_empty(&it.traceparent)),
+});
+
+object!(AttemptStatus, |status| {
+    key: status.job_key,
+    state: status.state().name(),
+    attempt, token, epoch, duplicate, resent,
+});
+
 object!(JobDetails, |details| { saved_at_ms, started_at_ms, finished_at_ms, errors });
 
 object!(AttemptError, |failure| { attempt, at_ms, error });

@@ -24,6 +24,24 @@ impl GatewayHandle {
         }
     }
 
+    pub(super) async fn take_job(&self, caller: &Caller, take: proto::TakeJob) -> Result<proto::TakenJob> {
+        match self.call(caller.token(), Body::TakeJob(take)).await? {
+            reply::Body::TakenJob(taken) => Ok(taken),
+            _ => Err(wrong_kind()),
+        }
+    }
+
+    pub(super) async fn report_attempt(
+        &self,
+        caller: &Caller,
+        report: proto::ReportAttempt,
+    ) -> Result<proto::AttemptStatus> {
+        match self.call(caller.token(), Body::ReportAttempt(report)).await? {
+            reply::Body::AttemptStatus(status) => Ok(status),
+            _ => Err(wrong_kind()),
+        }
+    }
+
     /// Reads first, as the SDKs do. A replica can take a copy long after it was given up, and a late cancellation would
     /// end a job that was submitted since.
     pub(super) async fn cancel(&self, caller: &Caller, request: proto::CancelJobRequest) -> Result<proto::Job> {

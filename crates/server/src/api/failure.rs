@@ -14,7 +14,7 @@ impl From<Problem> for Failure {
         let status = match problem.code() {
             Code::NoQuorum | Code::Recovering | Code::ShardUnavailable => StatusCode::SERVICE_UNAVAILABLE,
             Code::Overloaded => StatusCode::TOO_MANY_REQUESTS,
-            Code::Conflict => StatusCode::CONFLICT,
+            Code::Conflict | Code::AttemptSuperseded => StatusCode::CONFLICT,
             Code::OutcomeUnknown => StatusCode::GATEWAY_TIMEOUT,
             Code::KeyReused => StatusCode::UNPROCESSABLE_ENTITY,
             Code::KeyExpired => StatusCode::GONE,

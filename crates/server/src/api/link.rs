@@ -12,7 +12,7 @@ use bytes::BytesMut;
 use foldhash::HashMap;
 use gavel_core::{
     CallerId,
-    handler::{Action, GatewayId, Reply, Request},
+    handler::{Action, GatewayId, Reply, Request, WorkerCall},
 };
 use gavel_proto::{
     self as proto, Code, EncodedRequest, LinkReplies, LinkReply, LinkRequest, Problem, RequestKind, link_request::Body,
@@ -98,6 +98,17 @@ fn weigh(mut request: Request, bytes: usize) -> Result<Request, Problem> {
         call.relayed_bytes = bytes;
     }
     Ok(request)
+}
+
+fn wait_of(request: &mut Request) -> Option<&mut Duration> {
+    match request {
+        Request::Call(call) => Some(&mut call.wait),
+        Request::WorkerCall(call) => match &mut **call {
+            WorkerCall::Take(take) => Some(&mut take.wait),
+            WorkerCall::Report(..) => None,
+        },
+        _ => None,
+    }
 }
 
 fn connect(service: Arc<Service>, policy: Policy, gateway: Option<Caller>) -> (Reader, Frames) {
@@ -210,8 +221,8 @@ impl Reader {
             }
             match self.check(id, body)? {
                 Ok(mut request) => {
-                    if let Request::Call(call) = &mut request {
-                        call.wait = call.wait.saturating_sub(Duration::from_millis(waited_ms.into()));
+                    if let Some(wait) = wait_of(&mut request) {
+                        *wait = wait.saturating_sub(Duration::from_millis(waited_ms.into()));
                     }
                     if let (Request::Hello(hello), Some(gateway)) = (&request, &self.gateway) {
                         self.place =
@@ -282,7 +293,9 @@ impl Reader {
                     weigh(request, bytes)
                 });
                 // Refusing only this call would read as a refusal of the earlier one, which may yet take effect.
-                if matches!(checked, Ok(Request::Call(_))) && id <= std::mem::replace(&mut self.last_call, id) {
+                if matches!(checked, Ok(Request::Call(_) | Request::WorkerCall(_)))
+                    && id <= std::mem::replace(&mut self.last_call, id)
+                {
                     let detail = format!("a call has id {id}, and each call's must be higher than the last one's");
                     return Err(Problem::new(Code::Invalid, detail));
                 }

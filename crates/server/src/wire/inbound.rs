@@ -15,7 +15,7 @@ use gavel_proto::{
     self as proto, Code, JobWait, Problem, TransactionWait, limits, request::Body, worker_report::ending::Outcome,
 };
 
-use super::traceparent;
+use super::{takes, traceparent};
 
 const DEFAULT_VOTE_TIMEOUT: Duration = Duration::from_secs(30);
 const DEFAULT_ATTEMPTS: u32 = 10;
@@ -24,11 +24,11 @@ const LONGEST_MS: u64 = 10 * 366 * 86_400_000;
 /// The start of the year 3000. A later `run_at_ms` is in the wrong unit.
 const LATEST_MS: u64 = 32_503_680_000_000;
 /// A transaction's key may be followed by the suffix that names one of its jobs.
-const DERIVED_KEY_BYTES: usize = limits::KEY_BYTES + 16;
+pub(super) const DERIVED_KEY_BYTES: usize = limits::KEY_BYTES + 16;
 
 const _: () = assert!(limits::DETAIL_BYTES <= Vote::DETAIL_BYTES);
 
-type Result<T> = std::result::Result<T, Problem>;
+pub(super) type Result<T> = std::result::Result<T, Problem>;
 
 pub(super) fn invalid(detail: impl Into<String>) -> Problem {
     Problem::new(Code::Invalid, detail)
@@ -59,7 +59,7 @@ pub(super) fn name(field: &str, value: &str) -> Result<Name> {
     text(field, value, limits::NAME_BYTES)
 }
 
-fn duration(field: &str, millis: u64, least: u64) -> Result<Duration> {
+pub(super) fn duration(field: &str, millis: u64, least: u64) -> Result<Duration> {
     let detail = || format!("{field} must be from {least} to {LONGEST_MS} (ten years)");
     (least..=LONGEST_MS).contains(&millis).then(|| Duration::from_millis(millis)).ok_or_else(|| invalid(detail()))
 }
@@ -110,6 +110,8 @@ pub fn request(body: Option<Body>, cluster: &str) -> Result<Request> {
             let received = Sequence(open.received);
             Request::OpenWorker(open_worker(open)?, received)
         }
+        Body::TakeJob(take) => takes::take(take)?,
+        Body::ReportAttempt(report) => takes::report(report)?,
         Body::WorkerReport(report) => Request::WorkerReport(worker_report(report)?),
     })
 }
@@ -360,24 +362,25 @@ fn open_worker(open: proto::OpenWorker) -> Result<OpenWorker> {
     Ok(OpenWorker { claim: claim(open.claim)?, queues, slots: open.slots })
 }
 
-fn worker_report(report: proto::WorkerReport) -> Result<WorkerReport> {
+pub(super) fn ending(outcome: Option<Outcome>) -> Result<Ending> {
     let why =
         |error: String| at_most("the bytes of an error", error.len(), limits::DETAIL_BYTES).map(|()| error.into());
-    let ending = |ended: proto::worker_report::Ending| {
-        let ending = match required("outcome", ended.outcome)? {
-            Outcome::Result(result) => {
-                bounded("the bytes of a result", result, limits::RESULT_BYTES).map(Ending::Succeeded)
-            }
-            Outcome::Error(error) => why(error).map(|error| Ending::Failed { error, permanent: false }),
-            Outcome::PermanentError(error) => why(error).map(|error| Ending::Failed { error, permanent: true }),
-            Outcome::NotStarted(error) => why(error).map(Ending::NotStarted),
-            Outcome::HandedBack(error) => why(error).map(Ending::HandedBack),
-            Outcome::Unknown(error) => why(error).map(Ending::Unknown),
-            // A refusal would stop the worker, and with it its other jobs.
-            Outcome::SnoozeMs(millis) => Ok(Ending::Snoozed(Duration::from_millis(millis.min(LONGEST_MS)))),
-        };
-        Ok((Sequence(ended.dispatch), ending?))
-    };
+    match required("outcome", outcome)? {
+        Outcome::Result(result) => {
+            bounded("the bytes of a result", result, limits::RESULT_BYTES).map(Ending::Succeeded)
+        }
+        Outcome::Error(error) => why(error).map(|error| Ending::Failed { error, permanent: false }),
+        Outcome::PermanentError(error) => why(error).map(|error| Ending::Failed { error, permanent: true }),
+        Outcome::NotStarted(error) => why(error).map(Ending::NotStarted),
+        Outcome::HandedBack(error) => why(error).map(Ending::HandedBack),
+        Outcome::Unknown(error) => why(error).map(Ending::Unknown),
+        // A refusal would stop the worker, and with it its other jobs.
+        Outcome::SnoozeMs(millis) => Ok(Ending::Snoozed(Duration::from_millis(millis.min(LONGEST_MS)))),
+    }
+}
+
+fn worker_report(report: proto::WorkerReport) -> Result<WorkerReport> {
+    let ending = |ended: proto::worker_report::Ending| Ok((Sequence(ended.dispatch), ending(ended.outcome)?));
     Ok(WorkerReport {
         endings: report.endings.into_iter().map(ending).collect::<Result<_>>()?,
         goodbye: report.goodbye,

@@ -4,6 +4,7 @@ mod inbound;
 mod link;
 mod outbound;
 pub(crate) mod schedules;
+mod takes;
 mod traceparent;
 mod writer;
 

@@ -7,7 +7,7 @@ use gavel_core::{
     AbortCause, Code, Decision, JobSpec, JobState, JobStatus, Keyed, Refusal, Retries, Sequence, Status,
     TransactionStatus, UnixMillis, Wait,
     handler::{Assignments, Reply},
-    state::{Delivery, Dismissal, Dispatch, Step},
+    state::{AttemptState, Delivery, Dismissal, Dispatch, Step},
 };
 use gavel_proto::{self as proto, Problem, reply::Body, session_refused::Reason};
 use prost::Message;
@@ -64,6 +64,21 @@ impl Sender {
                 };
                 out.built(7, &opened);
             }
+            Reply::Taken(epoch, attempt) => out.message(15, |out| {
+                out.number(1, epoch.0);
+                if let Some((dispatch, lease)) = attempt {
+                    out.message(2, |out| write_dispatch(out, dispatch));
+                    out.number(3, lease.as_millis() as u64);
+                }
+            }),
+            Reply::Reported { epoch, key, token, status } => out.message(16, |out| {
+                out.text(1, key);
+                out.number(2, token.0);
+                out.number(3, status.attempt);
+                out.number(4, epoch.0);
+                out.number(5, state_after(status.state) as u64);
+                out.number(6, status.duplicate);
+            }),
             Reply::Dismissed(why) => out.built(8, &dismissal(why.clone())),
             Reply::Deliveries { epoch, floor, items, .. } => out.message(9, |out| {
                 out.text(1, &self.cluster);
@@ -82,6 +97,15 @@ impl Sender {
                 });
             }
         }
+    }
+}
+
+fn state_after(attempt: AttemptState) -> proto::JobState {
+    match attempt {
+        AttemptState::Running => proto::JobState::Running,
+        AttemptState::Succeeded => proto::JobState::Succeeded,
+        AttemptState::Failed => proto::JobState::Failed,
+        AttemptState::Waiting => proto::JobState::Waiting,
     }
 }
 
@@ -106,6 +130,7 @@ pub(crate) fn problem(refusal: Refusal) -> Problem {
         Code::NotFound => proto::Code::NotFound,
         Code::Invalid => proto::Code::Invalid,
         Code::Forbidden => proto::Code::Forbidden,
+        Code::AttemptSuperseded => proto::Code::AttemptSuperseded,
     };
     let retry_after_ms = match refusal.code {
         Code::Overloaded => OVERLOADED_RETRY_AFTER_MS,

@@ -2,6 +2,7 @@
 
 mod client;
 mod http;
+mod http_worker;
 mod ideas;
 mod outgoing;
 mod parties;
@@ -16,6 +17,7 @@ use gavel_sdk::{participant::Event as Heard, planner::Need};
 
 pub use client::Answer;
 pub(crate) use client::Client;
+pub(crate) use http_worker::HttpWorker;
 pub(crate) use ideas::{new_origin, with_controls};
 pub(crate) use parties::Parties;
 pub(crate) use shard::{Platter, ShardHost};
@@ -33,6 +35,7 @@ pub(crate) enum Role {
     Client(Box<Client>),
     Shard(Box<ShardHost>),
     Worker(Box<WorkerHost>),
+    HttpWorker(Box<HttpWorker>),
 }
 
 /// What a party learns from its transport.
@@ -99,6 +102,10 @@ impl Party {
         Self::new(Role::Client(Box::new(client)), Transport::Http(http::Http::new(party, endpoints, timeout)))
     }
 
+    pub(crate) fn polling(party: usize, worker: HttpWorker, endpoints: Vec<usize>, timeout: Duration) -> Self {
+        Self::new(Role::HttpWorker(Box::new(worker)), Transport::Http(http::Http::new(party, endpoints, timeout)))
+    }
+
     fn new(role: Role, transport: Transport) -> Self {
         Self { transport, role, inbox: VecDeque::new(), wake_at: Duration::ZERO, paused_until: Duration::ZERO }
     }
@@ -112,7 +119,7 @@ impl Party {
         match &self.role {
             Role::Client(client) => client.is_done(),
             Role::Shard(shard) => !shard.is_on_old_disk() && (shard.is_confirmed() || shard.is_removed),
-            Role::Worker(_) => true,
+            Role::Worker(_) | Role::HttpWorker(_) => true,
         }
     }
 
@@ -166,7 +173,7 @@ impl Party {
         self.inbox.clear();
         self.paused_until = env.now + down_for;
         match &mut self.role {
-            Role::Client(_) => {}
+            Role::Client(_) | Role::HttpWorker(_) => {}
             Role::Shard(shard) => shard.restart(env),
             Role::Worker(worker) => worker.restart(env),
         }
@@ -175,7 +182,7 @@ impl Party {
     fn need(&self) -> Need {
         match &self.role {
             Role::Client(client) if client.is_idle() => Need::Nothing,
-            Role::Client(_) => Need::Answers,
+            Role::Client(_) | Role::HttpWorker(_) => Need::Answers,
             Role::Shard(_) | Role::Worker(_) => Need::Deliveries,
         }
     }
@@ -188,7 +195,7 @@ impl Party {
         let mut heard = Vec::new();
         for news in self.read(env) {
             match (news, &self.role) {
-                (news, Role::Client(_)) => self.tell_client(news, env),
+                (news, Role::Client(_) | Role::HttpWorker(_)) => self.tell_client(news, env),
                 (News::Welcome, _) => heard.push(Heard::Connected),
                 (News::Reply(_, message), _) => heard.push(Heard::Message(message)),
                 (News::Late(message), _) => heard.extend(Heard::late(message)),
@@ -198,6 +205,10 @@ impl Party {
         let outcome = match &mut self.role {
             Role::Client(client) => {
                 client.wake(&mut self.transport, env);
+                Ok(())
+            }
+            Role::HttpWorker(worker) => {
+                worker.wake(&mut self.transport, env);
                 Ok(())
             }
             Role::Shard(shard) => shard.wake(heard, &mut self.transport, env),
@@ -246,6 +257,9 @@ impl Party {
     }
 
     fn tell_client(&mut self, news: News, env: &mut Env) {
+        if let Role::HttpWorker(worker) = &mut self.role {
+            return worker.hear(news, env);
+        }
         let Role::Client(client) = &mut self.role else { return };
         match news {
             News::Reply(id, answer) => client.take_answer(id, answer, env),

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use gavel_core::{
     JobState, KeyId, Kind, Retries, Sequence, SessionId, Status, Token,
-    state::{Command, Effect, Ending, State},
+    state::{Batch, Command, Directive, Effect, Ending, State},
 };
 
 use super::{Referee, cost::commands, log::AppliedBatch};
@@ -20,6 +20,9 @@ pub(super) struct AttemptReferee {
     pinned: BTreeSet<Token>,
     /// The sessions that have reported a result.
     proven: BTreeSet<SessionId>,
+    /// The sessions of workers that poll over HTTP, and their dispatches by token.
+    polling: BTreeSet<SessionId>,
+    taken: BTreeMap<Token, (SessionId, Sequence)>,
 }
 
 #[derive(Clone, Copy)]
@@ -38,11 +41,25 @@ enum End {
     Unknown,
     /// Its session ended while it was running, among so many.
     Lost(usize),
+    /// It was taken over HTTP, and its lease may have lapsed.
+    Lapsed,
 }
 
 impl AttemptReferee {
     fn note_end(&mut self, (job, number): (KeyId, u32), end: End) {
         self.jobs.get_mut(&job).and_then(|attempts| attempts.get_mut(&number)).expect("it was dispatched").end = end;
+    }
+
+    /// For an attempt of a worker that polls, which has ended in a batch that has no report of it.
+    fn end_of_take(&self, (job, number): (KeyId, u32), effect: &Effect, batch: &Batch) -> End {
+        let is_pinned = self.pinned.contains(&self.jobs[&job][&number].token);
+        let has_expiry = batch.directives.iter().any(|directive| matches!(directive, Directive::ExpireWorker(_)));
+        match effect {
+            // An offer has gone back. If a worker had started it all the same, the next start shows that.
+            Effect::Settle(..) if !is_pinned => End::Declined,
+            Effect::Revoke(..) if is_pinned || has_expiry => End::Lapsed,
+            _ => End::Other,
+        }
     }
 
     /// A restored cluster cannot know how an attempt that was running in the backup ended, so it counts.
@@ -59,7 +76,7 @@ impl AttemptReferee {
     /// Whether the job's worker has said that it interrupted the latest attempt, or cannot tell what that did.
     pub(super) fn was_given_up(&self, job: KeyId) -> bool {
         let latest = self.jobs.get(&job).and_then(|attempts| attempts.values().next_back());
-        latest.is_some_and(|attempt| matches!(attempt.end, End::HandedBack | End::Unknown))
+        latest.is_some_and(|attempt| matches!(attempt.end, End::HandedBack | End::Unknown | End::Lapsed))
     }
 
     /// How many of a job's attempts cannot have been free.
@@ -69,7 +86,7 @@ impl AttemptReferee {
         let is_newcomer = |worker| Some(worker) > first_worker && !self.proven.contains(&worker);
         let may_be_free = |attempt: &Attempt| match attempt.end {
             End::Declined => true,
-            End::HandedBack | End::Lost(2..) => !at_most_once,
+            End::HandedBack | End::Lapsed | End::Lost(2..) => !at_most_once,
             End::Lost(_) => !at_most_once && is_newcomer(attempt.worker),
             End::Other | End::Unknown => false,
         };
@@ -81,6 +98,10 @@ impl AttemptReferee {
         let mut losses = 0;
         let is_free = |attempt: &&Attempt| match attempt.end {
             End::Declined | End::HandedBack => true,
+            End::Lapsed => {
+                losses += 1;
+                false
+            }
             End::Lost(among) => {
                 losses += 1;
                 among > 1 && losses <= 2 && !has_timeout && !self.pinned.contains(&attempt.token)
@@ -98,6 +119,11 @@ impl Referee {
             match command {
                 Command::WorkerReport(session, report) => {
                     reported.extend(report.endings.into_iter().map(|(number, ending)| ((session, number), ending)));
+                }
+                Command::ReportAttempt(report) => {
+                    if let Some((&dispatch, ending)) = self.attempts.taken.get(&report.token).zip(report.ending) {
+                        reported.entry(dispatch).or_insert(ending);
+                    }
                 }
                 Command::Begin(transaction, _) | Command::BeginFor(transaction, ..) => {
                     self.attempts.pinned.extend(transaction.spec.completes.map(|completion| completion.token));
@@ -118,6 +144,9 @@ impl Referee {
                         Some(Ending::Succeeded(_)) => {
                             self.attempts.proven.insert(session);
                             continue;
+                        }
+                        None if self.attempts.polling.contains(&session) => {
+                            self.attempts.end_of_take(attempt.expect("a poller outlasts its attempts"), effect, batch)
                         }
                         _ => continue,
                     };
@@ -148,6 +177,10 @@ impl Referee {
         let dispatch = self.log.model.dispatch(session, number);
         let (key, job) = (&dispatch.job, KeyId::new(Kind::Job, &dispatch.job));
         self.attempts.standing.entry(session).or_default().insert(number, (job, dispatch.attempt));
+        if self.log.model.worker_name(session).is_some_and(|name| name.starts_with("http-")) {
+            self.attempts.polling.insert(session);
+            self.attempts.taken.insert(dispatch.token, (session, number));
+        }
         let attempts = self.attempts.jobs.entry(job).or_default();
         // A restore takes later ones back.
         attempts.retain(|&earlier, _| earlier < dispatch.attempt);

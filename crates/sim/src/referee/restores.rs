@@ -64,7 +64,7 @@ impl RestoreReferee {
         self.resends_everything || !self.unsafe_keys.contains(key)
     }
 
-    pub(super) fn is_lost_epoch(&self, epoch: u64) -> bool {
+    pub(crate) fn is_lost_epoch(&self, epoch: u64) -> bool {
         Epoch(epoch) <= self.lost.epoch
     }
 

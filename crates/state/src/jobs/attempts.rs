@@ -44,6 +44,11 @@ impl Pin {
 }
 
 impl Ending {
+    /// That of an attempt whose worker was lost with so many.
+    pub(crate) fn lost_among(attempts: u32) -> Self {
+        if attempts > 1 { Self::WorkerLostAmong(attempts) } else { Self::WorkerLost }
+    }
+
     fn bytes(&self) -> usize {
         if let Self::Succeeded(result) = self { result.len() } else { self.error().map_or(0, |error| error.len()) }
     }
@@ -92,6 +97,10 @@ impl Jobs {
         self.rows.get(id).and_then(|job| job.attempt()?.pin.as_ref()).is_some_and(|pin| pin.cancelled)
     }
 
+    pub(crate) fn is_pinned(&self, slot: Slot) -> bool {
+        self.rows[slot].attempt().is_some_and(|attempt| attempt.pin.is_some())
+    }
+
     pub(crate) fn running(&self, completion: &CompletionView) -> Option<JobView<'_>> {
         self.completed_by(completion).map(|slot| self.rows[slot].view())
     }
@@ -125,6 +134,9 @@ impl State {
         if let Some(key) = job.concurrency_id().filter(|_| job.attempts == 1) {
             self.note_key_started(key);
         }
+        if self.takes.any_waits() {
+            self.give_to_take(worker, dispatch);
+        }
     }
 
     pub(crate) fn end_attempt(&mut self, slot: Slot, ending: Ending) {
@@ -132,6 +144,9 @@ impl State {
         let attempt = job.attempt().expect("only a running job has an attempt to end");
         if attempt.pin.is_some() {
             return self.defer_ending(slot, ending);
+        }
+        if self.takes.holds(attempt.token) {
+            return self.end_taken_attempt(attempt.token, job.id, slot, ending);
         }
         let worker = attempt.worker;
         let notice = if ending.is_workers_own() { Effect::Settle } else { Effect::Revoke };

@@ -32,6 +32,7 @@ mod restores;
 mod sessions;
 mod shelf;
 mod survey;
+mod takes;
 mod traces;
 mod transactions;
 mod worst_entries;

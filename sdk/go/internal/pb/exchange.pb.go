@@ -233,6 +233,8 @@ type Request struct {
 	//	*Request_Moved
 	//	*Request_Reached
 	//	*Request_Unary
+	//	*Request_TakeJob
+	//	*Request_ReportAttempt
 	Body isRequest_Body `protobuf_oneof:"body"`
 	// For a call: that of the Welcome under which its key was first left unanswered, or else that of the latest.
 	// A cluster of another lineage answers `key_expired` if it does not know the key. With 0, any may take it for new.
@@ -414,6 +416,24 @@ func (x *Request) GetUnary() *UnaryCall {
 	return nil
 }
 
+func (x *Request) GetTakeJob() *TakeJob {
+	if x != nil {
+		if x, ok := x.Body.(*Request_TakeJob); ok {
+			return x.TakeJob
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetReportAttempt() *ReportAttempt {
+	if x != nil {
+		if x, ok := x.Body.(*Request_ReportAttempt); ok {
+			return x.ReportAttempt
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetLineage() uint64 {
 	if x != nil {
 		return x.Lineage
@@ -488,6 +508,14 @@ type Request_Unary struct {
 	Unary *UnaryCall `protobuf:"bytes,15,opt,name=unary,proto3,oneof"`
 }
 
+type Request_TakeJob struct {
+	TakeJob *TakeJob `protobuf:"bytes,16,opt,name=take_job,json=takeJob,proto3,oneof"`
+}
+
+type Request_ReportAttempt struct {
+	ReportAttempt *ReportAttempt `protobuf:"bytes,17,opt,name=report_attempt,json=reportAttempt,proto3,oneof"`
+}
+
 func (*Request_Hello) isRequest_Body() {}
 
 func (*Request_SubmitTransaction) isRequest_Body() {}
@@ -516,6 +544,10 @@ func (*Request_Reached) isRequest_Body() {}
 
 func (*Request_Unary) isRequest_Body() {}
 
+func (*Request_TakeJob) isRequest_Body() {}
+
+func (*Request_ReportAttempt) isRequest_Body() {}
+
 type Reply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -533,6 +565,8 @@ type Reply struct {
 	//	*Reply_GoAway
 	//	*Reply_Addresses
 	//	*Reply_Unary
+	//	*Reply_TakenJob
+	//	*Reply_AttemptStatus
 	Body          isReply_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -690,6 +724,24 @@ func (x *Reply) GetUnary() []byte {
 	return nil
 }
 
+func (x *Reply) GetTakenJob() *TakenJob {
+	if x != nil {
+		if x, ok := x.Body.(*Reply_TakenJob); ok {
+			return x.TakenJob
+		}
+	}
+	return nil
+}
+
+func (x *Reply) GetAttemptStatus() *AttemptStatus {
+	if x != nil {
+		if x, ok := x.Body.(*Reply_AttemptStatus); ok {
+			return x.AttemptStatus
+		}
+	}
+	return nil
+}
+
 type isReply_Body interface {
 	isReply_Body()
 }
@@ -743,6 +795,14 @@ type Reply_Unary struct {
 	Unary []byte `protobuf:"bytes,14,opt,name=unary,proto3,oneof"`
 }
 
+type Reply_TakenJob struct {
+	TakenJob *TakenJob `protobuf:"bytes,15,opt,name=taken_job,json=takenJob,proto3,oneof"`
+}
+
+type Reply_AttemptStatus struct {
+	AttemptStatus *AttemptStatus `protobuf:"bytes,16,opt,name=attempt_status,json=attemptStatus,proto3,oneof"`
+}
+
 func (*Reply_Welcome) isReply_Body() {}
 
 func (*Reply_Problem) isReply_Body() {}
@@ -766,6 +826,10 @@ func (*Reply_GoAway) isReply_Body() {}
 func (*Reply_Addresses) isReply_Body() {}
 
 func (*Reply_Unary) isReply_Body() {}
+
+func (*Reply_TakenJob) isReply_Body() {}
+
+func (*Reply_AttemptStatus) isReply_Body() {}
 
 // One of the service's unary methods, called on the stream so that an SDK needs no second way to find a gateway.
 // It may be any that a gateway passes on to a replica, such as ListJobs. Those named Get... or List... change nothing.
@@ -2428,6 +2492,313 @@ func (x *WorkerReport) GetGoodbye() bool {
 	return false
 }
 
+// Asks for one job, for a worker that has no session. A gateway makes this of POST /v1/queues/NAME/take.
+type TakeJob struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Queue  string                 `protobuf:"bytes,1,opt,name=queue,proto3" json:"queue,omitempty"`
+	Worker string                 `protobuf:"bytes,2,opt,name=worker,proto3" json:"worker,omitempty"`
+	// The same in every copy of one call. With the queue and the worker, it stands for one attempt at most.
+	Request string `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
+	// The newest that the worker has seen.
+	Epoch uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The cluster's, if absent.
+	LeaseMs       *uint64 `protobuf:"varint,5,opt,name=lease_ms,json=leaseMs,proto3,oneof" json:"lease_ms,omitempty"`
+	WaitMs        *uint64 `protobuf:"varint,6,opt,name=wait_ms,json=waitMs,proto3,oneof" json:"wait_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TakeJob) Reset() {
+	*x = TakeJob{}
+	mi := &file_gavel_v1_exchange_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TakeJob) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TakeJob) ProtoMessage() {}
+
+func (x *TakeJob) ProtoReflect() protoreflect.Message {
+	mi := &file_gavel_v1_exchange_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TakeJob.ProtoReflect.Descriptor instead.
+func (*TakeJob) Descriptor() ([]byte, []int) {
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *TakeJob) GetQueue() string {
+	if x != nil {
+		return x.Queue
+	}
+	return ""
+}
+
+func (x *TakeJob) GetWorker() string {
+	if x != nil {
+		return x.Worker
+	}
+	return ""
+}
+
+func (x *TakeJob) GetRequest() string {
+	if x != nil {
+		return x.Request
+	}
+	return ""
+}
+
+func (x *TakeJob) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *TakeJob) GetLeaseMs() uint64 {
+	if x != nil && x.LeaseMs != nil {
+		return *x.LeaseMs
+	}
+	return 0
+}
+
+func (x *TakeJob) GetWaitMs() uint64 {
+	if x != nil && x.WaitMs != nil {
+		return *x.WaitMs
+	}
+	return 0
+}
+
+type TakenJob struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Absent if there was no job in time.
+	Dispatch *Dispatch `protobuf:"bytes,2,opt,name=dispatch,proto3" json:"dispatch,omitempty"`
+	// How long the attempt may go without a heartbeat.
+	LeaseMs       uint64 `protobuf:"varint,3,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TakenJob) Reset() {
+	*x = TakenJob{}
+	mi := &file_gavel_v1_exchange_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TakenJob) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TakenJob) ProtoMessage() {}
+
+func (x *TakenJob) ProtoReflect() protoreflect.Message {
+	mi := &file_gavel_v1_exchange_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TakenJob.ProtoReflect.Descriptor instead.
+func (*TakenJob) Descriptor() ([]byte, []int) {
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *TakenJob) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *TakenJob) GetDispatch() *Dispatch {
+	if x != nil {
+		return x.Dispatch
+	}
+	return nil
+}
+
+func (x *TakenJob) GetLeaseMs() uint64 {
+	if x != nil {
+		return x.LeaseMs
+	}
+	return 0
+}
+
+// Renews the lease of an attempt that a TakeJob has started, or ends the attempt.
+type ReportAttempt struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	JobKey string                 `protobuf:"bytes,1,opt,name=job_key,json=jobKey,proto3" json:"job_key,omitempty"`
+	Token  uint64                 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
+	// Absent in a heartbeat. Its `dispatch` is not used.
+	Ending        *WorkerReport_Ending `protobuf:"bytes,3,opt,name=ending,proto3" json:"ending,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportAttempt) Reset() {
+	*x = ReportAttempt{}
+	mi := &file_gavel_v1_exchange_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportAttempt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportAttempt) ProtoMessage() {}
+
+func (x *ReportAttempt) ProtoReflect() protoreflect.Message {
+	mi := &file_gavel_v1_exchange_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportAttempt.ProtoReflect.Descriptor instead.
+func (*ReportAttempt) Descriptor() ([]byte, []int) {
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *ReportAttempt) GetJobKey() string {
+	if x != nil {
+		return x.JobKey
+	}
+	return ""
+}
+
+func (x *ReportAttempt) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *ReportAttempt) GetEnding() *WorkerReport_Ending {
+	if x != nil {
+		return x.Ending
+	}
+	return nil
+}
+
+type AttemptStatus struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	JobKey  string                 `protobuf:"bytes,1,opt,name=job_key,json=jobKey,proto3" json:"job_key,omitempty"`
+	Token   uint64                 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
+	Attempt uint32                 `protobuf:"varint,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Epoch   uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Running, or else the state in which the attempt's ending left the job.
+	State JobState `protobuf:"varint,5,opt,name=state,proto3,enum=gavel.v1.JobState" json:"state,omitempty"`
+	// Its worker had ended the attempt already, and that ending stands.
+	Duplicate bool `protobuf:"varint,6,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
+	// As for a transaction.
+	Resent        bool `protobuf:"varint,7,opt,name=resent,proto3" json:"resent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AttemptStatus) Reset() {
+	*x = AttemptStatus{}
+	mi := &file_gavel_v1_exchange_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttemptStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttemptStatus) ProtoMessage() {}
+
+func (x *AttemptStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_gavel_v1_exchange_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttemptStatus.ProtoReflect.Descriptor instead.
+func (*AttemptStatus) Descriptor() ([]byte, []int) {
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *AttemptStatus) GetJobKey() string {
+	if x != nil {
+		return x.JobKey
+	}
+	return ""
+}
+
+func (x *AttemptStatus) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *AttemptStatus) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *AttemptStatus) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *AttemptStatus) GetState() JobState {
+	if x != nil {
+		return x.State
+	}
+	return JobState_JOB_STATE_UNSPECIFIED
+}
+
+func (x *AttemptStatus) GetDuplicate() bool {
+	if x != nil {
+		return x.Duplicate
+	}
+	return false
+}
+
+func (x *AttemptStatus) GetResent() bool {
+	if x != nil {
+		return x.Resent
+	}
+	return false
+}
+
 type Delivery_Skip struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2436,7 +2807,7 @@ type Delivery_Skip struct {
 
 func (x *Delivery_Skip) Reset() {
 	*x = Delivery_Skip{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[26]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2448,7 +2819,7 @@ func (x *Delivery_Skip) String() string {
 func (*Delivery_Skip) ProtoMessage() {}
 
 func (x *Delivery_Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[26]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2474,7 +2845,7 @@ type ShardReport_PartVote struct {
 
 func (x *ShardReport_PartVote) Reset() {
 	*x = ShardReport_PartVote{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[27]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2486,7 +2857,7 @@ func (x *ShardReport_PartVote) String() string {
 func (*ShardReport_PartVote) ProtoMessage() {}
 
 func (x *ShardReport_PartVote) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[27]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2528,7 +2899,7 @@ type Inventory_Held struct {
 
 func (x *Inventory_Held) Reset() {
 	*x = Inventory_Held{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[28]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2540,7 +2911,7 @@ func (x *Inventory_Held) String() string {
 func (*Inventory_Held) ProtoMessage() {}
 
 func (x *Inventory_Held) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[28]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2596,7 +2967,7 @@ type WorkerReport_Ending struct {
 
 func (x *WorkerReport_Ending) Reset() {
 	*x = WorkerReport_Ending{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[29]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2608,7 +2979,7 @@ func (x *WorkerReport_Ending) String() string {
 func (*WorkerReport_Ending) ProtoMessage() {}
 
 func (x *WorkerReport_Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[29]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2770,7 +3141,7 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\x10frame_spacing_ms\x18\a \x01(\rR\x0eframeSpacingMs\x12 \n" +
 	"\fis_mid_frame\x18\b \x01(\bR\n" +
 	"isMidFrame\x12\x14\n" +
-	"\x05piece\x18\t \x01(\fR\x05pieceJ\x04\b\x02\x10\x06\"\xf5\x06\n" +
+	"\x05piece\x18\t \x01(\fR\x05pieceJ\x04\b\x02\x10\x06\"\xe7\a\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05hello\x18\x02 \x01(\v2\x0f.gavel.v1.HelloH\x00R\x05hello\x12S\n" +
@@ -2791,11 +3162,13 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\tinventory\x18\f \x01(\v2\x13.gavel.v1.InventoryH\x00R\tinventory\x12'\n" +
 	"\x05moved\x18\r \x01(\v2\x0f.gavel.v1.MovedH\x00R\x05moved\x12-\n" +
 	"\areached\x18\x0e \x01(\v2\x11.gavel.v1.ReachedH\x00R\areached\x12+\n" +
-	"\x05unary\x18\x0f \x01(\v2\x13.gavel.v1.UnaryCallH\x00R\x05unary\x12\x18\n" +
+	"\x05unary\x18\x0f \x01(\v2\x13.gavel.v1.UnaryCallH\x00R\x05unary\x12.\n" +
+	"\btake_job\x18\x10 \x01(\v2\x11.gavel.v1.TakeJobH\x00R\atakeJob\x12@\n" +
+	"\x0ereport_attempt\x18\x11 \x01(\v2\x17.gavel.v1.ReportAttemptH\x00R\rreportAttempt\x12\x18\n" +
 	"\alineage\x18\x14 \x01(\x04R\alineage\x12\x1c\n" +
 	"\n" +
 	"is_key_new\x18\x15 \x01(\bR\bisKeyNewB\x06\n" +
-	"\x04body\"\x90\x05\n" +
+	"\x04body\"\x85\x06\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\awelcome\x18\x02 \x01(\v2\x11.gavel.v1.WelcomeH\x00R\awelcome\x12-\n" +
@@ -2812,7 +3185,9 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\vunavailable\x18\v \x01(\v2\x15.gavel.v1.UnavailableH\x00R\vunavailable\x12+\n" +
 	"\ago_away\x18\f \x01(\v2\x10.gavel.v1.GoAwayH\x00R\x06goAway\x123\n" +
 	"\taddresses\x18\r \x01(\v2\x13.gavel.v1.AddressesH\x00R\taddresses\x12\x16\n" +
-	"\x05unary\x18\x0e \x01(\fH\x00R\x05unaryB\x06\n" +
+	"\x05unary\x18\x0e \x01(\fH\x00R\x05unary\x121\n" +
+	"\ttaken_job\x18\x0f \x01(\v2\x12.gavel.v1.TakenJobH\x00R\btakenJob\x12@\n" +
+	"\x0eattempt_status\x18\x10 \x01(\v2\x17.gavel.v1.AttemptStatusH\x00R\rattemptStatusB\x06\n" +
 	"\x04bodyJ\x04\b\x03\x10\x04\"f\n" +
 	"\tUnaryCall\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x18\n" +
@@ -2963,7 +3338,33 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"handedBack\x12\x1a\n" +
 	"\aunknown\x18\a \x01(\tH\x00R\aunknown\x12\x1d\n" +
 	"\tsnooze_ms\x18\b \x01(\x04H\x00R\bsnoozeMsB\t\n" +
-	"\aoutcomeb\x06proto3"
+	"\aoutcome\"\xbe\x01\n" +
+	"\aTakeJob\x12\x14\n" +
+	"\x05queue\x18\x01 \x01(\tR\x05queue\x12\x16\n" +
+	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x18\n" +
+	"\arequest\x18\x03 \x01(\tR\arequest\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x1e\n" +
+	"\blease_ms\x18\x05 \x01(\x04H\x00R\aleaseMs\x88\x01\x01\x12\x1c\n" +
+	"\await_ms\x18\x06 \x01(\x04H\x01R\x06waitMs\x88\x01\x01B\v\n" +
+	"\t_lease_msB\n" +
+	"\n" +
+	"\b_wait_ms\"k\n" +
+	"\bTakenJob\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12.\n" +
+	"\bdispatch\x18\x02 \x01(\v2\x12.gavel.v1.DispatchR\bdispatch\x12\x19\n" +
+	"\blease_ms\x18\x03 \x01(\x04R\aleaseMs\"u\n" +
+	"\rReportAttempt\x12\x17\n" +
+	"\ajob_key\x18\x01 \x01(\tR\x06jobKey\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\x04R\x05token\x125\n" +
+	"\x06ending\x18\x03 \x01(\v2\x1d.gavel.v1.WorkerReport.EndingR\x06ending\"\xce\x01\n" +
+	"\rAttemptStatus\x12\x17\n" +
+	"\ajob_key\x18\x01 \x01(\tR\x06jobKey\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x18\n" +
+	"\aattempt\x18\x03 \x01(\rR\aattempt\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12(\n" +
+	"\x05state\x18\x05 \x01(\x0e2\x12.gavel.v1.JobStateR\x05state\x12\x1c\n" +
+	"\tduplicate\x18\x06 \x01(\bR\tduplicate\x12\x16\n" +
+	"\x06resent\x18\a \x01(\bR\x06resentb\x06proto3"
 
 var (
 	file_gavel_v1_exchange_proto_rawDescOnce sync.Once
@@ -2978,7 +3379,7 @@ func file_gavel_v1_exchange_proto_rawDescGZIP() []byte {
 }
 
 var file_gavel_v1_exchange_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_gavel_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_gavel_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_gavel_v1_exchange_proto_goTypes = []any{
 	(SessionRefused_Reason)(0),       // 0: gavel.v1.SessionRefused.Reason
 	(*Requests)(nil),                 // 1: gavel.v1.Requests
@@ -3007,29 +3408,34 @@ var file_gavel_v1_exchange_proto_goTypes = []any{
 	(*Assignments)(nil),              // 24: gavel.v1.Assignments
 	(*Dispatch)(nil),                 // 25: gavel.v1.Dispatch
 	(*WorkerReport)(nil),             // 26: gavel.v1.WorkerReport
-	(*Delivery_Skip)(nil),            // 27: gavel.v1.Delivery.Skip
-	(*ShardReport_PartVote)(nil),     // 28: gavel.v1.ShardReport.PartVote
-	(*Inventory_Held)(nil),           // 29: gavel.v1.Inventory.Held
-	(*WorkerReport_Ending)(nil),      // 30: gavel.v1.WorkerReport.Ending
-	(*SubmitTransactionRequest)(nil), // 31: gavel.v1.SubmitTransactionRequest
-	(*GetTransactionRequest)(nil),    // 32: gavel.v1.GetTransactionRequest
-	(*SubmitJobRequest)(nil),         // 33: gavel.v1.SubmitJobRequest
-	(*GetJobRequest)(nil),            // 34: gavel.v1.GetJobRequest
-	(*CancelJobRequest)(nil),         // 35: gavel.v1.CancelJobRequest
-	(*Problem)(nil),                  // 36: gavel.v1.Problem
-	(*Transaction)(nil),              // 37: gavel.v1.Transaction
-	(*Job)(nil),                      // 38: gavel.v1.Job
-	(*Vote)(nil),                     // 39: gavel.v1.Vote
+	(*TakeJob)(nil),                  // 27: gavel.v1.TakeJob
+	(*TakenJob)(nil),                 // 28: gavel.v1.TakenJob
+	(*ReportAttempt)(nil),            // 29: gavel.v1.ReportAttempt
+	(*AttemptStatus)(nil),            // 30: gavel.v1.AttemptStatus
+	(*Delivery_Skip)(nil),            // 31: gavel.v1.Delivery.Skip
+	(*ShardReport_PartVote)(nil),     // 32: gavel.v1.ShardReport.PartVote
+	(*Inventory_Held)(nil),           // 33: gavel.v1.Inventory.Held
+	(*WorkerReport_Ending)(nil),      // 34: gavel.v1.WorkerReport.Ending
+	(*SubmitTransactionRequest)(nil), // 35: gavel.v1.SubmitTransactionRequest
+	(*GetTransactionRequest)(nil),    // 36: gavel.v1.GetTransactionRequest
+	(*SubmitJobRequest)(nil),         // 37: gavel.v1.SubmitJobRequest
+	(*GetJobRequest)(nil),            // 38: gavel.v1.GetJobRequest
+	(*CancelJobRequest)(nil),         // 39: gavel.v1.CancelJobRequest
+	(*Problem)(nil),                  // 40: gavel.v1.Problem
+	(*Transaction)(nil),              // 41: gavel.v1.Transaction
+	(*Job)(nil),                      // 42: gavel.v1.Job
+	(JobState)(0),                    // 43: gavel.v1.JobState
+	(*Vote)(nil),                     // 44: gavel.v1.Vote
 }
 var file_gavel_v1_exchange_proto_depIdxs = []int32{
 	3,  // 0: gavel.v1.Requests.items:type_name -> gavel.v1.Request
 	4,  // 1: gavel.v1.Replies.items:type_name -> gavel.v1.Reply
 	6,  // 2: gavel.v1.Request.hello:type_name -> gavel.v1.Hello
-	31, // 3: gavel.v1.Request.submit_transaction:type_name -> gavel.v1.SubmitTransactionRequest
-	32, // 4: gavel.v1.Request.get_transaction:type_name -> gavel.v1.GetTransactionRequest
-	33, // 5: gavel.v1.Request.submit_job:type_name -> gavel.v1.SubmitJobRequest
-	34, // 6: gavel.v1.Request.get_job:type_name -> gavel.v1.GetJobRequest
-	35, // 7: gavel.v1.Request.cancel_job:type_name -> gavel.v1.CancelJobRequest
+	35, // 3: gavel.v1.Request.submit_transaction:type_name -> gavel.v1.SubmitTransactionRequest
+	36, // 4: gavel.v1.Request.get_transaction:type_name -> gavel.v1.GetTransactionRequest
+	37, // 5: gavel.v1.Request.submit_job:type_name -> gavel.v1.SubmitJobRequest
+	38, // 6: gavel.v1.Request.get_job:type_name -> gavel.v1.GetJobRequest
+	39, // 7: gavel.v1.Request.cancel_job:type_name -> gavel.v1.CancelJobRequest
 	15, // 8: gavel.v1.Request.open_shard:type_name -> gavel.v1.OpenShard
 	22, // 9: gavel.v1.Request.shard_report:type_name -> gavel.v1.ShardReport
 	17, // 10: gavel.v1.Request.open_worker:type_name -> gavel.v1.OpenWorker
@@ -3038,35 +3444,42 @@ var file_gavel_v1_exchange_proto_depIdxs = []int32{
 	12, // 13: gavel.v1.Request.moved:type_name -> gavel.v1.Moved
 	11, // 14: gavel.v1.Request.reached:type_name -> gavel.v1.Reached
 	5,  // 15: gavel.v1.Request.unary:type_name -> gavel.v1.UnaryCall
-	7,  // 16: gavel.v1.Reply.welcome:type_name -> gavel.v1.Welcome
-	36, // 17: gavel.v1.Reply.problem:type_name -> gavel.v1.Problem
-	37, // 18: gavel.v1.Reply.transaction:type_name -> gavel.v1.Transaction
-	38, // 19: gavel.v1.Reply.job:type_name -> gavel.v1.Job
-	18, // 20: gavel.v1.Reply.session_opened:type_name -> gavel.v1.SessionOpened
-	19, // 21: gavel.v1.Reply.session_refused:type_name -> gavel.v1.SessionRefused
-	20, // 22: gavel.v1.Reply.deliveries:type_name -> gavel.v1.Deliveries
-	24, // 23: gavel.v1.Reply.assignments:type_name -> gavel.v1.Assignments
-	9,  // 24: gavel.v1.Reply.unavailable:type_name -> gavel.v1.Unavailable
-	13, // 25: gavel.v1.Reply.go_away:type_name -> gavel.v1.GoAway
-	8,  // 26: gavel.v1.Reply.addresses:type_name -> gavel.v1.Addresses
-	36, // 27: gavel.v1.Unavailable.problem:type_name -> gavel.v1.Problem
-	10, // 28: gavel.v1.Unavailable.watched:type_name -> gavel.v1.Watched
-	14, // 29: gavel.v1.OpenShard.claim:type_name -> gavel.v1.Claim
-	16, // 30: gavel.v1.OpenShard.receipts:type_name -> gavel.v1.Receipts
-	14, // 31: gavel.v1.OpenWorker.claim:type_name -> gavel.v1.Claim
-	0,  // 32: gavel.v1.SessionRefused.reason:type_name -> gavel.v1.SessionRefused.Reason
-	21, // 33: gavel.v1.Deliveries.items:type_name -> gavel.v1.Delivery
-	27, // 34: gavel.v1.Delivery.skip:type_name -> gavel.v1.Delivery.Skip
-	28, // 35: gavel.v1.ShardReport.votes:type_name -> gavel.v1.ShardReport.PartVote
-	29, // 36: gavel.v1.Inventory.held:type_name -> gavel.v1.Inventory.Held
-	25, // 37: gavel.v1.Assignments.dispatches:type_name -> gavel.v1.Dispatch
-	30, // 38: gavel.v1.WorkerReport.endings:type_name -> gavel.v1.WorkerReport.Ending
-	39, // 39: gavel.v1.ShardReport.PartVote.vote:type_name -> gavel.v1.Vote
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	27, // 16: gavel.v1.Request.take_job:type_name -> gavel.v1.TakeJob
+	29, // 17: gavel.v1.Request.report_attempt:type_name -> gavel.v1.ReportAttempt
+	7,  // 18: gavel.v1.Reply.welcome:type_name -> gavel.v1.Welcome
+	40, // 19: gavel.v1.Reply.problem:type_name -> gavel.v1.Problem
+	41, // 20: gavel.v1.Reply.transaction:type_name -> gavel.v1.Transaction
+	42, // 21: gavel.v1.Reply.job:type_name -> gavel.v1.Job
+	18, // 22: gavel.v1.Reply.session_opened:type_name -> gavel.v1.SessionOpened
+	19, // 23: gavel.v1.Reply.session_refused:type_name -> gavel.v1.SessionRefused
+	20, // 24: gavel.v1.Reply.deliveries:type_name -> gavel.v1.Deliveries
+	24, // 25: gavel.v1.Reply.assignments:type_name -> gavel.v1.Assignments
+	9,  // 26: gavel.v1.Reply.unavailable:type_name -> gavel.v1.Unavailable
+	13, // 27: gavel.v1.Reply.go_away:type_name -> gavel.v1.GoAway
+	8,  // 28: gavel.v1.Reply.addresses:type_name -> gavel.v1.Addresses
+	28, // 29: gavel.v1.Reply.taken_job:type_name -> gavel.v1.TakenJob
+	30, // 30: gavel.v1.Reply.attempt_status:type_name -> gavel.v1.AttemptStatus
+	40, // 31: gavel.v1.Unavailable.problem:type_name -> gavel.v1.Problem
+	10, // 32: gavel.v1.Unavailable.watched:type_name -> gavel.v1.Watched
+	14, // 33: gavel.v1.OpenShard.claim:type_name -> gavel.v1.Claim
+	16, // 34: gavel.v1.OpenShard.receipts:type_name -> gavel.v1.Receipts
+	14, // 35: gavel.v1.OpenWorker.claim:type_name -> gavel.v1.Claim
+	0,  // 36: gavel.v1.SessionRefused.reason:type_name -> gavel.v1.SessionRefused.Reason
+	21, // 37: gavel.v1.Deliveries.items:type_name -> gavel.v1.Delivery
+	31, // 38: gavel.v1.Delivery.skip:type_name -> gavel.v1.Delivery.Skip
+	32, // 39: gavel.v1.ShardReport.votes:type_name -> gavel.v1.ShardReport.PartVote
+	33, // 40: gavel.v1.Inventory.held:type_name -> gavel.v1.Inventory.Held
+	25, // 41: gavel.v1.Assignments.dispatches:type_name -> gavel.v1.Dispatch
+	34, // 42: gavel.v1.WorkerReport.endings:type_name -> gavel.v1.WorkerReport.Ending
+	25, // 43: gavel.v1.TakenJob.dispatch:type_name -> gavel.v1.Dispatch
+	34, // 44: gavel.v1.ReportAttempt.ending:type_name -> gavel.v1.WorkerReport.Ending
+	43, // 45: gavel.v1.AttemptStatus.state:type_name -> gavel.v1.JobState
+	44, // 46: gavel.v1.ShardReport.PartVote.vote:type_name -> gavel.v1.Vote
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_gavel_v1_exchange_proto_init() }
@@ -3090,6 +3503,8 @@ func file_gavel_v1_exchange_proto_init() {
 		(*Request_Moved)(nil),
 		(*Request_Reached)(nil),
 		(*Request_Unary)(nil),
+		(*Request_TakeJob)(nil),
+		(*Request_ReportAttempt)(nil),
 	}
 	file_gavel_v1_exchange_proto_msgTypes[3].OneofWrappers = []any{
 		(*Reply_Welcome)(nil),
@@ -3104,6 +3519,8 @@ func file_gavel_v1_exchange_proto_init() {
 		(*Reply_GoAway)(nil),
 		(*Reply_Addresses)(nil),
 		(*Reply_Unary)(nil),
+		(*Reply_TakenJob)(nil),
+		(*Reply_AttemptStatus)(nil),
 	}
 	file_gavel_v1_exchange_proto_msgTypes[13].OneofWrappers = []any{
 		(*Claim_Resume)(nil),
@@ -3115,7 +3532,8 @@ func file_gavel_v1_exchange_proto_init() {
 		(*Delivery_Commit)(nil),
 		(*Delivery_Skip_)(nil),
 	}
-	file_gavel_v1_exchange_proto_msgTypes[29].OneofWrappers = []any{
+	file_gavel_v1_exchange_proto_msgTypes[26].OneofWrappers = []any{}
+	file_gavel_v1_exchange_proto_msgTypes[33].OneofWrappers = []any{
 		(*WorkerReport_Ending_Result)(nil),
 		(*WorkerReport_Ending_Error)(nil),
 		(*WorkerReport_Ending_PermanentError)(nil),
@@ -3130,7 +3548,7 @@ func file_gavel_v1_exchange_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gavel_v1_exchange_proto_rawDesc), len(file_gavel_v1_exchange_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -47,6 +47,8 @@ const (
 	// An undecided transaction holds the job's key, or the attempt that this one would complete.
 	// Nothing was done, and trying again may work.
 	Code_CODE_CONFLICT Code = 13
+	// The attempt that a worker names is over, or was never the job's. Nothing was done. Stop working on it.
+	Code_CODE_ATTEMPT_SUPERSEDED Code = 14
 )
 
 // Enum value maps for Code.
@@ -66,22 +68,24 @@ var (
 		11: "CODE_UNAUTHENTICATED",
 		12: "CODE_FORBIDDEN",
 		13: "CODE_CONFLICT",
+		14: "CODE_ATTEMPT_SUPERSEDED",
 	}
 	Code_value = map[string]int32{
-		"CODE_UNSPECIFIED":       0,
-		"CODE_NO_QUORUM":         1,
-		"CODE_RECOVERING":        2,
-		"CODE_SHARD_UNAVAILABLE": 3,
-		"CODE_OVERLOADED":        4,
-		"CODE_OUTCOME_UNKNOWN":   5,
-		"CODE_KEY_REUSED":        6,
-		"CODE_KEY_EXPIRED":       7,
-		"CODE_NOT_FOUND":         8,
-		"CODE_INVALID":           9,
-		"CODE_TOO_LARGE":         10,
-		"CODE_UNAUTHENTICATED":   11,
-		"CODE_FORBIDDEN":         12,
-		"CODE_CONFLICT":          13,
+		"CODE_UNSPECIFIED":        0,
+		"CODE_NO_QUORUM":          1,
+		"CODE_RECOVERING":         2,
+		"CODE_SHARD_UNAVAILABLE":  3,
+		"CODE_OVERLOADED":         4,
+		"CODE_OUTCOME_UNKNOWN":    5,
+		"CODE_KEY_REUSED":         6,
+		"CODE_KEY_EXPIRED":        7,
+		"CODE_NOT_FOUND":          8,
+		"CODE_INVALID":            9,
+		"CODE_TOO_LARGE":          10,
+		"CODE_UNAUTHENTICATED":    11,
+		"CODE_FORBIDDEN":          12,
+		"CODE_CONFLICT":           13,
+		"CODE_ATTEMPT_SUPERSEDED": 14,
 	}
 )
 
@@ -1860,7 +1864,7 @@ const file_gavel_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"\b_wait_ms\"$\n" +
 	"\x10CancelJobRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key*\xb6\x02\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key*\xd3\x02\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eCODE_NO_QUORUM\x10\x01\x12\x13\n" +
@@ -1876,7 +1880,8 @@ const file_gavel_v1_types_proto_rawDesc = "" +
 	"\x12\x18\n" +
 	"\x14CODE_UNAUTHENTICATED\x10\v\x12\x12\n" +
 	"\x0eCODE_FORBIDDEN\x10\f\x12\x11\n" +
-	"\rCODE_CONFLICT\x10\r*\x94\x01\n" +
+	"\rCODE_CONFLICT\x10\r\x12\x1b\n" +
+	"\x17CODE_ATTEMPT_SUPERSEDED\x10\x0e*\x94\x01\n" +
 	"\x10TransactionState\x12!\n" +
 	"\x1dTRANSACTION_STATE_UNSPECIFIED\x10\x00\x12\x1d\n" +
 	"\x19TRANSACTION_STATE_PENDING\x10\x01\x12\x1f\n" +

@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 
 pub use browser::Browser;
 pub use cluster::{Cluster, SMALL_LOG, take_turn};
-pub use http::Http;
+pub use http::{Answer, Http};
 pub use manual_worker::ManualWorker;
 pub use process::{Process, Run, gavel, is_running, run};
 pub use site::Site;

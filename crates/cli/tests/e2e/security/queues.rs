@@ -128,3 +128,23 @@ async fn a_limited_token_runs_its_own_queues() {
         .unwrap();
     assert_eq!(team.wait_for_job(&retry.key, JobWait::Finished).await.unwrap().state(), JobState::Succeeded);
 }
+
+#[tokio::test]
+async fn a_worker_over_http_is_held_to_its_tokens_names_and_queues() {
+    let cluster = Cluster::start("--secure --replicas 1 --shards 0 --workers 0").await;
+    cluster.client().enqueue(JobSpec::new("payroll", "1").key("j")).await.unwrap();
+    let own = cluster.token(Role::Worker, "w-*");
+    let calls = [
+        ("/v1/queues/payroll/take", r#"{"worker": "w-1", "request": "r", "lease_ms": 60000}"#),
+        ("/v1/jobs/j/heartbeat", r#"{"token": 1}"#),
+        ("/v1/jobs/j/complete", r#"{"token": 1}"#),
+        ("/v1/jobs/j/fail", r#"{"token": 1, "error": "late"}"#),
+    ];
+    for (path, body) in calls {
+        for stranger in [cluster.team_token(Role::Worker), cluster.token(Role::Worker, "other")] {
+            let (status, answer) = cluster.curl("POST", path, Some(&stranger), body).await;
+            assert!(status == 403 && !answer.contains("payroll"), "{path}: {answer}");
+        }
+        assert_eq!(cluster.curl("POST", path, Some(&own), body).await.0, 200, "{path}");
+    }
+}

@@ -96,6 +96,12 @@ impl Caller {
         if let (Need::Steer, handler::Request::Call(call)) = (need, &mut request) {
             call.actor = self.actor().map(Box::new);
         }
+        if let handler::Request::WorkerCall(call) = &mut request
+            && let handler::WorkerCall::Report(_, report) = &mut **call
+        {
+            report.workers = Some(pass.names.clone());
+            report.queues = pass.queues.as_ref().map(|scope| scope.0.clone());
+        }
         if let handler::Request::Inventory(inventory) = &mut request {
             inventory.token = Some(pass.claims.id.as_str().into());
         }
@@ -140,6 +146,7 @@ impl Caller {
             request::Body::SubmitTransaction(submit) => {
                 submit.transaction.iter().flat_map(|transaction| &transaction.jobs).try_for_each(check)
             }
+            request::Body::TakeJob(take) => self.check_queue(&take.queue),
             request::Body::OpenWorker(open) => open.queues.iter().try_for_each(|queue| self.check_queue(queue)),
             _ => Ok(()),
         }

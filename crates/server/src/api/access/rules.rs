@@ -60,6 +60,11 @@ const HTTP: &[(&str, &str, Need)] = &[
     ("POST", "/v1/jobs/{key}/cancel", Need::Steer),
     ("POST", "/v1/jobs/{key}/retry", Need::Steer),
     ("POST", "/v1/jobs/{key}/dismiss", Need::Steer),
+    ("POST", "/v1/queues/{name}/take", Need::BeWorker),
+    ("POST", "/v1/jobs/{key}/heartbeat", Need::BeWorker),
+    ("POST", "/v1/jobs/{key}/complete", Need::BeWorker),
+    ("POST", "/v1/jobs/{key}/fail", Need::BeWorker),
+    ("POST", "/v1/jobs/{key}/snooze", Need::BeWorker),
     ("POST", "/v1/bulk/{action}", Need::Operate),
     ("GET", "/v1/jobs", Need::View),
     ("GET", "/v1/queues", Need::View),
@@ -148,6 +153,11 @@ const CHECK_QUEUES: &[&str] = &[
     "/v1/queues/{name}",
     "/v1/bulk/{action}",
     "/v1/workers",
+    "/v1/queues/{name}/take",
+    "/v1/jobs/{key}/heartbeat",
+    "/v1/jobs/{key}/complete",
+    "/v1/jobs/{key}/fail",
+    "/v1/jobs/{key}/snooze",
     "/gavel.v1.Gavel/SubmitTransaction",
     "/gavel.v1.Gavel/GetTransaction",
     "/gavel.v1.Gavel/SubmitJob",
@@ -246,6 +256,9 @@ pub(super) fn for_item(item: &Body) -> (Need, Option<&str>) {
         // A report counts only for the session that was opened on the same stream.
         Body::ShardReport(_) | Body::Inventory(_) => (Need::BeShard, None),
         Body::WorkerReport(_) => (Need::BeWorker, None),
+        Body::TakeJob(take) => (Need::BeWorker, Some(&take.worker)),
+        // Whose attempt it names can be told only when it is applied.
+        Body::ReportAttempt(_) => (Need::BeWorker, None),
     }
 }
 

@@ -6,6 +6,7 @@ mod monitor;
 mod queues;
 mod schedules;
 mod stuck;
+mod workers;
 
 use std::sync::Arc;
 
@@ -49,6 +50,7 @@ pub(super) fn gateway_routes(gateway: GatewayHandle) -> Router {
         .route("/v1/jobs/{key}", get(get_job).put(put_job))
         .route("/v1/jobs/{key}/cancel", post(cancel_job))
         .route("/openapi.json", get((json, include_str!("openapi.json"))))
+        .merge(workers::router())
         .with_state(gateway)
         .merge(console::router())
 }

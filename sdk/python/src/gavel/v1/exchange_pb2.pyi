@@ -28,7 +28,7 @@ class Replies(_message.Message):
     def __init__(self, items: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., ping_after_ms: _Optional[int] = ..., frame_spacing_ms: _Optional[int] = ..., is_mid_frame: bool = ..., piece: _Optional[bytes] = ...) -> None: ...
 
 class Request(_message.Message):
-    __slots__ = ("id", "hello", "submit_transaction", "get_transaction", "submit_job", "get_job", "cancel_job", "open_shard", "shard_report", "open_worker", "worker_report", "inventory", "moved", "reached", "unary", "lineage", "is_key_new")
+    __slots__ = ("id", "hello", "submit_transaction", "get_transaction", "submit_job", "get_job", "cancel_job", "open_shard", "shard_report", "open_worker", "worker_report", "inventory", "moved", "reached", "unary", "take_job", "report_attempt", "lineage", "is_key_new")
     ID_FIELD_NUMBER: _ClassVar[int]
     HELLO_FIELD_NUMBER: _ClassVar[int]
     SUBMIT_TRANSACTION_FIELD_NUMBER: _ClassVar[int]
@@ -44,6 +44,8 @@ class Request(_message.Message):
     MOVED_FIELD_NUMBER: _ClassVar[int]
     REACHED_FIELD_NUMBER: _ClassVar[int]
     UNARY_FIELD_NUMBER: _ClassVar[int]
+    TAKE_JOB_FIELD_NUMBER: _ClassVar[int]
+    REPORT_ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     LINEAGE_FIELD_NUMBER: _ClassVar[int]
     IS_KEY_NEW_FIELD_NUMBER: _ClassVar[int]
     id: int
@@ -61,12 +63,14 @@ class Request(_message.Message):
     moved: Moved
     reached: Reached
     unary: UnaryCall
+    take_job: TakeJob
+    report_attempt: ReportAttempt
     lineage: int
     is_key_new: bool
-    def __init__(self, id: _Optional[int] = ..., hello: _Optional[_Union[Hello, _Mapping]] = ..., submit_transaction: _Optional[_Union[_types_pb2.SubmitTransactionRequest, _Mapping]] = ..., get_transaction: _Optional[_Union[_types_pb2.GetTransactionRequest, _Mapping]] = ..., submit_job: _Optional[_Union[_types_pb2.SubmitJobRequest, _Mapping]] = ..., get_job: _Optional[_Union[_types_pb2.GetJobRequest, _Mapping]] = ..., cancel_job: _Optional[_Union[_types_pb2.CancelJobRequest, _Mapping]] = ..., open_shard: _Optional[_Union[OpenShard, _Mapping]] = ..., shard_report: _Optional[_Union[ShardReport, _Mapping]] = ..., open_worker: _Optional[_Union[OpenWorker, _Mapping]] = ..., worker_report: _Optional[_Union[WorkerReport, _Mapping]] = ..., inventory: _Optional[_Union[Inventory, _Mapping]] = ..., moved: _Optional[_Union[Moved, _Mapping]] = ..., reached: _Optional[_Union[Reached, _Mapping]] = ..., unary: _Optional[_Union[UnaryCall, _Mapping]] = ..., lineage: _Optional[int] = ..., is_key_new: bool = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., hello: _Optional[_Union[Hello, _Mapping]] = ..., submit_transaction: _Optional[_Union[_types_pb2.SubmitTransactionRequest, _Mapping]] = ..., get_transaction: _Optional[_Union[_types_pb2.GetTransactionRequest, _Mapping]] = ..., submit_job: _Optional[_Union[_types_pb2.SubmitJobRequest, _Mapping]] = ..., get_job: _Optional[_Union[_types_pb2.GetJobRequest, _Mapping]] = ..., cancel_job: _Optional[_Union[_types_pb2.CancelJobRequest, _Mapping]] = ..., open_shard: _Optional[_Union[OpenShard, _Mapping]] = ..., shard_report: _Optional[_Union[ShardReport, _Mapping]] = ..., open_worker: _Optional[_Union[OpenWorker, _Mapping]] = ..., worker_report: _Optional[_Union[WorkerReport, _Mapping]] = ..., inventory: _Optional[_Union[Inventory, _Mapping]] = ..., moved: _Optional[_Union[Moved, _Mapping]] = ..., reached: _Optional[_Union[Reached, _Mapping]] = ..., unary: _Optional[_Union[UnaryCall, _Mapping]] = ..., take_job: _Optional[_Union[TakeJob, _Mapping]] = ..., report_attempt: _Optional[_Union[ReportAttempt, _Mapping]] = ..., lineage: _Optional[int] = ..., is_key_new: bool = ...) -> None: ...
 
 class Reply(_message.Message):
-    __slots__ = ("id", "welcome", "problem", "transaction", "job", "session_opened", "session_refused", "deliveries", "assignments", "unavailable", "go_away", "addresses", "unary")
+    __slots__ = ("id", "welcome", "problem", "transaction", "job", "session_opened", "session_refused", "deliveries", "assignments", "unavailable", "go_away", "addresses", "unary", "taken_job", "attempt_status")
     ID_FIELD_NUMBER: _ClassVar[int]
     WELCOME_FIELD_NUMBER: _ClassVar[int]
     PROBLEM_FIELD_NUMBER: _ClassVar[int]
@@ -80,6 +84,8 @@ class Reply(_message.Message):
     GO_AWAY_FIELD_NUMBER: _ClassVar[int]
     ADDRESSES_FIELD_NUMBER: _ClassVar[int]
     UNARY_FIELD_NUMBER: _ClassVar[int]
+    TAKEN_JOB_FIELD_NUMBER: _ClassVar[int]
+    ATTEMPT_STATUS_FIELD_NUMBER: _ClassVar[int]
     id: int
     welcome: Welcome
     problem: _types_pb2.Problem
@@ -93,7 +99,9 @@ class Reply(_message.Message):
     go_away: GoAway
     addresses: Addresses
     unary: bytes
-    def __init__(self, id: _Optional[int] = ..., welcome: _Optional[_Union[Welcome, _Mapping]] = ..., problem: _Optional[_Union[_types_pb2.Problem, _Mapping]] = ..., transaction: _Optional[_Union[_types_pb2.Transaction, _Mapping]] = ..., job: _Optional[_Union[_types_pb2.Job, _Mapping]] = ..., session_opened: _Optional[_Union[SessionOpened, _Mapping]] = ..., session_refused: _Optional[_Union[SessionRefused, _Mapping]] = ..., deliveries: _Optional[_Union[Deliveries, _Mapping]] = ..., assignments: _Optional[_Union[Assignments, _Mapping]] = ..., unavailable: _Optional[_Union[Unavailable, _Mapping]] = ..., go_away: _Optional[_Union[GoAway, _Mapping]] = ..., addresses: _Optional[_Union[Addresses, _Mapping]] = ..., unary: _Optional[bytes] = ...) -> None: ...
+    taken_job: TakenJob
+    attempt_status: AttemptStatus
+    def __init__(self, id: _Optional[int] = ..., welcome: _Optional[_Union[Welcome, _Mapping]] = ..., problem: _Optional[_Union[_types_pb2.Problem, _Mapping]] = ..., transaction: _Optional[_Union[_types_pb2.Transaction, _Mapping]] = ..., job: _Optional[_Union[_types_pb2.Job, _Mapping]] = ..., session_opened: _Optional[_Union[SessionOpened, _Mapping]] = ..., session_refused: _Optional[_Union[SessionRefused, _Mapping]] = ..., deliveries: _Optional[_Union[Deliveries, _Mapping]] = ..., assignments: _Optional[_Union[Assignments, _Mapping]] = ..., unavailable: _Optional[_Union[Unavailable, _Mapping]] = ..., go_away: _Optional[_Union[GoAway, _Mapping]] = ..., addresses: _Optional[_Union[Addresses, _Mapping]] = ..., unary: _Optional[bytes] = ..., taken_job: _Optional[_Union[TakenJob, _Mapping]] = ..., attempt_status: _Optional[_Union[AttemptStatus, _Mapping]] = ...) -> None: ...
 
 class UnaryCall(_message.Message):
     __slots__ = ("method", "request", "idempotency_key")
@@ -414,3 +422,57 @@ class WorkerReport(_message.Message):
     endings: _containers.RepeatedCompositeFieldContainer[WorkerReport.Ending]
     goodbye: bool
     def __init__(self, endings: _Optional[_Iterable[_Union[WorkerReport.Ending, _Mapping]]] = ..., goodbye: bool = ...) -> None: ...
+
+class TakeJob(_message.Message):
+    __slots__ = ("queue", "worker", "request", "epoch", "lease_ms", "wait_ms")
+    QUEUE_FIELD_NUMBER: _ClassVar[int]
+    WORKER_FIELD_NUMBER: _ClassVar[int]
+    REQUEST_FIELD_NUMBER: _ClassVar[int]
+    EPOCH_FIELD_NUMBER: _ClassVar[int]
+    LEASE_MS_FIELD_NUMBER: _ClassVar[int]
+    WAIT_MS_FIELD_NUMBER: _ClassVar[int]
+    queue: str
+    worker: str
+    request: str
+    epoch: int
+    lease_ms: int
+    wait_ms: int
+    def __init__(self, queue: _Optional[str] = ..., worker: _Optional[str] = ..., request: _Optional[str] = ..., epoch: _Optional[int] = ..., lease_ms: _Optional[int] = ..., wait_ms: _Optional[int] = ...) -> None: ...
+
+class TakenJob(_message.Message):
+    __slots__ = ("epoch", "dispatch", "lease_ms")
+    EPOCH_FIELD_NUMBER: _ClassVar[int]
+    DISPATCH_FIELD_NUMBER: _ClassVar[int]
+    LEASE_MS_FIELD_NUMBER: _ClassVar[int]
+    epoch: int
+    dispatch: Dispatch
+    lease_ms: int
+    def __init__(self, epoch: _Optional[int] = ..., dispatch: _Optional[_Union[Dispatch, _Mapping]] = ..., lease_ms: _Optional[int] = ...) -> None: ...
+
+class ReportAttempt(_message.Message):
+    __slots__ = ("job_key", "token", "ending")
+    JOB_KEY_FIELD_NUMBER: _ClassVar[int]
+    TOKEN_FIELD_NUMBER: _ClassVar[int]
+    ENDING_FIELD_NUMBER: _ClassVar[int]
+    job_key: str
+    token: int
+    ending: WorkerReport.Ending
+    def __init__(self, job_key: _Optional[str] = ..., token: _Optional[int] = ..., ending: _Optional[_Union[WorkerReport.Ending, _Mapping]] = ...) -> None: ...
+
+class AttemptStatus(_message.Message):
+    __slots__ = ("job_key", "token", "attempt", "epoch", "state", "duplicate", "resent")
+    JOB_KEY_FIELD_NUMBER: _ClassVar[int]
+    TOKEN_FIELD_NUMBER: _ClassVar[int]
+    ATTEMPT_FIELD_NUMBER: _ClassVar[int]
+    EPOCH_FIELD_NUMBER: _ClassVar[int]
+    STATE_FIELD_NUMBER: _ClassVar[int]
+    DUPLICATE_FIELD_NUMBER: _ClassVar[int]
+    RESENT_FIELD_NUMBER: _ClassVar[int]
+    job_key: str
+    token: int
+    attempt: int
+    epoch: int
+    state: _types_pb2.JobState
+    duplicate: bool
+    resent: bool
+    def __init__(self, job_key: _Optional[str] = ..., token: _Optional[int] = ..., attempt: _Optional[int] = ..., epoch: _Optional[int] = ..., state: _Optional[_Union[_types_pb2.JobState, str]] = ..., duplicate: bool = ..., resent: bool = ...) -> None: ...

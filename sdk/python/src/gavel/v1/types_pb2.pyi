@@ -22,6 +22,7 @@ class Code(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     CODE_UNAUTHENTICATED: _ClassVar[Code]
     CODE_FORBIDDEN: _ClassVar[Code]
     CODE_CONFLICT: _ClassVar[Code]
+    CODE_ATTEMPT_SUPERSEDED: _ClassVar[Code]
 
 class TransactionState(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = ()
@@ -88,6 +89,7 @@ CODE_TOO_LARGE: Code
 CODE_UNAUTHENTICATED: Code
 CODE_FORBIDDEN: Code
 CODE_CONFLICT: Code
+CODE_ATTEMPT_SUPERSEDED: Code
 TRANSACTION_STATE_UNSPECIFIED: TransactionState
 TRANSACTION_STATE_PENDING: TransactionState
 TRANSACTION_STATE_COMMITTED: TransactionState

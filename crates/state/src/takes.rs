@@ -1,0 +1,390 @@
+//! Workers that have no stream, and ask for each job with a *take*, as they do over HTTP.
+//!
+//! Placement sees such a worker as any other: a session, with one free slot for each take that is waiting (`pollers`).
+//! Each attempt has a lease of its own, because a worker that was restarted under its name has forgotten its jobs.
+//!
+//! ```text
+//! Take --> waiting --a job, in the same entry--> given --> ended, and remembered (`endings`)
+//!             |                                    ^
+//!             +--a job, in a later entry--> offered +-- Take again
+//! ```
+//!
+//! The caller of a take that has waited may have gone, and so may its replica. So it is told of a job only after a
+//! second [`Take`] has claimed the offer. An offer that nobody claims has provably not run, and costs the job nothing.
+
+mod endings;
+mod pollers;
+mod reports;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use gavel_types::{Code, Epoch, Index, KeyId, Kind, LogTime, Name, Refusal, Sequence, SessionId, Token};
+use serde::{Deserialize, Serialize};
+
+use endings::{EndingRows, Endings, Outcome};
+use pollers::{PollerKey, PollerRows, Pollers};
+pub use reports::{AttemptReport, AttemptState, AttemptStatus};
+
+use crate::{Dispatch, Effect, Ending, State, Verdict, budget::Budget, collections::Slot, limits};
+
+/// A digest of a take's queue, its worker and its `request`, which all its copies share.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TakeId([u8; 16]);
+
+impl TakeId {
+    pub fn new(queue: &str, worker: &str, request: &str) -> Self {
+        let encoded = postcard::to_stdvec(&(queue, worker, request)).expect("text always encodes");
+        Self(*blake3::hash(&encoded).as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+}
+
+/// A worker's request for one job.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Take {
+    pub id: TakeId,
+    pub worker: Name,
+    pub queue: Name,
+    /// The newest that the worker has seen.
+    pub epoch: Epoch,
+    /// The cluster's, if absent.
+    pub lease: Option<Duration>,
+    pub wait: Duration,
+}
+
+/// Where one copy of a take stands.
+#[derive(Clone, Debug, PartialEq)]
+pub enum TakeProgress {
+    /// An [`Effect::WaitEnded`] will follow.
+    Waiting,
+    /// It has no job, and no longer waits for one.
+    Empty,
+    /// It has an attempt, of which this copy's caller may be told only after another [`Take`].
+    Unclaimed,
+    /// With the length of its lease.
+    Given(Box<Dispatch>, Duration),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Wait {
+    take: TakeId,
+    poller: PollerKey,
+    lease: Duration,
+    /// The entry of its latest copy.
+    asked_in: Index,
+    until: LogTime,
+}
+
+/// What is known of an attempt both while it runs and after it has ended.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Taken {
+    take: TakeId,
+    poller: PollerKey,
+    /// Those of the job's key and of the key that its handler is given, which differ for a retry.
+    keys: [KeyId; 2],
+    attempt: u32,
+    token: Token,
+}
+
+/// An attempt that has been offered or given to a take.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Held {
+    taken: Taken,
+    session: SessionId,
+    dispatch: Sequence,
+    /// The name under which the leader watches its lease, until that lapses. Each renewal draws another, so an expiry
+    /// that was proposed before a renewal was applied changes nothing.
+    lease_id: Option<SessionId>,
+    lease: Duration,
+    /// As for a worker's session.
+    missed_at: Option<Duration>,
+    /// How many copies of the take may have been told of it. With none, it is an offer.
+    claims: u32,
+}
+
+/// What a snapshot holds.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct TakeRows {
+    waits: BTreeMap<SessionId, Wait>,
+    doubted_through: SessionId,
+    held: Vec<Held>,
+    pollers: PollerRows,
+    endings: EndingRows,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Takes {
+    /// By the numbers of their latest copies. Those are drawn from the sessions' counter, as leases' names are.
+    waits: BTreeMap<SessionId, Wait>,
+    waits_by_take: BTreeMap<TakeId, SessionId>,
+    waits_by_deadline: BTreeSet<(LogTime, SessionId)>,
+    /// The waits up to this one may have lost their replicas, and are being ended. Any whose caller is there asks again.
+    doubted_through: SessionId,
+    held: BTreeMap<Token, Held>,
+    held_by_take: BTreeMap<TakeId, Token>,
+    held_by_lease: BTreeMap<SessionId, Token>,
+    pollers: Pollers,
+    endings: Endings,
+}
+
+impl Takes {
+    pub(crate) fn rows(&self) -> TakeRows {
+        TakeRows {
+            waits: self.waits.clone(),
+            doubted_through: self.doubted_through,
+            held: self.held.values().cloned().collect(),
+            pollers: self.pollers.rows(),
+            endings: self.endings.rows(),
+        }
+    }
+
+    pub(crate) fn restore(TakeRows { waits, doubted_through, held, pollers, endings }: TakeRows) -> Self {
+        let (pollers, endings) = (Pollers::restore(pollers), Endings::restore(endings));
+        let mut takes = Self { doubted_through, pollers, endings, ..Self::default() };
+        waits.into_iter().for_each(|(number, wait)| takes.add_wait(number, wait));
+        held.into_iter().for_each(|held| takes.add_held(held));
+        takes
+    }
+
+    /// A restore from a backup ends every session and attempt.
+    pub(crate) fn keep_only_endings(&mut self) {
+        *self = Self { endings: std::mem::take(&mut self.endings), ..Self::default() };
+    }
+
+    #[inline]
+    pub(crate) fn any_waits(&self) -> bool {
+        !self.waits.is_empty()
+    }
+
+    #[inline]
+    pub(crate) fn holds(&self, token: Token) -> bool {
+        !self.held.is_empty() && self.held.contains_key(&token)
+    }
+
+    pub(crate) fn next_deadline(&self) -> Option<LogTime> {
+        self.waits_by_deadline.first().map(|&(until, _)| until)
+    }
+
+    pub(crate) fn first_doubted_wait(&self) -> Option<SessionId> {
+        self.waits.keys().next().copied().filter(|&number| number <= self.doubted_through)
+    }
+
+    fn add_wait(&mut self, number: SessionId, wait: Wait) {
+        self.waits_by_take.insert(wait.take, number);
+        self.waits_by_deadline.insert((wait.until, number));
+        self.pollers.waits_mut(&wait.poller).insert(number);
+        self.waits.insert(number, wait);
+    }
+
+    fn remove_wait(&mut self, number: SessionId) -> Wait {
+        let wait = self.waits.remove(&number).expect("the indexes list only waits that stand");
+        self.waits_by_take.remove(&wait.take);
+        self.waits_by_deadline.remove(&(wait.until, number));
+        self.pollers.waits_mut(&wait.poller).remove(&number);
+        wait
+    }
+
+    fn add_held(&mut self, held: Held) {
+        let Taken { take, token, .. } = held.taken;
+        assert!(self.held_by_take.insert(take, token).is_none(), "a take has one attempt at most");
+        self.held_by_lease.extend(held.lease_id.map(|id| (id, token)));
+        self.held.insert(token, held);
+    }
+
+    fn remove_held(&mut self, token: Token) -> Held {
+        self.set_lease(token, None);
+        let held = self.held.remove(&token).expect("the attempt is held");
+        self.held_by_take.remove(&held.taken.take);
+        held
+    }
+
+    fn set_lease(&mut self, token: Token, lease_id: Option<SessionId>) -> &mut Held {
+        let held = self.held.get_mut(&token).expect("the attempt is held");
+        if let Some(earlier) = std::mem::replace(&mut held.lease_id, lease_id) {
+            self.held_by_lease.remove(&earlier);
+        }
+        self.held_by_lease.extend(lease_id.map(|id| (id, token)));
+        held.missed_at = None;
+        held
+    }
+
+    fn leased(&self, lease_id: SessionId) -> Option<&Held> {
+        self.held.get(self.held_by_lease.get(&lease_id)?)
+    }
+
+    pub(crate) fn lease_ids(&self) -> impl ExactSizeIterator<Item = SessionId> {
+        self.held_by_lease.keys().copied()
+    }
+
+    /// An offer has the `usual` lease, however long a one its take asked for.
+    pub(crate) fn lease(&self, lease_id: SessionId, usual: Duration) -> Option<Duration> {
+        self.leased(lease_id).map(|held| if held.claims == 0 { usual } else { held.lease })
+    }
+
+    pub(crate) fn leaseholder(&self, lease_id: SessionId) -> Option<&Name> {
+        self.leased(lease_id).map(|held| &held.taken.poller.worker)
+    }
+
+    pub(crate) fn missed_at(&self, lease_id: SessionId) -> Option<Duration> {
+        self.leased(lease_id)?.missed_at
+    }
+
+    pub(crate) fn miss(&mut self, lease_id: SessionId, due: Duration) {
+        if let Some(held) = self.held_by_lease.get(&lease_id).and_then(|token| self.held.get_mut(token)) {
+            held.missed_at.get_or_insert(due);
+        }
+    }
+}
+
+impl State {
+    pub(crate) fn take(&mut self, take: Take) -> Verdict {
+        let copy = self.next_session();
+        self.claim_or_wait(take, copy).map_or_else(Verdict::Refused, |()| Verdict::Taking(copy))
+    }
+
+    fn claim_or_wait(&mut self, take: Take, copy: SessionId) -> Result<(), Refusal> {
+        if take.epoch > self.epoch() {
+            let detail = format!(
+                "this worker has seen epoch {}, and these replicas are in epoch {}; check the address, since a restore \
+                 may have replaced them",
+                take.epoch,
+                self.epoch()
+            );
+            return Err(Refusal::new(Code::Recovering, detail));
+        }
+        self.takes.endings.check_unused(take.id)?;
+        if let Some(&token) = self.takes.held_by_take.get(&take.id) {
+            self.check_unpinned(token)?;
+            let held = self.takes.set_lease(token, Some(copy));
+            held.claims = held.claims.saturating_add(1);
+            return Ok(());
+        }
+
+        let poller = PollerKey { worker: take.worker, queue: take.queue };
+        let mut until = self.time() + take.wait;
+        if let Some(&earlier) = self.takes.waits_by_take.get(&take.id) {
+            // The copy that would wait longer asks again.
+            until = until.min(self.takes.remove_wait(earlier).until);
+        } else if self.takes.waits.len() + self.takes.held.len() >= limits::OPEN_TAKES {
+            return Err(Refusal::overloaded("too many takes are waiting for jobs or running them"));
+        }
+        self.open_poller(&poller)?;
+        let lease = take.lease.unwrap_or(self.head.settings.worker_lease);
+        let wait = Wait { take: take.id, poller: poller.clone(), lease, asked_in: self.applied(), until };
+        self.takes.add_wait(copy, wait);
+        self.review_poller(&poller);
+        Ok(())
+    }
+
+    /// `copy` is from a [`Verdict::Taking`] of the latest entry.
+    pub fn take_progress(&self, take: TakeId, copy: Option<SessionId>) -> TakeProgress {
+        match self.takes.held_by_take.get(&take).map(|token| &self.takes.held[token]) {
+            Some(held) if copy.is_some() && held.lease_id == copy => {
+                TakeProgress::Given(Box::new(self.dispatch(held.session, held.dispatch)), held.lease)
+            }
+            Some(_) => TakeProgress::Unclaimed,
+            None if self.takes.waits_by_take.contains_key(&take) => TakeProgress::Waiting,
+            None => TakeProgress::Empty,
+        }
+    }
+
+    /// A copy's caller has gone. `unsent` is the attempt that the copy had claimed, if any, and was never told of.
+    pub(crate) fn withdraw(&mut self, take: TakeId, unsent: Option<Token>) {
+        if let Some(&number) = self.takes.waits_by_take.get(&take) {
+            self.stop_waiting(number);
+        } else if let Some(&token) = self.takes.held_by_take.get(&take) {
+            let held = self.takes.held.get_mut(&token).expect("the indexes list only attempts that are held");
+            if unsent == Some(token) && held.claims == 1 {
+                held.claims = 0;
+            }
+            if held.claims == 0 {
+                self.return_offer(token);
+            }
+        }
+    }
+
+    fn stop_waiting(&mut self, number: SessionId) -> Wait {
+        let wait = self.takes.remove_wait(number);
+        self.review_poller(&wait.poller);
+        self.out.effects.push(Effect::WaitEnded(wait.take));
+        wait
+    }
+
+    /// Follows a sign that some replica has failed, and may have left waits behind. Each would hold a job up for a lease.
+    pub(crate) fn doubt_waits(&mut self) {
+        if let Some((&newest, _)) = self.takes.waits.last_key_value() {
+            self.takes.doubted_through = newest;
+        }
+    }
+
+    pub(crate) fn end_doubted_waits(&mut self, budget: &mut Budget) {
+        while budget.has_room()
+            && let Some(number) = self.takes.first_doubted_wait()
+        {
+            budget.spend(1);
+            self.stop_waiting(number);
+        }
+    }
+
+    pub(crate) fn end_overdue_waits(&mut self, budget: &mut Budget) {
+        while budget.has_room()
+            && let Some(&(_, number)) = self.takes.waits_by_deadline.first().filter(|(until, _)| *until <= self.time())
+        {
+            budget.spend(1);
+            self.stop_waiting(number);
+        }
+    }
+
+    /// Follows the start of any attempt. If its worker polls, it goes to the take that has waited longest.
+    #[cold]
+    pub(crate) fn give_to_take(&mut self, session: SessionId, dispatch: Sequence) {
+        let Some(number) = self.takes.pollers.first_wait_of(session) else { return };
+        let Wait { take, poller, lease, asked_in, .. } = self.stop_waiting(number);
+        let Dispatch { job, first_job, attempt, token, .. } = self.dispatch(session, dispatch);
+        let keys = [&job, first_job.as_deref().unwrap_or(&job)].map(|key| KeyId::new(Kind::Job, key));
+        let taken = Taken { take, poller, keys, attempt, token };
+
+        let is_claimed = asked_in == self.applied();
+        let lease_id = Some(if is_claimed { number } else { self.next_session() });
+        let claims = is_claimed.into();
+        self.takes.add_held(Held { taken, session, dispatch, lease_id, lease, missed_at: None, claims });
+    }
+
+    fn job_held_under(&self, token: Token) -> Slot {
+        let Held { session, dispatch, .. } = self.takes.held[&token];
+        self.workers.job_of(session, dispatch).expect("a poller's session outlasts its attempts")
+    }
+
+    fn return_offer(&mut self, token: Token) {
+        self.takes.set_lease(token, None);
+        let why = "the worker that had asked for a job was no longer there";
+        self.end_attempt(self.job_held_under(token), Ending::NotStarted(why.into()));
+    }
+
+    /// Does nothing unless this is the name of a take's lease.
+    pub(crate) fn expire_take(&mut self, lease_id: SessionId) {
+        let Some(&token) = self.takes.held_by_lease.get(&lease_id) else { return };
+        let Held { taken, session, claims, .. } = self.takes.set_lease(token, None).clone();
+        if claims == 0 {
+            self.doubt_waits();
+            return self.return_offer(token);
+        }
+        let company = self.retire_worker(&taken.poller, session);
+        self.end_attempt(self.job_held_under(token), Ending::lost_among(company));
+    }
+
+    /// Ends an attempt that a take [holds](Takes::holds), and remembers how.
+    #[cold]
+    pub(crate) fn end_taken_attempt(&mut self, token: Token, job: KeyId, slot: Slot, ending: Ending) {
+        let Held { taken, session, claims, .. } = self.takes.remove_held(token);
+        self.end_attempt(slot, ending.clone());
+        self.review_session(&taken.poller, session);
+        // Nobody knows of an offer, so its take may still have another attempt.
+        if claims > 0 {
+            let outcome = Outcome::of(&ending, self.open(job).is_some());
+            self.takes.endings.add(taken, outcome, self.head.outages.served(self.head.time));
+        }
+    }
+}

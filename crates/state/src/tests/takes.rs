@@ -1,0 +1,218 @@
+//! Workers that have no stream.
+
+use super::*;
+
+fn id_of(worker: &str, request: &str) -> TakeId {
+    TakeId::new("q", worker, request)
+}
+
+fn take(worker: &str, request: &str, wait: Duration) -> Take {
+    Take { id: id_of(worker, request), worker: worker.into(), queue: "q".into(), epoch: Epoch(0), lease: None, wait }
+}
+
+fn report_of(attempt: &Dispatch, ending: Option<Ending>) -> AttemptReport {
+    let job = KeyId::new(Kind::Job, &attempt.job);
+    AttemptReport { job, token: attempt.token, ending, workers: None, queues: None }
+}
+
+fn at_most_once() -> JobSpec {
+    JobSpec { retries: Retries::AtMostOnce, ..job_in("q") }
+}
+
+fn with_attempts(attempts: u32) -> JobSpec {
+    JobSpec { retries: Retries::UpTo { attempts, backoff: Duration::ZERO }, ..job_in("q") }
+}
+
+impl Log {
+    fn ask(&mut self, take: Take) -> Result<TakeProgress, Code> {
+        let id = take.id;
+        match self.run(Command::Take(Box::new(take))) {
+            Verdict::Taking(copy) => Ok(self.state.take_progress(id, Some(copy))),
+            refusal => Err(refused(refusal)),
+        }
+    }
+
+    fn take(&mut self, worker: &str, request: &str) -> Option<Dispatch> {
+        match self.ask(take(worker, request, Duration::ZERO)).unwrap() {
+            TakeProgress::Given(dispatch, _) => Some(*dispatch),
+            TakeProgress::Empty => None,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn long_poll(&mut self, worker: &str, request: &str) {
+        assert_eq!(self.ask(take(worker, request, seconds(30))), Ok(TakeProgress::Waiting));
+    }
+
+    fn report(&mut self, attempt: &Dispatch, ending: Option<Ending>) -> Result<(AttemptState, bool), Code> {
+        match self.run(Command::ReportAttempt(Box::new(report_of(attempt, ending)))) {
+            Verdict::Reported(status) => Ok((status.state, status.duplicate)),
+            refusal => Err(refused(refusal)),
+        }
+    }
+
+    fn let_leases_lapse(&mut self) {
+        self.entry(self.state.lease_ids().map(Directive::ExpireWorker).collect(), &[]);
+    }
+}
+
+#[test]
+fn a_request_has_one_attempt_and_an_attempt_has_one_ending() {
+    let mut log = Log::new();
+    log.enqueue_many("job", 2, |_| job_in("q"));
+    let first = log.take("w", "r").unwrap();
+    log.elect();
+    assert_eq!(log.take("w", "r").as_ref(), Some(&first));
+
+    assert_eq!(log.report(&first, Some(failure())), Ok((AttemptState::Waiting, false)));
+    assert_eq!(log.report(&first, Some(success())), Ok((AttemptState::Waiting, true)));
+    assert_eq!(log.report(&first, None), Err(Code::AttemptSuperseded));
+    assert_eq!(log.ask(take("w", "r", seconds(1))), Err(Code::AttemptSuperseded));
+    assert_eq!([log.job("job-0"), log.job("job-1")], [Some(JobState::Waiting), Some(JobState::Waiting)]);
+}
+
+#[test]
+fn a_worker_that_has_seen_a_newer_epoch_is_given_nothing() {
+    let mut log = Log::new();
+    log.enqueue("job", job_in("q"));
+    assert_eq!(log.ask(Take { epoch: Epoch(2), ..take("w", "r", seconds(1)) }), Err(Code::Recovering));
+    assert_eq!(log.job("job"), Some(JobState::Waiting));
+}
+
+#[test]
+fn an_expiry_that_a_heartbeat_has_overtaken_changes_nothing() {
+    let mut log = Log::new();
+    log.enqueue("job", at_most_once());
+    let attempt = log.take("w", "r").unwrap();
+    let expiry = Directive::ExpireWorker(log.state.lease_ids().next().unwrap());
+    assert_eq!(log.report(&attempt, None), Ok((AttemptState::Running, false)));
+    log.direct(expiry);
+    assert_eq!(log.job("job"), Some(JobState::Running));
+
+    log.let_leases_lapse();
+    assert!(matches!(log.job("job"), Some(JobState::Lost(_))));
+    assert_eq!(log.report(&attempt, Some(success())), Err(Code::AttemptSuperseded));
+}
+
+#[test]
+fn a_job_that_is_offered_to_callers_who_have_gone_is_not_lost_and_waits_for_only_one_of_them() {
+    let mut log = Log::new();
+    (0..20).for_each(|number| log.long_poll(&format!("gone-{number}"), "r"));
+    log.enqueue("job", at_most_once());
+    log.let_leases_lapse();
+    log.wait(seconds(1));
+    assert_eq!(log.take("there", "r").unwrap().attempt, 2);
+}
+
+#[test]
+fn an_attempt_goes_back_only_if_no_other_copy_may_have_been_told_of_it() {
+    for (copies, state) in [(1, JobState::Waiting), (2, JobState::Running)] {
+        let mut log = Log::new();
+        log.enqueue("job", at_most_once());
+        let tokens = Vec::from_iter((0..copies).map(|_| log.take("w", "r").unwrap().token));
+        log.run(Command::Withdraw(id_of("w", "r"), Some(tokens[0])));
+        assert_eq!(log.job("job"), Some(state));
+    }
+}
+
+#[test]
+fn of_two_copies_in_one_entry_only_the_one_that_is_counted_is_told() {
+    let mut log = Log::new();
+    log.enqueue("job", at_most_once());
+    let (id, copy) = (id_of("w", "r"), Command::Take(Box::new(take("w", "r", seconds(1)))));
+    let verdicts = log.entry(Vec::new(), &[copy.clone(), Command::Withdraw(id, None), copy]);
+    let [Verdict::Taking(first), _, Verdict::Taking(second)] = verdicts[..] else { panic!("{verdicts:?}") };
+    assert_eq!(log.state.take_progress(id, Some(first)), TakeProgress::Unclaimed);
+    assert!(matches!(log.state.take_progress(id, Some(second)), TakeProgress::Given(..)));
+}
+
+#[test]
+fn a_retry_waits_for_a_sound_worker_that_is_between_two_takes() {
+    let mut log = Log::new();
+    assert_eq!(log.take("sound", "1"), None);
+    log.enqueue("job", with_attempts(2));
+    let first = log.take("broken", "1").unwrap();
+    log.report(&first, Some(failure())).unwrap();
+    assert_eq!(log.take("broken", "2"), None);
+    assert_eq!(log.take("sound", "2").unwrap().attempt, 2);
+}
+
+#[test]
+fn a_worker_that_dies_at_every_job_and_keeps_its_name_does_not_use_up_a_job() {
+    let mut log = Log::new();
+    let sound = log.worker("sound", &["q"], 1);
+    log.enqueue("long", job_in("q"));
+    log.enqueue("job", with_attempts(2));
+    for request in 0..6 {
+        assert!(log.take("dying", &request.to_string()).is_some());
+        let lease = log.state.lease_ids().find(|&lease| lease != sound).unwrap();
+        log.direct(Directive::ExpireWorker(lease));
+        log.wait(seconds(600));
+    }
+    log.end(sound, 1, success());
+    assert_eq!(log.started(), ["job"]);
+}
+
+#[test]
+fn jobs_whose_leases_lapse_one_after_another_were_lost_together_whatever_their_queues() {
+    let mut log = Log::new();
+    log.enqueue("a", with_attempts(1));
+    log.enqueue("b", JobSpec { queue: "other".into(), ..with_attempts(1) });
+    log.take("w", "1").unwrap();
+    log.ask(Take { queue: "other".into(), ..take("w", "2", Duration::ZERO) }).unwrap();
+    log.long_poll("w", "3");
+    for lease in Vec::from_iter(log.state.lease_ids()) {
+        log.direct(Directive::ExpireWorker(lease));
+    }
+    assert_eq!(log.job("b"), Some(JobState::Waiting));
+    assert_eq!(log.take("w", "3").unwrap().attempt, 2);
+}
+
+#[test]
+fn a_transaction_holds_an_attempt_back_and_its_commit_is_the_workers_own_ending() {
+    let mut log = Log::new();
+    let shard = log.shard("a");
+    log.enqueue("job", job_in("q"));
+    let attempt = log.take("w", "r").unwrap();
+    let completes = completing("job", attempt.token);
+    assert_eq!(log.begin_for("w", "t", TransactionSpec { completes, ..across(&["a"]) }), Verdict::Accepted);
+    assert_eq!(log.report(&attempt, Some(failure())), Err(Code::Conflict));
+    assert!(log.report(&attempt, None).is_ok());
+    log.let_leases_lapse();
+    assert_eq!(log.report(&attempt, None), Err(Code::Conflict));
+
+    log.vote(shard, 1, true);
+    assert_eq!(log.report(&attempt, Some(failure())), Ok((AttemptState::Succeeded, true)));
+}
+
+#[test]
+fn a_worker_that_stops_polling_serves_its_queue_for_a_minute_and_never_takes_a_streams_name() {
+    let mut log = Log::new();
+    let stream = log.worker("w", &["other"], 1);
+    log.long_poll("w", "r");
+    for (span, workers) in [(31, 2), (50, 2), (20, 1)] {
+        log.wait(seconds(span));
+        log.finish_due_work();
+        assert_eq!((log.state.worker_count(), log.state.count_queues().by_name().len()), (workers, workers));
+    }
+    assert_eq!(log.state.worker_session("w"), Some(stream));
+}
+
+#[test]
+fn an_ending_that_has_been_forgotten_is_not_passed_off_as_superseded() {
+    let mut log = Log::new();
+    log.enqueue("first", job_in("q"));
+    let first = log.take("w", "first").unwrap();
+    log.report(&first, Some(success())).unwrap();
+    log.wait(limits::ENDINGS_KEPT_FOR);
+    log.keeps_restoring = false;
+    for round in 0..limits::OLD_ENDINGS / 2048 {
+        assert_eq!(log.report(&first, Some(success())), Ok((AttemptState::Succeeded, true)));
+        log.enqueue_many(&format!("job-{round}"), 2048, |_| job_in("q"));
+        let ask = |number| Command::Take(Box::new(take("w", &format!("{round}-{number}"), Duration::ZERO)));
+        log.entry(Vec::new(), &Vec::from_iter((0..2048).map(ask)));
+        let complete = |attempt| Command::ReportAttempt(Box::new(report_of(attempt, Some(success()))));
+        log.entry(Vec::new(), &Vec::from_iter(log.dispatched().iter().map(complete)));
+    }
+    assert_eq!(log.report(&first, Some(success())), Err(Code::KeyExpired));
+}
