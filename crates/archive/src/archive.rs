@@ -10,7 +10,7 @@ use std::{
 use crate::{
     Codec, Digest, Disk, Error, Key, Mark, POISONED, Result, Settings,
     block::{Block, Times},
-    catalog::Catalog,
+    held::Held,
     index::{self, Entries, Part, filter::Line, run::Run, table::Table},
     pages::{Pages, checksum, previous_checksum},
     reclaim::Needed,
@@ -37,10 +37,10 @@ pub(crate) struct View {
     pub parts: Vec<Part>,
     /// That of the newest saved mark.
     pub saved: Arc<Needed>,
-    /// If the archive is sparse, the blocks that have not been freed.
-    pub live: Option<Catalog>,
+    /// The blocks that have not been freed.
+    pub live: Held,
     /// Those, and the blocks that were freed after the newest saved mark. A restart may need any, so all are indexed.
-    pub retained: Option<Catalog>,
+    pub retained: Held,
     /// Where the pages start again, if catching up has skipped some that had expired.
     pub first_held: u64,
     /// One for each [`Hold`].
@@ -55,21 +55,19 @@ impl View {
 
     /// Shows look-ups the pages of a later mark.
     pub fn move_to(&mut self, mark: &Mark) {
-        if let Some((retained, catalog)) = self.retained.as_mut().zip(mark.catalog()) {
-            retained.extend_from(catalog, self.pages.end);
-            self.live = Some(catalog.clone());
-        }
+        self.live = mark.held();
+        self.retained.extend_from(&self.live, self.pages.end);
         self.pages = mark.pages();
         self.checksum = mark.checksum;
     }
 
     fn is_live(&self, page: u64) -> bool {
-        page >= self.pages.start && self.live.as_ref().is_none_or(|live| live.has_any(page..page + 1))
+        page >= self.pages.start && self.live.has_any(page..page + 1)
     }
 
     /// Whether all of these pages were freed before the newest saved mark.
     pub fn is_freed(&self, pages: Range<u64>) -> bool {
-        self.retained.as_ref().is_some_and(|retained| !retained.has_any(pages))
+        !self.retained.has_any(pages)
     }
 
     pub fn unwritten_tables(&self) -> usize {
@@ -105,8 +103,8 @@ impl Shared {
             table,
             parts,
             saved: Needed::by(mark, 0),
-            live: mark.catalog().cloned(),
-            retained: mark.catalog().cloned(),
+            live: mark.held(),
+            retained: mark.held(),
             first_held: 0,
             holds: Vec::new(),
         };
@@ -202,7 +200,7 @@ impl<C: Codec> Archive<C> {
 
     /// Gives `found` the position of each key that may be here, at least once. It uses memory only.
     pub fn may_hold(&self, keys: &[Key], mut found: impl FnMut(usize)) {
-        if self.shared.view().live.as_ref().is_some_and(|live| live.blocks == 0) {
+        if self.shared.view().live.catalog().is_some_and(|live| live.blocks == 0) {
             return;
         }
         for (first, keys) in (0..).step_by(PROBE_BATCH).zip(keys.chunks(PROBE_BATCH)) {
@@ -272,10 +270,8 @@ impl<C: Codec> Archive<C> {
         let is_past = mark.pages.start <= view.pages.start && mark.pages.end <= view.pages.end;
         if is_past && mark.pages.start >= view.saved.pages.start && mark.pages.end >= view.saved.pages.end {
             view.saved = Needed::by(mark, view.saved.serial + 1);
-            if let Some((retained, catalog)) = view.retained.as_mut().zip(mark.catalog()) {
-                let before = std::mem::replace(retained, catalog.clone());
-                retained.extend_from(&before, mark.pages.end);
-            }
+            let before = std::mem::replace(&mut view.retained, mark.held());
+            view.retained.extend_from(&before, mark.pages.end);
         }
         drop(view);
         assert!(is_past, "a saved mark is one that the writer has taken or adopted");
@@ -390,7 +386,7 @@ impl<C: Codec> Archive<C> {
     pub fn stats(&self) -> Stats {
         let view = self.shared.view();
         let mut stats = Stats { pages: view.pages.clone(), table_bytes: view.table.bytes(), ..Stats::default() };
-        let held = view.live.as_ref().map_or(view.pages.end - view.pages.start, |live| live.pages);
+        let held = view.live.count(&view.pages);
         stats.bytes = held * self.shared.pages.layout.page_bytes as u64;
         stats.filter_limit_bytes = self.shared.settings.filter_bytes;
         for part in &view.parts {

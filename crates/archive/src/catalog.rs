@@ -103,19 +103,6 @@ impl Catalog {
     }
 }
 
-/// The first unbroken run of these pages that an archive holds, of `most` at most. With no catalog it holds them all.
-/// If it holds none, the run is empty, and at their end.
-pub fn first_run(catalog: Option<&Catalog>, pages: Range<u64>, most: u64) -> Range<u64> {
-    let Some(catalog) = catalog else { return pages.start..pages.end.min(pages.start.saturating_add(most)) };
-    let mut places = catalog.within(pages.clone()).map(Place::pages).peekable();
-    let start = places.peek().map_or(pages.end, |first| first.start.max(pages.start));
-    let (mut end, limit) = (start, pages.end.min(start.saturating_add(most)));
-    while let Some(next) = places.next_if(|next| next.start <= end && end < limit) {
-        end = next.end;
-    }
-    start..end.min(limit)
-}
-
 /// Each place is written as its differences from the last, which is usually four or five bytes.
 impl Serialize for Catalog {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {

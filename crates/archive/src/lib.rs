@@ -46,9 +46,9 @@
 //! - **Snapshot.** Take [`Writer::mark`] at exactly the snapshot's entry. Then, on any thread: [`Archive::sync`], save
 //!   the snapshot, and [`Archive::saved`]. Nothing is merged or deleted until a saved mark allows it.
 //! - **Start.** [`open`] with the newest saved mark, [`Maintainer::warm_up`], and replay the log.
-//! - **Expiry.** Call [`Writer::expire`] at points that the log decides. Segments go oldest first, so records that are
-//!   kept for good or dated far ahead belong in a second archive, in a directory of its own. Write every record of a
-//!   key to the same one. An expired record is found until its segment goes, so the caller checks its time.
+//! - **Expiry.** Call [`Writer::expire`] at points that the log decides. A segment goes once all its records have
+//!   expired, so those that are kept for good belong in a second archive, in a directory of its own. Write every record of
+//!   a key to the same one. Any record is found until its segment goes, even after a newer one, so the caller checks its time.
 //! - **Catching up.** Given a peer's mark, pass its [`Archive::pages`] to [`Writer::receive`] until
 //!   [`Writer::missing`] is empty. Then [`Writer::adopt`] the mark, and save the peer's snapshot as above. The sender
 //!   keeps an [`Archive::hold`] meanwhile, or the receiver may meet [`Error::OutOfRange`] and need a newer mark;
@@ -78,14 +78,15 @@
 //! # Limits
 //!
 //! Every record of a key stays in the index, so a key should be written a few times and not thousands. An old timed key
-//! costs a read in each unfiltered run whose range of times includes it. Unless it is sparse, only whole segments
-//! are freed, from the front.
+//! costs a read in each unfiltered run whose range of times includes it. Unless it is sparse, records are freed
+//! a segment's worth at a time.
 
 mod archive;
 mod block;
 mod catalog;
 mod codec;
 mod disk;
+mod held;
 mod index;
 mod maintainer;
 mod mark;
@@ -184,7 +185,7 @@ pub type Result<T> = std::result::Result<T, Error>;
 pub fn has_segments(disk: &dyn Disk, mark: &Mark) -> Result<bool> {
     let (names, size) = (std::collections::BTreeSet::from_iter(disk.list()?), mark.layout.segment_pages);
     let mut segments = mark.pages.start / size..mark.pages.end.div_ceil(size);
-    let is_needed = |segment| mark.catalog().is_none_or(|it| it.has_any(segment * size..(segment + 1) * size));
+    let is_needed = |segment| !mark.first_run(segment * size..(segment + 1) * size, 1).is_empty();
     Ok(segments.all(|segment| !is_needed(segment) || names.contains(&pages::segment_name(segment))))
 }
 

@@ -6,7 +6,6 @@ use crate::{
     Error, Result,
     archive::Shared,
     block::Times,
-    catalog::first_run,
     disk::remove_if_present,
     index::{
         self, Entries, Part,
@@ -58,7 +57,7 @@ enum Scrub {
 impl Maintainer {
     pub(crate) fn new(shared: Arc<Shared>) -> Self {
         let view = shared.view();
-        let released = view.live.is_none().then(|| view.saved.clone());
+        let released = (!view.live.may_have_holes()).then(|| view.saved.clone());
         drop(view);
         let (merges, garbage, holes, stale_runs) = Default::default();
         Self { shared, flush: None, merges, rebuild: None, released, garbage, holes, stale_runs, scrub: Scrub::Page(0) }
@@ -142,7 +141,7 @@ impl Maintainer {
 
     fn find_stale_runs(&self) -> Vec<Range<u64>> {
         let view = self.shared.view();
-        let Some(retained) = view.retained.clone() else { return Vec::new() };
+        let Some(retained) = view.retained.catalog().cloned() else { return Vec::new() };
         let runs = Vec::from_iter(view.parts.iter().filter_map(Part::run).cloned());
         drop(view);
         let is_stale = |shape: &&Shape| retained.keys_within(shape.pages.clone()) * 2 < shape.keys;
@@ -191,7 +190,7 @@ impl Maintainer {
         let gap = view.parts[at].pages.start.max(view.pages.start)..view.parts[at].pages.end;
         let retained = view.retained.clone();
         drop(view);
-        let run_from = |page| first_run(retained.as_ref(), page..gap.end, settings.step_pages);
+        let run_from = |page| retained.first_run(page..gap.end, settings.step_pages);
         let gap = run_from(gap.start).start..gap.end;
         if gap.is_empty() {
             let part = self.shared.view_mut().parts.remove(at);
@@ -317,7 +316,7 @@ impl Maintainer {
         let pages = parts[0].pages.start..parts[parts.len() - 1].pages.end;
         let times = parts.iter().fold(Times::NONE, |times, part| times.union(part.times));
         let inputs: Vec<_> = parts.iter().map(|part| part.entries.clone()).collect();
-        let retained = view.retained.clone();
+        let retained = view.retained.catalog().cloned();
         drop(view);
 
         let all_keys = inputs.iter().map(Entries::keys).sum();
@@ -366,7 +365,7 @@ impl Maintainer {
             part.filter.inherited = view.parts[first..end].iter_mut().map(|old| mem::take(&mut old.filter)).collect();
         }
         let replaced: Vec<_> = view.parts.splice(first..end, [part]).collect();
-        let is_sparse = view.live.is_some();
+        let is_sparse = view.live.catalog().is_some();
         drop(view);
         let keys: u64 = replaced.iter().map(|old| old.entries.keys()).sum();
         assert!(keys == run.shape.keys || (is_sparse && keys > run.shape.keys), "a merge drops only freed keys");
@@ -387,7 +386,7 @@ impl Maintainer {
                 drop(view);
                 let (mut next, mut left) = (next.max(held.start), step);
                 loop {
-                    let run = first_run(live.as_ref(), next..held.end, left);
+                    let run = live.first_run(next..held.end, left);
                     next = run.end;
                     left -= run.end - run.start;
                     self.scrub = if next < held.end { Scrub::Page(next) } else { Scrub::Run { after: 0, slice: 0 } };

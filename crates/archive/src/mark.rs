@@ -8,8 +8,13 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{
     Codec, Error, FORMAT, Result,
     block::{Block, Times},
-    catalog::{Catalog, first_run},
+    catalog::Catalog,
+    held::{Held, first_run_of, first_run_outside},
 };
+
+/// A segment waits for any earlier one that expires at most this much later: ten minutes, in milliseconds. So only a
+/// record that is far out of order, as from a wrong clock, leaves holes.
+const EXPIRY_SLACK: u64 = 600_000;
 
 /// What every copy of an archive must agree on. It is fixed when the archive is made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,13 +56,25 @@ pub struct Mark {
     pub(crate) tail: Block,
     /// The times in the keys of all finished blocks.
     pub(crate) times: Times,
-    /// The latest expiry of any record so far.
+    /// The latest expiry of any record since the last stretch.
     pub(crate) expires: u64,
-    /// Segment boundaries, each with the latest expiry in the blocks that start before it, and their number of records.
-    pub(crate) expiries: VecDeque<(u64, u64, u64)>,
-    /// The records that have not expired, numbered in the order of appending.
+    /// Oldest first. The first has not expired, and no two neighbours have.
+    pub(crate) stretches: VecDeque<Stretch>,
+    /// The pages of the stretches that have expired.
+    pub(crate) holes: Vec<Range<u64>>,
+    /// The records from the first page on, numbered in the order of appending.
     pub(crate) records: Range<u64>,
     pub(crate) sparse: Option<Sparse>,
+}
+
+/// The blocks that start in one segment, which expire together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Stretch {
+    /// Where its last block ends, which is in a later segment, and how many records have been appended by then.
+    pub end: u64,
+    pub records: u64,
+    /// The latest expiry among its records, until that has passed.
+    pub expires: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,9 +88,20 @@ impl Mark {
     /// The mark of a new archive, whose records are in the given version of its codec.
     pub fn empty(layout: Layout, version: u8) -> Result<Self> {
         layout.check()?;
-        let (tail, expiries) = (Block::new(version), VecDeque::new());
+        let (tail, stretches, holes) = (Block::new(version), VecDeque::new(), Vec::new());
         let (pages, records) = (0..0, 0..0);
-        Ok(Self { layout, pages, checksum: 0, tail, times: Times::NONE, expires: 0, expiries, records, sparse: None })
+        Ok(Self {
+            layout,
+            pages,
+            checksum: 0,
+            tail,
+            times: Times::NONE,
+            expires: 0,
+            stretches,
+            holes,
+            records,
+            sparse: None,
+        })
     }
 
     /// The mark of a new sparse archive.
@@ -85,6 +113,46 @@ impl Mark {
         self.sparse.as_ref().map(|sparse| &sparse.catalog)
     }
 
+    pub(crate) fn held(&self) -> Held {
+        self.catalog().map_or_else(|| Held::AllBut(self.holes.clone()), |catalog| Held::Blocks(catalog.clone()))
+    }
+
+    pub(crate) fn first_run(&self, pages: Range<u64>, most: u64) -> Range<u64> {
+        match self.catalog() {
+            Some(catalog) => first_run_of(catalog, pages, most),
+            None => first_run_outside(&self.holes, pages, most),
+        }
+    }
+
+    pub(crate) fn end_stretch(&mut self) {
+        let own = std::mem::take(&mut self.expires);
+        let earlier = self.stretches.iter().filter_map(|stretch| stretch.expires);
+        let expires = earlier.filter(|&it| it <= own.saturating_add(EXPIRY_SLACK)).chain([own]).max();
+        self.stretches.push_back(Stretch { end: self.pages.end, records: self.records.end, expires });
+    }
+
+    /// The result depends on the latest horizon alone, since replicas expire at different entries.
+    pub(crate) fn expire(&mut self, horizon: u64) {
+        let size = self.layout.segment_pages;
+        let boundary = |stretch: &Stretch| stretch.end - stretch.end % size;
+        for mut stretch in std::mem::take(&mut self.stretches) {
+            stretch.expires.take_if(|expires| *expires < horizon);
+            if stretch.expires.is_none() && self.stretches.is_empty() {
+                self.pages.start = boundary(&stretch);
+                self.records.start = stretch.records;
+            } else {
+                self.stretches.pop_back_if(|last| last.expires.is_none() && stretch.expires.is_none());
+                self.stretches.push_back(stretch);
+            }
+        }
+        self.holes = self.expired().map(|(before, stretch)| before.end..boundary(stretch)).collect();
+    }
+
+    /// The stretches that have expired, each after the one before it.
+    fn expired(&self) -> impl Iterator<Item = (&Stretch, &Stretch)> {
+        self.stretches.iter().zip(self.stretches.iter().skip(1)).filter(|(_, stretch)| stretch.expires.is_none())
+    }
+
     /// What the last [`Writer::fork`](crate::Writer::fork) of a sparse archive was given, or 0.
     pub fn history(&self) -> Option<u64> {
         self.sparse.as_ref().map(|sparse| sparse.history)
@@ -92,7 +160,7 @@ impl Mark {
 
     /// The unbroken runs of pages that it holds, from `first` on.
     pub fn runs(&self, first: u64) -> impl Iterator<Item = Range<u64>> {
-        let from = |page: u64| first_run(self.catalog(), page.max(self.pages.start)..self.pages.end, u64::MAX);
+        let from = |page: u64| self.first_run(page.max(self.pages.start)..self.pages.end, u64::MAX);
         std::iter::successors(Some(from(first)), move |run| Some(from(run.end))).take_while(|run| !run.is_empty())
     }
 
@@ -107,7 +175,8 @@ impl Mark {
 
     /// How many records it holds, with those whose segments have yet to expire.
     pub fn record_count(&self) -> u64 {
-        self.catalog().map_or(self.records.end - self.records.start, |catalog| catalog.keys)
+        let in_holes: u64 = self.expired().map(|(before, stretch)| stretch.records - before.records).sum();
+        self.catalog().map_or(self.records.end - self.records.start - in_holes, |catalog| catalog.keys)
     }
 
     /// It depends on every page that was ever written.

@@ -1,38 +1,35 @@
-//! Decides which room can be given back: whole segments and, in a sparse archive, holes in the others.
+//! Decides which room can be given back: whole segments and, where some blocks stay, holes in the others.
 
 use std::{ops::Range, sync::Arc};
 
-use crate::{Mark, catalog::Catalog};
+use crate::{Mark, held::Held};
 
 /// What one saved mark needs. Whatever else is before its end may be deleted, unless an earlier mark is held.
 pub(crate) struct Needed {
     /// A later mark has a higher one.
     pub serial: u64,
     pub pages: Range<u64>,
-    catalog: Option<Catalog>,
+    held: Held,
 }
 
 impl Needed {
     pub fn by(mark: &Mark, serial: u64) -> Arc<Self> {
-        Arc::new(Self { serial, pages: mark.pages(), catalog: mark.catalog().cloned() })
+        Arc::new(Self { serial, pages: mark.pages(), held: mark.held() })
     }
 
     /// Whether it may let go of something that `earlier` needed.
     pub fn frees_more_than(&self, earlier: &Self) -> bool {
-        self.serial > earlier.serial && (self.catalog.is_some() || self.pages.start > earlier.pages.start)
+        self.serial > earlier.serial && (self.held.may_have_holes() || self.pages.start > earlier.pages.start)
     }
 
     pub fn frees(&self, pages: Range<u64>) -> bool {
-        match &self.catalog {
-            Some(catalog) => pages.end <= self.pages.end && !catalog.has_any(pages),
-            None => pages.end <= self.pages.start,
-        }
+        pages.end <= self.pages.start || (pages.end <= self.pages.end && !self.held.has_any(pages))
     }
 
     /// Its holes that `earlier` did not have just so. Each is whole, since a file system frees only whole blocks.
     pub fn holes_since(&self, earlier: Option<&Self>) -> Vec<Range<u64>> {
         let was_needed = |earlier: &Self, hole: &Range<u64>| !earlier.frees(hole.clone());
-        let holes = self.catalog.iter().flat_map(|catalog| catalog.holes(self.pages.end));
+        let holes = self.held.holes(self.pages.end).into_iter();
         holes.filter(|hole| earlier.is_none_or(|earlier| was_needed(earlier, hole))).collect()
     }
 }

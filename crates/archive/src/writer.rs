@@ -6,7 +6,7 @@ use crate::{
     Codec, Digest, Entry, Error, Key, Mark, Result,
     archive::{Shared, table_of_tail},
     block::{MAX_RECORD_BYTES, Times, new_codec},
-    catalog::{Catalog, Place, first_run},
+    catalog::{Catalog, Place},
     index::{self, Part, table::Table},
     pages::{self, checksum, previous_checksum},
 };
@@ -158,7 +158,7 @@ impl<C: Codec> Writer<C> {
         self.codec = new_codec(mark.tail.version)?;
         let boundary = mark.pages.end - mark.pages.end % mark.layout.segment_pages;
         if boundary > first && mark.expires != NEVER {
-            mark.expiries.push_back((boundary, mark.expires, mark.records.end));
+            mark.end_stretch();
         }
 
         let end = mark.pages.end;
@@ -210,15 +210,11 @@ impl<C: Codec> Writer<C> {
         })
     }
 
-    /// Forgets the oldest segments, as far as all their records expire before `horizon`. It touches no file: they are
+    /// Forgets the segments in which all records expire before `horizon`. It touches no file: they are
     /// deleted once a later mark is saved.
     pub fn expire(&mut self, horizon: u64) -> Result<()> {
         self.change(|writer| {
-            let mark = &mut writer.mark;
-            while let Some((boundary, _, records)) = mark.expiries.pop_front_if(|(_, expires, _)| *expires < horizon) {
-                mark.pages.start = boundary;
-                mark.records.start = records;
-            }
+            writer.mark.expire(horizon);
             Ok(())
         })
     }
@@ -236,7 +232,7 @@ impl<C: Codec> Writer<C> {
 
     /// The same among some of its pages. If none is missing, the run is empty, and at their end.
     pub fn missing_among(&self, target: &Mark, pages: Range<u64>) -> Range<u64> {
-        let run_from = |page: u64, most| first_run(target.catalog(), page.min(pages.end)..pages.end, most);
+        let run_from = |page: u64, most| target.first_run(page.min(pages.end)..pages.end, most);
         let mut next = run_from(pages.start.max(self.mark.pages.end).max(target.pages.start), 0).start;
         while let Some((_, end, _)) = self.received_before(next + 1).filter(|&(_, end, _)| next < end.min(pages.end)) {
             next = run_from(end, 0).start;

@@ -110,7 +110,10 @@ impl World {
         for store in &stores[1..] {
             let other = store.pin_current()?;
             assert_eq!(first.marks.digest(), other.marks.digest(), "replicas' archives must be equal");
-            for span in Part::ALL.into_iter().flat_map(|part| first.spans(part, other.span(part).pages.start)) {
+            // Each expires keys at its own snapshots, so one holds all the pages that the other does.
+            let count = |it: &gavel_storage::Pinned| it.spans(Part::Expiring, 0).flat_map(|span| span.pages).count();
+            let smaller = if count(&first) < count(&other) { &first } else { &other };
+            for span in Part::ALL.into_iter().flat_map(|part| smaller.spans(part, 0)) {
                 assert!(stores[0].pages(&span)? == store.pages(&span)?, "replicas' pages must be equal");
             }
         }

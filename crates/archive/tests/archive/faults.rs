@@ -130,8 +130,7 @@ fn expiry_frees_a_full_disk() {
 }
 
 #[test]
-#[should_panic(expected = "files of expired records must be deleted")]
-fn known_issue_one_record_that_expires_late_holds_back_all_later_files() {
+fn one_record_that_expires_late_holds_back_no_later_file() {
     let expiry = |n: u64| if n == 0 { 1 << 40 } else { n };
     let entry = |n| Command::Append(Entry { key: key(n, Some(n)), expires: Some(expiry(n)), record: (n, Vec::new()) });
     let commands = (0..600).map(entry).chain([Command::Expire(1000)]).collect();

@@ -10,42 +10,58 @@ fn answers_match_a_map_and_bytes_match_a_replica_that_never_restarted() {
     for mut dice in seeds(150) {
         let (layout, expiring) = (random_layout(&mut dice), dice.bool());
         let log = Log::random(&mut dice, layout, 700, expiring);
-        let mut peer = Replica::new(&log, random_settings(&mut dice));
-        let mut replica = Replica::new(&log, random_settings(&mut dice));
-        while !replica.is_done() {
-            replica.act(&mut dice).unwrap();
-            match dice.u8(..60) {
-                0..3 => {
-                    replica.settings = random_settings(&mut dice);
-                    let disk =
-                        if dice.bool() { replica.disk.after_kill() } else { replica.disk.after_power_cut(&mut dice) };
-                    replica = replica.restart_on(disk);
-                }
-                3 => {
-                    peer.apply(replica.applied.saturating_sub(peer.applied) + dice.usize(..300)).unwrap();
-                    peer.save().unwrap();
-                    replica.catch_up(&peer, dice.u64(1..9)).unwrap();
-                }
-                4..14 => {
-                    let errors = replica.errors();
-                    let has_gap = replica.archive.stats().unindexed_pages > 0;
-                    assert!(errors.iter().all(|error| has_gap && matches!(error, Error::Indexing)), "{errors:?}");
-                }
-                14..17 => {
-                    replica.maintainer.warm_up().unwrap();
-                    replica.check();
-                }
-                _ => {}
-            }
-        }
-        replica.finish();
-        replica.check();
-        replica.check_equals(&Replica::finished(&log, SMALL));
-        let stats = replica.archive.stats();
-        assert!(stats.filter_bytes <= replica.settings.filter_bytes);
-        assert_eq!(replica.disk.files(".index").len(), stats.runs, "no index file is left over");
-        assert!(replica.disk.files("-new").is_empty());
+        check_against_a_map(log, dice);
     }
+}
+
+#[test]
+fn so_do_they_when_late_records_leave_holes() {
+    let mut with_holes = 0;
+    for mut dice in seeds(150) {
+        let layout = random_layout(&mut dice);
+        let log = Log::random(&mut dice, layout, 700, true).with_late_records(&mut dice);
+        with_holes += usize::from(Replica::finished(&log, SMALL).mark().runs(0).count() > 1);
+        check_against_a_map(log, dice);
+    }
+    assert!(with_holes > 50);
+}
+
+fn check_against_a_map(log: std::sync::Arc<Log>, mut dice: Rng) {
+    let mut peer = Replica::new(&log, random_settings(&mut dice));
+    let mut replica = Replica::new(&log, random_settings(&mut dice));
+    while !replica.is_done() {
+        replica.act(&mut dice).unwrap();
+        match dice.u8(..60) {
+            0..3 => {
+                replica.settings = random_settings(&mut dice);
+                let disk =
+                    if dice.bool() { replica.disk.after_kill() } else { replica.disk.after_power_cut(&mut dice) };
+                replica = replica.restart_on(disk);
+            }
+            3 => {
+                peer.apply(replica.applied.saturating_sub(peer.applied) + dice.usize(..300)).unwrap();
+                peer.save().unwrap();
+                replica.catch_up(&peer, dice.u64(1..9)).unwrap();
+            }
+            4..14 => {
+                let errors = replica.errors();
+                let has_gap = replica.archive.stats().unindexed_pages > 0;
+                assert!(errors.iter().all(|error| has_gap && matches!(error, Error::Indexing)), "{errors:?}");
+            }
+            14..17 => {
+                replica.maintainer.warm_up().unwrap();
+                replica.check();
+            }
+            _ => {}
+        }
+    }
+    replica.finish();
+    replica.check();
+    replica.check_equals(&Replica::finished(&log, SMALL));
+    let stats = replica.archive.stats();
+    assert!(stats.filter_bytes <= replica.settings.filter_bytes);
+    assert_eq!(replica.disk.files(".index").len(), stats.runs, "no index file is left over");
+    assert!(replica.disk.files("-new").is_empty());
 }
 
 fn empty(layout: Layout, settings: Settings) -> Replica {

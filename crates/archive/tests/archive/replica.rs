@@ -92,6 +92,24 @@ impl Log {
         Arc::new(Self { layout, commands })
     }
 
+    /// Its commands become ten seconds apart, and a few records expire far later than their neighbours.
+    pub fn with_late_records(&self, dice: &mut Rng) -> Arc<Self> {
+        let mut commands = self.commands.clone();
+        for command in &mut commands {
+            let lead = if dice.u8(..100) == 0 { dice.u64(100..600) } else { 0 };
+            match command {
+                Command::Append(Entry { expires: Some(time), .. }) => *time = (*time + lead) * 10_000,
+                Command::Expire(time) => *time *= 10_000,
+                _ => {}
+            }
+            // An older record of a key could outlast a newer one.
+            if let Command::Append(entry) = command {
+                entry.key = key(entry.record.0, entry.key.time);
+            }
+        }
+        Arc::new(Self { layout: self.layout, commands })
+    }
+
     /// Each key in the whole log, with its newest entry among the first `applied` commands; and the horizon then.
     pub fn model(&self, applied: usize) -> (BTreeMap<Key, Option<&Entry<Record>>>, u64) {
         let (mut model, mut horizon) = (BTreeMap::new(), 0);
@@ -232,7 +250,17 @@ impl Replica {
     #[track_caller]
     pub fn check_equals(&self, other: &Self) {
         assert_eq!(self.mark(), other.mark());
-        assert!(self.disk.files(".pages") == other.disk.files(".pages"), "the segments differ");
+        assert!(self.segments() == other.segments(), "the segments differ");
+    }
+
+    /// A hole at the end of a file is zeros if it was punched, and absent if it was never received.
+    fn segments(&self) -> BTreeMap<String, Vec<u8>> {
+        let (mut files, layout) = (self.disk.files(".pages"), self.log.layout);
+        let mark = self.mark();
+        if mark.runs(0).next().is_some_and(|run| run != mark.pages()) {
+            files.values_mut().for_each(|file| file.resize(layout.segment_pages as usize * layout.page_bytes, 0));
+        }
+        files
     }
 
     /// Takes the peer's snapshot, and the pages that it lacks, `step` at a time. Returns how many bytes it copied.

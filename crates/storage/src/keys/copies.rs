@@ -89,7 +89,7 @@ impl Pinned {
         Ok(self.set.of(part).archive.sync()?)
     }
 
-    /// The pages that it holds, from `first` on. Only the shelf has more than one span.
+    /// The pages that it holds, from `first` on.
     pub fn spans(&self, part: Part, first: u64) -> impl Iterator<Item = Span> {
         self.marks.of(part).runs(first).map(move |pages| Span { set: self.set.id, part, pages })
     }
@@ -107,9 +107,10 @@ impl Pinned {
         if base.ends[Part::Shelf as usize] == own.ends[Part::Shelf as usize] && base.shelved_rows < own.shelved_rows {
             return Ok(None);
         }
+        let is_same_history = base.ends[Part::Shelf as usize].1 == own.ends[Part::Shelf as usize].1;
         let mut spans = Vec::new();
         for (part, (end, check)) in Part::ALL.into_iter().zip(base.ends) {
-            if base.set != own.set || !self.continues(part, end, check)? {
+            if base.set != own.set || !self.continues(part, end, check)?.unwrap_or(is_same_history) {
                 return Ok(None);
             }
             spans.extend(self.spans(part, end));
@@ -118,22 +119,27 @@ impl Pinned {
     }
 
     /// Whether the pages that it holds below `end` are those of an [`Extent`] with this checksum or history.
-    fn continues(&self, part: Part, end: u64, check: u64) -> Result<bool> {
+    /// `None` if the page that would tell has expired, although an earlier one has not.
+    fn continues(&self, part: Part, end: u64, check: u64) -> Result<Option<bool>> {
         let mark = self.marks.of(part);
         if end > mark.pages().end || mark.runs(0).next().is_none_or(|first| end <= first.start) {
-            return Ok(end <= mark.pages().end);
+            return Ok(Some(end <= mark.pages().end));
+        } else if mark.history().is_none() && mark.runs(end - 1).next().is_none_or(|run| run.start >= end) {
+            return Ok(None);
         }
         let checksum = || self.set.checked(part, self.set.of(part).archive.checksum_of(end - 1));
-        Ok(mark.history().map_or_else(checksum, Ok)? == check)
+        Ok(Some(mark.history().map_or_else(checksum, Ok)? == check))
     }
 
     pub(super) fn scan(&self, part: Part, mut visit: impl FnMut(Vec<Item>) -> Result<()>) -> Result<()> {
         const PAGES: u64 = 16;
-        let Range { start: mut next, end } = self.marks.of(part).pages();
-        while next < end {
-            let items;
-            (items, next) = self.set.checked(part, self.set.of(part).archive.records(next..end.min(next + PAGES)))?;
-            visit(items)?;
+        for Range { start: mut next, end } in self.marks.of(part).runs(0) {
+            while next < end {
+                let items;
+                (items, next) =
+                    self.set.checked(part, self.set.of(part).archive.records(next..end.min(next + PAGES)))?;
+                visit(items)?;
+            }
         }
         visit(self.marks.of(part).tail::<super::codec::ItemCodec>()?)
     }
