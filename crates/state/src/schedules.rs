@@ -28,7 +28,8 @@ pub(super) struct Schedules {
     /// The latest to be deleted, oldest first.
     deleted: VecDeque<Deleted>,
     /// Those of the latest changes, oldest first. A stalled replica's late copy of one must not undo a later change.
-    request_ids: VecDeque<u64>,
+    /// Each has whether it took effect, which a deletion that found nothing did not.
+    request_ids: VecDeque<(u64, bool)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -103,6 +104,25 @@ pub enum TickKind {
 }
 
 impl Schedule {
+    /// One that has had no tick, and has no number yet.
+    pub fn new(name: Name, spec: ScheduleSpec, act: Act) -> Self {
+        Self {
+            name,
+            number: 0,
+            fingerprint: spec.job.fingerprint(),
+            spec: Arc::new(spec),
+            revision: 1,
+            since: act.at,
+            cursor: act.at,
+            updated: act,
+            done: Stretches::default(),
+            jobs: 0,
+            last_tick: None,
+            last_skipped: None,
+            refusal: None,
+        }
+    }
+
     fn version(&self) -> Version {
         Version { number: self.number, revision: self.revision, cursor: self.cursor }
     }
@@ -124,8 +144,9 @@ impl Schedule {
 impl State {
     pub(super) fn change_schedule(&mut self, change: ScheduleChange) -> Result<(), Refusal> {
         let ScheduleChange { name, spec, by, request_id } = change;
-        if request_id.is_some_and(|id| self.head.schedules.request_ids.contains(&id)) {
-            return Ok(());
+        if let Some(&(_, took_effect)) = self.head.schedules.request_ids.iter().find(|(id, _)| Some(*id) == request_id)
+        {
+            return if took_effect { Ok(()) } else { Err(no_such_schedule(&name)) };
         }
 
         let act = Act { at: self.wall(), by };
@@ -136,7 +157,7 @@ impl State {
         };
         // A deletion that finds nothing is over too, and its caller may go on to put the schedule.
         if let Some(id) = request_id.filter(|_| outcome.is_ok() || is_deletion) {
-            remember(&mut self.head.schedules.request_ids, id);
+            remember(&mut self.head.schedules.request_ids, (id, outcome.is_ok()));
         }
         outcome.map(|()| self.out.effects.push(Effect::ScheduleChanged(Box::new(name))))
     }
@@ -171,21 +192,8 @@ impl State {
 
         let namesake = deleted.iter().position(|it| it.name == *name).and_then(|place| deleted.remove(place));
         *created += 1;
-        let schedule = Schedule {
-            name: name.clone(),
-            number: *created,
-            fingerprint: spec.job.fingerprint(),
-            spec: Arc::new(spec),
-            revision: 1,
-            since: act.at,
-            cursor: act.at,
-            updated: act,
-            done: namesake.map(|it| it.done).unwrap_or_default(),
-            jobs: 0,
-            last_tick: None,
-            last_skipped: None,
-            refusal: None,
-        };
+        let done = namesake.map(|it| it.done).unwrap_or_default();
+        let schedule = Schedule { number: *created, done, ..Schedule::new(name.clone(), spec, act) };
         by_name.insert_mut(name.clone(), schedule);
         Ok(())
     }
@@ -249,11 +257,12 @@ impl State {
 
     pub fn schedule(&self, name: &str) -> Result<&Schedule, Refusal> {
         self.head.schedules.by_name.get(name).ok_or_else(|| {
-            let detail = match self.head.schedules.deleted.iter().find(|deleted| deleted.name == name) {
-                Some(deleted) => format!("the schedule {name:?} was deleted {}", deleted.act),
-                None => format!("there is no schedule {name:?}; see `gavel schedule list`"),
-            };
-            Refusal::new(Code::NotFound, detail)
+            match self.head.schedules.deleted.iter().find(|deleted| deleted.name == name) {
+                Some(Deleted { act, .. }) => {
+                    Refusal::new(Code::NotFound, format!("the schedule {name:?} was deleted {act}"))
+                }
+                None => no_such_schedule(name),
+            }
         })
     }
 
@@ -265,6 +274,10 @@ impl State {
     pub fn schedule_count(&self) -> usize {
         self.head.schedules.by_name.size()
     }
+}
+
+fn no_such_schedule(name: &str) -> Refusal {
+    Refusal::new(Code::NotFound, format!("there is no schedule {name:?}; see `gavel schedule list`"))
 }
 
 fn remember<T>(latest: &mut VecDeque<T>, item: T) {

@@ -166,8 +166,26 @@ async fn a_late_copy_of_a_deletion_that_found_nothing_spares_a_later_schedule() 
     let delete = || sender.delete(format!("{}/v1/schedules/s", http.0)).header("idempotency-key", "one").send();
     assert_eq!(delete().await.unwrap().status(), 404);
     http.put("/v1/schedules/s", each_second(json!({}))).await.with_status(200);
-    delete().await.unwrap();
+    assert_eq!(delete().await.unwrap().status(), 404);
     http.get("/v1/schedules/s").await.with_status(200);
+}
+
+#[tokio::test]
+async fn a_put_that_a_deletion_has_overtaken_is_answered_with_what_it_saved() {
+    let cluster = Cluster::start("--replicas 1 --shards 0 --workers 0").await;
+    let (http, sender) = (cluster.http("replica-1"), reqwest::Client::builder().no_proxy().build().unwrap());
+    let url = format!("{}/v1/schedules/s", http.0);
+    let put = async || {
+        let answer = sender.put(&url).header("idempotency-key", "one").body(each_second(json!({})).to_string()).send();
+        serde_json::from_str::<Value>(&answer.await.unwrap().text().await.unwrap()).unwrap()["cron"].clone()
+    };
+    let saved = put().await;
+    assert_eq!(saved, "* * * * * *");
+    assert_eq!(sender.delete(&url).send().await.unwrap().status(), 200);
+    assert_eq!(put().await, saved);
+    http.get("/v1/schedules/s").await.with_status(404);
+    http.put("/v1/schedules/s", each_second(json!({"cron": "@daily"}))).await.with_status(200);
+    assert_eq!(put().await, saved);
 }
 
 /// Go writes `<` so, and Python any letter outside ASCII.

@@ -408,6 +408,18 @@ fn a_late_copy_of_a_put_does_not_undo_a_deletion() {
 }
 
 #[test]
+fn every_copy_of_a_deletion_that_found_nothing_says_so() {
+    let mut cluster = Cluster::with(spec(HOURLY, MissedTicks::Skip));
+    let first = cluster.change("other", None, Some(1));
+    assert!(matches!(first, Verdict::Refused(_)));
+    cluster.elect();
+    assert_eq!(cluster.change("other", None, Some(1)), first);
+    cluster.change("other", Some(spec(HOURLY, MissedTicks::All)), Some(2));
+    assert_eq!(cluster.change("other", None, Some(1)), first);
+    assert!(cluster.state.schedule("other").is_ok());
+}
+
+#[test]
 fn keys_expire_without_any_clients_and_a_leap_does_not_hurry_that() {
     let mut cluster = Cluster::with(spec(HOURLY, MissedTicks::Latest));
     cluster.run(DAY);

@@ -2,7 +2,7 @@
 
 use gavel_core::{
     Name, ScheduleSpec, digest,
-    state::{Order, Schedule, ScheduleChange, State},
+    state::{Act, Order, Schedule, ScheduleChange, State},
 };
 use gavel_proto as proto;
 
@@ -35,8 +35,15 @@ impl Service {
         let name = schedules::name(&put.name)?;
         let now = self.inspect_state(State::wall).await?;
         let spec = self.read_disk(move || schedules::spec(put.spec, now)).await??;
-        self.change_schedule(caller, name.clone(), Some(spec), request_id).await?;
-        describe(self.inspect_after_order(move |state| find(state, &name)).await?)
+        self.change_schedule(caller, name.clone(), Some(spec.clone()), request_id).await?;
+
+        // A later change may have replaced or deleted it already. This one was saved all the same.
+        let as_put = Schedule::new(name, spec, Act { at: now, by: caller.actor() });
+        let look = move |state: &State| {
+            let current = state.schedule(&as_put.name).ok().filter(|current| current.spec == as_put.spec);
+            (current.cloned().unwrap_or(as_put), state.is_closed())
+        };
+        describe(self.inspect_after_order(look).await)
     }
 
     pub(super) async fn delete_schedule(&self, caller: &Caller, name: &str, request_id: &[u8]) -> Result<()> {
