@@ -146,6 +146,17 @@ tests:
           - {labels: '{alertname="GavelKeyFiltersFull"}', value: 1}
           - {labels: '{alertname="GavelKeysDamaged"}', value: 1}
 
+  - name: a page of jobs that stays damaged raises an alert, and one that is mended does not
+    interval: 1m
+    input_series:
+      - {series: 'gavel_shelf_pages_damaged{job="gavel", instance="a"}', values: 1x5}
+      - {series: 'gavel_shelf_pages_damaged{job="gavel", instance="b"}', values: 1 0x4}
+    promql_expr_test:
+      - eval_time: 3m
+        expr: count by (instance) (ALERTS{alertstate="firing", alertname="GavelWaitingJobsDamaged"})
+        exp_samples:
+          - {labels: '{instance="a"}', value: 1}
+
   - name: the shelf warns before any queue is refused
     interval: 1m
     input_series:

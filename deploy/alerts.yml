@@ -270,6 +270,15 @@ groups:
           description: "They are fetched from another replica, if one that has them is up. Check the disk."
           runbook_url: docs/operations.md#finished-keys-are-damaged
 
+      - alert: GavelWaitingJobsDamaged
+        expr: gavel_shelf_pages_damaged > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has damaged pages of waiting jobs, and no replica has given a good copy"
+          description: "Their queues start no job that is behind those pages."
+          runbook_url: docs/operations.md#waiting-jobs-are-damaged
+
       - alert: GavelSlowDisk
         expr: histogram_quantile(0.99, rate(gavel_log_sync_duration_seconds_bucket[5m])) > 0.1
         for: 10m

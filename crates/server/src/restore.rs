@@ -97,7 +97,7 @@ pub struct Contents {
     pub shards: usize,
     pub transactions_in_doubt: usize,
     pub lost_jobs: u64,
-    /// Delayed jobs that wait for the cluster to be reopened.
+    /// Delayed jobs that wait for the cluster to be reopened, in memory or on the shelf.
     pub held_jobs: usize,
     /// Those of the open jobs that are on the shelf. A restore judges them only as they are read back.
     pub shelved_jobs: usize,
@@ -119,7 +119,7 @@ impl Contents {
             shards: state.shard_count(),
             transactions_in_doubt: state.doubts().len(),
             lost_jobs: 0,
-            held_jobs: state.restoration().map_or(0, Restoration::held_jobs),
+            held_jobs: state.jobs_held_by_restore(),
             shelved_jobs: state.shelved_jobs(),
             replicas: state.members().cloned().collect(),
         }

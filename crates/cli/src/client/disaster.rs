@@ -173,7 +173,9 @@ fn describe_restore(contents: &Contents) -> String {
     let shelved = match shelved_jobs {
         0 => String::new(),
         _ => {
-            format!("\n- {shelved_jobs} more jobs wait on disk. The same rules lose or keep each, as it is read back.")
+            format!(
+                "\n- {shelved_jobs} jobs wait on disk. Those that may have been due are judged as they are read back."
+            )
         }
     };
     format!(

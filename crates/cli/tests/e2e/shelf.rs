@@ -105,6 +105,32 @@ async fn every_replica_has_damaged_pages_and_no_job_is_lost() {
 }
 
 #[tokio::test]
+async fn a_page_that_is_damaged_on_every_replica_is_reported_and_one_good_copy_mends_all() {
+    use std::os::unix::fs::FileExt;
+    let cluster = Cluster::start(SMALL_MEMORY).await;
+    fill(&cluster, 0..200, Duration::ZERO).await;
+    cluster.until_converged().await;
+    let flip = |replica: &str| {
+        let file = fs::File::options().read(true).write(true).open(&shelf_files(&cluster, replica)[0]).unwrap();
+        let mut byte = [0];
+        file.read_exact_at(&mut byte, 100).unwrap();
+        file.write_all_at(&[!byte[0]], 100).unwrap();
+    };
+    cluster.replicas().iter().for_each(|replica| flip(replica));
+    let mut worker = ManualWorker::start(&cluster.connect(), &["deep"], 1);
+    let is_reported = async || cluster.cli("cluster status").await.stdout.contains("Pages of waiting jobs are damaged");
+    let mend = async {
+        until("the status reports it", is_reported).await;
+        let (leader, followers) = cluster.roles().await;
+        until("a metric does", async || metric(&cluster, &leader, "gavel_shelf_pages_damaged").await == 1).await;
+        cluster.commit(movement("order", &[(0, 1)]).job(job("another-queue"))).await;
+        flip(&followers[0]);
+    };
+    tokio::join!(run_in_order(&mut worker, 0..200), mend);
+    until("the report ends", async || !is_reported().await).await;
+}
+
+#[tokio::test]
 async fn a_full_shelf_refuses_the_queue_by_name_and_its_jobs_still_run() {
     let cluster = Cluster::start(&format!("{SMALL_MEMORY} --shelf-gib 0.005")).await;
     let (client, mut accepted) = (cluster.client().retry_for(Duration::ZERO), 0);
@@ -141,7 +167,7 @@ async fn a_chain_of_backups_restores_the_shelf_and_keeps_the_jobs_that_are_not_d
         cluster.until_gone(&name).await;
     }
     let restored = restore_closed(&mut cluster, &format!("{first} {second}")).await;
-    assert_mentions(&restored.stdout, &["more jobs wait on disk"]);
+    assert_mentions(&restored.stdout, &["jobs wait on disk", "200 delayed jobs go on waiting"]);
     cluster.until_serving("replica-3").await;
     let client = cluster.client_of("replica-3").deadline(PATIENCE);
     for (jobs, state) in [(0..59, JobState::Succeeded), (60..150, JobState::Lost), (150..350, JobState::Waiting)] {

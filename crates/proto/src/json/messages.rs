@@ -158,7 +158,7 @@ object!(GatewayView, |gateway| { name, address, home, zone, streams, delay_ms, d
 
 object!(ReplicaView, |replica| {
     name, address, votes, condition_for_ms, unavailable, epoch, applied_index, lag_ms, streams, version, started_at_ms,
-    disk_free_bytes, disk_size_bytes, shedding, zone,
+    disk_free_bytes, disk_size_bytes, shedding, damaged_shelf_pages, zone,
     condition: replica.condition().name(),
 });
 

@@ -38,6 +38,7 @@ pub(crate) struct Meters {
     pub(crate) shelf_reads: Histogram,
     /// Pages of the archive that wait for a copy from another replica, and those that have had one.
     pub(crate) damaged_pages: AtomicU64,
+    pub(crate) damaged_shelf_pages: AtomicU64,
     pub(crate) repaired_pages: AtomicU64,
     pub(crate) snapshot_saves: Histogram,
 }

@@ -36,14 +36,19 @@ pub(super) fn run(keys: &KeyKeeper, group: &Group) -> Result<()> {
 }
 
 fn repair_and_rest(keys: &KeyKeeper, group: &Group) -> Result<()> {
-    let (found, mut unrepaired) = (keys.store.damage()?, 0);
+    let (found, mut unrepaired, mut of_shelf) = (keys.store.damage()?, 0, 0);
     for damage in &found {
         if !repair(damage, keys, group)? {
-            unrepaired += damage.span.pages.end - damage.span.pages.start;
+            let pages = damage.span.pages.end - damage.span.pages.start;
+            unrepaired += pages;
+            of_shelf += if damage.span.part == Part::Shelf { pages } else { 0 };
         }
     }
     if METERS.damaged_pages.swap(unrepaired, Relaxed) == 0 && unrepaired > 0 {
         tracing::error!(pages = unrepaired, "some keys are damaged, and no other replica has given a copy yet");
+    }
+    if METERS.damaged_shelf_pages.swap(of_shelf, Relaxed) == 0 && of_shelf > 0 {
+        tracing::error!(pages = of_shelf, "some waiting jobs are damaged, and hold up the jobs behind them");
     }
     // The scrub's step ends at a damaged page, so after a repair it goes straight on.
     if found.is_empty() || unrepaired > 0 {

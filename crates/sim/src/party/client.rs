@@ -118,7 +118,9 @@ impl Client {
             summary.delayed > 0 && summary.ready + summary.running == 0
         };
         let is_full = |queue: &str| problem.detail.contains(&format!("queue {queue:?}, which has used its share"));
-        is_awaited && jobs.iter().any(|job| is_full(&job.queue) && has_only_delayed_jobs(&job.queue))
+        is_awaited
+            && model.jobs_held_by_restore() > 0
+            && jobs.iter().any(|job| is_full(&job.queue) && has_only_delayed_jobs(&job.queue))
     }
 
     pub(super) fn wake(&mut self, transport: &mut Transport, env: &mut Env) {

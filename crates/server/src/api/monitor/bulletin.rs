@@ -1,5 +1,7 @@
 //! What each replica tells the others of itself.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use gavel_proto::{Condition, GatewayView, ReplicaView, Role};
 use prost::Message;
 
@@ -64,6 +66,7 @@ impl Bulletin {
             disk_free_bytes: space.map(|space| space.free_bytes),
             disk_size_bytes: space.map(|space| space.size_bytes),
             shedding: METERS.shedding(),
+            damaged_shelf_pages: METERS.damaged_shelf_pages.load(Relaxed),
             // The rest is for whoever reads it to say.
             ..ReplicaView::default()
         };

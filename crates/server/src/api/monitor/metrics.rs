@@ -286,6 +286,7 @@ impl Scrape {
         let unindexed: u64 = self.archives.iter().map(|archive| archive.unindexed_pages).sum();
         page.gauge("gavel_key_pages_unindexed", "Pages of finished keys whose index is being rebuilt.", unindexed)?;
         page.gauge("gavel_key_pages_damaged", "Damaged pages of which no replica has given a copy.", METERS.damaged_pages.load(Relaxed))?;
+        page.gauge("gavel_shelf_pages_damaged", "Those of them that hold waiting jobs.", METERS.damaged_shelf_pages.load(Relaxed))?;
         page.counter("gavel_key_pages_repaired", "Damaged pages that were fetched from another replica.", METERS.repaired_pages.load(Relaxed))
     }
 

@@ -84,11 +84,18 @@ pub(super) fn replica_warnings(replicas: &[ReplicaView]) -> impl Iterator<Item =
     let refused = shedding.first().map(|(_, why)| {
         format!("Some writes have just been refused by {} ({why}).", list(shedding.iter().map(|(name, _)| name)))
     });
+    let damaged = list(present.clone().filter(|it| it.damaged_shelf_pages > 0).map(|replica| &replica.name));
+    let damaged = (!damaged.is_empty()).then(|| {
+        format!(
+            "Pages of waiting jobs are damaged at {damaged}, and no replica has given a good copy. Their queues start no \
+             job that is behind them. Bring back any replica that is down."
+        )
+    });
     let is_nearly_full = |it: &&ReplicaView| it.disk_free_bytes.map(|free| free * NEARLY_FULL) < it.disk_size_bytes;
     let full = list(present.filter(is_nearly_full).map(|replica| &replica.name));
     let full = (!full.is_empty())
         .then(|| format!("Less than a tenth of the disk is free at {full}. A replica stops when its disk is full."));
-    refused.into_iter().chain(full)
+    damaged.into_iter().chain(refused).chain(full)
 }
 
 /// The shards that need a person. It logs the news of them in one line, however many they are.
