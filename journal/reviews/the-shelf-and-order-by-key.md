@@ -29,6 +29,6 @@ Reading found no page that is freed while a snapshot, a transfer or a backup nee
 
 ## What is left
 
-- [A due job on disk can be overtaken within its key.](../../docs/known-issues/due-job-on-disk-is-overtaken.md) To prevent that, every key would have to wait for every late page.
+- [A due job on disk can be overtaken within its key.](../bugs/a-due-job-was-overtaken.md) To prevent that, every key would have to wait for every late page.
 - By reading: a page that no replica has intact holds up its queue until a restore. Nothing can write it off.
 - Nothing here was run with millions of jobs, and neither bound on memory was reached on real processes.

@@ -23,7 +23,7 @@ type BulkOptions struct {
 	OnProgress func(BulkResult)
 }
 
-// A BulkResult counts jobs. It leaves out those of a step whose answer was lost in a failover.
+// A BulkResult counts jobs.
 type BulkResult struct {
 	Matched, Changed uint64
 	// Skipped has the reasons, by key, for the first 100 of those that matched and could not be changed.

@@ -79,7 +79,7 @@ impl World {
         let body = gavel_proto::request::Body::CancelJob(gavel_proto::CancelJobRequest { key });
         let mut request = gavel_server::wire::request(Some(body), "").expect("a tick's key is valid");
         if let gavel_core::handler::Request::Call(call) = &mut request {
-            call.actor = Some(Box::new("operator".into()));
+            call.set_actor(Some("operator".into()));
         }
         if let Some(process) = &mut self.machines[machine].process {
             let stream = process.ask(request, &mut self.env);

@@ -98,6 +98,7 @@ impl State {
             Command::Retry(job, resolution, check) => self.retry(&job, *resolution, check),
             Command::Resolve(resolution, check) => self.resolve(*resolution, check),
             Command::CancelBy(job, row, actor) => self.cancel_by(job, row, actor),
+            Command::InBulk(bulk, command) => self.execute_in_bulk(bulk, *command),
             Command::OpenShard(open) => self.open_shard(open),
             Command::OpenWorker(open) => self.open_worker(open),
             Command::Order(order) => self.take_order(order),

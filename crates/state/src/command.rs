@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use super::{
-    AttemptReport, Page, Parcel, QueueChange, RemovalMark, ScheduleChange, ShelvedJob, Take, TakeId, Tick, Trouble,
-    parcel::ParcelView,
+    AttemptReport, BulkId, Page, Parcel, QueueChange, RemovalMark, ScheduleChange, ShelvedJob, Take, TakeId, Tick,
+    Trouble, parcel::ParcelView,
 };
 
 /// Tells a batch from the entries that consensus writes for itself, and from format 4's, which start with `B`.
@@ -130,6 +130,8 @@ pub enum CommandOf<T, J> {
     /// The caller of one copy of a take has gone. With the attempt that this copy had claimed, and was not told of.
     Withdraw(TakeId, Option<Token>),
     ReportAttempt(Box<AttemptReport>),
+    /// A cancellation, `Retry` or `Resolve` that counts towards a bulk change if it takes effect.
+    InBulk(BulkId, Box<Self>),
 }
 
 impl<T: Borrow<Keyed<TransactionSpec>>, J> CommandOf<T, J> {

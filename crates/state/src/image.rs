@@ -122,7 +122,7 @@ impl Image {
             counters, roster, orders, restoration, recovering_shards, returned_shards, forgotten_shards, ..
         } = &self.head;
         let head = (counters, roster, orders, restoration, recovering_shards, returned_shards, forgotten_shards);
-        let head = (head, &self.head.job_releases);
+        let head = (head, &self.head.job_releases, &self.head.bulk_counts);
         let jobs = (jobs, &self.queue_details, self.concurrency.in_order(), &self.shelf.pages, &self.takes);
         let head = (head, &self.head.schedules, &self.head.removed_shards);
         let work = (head, &self.shards, &self.workers, &self.pending_checks, &self.queues, transactions, jobs);

@@ -5,6 +5,7 @@ mod catalog;
 mod concurrency;
 mod format4;
 mod holds;
+mod line;
 pub(crate) mod resolutions;
 mod row;
 mod setbacks;
@@ -113,7 +114,7 @@ impl State {
 
     fn status_of(&self, job: &Job, queue: &Name) -> JobStatus {
         let state = match job.phase {
-            Phase::Delayed { .. } | Phase::Scheduled { .. } | Phase::Blocked(_) | Phase::Ready => JobState::Waiting,
+            Phase::Delayed { .. } | Phase::Scheduled { .. } | Phase::Blocked(..) | Phase::Ready => JobState::Waiting,
             Phase::Running(_) => JobState::Running,
             Phase::Held { transaction, .. } => JobState::Held(self.shards_awaited_by(transaction)),
         };
@@ -141,7 +142,7 @@ impl State {
             Phase::Delayed { until } => Awaited::Time(self.wall() + until.since(self.time())),
             Phase::Scheduled { at } => Awaited::Time(*at),
             Phase::Held { transaction, .. } => Awaited::Shards(self.shards_awaited_by(*transaction)),
-            Phase::Blocked(_) => {
+            Phase::Blocked(..) => {
                 let (key, _) = job.view().concurrency().expect("only a job with a key is in a line");
                 Awaited::ConcurrencyKey(key.as_str().into())
             }
@@ -184,17 +185,20 @@ impl State {
         held_by: Option<KeyId>,
         amend: impl FnOnce(&mut Job),
     ) -> Slot {
-        let wait = self.first_wait(view.delay, view.run_at());
-        let key = view.concurrency_id().filter(|_| matches!(wait, Phase::Ready));
-        let phase = match (held_by, key.map(|key| self.jobs.concurrency.join(key))) {
-            (Some(transaction), place) => Phase::Held { transaction, until: self.time() + view.delay, place },
-            (None, Some(place)) => Phase::Blocked(place),
-            (None, None) => wait,
+        let phase = match held_by {
+            Some(transaction) => Phase::Held { transaction, until: self.time() + view.delay },
+            None => self.first_wait(view.delay, view.run_at()),
         };
-
         let queue = self.queues.open(view.queue, self.head.counters.token);
         let mut job = Job::new(view, body, queue, self.next_operation(), self.saved_now(), phase);
         amend(&mut job);
+
+        let key = view.concurrency_id();
+        if let Some(line) = key.map(|key| self.jobs.concurrency.join(key))
+            && matches!(job.phase, Phase::Ready)
+        {
+            job.phase = job.blocked_since_saved(line, self.time());
+        }
         let slot = self.add_row(job);
         if let Some(key) = key {
             self.advance_line(key);
@@ -227,17 +231,18 @@ impl State {
     pub(super) fn lose_open_jobs(&mut self, rerun: bool) {
         let point = self.add_restore_point(rerun);
         self.refile_pages(&point);
-        for slot in self.jobs.rows.slots_by_age() {
+        // All are held before any is lost, since a loss lets the next job of its key go.
+        let mut others = self.jobs.rows.slots_by_age();
+        others.retain(|&slot| !self.hold_if_not_due(slot, &point, point.may_rerun(&self.jobs.rows[slot])));
+        for slot in others {
             let may_rerun = point.may_rerun(&self.jobs.rows[slot]);
-            if self.hold_if_not_due(slot, &point, may_rerun) {
-                continue;
-            }
             match self.jobs.rows[slot].phase {
-                Phase::Ready | Phase::Blocked(_) if may_rerun => {}
+                Phase::Ready | Phase::Blocked(..) if may_rerun => {}
                 Phase::Running(Attempt { pin: None, .. }) if may_rerun => self.set_phase(slot, Phase::Ready),
                 _ => self.lose_job(slot),
             }
         }
+        self.advance_all_lines();
     }
 
     pub(super) fn restore_jobs(&mut self, table: Table<Job>, keys: ConcurrencyRows, shelf: ShelfRows) {
@@ -277,20 +282,20 @@ impl State {
             Phase::Delayed { until } => {
                 self.queues.count_in(job.queue, NotReady::Delayed);
                 self.queues.put(lanes, job.queue, lane_of_delay(*until), Rank::by_time(*until, job.serial), slot);
+                concurrency.enter_line(job, slot);
             }
             Phase::Scheduled { at } => {
                 self.queues.count_in(job.queue, NotReady::Delayed);
                 self.queues.put(lanes, job.queue, LaneKind::Timers(Clock::Wall), Rank::by_wall(*at, job.serial), slot);
+                concurrency.enter_line(job, slot);
             }
-            Phase::Blocked(place) => {
+            Phase::Blocked(place, _) => {
                 self.queues.count_in(job.queue, NotReady::Blocked);
                 self.queues.put(lanes, job.queue, LaneKind::Blocked, place.rank(), slot);
-                concurrency.in_line.insert(*place, slot);
+                concurrency.enter_line(job, slot);
             }
-            Phase::Held { transaction, place, .. } => {
-                if let Some(place) = place {
-                    concurrency.in_line.insert(*place, slot);
-                }
+            Phase::Held { transaction, .. } => {
+                concurrency.enter_line(job, slot);
                 self.queues.count_in(job.queue, NotReady::Delayed);
                 holds.add(lanes, *transaction, job.serial, slot);
             }
@@ -324,20 +329,20 @@ impl State {
             Phase::Delayed { until } => {
                 self.queues.count_out(job.queue, NotReady::Delayed);
                 self.queues.remove(lanes, job.queue, lane_of_delay(*until), slot);
+                concurrency.leave_line(job);
             }
             Phase::Scheduled { .. } => {
                 self.queues.count_out(job.queue, NotReady::Delayed);
                 self.queues.remove(lanes, job.queue, LaneKind::Timers(Clock::Wall), slot);
+                concurrency.leave_line(job);
             }
-            Phase::Blocked(place) => {
+            Phase::Blocked(..) => {
                 self.queues.count_out(job.queue, NotReady::Blocked);
                 self.queues.remove(lanes, job.queue, LaneKind::Blocked, slot);
-                concurrency.in_line.remove(place);
+                concurrency.leave_line(job);
             }
-            Phase::Held { transaction, place, .. } => {
-                if let Some(place) = place {
-                    concurrency.in_line.remove(place);
-                }
+            Phase::Held { transaction, .. } => {
+                concurrency.leave_line(job);
                 self.queues.count_out(job.queue, NotReady::Delayed);
                 holds.remove(lanes, *transaction, slot);
             }

@@ -17,6 +17,7 @@ mod admission;
 mod annals;
 mod apply;
 mod budget;
+mod bulk_counts;
 mod collections;
 mod command;
 mod copy_out;
@@ -67,6 +68,7 @@ use serde::{Deserialize, Serialize};
 
 pub use actors::Act;
 pub use annals::{Reign, Saved, Tally};
+pub use bulk_counts::BulkId;
 pub use command::*;
 pub use deadline::COUNTED_OF_AN_OUTAGE;
 pub use effect::*;
@@ -134,6 +136,8 @@ struct Head {
     schedules: schedules::Schedules,
     #[serde(default)]
     removed_shards: shards::Removals,
+    #[serde(default)]
+    bulk_counts: bulk_counts::BulkCounts,
     counters: Counters,
     annals: annals::Annals,
 }

@@ -36,3 +36,5 @@ pub(super) const POLLED_QUEUES: usize = 256;
 pub(super) const ENDINGS_KEPT_FOR: Duration = Duration::from_secs(600);
 pub(super) const RECENT_ENDINGS: usize = 1 << 18;
 pub(super) const OLD_ENDINGS: usize = 1 << 14;
+/// How many bulk changes' counts are remembered.
+pub(super) const BULK_CHANGES: usize = 1024;

@@ -38,7 +38,8 @@ async fn each_of_many_failed_jobs_is_retried_once_although_it_fails_again_and_th
     let kill_midway = |so_far: &ChangeJobsResponse| {
         victim.take_if(|_| so_far.changed > 0).into_iter().for_each(|leader| cluster.signal(leader, SIGKILL));
     };
-    assert_eq!(client.change_jobs(BulkAction::Retry, &failed, kill_midway).await.unwrap().skipped, []);
+    let totals = client.change_jobs(BulkAction::Retry, &failed, kill_midway).await.unwrap();
+    assert_eq!((totals.matched, totals.changed, totals.skipped), (MANY as u64, MANY as u64, Vec::new()));
     until("all have failed again", is_drained).await;
     let listed = all_jobs(&client, &failed).await;
     assert!(listed.len() == MANY && listed.iter().all(|job| job.key.matches(".retry").count() == 1));
@@ -86,4 +87,29 @@ async fn a_cancellation_takes_only_what_matched_when_it_began_and_a_bad_filter_t
 
     assert_mentions(&cluster.cli("job cancel --state running --all").await.exits(0).stdout, &["cancelled 1 of 1"]);
     running.revoked().await;
+}
+
+#[tokio::test]
+async fn the_totals_are_exact_although_the_first_answer_to_each_step_is_lost() {
+    let cluster = Cluster::start("--replicas 3 --shards 0 --workers 0").await;
+    let client = cluster.client();
+    let fail = |_| async { Err(Failure::permanent("a bad deploy")) };
+    let _worker = tokio::spawn(Worker::new(&cluster.connect(), ["retry", "dismiss"]).slots(50).run(fail));
+    for (action, state) in [("cancel", JobState::Waiting), ("retry", JobState::Failed), ("dismiss", JobState::Failed)] {
+        enqueue_all(&client, (0..35).map(|nth| JobSpec::new(action, "").key(format!("{action}-{nth}")))).await;
+        let filter = JobFilter::new(state).queue(action);
+        until("all are listed", async || all_jobs(&client, &filter).await.len() == 35).await;
+
+        let mut request = json!({"state": state.name(), "queue": action, "limit": 0, "page": ""});
+        let (path, mut totals) = (format!("/v1/bulk/{action}"), [0, 0]);
+        while !request["page"].is_null() {
+            cluster.http("replica-1").send(Method::POST, &path, request.clone()).await.with_status(200);
+            let step = cluster.http("replica-2").send(Method::POST, &path, request.clone()).await.with_status(200);
+            totals[0] += step["matched"].as_u64().unwrap();
+            totals[1] += step["changed"].as_u64().unwrap();
+            request["page"] = step["next_page"].clone();
+            request["limit"] = 10.into();
+        }
+        assert_eq!(totals, [35, 35], "{action}");
+    }
 }

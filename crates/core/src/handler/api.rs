@@ -147,8 +147,8 @@ pub struct Call {
     pub wait: Duration,
     /// The workers whose attempts its transaction may complete, if not any. No part of the body, so a retry may differ.
     pub on_behalf_of: Option<Names>,
-    /// Who asks, if it is a cancellation.
-    pub actor: Option<Box<crate::Actor>>,
+    /// Who asks, if it is a cancellation or a part of a bulk change.
+    pub actor: Option<Box<Requester>>,
     /// The size of the request that its gateway keeps, which may be far more than its contents.
     pub relayed_bytes: usize,
     /// The only history in which its key may be taken for new, if its caller named one.
@@ -159,6 +159,12 @@ pub struct Call {
     pub completed_job: Option<Key>,
     /// Set if its token is limited to some queues, and it names a job whose queue only the record can tell.
     pub queue_check: Option<Box<QueueCheck>>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Requester {
+    actor: Option<crate::Actor>,
+    bulk: Option<crate::state::BulkId>,
 }
 
 #[derive(Clone, Debug)]
@@ -187,11 +193,27 @@ impl Call {
         }
     }
 
-    pub(super) fn cancellation(&self, shelved: Option<ShelvedJob>) -> Outgoing<'static> {
-        match self.actor.as_deref() {
-            Some(actor) => Outgoing::CancelBy(self.id, shelved, actor.clone()),
-            None => shelved.map_or(Outgoing::Cancel(self.id), Outgoing::CancelShelved),
+    pub fn set_actor(&mut self, actor: Option<crate::Actor>) {
+        self.actor.get_or_insert_default().actor = actor;
+    }
+
+    pub fn count_in(&mut self, bulk: crate::state::BulkId) {
+        self.actor.get_or_insert_default().bulk = Some(bulk);
+    }
+
+    /// The command, marked with the bulk change that this call is a part of.
+    pub(super) fn counted<'a>(&self, command: Outgoing<'a>) -> Outgoing<'a> {
+        match self.actor.as_ref().and_then(|requester| requester.bulk) {
+            Some(bulk) => Outgoing::InBulk(bulk, Box::new(command)),
+            None => command,
         }
+    }
+
+    pub(super) fn cancellation(&self, shelved: Option<ShelvedJob>) -> Outgoing<'static> {
+        self.counted(match self.actor.as_ref().and_then(|requester| requester.actor.clone()) {
+            Some(actor) => Outgoing::CancelBy(self.id, shelved, actor),
+            None => shelved.map_or(Outgoing::Cancel(self.id), Outgoing::CancelShelved),
+        })
     }
 
     pub(super) fn key_origin(&self, view: &View) -> KeyOrigin {

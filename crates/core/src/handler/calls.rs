@@ -324,8 +324,8 @@ impl Handler {
                 Some(workers) => Outgoing::BeginFor(transaction, check, workers.clone()),
             },
             Action::Enqueue(job) => Outgoing::Enqueue(job, check),
-            Action::Retry(job, resolution) => Outgoing::Retry(job, resolution.clone(), check),
-            Action::Resolve(resolution) => Outgoing::Resolve(resolution.clone(), check),
+            Action::Retry(job, resolution) => call.counted(Outgoing::Retry(job, resolution.clone(), check)),
+            Action::Resolve(resolution) => call.counted(Outgoing::Resolve(resolution.clone(), check)),
             Action::Read | Action::Cancel => unreachable!("only submissions are checked"),
         };
         self.proposals.push(&command, pending.waiter(ticket));

@@ -73,7 +73,7 @@ impl Client {
     }
 
     /// Retries, dismisses or cancels every job that matches by now. The client's deadline is for each step, and
-    /// `on_progress` is given the totals after each. Those leave out a step whose answer was lost in a failover.
+    /// `on_progress` is given the totals after each.
     /// After an error, some jobs may have been changed: call it again for the rest.
     pub async fn change_jobs(
         &self,

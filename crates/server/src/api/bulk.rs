@@ -1,14 +1,19 @@
 //! Retries, dismisses or cancels the jobs that match a filter.
 //!
-//! It lists them, and puts an ordinary request for each to the handler, a thousand at a time. So the log holds nothing
-//! new, an entry's work stays bounded, and each job is as safe from a second retry as if it had been named.
+//! It lists them, and puts an ordinary request for each to the handler, a thousand at a time. So an entry's work
+//! stays bounded, and each job is as safe from a second retry as if it had been named. The state counts those that take
+//! effect, so a page that is asked for again reports what its first copy did too.
 //!
 //! Every page carries a *cut-off* from when the first was asked for. Without one, retries that fail again would be
 //! retried for ever, and a late copy of a cancellation would take jobs that were submitted after it had been answered.
 
 use std::{fmt, time::Duration};
 
-use gavel_core::{JobState, Lineage, Status, handler::Reply, state::State};
+use gavel_core::{
+    JobState, Lineage, Status,
+    handler::{Reply, Request},
+    state::{BulkId, State},
+};
 use gavel_proto::{
     BulkAction, ChangeJobsRequest, ChangeJobsResponse, Code, Problem, RetryJobRequest, change_jobs_response::Skipped,
 };
@@ -20,7 +25,7 @@ use super::{
     job_lists::{Cursor, Filter, Found, FoundJob, Place, Search, bad_page},
     service::{Result, Service},
 };
-use crate::wire;
+use crate::{machine::random, wire};
 
 const WORK_FOR: Duration = Duration::from_secs(5);
 /// A quarter of an entry's steps, so that other callers' work still fits beside them.
@@ -37,6 +42,9 @@ const CANCEL_WAIT: Duration = Duration::from_secs(1);
 struct Position {
     lineage: Lineage,
     cut_off: u64,
+    id: BulkId,
+    /// How many changed jobs the earlier pages have reported.
+    reported: u64,
     after: Option<Cursor>,
 }
 
@@ -49,15 +57,24 @@ enum Outcome {
 
 impl Position {
     fn parse(text: &str) -> Result<Self> {
-        let [lineage, cut_off, after] = Vec::from_iter(text.split('.'))[..] else { return Err(bad_page()) };
-        let [lineage, cut_off] = [lineage, cut_off].map(|number| number.parse().map_err(|_| bad_page()));
-        Ok(Self { lineage: Lineage(lineage?), cut_off: cut_off?, after: Cursor::parse(after)? })
+        let [lineage, cut_off, id, reported, after] = Vec::from_iter(text.split('.'))[..] else {
+            return Err(bad_page());
+        };
+        let [lineage, cut_off, id, reported] =
+            [lineage, cut_off, id, reported].map(|number| number.parse().map_err(|_| bad_page()));
+        Ok(Self {
+            lineage: Lineage(lineage?),
+            cut_off: cut_off?,
+            id: BulkId(id?),
+            reported: reported?,
+            after: Cursor::parse(after)?,
+        })
     }
 }
 
 impl fmt::Display for Position {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}.{}.", self.lineage.0, self.cut_off)?;
+        write!(f, "{}.{}.{}.{}.", self.lineage.0, self.cut_off, self.id.0, self.reported)?;
         self.after.iter().try_for_each(|after| after.fmt(f))
     }
 }
@@ -66,6 +83,13 @@ impl From<Problem> for Outcome {
     fn from(problem: Problem) -> Self {
         if problem.code().is_retryable() { Self::Unsettled(problem) } else { Self::Skipped(problem.detail) }
     }
+}
+
+pub(super) fn counted_in(bulk: Option<BulkId>, mut request: Request) -> Request {
+    if let (Some(bulk), Request::Call(call)) = (bulk, &mut request) {
+        call.count_in(bulk);
+    }
+    request
 }
 
 fn filter_of(caller: &Caller, request: &ChangeJobsRequest) -> Result<Filter> {
@@ -93,17 +117,26 @@ impl Service {
         let most = request.limit.map_or(u64::MAX, u64::from);
 
         let mut answer = ChangeJobsResponse::default();
-        while answer.matched < most && !search.is_out_of_time() {
+        let mut has_more = true;
+        while has_more && answer.matched < most && !search.is_out_of_time() {
             search.limit = (most - answer.matched).min(FOUND_AT_ONCE as u64) as usize;
             match self.change_next_jobs(caller, &request, search.clone(), position, &mut answer).await {
-                Ok(None) => return Ok(answer),
+                Ok(None) => has_more = false,
                 Ok(after) => position.after = after,
                 // A refusal would say that nothing was done. The jobs that were changed have left the list.
                 Err(_) if answer.changed > 0 => break,
                 Err(problem) => return Err(problem),
             }
         }
-        Ok(ChangeJobsResponse { next_page: position.to_string(), ..answer })
+
+        if !request.dry_run {
+            let total = self.inspect_after_order(move |state| state.jobs_changed_by(position.id)).await?;
+            let unreported = total.saturating_sub(position.reported);
+            answer.matched = answer.matched - answer.changed + unreported;
+            answer.changed = unreported;
+            position.reported = total;
+        }
+        Ok(ChangeJobsResponse { next_page: if has_more { position.to_string() } else { String::new() }, ..answer })
     }
 
     async fn starting_position(&self, filter: &Filter, page: &str) -> Result<Position> {
@@ -112,7 +145,7 @@ impl Service {
         let (lineage, last_serial, applied) = self.inspect_state(look).await?;
         if page.is_empty() {
             let cut_off = if filter.is_of_open_jobs() { last_serial } else { applied.0 };
-            return Ok(Position { lineage, cut_off, after: None });
+            return Ok(Position { lineage, cut_off, id: BulkId(random()), reported: 0, after: None });
         }
         let restored = || Problem::new(Code::Invalid, "page is from before the cluster was restored; begin again");
         Some(Position::parse(page)?).filter(|position| position.lineage == lineage).ok_or_else(restored)
@@ -164,13 +197,14 @@ impl Service {
         let now = self.inspect_state(|state| state.wall()).await?;
         let mut requests = Vec::new();
         for FoundJob { job, place } in jobs {
-            requests.push(match place {
+            let request = match place {
                 Place::Open(_) => Ok(wire::cancel(job, CANCEL_WAIT, caller.actor())),
                 Place::Finished(_, record) if action == BulkAction::Retry => {
                     self.first_retry(record, now, caller).await
                 }
                 Place::Finished(_, record) => Ok(Unfinished::of(record).resolve(None, caller)),
-            });
+            };
+            requests.push(request.map(|request| counted_in(Some(position.id), request)));
         }
 
         let mut outcomes = Vec::new();
@@ -197,8 +231,8 @@ impl Service {
     /// For a job whose `KEY.retry` is taken, as by a retry from format 4, which left the job on its list.
     async fn follow_chain(&self, caller: &Caller, found: &FoundJob, position: Position) -> Outcome {
         let retry = RetryJobRequest { key: found.job.key.to_string(), new_key: String::new() };
-        let request_id = Position { after: None, ..position }.to_string();
-        let answer = self.retry_job(caller, retry, request_id.as_bytes()).await;
+        let request_id = position.id.0.to_string();
+        let answer = self.retry_chain(caller, retry, request_id.as_bytes(), Some(position.id)).await;
         answer.map_or_else(Outcome::from, |_| Outcome::Changed)
     }
 }

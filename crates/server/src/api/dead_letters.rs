@@ -9,11 +9,13 @@ use gavel_core::{
     Chain, JobSpec, JobState, JobStatus, Key, KeyId, Keyed, Kind, Listing, Name, Record, Resolution, Retry, Status,
     UnixMillis,
     handler::{Reply, Request},
+    state::BulkId,
 };
 use gavel_proto::{self as proto, Code, Problem, request::Body};
 
 use super::{
     access::Caller,
+    bulk::counted_in,
     service::{Result, Service},
 };
 use crate::wire;
@@ -70,6 +72,17 @@ impl Service {
         retry: proto::RetryJobRequest,
         request: &[u8],
     ) -> Result<proto::Job> {
+        self.retry_chain(caller, retry, request, None).await
+    }
+
+    /// The job that is named counts towards `bulk` as it leaves its list.
+    pub(super) async fn retry_chain(
+        &self,
+        caller: &Caller,
+        retry: proto::RetryJobRequest,
+        request: &[u8],
+        mut bulk: Option<BulkId>,
+    ) -> Result<proto::Job> {
         let _turn = self.retries.acquire().await.expect("it is never closed");
         let request: Name = if request.is_empty() { "".into() } else { blake3::hash(request).to_hex()[..22].into() };
         let job = self.read_job(&retry.key).await?;
@@ -82,7 +95,7 @@ impl Service {
                 None => {
                     let key = wire::retry_key(&last.key, &retry.new_key)?;
                     let own = Retry { key, chain: chain.clone(), request: request.clone() };
-                    match self.submit_retry(&last, own, caller).await {
+                    match self.submit_retry(&last, own, caller, bulk).await {
                         Err(problem) if problem.code() == Code::Conflict => {
                             self.find_retry(&last.key, last.id).await?.ok_or(problem)?
                         }
@@ -91,7 +104,7 @@ impl Service {
                 }
             };
             // A retry from format 4 has no resolution yet, and the job that it repeats is still listed.
-            self.resolve(&last, Some(next.clone()), &Caller::UNRESTRICTED).await?;
+            self.resolve(&last, Some(next.clone()), &Caller::UNRESTRICTED, bulk.take()).await?;
 
             let job = self.read_job(&next.key).await?;
             let is_own = next.key == retry.new_key.as_str() || (!request.is_empty() && next.request == request);
@@ -118,7 +131,7 @@ impl Service {
         let _turn = self.retries.acquire().await.expect("it is never closed");
         let job = self.read_job(key).await?;
         caller.check_queue(&job.queue)?;
-        self.resolve(&self.dead_letter(key, &job, "dismissed").await?, None, caller).await?;
+        self.resolve(&self.dead_letter(key, &job, "dismissed").await?, None, caller, None).await?;
         Ok(wire::job(key, job))
     }
 
@@ -201,12 +214,24 @@ impl Service {
         Ok(job.retry(Retry { key: wire::retry_key(&job.key, "")?, chain, request: Name::default() }, now, caller))
     }
 
-    async fn submit_retry(&self, job: &Unfinished, retry: Retry, caller: &Caller) -> Result<proto::Job> {
+    async fn submit_retry(
+        &self,
+        job: &Unfinished,
+        retry: Retry,
+        caller: &Caller,
+        bulk: Option<BulkId>,
+    ) -> Result<proto::Job> {
         let now = self.inspect_state(|state| state.wall()).await?;
-        Ok(self.as_job(self.ask(job.retry(retry, now, caller), job.spec.payload.len()).await?))
+        Ok(self.as_job(self.ask(counted_in(bulk, job.retry(retry, now, caller)), job.spec.payload.len()).await?))
     }
 
-    async fn resolve(&self, job: &Unfinished, retry: Option<Retry>, caller: &Caller) -> Result<()> {
-        self.ask(job.resolve(retry, caller), 0).await.map(drop)
+    async fn resolve(
+        &self,
+        job: &Unfinished,
+        retry: Option<Retry>,
+        caller: &Caller,
+        bulk: Option<BulkId>,
+    ) -> Result<()> {
+        self.ask(counted_in(bulk, job.resolve(retry, caller)), 0).await.map(drop)
     }
 }

@@ -286,8 +286,9 @@ pub(crate) fn key_prefix(prefix: &str) -> Result<String> {
 /// Cancels an open job, and waits only so long for a transaction that would complete it.
 pub(crate) fn cancel(job: &Keyed<JobSpec>, wait: Duration, by: Option<Actor>) -> Request {
     let id = KeyId::new(Kind::Job, &job.key);
-    let actor = by.map(Box::new);
-    Request::Call(Call { wait, actor, ..call(job.key.clone(), id, Action::Cancel, Milestone::Finished, None) })
+    let mut call = Call { wait, ..call(job.key.clone(), id, Action::Cancel, Milestone::Finished, None) };
+    call.set_actor(by);
+    Request::Call(call)
 }
 
 fn claim(claim: Option<proto::Claim>) -> Result<Claim> {

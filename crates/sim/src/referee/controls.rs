@@ -29,6 +29,8 @@ struct Job {
     positions: Option<(usize, usize)>,
     /// The first entry that had reached its `run_at`.
     due: Option<Index>,
+    /// When its delay ends, unless it has a `run_at`, or a restore has dated it afresh.
+    delayed_until: Option<LogTime>,
     started: Option<Index>,
     completed_by: Option<(Index, KeyId)>,
 }
@@ -48,7 +50,10 @@ impl Job {
         let joined_when_saved = self.submission.spec.delay.is_zero() && self.due == Some(self.saved);
         let is_earlier_command =
             self.positions.zip(other.positions).is_some_and(|((_, last), (first, _))| last < first);
-        joined_when_saved && (Some(self.saved) < other.due || (self.saved == other.saved && is_earlier_command))
+        let is_due_sooner = self.delayed_until.is_some() && self.delayed_until < other.delayed_until;
+        is_due_sooner
+            || (joined_when_saved
+                && (Some(self.saved) < other.due || (self.saved == other.saved && is_earlier_command)))
     }
 }
 
@@ -75,6 +80,7 @@ impl ControlReferee {
     pub(super) fn note_restore(&mut self, backup: Index) {
         self.jobs.retain(|_, job| job.saved <= backup);
         for job in self.jobs.values_mut() {
+            job.delayed_until = None;
             job.due.take_if(|at| *at > backup);
             job.started.take_if(|at| *at > backup);
             job.completed_by.take_if(|(at, _)| *at > backup);
@@ -139,8 +145,16 @@ impl Referee {
         if (run_at.is_some() || concurrency.is_some()) && self.status_if_on_record(&submission).is_some() {
             let saved = self.log.model.applied();
             let due = (*run_at <= Some(self.log.model.wall())).then_some(saved);
-            let job =
-                Job { submission, saved, positions: position.zip(position), due, started: None, completed_by: None };
+            let delayed_until = run_at.is_none().then(|| self.log.model.time() + submission.spec.delay);
+            let job = Job {
+                submission,
+                saved,
+                positions: position.zip(position),
+                due,
+                delayed_until,
+                started: None,
+                completed_by: None,
+            };
             let job = self.controls.jobs.entry(job.submission.id).or_insert(job);
             if job.saved == saved {
                 job.positions = job.positions.map(|(first, _)| first).zip(position);

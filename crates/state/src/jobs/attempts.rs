@@ -9,7 +9,7 @@ use smol_str::SmolStr;
 
 use super::{Attempt, Jobs, Phase, Setbacks, setbacks::Fate};
 use crate::{
-    Effect, Ending, ROW_BYTES, State,
+    BulkId, Effect, Ending, ROW_BYTES, State,
     collections::Slot,
     encoding::{CompletionView, JobView},
 };
@@ -25,6 +25,9 @@ pub(super) struct Pin {
     /// The worker has reported an ending that there was no room to keep. It holds that until the attempt is settled.
     is_ending_owed: bool,
     cancelled: bool,
+    /// The bulk change that cancelled it, if one did.
+    #[serde(default)]
+    cancelled_in: Option<BulkId>,
 }
 
 pub(crate) enum Pinning {
@@ -193,6 +196,12 @@ impl State {
         });
     }
 
+    /// For a job whose cancellation has just been deferred, and which may yet succeed.
+    pub(crate) fn count_if_cancelled(&mut self, job: KeyId, bulk: BulkId) {
+        let slot = self.jobs.rows.find(job).expect("a pinned attempt stays");
+        self.change_attempt(slot, |attempt| attempt.pin.as_mut().expect("it is pinned").cancelled_in = Some(bulk));
+    }
+
     /// The attempt ended in time, so its timeout starts afresh, and leaves its worker time to connect again.
     fn ask_for_ending_again(&mut self, slot: Slot) {
         let job = &self.jobs.rows[slot];
@@ -260,7 +269,10 @@ impl State {
         let ending = match *pin.expect("a pinned attempt stays") {
             _ if committed => Ending::Succeeded(self.results.copy(completion.result)),
             Pin { deferred: Some(success @ Ending::Succeeded(_)), .. } => success,
-            Pin { cancelled: true, .. } => Ending::Cancelled,
+            Pin { cancelled: true, cancelled_in, .. } => {
+                cancelled_in.into_iter().for_each(|bulk| self.head.bulk_counts.count(bulk));
+                Ending::Cancelled
+            }
             Pin { deferred: Some(ending), .. } => ending,
             Pin { is_ending_owed: true, .. } => return self.ask_for_ending_again(slot),
             Pin { deferred: None, .. } => return,

@@ -1,36 +1,34 @@
 //! Order and concurrency by key.
 //!
-//! The jobs that share a key form a *line*, in the order in which they were saved or, if delayed, fell due. The first in
-//! line becomes ready once fewer than its limit *hold* the key, and holds it from then until it is final. Only one job
+//! The jobs that share a key wait in its `line`, in the order in which they were saved or, if delayed, fall due. The first
+//! that is due becomes ready once fewer than its limit *hold* the key, and holds it from then until it is final. Only one job
 //! of a key is ever ready without having started, so neither priorities nor queues can change their order.
 
-use std::{collections::BTreeMap, num::NonZeroU64};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use gavel_types::{KeyId, Kind};
 use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 
-use super::{Job, Phase};
+use super::{
+    Job, Phase,
+    line::{First, Location, Place},
+};
 use crate::{
     State,
-    collections::{Rank, Row, Rows, Slot, Table},
+    collections::{Row, Rows, Slot, Table},
     encoding::JobView,
+    restoration::NEVER,
 };
-
-/// A job's place among all that wait for keys.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct Place {
-    pub(super) line: NonZeroU64,
-    position: u64,
-}
 
 /// A key that some job holds or waits for. Those jobs may be on the shelf, so this is not rebuilt from them.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct KeyRow {
     id: KeyId,
-    /// The place of the next job to join.
-    end: Place,
+    /// Lines are numbered in the order in which they began.
+    line: u64,
+    /// The jobs in its line, due or not.
     waiting: u64,
     holders: u32,
     /// One of the holders has yet to start.
@@ -63,12 +61,6 @@ pub(super) enum KeyUse {
     Started,
 }
 
-impl Place {
-    pub(super) fn rank(self) -> Rank {
-        Rank::in_group(self.line.get(), self.position)
-    }
-}
-
 impl ConcurrencyRows {
     /// The same on every replica.
     pub(crate) fn in_order(&self) -> impl Serialize {
@@ -87,18 +79,42 @@ impl ConcurrencyKeys {
         Self { keys: Rows::restore(keys), lines_begun, unapplied, in_line: BTreeMap::new() }
     }
 
-    /// The job must take the place next, and its line then [advance](State::advance_line).
-    pub(super) fn join(&mut self, id: KeyId) -> Place {
+    /// Counts a new job, and returns its key's line. That must [advance](State::advance_line) once the job has its row.
+    pub(super) fn join(&mut self, id: KeyId) -> u64 {
         let slot = self.keys.find(id).unwrap_or_else(|| {
-            let end = Place { line: NonZeroU64::MIN.saturating_add(self.lines_begun), position: 0 };
             self.lines_begun += 1;
-            self.keys.insert(KeyRow { id, end, waiting: 0, holders: 0, has_unstarted: false })
+            self.keys.insert(KeyRow { id, line: self.lines_begun, waiting: 0, holders: 0, has_unstarted: false })
         });
-        let key = &mut self.keys[slot];
-        let place = key.end;
-        key.end.position += 1;
-        key.waiting += 1;
-        place
+        self.keys[slot].waiting += 1;
+        self.keys[slot].line
+    }
+
+    pub(super) fn line_of(&self, id: KeyId) -> u64 {
+        self.keys.get(id).expect("a key that is in use has a row").line
+    }
+
+    /// `None` unless the job has a key, and has yet to take it.
+    #[inline]
+    pub(super) fn place_of(&self, job: &Job) -> Option<Place> {
+        match (&job.phase, job.has_controls) {
+            (_, false) => None,
+            (Phase::Blocked(place, _), _) => Some(*place),
+            _ => job.awaited_key().map(|id| job.place_in(self.line_of(id))),
+        }
+    }
+
+    #[inline]
+    pub(super) fn enter_line(&mut self, job: &Job, slot: Slot) {
+        if let Some(place) = self.place_of(job) {
+            self.in_line.insert(place, slot);
+        }
+    }
+
+    #[inline]
+    pub(super) fn leave_line(&mut self, job: &Job) {
+        if let Some(place) = self.place_of(job) {
+            self.in_line.remove(&place);
+        }
     }
 
     fn key_mut(&mut self, id: KeyId) -> &mut KeyRow {
@@ -120,22 +136,18 @@ impl Job {
         if self.has_controls { self.view().concurrency_id() } else { None }
     }
 
-    pub(super) fn concurrency_limit(&self) -> u32 {
-        self.view().concurrency().expect("only a job with a key is in a line").1
-    }
-
-    /// `None` unless it has joined a key's line.
     #[inline]
     pub(super) fn key_use(&self) -> Option<(KeyId, KeyUse)> {
         let id = self.concurrency_id()?;
         if self.attempts > 0 {
             return Some((id, KeyUse::Started));
         }
-        match self.phase {
-            Phase::Ready => Some((id, KeyUse::Unstarted)),
-            Phase::Blocked(_) | Phase::Held { place: Some(_), .. } => Some((id, KeyUse::Waiting)),
-            _ => None,
-        }
+        Some((id, if matches!(self.phase, Phase::Ready) { KeyUse::Unstarted } else { KeyUse::Waiting }))
+    }
+
+    /// The key in whose line it is.
+    pub(crate) fn awaited_key(&self) -> Option<KeyId> {
+        if let (id, KeyUse::Waiting) = self.key_use()? { Some(id) } else { None }
     }
 }
 
@@ -146,7 +158,7 @@ impl State {
     }
 
     /// Makes the first job in line ready if it may be, and forgets a key that is no longer in use.
-    pub(super) fn advance_line(&mut self, id: KeyId) {
+    pub(crate) fn advance_line(&mut self, id: KeyId) {
         let Some(key_slot) = self.jobs.concurrency.keys.find(id) else { return };
         let key = self.jobs.concurrency.keys[key_slot];
         if key.waiting == 0 && key.holders == 0 {
@@ -165,23 +177,35 @@ impl State {
         if key.has_unstarted || key.waiting == 0 {
             return None;
         }
-        let start = Place { position: 0, ..key.end };
-        let first = self.jobs.concurrency.in_line.range(start..key.end).next();
-        let ahead_of_first = start..=first.map_or(key.end, |(&place, _)| place);
-        if self.jobs.shelf.awaits_page(ahead_of_first, key.holders) {
-            return None;
+        let First { member, location, is_urgent } = self.first_in_line(key.line)?;
+        // Otherwise its timer comes here again, in its turn among its queue's.
+        let is_awaited = member.fell_due.is_some() || is_urgent;
+        let has_room = key.holders < member.limit;
+        match location {
+            Location::Memory(slot) => {
+                let is_held =
+                    matches!(self.jobs.rows[slot].phase, Phase::Held { .. } | Phase::Delayed { until: NEVER });
+                (is_awaited && has_room && !is_held).then_some(slot)
+            }
+            Location::Shelf(page) => {
+                if is_awaited {
+                    self.jobs.shelf.want_for_line(page, has_room);
+                }
+                None
+            }
         }
-
-        let (_, &slot) = first?;
-        let job = &self.jobs.rows[slot];
-        (matches!(job.phase, Phase::Blocked(_)) && key.holders < job.concurrency_limit()).then_some(slot)
     }
 
     /// Asks again for the pages that lines wait for, which a snapshot does not say.
     pub(super) fn want_pages_of_lines(&mut self) {
         for (_, key) in self.jobs.concurrency.keys.table().clone().iter() {
-            assert_eq!(self.next_to_hold(key), None, "a line advances as soon as it can");
+            self.next_to_hold(key);
         }
+    }
+
+    pub(super) fn advance_all_lines(&mut self) {
+        let keys = BTreeMap::from_iter(self.jobs.concurrency.keys.table().iter().map(|(_, key)| (key.line, key.id)));
+        keys.into_values().for_each(|id| self.advance_line(id));
     }
 
     /// Follows the first start of a job with this key.
@@ -230,7 +254,7 @@ impl Row for KeyRow {
     }
 
     fn serial(&self) -> u64 {
-        self.end.line.get()
+        self.line
     }
 
     fn body(&self) -> Option<&Bytes> {

@@ -26,8 +26,8 @@ impl OldJob {
         let Self { serial, submission, saved, attempts, started, error, phase } = self;
         // Format 4 made a job ready as soon as its transaction had committed.
         let phase = match (phase, unapplied.get(&submission.key).filter(|_| attempts == 0)) {
-            (Phase::Ready, Some(&transaction)) => Phase::Held { transaction, until: LogTime(0), place: None },
-            (Phase::Delayed { until }, Some(&transaction)) => Phase::Held { transaction, until, place: None },
+            (Phase::Ready, Some(&transaction)) => Phase::Held { transaction, until: LogTime(0) },
+            (Phase::Delayed { until }, Some(&transaction)) => Phase::Held { transaction, until },
             (phase, _) => phase,
         };
         // It gave a retry's handler the retry's own key. One that has been given it keeps it.

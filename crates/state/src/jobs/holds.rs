@@ -5,7 +5,7 @@ use gavel_types::{JobState, KeyId, LogTime, Name, Trace};
 use serde::{Deserialize, Serialize};
 use slab::Slab;
 
-use super::{Jobs, Phase, concurrency::Place};
+use super::{Jobs, Phase};
 use crate::{
     State,
     budget::Budget,
@@ -95,14 +95,16 @@ impl State {
         }
     }
 
-    fn release_with_controls(&mut self, slot: Slot, until: LogTime, place: Option<Place>) {
-        let view = self.jobs.rows[slot].view();
-        if let Some((place, key)) = place.zip(view.concurrency_id()) {
-            self.set_phase(slot, Phase::Blocked(place));
-            return self.advance_line(key);
-        }
-        // Even one that is overdue goes by its timer, behind those that fell due before it.
-        self.set_phase(slot, view.run_at().map_or(Phase::Delayed { until }, |at| Phase::Scheduled { at }));
+    fn release_with_controls(&mut self, slot: Slot, until: LogTime) {
+        let job = &self.jobs.rows[slot];
+        let key = job.concurrency_id();
+        let phase = match key.filter(|_| job.was_due_when_saved()) {
+            Some(key) => job.blocked_since_saved(self.jobs.concurrency.line_of(key), until),
+            // Even one that is overdue goes by its timer, behind those that fell due before it.
+            None => job.future_run_at().map_or(Phase::Delayed { until }, |at| Phase::Scheduled { at }),
+        };
+        self.set_phase(slot, phase);
+        key.into_iter().for_each(|key| self.advance_line(key));
     }
 
     /// Releases are taken in order, so an acknowledgement that follows a loss finds no job left to release.
@@ -113,14 +115,14 @@ impl State {
             budget.spend(1);
             let Some(slot) = self.jobs.first_held_by(release.transaction) else { continue };
             let job = &self.jobs.rows[slot];
-            let Phase::Held { until, place, .. } = job.phase else { unreachable!("it is indexed as held") };
+            let Phase::Held { until, .. } = job.phase else { unreachable!("it is indexed as held") };
             if let Some(shard) = &release.lost_by {
                 let fate = if self.shard_removal(shard).is_some() { "was removed" } else { "lost data" };
                 let error =
                     format!("shard {shard:?} {fate} before it had applied this job's transaction; the job has not run");
                 self.finish_job(slot, JobState::Lost(job.for_the_record()), Some(error.into()));
             } else if job.has_controls {
-                self.release_with_controls(slot, until, place);
+                self.release_with_controls(slot, until);
             } else {
                 self.set_phase(slot, self.waiting(until.since(self.time())));
             }

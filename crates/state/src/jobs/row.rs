@@ -10,7 +10,11 @@ use gavel_types::{
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use super::{Due, Setbacks, attempts::Pin, concurrency::Place};
+use super::{
+    Due, Setbacks,
+    attempts::Pin,
+    line::{FellDue, Place},
+};
 use crate::{
     Dispatch, Open, ROW_BYTES, Saved,
     collections::{Rank, Row},
@@ -71,15 +75,13 @@ pub(super) enum Phase {
     Held {
         transaction: KeyId,
         until: LogTime,
-        /// In the line for its concurrency key, if it has one and no delay.
-        place: Option<Place>,
     },
     /// It waits for a time on the cluster's wall clock.
     Scheduled {
         at: UnixMillis,
     },
     /// It is due, and waits for its concurrency key.
-    Blocked(Place),
+    Blocked(Place, FellDue),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

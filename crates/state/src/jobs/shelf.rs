@@ -11,7 +11,7 @@ mod sweep;
 
 use std::{
     collections::BTreeMap,
-    ops::{AddAssign, RangeInclusive, SubAssign},
+    ops::{AddAssign, Range, SubAssign},
 };
 
 use gavel_types::{Index, KeyId, Name, PageNumber, UnixMillis};
@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 pub use page::{Page, ShelvedJob};
 pub(crate) use read_ahead::Demand;
 
-use super::concurrency::Place;
+use super::line::{Member, Place};
 use crate::{
     Progress, State, Verdict,
     collections::Rank,
@@ -50,8 +50,8 @@ pub(super) struct PageRow {
     pub(super) due_since: UnixMillis,
     /// How many of its jobs hold concurrency keys.
     key_holders: u8,
-    /// For each key's line that it has a part of: the place of the first job, and that job's limit.
-    lines: Box<[(Place, u32)]>,
+    /// Its first job in each strand of each key's line.
+    lines: Box<[Member]>,
 }
 
 /// What some pages take.
@@ -81,8 +81,8 @@ pub(crate) struct Shelf {
     pages: LivePages,
     sweep: sweep::Sweep,
     usage: Usage,
-    /// The `lines` of all the pages.
-    lines: BTreeMap<(Place, PageNumber), u32>,
+    /// The `lines` of all the pages, each with its position there.
+    lines: BTreeMap<(Place, PageNumber), u8>,
     wanted: read_ahead::Wanted,
 }
 
@@ -159,15 +159,19 @@ impl Shelf {
         self.usage
     }
 
-    /// Whether a page stands in this part of a key's line. It is asked for, unless its first job could not take the key
-    /// from so many `holders` anyway. Reading sooner would load a page for each key that is in a backoff.
-    pub(super) fn awaits_page(&mut self, places: RangeInclusive<Place>, holders: u32) -> bool {
-        let range = (*places.start(), PageNumber(0))..(*places.end(), self.pages.end);
-        let Some((&(_, number), &limit)) = self.lines.range(range).next() else { return false };
-        if holders < limit || self.pages.rows[&number].gone != 0 {
+    /// The first of these places at which a page stands. Its job may have been recalled.
+    pub(super) fn first_among(&self, places: Range<Place>) -> Option<(Member, PageNumber)> {
+        let (&(_, number), &nth) =
+            self.lines.range((places.start, PageNumber(0))..(places.end, PageNumber(0))).next()?;
+        Some((self.pages.rows[&number].lines[usize::from(nth)], number))
+    }
+
+    /// Asks for the page that is first in a line, unless its job could not take the key anyway. Reading sooner would load
+    /// a page for each key that is in a backoff.
+    pub(super) fn want_for_line(&mut self, number: PageNumber, has_room: bool) {
+        if has_room || self.pages.rows[&number].gone != 0 {
             self.wanted.add(number, 0);
         }
-        true
     }
 }
 
@@ -209,7 +213,7 @@ impl State {
         self.queues.add_page(&self.jobs.lanes, self.queue_of(page), page.lane, (page.first, number), page.usage());
         let shelf = &mut self.jobs.shelf;
         shelf.usage += page.usage();
-        shelf.lines.extend(page.lines.iter().map(|&(place, limit)| ((place, number), limit)));
+        shelf.lines.extend(page.lines.iter().zip(0..).map(|(member, nth)| ((member.place, number), nth)));
         // Lines may wait for it all the same, and only its bytes tell whose they are.
         if page.usage().jobs == 0 {
             shelf.wanted.add(number, read_ahead::WHEN_IDLE);
@@ -226,8 +230,8 @@ impl State {
         let page = shelf.pages.rows.get(&number)?.clone();
         shelf.pages.rows.remove_mut(&number);
         shelf.usage -= page.usage();
-        for &(place, _) in &page.lines {
-            shelf.lines.remove(&(place, number));
+        for member in &page.lines {
+            shelf.lines.remove(&(member.place, number));
         }
         self.queues.remove_page(&self.jobs.lanes, self.queue_of(&page), page.lane, (page.first, number), page.usage());
         Some(page)
@@ -245,9 +249,7 @@ impl State {
         let jobs = contents.jobs().filter(|job| page.has(job.row));
         let slots = Vec::from_iter(jobs.map(|job| self.add_row(job.to_row(queue))));
         // Only now that all are back, or a line could advance past one of them.
-        for slot in slots {
-            self.catch_up_with_restores(contents.number, slot);
-        }
+        self.catch_up_with_restores(contents.number, slots);
         if !page.lines.is_empty() {
             let mut keys = Vec::from_iter(contents.jobs().filter_map(|job| job.view().concurrency_id()));
             keys.dedup();
@@ -276,7 +278,7 @@ impl State {
         }
 
         let slot = self.add_row(job.to_row(queue));
-        self.catch_up_with_restores(job.page, slot);
+        self.catch_up_with_restores(job.page, vec![slot]);
         true
     }
 

@@ -40,14 +40,12 @@ impl State {
         }
     }
 
-    /// A job with a concurrency key joins its line now, unless it holds the key already.
-    pub(super) fn end_wait(&mut self, slot: Slot) {
+    /// A job with a concurrency key goes on to wait for that, unless it holds the key already.
+    fn end_wait(&mut self, slot: Slot) {
         let job = &self.jobs.rows[slot];
-        let Some(key) = job.concurrency_id().filter(|_| job.attempts == 0) else {
-            return self.set_phase(slot, Phase::Ready);
-        };
-        let place = self.jobs.concurrency.join(key);
-        self.set_phase(slot, Phase::Blocked(place));
+        let Some(key) = job.awaited_key() else { return self.set_phase(slot, Phase::Ready) };
+        let place = job.place_in(self.jobs.concurrency.line_of(key));
+        self.set_phase(slot, Phase::Blocked(place, self.fell_due(place)));
         self.advance_line(key);
     }
 
@@ -60,7 +58,7 @@ impl State {
         let job = &self.jobs.rows[slot];
         let now = self.wall_since_reopening();
         let awaits_run_at = job.attempts == 0 && job.view().run_at().is_some();
-        // On the wall clock a time can be in the past, so overdue jobs still join their keys' lines in order.
+        // On the wall clock a time can be in the past, so overdue jobs keep their order in their keys' lines.
         if awaits_run_at || (job.has_controls && due <= now.min(self.wall())) {
             self.set_phase(slot, Phase::Scheduled { at: due });
         } else {

@@ -167,11 +167,13 @@ impl State {
             let due = times.given(restoration.points.last().map_or(restored, |point| point.restored().max(restored)));
 
             let slot = self.jobs.rows().find(id).expect("a held job is open");
+            let key = self.jobs.rows()[slot].awaited_key();
             self.make_due_at(slot, due);
             if may_have_run && !may_rerun {
                 self.restoration_mut().lost_jobs += 1;
                 self.lose_job(slot);
             }
+            key.into_iter().for_each(|key| self.advance_line(key));
         }
     }
 }

@@ -8,6 +8,7 @@ mod controls;
 mod crowds;
 mod deadlines;
 mod divergence;
+mod due_order;
 mod entries;
 mod harness;
 mod holds;

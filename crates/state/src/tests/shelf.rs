@@ -321,14 +321,16 @@ fn delayed_jobs_that_fall_due_with_no_worker_do_not_fill_memory_with_their_concu
     let mut log = Log::new();
     log.keeps_restoring = false;
     log.configure(|settings| *settings = ClusterSettings { backlog_bytes: 80 << 10, ..with_shelf(HOT_JOBS, 128) });
-    for batch in 0..JOBS / 40 {
-        let key = |number| sharing(&format!("{batch}-{number}"), 1);
-        log.enqueue_many(&batch.to_string(), 40, |n| JobSpec { delay: HOUR, concurrency: key(n), ..job_in("q") });
-        log.wait(seconds(1));
-    }
+    let mut accepted = Vec::from_iter((0..JOBS).map(|number| number.to_string()));
+    accepted.retain(|key| {
+        let verdict = log.enqueue(key, JobSpec { delay: HOUR, concurrency: sharing(key, 1), ..job_in("q") });
+        !matches!(verdict, Verdict::Refused(refusal) if refusal.detail.contains("--backlog-mib"))
+    });
+    assert!(log.state.shelved_jobs() > 300);
     log.wait(2 * HOUR);
     settle(&mut log);
     assert!(log.state.concurrency_keys() < JOBS / 2, "{} keys", log.state.concurrency_keys());
+    assert_eq!(log.state.count_queues().by_name()["q"].ready, accepted.len());
 
     let worker = log.worker("w", &["q"], 100);
     let mut started = Vec::new();
@@ -340,16 +342,31 @@ fn delayed_jobs_that_fall_due_with_no_worker_do_not_fill_memory_with_their_concu
         log.stall(seconds(1));
         log.run(Command::WorkerReport(worker, WorkerReport { endings, goodbye: false }));
     }
-    assert_eq!(started, Vec::from_iter((0..JOBS).map(|number| format!("{}-{}", number / 40, number % 40))));
+    assert_eq!(started, accepted);
 }
 
 #[test]
-#[should_panic(expected = "it was saved after the other fell due")]
-fn known_issue_a_new_job_overtakes_a_due_one_of_its_key_whose_page_is_late() {
+fn a_new_job_waits_for_a_due_one_of_its_key_whose_page_is_late_and_no_other_key_does() {
     let key = || sharing("key", 1);
     let mut log = backlog(100, |n| JobSpec { delay: HOUR, concurrency: key().filter(|_| n == 99), ..job_in("q") });
     log.worker("w", &["q"], 500);
     log.wait(HOUR + seconds(1));
+    log.enqueue("other", JobSpec { concurrency: sharing("other", 1), ..job_in("q") });
+    assert_eq!(log.started(), ["other"]);
     log.enqueue("new", JobSpec { concurrency: key(), ..job_in("q") });
-    assert!(!settle(&mut log).contains(&"new".into()), "it was saved after the other fell due");
+    assert_eq!(settle(&mut log), names(4..100), "it was saved after the other fell due");
+}
+
+#[test]
+fn a_shelved_timer_is_read_although_the_shelf_has_no_memory_left() {
+    let mut log = backlog(200, |n| match n {
+        ..100 => job_in("q"),
+        _ => JobSpec { delay: HOUR, priority: (n == 199).into(), ..job_in("q") },
+    });
+    let backlog_bytes = log.state.shelf_memory_bytes();
+    log.configure(|settings| *settings = ClusterSettings { backlog_bytes, ..with_shelf(HOT_JOBS, 4) });
+    log.wait(2 * HOUR);
+    settle(&mut log);
+    log.worker("w", &["q"], 1);
+    assert_eq!(settle(&mut log), ["job-199"]);
 }

@@ -74,7 +74,7 @@ class JobPage:
 
 @dataclass(frozen=True)
 class BulkResult:
-    """It leaves out the jobs of a step whose answer was lost in a failover."""
+    """The totals of a bulk change."""
 
     matched: int
     changed: int

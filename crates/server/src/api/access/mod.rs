@@ -94,7 +94,7 @@ impl Caller {
             call.on_behalf_of = Some(pass.names.clone());
         }
         if let (Need::Steer, handler::Request::Call(call)) = (need, &mut request) {
-            call.actor = self.actor().map(Box::new);
+            call.set_actor(self.actor());
         }
         if let handler::Request::WorkerCall(call) = &mut request
             && let handler::WorkerCall::Report(_, report) = &mut **call

@@ -13,7 +13,7 @@ use super::PageRow;
 use crate::{
     ROW_BYTES, State,
     collections::Rank,
-    queues::{Class, Clock, LaneKind, QueueId},
+    queues::{Clock, LaneKind, QueueId},
 };
 
 /// A timer's page is read this long before it is due, which covers a slow disk and a failover.
@@ -104,36 +104,17 @@ impl State {
     fn lacks_plan(&self, queue: QueueId, kind: LaneKind) -> bool {
         let first = self.queues.shelved(queue).and_then(|shelved| shelved.lane(kind).pages.first());
         first.is_some_and(|(rank, number)| {
-            self.may_read(queue, kind, *rank) && !self.jobs.shelf.wanted.distances.contains_key(number)
+            self.may_read(kind, *rank) && !self.jobs.shelf.wanted.distances.contains_key(number)
         })
     }
 
-    fn may_read(&self, queue: QueueId, kind: LaneKind, rank: Rank) -> bool {
-        let must_wait = match kind {
-            LaneKind::Ready(_) | LaneKind::Blocked => false,
+    fn may_read(&self, kind: LaneKind, rank: Rank) -> bool {
+        match kind {
+            LaneKind::Ready(_) => true,
             // Its other jobs may be kept, and no sweep can shelve those until the reopening has released them.
             LaneKind::Lost => {
-                self.jobs.bytes > 2 * self.hot_bytes() && self.restoration().is_some_and(|it| it.held_jobs() > 0)
+                self.jobs.bytes <= 2 * self.hot_bytes() || self.restoration().is_none_or(|it| it.held_jobs() == 0)
             }
-            LaneKind::Timers(_) | LaneKind::Restored => self.must_drain_first(queue),
-        };
-        !must_wait && self.is_nearly_due(kind, rank)
-    }
-
-    /// A job that falls due takes memory for its concurrency key, even on the shelf. Once that is nearly used up, the
-    /// queues that have most of it run their ready jobs first. One that has none may need a timer to free a key.
-    fn must_drain_first(&self, queue: QueueId) -> bool {
-        let (used, limit) = (self.jobs.shelf.usage.memory_bytes, self.head.settings.backlog_bytes as u64);
-        used > limit - limit / 8
-            && self.queues.shelved(queue).is_some_and(|own| {
-                let average = used / self.queues.with_pages().len() as u64;
-                own.usage.memory_bytes > average / 2 && own.lane(LaneKind::Ready(Class::Fresh)).jobs > 0
-            })
-    }
-
-    fn is_nearly_due(&self, kind: LaneKind, rank: Rank) -> bool {
-        match kind {
-            LaneKind::Ready(_) | LaneKind::Lost => true,
             LaneKind::Timers(Clock::Log) => rank.due() <= self.time() + TIMER_LEAD,
             LaneKind::Restored if self.is_closed() => false,
             LaneKind::Restored => rank.wall() <= self.wall().max(self.wall_since_reopening()) + TIMER_LEAD,
@@ -152,7 +133,7 @@ impl State {
         let mut jobs_ahead = 0;
         let mut distance = 0;
         let mut wanted = Vec::new();
-        for &(first, number) in shelved.lane(kind).pages.iter().take_while(|page| self.may_read(queue, kind, page.0)) {
+        for &(first, number) in shelved.lane(kind).pages.iter().take_while(|page| self.may_read(kind, page.0)) {
             while distance < window
                 && let Some((_, slot)) = jobs.next_if(|&(rank, _)| rank < first)
             {

@@ -5,7 +5,7 @@ use gavel_types::PageNumber;
 use crate::{
     State,
     collections::{Rank, Slot},
-    jobs::Due,
+    jobs::{Due, line::Member},
     queues::{Clock, LaneKind},
     restoration::RestorePoint,
 };
@@ -30,6 +30,11 @@ impl State {
     pub(in crate::jobs) fn refile_pages(&mut self, point: &RestorePoint) {
         for number in self.live_pages().iter() {
             let mut page = self.remove_page(number).expect("the page is live");
+            if matches!(page.lane, LaneKind::Timers(_)) {
+                for Member { place, .. } in &mut page.lines {
+                    *place = place.restored(point.due_times(place.due()).soonest);
+                }
+            }
             let soonest = match page.lane {
                 LaneKind::Timers(Clock::Log) => Some(point.due_times(Due::Log(page.first.due())).soonest),
                 LaneKind::Timers(Clock::Wall) => Some(point.due_times(Due::Wall(page.first.wall())).soonest),
@@ -48,15 +53,20 @@ impl State {
         }
     }
 
-    /// Does to a job that is back from this page what the restores since would have done to it in memory.
-    pub(super) fn catch_up_with_restores(&mut self, page: PageNumber, slot: Slot) {
+    /// Does to jobs that are back from this page what the restores since would have done to them in memory.
+    pub(super) fn catch_up_with_restores(&mut self, page: PageNumber, slots: Vec<Slot>) {
         let Some(restoration) = self.restoration() else { return };
-        let job = &self.jobs.rows[slot];
-        if restoration.has_lost(page, job) {
+        let (lost, kept): (Vec<_>, Vec<_>) =
+            slots.into_iter().partition(|&slot| restoration.has_lost(page, &self.jobs.rows[slot]));
+        // These come first, since a loss lets the next job of its key go.
+        for slot in kept {
+            if let Some(held) = self.restoration().and_then(|it| it.hold_on(page, &self.jobs.rows[slot])) {
+                self.resume_hold(slot, held);
+            }
+        }
+        for slot in lost {
             self.restoration_mut().lost_jobs += 1;
             self.lose_job(slot);
-        } else if let Some(held) = restoration.hold_on(page, job) {
-            self.resume_hold(slot, held);
         }
     }
 }

@@ -13,7 +13,7 @@ use crate::{
     State,
     budget::Budget,
     collections::{Rank, Slot},
-    jobs::{Job, Phase, concurrency::KeyUse},
+    jobs::Job,
     queues::{LaneKind, QueueId},
 };
 
@@ -176,13 +176,14 @@ impl State {
         for job in jobs {
             serials = [serials[0].min(job.serial), serials[1].max(job.serial)];
             due_since = due_since.min(job.due_since(self.time(), self.wall()));
-            if let Phase::Blocked(place) = job.phase {
-                lines.push((place, job.concurrency_limit()));
-            } else if let Some((_, KeyUse::Unstarted | KeyUse::Started)) = job.key_use() {
+            if let Some(place) = self.jobs.concurrency.place_of(job) {
+                lines.push(job.as_member(place));
+            } else if job.concurrency_id().is_some() {
                 key_holders += 1;
             }
         }
-        lines.dedup_by_key(|(place, _)| place.line);
+        lines.sort_unstable_by_key(|member| member.place);
+        lines.dedup_by_key(|member| member.place.strand_id());
 
         let queue = self.queues.name(jobs[0].queue).clone();
         let rows = jobs.len() as u8;
