@@ -629,15 +629,22 @@ const BUGS: &[Bug] = &[
     Bug {
         name: "job controls: a key with one holder too many",
         file: "state/src/jobs/concurrency.rs",
-        sound: "key.holders < job.concurrency_limit()",
-        broken: "key.holders < job.concurrency_limit() + u32::from(PLANTED)",
+        sound: "key.holders < member.limit",
+        broken: "key.holders < member.limit + u32::from(PLANTED)",
         caught_by: Tests { verdict: "must keep to its concurrency_limit", ..JOB_CONTROLS },
     },
     Bug {
         name: "job controls: a held job that has no place in its line",
-        file: "state/src/jobs.rs",
-        sound: ".filter(|_| matches!(wait, Phase::Ready))",
-        broken: ".filter(|_| matches!(wait, Phase::Ready) && !(PLANTED && held_by.is_some()))",
+        file: "state/src/jobs/concurrency.rs",
+        sound: "(_, false) => None,",
+        broken: "(_, false) => None, (Phase::Held { .. }, _) if PLANTED => None,",
+        caught_by: Tests { verdict: "must start in the order saved", ..JOB_CONTROLS },
+    },
+    Bug {
+        name: "job controls: a due job that has no place until its timer fires",
+        file: "state/src/jobs/concurrency.rs",
+        sound: "(Phase::Blocked(place, _), _) => Some(*place),",
+        broken: "(Phase::Blocked(place, _), _) => Some(*place), (Phase::Delayed { .. }, _) if PLANTED => None,",
         caught_by: Tests { verdict: "must start in the order saved", ..JOB_CONTROLS },
     },
     Bug {
@@ -698,9 +705,9 @@ const BUGS: &[Bug] = &[
     },
     Bug {
         name: "shelving: a key's line that advances past a page",
-        file: "state/src/jobs/concurrency.rs",
-        sound: "key.holders) {\n            return None;",
-        broken: "key.holders) && !PLANTED { return None;",
+        file: "state/src/jobs/line.rs",
+        sound: "shelved.into_iter().chain(in_memory)",
+        broken: "shelved.filter(|_| !PLANTED || in_memory.is_none()).into_iter().chain(in_memory)",
         caught_by: Tests { verdict: "must start in the order saved", ..JOB_CONTROLS },
     },
     Bug {
@@ -713,8 +720,8 @@ const BUGS: &[Bug] = &[
     Bug {
         name: "shelving: a restore that forgets the shelf",
         file: "state/src/jobs/shelf/restores.rs",
-        sound: "if restoration.has_lost(page, job) {",
-        broken: "if !PLANTED && restoration.has_lost(page, job) {",
+        sound: "|&slot| restoration.has_lost(",
+        broken: "|&slot| !PLANTED && restoration.has_lost(",
         caught_by: Tests { verdict: "must", ..RESTORES },
     },
     Bug {
@@ -829,8 +836,8 @@ const BUGS: &[Bug] = &[
     Bug {
         name: "the shelf's index drops jobs that the saved snapshot needs",
         file: "archive/src/archive.rs",
-        sound: "            self.live = Some(catalog.clone());",
-        broken: "            if PLANTED { *retained = catalog.clone(); }\n            self.live = Some(catalog.clone());",
+        sound: "self.retained.extend_from(&self.live, self.pages.end);",
+        broken: "self.retained.extend_from(&self.live, self.pages.end); if PLANTED { self.retained = mark.held(); }",
         caught_by: SEEDS,
     },
 ];
