@@ -6,8 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Advice, CallerId, Epoch, Index, KeyId, LogTime, Mail, Name, Position, Record, ReplicaId, SessionId, StreamId,
-    Ticket, UnixMillis, WriteNumber,
+    Advice, CallerId, ClusterVersion, Epoch, Index, KeyId, LogTime, Mail, Name, Position, Record, ReplicaId, SessionId,
+    StreamId, Tagged, Ticket, UnixMillis, WriteNumber,
     consensus::{Assurance, Entry, Header, Member, Pulse, RaftMessage, Roster, SavedGenerations, Write},
     mail::{ApplierToReplica, HandlerToReplica, ReplicaToApplier},
     state::{Parcel, ShelvedJob, Snapshot},
@@ -41,6 +41,8 @@ pub enum Input {
     /// The disk no longer holds the entries up to this one.
     Trimmed(Index),
     SnapshotSaved(Index),
+    /// The data directory's version mark: as it was found at the start, and then in answer to [`Output::MarkVersion`].
+    VersionMarked(ClusterVersion),
     /// Answers [`Output::FetchSnapshot`]. The snapshot, and the keys that it leaves out, are on this replica's disk.
     SnapshotFetched(ReplicaId, Option<Box<Snapshot>>),
     /// To be passed to every peer's host. See [`Replica::bulletins`](crate::Replica::bulletins).
@@ -67,6 +69,8 @@ pub enum Output {
     Write(WriteNumber, Write),
     /// They must be durable before the next write is.
     SaveGenerations(SavedGenerations),
+    /// Durably mark the data directory, so that a binary which does not support this cluster version refuses it.
+    MarkVersion(ClusterVersion),
     /// Read back a run of committed entries of one epoch. Any number from one up will do.
     ReadLog {
         from: Position,
@@ -160,6 +164,10 @@ pub struct PeerReport {
     pub has_lost_streams: bool,
     /// How many streams its embedded gateway has, if that could take more.
     pub embedded_streams: Option<u32>,
+    /// The newest cluster version that it supports.
+    pub newest_version: ClusterVersion,
+    /// What it says only at times, and whatever later releases add.
+    pub tagged: Tagged,
 }
 
 /// In each, `oldest` is the number of the oldest parcel that the handler still cares about.

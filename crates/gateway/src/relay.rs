@@ -158,7 +158,10 @@ impl Gateway {
     }
 
     pub(crate) fn take_reply(&mut self, from: LinkId, reply: &LinkReply) {
-        let Some((id, body)) = reply.outline() else { return };
+        let Some((id, body)) = reply.outline() else {
+            self.counters.unreadable_replies += 1;
+            return;
+        };
         if let Some(call) = self.take_forwarded(from, id) {
             self.take_answer(from, call, body, reply.is_interrupted);
         } else if let Some(&participant) = self.participants.get(&id).filter(|_| self.home.link == Some(from)) {

@@ -11,6 +11,7 @@ pub struct Counters {
     pub homes_failed: u64,
     pub homes_slow: u64,
     pub homes_balanced: u64,
+    pub unreadable_replies: u64,
 }
 
 #[derive(Clone, Debug)]

@@ -24,9 +24,9 @@ mod generated {
 /// Sent in every [`Hello`], and raised when an old peer could misread a message.
 pub const PROTOCOL_VERSION: u32 = 2;
 
-/// The versions of the link between a gateway and a replica that this build speaks. A new one is needed for a change
-/// that an older peer could misread. That includes a field of an answer that callers rely on: a gateway that has sent a
-/// call twice decodes the answer, and so drops any field that it does not know.
+/// The versions of the link between a gateway and a replica that this build speaks. The link grows by added fields, and
+/// whatever an older peer must not miss waits for a cluster version. That includes a field of an answer that callers
+/// rely on: a gateway that has sent a call twice decodes the answer, and so drops any field that it does not know.
 pub const LINK_VERSIONS: std::ops::RangeInclusive<u32> = 3..=3;
 
 /// Every replica's certificate is made out to this name. Checking it, and not the address, works for any address.

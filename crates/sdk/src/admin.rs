@@ -136,6 +136,14 @@ impl Admin {
         Ok(self.0.clone().move_leadership(MoveLeadershipRequest { name: name.into() }).await?.into_inner())
     }
 
+    /// Raises the cluster version: to the newest that any replica supports, unless one is given.
+    pub async fn upgrade_cluster(
+        &self,
+        cluster_version: Option<u32>,
+    ) -> Result<proto::UpgradeClusterResponse, Problem> {
+        Ok(self.0.clone().upgrade_cluster(proto::UpgradeClusterRequest { cluster_version }).await?.into_inner())
+    }
+
     /// Starts a backup. A replica without a majority refuses, unless `even_if_behind`.
     pub async fn backup(&self, even_if_behind: bool) -> Result<Backup, Problem> {
         self.backup_since(Vec::new(), even_if_behind).await

@@ -3,11 +3,14 @@
 use std::{
     collections::BTreeMap,
     net::IpAddr,
-    sync::{OnceLock, RwLock, RwLockReadGuard, RwLockWriteGuard},
+    sync::{
+        OnceLock, RwLock, RwLockReadGuard, RwLockWriteGuard,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
 };
 
 use gavel_core::{
-    Lineage, Name, ReplicaId,
+    ClusterVersion, Lineage, Name, ReplicaId,
     consensus::{Member, Roster},
 };
 
@@ -46,6 +49,8 @@ pub(crate) struct Group {
     /// Connections are made from the address that is listened on, so that a firewall sees one address for a replica.
     pub(crate) source: OnceLock<IpAddr>,
     learned: RwLock<Learned>,
+    /// The cluster version, as far as this replica has applied the log.
+    version: AtomicU32,
 }
 
 #[derive(Debug, Default)]
@@ -59,7 +64,15 @@ struct Learned {
 
 impl Group {
     pub(crate) fn new(cluster: String, own: Member, listed: Roster, trust: Option<Trust>) -> Self {
-        Self { cluster, own, listed, trust, source: OnceLock::new(), learned: RwLock::default() }
+        Self {
+            cluster,
+            own,
+            listed,
+            trust,
+            source: OnceLock::new(),
+            learned: RwLock::default(),
+            version: ClusterVersion::FIRST.0.into(),
+        }
     }
 
     fn read(&self) -> RwLockReadGuard<'_, Learned> {
@@ -73,6 +86,22 @@ impl Group {
     pub(crate) fn adopt(&self, roster: Roster) {
         let mut learned = self.write();
         (learned.lineage, learned.members, learned.removed) = (Some(roster.lineage), roster.members, roster.removed);
+    }
+
+    pub(crate) fn version(&self) -> ClusterVersion {
+        ClusterVersion(self.version.load(Relaxed))
+    }
+
+    pub(crate) fn note_version(&self, version: ClusterVersion) {
+        if version > self.version() {
+            self.version.store(version.0, Relaxed);
+        }
+    }
+
+    /// By the log or, while that has no roster, by `--peers`.
+    pub(crate) fn has_member(&self, id: ReplicaId) -> bool {
+        let logged = &self.read().members;
+        if logged.is_empty() { &self.listed.members } else { logged }.iter().any(|member| member.id == id)
     }
 
     pub(crate) fn has_one_voter(&self) -> bool {

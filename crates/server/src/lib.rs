@@ -128,7 +128,7 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> anyhow::
     };
     match &outcome {
         Err(Error::Damaged(what)) => directory.note_damage(what)?,
-        Err(Error::SetBack) => return outcome.context("the replica has stopped"),
+        Err(Error::SetBack | Error::TooOld(_)) => return outcome.context("the replica has stopped"),
         _ => {}
     }
     outcome.context("the replica has stopped, because its disk cannot be relied on; mend that, and start it again")?;

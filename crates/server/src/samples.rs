@@ -6,15 +6,21 @@ use tempfile::TempDir;
 
 use crate::{disk::KeyKeeper, handle::Handle};
 
-pub(crate) fn key_store() -> (TempDir, KeyStore) {
+fn data_directory() -> (TempDir, DataDirectory) {
     let (directory, owner) = (tempfile::tempdir().unwrap(), Owner { cluster: "c".into(), replica: "a".into() });
-    let store = DataDirectory::lock(directory.path(), owner).unwrap().create_keys().unwrap();
-    (directory, store)
+    let data = DataDirectory::lock(directory.path(), owner).unwrap();
+    (directory, data)
+}
+
+pub(crate) fn key_store() -> (TempDir, KeyStore) {
+    let (directory, data) = data_directory();
+    (directory, data.create_keys().unwrap())
 }
 
 pub(crate) fn key_keeper(core: &Handle) -> (TempDir, KeyKeeper) {
-    let (directory, store) = key_store();
-    let keeper = KeyKeeper::start(store, Folder::new(directory.path().into()), core);
+    let (directory, data) = data_directory();
+    let keeper =
+        KeyKeeper::start(data.create_keys().unwrap(), Folder::new(directory.path().into()), data.version_mark(), core);
     (directory, keeper)
 }
 

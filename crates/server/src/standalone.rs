@@ -2,7 +2,7 @@
 
 use std::{net::SocketAddr, path::PathBuf, time::Duration};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use clap::{Args, ValueEnum, value_parser};
 use gavel_gateway::{HomePolicy, Settings};
 use gavel_proto::limits::check_zone;
@@ -77,6 +77,7 @@ impl GatewayConfig {
             address: address.context("--listen is every address, so give the one that clients use as --advertise")?,
             zone: self.zone.clone().unwrap_or_default(),
             is_embedded: false,
+            newest_cluster_version: gavel_core::ClusterVersion::NEWEST.0,
             home_policy: match self.home {
                 Home::Follower => HomePolicy::Follower,
                 Home::Leader => HomePolicy::Leader,
@@ -126,7 +127,8 @@ pub async fn run_gateway(config: GatewayConfig, shutdown: impl Future<Output = (
         tokio::time::sleep(api::LAST_ANSWERS).await;
     };
     tokio::select! {
-        failed = api::serve_gateway(socket, gateway.clone(), dialer, loops, trust, &config) => failed,
+        failed = api::serve_gateway(socket, gateway.clone(), dialer.clone(), loops, trust, &config) => failed,
         () = stop => Ok(()),
+        version = dialer.unsupported_version() => bail!("the cluster is at {}; upgrade gavel", version.beyond_this_build()),
     }
 }

@@ -64,6 +64,7 @@ impl GatewayProcess {
             address: address(node),
             zone: env.profile.zones.known_to(Some(node)).into(),
             is_embedded,
+            newest_cluster_version: gavel_core::ClusterVersion::NEWEST.0,
             home_policy: if is_embedded { HomePolicy::default() } else { env.profile.home_policy },
         };
         let replicas = if is_embedded { node..node + 1 } else { 0..env.profile.machines() };

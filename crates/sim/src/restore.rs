@@ -124,7 +124,8 @@ impl World {
         files.retain(|_| base.is_some());
 
         let mut file = Vec::new();
-        let mut writer = Writer::new(&mut file, &Header { marks: keys.marks.clone(), base }).ok()?;
+        let mut writer =
+            Writer::new(&mut file, Default::default(), &Header { marks: keys.marks.clone(), base }).ok()?;
         for piece in keys.spans_after(base).ok()??.iter().flat_map(Span::pieces) {
             writer.add(piece.clone(), store.pages(&piece).ok()?).ok()?;
         }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gavel_core::{Settings, UnixMillis};
+use gavel_core::{ClusterVersion, Settings, UnixMillis};
 use gavel_gateway::{HomePolicy, Stats};
 use gavel_proto::reply;
 use gavel_storage::log::Limits;
@@ -91,6 +91,16 @@ impl World {
         let settings = Settings { steps_per_entry, recent_keys, ..Settings::default() };
         let log = Limits { segment_bytes: 1 << 20, budget_bytes: 1 << 30 };
         Self::settled(0, Profile { network: ms(5), disk: ms(8), settings, log, ..Profile::calm(3) })
+    }
+
+    /// Gives a machine, from its next start, a binary that supports cluster versions up to `newest`.
+    pub fn install(&mut self, machine: usize, newest: ClusterVersion) {
+        self.machines[machine].newest_version = newest;
+    }
+
+    /// As `gavel cluster upgrade`, but without its first look at whether every member seems able.
+    pub fn propose_version(&mut self, machine: usize, version: ClusterVersion) {
+        self.give_order(machine, gavel_core::state::Order::ProposeVersion(version));
     }
 
     fn settled(seed: u64, profile: Profile) -> Self {

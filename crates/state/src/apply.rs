@@ -66,6 +66,7 @@ impl State {
             Directive::MissWorker(session, overdue) => self.miss_worker(session, overdue),
             Directive::Unshelve(page) => self.unshelve(&page),
             Directive::HearWorker(session) => self.hear_worker(session),
+            Directive::CallOffUpgrade => self.head.versions.proposed = None,
             Directive::Tick(tick) => self.take_tick(*tick),
             Directive::Introduce(leader) => self.head.annals.crown(self.epoch(), leader, self.head.wall),
             Directive::FormatArchive(secret, version) => {

@@ -4,8 +4,8 @@ use std::{borrow::Borrow, time::Duration};
 
 use bytes::Bytes;
 use gavel_types::{
-    Actor, ClusterSettings, Few, Generation, Index, JobSpec, Key, KeyId, Keyed, LogTime, Member, Name, Names,
-    ReplicaId, Resolution, Secret, Sequence, SessionId, Token, TransactionSpec, UnixMillis, Vote,
+    Actor, ClusterSettings, ClusterVersion, Few, Generation, Index, JobSpec, Key, KeyId, Keyed, LogTime, Member, Name,
+    Names, ReplicaId, Resolution, Secret, Sequence, SessionId, Token, TransactionSpec, UnixMillis, Vote,
 };
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
@@ -92,6 +92,8 @@ pub enum Directive {
     Unshelve(Page),
     /// Moves a schedule on. Only the leader reads cron expressions and time zones.
     Tick(Box<Tick>),
+    /// Some member has not consented to the proposed cluster version.
+    CallOffUpgrade,
 }
 
 pub type Command = CommandOf<Keyed<TransactionSpec>, Keyed<JobSpec>>;
@@ -180,6 +182,8 @@ pub enum Order {
     /// paused replica, then changes nothing.
     Once(u64, Box<Order>),
     LimitQueue(Name, QueueChange),
+    /// The cluster version is to be raised to this, if every member consents.
+    ProposeVersion(ClusterVersion),
 }
 
 /// A handler's word on what its disk held, which spares every replica from reading its own while it applies.

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use gavel_types::{ArchiveFormat, Epoch, Name, Outline, Position, Record, Roster, Token, UnixMillis};
+use gavel_types::{ArchiveFormat, ClusterVersion, Epoch, Name, Outline, Position, Record, Roster, Token, UnixMillis};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -91,6 +91,11 @@ impl Image {
         }
     }
 
+    /// The cluster version that it is written in.
+    pub fn version(&self) -> ClusterVersion {
+        self.head.versions.current
+    }
+
     pub fn wall(&self) -> UnixMillis {
         self.head.wall
     }
@@ -123,6 +128,7 @@ impl Image {
         } = &self.head;
         let head = (counters, roster, orders, restoration, recovering_shards, returned_shards, forgotten_shards);
         let head = (head, &self.head.job_releases, &self.head.bulk_counts);
+        let head = (head, &self.head.versions, &self.head.additions);
         let jobs = (jobs, &self.queue_details, self.concurrency.in_order(), &self.shelf.pages, &self.takes);
         let head = (head, &self.head.schedules, &self.head.removed_shards);
         let work = (head, &self.shards, &self.workers, &self.pending_checks, &self.queues, transactions, jobs);

@@ -47,6 +47,7 @@ mod survey;
 mod takes;
 mod transactions;
 mod upgrade;
+mod version;
 mod view;
 mod workers;
 
@@ -89,6 +90,7 @@ pub use survey::*;
 pub use takes::{AttemptReport, AttemptState, AttemptStatus, Take, TakeId, TakeProgress};
 pub use transactions::{Doubt, Evidence};
 pub use upgrade::{Upgrade, convert_record};
+pub use version::{ProposedVersion, Versions};
 pub use view::View;
 
 /// How many epochs' openings are remembered. The log cannot be sent to a follower from before the oldest.
@@ -138,6 +140,11 @@ struct Head {
     removed_shards: shards::Removals,
     #[serde(default)]
     bulk_counts: bulk_counts::BulkCounts,
+    #[serde(default)]
+    versions: Versions,
+    /// What later cluster versions add to the state. A field of its own would make earlier snapshots unreadable.
+    #[serde(default)]
+    additions: gavel_types::Tagged,
     counters: Counters,
     annals: annals::Annals,
 }
@@ -212,7 +219,9 @@ impl State {
             self.out.effects.push(Effect::EpochOpened);
         } else if let Some(roster) = entry.roster() {
             self.take_roster(roster);
-        } else if !Upgrade::is(entry) {
+        } else if let Some(Upgrade(version)) = Upgrade::of(entry) {
+            self.raise_version(version);
+        } else {
             self.apply_batch(&entry.data, listener);
         }
     }

@@ -80,6 +80,7 @@ impl State {
             Order::Once(digest, order) => return self.take_order_once(digest, *order),
             Order::Revoke(credential) => return self.revoke(credential),
             Order::LimitQueue(queue, change) => return self.limit_queue(&queue, change),
+            Order::ProposeVersion(version) => return self.propose_version(version),
             Order::Reopen(operators_time) => return self.reopen(operators_time),
             Order::Add { newcomer, replaces } => self.wish_to_add(newcomer, replaces),
             Order::Remove(id) => self.wish_to_remove(id),

@@ -210,6 +210,7 @@ impl Image {
         let join = |member: Member| (member.id, Wish::join(member, None));
         state.head.orders.wishes = plan.others.into_iter().map(join).collect();
         state.head.orders.most_voters = None;
+        state.head.versions.proposed = None;
         state.head.admitted = Default::default();
 
         let records: Vec<_> = state.out.finished.take().records().collect();

@@ -11,23 +11,24 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use gavel_format4 as old;
-use gavel_types::{Entry, Index, LogTime, Record, UnixMillis};
+use gavel_types::{ClusterVersion, Entry, Index, LogTime, Record, UnixMillis};
 
-use super::{Effect, Image, Snapshot, State, image::OldImage};
+use super::{Effect, Image, Snapshot, State, encoding::READABLE, image::OldImage};
 
-/// The entry from which today's rules and encodings hold. A leader appends nothing else until it has been applied.
-pub struct Upgrade;
+/// The entry from which a cluster version's rules and encodings hold. Every release can read it, and so stops before
+/// any entry that it cannot. After one that leaves format 4, a leader appends nothing until it has been applied.
+pub struct Upgrade(pub ClusterVersion);
 
 impl Upgrade {
-    /// A mark that no other entry starts with, and the format.
-    const DATA: &[u8] = b"U\x05";
+    /// No other entry starts with this byte.
+    const MARK: u8 = b'U';
 
-    pub fn encode() -> Bytes {
-        Bytes::from_static(Self::DATA)
+    pub fn encode(&self) -> Bytes {
+        postcard::to_extend(&self.0, vec![Self::MARK]).expect("a number always encodes").into()
     }
 
-    pub(super) fn is(entry: &Entry) -> bool {
-        entry.data == Self::DATA
+    pub fn of(entry: &Entry) -> Option<Self> {
+        entry.data.strip_prefix(&[Self::MARK]).map(|version| Self(postcard::from_bytes(version).expect(READABLE)))
     }
 }
 
@@ -82,7 +83,7 @@ impl State {
     pub(super) fn upgrade_before(&mut self, entry: &Entry) {
         let is_of_format4 = matches!(entry.data.first(), None | Some(b'B' | b'R'));
         let Some(frozen) = self.format4.as_ref().filter(|_| !is_of_format4) else { return };
-        assert!(Upgrade::is(entry) || !self.awaits_upgrade(), "nothing new comes before the upgrade");
+        assert!(Upgrade::of(entry).is_some() || !self.awaits_upgrade(), "nothing new comes before the upgrade");
 
         *self = Self::restore(convert(&frozen.image()));
         assert_eq!(self.applied().next(), entry.position.index, "the converted image is of the entry before");

@@ -12,7 +12,7 @@ use gavel_types::{
     Roster, UnixMillis,
 };
 
-use crate::{Group, Reign, State, Wish, jobs::resolutions::has_forgotten, keys::imported_ids};
+use crate::{Group, Reign, State, Versions, Wish, jobs::resolutions::has_forgotten, keys::imported_ids};
 
 /// The state's outline after one entry. Each public field is what the [`State`] method of that name returned.
 #[derive(Clone, Debug, Default)]
@@ -56,6 +56,7 @@ struct Orders {
     wishes: BTreeMap<ReplicaId, Wish>,
     admitted: Generations,
     revoked: BTreeSet<Name>,
+    versions: Versions,
 }
 
 impl State {
@@ -97,6 +98,7 @@ impl State {
     fn share_orders(&self, earlier: &Arc<Orders>) -> Arc<Orders> {
         let is_same = earlier.roster.as_ref() == self.roster()
             && earlier.wishes == *self.wishes()
+            && earlier.versions == self.versions()
             && earlier.admitted == self.head.admitted
             && earlier.revoked.len() == self.revoked().len();
         if is_same {
@@ -107,6 +109,7 @@ impl State {
             wishes: self.wishes().clone(),
             admitted: self.head.admitted.clone(),
             revoked: self.revoked().clone(),
+            versions: self.versions(),
         })
     }
 }
@@ -116,7 +119,7 @@ impl View {
         Group { roster: self.orders.roster.as_ref(), wishes: &self.orders.wishes }
     }
 
-    /// Whether the group, the admitted generations and the revoked tokens are all as in an `earlier` view.
+    /// Whether the group, its versions, the admitted generations and the revoked tokens are as in an `earlier` view.
     pub fn has_same_orders(&self, earlier: &Self) -> bool {
         Arc::ptr_eq(&self.orders, &earlier.orders)
     }
@@ -124,6 +127,10 @@ impl View {
     /// See [`State::admitted`].
     pub fn admitted(&self, replica: ReplicaId) -> Option<Generation> {
         self.orders.admitted.of(replica)
+    }
+
+    pub fn versions(&self) -> &Versions {
+        &self.orders.versions
     }
 
     /// See [`State::revoked`].

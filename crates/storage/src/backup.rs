@@ -6,10 +6,10 @@
 use std::io::{self, Read, Write};
 
 use bytes::Bytes;
-use gavel_core::{KeyId, Snapshot, UnixMillis, state::convert_record};
+use gavel_core::{ClusterVersion, KeyId, Snapshot, UnixMillis, state::convert_record};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Error, Extent, FORMAT, KeyStore, Marks, Result, Span, damaged, frame, snapshot};
+use crate::{Error, Extent, KeyStore, Marks, Result, Span, damaged, frame, snapshot};
 
 const MAGIC: &[u8] = b"gavel backup\n";
 const PIECE_BYTES: usize = 1 << 20;
@@ -73,9 +73,10 @@ pub struct Writer<W> {
 }
 
 impl<W: Write> Writer<W> {
-    pub fn new(mut out: W, header: &Header) -> io::Result<Self> {
-        out.write_all(&[MAGIC, &FORMAT.to_le_bytes()].concat())?;
-        let mut writer = Self { out, checksum: FORMAT, marks: header.marks.clone() };
+    /// `version` is that of the snapshot. It comes first, so that an older binary reads no further.
+    pub fn new(mut out: W, version: ClusterVersion, header: &Header) -> io::Result<Self> {
+        out.write_all(&[MAGIC, &version.0.to_le_bytes()].concat())?;
+        let mut writer = Self { out, checksum: version.0, marks: header.marks.clone() };
         writer.put(header)?;
         Ok(writer)
     }
@@ -108,11 +109,15 @@ struct Reader<R> {
 impl<R: Read> Reader<R> {
     fn start(from: R) -> Result<(Self, Option<Header>)> {
         let mut reader = Self { from, checksum: 0, bytes: Vec::new() };
-        reader.read_up_to(MAGIC.len() + size_of_val(&FORMAT))?;
+        reader.read_up_to(MAGIC.len() + size_of::<u32>())?;
         let format = reader.bytes.strip_prefix(MAGIC).ok_or(Error::Unusable("it is not a Gavel backup".into()))?;
         reader.checksum = format.try_into().map_or(0, u32::from_le_bytes);
-        let header = match reader.checksum {
-            FORMAT => Some(reader.take()?),
+        let version = ClusterVersion(reader.checksum);
+        if version > ClusterVersion::NEWEST {
+            return Err(Error::Unusable(format!("it was taken at {}; upgrade gavel", version.beyond_this_build())));
+        }
+        let header = match version.0 {
+            crate::FORMAT.. => Some(reader.take()?),
             gavel_format4::FORMAT => None,
             _ => return Err(Error::Unusable("it is in another format; use the version of gavel that took it".into())),
         };

@@ -1,7 +1,7 @@
 //! A replica's data directory.
 //!
 //! ```text
-//! identity        the format, the cluster, the replica and the seal that ties the files to each other, as text
+//! identity        the version mark, the cluster, the replica and the seal that ties the files together, as text
 //! founders        the names of the replicas, as of a founder's first start
 //! not-alone       present if it must not found a group of one
 //! indispensable   present while the other replicas are too few to rebuild this one
@@ -19,18 +19,19 @@ use std::{
     io,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, Mutex},
 };
 
-use gavel_core::{Snapshot, UnixMillis, consensus::Generations};
+use gavel_core::{ClusterVersion, Snapshot, UnixMillis, consensus::Generations};
 
 use crate::{
-    Disk, Error, Folder, KeyFolder, KeySizes, KeyStore, Marks, Owner, Recovered, Result, Seal, Start, WitnessFile,
-    WitnessPlace, damaged, disk, frame, generations,
+    Disk, Error, Folder, KeyFolder, KeySizes, KeyStore, Marks, Owner, Recovered, Result, Seal, Start, VersionMark,
+    WitnessFile, WitnessPlace, damaged, disk, frame, generations,
     identity::{self, with_checksum},
     keys::format4,
     log::{self, Limits},
     place, recover, snapshot,
+    version_mark::Marked,
 };
 
 const FOUNDERS: &str = "founders";
@@ -50,6 +51,7 @@ pub struct DataDirectory {
     owner: Owner,
     seal: Seal,
     is_format4: Cell<bool>,
+    marked: Arc<Mutex<Marked>>,
     pub key_sizes: KeySizes,
     _lock: File,
 }
@@ -73,8 +75,15 @@ impl DataDirectory {
             TryLockError::Error(error) => error.into(),
         })?;
         let (seal, is_format4) = (Seal::new(fastrand::u32(..)), Cell::new(false));
-        let mut directory =
-            Self { path: path.to_owned(), owner, seal, is_format4, key_sizes: KeySizes::default(), _lock: lock };
+        let mut directory = Self {
+            path: path.to_owned(),
+            owner,
+            seal,
+            is_format4,
+            marked: Arc::default(),
+            key_sizes: KeySizes::default(),
+            _lock: lock,
+        };
         directory.check_identity()?;
         Ok(directory)
     }
@@ -88,9 +97,11 @@ impl DataDirectory {
             return Ok(());
         }
         if !found.is_empty() || self.has_log() {
-            self.seal = self.owner.seal_in(&found).map_err(Error::Unusable)?;
+            let (seal, version) = self.owner.read(&found).map_err(Error::Unusable)?;
+            self.seal = seal;
+            self.version_mark().lock().version = version;
         }
-        self.settle(identity::NAME, &self.owner.identity(&self.seal))?;
+        self.settle(identity::NAME, &self.owner.identity(&self.seal, self.version_mark().get()))?;
         // The directory itself may be new.
         Ok(Folder::new(self.path.join("..")).sync()?)
     }
@@ -118,7 +129,7 @@ impl DataDirectory {
             )));
         }
         tracing::info!("upgrading the data directory from format 4; earlier versions of gavel will refuse it");
-        disk::replace(&self.root(), identity::NAME, self.owner.identity(&self.seal).as_bytes())?;
+        disk::replace(&self.root(), identity::NAME, self.owner.identity(&self.seal, ClusterVersion::FIRST).as_bytes())?;
         self.is_format4.set(false);
         Ok(())
     }
@@ -151,6 +162,10 @@ impl DataDirectory {
             disk::replace(&self.root(), name, expected.as_bytes())?;
         }
         Ok(None)
+    }
+
+    pub fn version_mark(&self) -> VersionMark {
+        VersionMark { root: self.root(), owner: self.owner.clone(), marked: self.marked.clone() }
     }
 
     /// Where the snapshot is.
@@ -220,6 +235,7 @@ impl DataDirectory {
 
     /// The last.
     pub fn format_from(&self, snapshot: &Snapshot, keys: &KeyStore) -> Result<()> {
+        self.version_mark().keep_at_least(snapshot.image.version())?;
         keys.save_first(&self.root(), snapshot)?;
         while keys.tidy()? {}
         self.format()?;
@@ -238,6 +254,7 @@ impl DataDirectory {
         }
         self.create_log_folder()?;
         let (snapshot, marks) = snapshot::load(&self.root())?;
+        snapshot.iter().try_for_each(|snapshot| self.version_mark().keep_at_least(snapshot.image.version()))?;
         let generations = generations::load(&self.root())?;
         if snapshot.is_some() && marks.is_none() && !format4::is_in(&self.path.join(KEYS)) {
             return damaged("the keys of format 4 are missing");

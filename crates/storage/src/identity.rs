@@ -1,6 +1,8 @@
-//! The identity file: the format, the cluster, the replica and the seal, as text with a checksum.
+//! The identity file: the version mark, the cluster, the replica and the seal, as text with a checksum.
 
-use crate::{FORMAT, Seal};
+use gavel_core::ClusterVersion;
+
+use crate::Seal;
 
 pub(crate) const NAME: &str = "identity";
 
@@ -38,8 +40,8 @@ fn field<'a>(identity: &'a str, name: &str) -> Option<&'a str> {
 }
 
 impl Owner {
-    pub(crate) fn identity(&self, seal: &Seal) -> String {
-        with_checksum(&format!("format {FORMAT}\ncluster {}\nreplica {}\nseal {seal}\n", self.cluster, self.replica))
+    pub(crate) fn identity(&self, seal: &Seal, version: ClusterVersion) -> String {
+        with_checksum(&format!("format {version}\ncluster {}\nreplica {}\nseal {seal}\n", self.cluster, self.replica))
     }
 
     pub(crate) fn identity_in_format4(&self) -> String {
@@ -51,19 +53,24 @@ impl Owner {
         ))
     }
 
-    /// The seal in an identity, or why the identity is not this owner's.
-    pub(crate) fn seal_in(&self, identity: &str) -> Result<Seal, String> {
+    /// The seal and the version mark in an identity, or why the identity is not this owner's.
+    pub(crate) fn read(&self, identity: &str) -> Result<(Seal, ClusterVersion), String> {
         let seal = field(identity, "seal").and_then(|seal| seal.parse().ok());
-        seal.filter(|seal| self.identity(seal) == identity).ok_or_else(|| self.describe_stranger(identity))
+        let version = field(identity, "format").and_then(|format| format.parse().ok()).map(ClusterVersion);
+        let version = version.filter(|version| (ClusterVersion::FIRST..=ClusterVersion::NEWEST).contains(version));
+        let found = seal.zip(version).filter(|(seal, version)| self.identity(seal, *version) == identity);
+        found.ok_or_else(|| self.describe_stranger(identity))
     }
 
     fn describe_stranger(&self, identity: &str) -> String {
         let field = |name| field(identity, name);
         let Self { cluster, replica } = self;
         match (field("format").and_then(|format| format.parse::<u32>().ok()), field("cluster"), field("replica")) {
-            (Some(format), ..) if format > FORMAT => {
-                format!("it is in format {format}, which is newer than this version's {FORMAT}; upgrade gavel")
-            }
+            (Some(format), ..) if format > ClusterVersion::NEWEST.0 => format!(
+                "it is marked for {}. Nothing has been changed; upgrade gavel. If the cluster's version was never \
+                 raised, the newer gavel takes the mark off once it serves again",
+                ClusterVersion(format).beyond_this_build()
+            ),
             (Some(format), ..) if format < gavel_format4::FORMAT => {
                 format!("it is in format {format}, from before the first release; use the gavel that wrote it")
             }

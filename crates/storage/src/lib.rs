@@ -17,9 +17,12 @@ mod place;
 mod recovery;
 mod seal;
 pub mod snapshot;
+mod version_mark;
 mod witness;
 
 use std::io;
+
+use gavel_core::ClusterVersion;
 
 pub use directory::{DataDirectory, Opened, bytes_under, is_indispensable, note_indispensable};
 pub use disk::{Disk, DiskFile, Folder};
@@ -28,9 +31,10 @@ pub use identity::Owner;
 pub use keys::{Attention, Damage, Extent, KeyFolder, KeySizes, KeyStore, Marks, Page, Part, Pinned, SetId, Span};
 pub use recovery::{Recovered, Start, format, recover};
 pub use seal::Seal;
+pub use version_mark::VersionMark;
 pub use witness::{Witness, WitnessFile, WitnessPlace};
 
-/// The version of everything in a data directory, including the encoding of the core's types.
+/// The layout of a data directory's files. It seeds their checksums, and stays as it is when the cluster version rises.
 ///
 /// Each file says whether it is in this format or in format 4, and is read accordingly. Only this one is written.
 pub const FORMAT: u32 = 5;
@@ -51,6 +55,9 @@ pub enum Error {
     /// The directory is fit for another start, which will catch up from the other replicas.
     #[error("its process has gone back in time, as when a virtual machine's snapshot is restored; start it again")]
     SetBack,
+    /// The cluster has been raised to this version. The directory is fit for a binary that supports it.
+    #[error("the cluster is at {}; upgrade gavel, and start it on the same directory", .0.beyond_this_build())]
+    TooOld(ClusterVersion),
 }
 
 pub type Result<T> = std::result::Result<T, Error>;

@@ -11,7 +11,9 @@ mod resolution;
 mod roster;
 mod schedule;
 mod settings;
+mod tagged;
 mod times;
+mod version;
 
 pub use archive::{ArchiveFormat, Secret};
 pub use detail::Detail;
@@ -24,7 +26,9 @@ pub use resolution::{Actor, Chain, Listing, Resolution, Retry};
 pub use roster::{MOST_MEMBERS, Member, Roster};
 pub use schedule::{MissedTicks, ScheduleSpec, tick_key};
 pub use settings::{ClusterSettings, Settings};
+pub use tagged::{Tag, Tagged};
 pub use times::{PackedTimes, Times};
+pub use version::{Build, ClusterVersion};
 
 /// For keys that the cluster chooses. The hasher is fixed, so that the order of iteration, and with it a whole
 /// simulated run, follows from the seed.

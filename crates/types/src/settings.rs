@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Name, Secret};
+use crate::{ClusterVersion, Name, Secret};
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -19,6 +19,8 @@ pub struct Settings {
     pub leader_zones: Vec<Name>,
     /// Becomes the cluster's secret if this replica is the first to lead.
     pub secret: Secret,
+    /// The newest cluster version that this replica supports. Only the simulator sets it.
+    pub newest_version: ClusterVersion,
     /// How long a leader may be silent before the others replace it, at least. It grows while heartbeats come late.
     pub failure_timeout: Duration,
     /// How long a worker may be silent before its jobs are taken away.
@@ -126,6 +128,7 @@ impl Default for Settings {
             zone: Name::default(),
             leader_zones: Vec::new(),
             secret: Secret::default(),
+            newest_version: ClusterVersion::NEWEST,
             failure_timeout: Duration::from_millis(50),
             worker_lease: Duration::from_secs(4),
             failover_lease: Duration::from_secs(4),

@@ -2,10 +2,14 @@
 
 use std::path::{Path, PathBuf};
 
-use gavel_sdk::proto::{Reign, list_shards_response::Shard};
+use gavel_sdk::{
+    Code,
+    proto::{Reign, list_shards_response::Shard},
+};
 use serde_json::json;
+use tokio::time::{Instant, sleep};
 
-use super::{Common, status};
+use super::{Common, members::ASK_EVERY, status};
 use crate::{
     exit::Exit,
     output::{self, Format, moment, or_dash, span, titled},
@@ -49,6 +53,17 @@ pub enum Command {
     },
     /// List who has led, and when
     Epochs(Common),
+    /// Raise the cluster version, which turns on a new release's features and ends the chance to roll back
+    ///
+    /// Run it once every replica and gateway runs the new release. Until then it changes nothing, and names those
+    /// that it waits for. Repeating it is harmless.
+    Upgrade {
+        /// The cluster version to raise it to [default: the newest that any replica supports]
+        #[arg(long, value_name = "N")]
+        to: Option<u32>,
+        #[command(flatten)]
+        common: Common,
+    },
     #[command(flatten)]
     Members(super::members::Command),
     #[command(flatten)]
@@ -81,6 +96,7 @@ impl Command {
             Self::Shards(common) => common.conclude(shards(&common).await),
             Self::RemoveShard { removal, common } => common.conclude(removal.run(&common).await),
             Self::Epochs(common) => common.conclude(epochs(&common).await),
+            Self::Upgrade { to, common } => common.conclude(upgrade(to, &common).await),
             Self::Disaster(command) => command.run().await,
             Self::Members(command) => command.run().await,
             Self::TrustDisk { replica, original_is_gone, accept_data_loss, common } => {
@@ -96,6 +112,22 @@ fn init(data: &Path, name: &str, cluster: Option<String>, alone: bool, format: F
     gavel_server::init(data, &cluster, name, may_be_alone)?;
     output::warn(format_args!("formatted {} as {name}; start it with `gavel server`", data.display()));
     format.print(&json!({"cluster": cluster, "name": name}), |_| cluster.clone());
+    Ok(Exit::Success)
+}
+
+async fn upgrade(to: Option<u32>, common: &Common) -> anyhow::Result<Exit> {
+    let give_up_at = Instant::now() + common.retry_for.min(common.timeout());
+    let upgrade = loop {
+        match common.order(async |admin| admin.upgrade_cluster(to).await).await {
+            // The last replica to be restarted may still be catching up.
+            Err(problem) if problem.code() == Code::Recovering && Instant::now() < give_up_at => sleep(ASK_EVERY).await,
+            answer => break answer?,
+        }
+    };
+    common.format.print(&upgrade, |upgrade| match (upgrade.previous_cluster_version, upgrade.cluster_version) {
+        (before, now) if before == now => format!("the cluster version is {now} already"),
+        (before, now) => format!("raised the cluster version from {before} to {now}"),
+    });
     Ok(Exit::Success)
 }
 

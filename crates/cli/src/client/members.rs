@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 use super::Common;
 use crate::{exit::Exit, output};
 
-const ASK_EVERY: Duration = Duration::from_millis(100);
+pub(super) const ASK_EVERY: Duration = Duration::from_millis(100);
 /// A leader tries once to hand over, and only to a replica that is level with it.
 const ASK_TO_LEAD_EVERY: Duration = Duration::from_secs(1);
 

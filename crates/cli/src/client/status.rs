@@ -1,5 +1,7 @@
 //! `gavel cluster status`: how each replica and gateway is, and why writes are refused if they are.
 
+use std::collections::BTreeSet;
+
 use gavel_sdk::{
     Code, Problem,
     proto::{ClusterView, Condition, GatewayView, ReplicaView, Status},
@@ -64,6 +66,7 @@ fn bare_view(status: &Status) -> ClusterView {
     let &Status { open_transactions, open_jobs, shards, workers, .. } = status;
     ClusterView {
         cluster: status.cluster.clone(),
+        cluster_version: status.cluster_version,
         summary: "A viewer's token would show more.".into(),
         replicas: status.replicas.iter().map(|name| ReplicaView { name: name.clone(), ..Default::default() }).collect(),
         gateways: status.gateways.clone(),
@@ -88,6 +91,8 @@ fn describe(Overview { takes_writes, replicas, view, .. }: &Overview) -> String 
         format!(
             "shards {shards}, workers {workers}, open transactions {open_transactions}{oldest}, open jobs {open_jobs}"
         ),
+        versions(view),
+        String::new(),
         String::new(),
         with_zone("REPLICA\tENDPOINT\tROLE\tEPOCH\tAPPLIED\tLAG\tSTREAMS", Some("ZONE")),
     ];
@@ -117,6 +122,15 @@ fn describe(Overview { takes_writes, replicas, view, .. }: &Overview) -> String 
     }
     sections.push(remarks.join("\n"));
     sections.join("\n\n").trim_end().into()
+}
+
+/// If there are several releases, a warning says who runs each.
+fn versions(view: &ClusterView) -> String {
+    let replicas = view.replicas.iter().filter(|it| !matches!(it.condition(), Condition::Silent | Condition::Removed));
+    let gateways = view.gateways.iter().filter(|it| !it.silent).map(|it| it.version.as_str());
+    let releases = BTreeSet::from_iter(replicas.filter_map(|it| it.version.as_deref()).chain(gateways));
+    let each = releases.iter().map(|release| format!(", gavel {release}"));
+    each.fold(format!("cluster version {}", view.cluster_version), |line, release| line + &release)
 }
 
 fn gateway_row(gateway: &GatewayView) -> String {

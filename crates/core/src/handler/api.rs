@@ -54,6 +54,7 @@ pub struct GatewayId {
     /// Empty if it has none.
     pub zone: Name,
     pub is_embedded: bool,
+    pub build: crate::Build,
 }
 
 impl GatewayId {
@@ -112,6 +113,7 @@ pub struct Directory {
     /// The replica's own. Empty if it has none.
     pub zone: Name,
     pub destinations: Vec<Destination>,
+    pub cluster_version: crate::ClusterVersion,
 }
 
 /// An address that leads to one zone alone, and could take more streams.

@@ -240,6 +240,10 @@ impl Handler {
                 (Request::Departure(departure), _) => self.take_departure(from, departure),
                 (Request::More, _) => self.to_applier.push(HandlerToApplier::More(id)),
                 (Request::Order(order), _) => {
+                    if let Err(why) = self.view.versions().require(order.version()) {
+                        self.frames.send(id, Reply::Refused(why));
+                        continue;
+                    }
                     self.orders.push(id);
                     self.proposals.push(&Outgoing::Order(order), Waiter::Order(id))
                 }

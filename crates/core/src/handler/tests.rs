@@ -93,7 +93,13 @@ impl Fixture {
         fixture.open();
         fixture.send(
             0,
-            Request::Hello(GatewayId { name: "g".into(), address: "g:1".into(), zone: "".into(), is_embedded: true }),
+            Request::Hello(GatewayId {
+                name: "g".into(),
+                address: "g:1".into(),
+                zone: "".into(),
+                is_embedded: true,
+                build: Default::default(),
+            }),
         );
         fixture
     }
@@ -510,7 +516,13 @@ fn a_gateway_is_answered_soon_however_many_say_that_they_are_busy() {
     let mut fixture = Fixture::new(Settings::default());
     let ping = || (1, Request::Ping(GatewayReport { is_home: true, streams: 1, ..GatewayReport::default() }));
     for n in 2..258 {
-        let id = GatewayId { name: n.to_string().into(), address: "g:1".into(), zone: "".into(), is_embedded: false };
+        let id = GatewayId {
+            name: n.to_string().into(),
+            address: "g:1".into(),
+            zone: "".into(),
+            is_embedded: false,
+            build: Default::default(),
+        };
         fixture.link = StreamId(n);
         fixture.handler().take_requests(vec![(0, Request::Hello(id)), ping()]);
     }

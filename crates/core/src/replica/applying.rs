@@ -35,6 +35,7 @@ impl Replica {
         while applying.handed_bytes < HANDED_BYTES
             && self.uptime < applying.moved_at + STUCK_AFTER
             && let Some(entry) = self.consensus.next_committed()
+            && self.versions.admit(&entry, self.settings.newest_version)
         {
             applying.handed.push_back((entry.position.index, entry.bytes()));
             applying.handed_bytes += entry.bytes();
@@ -79,6 +80,9 @@ impl Replica {
         self.applying.moved_at = self.uptime;
         if view.time != self.log_time.0 {
             self.log_time = (view.time, at);
+        }
+        if view.versions().current > self.view.versions().current {
+            tracing::info!(version = view.versions().current.0, "the cluster version has been raised");
         }
         self.view = view;
 

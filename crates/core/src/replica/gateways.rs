@@ -141,11 +141,20 @@ impl Gateways {
         let has_same_addresses = (&told.replicas, &told.gateways, &told.underused)
             == (&replicas, &gateways, &underused)
             && told.destinations == destinations;
-        if (!has_same_addresses && now >= self.relist_at) || told.revoked.len() != view.revoked().len() {
+        let cluster_version = view.versions().current;
+        let is_urgent = told.revoked.len() != view.revoked().len() || told.cluster_version != cluster_version;
+        if (!has_same_addresses && now >= self.relist_at) || is_urgent {
             self.relist_at = now + RELIST_SPACING * gateways.len() as u32;
             let revoked = view.revoked().iter().cloned().collect();
-            self.directory =
-                Arc::new(Directory { replicas, gateways, underused, revoked, zone: zone.clone(), destinations });
+            self.directory = Arc::new(Directory {
+                replicas,
+                gateways,
+                underused,
+                revoked,
+                zone: zone.clone(),
+                destinations,
+                cluster_version,
+            });
         }
     }
 
@@ -203,7 +212,13 @@ mod tests {
         for (stream, delay_ms) in [(StreamId(1), 1), (StreamId(2), 500)] {
             links.greet(
                 stream,
-                GatewayId { name: "g".into(), address: "g:1".into(), zone: "".into(), is_embedded: false },
+                GatewayId {
+                    name: "g".into(),
+                    address: "g:1".into(),
+                    zone: "".into(),
+                    is_embedded: false,
+                    build: Default::default(),
+                },
                 now,
             );
             let report = GatewayReport { delay: Duration::from_millis(delay_ms), ..GatewayReport::default() };

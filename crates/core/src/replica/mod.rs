@@ -15,6 +15,7 @@ mod snapshots;
 mod story;
 #[cfg(test)]
 mod tests;
+mod versions;
 mod zones;
 
 use std::{
@@ -83,6 +84,7 @@ pub struct Replica {
     health: health::Health,
     snapshots: snapshots::Snapshots,
     story: story::Story,
+    versions: versions::Versions,
     bulletins: BTreeMap<ReplicaId, Bytes>,
 
     now: Now,
@@ -114,6 +116,7 @@ impl Replica {
             id: identity.id,
             boot: identity.boot,
             snapshots: snapshots::Snapshots::new(view.applied, identity.id, consensus.roster(), &settings),
+            versions: versions::Versions::new(consensus.last().index),
             consensus,
             applying: Default::default(),
             intake: intake::Intake::new(identity.boot),
@@ -190,6 +193,7 @@ impl Replica {
             Input::Trimmed(base) => self.consensus.trimmed(base),
             Input::SnapshotSaved(index) => self.snapshot_saved(index),
             Input::SnapshotFetched(from, snapshot) => self.snapshot_fetched(from, snapshot),
+            Input::VersionMarked(version) => self.versions.note_mark(version),
             Input::Announce(contents) => self.announce(&contents),
             Input::TrustDisk(assurance) => {
                 if !self.awaits_second_clock() && self.consensus.trust(assurance) {

@@ -172,7 +172,13 @@ fn the_last_gateway_in_a_zone_is_not_sent_all_of_its_streams() {
     {
         for (n, zone, streams) in [(10, "a", on_last), (11, "b", on_others), (12, "b", on_others)] {
             let name = crate::Name::from(n.to_string());
-            let id = handler::GatewayId { address: name.clone(), name, zone: zone.into(), is_embedded: false };
+            let id = handler::GatewayId {
+                address: name.clone(),
+                name,
+                zone: zone.into(),
+                is_embedded: false,
+                build: Default::default(),
+            };
             replica.take_from_handler(StreamId(n), HandlerToReplica::Hello(id));
             replica.take_from_handler(
                 StreamId(n),

@@ -141,7 +141,7 @@ object!(Member, |member| {
 object!(Status, |status| {
     cluster, name,
     role: status.role().name(),
-    epoch, lineage, closed,
+    epoch, lineage, closed, cluster_version, newest_cluster_version,
     leader: non_empty(&status.leader),
     unavailable, replicas, members, first_index, last_index, commit_index, applied_index, snapshot_index,
     applied_operations, uncommitted_operations, truncated_operations, open_transactions, undelivered_decisions,
@@ -151,14 +151,18 @@ object!(Status, |status| {
 
 object!(ClusterView, |view| {
     cluster, seen_by, seen_at_ms, takes_writes, summary, warnings, replicas, open_transactions, open_jobs, shards,
-    workers, oldest_open_ms, gateways,
+    workers, oldest_open_ms, gateways, cluster_version,
 });
 
-object!(GatewayView, |gateway| { name, address, home, zone, streams, delay_ms, draining, silent });
+object!(UpgradeClusterResponse, |upgrade| { cluster_version, previous_cluster_version });
+
+object!(GatewayView, |gateway| {
+    name, address, home, zone, streams, delay_ms, draining, silent, version, newest_cluster_version,
+});
 
 object!(ReplicaView, |replica| {
     name, address, votes, condition_for_ms, unavailable, epoch, applied_index, lag_ms, streams, version, started_at_ms,
-    disk_free_bytes, disk_size_bytes, shedding, damaged_shelf_pages, zone,
+    disk_free_bytes, disk_size_bytes, shedding, damaged_shelf_pages, zone, newest_cluster_version,
     condition: replica.condition().name(),
 });
 

@@ -96,6 +96,7 @@ const GATEWAY_COLUMNS = [
     hint: "How much the gateway itself delays its traffic. One that is far slower than the rest is drained.",
     cell: ({ silent, delay_ms }) => duration(silent ? null : delay_ms),
   }),
+  textColumn("Version", "version", { width: 108 }),
 ];
 
 const EPOCH_COLUMNS = [

@@ -86,7 +86,7 @@ impl Service {
         let (sender, chunks) = mpsc::channel(4);
         let write = move || {
             let out = BufWriter::with_capacity(CHUNK_BYTES, Pipe { chunks: sender, reader });
-            let mut writer = Writer::new(out, &Header { marks: keys.marks.clone(), base })?;
+            let mut writer = Writer::new(out, snapshot.image.version(), &Header { marks: keys.marks.clone(), base })?;
             for piece in spans.iter().flat_map(Span::pieces) {
                 let pages = self.read_pages(&piece)?;
                 writer.add(piece, pages)?;

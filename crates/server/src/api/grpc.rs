@@ -177,6 +177,10 @@ impl gavel_server::Gavel for Grpc {
         answer(self.replica()?.service.move_leadership(&request.get_ref().name).await)
     }
 
+    async fn upgrade_cluster(&self, request: Request<UpgradeClusterRequest>) -> Answer<UpgradeClusterResponse> {
+        answer(self.replica()?.service.upgrade_cluster(request.into_inner()).await)
+    }
+
     async fn backup(&self, request: Request<BackupRequest>) -> Answer<backup::Chunks> {
         answer(self.replica()?.service.clone().backup(caller(&request), request.into_inner()).await)
     }

@@ -38,7 +38,7 @@ use crate::{
     gateway::GatewayHandle,
     handle::Stream,
     loops::Spawner,
-    meters::METERS,
+    meters::{METERS, Source},
     unread::{Replies, Unread},
     wire,
 };
@@ -301,7 +301,10 @@ impl Reader {
                 }
                 checked
             }
-            None => Err(Problem::new(Code::Invalid, "this item is newer than this replica; upgrade the cluster")),
+            None => {
+                METERS.note_dropped(Source::Gateway);
+                Err(Problem::new(Code::Invalid, "this item is newer than this replica; upgrade the cluster"))
+            }
         })
     }
 

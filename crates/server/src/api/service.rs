@@ -239,6 +239,8 @@ pub(super) fn describe(replica: &Replica, group: &Group) -> proto::Status {
         epoch: view.epoch.0,
         lineage: view.lineage.0,
         closed: view.is_closed,
+        cluster_version: view.versions().current.0,
+        newest_cluster_version: gavel_core::ClusterVersion::NEWEST.0,
         leader: status.leader.map(|leader| group.name(leader).into()).unwrap_or_default(),
         unavailable: replica.refusal().map(wire::problem),
         replicas: members.iter().map(|member| member.name.clone()).collect(),

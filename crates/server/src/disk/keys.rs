@@ -15,7 +15,7 @@ use gavel_core::{
     Found, Index, Input, LookUp, PageNumber, ReplicaId, Snapshot,
     state::{Finished, Image},
 };
-use gavel_storage::{Error, Folder, KeyStore, Pinned, Result};
+use gavel_storage::{Error, Folder, KeyStore, Pinned, Result, VersionMark};
 use tokio::sync::oneshot;
 
 use super::look_ups::{Later, READERS, Reads};
@@ -60,14 +60,16 @@ pub(crate) struct KeyKeeper {
 }
 
 impl KeyKeeper {
-    pub(crate) fn start(store: KeyStore, folder: Folder, core: &Handle) -> Self {
+    pub(crate) fn start(store: KeyStore, folder: Folder, version_mark: VersionMark, core: &Handle) -> Self {
         let (tasks, queued_tasks) = crossbeam_channel::unbounded();
         let (saves, queued_saves) = crossbeam_channel::unbounded();
         let (pages, queued_pages) = crossbeam_channel::unbounded();
         let saved = store.through();
         let keeper = Self { tasks, pending: Arc::default(), reads: Arc::new(Reads::new(store.clone())), store, folder };
         keeper.spawn("archive", core, move |keeper, core| keeper.serve(queued_tasks, &saves, &pages, core));
-        keeper.spawn("snapshots", core, move |keeper, core| keeper.save_snapshots(queued_saves, saved, core));
+        keeper.spawn("snapshots", core, move |keeper, core| {
+            keeper.save_snapshots(queued_saves, saved, &version_mark, core)
+        });
         keeper.spawn("archive-index", core, |keeper, _| keeper.tidy());
         for _ in 0..READERS {
             keeper.spawn("archive-read", core, |keeper, _| keeper.reads.serve());
@@ -181,10 +183,11 @@ impl KeyKeeper {
         Ok(())
     }
 
-    fn save_snapshots(&self, saves: Receiver<Save>, mut saved: Index, core: &Handle) -> Result<()> {
+    fn save_snapshots(&self, saves: Receiver<Save>, mut saved: Index, mark: &VersionMark, core: &Handle) -> Result<()> {
         for Save { snapshot, keys, fetched_from } in saves {
             let index = snapshot.image.position().index;
             if let Some(keys) = keys.filter(|_| index > saved) {
+                mark.keep_at_least(snapshot.image.version())?;
                 METERS.snapshot_saves.time(|| self.store.save(&self.folder, &snapshot, keys))?;
                 saved = index;
             }

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use gavel_core::Name;
+use gavel_core::{ClusterVersion, Name};
 use gavel_gateway::{LinkId, tuning::LINK_TIMEOUT};
 use gavel_proto::{Code, Directory, Problem, limits};
 use gavel_sdk::{Credentials, Options};
@@ -35,6 +35,8 @@ pub(crate) struct Dialer {
     addresses: Mutex<Addresses>,
     /// The ids of the tokens that any replica has said are revoked.
     pub(crate) revoked: watch::Sender<BTreeSet<Name>>,
+    /// The cluster's version, once a replica has said that it is beyond this build's.
+    unsupported_version: watch::Sender<Option<ClusterVersion>>,
 }
 
 #[derive(Default)]
@@ -84,8 +86,14 @@ impl Dialer {
         for address in &options.endpoints {
             options.grpc(address, LINK_TIMEOUT)?;
         }
-        let dialer =
-            Arc::new(Self { runtime, gateway, options, addresses: Mutex::default(), revoked: Default::default() });
+        let dialer = Arc::new(Self {
+            runtime,
+            gateway,
+            options,
+            addresses: Mutex::default(),
+            revoked: Default::default(),
+            unsupported_version: Default::default(),
+        });
         dialer.dial_new(&dialer.options.endpoints);
         Ok(dialer)
     }
@@ -98,6 +106,12 @@ impl Dialer {
     pub(crate) fn best_replica(&self) -> Option<Linked> {
         let best = self.gateway.with(|gateway| gateway.best_link())?;
         self.addresses().linked.values().find(|linked| linked.link == best).cloned()
+    }
+
+    /// Completes if the cluster turns out to be at a version that this build does not support.
+    pub(crate) async fn unsupported_version(&self) -> ClusterVersion {
+        let found = self.unsupported_version.subscribe().wait_for(Option::is_some).await.map(|version| *version);
+        found.ok().flatten().expect("the sender is in self")
     }
 
     fn dial_new(self: &Arc<Self>, addresses: &[String]) {
@@ -163,6 +177,11 @@ impl Dialer {
     }
 
     fn take_directory(self: &Arc<Self>, link: LinkId, address: &str, directory: &Directory) -> Result<(), Problem> {
+        let version = ClusterVersion(directory.cluster_version);
+        if version > ClusterVersion::NEWEST {
+            self.unsupported_version.send_replace(Some(version));
+            return Err(Problem::new(Code::Invalid, "this gateway is too old for it"));
+        }
         {
             let mut addresses = self.addresses();
             let channel = self.options.channel(address, PROXIED_REQUEST_TIMEOUT)?;

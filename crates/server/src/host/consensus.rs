@@ -6,15 +6,15 @@
 use std::{sync::Arc, time::Duration};
 
 use crossbeam_channel::Receiver;
-use gavel_core::{Output, Replica, applier};
-use gavel_storage::{Error, Result};
+use gavel_core::{Input, Output, Replica, applier};
+use gavel_storage::{Error, Result, VersionMark};
 
 use super::{Shared, now, turns::Turns};
 use crate::{
     disk::log,
     group::Group,
     handle::{ApplierEvent, Event, Inbox},
-    machine::hurry,
+    machine::{hurry, spawn},
     peers::Peers,
 };
 
@@ -33,6 +33,7 @@ pub(super) struct Outputs {
     pub(super) group: Arc<Group>,
     pub(super) peers: Peers,
     pub(super) log: log::LogKeeper,
+    pub(super) version_mark: VersionMark,
 }
 
 struct Running {
@@ -117,6 +118,10 @@ impl Host {
         if self.replica.was_set_back() {
             return Err(Error::SetBack);
         }
+        if let Some(version) = self.replica.unsupported_version() {
+            return Err(Error::TooOld(version));
+        }
+        self.outputs.group.note_version(self.replica.view().versions().current);
         Ok(if waiting > EVENTS_PER_STEP { now.monotonic } else { now.monotonic + self.replica.due_in() })
     }
 }
@@ -132,6 +137,14 @@ impl Outputs {
                 self.group.adopt(roster);
             }
             Output::SaveGenerations(generations) => self.log.send(log::Task::SaveGenerations(generations)),
+            Output::MarkVersion(version) => {
+                let (mark, core) = (self.version_mark.clone(), self.shared.core.clone());
+                spawn("version-mark", move || {
+                    if core.check(mark.set(version)).is_some() {
+                        core.send(Input::VersionMarked(version));
+                    }
+                });
+            }
             Output::Introduce(member) => self.group.note_stranger(member),
             Output::Post(advice) => self.shared.board().advice = advice,
             Output::ToApplier(mail) => {

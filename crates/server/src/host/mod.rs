@@ -20,7 +20,7 @@ use std::{
     time::Instant,
 };
 
-use gavel_core::{Board, BootId, Now, Replica, Settings, consensus::Identity};
+use gavel_core::{Board, BootId, Input, Now, Replica, Settings, consensus::Identity};
 use gavel_storage::{DataDirectory, Opened, Result};
 use tokio::sync::oneshot;
 
@@ -59,23 +59,28 @@ pub(crate) fn start(
 ) -> anyhow::Result<(Handle, KeyKeeper, oneshot::Receiver<Result<()>>)> {
     let (handle, inboxes) = Handle::new();
     let identity = Identity { id: group.own.id, boot: BootId(random()), founders: group.listed.clone(), generations };
-    let keys = KeyKeeper::start(store, directory.root(), &handle);
+    let keys = KeyKeeper::start(store, directory.root(), directory.version_mark(), &handle);
     let is_believed_alone = {
         let group = group.clone();
         move || trust_disk || group.has_one_voter()
     };
+    snapshot.iter().for_each(|snapshot| group.note_version(snapshot.image.version()));
     let peers = Peers::start(peer_listener, group.clone(), handle.clone(), keys.clone())?;
     let log = log::LogKeeper::start(recovered.log, directory, is_believed_alone, &handle);
     let started = Instant::now();
-    let (replica, applier, board) = Replica::new(&identity, settings, recovered.contents, snapshot, now(started));
+    let (mut replica, applier, board) = Replica::new(&identity, settings, recovered.contents, snapshot, now(started));
+    let version_mark = directory.version_mark();
+    replica.handle(Input::VersionMarked(version_mark.get()));
     handle.revoked.send_replace(applier.state().revoked().clone());
     let shared = Arc::new(Shared { started, board: Mutex::new(board), core: handle.clone(), keys: keys.clone() });
 
     let apply = apply::Host::new(applier, shared.clone());
     spawn("apply", move || apply.run(&inboxes.applier));
     let (report, ended) = oneshot::channel();
-    let consensus =
-        consensus::Host { replica, outputs: consensus::Outputs { shared: shared.clone(), group, peers, log } };
+    let consensus = consensus::Host {
+        replica,
+        outputs: consensus::Outputs { shared: shared.clone(), group, peers, log, version_mark },
+    };
     spawn("consensus", move || {
         let outcome = consensus.run(&inboxes.replica);
         shared.core.applier.post(ApplierEvent::Stop);

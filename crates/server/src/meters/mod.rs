@@ -23,8 +23,17 @@ pub(crate) static METERS: LazyLock<Meters> = LazyLock::new(Meters::default);
 const CODES: usize = 32;
 const SHEDDING_IS_NEWS_FOR: Duration = Duration::from_secs(10);
 
+/// Whose message could not be read.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Source {
+    Replica,
+    Gateway,
+}
+
 #[derive(Default)]
 pub(crate) struct Meters {
+    /// By [`Source`].
+    dropped: [AtomicU64; 2],
     requests: [Histogram; Operation::ALL.len()],
     stages: [Histogram; Stage::ALL.len()],
     refusals: [AtomicU64; CODES],
@@ -71,6 +80,17 @@ impl Meters {
         for (histogram, (duration, count)) in self.requests.iter().zip(runs).filter(|(_, (_, count))| *count > 0) {
             histogram.observe_many(duration, count);
         }
+    }
+
+    pub(crate) fn note_dropped(&self, from: Source) {
+        let count = self.dropped[from as usize].fetch_add(1, Relaxed) + 1;
+        if count.is_power_of_two() {
+            tracing::warn!(?from, count, "dropped a message that this release cannot read; finish any upgrade");
+        }
+    }
+
+    pub(crate) fn dropped(&self, from: Source) -> u64 {
+        self.dropped[from as usize].load(Relaxed)
     }
 
     pub(crate) fn note_refusal(&self, problem: &Problem) {

@@ -1,8 +1,9 @@
 //! One TCP connection between two replicas: a greeting, and then checksummed frames.
 //!
-//! Two releases must be able to run side by side. So the greeting settles on the highest version that both speak, and
-//! within a version a reader ignores a kind of message that it does not know, and any bytes after a message's end.
-//! A new message, or a field at the end of one, therefore needs no new version if it is harmless to miss.
+//! Releases run side by side during an upgrade, and fields are known only by their positions. So no message ever gains,
+//! loses or changes one: a newer reader could not decode what an older replica sends. There are two ways to say more.
+//! A heartbeat takes [`Tagged`](gavel_core::Tagged) fields. And a new kind of message may go at the end of its enum: an
+//! older reader drops and counts it, so unless it is harmless to miss, it is sent only once the cluster version allows.
 
 use std::{
     io::{self, Read},
@@ -12,7 +13,7 @@ use std::{
 };
 
 use gavel_core::{
-    Lineage, ReplicaId,
+    ClusterVersion, Lineage, ReplicaId,
     consensus::{Member, OVERSIZED_BYTES},
 };
 use gavel_storage::frame;
@@ -22,11 +23,12 @@ use socket2::{Domain, Socket, TcpKeepalive, Type};
 use super::pipe::Pipe;
 use crate::{
     group::{self, Group},
+    meters::{METERS, Source},
     tcp,
 };
 
-/// The versions of the replicas' protocol that this build speaks.
-const VERSIONS: RangeInclusive<u32> = 10..=10;
+/// The versions of the replicas' protocol that this build speaks. What it may say follows the cluster version.
+const VERSIONS: RangeInclusive<u32> = 11..=11;
 const FRAME_BYTES: usize = 32 << 20;
 /// The room for a frame starts at this, and doubles as it is filled. So a length alone takes no memory.
 const FIRST_ROOM_BYTES: usize = 4 << 10;
@@ -56,6 +58,9 @@ struct Greeting {
     address: String,
     to: ReplicaId,
     purpose: Purpose,
+    /// The cluster version, as far as the dialler has applied the log, and the newest that it supports.
+    version: ClusterVersion,
+    newest_version: ClusterVersion,
 }
 
 pub(super) struct Link {
@@ -114,7 +119,16 @@ impl Link {
         let mut link = Self::new(Pipe::dial(socket.into(), group.trust.as_ref(), &member.name)?);
         link.queue(&VERSIONS);
         let (name, address) = (group.own.name.to_string(), group.own.address.to_string());
-        link.send(&Greeting { cluster: group.cluster.clone(), lineage: group.lineage(), name, address, to, purpose })?;
+        link.send(&Greeting {
+            cluster: group.cluster.clone(),
+            lineage: group.lineage(),
+            name,
+            address,
+            to,
+            purpose,
+            version: group.version(),
+            newest_version: ClusterVersion::NEWEST,
+        })?;
         let refused = |why| io::Error::new(io::ErrorKind::InvalidInput, why);
         let version = link.receive::<Result<u32, String>>()?.map_err(refused)?;
         negotiate(VERSIONS, version..=version).map_err(refused)?;
@@ -122,10 +136,17 @@ impl Link {
         Ok(link)
     }
 
-    pub(super) fn answer(socket: TcpStream, group: &Group) -> io::Result<(Self, ReplicaId, Purpose)> {
+    /// `on_outdated` is told if a member says that the cluster's version is beyond this build's.
+    pub(super) fn answer(
+        socket: TcpStream,
+        group: &Group,
+        on_outdated: impl FnOnce(ClusterVersion),
+    ) -> io::Result<(Self, ReplicaId, Purpose)> {
         let mut link = Self::new(Pipe::answer(socket, group.trust.as_ref())?);
         let greeting = match negotiate(VERSIONS, link.receive()?) {
-            Ok(version) => link.receive::<Greeting>()?.check(group, &link.pipe).map(|greeting| (version, greeting)),
+            Ok(version) => {
+                link.receive::<Greeting>()?.check(group, &link.pipe, on_outdated).map(|greeting| (version, greeting))
+            }
             Err(why) => Err(why),
         };
         link.send(&greeting.as_ref().map(|(version, _)| version))?;
@@ -171,7 +192,7 @@ impl Link {
         self.receive_if_known(drop)?.ok_or_else(garbled)
     }
 
-    /// Returns `None` for a frame that is intact, but holds something that this release does not know.
+    /// Returns `None` for a frame that is intact, but is empty or holds something that this release does not know.
     ///
     /// While a frame is slow to arrive, `on_progress` is given its length now and then, if more of it has.
     pub(super) fn receive_if_known<T: DeserializeOwned>(
@@ -203,7 +224,11 @@ impl Link {
                 on_progress(length);
             }
         }
-        decode(&self.incoming[..length])
+        let value = decode(&self.incoming[..length])?;
+        if value.is_none() && length > frame::HEADER_BYTES {
+            METERS.note_dropped(Source::Replica);
+        }
+        Ok(value)
     }
 }
 
@@ -229,7 +254,7 @@ fn negotiate(ours: RangeInclusive<u32>, theirs: RangeInclusive<u32>) -> Result<u
 
 impl Greeting {
     /// The error is for the dialler's log.
-    fn check(self, group: &Group, pipe: &Pipe) -> Result<Self, String> {
+    fn check(self, group: &Group, pipe: &Pipe, on_outdated: impl FnOnce(ClusterVersion)) -> Result<Self, String> {
         if !pipe.may_be(&self.name) {
             Err(format!("it was shown a certificate that is not {}'s; check --certs", self.name))
         } else if self.cluster != group.cluster {
@@ -241,6 +266,17 @@ impl Greeting {
                  a replica that joins a running cluster needs an empty directory, and no `gavel cluster init`. \
                  An empty one keeps to whichever calls it first; if that was the wrong one, empty it again"
                 .into())
+        } else if self.version > ClusterVersion::NEWEST {
+            if group.has_member(group::id_of(&self.name)) && !matches!(self.purpose, Purpose::Probe) {
+                on_outdated(self.version);
+            }
+            Err(format!("the cluster is at {}; upgrade gavel on {}", self.version.beyond_this_build(), group.own.name))
+        } else if self.newest_version < group.version() {
+            let (version, Self { name, newest_version, .. }) = (group.version(), self);
+            Err(format!(
+                "the cluster is at cluster version {version}, and {name} supports only up to {newest_version}; upgrade \
+                 gavel on {name}"
+            ))
         } else {
             Ok(self)
         }

@@ -168,7 +168,8 @@ impl Shared {
     }
 
     fn serve(&self, socket: TcpStream, place: Place, greeted: &Semaphore) -> io::Result<()> {
-        let answered = Link::answer(socket, &self.group)?;
+        let stop = |version| _ = self.core.check::<()>(Err(gavel_storage::Error::TooOld(version)));
+        let answered = Link::answer(socket, &self.group, stop)?;
         let _counted = greeted.try_acquire().map_err(io::Error::other)?;
         drop(place);
         match answered {
@@ -274,6 +275,16 @@ mod tests {
         let first_probe_after = socket.tcp_keepalive_time().unwrap();
         let given_up_after = socket.tcp_user_timeout().unwrap().unwrap().max(socket.tcp_keepalive_interval().unwrap());
         assert!(first_probe_after + given_up_after <= Duration::from_secs(4));
+    }
+
+    #[test]
+    fn a_message_that_cannot_be_read_is_counted_and_the_link_stays_open() {
+        let (_port, dial) = listen();
+        let dropped = || crate::meters::METERS.dropped(crate::meters::Source::Replica);
+        let (mut link, before) = (dial("b"), dropped());
+        link.send(&"a later release's").unwrap();
+        until(|| dropped() > before);
+        assert!(!is_closed(&link));
     }
 
     #[test]

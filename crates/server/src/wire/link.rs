@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use gavel_core::{
-    Name, Names, SessionId,
+    Build, ClusterVersion, Name, Names, SessionId,
     handler::{Assignments, Departure, Destination, Directory, GatewayId, GatewayReport, LinkStatus, Reply, Request},
 };
 use gavel_proto::{self as proto, Code, LINK_VERSIONS, LinkHello, LinkPing, LinkReplies, LinkReply, Problem};
@@ -24,7 +24,6 @@ const REPLY_BUFFER_BYTES: usize = 32 << 10;
 /// `cluster` is this replica's.
 pub fn link_hello(hello: LinkHello, cluster: &str) -> Result<GatewayId, Problem> {
     let (lowest, highest) = (hello.lowest_version, hello.highest_version);
-    // With one version there is no choice to remember. A second needs the link to keep the one that is chosen here.
     if !(lowest..=highest).contains(LINK_VERSIONS.end()) {
         let detail = format!(
             "this replica speaks link versions {LINK_VERSIONS:?}, and the gateway {lowest}..={highest}; upgrade the \
@@ -36,7 +35,10 @@ pub fn link_hello(hello: LinkHello, cluster: &str) -> Result<GatewayId, Problem>
     let address = text("a gateway's address", &hello.address, ADDRESS_BYTES)?;
     let zone = proto::limits::check_zone(&hello.zone);
     let zone = zone.map_err(|why| Problem::new(Code::Invalid, format!("a gateway's zone {why}")))?.into();
-    Ok(GatewayId { name: name("a gateway's name", &hello.name)?, address, zone, is_embedded: false })
+    let release =
+        if hello.release.is_empty() { "unknown".into() } else { name("a gateway's release", &hello.release)? };
+    let build = Build { release, newest: ClusterVersion(hello.newest_cluster_version).max(ClusterVersion::FIRST) };
+    Ok(GatewayId { name: name("a gateway's name", &hello.name)?, address, zone, is_embedded: false, build })
 }
 
 pub fn link_ping(LinkPing { is_home, streams, delay_us, is_draining, is_congested }: LinkPing) -> Request {
@@ -85,6 +87,7 @@ impl Sender {
             zone: directory.zone.to_string(),
             destinations: directory.destinations.iter().map(destination).collect(),
             revoked: strings(&directory.revoked),
+            cluster_version: directory.cluster_version.0,
         });
         LinkReplies { status, directory, items: Vec::new() }
     }

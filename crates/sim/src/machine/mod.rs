@@ -9,7 +9,8 @@ mod threads;
 use std::time::Duration;
 
 use gavel_core::{
-    BootId, Input, KeyId, Now, Position, Record, Replica, ReplicaId, Secret, Settings, Snapshot, UnixMillis,
+    BootId, ClusterVersion, Input, KeyId, Now, Position, Record, Replica, ReplicaId, Secret, Settings, Snapshot,
+    UnixMillis,
     consensus::{Assurance, Generation, Identity, Place, Roster, Standing},
 };
 use gavel_storage::{Error, Result, Start, generations, recover, snapshot};
@@ -70,6 +71,8 @@ pub(crate) struct Machine {
     /// A bit has been flipped, and may not have been noticed yet. This too counts as a lost disk.
     has_rot: bool,
     pub(crate) is_stopping: bool,
+    /// The newest cluster version that the binary of its next start supports.
+    pub(crate) newest_version: ClusterVersion,
 }
 
 impl Machine {
@@ -105,6 +108,7 @@ impl Machine {
             may_be_damaged: !is_founder,
             has_rot: false,
             is_stopping: false,
+            newest_version: ClusterVersion::NEWEST,
         }
     }
 
@@ -214,6 +218,10 @@ impl Machine {
             self.is_deluded = false;
             env.referee.count("directories that were left found out");
         }
+        if process.replica().unsupported_version().is_some() {
+            env.referee.count("old binaries stopped by the log");
+            return self.crash(Loss::Nothing, env);
+        }
         if process.replica().was_set_back() {
             env.referee.count("processes that were set back stopped");
             return self.come_back_soon(Loss::Nothing, env);
@@ -238,6 +246,10 @@ impl Machine {
     }
 
     fn try_start(&mut self, env: &mut Env) -> Result<()> {
+        if self.storage.version_mark > self.newest_version {
+            env.referee.count("old binaries stopped by the mark");
+            return Ok(());
+        }
         let (snapshot, marks) = snapshot::load(&self.storage.root)?;
         let generations = generations::load(&self.storage.root)?;
         // An operator who says that a disk is current is right.
@@ -274,12 +286,14 @@ impl Machine {
             address,
             zone,
             secret: Secret(self.boot.0),
+            newest_version: self.newest_version,
             ..env.profile.draw_replica_settings(&mut env.random)
         };
         tracing::info!(replica = self.index, ?settings);
         env.referee.note_settings(self.index, &settings);
-        let threads =
+        let mut threads =
             threads::Threads::new(Replica::new(&identity, settings, recovered.contents, snapshot, self.now(env)));
+        threads.replica.part.handle(Input::VersionMarked(self.storage.version_mark));
         env.referee.log.inspect(self.index, threads.inspect(), true);
         let process = self.process.insert(Process::new(self.index, threads, recovered.log, entries, env));
         if moved == Some(Move::ByVouchedCopy) {

@@ -264,7 +264,7 @@ impl Process {
         }
     }
 
-    fn do_chores(&mut self, storage: &Storage, env: &mut Env) -> Result<()> {
+    fn do_chores(&mut self, storage: &mut Storage, env: &mut Env) -> Result<()> {
         for chore in self.chores.take_due(env.now) {
             if let Output::ReadLog { from, through } = chore {
                 let entries =
@@ -274,6 +274,9 @@ impl Process {
                     })?;
                 env.referee.count("reads of old log");
                 self.post(Input::LogRead(entries), env);
+            } else if let Output::MarkVersion(version) = chore {
+                storage.version_mark = version;
+                self.post(Input::VersionMarked(version), env);
             } else if let Output::Trim { snapshot, wanted_after } = chore {
                 let segments = self.log.trim(snapshot, wanted_after);
                 let segments = self.log.reuse(segments);
@@ -535,7 +538,9 @@ impl Process {
             }
             Output::Write(number, write) => self.writes.push((number, write), disk, env),
             Output::SaveGenerations(newest) => self.unsaved_generations = Some(newest),
-            Output::ReadLog { .. } | Output::Trim { .. } => self.chores.push(output, disk + env.profile.chore, env),
+            Output::ReadLog { .. } | Output::Trim { .. } | Output::MarkVersion(_) => {
+                self.chores.push(output, disk + env.profile.chore, env)
+            }
             Output::FetchSnapshot { from, need } => {
                 env.referee.count(if need == Need::Shortcut { "shortcuts begun" } else { "fetches begun" });
                 let (to, run, delay) = (self.machine, env.runs[self.machine], env.latency(disk * 8));

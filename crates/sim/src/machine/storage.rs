@@ -1,7 +1,7 @@
 //! All that outlives a replica's process.
 
 use gavel_core::{
-    Epoch, Position, ReplicaId, Snapshot,
+    ClusterVersion, Epoch, Position, ReplicaId, Snapshot,
     consensus::{Caveats, Entry, Generation, HardState, Place, Standing, Stored, Write},
 };
 use gavel_storage::{Disk, KeyStore, Recovered, Result, Seal, Start, generations, log::Limits, recover, snapshot};
@@ -16,6 +16,7 @@ pub(crate) struct Storage {
     /// Where the snapshot is.
     pub(crate) root: SimDisk,
     pub(crate) place: Place,
+    pub(crate) version_mark: ClusterVersion,
     pub(super) keys: SimDisk,
     /// A bit of its keys has been flipped, or its snapshot replaced.
     pub(super) may_have_damaged_keys: bool,
@@ -31,6 +32,7 @@ impl Storage {
             log: SimDisk::new(&seal, fuse),
             root: SimDisk::new(&seal, fuse),
             place,
+            version_mark: ClusterVersion::FIRST,
             keys: SimDisk::new(&seal, fuse),
             may_have_damaged_keys: false,
             key_store: None,
@@ -82,6 +84,7 @@ impl Storage {
             log: self.log.copy(),
             root: self.root.copy(),
             place: self.place,
+            version_mark: self.version_mark,
             keys: self.keys.copy(),
             may_have_damaged_keys: self.may_have_damaged_keys,
             key_store: None,

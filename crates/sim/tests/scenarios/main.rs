@@ -18,6 +18,7 @@ mod short_leases;
 mod sick_disks;
 mod slowness;
 mod truncation;
+mod versions;
 mod with_random_faults;
 mod zones;
 

@@ -371,7 +371,9 @@ fn restoring_a_chain_takes_no_room_for_keys_that_had_expired_by_its_end() {
     // The second backup holds none of the first's timed keys, and the fourth needs some of the second's.
     for range in [0..200, 200..1600, 1600..1700, 1700..2000] {
         let (keys, mut file) = (finish_and_expire(&store, &records[range]), Vec::new());
-        let mut writer = backup::Writer::new(&mut file, &backup::Header { marks: keys.marks.clone(), base }).unwrap();
+        let mut writer =
+            backup::Writer::new(&mut file, Default::default(), &backup::Header { marks: keys.marks.clone(), base })
+                .unwrap();
         for piece in keys.spans_after(base).unwrap().unwrap().iter().flat_map(Span::pieces) {
             writer.add(piece.clone(), store.pages(&piece).unwrap()).unwrap();
         }

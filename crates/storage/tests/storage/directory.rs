@@ -3,7 +3,7 @@
 use std::{fs, path::Path};
 
 use gavel_core::{UnixMillis, consensus::Standing};
-use gavel_storage::{DataDirectory, Error, FORMAT, Result, WitnessPlace};
+use gavel_storage::{DataDirectory, Error, Result, WitnessPlace};
 
 use crate::{
     machine::{Machine, edit, owner, rot_last_byte},
@@ -51,7 +51,7 @@ fn the_list_of_replicas_cannot_change() {
 #[test]
 fn a_newer_format_is_refused() {
     let machine = Machine::formatted();
-    let identity = format!("format {}\ncluster tallow\nreplica replica-1\n", FORMAT + 1);
+    let identity = format!("format {}\ncluster tallow\nreplica replica-1\n", gavel_core::ClusterVersion::NEWEST.0 + 1);
     fs::write(machine.data().join("identity"), identity).unwrap();
     assert_unusable(machine.lock(), "upgrade gavel");
 }

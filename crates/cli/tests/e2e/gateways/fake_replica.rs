@@ -73,6 +73,7 @@ fn odd_frame(requests: LinkRequests, real_replica: &str, random: &mut Rng, answe
     let ids = requests.items.iter().flat_map(|item| [item.id; 3]).chain([0, last_id - 1, last_id + 1, u64::MAX]);
     let items = ids.map(|id| odd_reply(id, random)).collect();
     let directory = Directory {
+        cluster_version: 5,
         zone: String::new(),
         destinations: Vec::new(),
         version: random.u32(..3),

@@ -76,6 +76,8 @@ impl Link {
 fn hello(cluster: &Cluster) -> LinkHello {
     let cluster = cluster.authority().cluster().into();
     LinkHello {
+        release: "test".into(),
+        newest_cluster_version: 5,
         lowest_version: 1,
         highest_version: 1000,
         cluster,

@@ -83,6 +83,7 @@ const HTTP: &[(&str, &str, Need)] = &[
     ("DELETE", "/v1/schedules/{name}", Need::Steer),
     ("GET", "/v1/epochs", Need::View),
     ("GET", "/v1/cluster", Need::View),
+    ("POST", "/v1/cluster/upgrade", Need::Operate),
     ("GET", "/v1/activity", Need::View),
     ("GET", "/metrics", Need::View),
 ];
@@ -132,6 +133,7 @@ const GRPC: &[(&str, Need)] = &[
     ("/gavel.v1.Gavel/AddReplica", Need::Operate),
     ("/gavel.v1.Gavel/RemoveReplica", Need::Operate),
     ("/gavel.v1.Gavel/MoveLeadership", Need::Operate),
+    ("/gavel.v1.Gavel/UpgradeCluster", Need::Operate),
     ("/gavel.v1.Gavel/Backup", Need::Operate),
     ("/gavel.v1.Gavel/Settle", Need::Operate),
     ("/gavel.v1.Gavel/Reopen", Need::Operate),
@@ -202,6 +204,8 @@ pub(crate) fn is_proxied_write(path: &str) -> bool {
         "/gavel.v1.Gavel/AbortTransaction",
         "/v1/shards/{name}",
         "/gavel.v1.Gavel/RemoveShard",
+        "/v1/cluster/upgrade",
+        "/gavel.v1.Gavel/UpgradeCluster",
         "/gavel.v1.Gavel/ReportTrouble",
     ]
     .contains(&path)

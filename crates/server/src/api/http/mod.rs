@@ -6,6 +6,7 @@ mod monitor;
 mod queues;
 mod schedules;
 mod stuck;
+mod upgrade;
 mod workers;
 
 use std::sync::Arc;
@@ -62,6 +63,7 @@ pub(super) fn replica_routes(service: Arc<Service>, monitor: Arc<Monitor>) -> Ro
         .merge(monitor::router().with_state(monitor))
         .merge(schedules::router())
         .merge(stuck::router())
+        .merge(upgrade::router())
         .with_state(service)
 }
 

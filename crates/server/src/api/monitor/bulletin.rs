@@ -6,7 +6,7 @@ use gavel_proto::{Condition, GatewayView, ReplicaView, Role};
 use prost::Message;
 
 use super::{Glance, Monitor};
-use crate::meters::{METERS, Operation};
+use crate::meters::{METERS, Operation, Source};
 
 /// Protobuf, so that replicas of different versions can show one another during an upgrade.
 #[derive(Clone, Message)]
@@ -62,6 +62,7 @@ impl Bulletin {
             lag_ms: load.lag.map(|lag| lag.as_millis() as u64),
             streams: status.streams,
             version: Some(env!("CARGO_PKG_VERSION").into()),
+            newest_cluster_version: Some(status.newest_cluster_version),
             started_at_ms: Some(monitor.started_at_ms),
             disk_free_bytes: space.map(|space| space.free_bytes),
             disk_size_bytes: space.map(|space| space.size_bytes),
@@ -82,7 +83,8 @@ impl Bulletin {
 
 impl Heard {
     pub(super) fn decode(carried: &gavel_core::Bulletin) -> Option<Self> {
-        let bulletin = Bulletin::decode(carried.contents.clone()).ok()?;
+        let bulletin =
+            Bulletin::decode(carried.contents.clone()).inspect_err(|_| METERS.note_dropped(Source::Replica)).ok()?;
         Some(Self { bulletin, is_in_touch: carried.is_in_touch, is_serving: carried.is_serving })
     }
 }

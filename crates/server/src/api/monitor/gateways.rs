@@ -20,6 +20,8 @@ pub(in crate::api) fn linked(replica: &Replica, own_name: &str) -> Vec<GatewayVi
         delay_ms: report.delay.as_micros() as f64 / 1000.0,
         draining: report.is_draining,
         silent: is_silent,
+        version: id.build.release.into(),
+        newest_cluster_version: id.build.newest.0,
     };
     merge(replica.gateways().into_iter().filter(|gateway| !gateway.id.is_embedded).map(view))
 }

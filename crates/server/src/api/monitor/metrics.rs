@@ -17,6 +17,7 @@ use prometheus_client::{collector::Collector, encoding::DescriptorEncoder, metri
 use super::{
     Glance, Monitor,
     listings::{Shards, attachments},
+    versions,
     words::{Quorum, is_stalled, owed_for_ms},
     zones,
 };
@@ -173,6 +174,9 @@ impl Scrape {
         let status = &self.glance.status;
         let identity = [("cluster_id", &*status.cluster), ("replica", &status.name), ("version", env!("CARGO_PKG_VERSION"))];
         page.info("gavel_build_info", identity)?;
+        page.gauge("gavel_cluster_version", "The cluster version that is in force.", status.cluster_version)?;
+        let builds = versions::builds(&self.replicas, &status.gateways).len();
+        page.gauge("gavel_releases", "Different releases among the replicas and gateways in touch.", builds as u64)?;
         page.gauge("gavel_leader", "Whether this replica leads.", u64::from(status.role() == Role::Leader))?;
         page.gauge("gavel_serving", "Whether this replica takes requests.", u64::from(status.unavailable.is_none()))?;
         let count = |condition| self.replicas.iter().filter(|replica| replica.condition() == condition).count() as u64;

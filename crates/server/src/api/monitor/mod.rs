@@ -13,6 +13,7 @@ mod listings;
 pub(super) mod metrics;
 mod roster;
 mod survey;
+mod versions;
 mod words;
 mod zones;
 
@@ -229,11 +230,13 @@ impl Monitor {
             cluster: status.cluster.clone(),
             seen_by: status.name.clone(),
             seen_at_ms: now_ms(),
+            cluster_version: status.cluster_version,
             takes_writes,
             summary: words::summary(&status.name, &replicas, takes_writes),
             warnings: words::replica_warnings(&replicas)
                 .chain(status.closed.then(|| words::CLOSED.into()))
                 .chain(zones::warning(&replicas))
+                .chain(versions::warning(status.cluster_version, &replicas, &gateways))
                 .chain(gateways::warnings(&gateways))
                 .chain(memory.shard_warnings.sentences())
                 .collect(),

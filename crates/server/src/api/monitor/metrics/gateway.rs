@@ -6,7 +6,13 @@ use gavel_gateway::{LinkStats, Stats};
 use prometheus_client::{collector::Collector, encoding::DescriptorEncoder};
 
 use super::{Page, Process, render};
-use crate::{GatewayConfig, api::monitor::now_ms, gateway::GatewayHandle, meters::system, trust::Trust};
+use crate::{
+    GatewayConfig,
+    api::monitor::now_ms,
+    gateway::GatewayHandle,
+    meters::{METERS, Source, system},
+    trust::Trust,
+};
 
 /// The whole of `/metrics`, for a gateway that runs by itself.
 pub(in crate::api) struct GatewayMetrics {
@@ -80,6 +86,8 @@ pub(super) fn encode(stats: &Stats, page: &mut Page) -> fmt::Result {
 
     let counters = &stats.counters;
     page.counter("gavel_gateway_frames", "Frames sent to replicas.", counters.frames)?;
+    let dropped = [("replica", METERS.dropped(Source::Replica) + counters.unreadable_replies), ("gateway", METERS.dropped(Source::Gateway))];
+    page.counters("gavel_messages_dropped", "Messages that this release cannot read.", "from", dropped)?;
     let changes = [("failed", counters.homes_failed), ("slow", counters.homes_slow), ("balance", counters.homes_balanced)];
     page.counters("gavel_gateway_home_changes", "Times that it has left its home replica.", "why", changes)?;
 

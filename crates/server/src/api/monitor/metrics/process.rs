@@ -25,6 +25,7 @@ impl Process {
     pub(super) fn encode(&self, page: &mut Page) -> fmt::Result {
         let refusals = METERS.refusals().map(|(code, count)| (code.name(), count));
         page.counters("gavel_refusals", "Requests that this process refused.", "code", refusals)?;
+        page.gauge("gavel_newest_cluster_version", "The newest cluster version that this binary supports.", gavel_core::ClusterVersion::NEWEST.0)?;
         page.gauge("gavel_connections", "Open connections to the API port.", METERS.connections.load(Relaxed))?;
         page.gauge("gavel_connection_limit", "The most that it takes.", METERS.connection_limit.load(Relaxed))?;
         page.counter("gavel_connections_refused", "Connections closed at that limit.", METERS.connections_refused.load(Relaxed))?;
