@@ -2,6 +2,8 @@
 //!
 //! The definitions, with their documentation, are in `proto/`.
 
+include!(concat!(env!("OUT_DIR"), "/job_options.rs"));
+
 mod builders;
 pub mod json;
 pub mod limits;

@@ -112,6 +112,7 @@ impl World {
             retry_of: None,
             run_at: None,
             concurrency: None,
+            options: Default::default(),
         };
         ScheduleSpec {
             cron: format!("*/{} * * * * *", random.u8(1..=2)).into(),

@@ -62,6 +62,7 @@ fn spec(shape: &str, number: u64, count: u64) -> JobSpec {
         retry_of: None,
         run_at: None,
         concurrency: None,
+        options: Default::default(),
     };
     let until_full = Duration::from_millis(count / JOBS_PER_ENTRY - number / JOBS_PER_ENTRY + 3000);
     let mut share = |key: u64, queue: u64| {

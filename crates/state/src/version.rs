@@ -54,11 +54,11 @@ impl Order {
     pub fn version(&self) -> ClusterVersion {
         match self {
             Self::Once(_, order) => order.version(),
+            Self::Schedule(change) => change.spec.as_ref().map(|spec| spec.job.options.version()).unwrap_or_default(),
             Self::Revoke(_)
             | Self::Add { .. }
             | Self::Remove(_)
             | Self::Lead(_)
-            | Self::Schedule(_)
             | Self::Abort(..)
             | Self::RemoveShard(..)
             | Self::NoteTrouble(..)

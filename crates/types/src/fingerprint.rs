@@ -6,7 +6,8 @@
 //! stands. Covering too much is the worse mistake, since a caller who is refused may do the work again under a new key.
 //!
 //! Each struct is taken apart without `..`, so a new field does not compile until it is put in or left out here.
-//! Fingerprints are stored with finished keys, so a change here is a change of the storage format.
+//! Fingerprints are stored with finished keys, some for good, so a request's must never change. An option counts only
+//! when it is set, which leaves the fingerprints of all earlier requests as they were.
 //! `docs/guarantees.md` states the same rule for users.
 
 use std::borrow::Cow;
@@ -124,7 +125,8 @@ impl Keyed<TransactionSpec> {
 
 impl Fingerprinted for JobSpec {
     fn fingerprint(&self) -> Fingerprint {
-        let Self { queue, payload, priority, timeout, retries, retry_of, run_at, concurrency, delay: _ } = self;
+        let Self { queue, payload, priority, timeout, retries, retry_of, run_at, concurrency, options, delay: _ } =
+            self;
         let mut fields = Fields::new();
         fields.add(queue);
         fields.add_payload(payload);
@@ -133,7 +135,9 @@ impl Fingerprinted for JobSpec {
         fields.add(retries);
         fields.add(retry_of);
         // A request without these has the fingerprint that format 4 stored for it.
-        if run_at.is_some() || concurrency.is_some() {
+        if !options.is_empty() {
+            fields.add(&(run_at, concurrency, options));
+        } else if run_at.is_some() || concurrency.is_some() {
             fields.add(&(run_at, concurrency));
         }
         fields.finish()
@@ -194,7 +198,7 @@ mod tests {
     use std::{collections::HashSet, time::Duration};
 
     use super::*;
-    use crate::{Concurrency, Retries, Token, Trace, UnixMillis};
+    use crate::{ClusterVersion, Concurrency, Retries, Tag, Tagged, Token, Trace, UnixMillis};
 
     const SECOND: Duration = Duration::from_secs(1);
 
@@ -212,6 +216,7 @@ mod tests {
             retry_of: None,
             run_at: None,
             concurrency: None,
+            options: Default::default(),
         };
         let part = |shard: &str| PartSpec { shard: shard.into(), payload: "[1,2]".into() };
         let completion = Completion { job: KeyId::new(Kind::Job, "done"), token: Token(1), result: "{}".into() };
@@ -226,6 +231,10 @@ mod tests {
             job.fingerprint = job.spec.fingerprint();
         }
         spec.fingerprint().0
+    }
+
+    fn option(number: u32, value: u64) -> Tagged {
+        Tagged::default().with(&Tag::new(ClusterVersion(6), number), Some(value))
     }
 
     #[test]
@@ -266,6 +275,9 @@ mod tests {
             |spec| spec.jobs[0].spec.concurrency = Some(Box::new(Concurrency { key: "a".into(), limit: 1 })),
             |spec| spec.jobs[0].spec.concurrency = Some(Box::new(Concurrency { key: "a".into(), limit: 2 })),
             |spec| spec.jobs[0].spec.concurrency = Some(Box::new(Concurrency { key: "b".into(), limit: 1 })),
+            |spec| spec.jobs[0].spec.options = option(14, 0),
+            |spec| spec.jobs[0].spec.options = option(14, 1),
+            |spec| spec.jobs[0].spec.options = option(15, 0),
             |spec| spec.completes = None,
             |spec| spec.completes.as_mut().unwrap().job = KeyId::new(Kind::Job, "other"),
             |spec| spec.completes.as_mut().unwrap().token = Token(2),

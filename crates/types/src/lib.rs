@@ -4,6 +4,7 @@ mod archive;
 mod detail;
 mod fingerprint;
 mod ids;
+pub mod job_options;
 mod key;
 mod log;
 mod model;

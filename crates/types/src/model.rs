@@ -87,6 +87,9 @@ pub struct JobSpec {
     pub run_at: Option<UnixMillis>,
     #[serde(default)]
     pub concurrency: Option<Box<Concurrency>>,
+    /// See [`job_options`](crate::job_options). A further field here would make stored jobs unreadable.
+    #[serde(default)]
+    pub options: crate::Tagged,
 }
 
 /// Jobs that share a `key`, on any queue, start in the order saved, each once fewer than its `limit` hold the key.

@@ -152,7 +152,26 @@ pub struct Template {
     /// Never start it a second time. If its worker vanishes, it ends as lost
     #[arg(long, conflicts_with_all = ["max_attempts", "backoff"])]
     at_most_once: bool,
+
+    #[command(flatten)]
+    options: TaggedOptions,
 }
+
+macro_rules! flags {
+    ($($doc:literal $name:ident $constant:ident: $type:ty,)*) => {
+        #[derive(clap::Args)]
+        struct TaggedOptions {
+            $(#[arg(long, help = $doc)] $name: Option<$type>,)*
+        }
+
+        impl TaggedOptions {
+            fn into_spec(self) -> JobSpec {
+                JobSpec { $($name: self.$name,)* ..JobSpec::default() }
+            }
+        }
+    };
+}
+gavel_sdk::proto::with_tagged_job_options!(flags);
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum Wait {
@@ -261,7 +280,6 @@ impl Draft {
 impl Template {
     pub fn into_spec(self) -> Result<JobSpec, Problem> {
         Ok(JobSpec {
-            key: String::new(),
             queue: self.queue,
             payload: self.encoding.read(&self.payload)?,
             priority: self.priority,
@@ -270,10 +288,9 @@ impl Template {
             max_attempts: self.max_attempts,
             backoff_ms: self.backoff.map(millis),
             at_most_once: self.at_most_once,
-            traceparent: String::new(),
-            run_at_ms: None,
             concurrency_key: self.concurrency_key,
             concurrency_limit: self.concurrency_limit,
+            ..self.options.into_spec()
         })
     }
 }

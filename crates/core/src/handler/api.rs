@@ -248,6 +248,15 @@ impl Action {
         }
     }
 
+    /// The oldest cluster version that can apply its command.
+    pub(super) fn version(&self) -> crate::ClusterVersion {
+        match self {
+            Self::Read | Self::Cancel | Self::Resolve(_) => crate::ClusterVersion::FIRST,
+            Self::Begin(_) => self.jobs().iter().map(|job| job.spec.options.version()).max().unwrap_or_default(),
+            Self::Enqueue(job) | Self::Retry(job, _) => job.spec.options.version(),
+        }
+    }
+
     /// Those that its transaction would enqueue.
     pub(super) fn jobs(&self) -> &[Keyed<JobSpec>] {
         if let Self::Begin(transaction) = self { &transaction.spec.jobs } else { &[] }

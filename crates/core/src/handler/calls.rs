@@ -166,6 +166,9 @@ impl Handler {
     }
 
     pub(super) fn take_call(&mut self, id: u64, caller: CallerId, call: Call) {
+        if let Err(why) = self.view.versions().require(call.action.version()) {
+            return self.frames.send(id, Reply::Refused(why));
+        }
         if !self.has_room_for(&call) {
             return self.frames.send(id, Reply::Refused(too_many_requests()));
         }

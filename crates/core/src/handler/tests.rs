@@ -60,6 +60,7 @@ fn job(key: &str, payload_bytes: usize) -> Keyed<JobSpec> {
         retry_of: None,
         run_at: None,
         concurrency: None,
+        options: Default::default(),
     };
     Keyed::new(Kind::Job, key.into(), spec)
 }

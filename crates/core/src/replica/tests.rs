@@ -101,6 +101,7 @@ fn enqueue(n: u64, until: Milestone, wait: Duration) -> Request {
         retry_of: None,
         run_at: None,
         concurrency: None,
+        options: Default::default(),
     };
     let key = n.to_string();
     let action = Action::Enqueue(Box::new(Keyed::new(Kind::Job, key.as_str().into(), spec)));

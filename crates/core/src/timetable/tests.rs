@@ -34,6 +34,7 @@ fn spec(cron: &str, missed: MissedTicks) -> ScheduleSpec {
         retry_of: None,
         run_at: None,
         concurrency: None,
+        options: Default::default(),
     };
     ScheduleSpec { cron: cron.into(), timezone: "UTC".into(), job, missed, missed_after: MINUTE }
 }

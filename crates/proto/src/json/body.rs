@@ -43,22 +43,39 @@ pub(super) fn even_if_null<'de, D: Deserializer<'de>, T: Deserialize<'de>>(value
     Deserialize::deserialize(value).map(Some)
 }
 
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Job {
-    #[serde(default, deserialize_with = "even_if_null")]
-    key: Option<Option<String>>,
-    queue: String,
-    payload: Box<RawValue>,
-    priority: Option<i32>,
-    delay_ms: Option<u64>,
-    timeout_ms: Option<u64>,
-    max_attempts: Option<u32>,
-    backoff_ms: Option<u64>,
-    at_most_once: Option<bool>,
-    run_at: Option<String>,
-    concurrency_key: Option<String>,
-    concurrency_limit: Option<u32>,
+macro_rules! job {
+    ($($doc:literal $name:ident $constant:ident: $type:ty,)*) => {
+        #[derive(Deserialize)]
+        #[serde(deny_unknown_fields)]
+        pub struct Job {
+            #[serde(default, deserialize_with = "even_if_null")]
+            key: Option<Option<String>>,
+            queue: String,
+            payload: Box<RawValue>,
+            run_at: Option<String>,
+            $($name: Option<$type>,)*
+        }
+
+        impl Job {
+            /// The name, the JSON type and the description of each member that is just as in the protocol.
+            pub fn plain_options() -> impl Iterator<Item = [&'static str; 3]> {
+                [$([stringify!($name), json_type(stringify!($type)), $doc]),*].into_iter()
+            }
+
+            fn take_plain_options(&mut self) -> proto::JobSpec {
+                proto::JobSpec { $($name: self.$name.take().map(Into::into).unwrap_or_default(),)* ..Default::default() }
+            }
+        }
+    };
+}
+with_plain_job_options!(job);
+
+fn json_type(rust_type: &str) -> &'static str {
+    match rust_type {
+        "bool" => "boolean",
+        "String" => "string",
+        _ => "integer",
+    }
 }
 
 #[derive(Deserialize)]
@@ -158,7 +175,8 @@ impl Job {
         Ok(self.spec()?.key(key))
     }
 
-    fn spec(self) -> Result<proto::JobSpec, Problem> {
+    fn spec(mut self) -> Result<proto::JobSpec, Problem> {
+        let options = self.take_plain_options();
         let key = self.key.flatten();
         if key.as_deref() == Some("") {
             return Err(Problem::empty_key());
@@ -168,16 +186,7 @@ impl Job {
             key: key.unwrap_or_default(),
             queue: self.queue,
             payload: json::payload(&self.payload)?,
-            priority: self.priority.unwrap_or_default(),
-            delay_ms: self.delay_ms.unwrap_or_default(),
-            timeout_ms: self.timeout_ms,
-            max_attempts: self.max_attempts,
-            backoff_ms: self.backoff_ms,
-            at_most_once: self.at_most_once.unwrap_or_default(),
-            traceparent: String::new(),
-            run_at_ms: None,
-            concurrency_key: self.concurrency_key,
-            concurrency_limit: self.concurrency_limit,
+            ..options
         };
         Ok(run_at.into_iter().fold(spec, proto::JobSpec::run_at))
     }

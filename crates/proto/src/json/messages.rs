@@ -80,13 +80,17 @@ object!(JobDetails, |details| { saved_at_ms, started_at_ms, finished_at_ms, erro
 
 object!(AttemptError, |failure| { attempt, at_ms, error });
 
-object!(JobSpec, |spec| {
-    queue,
-    payload => &spec.payload,
-    priority, delay_ms, timeout_ms, max_attempts, backoff_ms, at_most_once,
-    run_at: spec.run_at_ms.and_then(rfc_3339),
-    concurrency_key, concurrency_limit,
-});
+macro_rules! job_spec {
+    ($($doc:literal $name:ident $constant:ident: $type:ty,)*) => {
+        object!(JobSpec, |spec| {
+            queue,
+            payload => &spec.payload,
+            $($name,)*
+            run_at: spec.run_at_ms.and_then(rfc_3339),
+        });
+    };
+}
+with_plain_job_options!(job_spec);
 
 object!(ListJobsResponse, |list| { jobs, next_page: non_empty(&list.next_page) });
 

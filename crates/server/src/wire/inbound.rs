@@ -18,8 +18,11 @@ use gavel_proto::{
 use super::{takes, traceparent};
 
 const DEFAULT_VOTE_TIMEOUT: Duration = Duration::from_secs(30);
-const DEFAULT_ATTEMPTS: u32 = 10;
-const DEFAULT_BACKOFF: Duration = Duration::from_secs(1);
+/// A job's attempts, and its first backoff.
+const DEFAULT_RETRIES: (u32, Duration) = (10, Duration::from_secs(1));
+/// What stored fingerprints have for those two where they were left out. It stays whatever the defaults become, or an
+/// honest retry would get `key_reused` from the next release.
+const UNSET_RETRIES_IN_FINGERPRINT: (u32, Duration) = (10, Duration::from_secs(1));
 const LONGEST_MS: u64 = 10 * 366 * 86_400_000;
 /// The start of the year 3000. A later `run_at_ms` is in the wrong unit.
 const LATEST_MS: u64 = 32_503_680_000_000;
@@ -225,13 +228,18 @@ fn completion(completion: proto::Completion) -> Result<Completion> {
 }
 
 pub(super) fn job(key: Key, spec: proto::JobSpec) -> Result<Keyed<JobSpec>> {
-    let backoff = spec.backoff_ms.map_or(Ok(DEFAULT_BACKOFF), |millis| duration("backoff_ms", millis, 0))?;
-    let retries = match (spec.at_most_once, spec.max_attempts) {
-        (_, Some(0)) => return Err(invalid("max_attempts must be at least 1")),
-        (true, None | Some(1)) => Retries::AtMostOnce,
-        (true, Some(_)) => return Err(invalid("an at_most_once job has one attempt; leave out max_attempts")),
-        (false, attempts) => Retries::UpTo { attempts: attempts.unwrap_or(DEFAULT_ATTEMPTS), backoff },
+    let backoff = spec.backoff_ms.map(|millis| duration("backoff_ms", millis, 0)).transpose()?;
+    let up_to = |(attempts, first_wait): (u32, Duration)| Retries::UpTo {
+        attempts: spec.max_attempts.unwrap_or(attempts),
+        backoff: backoff.unwrap_or(first_wait),
     };
+    let [retries, retries_in_fingerprint] = match (spec.at_most_once, spec.max_attempts) {
+        (_, Some(0)) => return Err(invalid("max_attempts must be at least 1")),
+        (true, None | Some(1)) => [Retries::AtMostOnce; 2],
+        (true, Some(_)) => return Err(invalid("an at_most_once job has one attempt; leave out max_attempts")),
+        (false, _) => [DEFAULT_RETRIES, UNSET_RETRIES_IN_FINGERPRINT].map(up_to),
+    };
+    let options = super::job_options::read(&spec)?;
     let trace = traceparent::parse(&spec.traceparent);
     let spec = JobSpec {
         queue: name("queue", &spec.queue)?,
@@ -239,13 +247,17 @@ pub(super) fn job(key: Key, spec: proto::JobSpec) -> Result<Keyed<JobSpec>> {
         priority: spec.priority,
         delay: duration("delay_ms", spec.delay_ms, 0)?,
         timeout: timeout("timeout_ms", spec.timeout_ms)?,
-        retries,
+        retries: retries_in_fingerprint,
         retry_of: None,
         run_at: spec.run_at_ms.map(|millis| run_at(millis, spec.delay_ms)).transpose()?,
         concurrency: concurrency(spec.concurrency_key.as_deref(), spec.concurrency_limit)?,
+        options,
     };
     let mut job = Keyed { trace, ..Keyed::new(Kind::Job, key, spec) };
-    if retries == Retries::AtMostOnce && backoff != DEFAULT_BACKOFF {
+    job.spec.retries = retries;
+    if retries == Retries::AtMostOnce
+        && let Some(backoff) = backoff.filter(|&backoff| backoff != UNSET_RETRIES_IN_FINGERPRINT.1)
+    {
         job.fingerprint = job.fingerprint.with(&backoff);
     }
     Ok(job)

@@ -1,6 +1,7 @@
 //! Translates between the public protocol and the core. Nothing gets in without being checked here.
 
 mod inbound;
+mod job_options;
 mod link;
 mod outbound;
 pub(crate) mod schedules;

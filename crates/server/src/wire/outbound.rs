@@ -265,10 +265,10 @@ pub(crate) fn job_spec(Keyed { key, spec, .. }: Keyed<JobSpec>) -> proto::JobSpe
         max_attempts: Some(max_attempts),
         backoff_ms: backoff.map(|backoff| backoff.as_millis() as u64),
         at_most_once: spec.retries == Retries::AtMostOnce,
-        traceparent: String::new(),
         run_at_ms: spec.run_at.map(|at| at.0),
         concurrency_limit: spec.concurrency.as_ref().map(|concurrency| concurrency.limit),
         concurrency_key: spec.concurrency.map(|concurrency| concurrency.key.into_string()),
+        ..super::job_options::write(&spec.options)
     }
 }
 

@@ -238,6 +238,7 @@ impl Traffic {
             retry_of: None,
             run_at: None,
             concurrency: None,
+            options: Default::default(),
         };
         let job = Keyed::new(Kind::Job, key, spec);
         if will_run {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use gavel_types::{
-    Completion, Concurrency, Fingerprint, JobSpec, KeyId, Keyed, PartSpec, Retries, Spelling, Token, Trace,
+    Completion, Concurrency, Fingerprint, JobSpec, KeyId, Keyed, PartSpec, Retries, Spelling, Tagged, Token, Trace,
     TransactionSpec, UnixMillis,
 };
 
@@ -69,9 +69,11 @@ pub(crate) struct JobView<'a> {
 struct Controls<'a> {
     run_at: Option<UnixMillis>,
     concurrency: Option<(Text<'a>, u32)>,
+    /// The bytes of a [`Tagged`], unless it is empty.
+    options: Trailer<&'a [u8]>,
 }
 
-encode_fields!(Controls<'a> { run_at, concurrency });
+encode_fields!(Controls<'a> { run_at, concurrency, options });
 encode_fields!(Header<'a> { id, fingerprint, key, trace });
 encode_fields!(Trace { id, parent, flags });
 encode_fields!(TransactionView<'a> { header, body });
@@ -167,9 +169,12 @@ impl<'a> JobView<'a> {
             ref retry_of,
             run_at,
             ref concurrency,
+            ref options,
         } = job.spec;
         let concurrency = concurrency.as_ref().map(|it| (it.key.as_str().into(), it.limit));
-        let controls = (run_at.is_some() || concurrency.is_some()).then_some(Controls { run_at, concurrency });
+        let options = Trailer(Some(options.bytes()).filter(|bytes| !bytes.is_empty()));
+        let has_controls = run_at.is_some() || concurrency.is_some() || options.0.is_some();
+        let controls = has_controls.then_some(Controls { run_at, concurrency, options });
         Self {
             header: Header::of(job),
             has_unusual_case: Spelling::Standard.of(&job.key) != job.key.as_str(),
@@ -193,6 +198,11 @@ impl<'a> JobView<'a> {
         self.controls.0?.concurrency
     }
 
+    /// What a [`JobOption`](gavel_types::job_options::JobOption)'s tag is read from.
+    pub(crate) fn options(&self) -> &'a [u8] {
+        self.controls.0.and_then(|controls| controls.options.0).unwrap_or_default()
+    }
+
     /// For a job that no entry holds in this form.
     pub(crate) fn to_bytes(&self) -> Bytes {
         let mut out = Vec::new();
@@ -202,7 +212,8 @@ impl<'a> JobView<'a> {
 
     /// `keep` copies or shares the payload.
     pub(crate) fn into_owned(self, keep: impl FnOnce(&[u8]) -> Bytes) -> Option<Keyed<JobSpec>> {
-        let run_at = self.run_at();
+        let run_at = self.controls.0.and_then(|controls| controls.run_at);
+        let options = Tagged::from_bytes(self.options());
         let concurrency = match self.concurrency() {
             Some((key, limit)) => Some(Box::new(Concurrency { key: key.checked()?.into(), limit })),
             None => None,
@@ -214,7 +225,18 @@ impl<'a> JobView<'a> {
         };
         let queue = queue.checked()?.into();
         let payload = keep(payload);
-        header.with(JobSpec { queue, payload, priority, delay, timeout, retries, retry_of, run_at, concurrency })
+        header.with(JobSpec {
+            queue,
+            payload,
+            priority,
+            delay,
+            timeout,
+            retries,
+            retry_of,
+            run_at,
+            concurrency,
+            options,
+        })
     }
 }
 

@@ -72,6 +72,7 @@ impl Crowd {
             retry_of: None,
             run_at: None,
             concurrency: None,
+            options: Default::default(),
         };
         self.submit(Kind::Job, key, spec)
     }

@@ -412,6 +412,7 @@ pub(super) fn job_in(queue: &str) -> JobSpec {
         retry_of: None,
         run_at: None,
         concurrency: None,
+        options: Default::default(),
     }
 }
 

@@ -67,6 +67,7 @@ fn job() -> impl Strategy<Value = Keyed<JobSpec>> {
                 retries,
                 run_at,
                 concurrency,
+                options: Default::default(),
                 ..job_in(queue)
             },
         )

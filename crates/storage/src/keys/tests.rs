@@ -55,6 +55,7 @@ fn submission() -> Box<Keyed<JobSpec>> {
         retry_of: None,
         run_at: None,
         concurrency: None,
+        options: Default::default(),
     };
     Box::new(Keyed::new(Kind::Job, "job".into(), spec))
 }

@@ -89,6 +89,7 @@ pub fn job(key: &str) -> Keyed<JobSpec> {
         retry_of: None,
         run_at: None,
         concurrency: None,
+        options: Default::default(),
     };
     Keyed::new(Kind::Job, key.into(), spec)
 }

@@ -101,6 +101,10 @@ def _sendable(traceparent: str) -> str:
     return traceparent if traceparent.isascii() else ""
 
 
+# The options that came after `concurrency_limit` have the same names and types here as in the protocol.
+_PLAIN_OPTIONS = [it.name for it in pb.JobSpec.DESCRIPTOR.fields if it.number > pb.JobSpec.CONCURRENCY_LIMIT_FIELD_NUMBER]
+
+
 def write_job(job: JobSpec, message: pb.JobSpec) -> None:
     """Sets only what is not a default, since each field costs about a hundredth of a call in a batch."""
     message.key = given_key(job.key) or ""
@@ -122,6 +126,9 @@ def write_job(job: JobSpec, message: pb.JobSpec) -> None:
         message.max_attempts = job.max_attempts
     if job.backoff is not None:
         message.backoff_ms = millis(job.backoff)
+    for name in _PLAIN_OPTIONS:
+        if (value := getattr(job, name)) is not None:
+            setattr(message, name, value)
     if job.at_most_once:
         message.at_most_once = job.at_most_once
     if job.traceparent:

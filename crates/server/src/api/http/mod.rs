@@ -3,6 +3,7 @@
 mod console;
 mod extract;
 mod monitor;
+mod openapi;
 mod queues;
 mod schedules;
 mod stuck;
@@ -50,7 +51,7 @@ pub(super) fn gateway_routes(gateway: GatewayHandle) -> Router {
         .route("/v1/transactions/{key}", get(get_transaction).put(put_transaction))
         .route("/v1/jobs/{key}", get(get_job).put(put_job))
         .route("/v1/jobs/{key}/cancel", post(cancel_job))
-        .route("/openapi.json", get((json, include_str!("openapi.json"))))
+        .route("/openapi.json", get((json, openapi::DOCUMENT.as_str())))
         .merge(workers::router())
         .with_state(gateway)
         .merge(console::router())

@@ -97,6 +97,7 @@ mod tests {
             retry_of: None,
             run_at: None,
             concurrency: None,
+            options: Default::default(),
         };
         let (id, mut record) = finished_job(nth, 0);
         let Status::Job(job) = &mut record.status else { unreachable!() };

@@ -143,6 +143,7 @@ fn jobs_are_written_as_the_protocol_has_them() {
         retry_of: None,
         run_at: None,
         concurrency: None,
+        options: Default::default(),
     };
     let spec = Keyed::new(Kind::Job, "key".into(), spec);
     for (state, sent_state, result, spec, waits_for) in [
