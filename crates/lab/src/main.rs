@@ -80,6 +80,9 @@ struct RunArgs {
     /// The server's binary [default: the gavel beside this program]
     #[arg(long, env = "GAVEL_BIN")]
     gavel: Option<PathBuf>,
+    /// A later release's binary, for faults that have `binary`
+    #[arg(long)]
+    next_gavel: Option<PathBuf>,
     /// Keep the nodes' data even if the run passes
     #[arg(long)]
     keep_data: bool,
@@ -108,7 +111,7 @@ fn main() -> ExitCode {
 
 fn run(args: RunArgs) -> Result<bool> {
     let workload = Workload::read(&args.workload, &args.settings, args.scale)?;
-    run::run(workload, &args.out, args.gavel)?;
+    run::run(workload, &args.out, args.gavel, args.next_gavel)?;
     let passed = check(&args.out)?;
     if passed && !args.keep_data {
         run::remove_data(&args.out)?;

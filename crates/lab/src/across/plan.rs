@@ -65,6 +65,7 @@ impl Plan {
             let is_possible = matches!(workload.target_kind(index), Kind::Replica | Kind::Gateway)
                 && (is_slow || is_failure)
                 && fault.burst == 0
+                && fault.binary.is_none()
                 && !fault.search_disk;
             ensure!(is_possible, "only `gavel-lab run` can inject the {} at {} s", fault.action, fault.at_s);
         }

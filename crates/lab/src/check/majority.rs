@@ -36,7 +36,7 @@ impl Scene {
         for fault in faults {
             let hit = victims(fault);
             match fault.action {
-                Action::Lossy | Action::LossyPeers | Action::Replace | Action::Lead => {}
+                Action::Lossy | Action::LossyPeers | Action::Replace | Action::Lead | Action::Command => {}
                 Action::SlowCpu | Action::SlowDisk | Action::SlowLink => {}
                 Action::StallDisk => scene.stalled |= hit,
                 Action::FullDisk => scene.full |= hit,

@@ -1,6 +1,7 @@
 //! Where each node lives: its address, its files and its command line.
 
 use std::{
+    collections::BTreeSet,
     env, fs,
     net::{Ipv4Addr, SocketAddrV4, TcpListener},
     path::{Path, PathBuf},
@@ -53,6 +54,9 @@ pub struct Layout {
     /// Where the histories are until the run ends.
     pub history: PathBuf,
     gavel: PathBuf,
+    next_gavel: PathBuf,
+    /// The replicas and gateways that run it.
+    pub upgraded: BTreeSet<Node>,
     lab: PathBuf,
     cluster: String,
     /// Each run has its own 127.N.0.0/16, so that several can share a machine. One with zones has a namespace instead.
@@ -62,9 +66,12 @@ pub struct Layout {
 }
 
 impl Layout {
-    pub fn new(workload: Workload, out: &Path, gavel: Option<PathBuf>) -> Result<Self> {
+    pub fn new(workload: Workload, out: &Path, gavel: Option<PathBuf>, next_gavel: Option<PathBuf>) -> Result<Self> {
         let (lab, gavel) = (env::current_exe()?, gavel_program(gavel)?);
         ensure!(gavel.is_file(), "there is no {}; build the whole workspace, or pass --gavel", gavel.display());
+        let needs_next = workload.fault.iter().any(|fault| fault.binary.is_some());
+        ensure!(!needs_next || next_gavel.as_deref().is_some_and(Path::is_file), "this workload needs --next-gavel");
+        let next_gavel = next_gavel.unwrap_or_else(|| gavel.clone());
         let is_free = |network, port| TcpListener::bind((Ipv4Addr::new(127, network, 0, 1), port)).is_ok();
         let (network, port) = (0..100)
             .map(|_| (rand::random_range(1..255), rand::random_range(10_000..30_000)))
@@ -73,7 +80,19 @@ impl Layout {
         let cluster = format!("lab-{:016x}", rand::random::<u64>());
         let (out, scratch) = (fs::canonicalize(out)?, Path::new(SHARED_MEMORY).join(format!("gavel-{cluster}")));
         let history = if history_fits_in_memory(&workload)? { &scratch } else { &out }.join(HISTORY_FOLDER);
-        Ok(Self { workload, out, scratch, history, gavel, lab, cluster, network, port })
+        Ok(Self {
+            workload,
+            out,
+            scratch,
+            history,
+            gavel,
+            next_gavel,
+            upgraded: BTreeSet::new(),
+            lab,
+            cluster,
+            network,
+            port,
+        })
     }
 
     /// Brings the histories into the run's directory.
@@ -163,9 +182,13 @@ impl Layout {
         format!("{replica}={}:{}", self.address(replica), self.port + 1)
     }
 
+    pub fn program(&self, server: Node) -> &Path {
+        if self.upgraded.contains(&server) { &self.next_gavel } else { &self.gavel }
+    }
+
     pub fn operator_command(&self, arguments: &[String]) -> Result<Command> {
-        let mut command = Command::new(&self.gavel);
-        command.arg("cluster").args(arguments).args(["--endpoints", &self.endpoints().join(",")]);
+        let mut command = Command::new(&self.next_gavel);
+        command.args(arguments).args(["--endpoints", &self.endpoints().join(",")]);
         if let Some(authority) = Keyring::open(self.authority().as_deref())?.authority() {
             let token = authority.sign_token(Role::Admin, "operator", None)?;
             command.env("GAVEL_CA_FILE", authority.ca_file()).env("GAVEL_TOKEN", token.text);
@@ -242,7 +265,7 @@ impl Layout {
         // Nobody's list is ever brought up to date.
         let newcomer = Some(replica).filter(|replica| replica.index >= self.workload.cluster.replicas);
         let peers: Vec<_> = self.founders().chain(newcomer).map(|peer| self.peer(peer)).collect();
-        let mut command = Command::new(&self.gavel);
+        let mut command = Command::new(self.program(replica));
         command.args(["server", "--name", &replica.to_string(), "--cluster", &self.cluster]);
         command.args(["--listen", &self.endpoint(replica), "--peers", &peers.join(",")]);
         command.arg("--data").arg(self.data(replica)).arg("--witness").arg(self.witness(replica));
@@ -256,7 +279,7 @@ impl Layout {
     fn gateway_command(&self, gateway: Node) -> Result<Command> {
         // Only the founders: it must learn of any others by itself.
         let replicas: Vec<_> = self.founders().map(|founder| self.endpoint(founder)).collect();
-        let mut command = Command::new(&self.gavel);
+        let mut command = Command::new(self.program(gateway));
         command.args(["gateway", "--name", &gateway.to_string(), "--cluster", &self.cluster]);
         command.args(["--listen", &self.endpoint(gateway), "--replicas", &replicas.join(",")]);
         command.args(self.workload.gateway_flags()).args(self.workload.zone_flags(gateway));

@@ -3,14 +3,14 @@
 use anyhow::{Context, Result, ensure};
 use nix::sys::signal::Signal::{SIGCONT, SIGKILL, SIGSTOP, SIGTERM};
 
-use super::{order::Order, partition};
+use super::{binary, order::Order, partition};
 use crate::{
     clock::{self, SECOND},
     history::{Header, Injected, Record, Recorder},
     hosts::load::control::{Command, Notice},
     rig::{Rig, files, firewall::Rules},
     script::{KeyCodec, Random},
-    workload::{Action, Kind, Node},
+    workload::{Action, Binary, Kind, Node},
 };
 
 /// A fault that has been injected.
@@ -18,6 +18,7 @@ pub struct Active {
     pub injected: Injected,
     rules: Option<Rules>,
     order: Option<Order>,
+    binary: Option<Binary>,
     /// Told to stop, and not yet seen to have.
     is_stopping: bool,
 }
@@ -63,6 +64,7 @@ impl Active {
             }
             Action::Replace => order = Some(Order::replace(rig, nodes[0])?),
             Action::Lead => order = Some(Order::lead(rig, nodes[0])?),
+            Action::Command => order = Some(Order::give(rig, fault.arguments.clone())?),
             Action::StallDisk => nodes.iter().try_for_each(|&node| rig.volume(node).freeze())?,
             Action::SlowCpu | Action::SlowDisk | Action::SlowLink => {
                 nodes.iter().try_for_each(|&node| rig.member(node).slowdowns.begin(&fault))?;
@@ -85,7 +87,7 @@ impl Active {
         let is_stopping = action == Action::Stop && nodes[0].kind != Kind::Client;
         let injected =
             Injected { bitten, lifting: bitten, lifted: bitten, evidence, ..Injected::new(&fault, nodes, began) };
-        let active = Self { injected, rules, order, is_stopping };
+        let active = Self { injected, rules, order, binary: fault.binary, is_stopping };
         active.lose_witnesses(rig)?;
         Ok(active)
     }
@@ -151,6 +153,7 @@ impl Active {
                 _ if action.restarts() => member.downs -= 1,
                 _ => {}
             }
+            self.injected.evidence.extend(self.binary.map(|binary| binary::install(rig, node, binary)).transpose()?);
             if rig.member(node).downs == 0 && rig.member(node).process.is_none() {
                 rig.start(node, &[])?;
             }

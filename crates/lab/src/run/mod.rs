@@ -1,5 +1,6 @@
 //! One run from start to end: bring the cluster up, load it and hurt it, let it drain, and take it down.
 
+mod binary;
 mod inject;
 mod order;
 mod partition;
@@ -30,11 +31,11 @@ use crate::{
 };
 
 /// Leaves the histories and observations in `out`. Must be called from the main thread, before any other exists.
-pub fn run(workload: Workload, out: &Path, gavel: Option<PathBuf>) -> Result<()> {
+pub fn run(workload: Workload, out: &Path, gavel: Option<PathBuf>, next_gavel: Option<PathBuf>) -> Result<()> {
     sandbox::enter(&workload)?;
     prepare_directory(&workload, out)?;
     let progress = Progress::new(&workload);
-    let mut rig = Rig::new(Layout::new(workload, out, gavel)?)?;
+    let mut rig = Rig::new(Layout::new(workload, out, gavel, next_gavel)?)?;
     let mut observations = Observations::default();
     let outcome = exercise(&mut rig, &progress, &mut observations);
     // Even after an error, since they may explain it.

@@ -1,4 +1,4 @@
-//! A change to the group, asked for with `gavel cluster` as an operator would.
+//! A change to the cluster, asked for with `gavel` as an operator would.
 
 use anyhow::{Result, bail, ensure};
 
@@ -23,7 +23,7 @@ pub struct Order {
 
 impl Order {
     pub fn lead(rig: &Rig, successor: Node) -> Result<Self> {
-        Self::give(rig, vec!["lead".into(), successor.to_string()])
+        Self::give(rig, vec!["cluster".into(), "lead".into(), successor.to_string()])
     }
 
     pub fn replace(rig: &mut Rig, old: Node) -> Result<Self> {
@@ -33,10 +33,10 @@ impl Order {
         rig.group.retain(|&member| member != old);
         rig.start(new, &[])?;
         rig.clients.tell(|_| Command::Replaced(old.index))?;
-        Self::give(rig, vec!["replace".into(), old.to_string(), rig.layout.peer(new)])
+        Self::give(rig, vec!["cluster".into(), "replace".into(), old.to_string(), rig.layout.peer(new)])
     }
 
-    fn give(rig: &Rig, arguments: Vec<String>) -> Result<Self> {
+    pub fn give(rig: &Rig, arguments: Vec<String>) -> Result<Self> {
         Ok(Self { began: clock::now(), command: Self::spawn(rig, &arguments)?, arguments, took: None })
     }
 
@@ -49,7 +49,7 @@ impl Order {
         match self.command.exit_status() {
             Some(status) if status.success() => _ = self.took.get_or_insert(clock::now() - self.began),
             Some(status) if status.code().is_none_or(|code| code == REFUSED) => {
-                bail!("`gavel cluster` ended with {status}: {}", process::last_words(&rig.layout.operator_log()))
+                bail!("`gavel` ended with {status}: {}", process::last_words(&rig.layout.operator_log()))
             }
             Some(_) => self.command = Self::spawn(rig, &self.arguments)?,
             None => {}
@@ -68,6 +68,6 @@ impl Order {
             );
             rig.tick()?;
         }
-        Ok(format!("`gavel cluster {}` took {} ms", self.arguments.join(" "), self.took.unwrap_or_default() / 1000))
+        Ok(format!("`gavel {}` took {} ms", self.arguments.join(" "), self.took.unwrap_or_default() / 1000))
     }
 }

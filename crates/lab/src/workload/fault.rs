@@ -39,6 +39,21 @@ pub struct Fault {
     pub running_ms: u32,
     /// It stands for one fault on each replica or gateway in turn, this far apart.
     pub one_every_s: Option<f64>,
+    /// What a replica or gateway runs from its restart on.
+    pub binary: Option<Binary>,
+    /// For `command`: what follows `gavel`.
+    pub arguments: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Binary {
+    /// That of `--gavel`, which every node begins with.
+    Old,
+    /// That of `--next-gavel`.
+    Next,
+    /// The old one is tried first, and must exit because it is too old for the cluster.
+    NextOnceOldRefuses,
 }
 
 impl Default for Fault {
@@ -61,6 +76,8 @@ impl Default for Fault {
             search_disk: false,
             running_ms: 20,
             one_every_s: None,
+            binary: None,
+            arguments: Vec::new(),
         }
     }
 }
@@ -176,6 +193,8 @@ pub enum Action {
     SlowLink,
     Replace,
     Lead,
+    /// Any other command of an operator's.
+    Command,
 }
 
 impl Action {
@@ -186,7 +205,7 @@ impl Action {
 
     /// An operator asks for it, and it is never undone.
     pub fn is_order(self) -> bool {
-        matches!(self, Self::Replace | Self::Lead)
+        matches!(self, Self::Replace | Self::Lead | Self::Command)
     }
 
     pub fn needs_firewall(self) -> bool {

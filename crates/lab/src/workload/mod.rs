@@ -14,7 +14,7 @@ use std::{fs, ops::Range, path::Path};
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
-pub use fault::{Action, Fault, Kind, Node, SLOW_CPU_PERIOD_MS, Target};
+pub use fault::{Action, Binary, Fault, Kind, Node, SLOW_CPU_PERIOD_MS, Target};
 pub use mix::Mix;
 use zones::RoundTrips;
 

@@ -122,6 +122,11 @@ fn validate_fault(workload: &Workload, index: usize) -> Result<()> {
             Strand | CutLink | Hold | LossyPeers | SlowLink | SlowDisk | StallDisk | FullDisk | Corrupt
         ),
     };
+    ensure!(
+        fault.binary.is_none() || (fault.action.restarts() && matches!(kind, Kind::Replica | Kind::Gateway)),
+        "binary needs a fault that restarts a replica or a gateway"
+    );
+    ensure!(fault.arguments.is_empty() != (fault.action == Command), "do = \"command\" and arguments go together");
     ensure!(applies, "it would do nothing to a {kind}; choose another fault or target");
     ensure!(
         (1..SLOW_CPU_PERIOD_MS).contains(&fault.running_ms),
