@@ -24,6 +24,22 @@ tests:
         expr: count by (alertname) (ALERTS{alertstate="firing"})
         exp_samples: [{labels: '{alertname="GavelZoneHoldsMajority"}', value: 1}]
 
+  - name: a rolling upgrade is warned of only once it stays mixed, or is never finished
+    interval: 1m
+    input_series:
+      - {series: 'gavel_releases{job="gavel", instance="a"}', values: 2x90 1x1500}
+      - {series: 'gavel_cluster_version{job="gavel", instance="a"}', values: 5x1560 6x30}
+      - {series: 'gavel_newest_cluster_version{job="gavel", instance="a"}', values: 5x90 6x1500}
+    promql_expr_test:
+      - {eval_time: 50m, expr: 'count(ALERTS{alertstate="firing"})', exp_samples: []}
+      - eval_time: 70m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples: [{labels: '{alertname="GavelMixedVersions"}', value: 1}]
+      - eval_time: 1550m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples: [{labels: '{alertname="GavelUpgradeUnfinished"}', value: 1}]
+      - {eval_time: 1580m, expr: 'count(ALERTS{alertstate="firing"})', exp_samples: []}
+
   - name: a cluster that is gone altogether pages
     interval: 15s
     input_series:

@@ -42,6 +42,24 @@ groups:
           description: "`gavel cluster status` names the zone. Move replicas until every zone has under half of them."
           runbook_url: docs/operations.md#a-zone-holds-a-majority
 
+      - alert: GavelMixedVersions
+        expr: max by (job) (gavel_releases) > 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.job }} has run several releases for an hour"
+          description: "`gavel cluster status` says who runs which. Finish the rolling upgrade, or roll it back."
+          runbook_url: docs/operations.md#a-rolling-upgrade
+
+      - alert: GavelUpgradeUnfinished
+        expr: min by (job) (gavel_newest_cluster_version) > max by (job) (gavel_cluster_version)
+        for: 1d
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.job }} has run a new release for a day with its new features off"
+          description: "Once you will not roll back, run `gavel cluster upgrade`."
+          runbook_url: docs/operations.md#a-rolling-upgrade
+
       - alert: GavelReplicaNotServing
         expr: gavel_serving == 0 and on (job) max by (job) (gavel_serving) == 1
         for: 5m

@@ -115,6 +115,7 @@ STAGES = {
     "install": Stage("installing the SDKs from git", single("install", "bash", "-ec", INSTALL)),
     "e2e": Stage("end-to-end tests of the gavel binary", in_parts("e2e", "e2e")),
     "lab": Stage("fault workloads on real clusters", in_parts("lab", "cluster")),
+    "upgrade": Stage("a rolling upgrade under load", single("upgrade", "scripts/rolling-upgrade", "--small")),
     "regressions": Stage("reproductions of bugs", single("regressions", "regressions/run")),
     "promises": Stage("one scenario of the outside check", promises),
     "example": Stage("the shop in examples/", single("example", "env", f"GAVEL={GAVEL}", "examples/tallowbrook/run")),
@@ -133,6 +134,8 @@ def preparations(stages: list[str]) -> list[Job]:
         jobs.append(Job("build-planted-bugs", [*PLANTED, "every_bug_compiles"]))
     if set(stages) - {"lint", "deny"}:
         jobs.append(Job("build", ["cargo", "build", "--workspace", "--locked", "--bins", "--tests"]))
+    if {"fixtures", "upgrade"} & set(stages):
+        jobs.append(Job("build-next-release", ["python3", "fixtures/next_release.py"]))
     if "lint" in stages:
         # A folder of its own, since cargo locks one for as long as it builds there.
         clippy = ["cargo", "clippy", "--workspace", "--all-targets", "--locked", f"--target-dir={TARGET / 'clippy'}"]

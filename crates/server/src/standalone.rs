@@ -129,6 +129,6 @@ pub async fn run_gateway(config: GatewayConfig, shutdown: impl Future<Output = (
     tokio::select! {
         failed = api::serve_gateway(socket, gateway.clone(), dialer.clone(), loops, trust, &config) => failed,
         () = stop => Ok(()),
-        version = dialer.unsupported_version() => bail!("the cluster is at {}; upgrade gavel", version.beyond_this_build()),
+        why = dialer.too_old() => bail!(why),
     }
 }

@@ -35,8 +35,8 @@ pub(crate) struct Dialer {
     addresses: Mutex<Addresses>,
     /// The ids of the tokens that any replica has said are revoked.
     pub(crate) revoked: watch::Sender<BTreeSet<Name>>,
-    /// The cluster's version, once a replica has said that it is beyond this build's.
-    unsupported_version: watch::Sender<Option<ClusterVersion>>,
+    /// Why this gateway must stop, once a replica has said that the cluster's version is beyond this build's.
+    too_old: watch::Sender<Option<String>>,
 }
 
 #[derive(Default)]
@@ -92,7 +92,7 @@ impl Dialer {
             options,
             addresses: Mutex::default(),
             revoked: Default::default(),
-            unsupported_version: Default::default(),
+            too_old: Default::default(),
         });
         dialer.dial_new(&dialer.options.endpoints);
         Ok(dialer)
@@ -108,9 +108,9 @@ impl Dialer {
         self.addresses().linked.values().find(|linked| linked.link == best).cloned()
     }
 
-    /// Completes if the cluster turns out to be at a version that this build does not support.
-    pub(crate) async fn unsupported_version(&self) -> ClusterVersion {
-        let found = self.unsupported_version.subscribe().wait_for(Option::is_some).await.map(|version| *version);
+    /// Completes, with the reason, if the cluster turns out to be at a version that this build does not support.
+    pub(crate) async fn too_old(&self) -> String {
+        let found = self.too_old.subscribe().wait_for(Option::is_some).await.map(|why| why.clone());
         found.ok().flatten().expect("the sender is in self")
     }
 
@@ -179,8 +179,9 @@ impl Dialer {
     fn take_directory(self: &Arc<Self>, link: LinkId, address: &str, directory: &Directory) -> Result<(), Problem> {
         let version = ClusterVersion(directory.cluster_version);
         if version > ClusterVersion::NEWEST {
-            self.unsupported_version.send_replace(Some(version));
-            return Err(Problem::new(Code::Invalid, "this gateway is too old for it"));
+            let why = format!("the cluster is at {}; upgrade gavel", version.beyond_this_build());
+            self.too_old.send_replace(Some(why.clone()));
+            return Err(Problem::new(Code::Invalid, why));
         }
         {
             let mut addresses = self.addresses();

@@ -102,7 +102,9 @@ def _sendable(traceparent: str) -> str:
 
 
 # The options that came after `concurrency_limit` have the same names and types here as in the protocol.
-_PLAIN_OPTIONS = [it.name for it in pb.JobSpec.DESCRIPTOR.fields if it.number > pb.JobSpec.CONCURRENCY_LIMIT_FIELD_NUMBER]
+_PLAIN_OPTIONS = [
+    it.name for it in pb.JobSpec.DESCRIPTOR.fields if it.number > pb.JobSpec.CONCURRENCY_LIMIT_FIELD_NUMBER
+]
 
 
 def write_job(job: JobSpec, message: pb.JobSpec) -> None:
