@@ -112,6 +112,12 @@ def test_a_listing_has_every_page_with_payloads_times_and_errors(sdk: Sdk, contr
     times = [began, failed["saved_at"], *(it["at"] for it in failed["errors"]), failed["finished_at"]]
     assert times == sorted(times)
 
+    for error, matches in [(failed["error"], 1), ("another", 0)]:
+        alike = {"state": "failed", "queue": name, "error": error}
+        assert len(client.call("iter_jobs", **alike)["results"]) == matches
+        assert client.call("retry_jobs", dry_run=True, **alike)["matched"] == matches
+        assert client.call("dismiss_jobs", dry_run=True, **alike)["matched"] == matches
+
 
 def test_dead_letters_are_retried_and_dismissed_alone_and_in_bulk(sdk: Sdk, control: gavel.Client, name: str) -> None:
     client, too_long = sdk.client(), f"{name}-a".ljust(255, "a")

@@ -50,7 +50,7 @@ func (c *Client) changeJobs(ctx context.Context, action pb.BulkAction, filter Jo
 	// The first call only fixes which jobs are meant, so that a late copy of it can do no harm.
 	request := &pb.ChangeJobsRequest{
 		Action: action, State: filter.state(), Queue: unlessEmpty(filter.Queue), Prefix: unlessEmpty(filter.Prefix),
-		All: options.All, DryRun: options.DryRun, Limit: new(uint32(0)),
+		Error: unlessEmpty(filter.Error), All: options.All, DryRun: options.DryRun, Limit: new(uint32(0)),
 	}
 	total := BulkResult{Skipped: map[string]string{}}
 	for {

@@ -17,6 +17,8 @@ type JobFilter struct {
 	State JobState
 	// Queue and Prefix, which is that of the jobs' keys, each narrow it unless they are empty.
 	Queue, Prefix string
+	// Error, unless it is empty, takes only the failed or lost jobs with that error, whatever numbers and ids are in it.
+	Error string
 }
 
 // A ListedJob is a job with what only a listing tells.
@@ -48,6 +50,7 @@ type JobPage struct {
 func (c *Client) ListJobs(ctx context.Context, filter JobFilter, limit int, page string) (*JobPage, error) {
 	request := &pb.ListJobsRequest{
 		State: filter.state(), Queue: filter.Queue, Prefix: filter.Prefix, Limit: new(clampedUint32(limit)), Page: page,
+		Error: unlessEmpty(filter.Error),
 	}
 	list := new(pb.ListJobsResponse)
 	if err := c.unary(ctx, "ListJobs", "", request, list); err != nil {

@@ -6,6 +6,7 @@ mod format4;
 mod interventions;
 mod queries;
 mod row;
+mod submitted;
 
 use std::mem;
 

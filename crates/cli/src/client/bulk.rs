@@ -17,7 +17,7 @@ use crate::{
 #[command(group(clap::ArgGroup::new("jobs").args(["key", "queue", "prefix", "all"]).required(true).multiple(true)))]
 pub struct Selection {
     /// The key of one job. For many, use the options instead
-    #[arg(conflicts_with_all = ["state", "queue", "prefix", "all", "dry_run"])]
+    #[arg(conflicts_with_all = ["state", "queue", "prefix", "error", "all", "dry_run"])]
     pub key: Option<String>,
 
     /// Which jobs [default: failed, or waiting for cancel]

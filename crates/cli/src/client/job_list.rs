@@ -35,6 +35,10 @@ pub struct Narrowing {
     /// Only the jobs whose keys begin with this
     #[arg(long, value_name = "TEXT")]
     prefix: Option<String>,
+
+    /// Only the failed or lost jobs with this error, whatever numbers and ids are in it
+    #[arg(long, value_name = "TEXT")]
+    error: Option<String>,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -59,7 +63,8 @@ impl From<Listed> for JobState {
 impl Narrowing {
     pub fn filter(self, state: JobState) -> JobFilter {
         let filter = self.queue.into_iter().fold(JobFilter::new(state), JobFilter::queue);
-        self.prefix.into_iter().fold(filter, JobFilter::prefix)
+        let filter = self.prefix.into_iter().fold(filter, JobFilter::prefix);
+        self.error.into_iter().fold(filter, JobFilter::error)
     }
 }
 

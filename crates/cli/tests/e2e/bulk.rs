@@ -67,6 +67,7 @@ async fn a_cancellation_takes_only_what_matched_when_it_began_and_a_bad_filter_t
         (json!({"state": "waiting", "all": true, "dryrun": true}), "dryrun"),
         (json!({"state": "waiting", "all": true, "page": "1"}), "page"),
         (json!({"state": "failed", "all": true}), "state"),
+        (json!({"state": "waiting", "all": true, "error": "any"}), "error"),
     ] {
         cancel(body).await.is_problem(400, "invalid", &[field]);
     }
@@ -112,4 +113,29 @@ async fn the_totals_are_exact_although_the_first_answer_to_each_step_is_lost() {
         }
         assert_eq!(totals, [35, 35], "{action}");
     }
+}
+
+#[tokio::test]
+async fn failures_are_counted_listed_and_changed_by_the_patterns_of_their_errors() {
+    let cluster = Cluster::start("--replicas 1 --gateways 1 --shards 0 --workers 0").await;
+    let (client, http) = (cluster.client(), cluster.http("gateway-1"));
+    let mut worker = ManualWorker::start(&cluster.connect(), &["default"], 1);
+    for (key, error) in [("a", "HTTP 503 for order 1"), ("b", "HTTP 404 for order 2"), ("c", "HTTP 503 for order 33")] {
+        client.enqueue(job(key)).await.unwrap();
+        worker.next().await.fail(Failure::permanent(error));
+        client.wait_for_job(key, gavel_sdk::JobWait::Finished).await.unwrap();
+    }
+    let groups = async |query: &str| {
+        let page = http.get(&format!("/v1/failures?{query}")).await.with_status(200);
+        Vec::from_iter(page["groups"].as_array().unwrap().iter().map(|it| json!([it["error"], it["jobs"]])))
+    };
+    assert_eq!(groups("state=failed").await, [json!(["HTTP 503 for order *", 2]), json!(["HTTP 404 for order *", 1])]);
+    assert!(groups("state=failed&queue=other").await.is_empty() && groups("state=lost").await.is_empty());
+    http.get("/v1/failures?state=waiting").await.is_problem(400, "invalid", &["state"]);
+    http.get("/v1/failures?state=failed&page=7").await.is_problem(400, "invalid", &["page"]);
+
+    let dismissal = cluster.command(["job", "dismiss", "--all", "--error", "HTTP 503 for order 1"]);
+    assert_mentions(&run(dismissal).await.exits(0).stdout, &["dismissed 2 of 2"]);
+    assert_eq!(groups("state=failed").await, [json!(["HTTP 404 for order *", 1])]);
+    assert_eq!(all_jobs(&client, &JobFilter::new(JobState::Failed).error("")).await, []);
 }

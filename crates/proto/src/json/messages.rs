@@ -199,7 +199,15 @@ object!(OpenTransaction, |open| {
     state: open.state().name(),
 });
 
-object!(History, |history| { transaction, job, events, waiting, causes });
+object!(History, |history| { transaction, job, events, waiting, causes, submitted });
+
+object!(TransactionSpec, |spec| { parts, jobs });
+
+object!(Part, |part| { shard, payload => &part.payload });
+
+object!(ListFailuresResponse, |list| { groups, next_page: non_empty(&list.next_page) });
+
+object!(FailureGroup, |group| { queue, error, jobs, first_at_ms, last_at_ms });
 
 object!(Event, |event| { kind, text, at_ms, epoch, job });
 

@@ -18,13 +18,14 @@ pub struct JobFilter {
     state: JobState,
     queue: Option<String>,
     prefix: Option<String>,
+    error: Option<String>,
     all: bool,
 }
 
 impl JobFilter {
     /// `state` is waiting, running, failed or lost.
     pub fn new(state: JobState) -> Self {
-        Self { state, queue: None, prefix: None, all: false }
+        Self { state, queue: None, prefix: None, error: None, all: false }
     }
 
     /// Only the jobs of this queue.
@@ -35,6 +36,11 @@ impl JobFilter {
     /// Only the jobs whose keys begin with this.
     pub fn prefix(self, prefix: impl Into<String>) -> Self {
         Self { prefix: Some(prefix.into()), ..self }
+    }
+
+    /// Only the failed or lost jobs whose errors are like this one: the same, but for numbers and ids.
+    pub fn error(self, error: impl Into<String>) -> Self {
+        Self { error: Some(error.into()), ..self }
     }
 
     /// Says that a change with neither a queue nor a prefix is meant. A listing needs no such word.
@@ -66,6 +72,7 @@ impl Client {
             state: filter.state.into(),
             queue: filter.queue.clone().unwrap_or_default(),
             prefix: filter.prefix.clone().unwrap_or_default(),
+            error: filter.error.clone(),
             limit: Some(limit),
             page: page.into(),
         };
@@ -101,11 +108,20 @@ impl Client {
         dry_run: bool,
         mut on_progress: impl FnMut(&ChangeJobsResponse),
     ) -> Result<ChangeJobsResponse, Error> {
-        let JobFilter { state, queue, prefix, all } = filter.clone();
+        let JobFilter { state, queue, prefix, error, all } = filter.clone();
         let (action, state) = (action.into(), state.into());
         // The first call only fixes which jobs are meant, so that a late copy of it can do no harm.
-        let mut request =
-            ChangeJobsRequest { action, state, queue, prefix, all, dry_run, limit: Some(0), page: String::new() };
+        let mut request = ChangeJobsRequest {
+            action,
+            state,
+            queue,
+            prefix,
+            error,
+            all,
+            dry_run,
+            limit: Some(0),
+            page: String::new(),
+        };
         let mut total = ChangeJobsResponse::default();
         loop {
             let answer = self.unary("ChangeJobs", "", &request).await;

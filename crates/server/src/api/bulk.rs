@@ -94,6 +94,7 @@ pub(super) fn counted_in(bulk: Option<BulkId>, mut request: Request) -> Request 
 
 fn filter_of(caller: &Caller, request: &ChangeJobsRequest) -> Result<Filter> {
     let filter = Filter::new(caller, request.state(), request.queue.as_deref(), request.prefix.as_deref())?;
+    let filter = filter.with_error(request.error.as_deref())?;
     let is_narrowed = request.queue.is_some() || request.prefix.is_some();
     let detail = match (request.action(), filter.is_of_open_jobs()) {
         (BulkAction::Unspecified, _) => "action must be retry, dismiss or cancel",

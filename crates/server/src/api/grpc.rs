@@ -120,6 +120,10 @@ impl gavel_server::Gavel for Grpc {
         answer(self.replica()?.service.list_jobs(&caller(&request), request.into_inner()).await)
     }
 
+    async fn list_failures(&self, request: Request<ListFailuresRequest>) -> Answer<ListFailuresResponse> {
+        answer(self.replica()?.service.list_failures(&caller(&request), request.into_inner()).await)
+    }
+
     async fn change_jobs(&self, request: Request<ChangeJobsRequest>) -> Answer<ChangeJobsResponse> {
         answer(self.replica()?.service.change_jobs(&caller(&request), request.into_inner()).await)
     }

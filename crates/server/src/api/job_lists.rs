@@ -4,6 +4,7 @@
 //! its state is listed exactly once, whichever replicas serve the pages.
 
 mod dead;
+mod failures;
 mod open;
 
 use std::{fmt, sync::Arc, time::Duration};
@@ -31,6 +32,8 @@ pub(super) struct Filter {
     list: List,
     queue: Option<Name>,
     prefix: String,
+    /// The pattern of a dead letter's error.
+    error: Option<String>,
     /// The queues that the caller is limited to.
     scope: Option<Arc<QueueScope>>,
 }
@@ -80,6 +83,10 @@ pub(super) fn bad_page() -> Problem {
     Problem::new(Code::Invalid, "page must be the next_page of an earlier answer, for the same state")
 }
 
+fn non_empty(text: &str) -> Option<&str> {
+    Some(text).filter(|text| !text.is_empty())
+}
+
 impl Filter {
     pub(super) fn new(caller: &Caller, state: JobState, queue: Option<&str>, prefix: Option<&str>) -> Result<Self> {
         let list = match state {
@@ -92,17 +99,26 @@ impl Filter {
         let queue = queue.map(wire::queue_name).transpose()?;
         queue.iter().try_for_each(|queue| caller.check_queue(queue))?;
         let prefix = prefix.map(wire::key_prefix).transpose()?.unwrap_or_default();
-        Ok(Self { list, queue, prefix, scope: caller.queues().cloned() })
+        Ok(Self { list, queue, prefix, error: None, scope: caller.queues().cloned() })
+    }
+
+    pub(super) fn with_error(self, error: Option<&str>) -> Result<Self> {
+        if error.is_some() && self.is_of_open_jobs() {
+            return Err(Problem::new(Code::Invalid, "error can only be given if state is failed or lost"));
+        }
+        Ok(Self { error: error.map(failures::pattern), ..self })
     }
 
     pub(super) fn is_of_open_jobs(&self) -> bool {
         matches!(self.list, List::Open { .. })
     }
 
-    fn matches(&self, job: &Keyed<JobSpec>) -> bool {
+    fn matches(&self, found: &FoundJob) -> bool {
+        let job = &found.job;
         self.queue.as_ref().is_none_or(|queue| *queue == job.spec.queue)
             && self.scope.as_ref().is_none_or(|scope| scope.includes(&job.spec.queue))
             && job.key.starts_with(&self.prefix)
+            && (self.error.is_none() || self.error == found.error_pattern())
     }
 }
 
@@ -202,8 +218,8 @@ impl Service {
         caller: &Caller,
         list: proto::ListJobsRequest,
     ) -> Result<proto::ListJobsResponse> {
-        let [queue, prefix] = [&list.queue, &list.prefix].map(|text| Some(text.as_str()).filter(|it| !it.is_empty()));
-        let filter = Filter::new(caller, list.state(), queue, prefix)?;
+        let filter = Filter::new(caller, list.state(), non_empty(&list.queue), non_empty(&list.prefix))?;
+        let filter = filter.with_error(list.error.as_deref())?;
         let (limit, after) = (page_size(list.limit)?, Cursor::parse(&list.page)?);
         // It keeps what it has found between its turns.
         let _place = self.searches.acquire().await.expect("it is never closed");

@@ -247,7 +247,13 @@ impl TransactionView<'_> {
     }
 
     pub(super) fn into_owned(self) -> Option<Keyed<TransactionSpec>> {
-        let TransactionBody { terms: Terms { vote_timeout, completes, jobs }, parts } = self.body.checked()?;
+        self.header.with(self.body.checked()?.into_owned()?)
+    }
+}
+
+impl TransactionBody<'_> {
+    pub(crate) fn into_owned(self) -> Option<TransactionSpec> {
+        let TransactionBody { terms: Terms { vote_timeout, completes, jobs }, parts } = self;
         let parts = parts.checked_items().map(|part| {
             let PartView { shard, payload } = part?;
             Some(PartSpec { shard: shard.checked()?.into(), payload: Bytes::copy_from_slice(payload) })
@@ -257,11 +263,9 @@ impl TransactionView<'_> {
             Box::new(Completion { job, token, result: Bytes::copy_from_slice(result) })
         });
         let (parts, jobs) = (parts.collect::<Option<_>>()?, jobs.collect::<Option<_>>()?);
-        self.header.with(TransactionSpec { parts, jobs, completes, vote_timeout })
+        Some(TransactionSpec { parts, jobs, completes, vote_timeout })
     }
-}
 
-impl TransactionBody<'_> {
     pub(crate) fn write_from(
         TransactionSpec { parts, jobs, completes, vote_timeout }: &TransactionSpec,
         out: &mut Vec<u8>,

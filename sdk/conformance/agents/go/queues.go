@@ -20,10 +20,11 @@ type controls struct {
 	All              bool
 	State            gavel.JobState
 	Prefix           string
+	Error            string
 }
 
 func runQueues(ctx context.Context, client *gavel.Client, call order) object {
-	filter := gavel.JobFilter{State: call.State, Queue: call.Queue, Prefix: call.Prefix}
+	filter := gavel.JobFilter{State: call.State, Queue: call.Queue, Prefix: call.Prefix, Error: call.Error}
 	options := gavel.BulkOptions{All: call.All, DryRun: call.DryRun}
 	options.OnProgress = func(soFar gavel.BulkResult) { say(object{"progress": soFar.Matched}) }
 	switch call.Do {

@@ -185,7 +185,9 @@ type ListJobsRequest struct {
 	// The next_page of the previous answer.
 	Page string `protobuf:"bytes,4,opt,name=page,proto3" json:"page,omitempty"`
 	// Only the jobs whose keys begin with this.
-	Prefix        string `protobuf:"bytes,5,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Prefix string `protobuf:"bytes,5,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// Only the failed or lost jobs whose errors have the same pattern as this one: see FailureGroup.
+	Error         *string `protobuf:"bytes,6,opt,name=error,proto3,oneof" json:"error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -251,6 +253,13 @@ func (x *ListJobsRequest) GetPage() string {
 func (x *ListJobsRequest) GetPrefix() string {
 	if x != nil {
 		return x.Prefix
+	}
+	return ""
+}
+
+func (x *ListJobsRequest) GetError() string {
+	if x != nil && x.Error != nil {
+		return *x.Error
 	}
 	return ""
 }
@@ -322,7 +331,9 @@ type ChangeJobsRequest struct {
 	// The most jobs to take in this call. In any case it ends after about 5 s. With 0, it only gives the first next_page.
 	Limit *uint32 `protobuf:"varint,7,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
 	// The next_page of the previous answer.
-	Page          string `protobuf:"bytes,8,opt,name=page,proto3" json:"page,omitempty"`
+	Page string `protobuf:"bytes,8,opt,name=page,proto3" json:"page,omitempty"`
+	// As in ListJobsRequest.
+	Error         *string `protobuf:"bytes,9,opt,name=error,proto3,oneof" json:"error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -409,6 +420,13 @@ func (x *ChangeJobsRequest) GetLimit() uint32 {
 func (x *ChangeJobsRequest) GetPage() string {
 	if x != nil {
 		return x.Page
+	}
+	return ""
+}
+
+func (x *ChangeJobsRequest) GetError() string {
+	if x != nil && x.Error != nil {
+		return *x.Error
 	}
 	return ""
 }
@@ -962,17 +980,19 @@ const file_gavel_v1_queues_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x17\n" +
 	"\anew_key\x18\x02 \x01(\tR\x06newKey\"%\n" +
 	"\x11DismissJobRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\"\xa2\x01\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\"\xc7\x01\n" +
 	"\x0fListJobsRequest\x12(\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x12.gavel.v1.JobStateR\x05state\x12\x14\n" +
 	"\x05queue\x18\x02 \x01(\tR\x05queue\x12\x19\n" +
 	"\x05limit\x18\x03 \x01(\rH\x00R\x05limit\x88\x01\x01\x12\x12\n" +
 	"\x04page\x18\x04 \x01(\tR\x04page\x12\x16\n" +
-	"\x06prefix\x18\x05 \x01(\tR\x06prefixB\b\n" +
-	"\x06_limit\"R\n" +
+	"\x06prefix\x18\x05 \x01(\tR\x06prefix\x12\x19\n" +
+	"\x05error\x18\x06 \x01(\tH\x01R\x05error\x88\x01\x01B\b\n" +
+	"\x06_limitB\b\n" +
+	"\x06_error\"R\n" +
 	"\x10ListJobsResponse\x12!\n" +
 	"\x04jobs\x18\x01 \x03(\v2\r.gavel.v1.JobR\x04jobs\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\tR\bnextPage\"\x9c\x02\n" +
+	"\tnext_page\x18\x02 \x01(\tR\bnextPage\"\xc1\x02\n" +
 	"\x11ChangeJobsRequest\x12,\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x14.gavel.v1.BulkActionR\x06action\x12(\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x12.gavel.v1.JobStateR\x05state\x12\x19\n" +
@@ -981,10 +1001,12 @@ const file_gavel_v1_queues_proto_rawDesc = "" +
 	"\x03all\x18\x05 \x01(\bR\x03all\x12\x17\n" +
 	"\adry_run\x18\x06 \x01(\bR\x06dryRun\x12\x19\n" +
 	"\x05limit\x18\a \x01(\rH\x02R\x05limit\x88\x01\x01\x12\x12\n" +
-	"\x04page\x18\b \x01(\tR\x04pageB\b\n" +
+	"\x04page\x18\b \x01(\tR\x04page\x12\x19\n" +
+	"\x05error\x18\t \x01(\tH\x03R\x05error\x88\x01\x01B\b\n" +
 	"\x06_queueB\t\n" +
 	"\a_prefixB\b\n" +
-	"\x06_limit\"\xda\x01\n" +
+	"\x06_limitB\b\n" +
+	"\x06_error\"\xda\x01\n" +
 	"\x12ChangeJobsResponse\x12\x18\n" +
 	"\amatched\x18\x01 \x01(\x04R\amatched\x12\x18\n" +
 	"\achanged\x18\x02 \x01(\x04R\achanged\x12>\n" +

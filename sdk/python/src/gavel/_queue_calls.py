@@ -48,6 +48,7 @@ class QueueCalls(abc.ABC):
         *,
         queue: str | None = None,
         prefix: str | None = None,
+        error: str | None = None,
         limit: int = 100,
         page: str | None = None,
         deadline: Seconds | None = None,
@@ -56,22 +57,23 @@ class QueueCalls(abc.ABC):
 
         Args:
             prefix: Only the jobs whose keys begin with this.
+            error: Only the failed or lost jobs with this error, whatever numbers and ids are in it.
             limit: At most 1000.
             page: The `next_page` of the page before.
         """
         request = pb.ListJobsRequest(
-            state=_state(state), queue=queue, prefix=prefix, limit=_wire.count(limit), page=page
+            state=_state(state), queue=queue, prefix=prefix, error=error, limit=_wire.count(limit), page=page
         )
         listed = await self._unary("ListJobs", "", request, pb.ListJobsResponse, deadline)
         return JobPage(tuple(map(_listed_job, listed.jobs)), listed.next_page or None)
 
     async def iter_jobs(
-        self, state: ListedState, *, queue: str | None = None, prefix: str | None = None
+        self, state: ListedState, *, queue: str | None = None, prefix: str | None = None, error: str | None = None
     ) -> AsyncIterator[ListedJob]:
         """Goes through every page. A job that stays in its state throughout comes exactly once."""
         next_page: str | None = ""
         while next_page is not None:
-            page = await self.list_jobs(state, queue=queue, prefix=prefix, limit=LARGEST_PAGE, page=next_page)
+            page = await self.list_jobs(state, queue=queue, prefix=prefix, error=error, limit=LARGEST_PAGE, page=next_page)
             for job in page.jobs:
                 yield job
             next_page = page.next_page
@@ -82,6 +84,7 @@ class QueueCalls(abc.ABC):
         *,
         queue: str | None = None,
         prefix: str | None = None,
+        error: str | None = None,
         all: bool = False,
         dry_run: bool = False,
         on_progress: Callable[[BulkResult], None] | None = None,
@@ -91,13 +94,20 @@ class QueueCalls(abc.ABC):
 
         Args:
             prefix: Only the jobs whose keys begin with this.
+            error: Only the failed or lost jobs with this error, whatever numbers and ids are in it.
             all: Says that a call with neither a queue nor a prefix is meant.
             dry_run: Only count the jobs that match.
             on_progress: A plain function, which is given the totals after each step.
             deadline: For each step.
         """
         request = pb.ChangeJobsRequest(
-            action=pb.BULK_ACTION_RETRY, state=_state(state), queue=queue, prefix=prefix, all=all, dry_run=dry_run
+            action=pb.BULK_ACTION_RETRY,
+            state=_state(state),
+            queue=queue,
+            prefix=prefix,
+            error=error,
+            all=all,
+            dry_run=dry_run,
         )
         return await self._change_jobs(request, on_progress, deadline)
 
@@ -107,6 +117,7 @@ class QueueCalls(abc.ABC):
         *,
         queue: str | None = None,
         prefix: str | None = None,
+        error: str | None = None,
         all: bool = False,
         dry_run: bool = False,
         on_progress: Callable[[BulkResult], None] | None = None,
@@ -114,7 +125,13 @@ class QueueCalls(abc.ABC):
     ) -> BulkResult:
         """Dismisses many jobs, in the manner of `retry_jobs`."""
         request = pb.ChangeJobsRequest(
-            action=pb.BULK_ACTION_DISMISS, state=_state(state), queue=queue, prefix=prefix, all=all, dry_run=dry_run
+            action=pb.BULK_ACTION_DISMISS,
+            state=_state(state),
+            queue=queue,
+            prefix=prefix,
+            error=error,
+            all=all,
+            dry_run=dry_run,
         )
         return await self._change_jobs(request, on_progress, deadline)
 

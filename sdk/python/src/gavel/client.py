@@ -472,10 +472,10 @@ class Client:
     close = _blocking(AsyncClient.close)
 
     def iter_jobs(
-        self, state: ListedState, *, queue: str | None = None, prefix: str | None = None
+        self, state: ListedState, *, queue: str | None = None, prefix: str | None = None, error: str | None = None
     ) -> Iterator[ListedJob]:
         """Goes through every page of `list_jobs`. A job that stays in its state throughout comes exactly once."""
-        jobs = self._client.iter_jobs(state, queue=queue, prefix=prefix)
+        jobs = self._client.iter_jobs(state, queue=queue, prefix=prefix, error=error)
 
         async def next_job(_: AsyncClient) -> ListedJob | None:
             return await anext(jobs, None)

@@ -40,6 +40,7 @@ async fn each_http_route_takes_only_its_roles() {
         ("GET", "/v1/queues/q", "", VIEWERS),
         ("PUT", "/v1/queues/q", "{}", &[Admin]),
         ("POST", "/v1/bulk/retry", "{}", &[Admin]),
+        ("GET", "/v1/failures", "", VIEWERS),
         ("GET", "/v1/shards", "", VIEWERS),
         ("GET", "/v1/workers", "", VIEWERS),
         ("GET", "/v1/transactions", "", VIEWERS),

@@ -67,6 +67,7 @@ const HTTP: &[(&str, &str, Need)] = &[
     ("POST", "/v1/jobs/{key}/snooze", Need::BeWorker),
     ("POST", "/v1/bulk/{action}", Need::Operate),
     ("GET", "/v1/jobs", Need::View),
+    ("GET", "/v1/failures", Need::View),
     ("GET", "/v1/queues", Need::View),
     ("GET", "/v1/queues/{name}", Need::View),
     ("PUT", "/v1/queues/{name}", Need::Operate),
@@ -109,6 +110,7 @@ const GRPC: &[(&str, Need)] = &[
     ("/gavel.v1.Gavel/RetryJob", Need::Steer),
     ("/gavel.v1.Gavel/DismissJob", Need::Steer),
     ("/gavel.v1.Gavel/ListJobs", Need::View),
+    ("/gavel.v1.Gavel/ListFailures", Need::View),
     ("/gavel.v1.Gavel/ListQueues", Need::View),
     ("/gavel.v1.Gavel/GetQueue", Need::View),
     ("/gavel.v1.Gavel/UpdateQueue", Need::Operate),
@@ -145,6 +147,7 @@ const GRPC: &[(&str, Need)] = &[
 /// that a new route is safe until somebody has thought about it.
 const CHECK_QUEUES: &[&str] = &[
     "/v1/transactions/{key}",
+    "/v1/failures",
     "/v1/jobs",
     "/v1/jobs/{key}",
     "/v1/jobs/{key}/cancel",
@@ -169,6 +172,7 @@ const CHECK_QUEUES: &[&str] = &[
     "/gavel.v1.Gavel/DismissJob",
     "/gavel.v1.Gavel/GetJobHistory",
     "/gavel.v1.Gavel/ListJobs",
+    "/gavel.v1.Gavel/ListFailures",
     "/gavel.v1.Gavel/ListQueues",
     "/gavel.v1.Gavel/GetQueue",
     "/gavel.v1.Gavel/UpdateQueue",

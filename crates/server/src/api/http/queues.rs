@@ -8,7 +8,9 @@ use axum::{
     http::HeaderMap,
     routing::{get, post},
 };
-use gavel_proto::{BulkAction, ChangeJobsRequest, JobState, ListJobsRequest, Problem, RetryJobRequest, json::body};
+use gavel_proto::{
+    BulkAction, ChangeJobsRequest, JobState, ListFailuresRequest, ListJobsRequest, Problem, RetryJobRequest, json::body,
+};
 use serde::Deserialize;
 
 use super::{Answer, Api, JsonBody, Key, NoFields, Params, Who, ok};
@@ -19,6 +21,7 @@ pub(super) fn router(monitor: Arc<Monitor>) -> Router<Arc<Service>> {
         .route("/v1/jobs", get(list_jobs))
         .route("/v1/jobs/{key}/retry", post(retry_job))
         .route("/v1/jobs/{key}/dismiss", post(dismiss_job))
+        .route("/v1/failures", get(list_failures))
         .route("/v1/bulk/{action}", post(change_jobs))
         .route("/v1/queues/{name}", get(get_queue).with_state(monitor).put(update_queue))
 }
@@ -63,14 +66,30 @@ struct Listing {
     state: String,
     queue: String,
     prefix: String,
+    error: Option<String>,
     limit: Option<u32>,
     page: String,
 }
 
 async fn list_jobs(State(api): Api, Extension(caller): Who, Params(listing): Params<Listing>) -> Answer {
-    let Listing { state, queue, prefix, limit, page } = listing;
-    let page = api.list_jobs(&caller, ListJobsRequest { state: job_state(&state), queue, prefix, limit, page }).await?;
+    let Listing { state, queue, prefix, error, limit, page } = listing;
+    let list = ListJobsRequest { state: job_state(&state), queue, prefix, error, limit, page };
+    let page = api.list_jobs(&caller, list).await?;
     // Writing a megabyte of JSON would hold up this thread's streams.
+    api.read_disk(move || ok(page)).await?
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Failures {
+    state: String,
+    queue: String,
+    page: String,
+}
+
+async fn list_failures(State(api): Api, Extension(caller): Who, Params(failures): Params<Failures>) -> Answer {
+    let Failures { state, queue, page } = failures;
+    let page = api.list_failures(&caller, ListFailuresRequest { state: job_state(&state), queue, page }).await?;
     api.read_disk(move || ok(page)).await?
 }
 
@@ -80,6 +99,7 @@ struct BulkChange {
     state: String,
     queue: Option<String>,
     prefix: Option<String>,
+    error: Option<String>,
     #[serde(default)]
     all: bool,
     #[serde(default)]
@@ -97,9 +117,10 @@ async fn change_jobs(
 ) -> Answer {
     let actions = [BulkAction::Retry, BulkAction::Dismiss, BulkAction::Cancel];
     let action = actions.into_iter().find(|known| known.name() == action).unwrap_or_default().into();
-    let BulkChange { state, queue, prefix, all, dry_run, limit, page } = change;
+    let BulkChange { state, queue, prefix, error, all, dry_run, limit, page } = change;
     let (state, page) = (job_state(&state), page.unwrap_or_default());
-    ok(api.change_jobs(&caller, ChangeJobsRequest { action, state, queue, prefix, all, dry_run, limit, page }).await?)
+    let change = ChangeJobsRequest { action, state, queue, prefix, error, all, dry_run, limit, page };
+    ok(api.change_jobs(&caller, change).await?)
 }
 
 async fn get_queue(State(monitor): State<Arc<Monitor>>, Extension(caller): Who, Key(name): Key) -> Answer {

@@ -53,7 +53,7 @@ impl Scan {
             }
 
             let (at, bytes) = ((record.finished_at, id), record.status.bytes());
-            if let Some(job) = found(at, record).filter(|found| self.search.filter.matches(&found.job)) {
+            if let Some(job) = found(at, record).filter(|found| self.search.filter.matches(found)) {
                 if self.jobs.len() == self.search.limit || self.found_bytes > self.search.most_bytes {
                     return Ok(Turn::Full);
                 }

@@ -66,6 +66,9 @@ impl Monitor {
         match self.service.sender.reply(status) {
             reply::Body::Transaction(transaction) => {
                 tell_transaction(&transaction, &known, &mut events);
+                if transaction.state() == TransactionState::Pending {
+                    history.submitted = self.submitted(known.id, &transaction).await?;
+                }
                 history.transaction = Some(transaction);
             }
             reply::Body::Job(job) => {
@@ -82,6 +85,20 @@ impl Monitor {
             history.causes = self.causes_of(known.id, awaited).await?;
         }
         Ok(History { events, waiting: waiting(&known.end, kind, is_decided), ..history })
+    }
+
+    async fn submitted(&self, id: KeyId, transaction: &proto::Transaction) -> Result<Option<proto::TransactionSpec>> {
+        let encoded = self.service.inspect_state(move |state| state.undecided_transaction(id)).await?;
+        let Some(spec) = encoded.and_then(|encoded| encoded.decode()) else { return Ok(None) };
+        // A body that came from format 4 does not name its shards.
+        let parts = transaction.parts.iter().zip(spec.parts);
+        Ok(Some(proto::TransactionSpec {
+            parts: parts
+                .map(|(status, part)| proto::Part { shard: status.shard.clone(), payload: part.payload })
+                .collect(),
+            jobs: spec.jobs.into_iter().map(wire::job_spec).collect(),
+            ..Default::default()
+        }))
     }
 
     /// Says who aborted the transaction or cancelled the job, if that is on record.

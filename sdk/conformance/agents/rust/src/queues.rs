@@ -30,6 +30,7 @@ fn filter(call: &Value) -> JobFilter {
     let state = JobState::from_str_name(&format!("JOB_STATE_{}", text(&call["state"]).to_uppercase()));
     let filter = call["queue"].as_str().into_iter().fold(JobFilter::new(state.unwrap_or_default()), JobFilter::queue);
     let filter = call["prefix"].as_str().into_iter().fold(filter, JobFilter::prefix);
+    let filter = call["error"].as_str().into_iter().fold(filter, JobFilter::error);
     if call["all"] == true { filter.all() } else { filter }
 }
 

@@ -25,39 +25,39 @@ _sym_db = _symbol_database.Default()
 from gavel.v1 import types_pb2 as gavel_dot_v1_dot_types__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x15gavel/v1/queues.proto\x12\x08gavel.v1\x1a\x14gavel/v1/types.proto\"/\n\x0fRetryJobRequest\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\x0f\n\x07new_key\x18\x02 \x01(\t\" \n\x11\x44ismissJobRequest\x12\x0b\n\x03key\x18\x01 \x01(\t\"\x7f\n\x0fListJobsRequest\x12!\n\x05state\x18\x01 \x01(\x0e\x32\x12.gavel.v1.JobState\x12\r\n\x05queue\x18\x02 \x01(\t\x12\x12\n\x05limit\x18\x03 \x01(\rH\x00\x88\x01\x01\x12\x0c\n\x04page\x18\x04 \x01(\t\x12\x0e\n\x06prefix\x18\x05 \x01(\tB\x08\n\x06_limit\"B\n\x10ListJobsResponse\x12\x1b\n\x04jobs\x18\x01 \x03(\x0b\x32\r.gavel.v1.Job\x12\x11\n\tnext_page\x18\x02 \x01(\t\"\xe4\x01\n\x11\x43hangeJobsRequest\x12$\n\x06\x61\x63tion\x18\x01 \x01(\x0e\x32\x14.gavel.v1.BulkAction\x12!\n\x05state\x18\x02 \x01(\x0e\x32\x12.gavel.v1.JobState\x12\x12\n\x05queue\x18\x03 \x01(\tH\x00\x88\x01\x01\x12\x13\n\x06prefix\x18\x04 \x01(\tH\x01\x88\x01\x01\x12\x0b\n\x03\x61ll\x18\x05 \x01(\x08\x12\x0f\n\x07\x64ry_run\x18\x06 \x01(\x08\x12\x12\n\x05limit\x18\x07 \x01(\rH\x02\x88\x01\x01\x12\x0c\n\x04page\x18\x08 \x01(\tB\x08\n\x06_queueB\t\n\x07_prefixB\x08\n\x06_limit\"\xa8\x01\n\x12\x43hangeJobsResponse\x12\x0f\n\x07matched\x18\x01 \x01(\x04\x12\x0f\n\x07\x63hanged\x18\x02 \x01(\x04\x12\x35\n\x07skipped\x18\x03 \x03(\x0b\x32$.gavel.v1.ChangeJobsResponse.Skipped\x12\x11\n\tnext_page\x18\x04 \x01(\t\x1a&\n\x07Skipped\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\x0e\n\x06reason\x18\x02 \x01(\t\"\xc4\x01\n\x12UpdateQueueRequest\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x13\n\x06paused\x18\x02 \x01(\x08H\x00\x88\x01\x01\x12\x18\n\x0bmax_running\x18\x03 \x01(\rH\x01\x88\x01\x01\x12\x16\n\tmax_per_s\x18\x04 \x01(\x01H\x02\x88\x01\x01\x12\x18\n\x10lift_max_running\x18\x05 \x01(\x08\x12\x16\n\x0elift_max_per_s\x18\x06 \x01(\x08\x42\t\n\x07_pausedB\x0e\n\x0c_max_runningB\x0c\n\n_max_per_s\"{\n\x0bQueueLimits\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x0e\n\x06paused\x18\x02 \x01(\x08\x12\x18\n\x0bmax_running\x18\x03 \x01(\rH\x00\x88\x01\x01\x12\x16\n\tmax_per_s\x18\x04 \x01(\x01H\x01\x88\x01\x01\x42\x0e\n\x0c_max_runningB\x0c\n\n_max_per_s\"\x1f\n\x0fGetQueueRequest\x12\x0c\n\x04name\x18\x01 \x01(\t\"\x13\n\x11ListQueuesRequest\"\xd9\x02\n\x12ListQueuesResponse\x12\x32\n\x06queues\x18\x01 \x03(\x0b\x32\".gavel.v1.ListQueuesResponse.Queue\x1a\x8e\x02\n\x05Queue\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\r\n\x05ready\x18\x02 \x01(\x04\x12\x0f\n\x07\x64\x65layed\x18\x03 \x01(\x04\x12\x0f\n\x07running\x18\x04 \x01(\x04\x12\x0f\n\x07workers\x18\x05 \x01(\x04\x12\x0f\n\x07\x62locked\x18\x06 \x01(\x04\x12\x0e\n\x06paused\x18\x07 \x01(\x08\x12\x18\n\x0bmax_running\x18\x08 \x01(\rH\x00\x88\x01\x01\x12\x16\n\tmax_per_s\x18\t \x01(\x01H\x01\x88\x01\x01\x12\x16\n\x0eoldest_wait_ms\x18\n \x01(\x04\x12\x17\n\x0f\x66\x61iled_attempts\x18\x0b \x01(\x04\x12\x13\n\x0b\x66\x61iled_jobs\x18\x0c \x01(\x04\x42\x0e\n\x0c_max_runningB\x0c\n\n_max_per_s*q\n\nBulkAction\x12\x1b\n\x17\x42ULK_ACTION_UNSPECIFIED\x10\x00\x12\x15\n\x11\x42ULK_ACTION_RETRY\x10\x01\x12\x17\n\x13\x42ULK_ACTION_DISMISS\x10\x02\x12\x16\n\x12\x42ULK_ACTION_CANCEL\x10\x03\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x15gavel/v1/queues.proto\x12\x08gavel.v1\x1a\x14gavel/v1/types.proto\"/\n\x0fRetryJobRequest\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\x0f\n\x07new_key\x18\x02 \x01(\t\" \n\x11\x44ismissJobRequest\x12\x0b\n\x03key\x18\x01 \x01(\t\"\x9d\x01\n\x0fListJobsRequest\x12!\n\x05state\x18\x01 \x01(\x0e\x32\x12.gavel.v1.JobState\x12\r\n\x05queue\x18\x02 \x01(\t\x12\x12\n\x05limit\x18\x03 \x01(\rH\x00\x88\x01\x01\x12\x0c\n\x04page\x18\x04 \x01(\t\x12\x0e\n\x06prefix\x18\x05 \x01(\t\x12\x12\n\x05\x65rror\x18\x06 \x01(\tH\x01\x88\x01\x01\x42\x08\n\x06_limitB\x08\n\x06_error\"B\n\x10ListJobsResponse\x12\x1b\n\x04jobs\x18\x01 \x03(\x0b\x32\r.gavel.v1.Job\x12\x11\n\tnext_page\x18\x02 \x01(\t\"\x82\x02\n\x11\x43hangeJobsRequest\x12$\n\x06\x61\x63tion\x18\x01 \x01(\x0e\x32\x14.gavel.v1.BulkAction\x12!\n\x05state\x18\x02 \x01(\x0e\x32\x12.gavel.v1.JobState\x12\x12\n\x05queue\x18\x03 \x01(\tH\x00\x88\x01\x01\x12\x13\n\x06prefix\x18\x04 \x01(\tH\x01\x88\x01\x01\x12\x0b\n\x03\x61ll\x18\x05 \x01(\x08\x12\x0f\n\x07\x64ry_run\x18\x06 \x01(\x08\x12\x12\n\x05limit\x18\x07 \x01(\rH\x02\x88\x01\x01\x12\x0c\n\x04page\x18\x08 \x01(\t\x12\x12\n\x05\x65rror\x18\t \x01(\tH\x03\x88\x01\x01\x42\x08\n\x06_queueB\t\n\x07_prefixB\x08\n\x06_limitB\x08\n\x06_error\"\xa8\x01\n\x12\x43hangeJobsResponse\x12\x0f\n\x07matched\x18\x01 \x01(\x04\x12\x0f\n\x07\x63hanged\x18\x02 \x01(\x04\x12\x35\n\x07skipped\x18\x03 \x03(\x0b\x32$.gavel.v1.ChangeJobsResponse.Skipped\x12\x11\n\tnext_page\x18\x04 \x01(\t\x1a&\n\x07Skipped\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\x0e\n\x06reason\x18\x02 \x01(\t\"\xc4\x01\n\x12UpdateQueueRequest\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x13\n\x06paused\x18\x02 \x01(\x08H\x00\x88\x01\x01\x12\x18\n\x0bmax_running\x18\x03 \x01(\rH\x01\x88\x01\x01\x12\x16\n\tmax_per_s\x18\x04 \x01(\x01H\x02\x88\x01\x01\x12\x18\n\x10lift_max_running\x18\x05 \x01(\x08\x12\x16\n\x0elift_max_per_s\x18\x06 \x01(\x08\x42\t\n\x07_pausedB\x0e\n\x0c_max_runningB\x0c\n\n_max_per_s\"{\n\x0bQueueLimits\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x0e\n\x06paused\x18\x02 \x01(\x08\x12\x18\n\x0bmax_running\x18\x03 \x01(\rH\x00\x88\x01\x01\x12\x16\n\tmax_per_s\x18\x04 \x01(\x01H\x01\x88\x01\x01\x42\x0e\n\x0c_max_runningB\x0c\n\n_max_per_s\"\x1f\n\x0fGetQueueRequest\x12\x0c\n\x04name\x18\x01 \x01(\t\"\x13\n\x11ListQueuesRequest\"\xd9\x02\n\x12ListQueuesResponse\x12\x32\n\x06queues\x18\x01 \x03(\x0b\x32\".gavel.v1.ListQueuesResponse.Queue\x1a\x8e\x02\n\x05Queue\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\r\n\x05ready\x18\x02 \x01(\x04\x12\x0f\n\x07\x64\x65layed\x18\x03 \x01(\x04\x12\x0f\n\x07running\x18\x04 \x01(\x04\x12\x0f\n\x07workers\x18\x05 \x01(\x04\x12\x0f\n\x07\x62locked\x18\x06 \x01(\x04\x12\x0e\n\x06paused\x18\x07 \x01(\x08\x12\x18\n\x0bmax_running\x18\x08 \x01(\rH\x00\x88\x01\x01\x12\x16\n\tmax_per_s\x18\t \x01(\x01H\x01\x88\x01\x01\x12\x16\n\x0eoldest_wait_ms\x18\n \x01(\x04\x12\x17\n\x0f\x66\x61iled_attempts\x18\x0b \x01(\x04\x12\x13\n\x0b\x66\x61iled_jobs\x18\x0c \x01(\x04\x42\x0e\n\x0c_max_runningB\x0c\n\n_max_per_s*q\n\nBulkAction\x12\x1b\n\x17\x42ULK_ACTION_UNSPECIFIED\x10\x00\x12\x15\n\x11\x42ULK_ACTION_RETRY\x10\x01\x12\x17\n\x13\x42ULK_ACTION_DISMISS\x10\x02\x12\x16\n\x12\x42ULK_ACTION_CANCEL\x10\x03\x62\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
 _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'gavel.v1.queues_pb2', _globals)
 if not _descriptor._USE_C_DESCRIPTORS:
   DESCRIPTOR._loaded_options = None
-  _globals['_BULKACTION']._serialized_start=1465
-  _globals['_BULKACTION']._serialized_end=1578
+  _globals['_BULKACTION']._serialized_start=1526
+  _globals['_BULKACTION']._serialized_end=1639
   _globals['_RETRYJOBREQUEST']._serialized_start=57
   _globals['_RETRYJOBREQUEST']._serialized_end=104
   _globals['_DISMISSJOBREQUEST']._serialized_start=106
   _globals['_DISMISSJOBREQUEST']._serialized_end=138
-  _globals['_LISTJOBSREQUEST']._serialized_start=140
-  _globals['_LISTJOBSREQUEST']._serialized_end=267
-  _globals['_LISTJOBSRESPONSE']._serialized_start=269
-  _globals['_LISTJOBSRESPONSE']._serialized_end=335
-  _globals['_CHANGEJOBSREQUEST']._serialized_start=338
-  _globals['_CHANGEJOBSREQUEST']._serialized_end=566
-  _globals['_CHANGEJOBSRESPONSE']._serialized_start=569
-  _globals['_CHANGEJOBSRESPONSE']._serialized_end=737
-  _globals['_CHANGEJOBSRESPONSE_SKIPPED']._serialized_start=699
-  _globals['_CHANGEJOBSRESPONSE_SKIPPED']._serialized_end=737
-  _globals['_UPDATEQUEUEREQUEST']._serialized_start=740
-  _globals['_UPDATEQUEUEREQUEST']._serialized_end=936
-  _globals['_QUEUELIMITS']._serialized_start=938
-  _globals['_QUEUELIMITS']._serialized_end=1061
-  _globals['_GETQUEUEREQUEST']._serialized_start=1063
-  _globals['_GETQUEUEREQUEST']._serialized_end=1094
-  _globals['_LISTQUEUESREQUEST']._serialized_start=1096
-  _globals['_LISTQUEUESREQUEST']._serialized_end=1115
-  _globals['_LISTQUEUESRESPONSE']._serialized_start=1118
-  _globals['_LISTQUEUESRESPONSE']._serialized_end=1463
-  _globals['_LISTQUEUESRESPONSE_QUEUE']._serialized_start=1193
-  _globals['_LISTQUEUESRESPONSE_QUEUE']._serialized_end=1463
+  _globals['_LISTJOBSREQUEST']._serialized_start=141
+  _globals['_LISTJOBSREQUEST']._serialized_end=298
+  _globals['_LISTJOBSRESPONSE']._serialized_start=300
+  _globals['_LISTJOBSRESPONSE']._serialized_end=366
+  _globals['_CHANGEJOBSREQUEST']._serialized_start=369
+  _globals['_CHANGEJOBSREQUEST']._serialized_end=627
+  _globals['_CHANGEJOBSRESPONSE']._serialized_start=630
+  _globals['_CHANGEJOBSRESPONSE']._serialized_end=798
+  _globals['_CHANGEJOBSRESPONSE_SKIPPED']._serialized_start=760
+  _globals['_CHANGEJOBSRESPONSE_SKIPPED']._serialized_end=798
+  _globals['_UPDATEQUEUEREQUEST']._serialized_start=801
+  _globals['_UPDATEQUEUEREQUEST']._serialized_end=997
+  _globals['_QUEUELIMITS']._serialized_start=999
+  _globals['_QUEUELIMITS']._serialized_end=1122
+  _globals['_GETQUEUEREQUEST']._serialized_start=1124
+  _globals['_GETQUEUEREQUEST']._serialized_end=1155
+  _globals['_LISTQUEUESREQUEST']._serialized_start=1157
+  _globals['_LISTQUEUESREQUEST']._serialized_end=1176
+  _globals['_LISTQUEUESRESPONSE']._serialized_start=1179
+  _globals['_LISTQUEUESRESPONSE']._serialized_end=1524
+  _globals['_LISTQUEUESRESPONSE_QUEUE']._serialized_start=1254
+  _globals['_LISTQUEUESRESPONSE_QUEUE']._serialized_end=1524
 # @@protoc_insertion_point(module_scope)

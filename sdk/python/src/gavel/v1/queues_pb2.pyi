@@ -33,18 +33,20 @@ class DismissJobRequest(_message.Message):
     def __init__(self, key: _Optional[str] = ...) -> None: ...
 
 class ListJobsRequest(_message.Message):
-    __slots__ = ("state", "queue", "limit", "page", "prefix")
+    __slots__ = ("state", "queue", "limit", "page", "prefix", "error")
     STATE_FIELD_NUMBER: _ClassVar[int]
     QUEUE_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
     PAGE_FIELD_NUMBER: _ClassVar[int]
     PREFIX_FIELD_NUMBER: _ClassVar[int]
+    ERROR_FIELD_NUMBER: _ClassVar[int]
     state: _types_pb2.JobState
     queue: str
     limit: int
     page: str
     prefix: str
-    def __init__(self, state: _Optional[_Union[_types_pb2.JobState, str]] = ..., queue: _Optional[str] = ..., limit: _Optional[int] = ..., page: _Optional[str] = ..., prefix: _Optional[str] = ...) -> None: ...
+    error: str
+    def __init__(self, state: _Optional[_Union[_types_pb2.JobState, str]] = ..., queue: _Optional[str] = ..., limit: _Optional[int] = ..., page: _Optional[str] = ..., prefix: _Optional[str] = ..., error: _Optional[str] = ...) -> None: ...
 
 class ListJobsResponse(_message.Message):
     __slots__ = ("jobs", "next_page")
@@ -55,7 +57,7 @@ class ListJobsResponse(_message.Message):
     def __init__(self, jobs: _Optional[_Iterable[_Union[_types_pb2.Job, _Mapping]]] = ..., next_page: _Optional[str] = ...) -> None: ...
 
 class ChangeJobsRequest(_message.Message):
-    __slots__ = ("action", "state", "queue", "prefix", "all", "dry_run", "limit", "page")
+    __slots__ = ("action", "state", "queue", "prefix", "all", "dry_run", "limit", "page", "error")
     ACTION_FIELD_NUMBER: _ClassVar[int]
     STATE_FIELD_NUMBER: _ClassVar[int]
     QUEUE_FIELD_NUMBER: _ClassVar[int]
@@ -64,6 +66,7 @@ class ChangeJobsRequest(_message.Message):
     DRY_RUN_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
     PAGE_FIELD_NUMBER: _ClassVar[int]
+    ERROR_FIELD_NUMBER: _ClassVar[int]
     action: BulkAction
     state: _types_pb2.JobState
     queue: str
@@ -72,7 +75,8 @@ class ChangeJobsRequest(_message.Message):
     dry_run: bool
     limit: int
     page: str
-    def __init__(self, action: _Optional[_Union[BulkAction, str]] = ..., state: _Optional[_Union[_types_pb2.JobState, str]] = ..., queue: _Optional[str] = ..., prefix: _Optional[str] = ..., all: bool = ..., dry_run: bool = ..., limit: _Optional[int] = ..., page: _Optional[str] = ...) -> None: ...
+    error: str
+    def __init__(self, action: _Optional[_Union[BulkAction, str]] = ..., state: _Optional[_Union[_types_pb2.JobState, str]] = ..., queue: _Optional[str] = ..., prefix: _Optional[str] = ..., all: bool = ..., dry_run: bool = ..., limit: _Optional[int] = ..., page: _Optional[str] = ..., error: _Optional[str] = ...) -> None: ...
 
 class ChangeJobsResponse(_message.Message):
     __slots__ = ("matched", "changed", "skipped", "next_page")
