@@ -10,15 +10,21 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[1]
 EXEMPT = ROOT / "scripts/lint-exempt.txt"
-BY_SUFFIX = {".py": "python", ".sh": "shell", ".bash": "shell", ".c": "c", ".go": "go"}
+BY_SUFFIX = {".py": "python", ".sh": "shell", ".bash": "shell", ".c": "c", ".go": "go", ".js": "javascript"}
 # Languages that no new file has needed yet. The first must bring its linter, or it would go unchecked.
-WITHOUT_A_LINTER = {".js", ".mjs", ".cjs", ".jsx", ".ts", ".tsx", ".java", ".kt", ".rb", ".pl", ".cc", ".cpp", ".lua"}
+WITHOUT_A_LINTER = {".mjs", ".cjs", ".jsx", ".ts", ".tsx", ".java", ".kt", ".rb", ".pl", ".cc", ".cpp", ".lua"}
 # sdk/lint checks the Python in these, types and all.
 CHECKED_BY_SDK_LINT = ("sdk/python/src/", "sdk/conformance/", "examples/")
 TEST_FOLDERS = {"tests", "cases", "incidents"}
 # It is run for each top folder, since two may have modules of one name. New modules may call older, untyped ones.
 MYPY = ["mypy", "--strict", "--allow-untyped-calls", "--no-warn-return-any", "--follow-imports=silent"]
 MYPY += ["--scripts-are-modules", "--cache-dir=target/mypy"]
+BIOME = ["npx", "--yes", "@biomejs/biome@2.6.13", "check", "--error-on-warnings"]
+BIOME += ["--indent-style=space", "--line-width=120"]
+# It checks the files that begin with TYPED, by their JSDoc. They too may call older, untyped ones.
+TSC = ["npx", "--yes", "--package=typescript@5.9.3", "tsc", "--noEmit", "--strict", "--allowJs"]
+TSC += ["--target", "es2024", "--module", "preserve"]
+TYPED = "// @ts-check"
 
 
 def language(path: Path) -> str | None:
@@ -34,6 +40,10 @@ def is_test(path: Path) -> bool:
     return path.name.startswith("test_") or path.name == "conftest.py" or not TEST_FOLDERS.isdisjoint(path.parts)
 
 
+def lacks_types(path: Path) -> bool:
+    return language(path) == "javascript" and not is_test(path) and not path.read_text().startswith(TYPED)
+
+
 def commands(files: list[Path]) -> list[list[str]]:
     def written_in(name: str) -> list[str]:
         return [str(path) for path in files if language(path) == name]
@@ -42,6 +52,7 @@ def commands(files: list[Path]) -> list[list[str]]:
     source = [name for name in python if not is_test(Path(name))]
     # regressions/ has settings of its own, by which sdk/lint runs ruff there.
     to_ruff = [name for name in python if not name.startswith("regressions/")]
+    javascript = written_in("javascript")
     tools = [
         (["ruff", "check", "--config=scripts/ruff.toml"], to_ruff),
         (["ruff", "format", "--check", "--config=scripts/ruff.toml"], to_ruff),
@@ -49,6 +60,8 @@ def commands(files: list[Path]) -> list[list[str]]:
         (["shellcheck", "--external-sources"], written_in("shell")),
         (["cc", "-fsyntax-only", "-Wall", "-Wextra", "-Werror"], written_in("c")),
         (["gofmt", "-d"], written_in("go")),
+        (BIOME, javascript),
+        (TSC, [name for name in javascript if not is_test(Path(name))]),
     ]
     return [[*tool, *names] for tool, names in tools if names]
 
@@ -64,7 +77,8 @@ def main() -> int:
     problems = [
         f"{path}: add a linter for its language to {__file__}" for path in files if language(path) == "unlinted"
     ]
-    problems += [" ".join(command[:2]) for command in commands(files) if subprocess.call(command) != 0]
+    problems += [f"{path}: begin it with {TYPED}" for path in files if lacks_types(path)]
+    problems += [" ".join(command[:3]) for command in commands(files) if subprocess.call(command) != 0]
     for problem in problems:
         print(f"FAILED {problem}")
     return 1 if problems else 0

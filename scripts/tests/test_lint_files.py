@@ -3,7 +3,7 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from scripts.lint_files import commands, language
+from scripts.lint_files import commands, lacks_types, language
 
 
 class LintFiles(unittest.TestCase):
@@ -24,6 +24,11 @@ class LintFiles(unittest.TestCase):
 
     def test_a_test_is_linted_and_needs_no_types(self):
         self.assertEqual(self.tools_for("new/test_tool.py"), {"ruff"})
+
+    def test_javascript_is_linted_and_must_ask_for_its_types_to_be_checked(self):
+        for text, is_untyped in [("let a;", True), ("// @ts-check\nlet a;", False)]:
+            self.assertEqual(self.tools_for("new/page.js", text), {"npx"})
+            self.assertEqual(lacks_types(Path("new/page.js")), is_untyped)
 
     def test_a_language_with_no_linter_is_noticed(self):
         self.assertEqual(language(Path("new/page.ts")), "unlinted")

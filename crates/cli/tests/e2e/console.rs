@@ -1,5 +1,8 @@
 //! The console, in a real browser.
 
+mod queues;
+mod transactions;
+
 use gavel_sdk::{JobSpec, JobState, JobWait, TransactionWait};
 use nix::sys::signal::Signal::SIGTERM;
 
@@ -12,6 +15,20 @@ const HOSTILE: &str = r#"<img src=x onerror="window.hacked=1">/#?%"#;
 
 async fn open(cluster: &Cluster, replica: &str) -> Browser {
     Browser::open(&cluster.site.path("browser"), &cluster.http(replica).0).await
+}
+
+/// Presses a button, and says yes to the question that follows.
+async fn confirm(page: &mut Browser, within: &str, verb: &str) {
+    page.click(&format!("{within} button"), verb).await;
+    page.click("dialog .primary", verb).await;
+}
+
+/// No text of a user's has become markup, and a phone shows the page without scrolling sideways.
+async fn assert_is_sound(page: &mut Browser) {
+    assert_eq!(page.evaluate("!window.hacked && !document.querySelector(':is(main, dialog) img')").await, true);
+    page.resize(360).await;
+    assert_eq!(page.evaluate("document.documentElement.scrollWidth <= 360").await, true);
+    page.resize(1440).await;
 }
 
 #[tokio::test]
@@ -94,10 +111,11 @@ async fn it_retries_a_failed_job_cancels_the_retry_and_pages_through_workers() {
 
     page.click("nav a", "Failed jobs").await;
     page.sees("tbody tr", &[HOSTILE, "<b>broken</b>"]).await;
-    page.click("td button", "Retry").await;
+    page.click(".jobs td button", "Retry").await;
     page.click("dialog .primary", "Retry").await;
     let retry = worker.next().await;
-    page.click("td button", "Cancel").await;
+    page.click("#outcome a", ".retry").await;
+    page.click(".item button", "Cancel").await;
     page.click("dialog .primary", "Cancel").await;
     retry.revoked().await;
     assert_eq!(client.get_job(&format!("{HOSTILE}.retry")).await.unwrap().state(), JobState::Cancelled);

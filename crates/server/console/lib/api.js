@@ -1,6 +1,8 @@
 // Calls the replica or gateway that served this page, and no other.
 
 const ANSWER_WITHIN_MS = 3000;
+/** A replica searches for up to 2 s, and changes jobs in bulk for 5, once it has had its turn. */
+const SLOW_ANSWER_WITHIN_MS = 15_000;
 const TOKEN = "gavel-token";
 
 /** The replica said no. `code` is the protocol's. */
@@ -20,12 +22,18 @@ const exactly = (_, value, context) =>
     ? JSON.rawJSON(context.source)
     : value;
 
-export async function call(path, { method = "GET", query = {}, headers = {}, hasPayloads = false } = {}) {
+/**
+ * @param {string} path
+ * @param {{ method?: string, query?: object, headers?: object, body?: object, hasPayloads?: boolean, isSlow?: boolean }} options
+ */
+export async function call(path, { method = "GET", query = {}, headers = {}, body: sent, hasPayloads, isSlow } = {}) {
+  if (sent) headers["content-type"] = "application/json";
   if (hasToken()) headers.authorization = `Bearer ${sessionStorage.getItem(TOKEN)}`;
-  const signal = AbortSignal.timeout(ANSWER_WITHIN_MS);
+  const signal = AbortSignal.timeout(isSlow ? SLOW_ANSWER_WITHIN_MS : ANSWER_WITHIN_MS);
+  const request = { method, headers, signal, cache: "no-store", body: JSON.stringify(sent) };
   let response, body;
   try {
-    response = await fetch(`v1/${path}?${new URLSearchParams(query)}`, { method, headers, signal, cache: "no-store" });
+    response = await fetch(`v1/${path}?${new URLSearchParams(query)}`, request);
     body = JSON.parse(await response.text(), hasPayloads ? exactly : undefined);
   } catch {
     throw new Problem("unreachable", "there was no answer");

@@ -4,6 +4,7 @@ import { call } from "./api.js";
 
 const KEPT_MS = 600_000;
 
+/** @type {{ view: ?{ seen_at_ms: number }, samples: object[] }} */
 export const cluster = { view: null, samples: [] };
 
 export async function refreshCluster() {

@@ -37,6 +37,7 @@ export const toned = (tone, ...text) => h("span", { class: `toned ${tone}` }, te
 export const badge = (text, tone = text) => h("span", { class: `badge ${tone}` }, text);
 export const keyLink = (key) => h("a", { class: "key", href: `#/key/${encodeURIComponent(key)}`, title: key }, key);
 
+/** @type {(heading: { title: string, note?: unknown, tools?: unknown, kind?: string }, ...content: unknown[]) => HTMLElement} */
 export const card = ({ title, note, tools, kind = "" }, ...content) =>
   h("section", { class: `card ${kind}` }, h("header", null, h("h2", null, title), muted(note), tools), content);
 
@@ -53,12 +54,12 @@ export function choice(options, chosen, choose) {
   return h("div", { class: "choice" }, buttons);
 }
 
-/** Shows a dialog. Resolves to its form's data, or to null if it is dismissed. */
+/** Shows a dialog. Resolves to its form's data, or to null if it is dismissed. With no `verb`, it only tells. */
 export function ask(title, verb, ...content) {
-  const dismiss = h("button", { type: "button", onclick: () => dialog.close() }, "Not now");
-  const buttons = h("div", { class: "buttons" }, dismiss, h("button", { class: "primary", value: "yes" }, verb));
+  const dismiss = h("button", { type: "button", onclick: () => dialog.close() }, verb ? "Not now" : "Close");
+  const buttons = h("div", { class: "buttons" }, dismiss, verb && h("button", { class: "primary", value: "yes" }, verb));
   const form = h("form", { method: "dialog" }, h("h1", null, title), content, buttons);
-  const dialog = document.body.appendChild(h("dialog", null, form));
+  const dialog = document.body.appendChild(h("dialog", { "aria-label": title }, form));
   dialog.showModal();
   return new Promise((resolve) => {
     dialog.onclose = () => {

@@ -16,6 +16,7 @@ export function duration(ms) {
   const seconds = Math.floor(ms / 1000);
   const [minutes, hours, days] = [60, 3600, 86_400].map((unit) => Math.floor(seconds / unit));
   if (minutes === 0) return `${seconds} s`;
+  if (hours === 0 && seconds % 60 === 0) return `${minutes} min`;
   if (hours === 0) return `${minutes} min ${seconds % 60} s`;
   return days === 0 ? `${hours} h ${minutes % 60} min` : `${days} d ${hours % 24} h`;
 }

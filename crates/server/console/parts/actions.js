@@ -1,51 +1,51 @@
-// The things that the console can change. Each asks first, and is harmless to repeat.
+// @ts-check
+// What can be done to one job. Each asks first.
 
-import { call, segment } from "../lib/api.js";
-import { ask, h } from "../lib/dom.js";
-import { signIn } from "./sign-in.js";
+import { ask, h, keyLink } from "../lib/dom.js";
+import { change } from "./change.js";
 
-/** Resolves to the job that the replica answers with, or to null if the person gives up. */
-async function act(key, verb) {
-  const headers = { "Idempotency-Key": crypto.getRandomValues(new Uint32Array(4)).join("-") };
-  for (;;) {
-    try {
-      return await call(`jobs/${segment(key)}/${verb}`, { method: "POST", headers });
-    } catch (error) {
-      const isDenied = error.code === "unauthenticated" || error.code === "forbidden";
-      const isInDoubt = error.code === "unreachable" || error.code === "outcome_unknown";
-      const title = isInDoubt ? "That may or may not have worked" : "That did not work";
-      if (!(await (isDenied ? signIn(error.message) : ask(title, "Try again", h("p", null, error.message))))) return null;
-    }
-  }
+/** @import { Job } from "../lib/types.js" */
+
+const OUTCOME_SHOWN_MS = 10_000;
+
+const WORDS = {
+  retry: { verb: "Retry", effect: " runs again as a new job. Its handler is given the same key and payload." },
+  dismiss: {
+    verb: "Dismiss",
+    effect: " leaves the list without running. It can still be found by its key, and retried.",
+  },
+  cancel: { verb: "Cancel", effect: " will not start again. If it is running, its worker is told to stop." },
+};
+
+/** The job's row has left its list by now, so this says where it went. @param {keyof typeof WORDS} action @param {Job} job */
+function showOutcome(action, { key, state }) {
+  const link = keyLink(key);
+  const cancellation = state === "cancelled" ? ["Cancelled ", link] : ["Not cancelled: ", link, ` is ${state}`];
+  const outcome = h(
+    "p",
+    null,
+    { retry: ["Retried as ", link], dismiss: ["Dismissed ", link], cancel: cancellation }[action],
+  );
+  document.getElementById("outcome")?.replaceChildren(outcome);
+  setTimeout(() => outcome.remove(), OUTCOME_SHOWN_MS);
 }
 
-export function retryButton({ key, state }, then) {
+/** @param {keyof typeof WORDS} action @param {Job} job */
+function button(action, { key, state }) {
+  const { verb, effect } = WORDS[action];
   const onclick = async () => {
-    const text = h("p", null, "This runs ", h("code", null, key), " again as a new job. Its handler is given the same key and payload.");
-    const risk = state === "lost" && h("p", { class: "notice warn" }, "The lost job may have run. Check before you retry.");
-    const retry = (await ask("Retry this job?", "Retry", text, risk)) && (await act(key, "retry"));
-    if (retry) then(retry);
+    const text = h("p", null, h("code", null, key), effect);
+    const isRisky = action === "retry" && state === "lost";
+    const risk = isRisky && h("p", { class: "notice warn" }, "The lost job may have run. Check before you retry.");
+    if (!(await ask(`${verb} this job?`, `${verb} the job`, text, risk))) return;
+    const job = await change("POST", ["jobs", key, action]);
+    if (job) showOutcome(action, job);
   };
-  return h("button", { onclick }, "Retry");
+  return h("button", { onclick }, verb);
 }
 
-export function dismissButton({ key }, then) {
-  const onclick = async () => {
-    const text = h("p", null, h("code", null, key), " leaves the list without running. It can still be found by its key, and retried.");
-    const job = (await ask("Dismiss this job?", "Dismiss", text)) && (await act(key, "dismiss"));
-    if (job) then(job);
-  };
-  return h("button", { onclick }, "Dismiss");
+/** @param {Job} job */
+export function jobButtons(job) {
+  if (job.state === "waiting" || job.state === "running") return [button("cancel", job)];
+  return job.state === "failed" || job.state === "lost" ? [button("retry", job), button("dismiss", job)] : [];
 }
-
-export function cancelButton({ key }, then) {
-  const onclick = async () => {
-    const text = h("p", null, h("code", null, key), " will not start again. If it is running, its worker is told to stop.");
-    const job = (await ask("Cancel this job?", "Cancel the job", text)) && (await act(key, "cancel"));
-    if (job) then(job);
-  };
-  return h("button", { onclick }, "Cancel");
-}
-
-export const isOpen = ({ state }) => state === "waiting" || state === "running";
-export const canBeRetried = ({ state }) => state === "failed" || state === "lost";

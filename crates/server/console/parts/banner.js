@@ -41,6 +41,11 @@ export function showLocked(onclick) {
   show("quiet", "This cluster needs a token", h("button", { onclick }, "Give one"));
 }
 
+export function showLimited(onclick) {
+  const detail = ["It cannot see the rest of the cluster. ", h("a", { href: "#/queues" }, "See its queues"), " "];
+  show("quiet", "This token is for some queues", [detail, h("button", { onclick }, "Give another")]);
+}
+
 function linksToOthers() {
   const { replicas, seen_by } = cluster.view;
   const others = replicas.filter(({ name, address, condition }) => name !== seen_by && address && condition !== "removed");

@@ -3,13 +3,13 @@
 import { hasToken, setToken } from "../lib/api.js";
 import { ask, h } from "../lib/dom.js";
 
-/** Resolves to whether one was given. `why` is what the replica said. */
+/** Resolves to whether one was given. `why` is what the replica said, if it refused one. */
 export async function signIn(why) {
   const given = await ask(
-    hasToken() ? "That token will not do" : "This cluster needs a token",
+    hasToken() && why ? "That token will not do" : "This cluster needs a token",
     "Use this token",
-    hasToken() && h("p", { class: "notice bad" }, why),
-    h("p", { class: "muted" }, "A viewer's can see everything, but not retry or cancel. It is kept only in this tab."),
+    hasToken() && why && h("p", { class: "notice bad" }, why),
+    h("p", { class: "muted" }, "A viewer's can see everything, but change nothing. It is kept only in this tab."),
     // Anything else could not go in a header.
     h("input", { name: "token", type: "password", required: true, pattern: "\\s*[!-~]+\\s*", "aria-label": "Token" }),
   );

@@ -6,8 +6,10 @@ import { compare, count } from "../lib/format.js";
 /**
  * A column is `{ title, cell, width?, hint?, isNumber?, sortBy? }`, where `cell` and `sortBy` take a row.
  * `text` gives what the filter searches in a row. Until a heading is clicked, rows stay in the order given.
+ * @param {{ columns: object[], empty?: string, text?: Function, pageSize?: number, onTurn?: () => void }} options
  */
-export function table({ columns, empty, text, pageSize = 25 }) {
+export function table({ columns, empty, text, pageSize = 25, onTurn }) {
+  let onPage = [];
   let [rows, page, sorting] = [null, 0, null];
   const filter = h("input", { type: "search", placeholder: "Filter", "aria-label": "Filter", oninput: () => turnTo(0) });
   const element = h("div");
@@ -15,6 +17,7 @@ export function table({ columns, empty, text, pageSize = 25 }) {
   function turnTo(number) {
     page = number;
     draw();
+    onTurn?.();
   }
 
   function heading(column) {
@@ -45,26 +48,30 @@ export function table({ columns, empty, text, pageSize = 25 }) {
   }
 
   function draw() {
-    if (!rows) return patch(element, h("p", { class: "empty" }, "Loading…"));
+    if (!rows) return patch(element, h("p", { class: "empty loading" }, "Loading…"));
     const wanted = filter.value.toLowerCase();
     const shown = rows.filter((row) => !wanted || text(row).toLowerCase().includes(wanted));
     if (!shown.length) return patch(element, h("p", { class: "empty" }, rows.length ? "Nothing matches." : empty));
     if (sorting) shown.sort((a, b) => sorting.sign * compare(sorting.column.sortBy(a), sorting.column.sortBy(b)));
     page = Math.min(page, Math.ceil(shown.length / pageSize) - 1);
 
-    const cells = (row) => columns.map(({ cell, isNumber }) => h("td", { class: isNumber && "number" }, cell(row)));
-    const body = shown.slice(page * pageSize, (page + 1) * pageSize).map((row) => h("tr", null, cells(row)));
+    // On a narrow screen, some tables put each heading beside its cell.
+    const attributes = ({ title, isNumber }) => ({ class: isNumber && "number", "data-title": typeof title === "string" && title });
+    const cells = (row) => columns.map((column) => h("td", attributes(column), column.cell(row)));
+    onPage = shown.slice(page * pageSize, (page + 1) * pageSize);
+    const body = onPage.map((row) => h("tr", null, cells(row)));
     const whole = h("table", null, h("thead", null, h("tr", null, columns.map(heading))), h("tbody", null, body));
     patch(element, h("div", { class: "scroll" }, whole), shown.length > pageSize && pager(shown.length));
   }
 
-  function show(newRows) {
+  function show(newRows, ifEmpty = empty) {
+    empty = ifEmpty;
     rows = newRows;
     draw();
   }
 
   draw();
-  return { element, filter, show };
+  return { element, filter, show, rowsOnPage: () => onPage };
 }
 
 /** A sortable column of a row's field. */

@@ -4,6 +4,8 @@ import { call } from "../lib/api.js";
 import { STUCK_AFTER_MS, cluster, latest } from "../lib/cluster.js";
 import { badge, card, choice, h, muted, patch, toned } from "../lib/dom.js";
 import { bytes, compact, compare, count, duration, moment } from "../lib/format.js";
+import { tile } from "../parts/details.js";
+import { failureGroups, failuresTile } from "../parts/failure-groups.js";
 import { epochLane, replicaLane } from "../parts/lanes.js";
 import { plot } from "../parts/plot.js";
 import { numberColumn, table, textColumn } from "../parts/table.js";
@@ -44,9 +46,7 @@ const PLOTS = [
   },
 ];
 
-function tiles({ open_transactions, open_jobs, shards, workers, oldest_open_ms }, now) {
-  const tile = (label, value, note, { href, tone = "" } = {}) =>
-    h(href ? "a" : "div", { class: `tile ${tone}`, href }, muted(label), h("strong", null, value), h("small", null, note));
+function tiles({ open_transactions, open_jobs, shards, workers, oldest_open_ms }, now, failures) {
   const oldest = oldest_open_ms == null ? "not yet applied" : `oldest ${duration(oldest_open_ms)}`;
   const tone = oldest_open_ms >= STUCK_AFTER_MS ? "bad" : "";
   return [
@@ -55,6 +55,7 @@ function tiles({ open_transactions, open_jobs, shards, workers, oldest_open_ms }
     tile("Time to decide", duration(now.decided_p99_ms), `p99, with p50 ${duration(now.decided_p50_ms)}`),
     tile("Open transactions", count(open_transactions), oldest, { href: "#/stuck", tone }),
     tile("Open jobs", count(open_jobs), "waiting or running", { href: "#/queues" }),
+    failuresTile(failures, "#/failed"),
     tile("Shards", count(shards), "have joined", { href: "#/shards" }),
     tile("Workers", count(workers), "in session", { href: "#/queues" }),
   ];
@@ -114,7 +115,8 @@ const EPOCH_COLUMNS = [
 ];
 
 export function overview() {
-  let [epochs, period] = [[], null];
+  let [epochs, period, failures] = [[], null, null];
+  const groups = failureGroups();
   const [figures, reasons] = [h("section", { class: "card tiles" }), h("div", { class: "reasons" })];
   const plots = PLOTS.map(plot);
   const replicas = table({ columns: replicaColumns(() => period) });
@@ -126,7 +128,7 @@ export function overview() {
     if (!view) return;
     const [from, to] = [view.seen_at_ms - span, view.seen_at_ms];
     period = { from, to, epochs, samples: samples.filter(({ at_ms }) => at_ms >= from) };
-    patch(figures, tiles(view, latest(samples, to)));
+    patch(figures, tiles(view, latest(samples, to), failures));
     plots.forEach((each) => each.show(period));
     replicas.show(view.replicas.toSorted((a, b) => compare(a.name, b.name)));
     gateways.show(view.gateways.toSorted((a, b) => compare(a.name, b.name)));
@@ -137,6 +139,7 @@ export function overview() {
   async function refresh() {
     ({ epochs } = await call("epochs"));
     reigns.show(epochs.map((reign, at) => ({ ...reign, previous: epochs[at + 1] })));
+    failures = groups.refresh();
     draw();
   }
 
@@ -148,6 +151,7 @@ export function overview() {
     figures,
     card({ title: "Replicas", note: "and how each has been", tools, kind: "replicas" }, replicas.element, reasons),
     h("div", { class: "columns" }, plots.map(({ element }) => element)),
+    groups.element,
     card({ title: "Gateways", note: "which hold the connections", kind: "gateways" }, gateways.element),
     card({ title: "Epochs", note: "one for each leader, newest first" }, reigns.element),
   ];

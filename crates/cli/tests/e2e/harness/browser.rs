@@ -105,6 +105,19 @@ impl Browser {
     pub async fn enter(&mut self, selector: &str, text: &str) {
         self.find(selector, &[], "it.focus(), it.select()").await;
         self.send("Input.insertText", json!({"text": text})).await;
+        self.press_enter().await;
+    }
+
+    pub async fn focus(&mut self, selector: &str, label: &str) {
+        self.find(selector, &[label], "it.focus()").await;
+    }
+
+    pub async fn press_enter(&mut self) {
         self.send("Input.dispatchKeyEvent", json!({"type": "keyDown", "key": "Enter", "text": "\r"})).await;
+    }
+
+    pub async fn resize(&mut self, width: u32) {
+        let metrics = json!({"width": width, "height": 900, "deviceScaleFactor": 1, "mobile": false});
+        self.send("Emulation.setDeviceMetricsOverride", metrics).await;
     }
 }

@@ -3,6 +3,7 @@
 mod actors;
 mod bounds;
 mod browsers;
+mod console;
 mod decoding;
 mod gateways;
 mod hoarding;
