@@ -17,7 +17,9 @@ export const queueLink = (name) => h("a", { href: addressOf("queue", name), titl
 /** By the replica's clock, since the browser's may be wrong. @param {?number} ms */
 export function relativeTime(ms) {
   if (ms === null) return muted("–");
-  const ahead = Math.round((ms - (cluster.view?.seen_at_ms ?? Date.now())) / 1000) * 1000;
+  const exact = ms - (cluster.view?.seen_at_ms ?? Date.now());
+  const unit = Math.abs(exact) < 60_000 ? 1000 : 60_000;
+  const ahead = Math.round(exact / unit) * unit;
   const words = ahead > 0 ? `in ${duration(ahead)}` : `${duration(-ahead)} ago`;
   // The replica's clock was read up to a second ago.
   return h("time", { title: `${moment(ms)} UTC` }, Math.abs(ahead) <= 1000 ? "now" : words);

@@ -28,11 +28,13 @@ function waitsFor({ wait_reason, due_at_ms, waits_for, spec }) {
 /** @param {ListedState} state @param {boolean} namesQueue @returns {Column<Job>[]} */
 function columnsFor(state, namesQueue) {
   /** @type {(title: string, field: "saved_at_ms" | "started_at_ms" | "finished_at_ms") => Column<Job>} */
-  const time = (title, field) => ({ title, width: 140, isNumber: true, cell: (it) => relativeTime(it.details[field]) });
+  const time = (title, field) => ({ title, width: 130, isNumber: true, cell: (it) => relativeTime(it.details[field]) });
   /** @type {Column<Job>} */
   const error = { title: "Last error", cell: ({ error }) => (error ? h("span", { title: error }, error) : muted("–")) };
   /** @type {Column<Job>} */
   const queue = { title: "Queue", width: 130, cell: ({ queue }) => queueLink(queue) };
+  // An error needs the room most.
+  const width = state === "waiting" ? undefined : 190;
   const ended = [error, time("Ended", "finished_at_ms")];
   const byState = {
     waiting: [{ title: "Waits for", cell: waitsFor }, time("Saved", "saved_at_ms")],
@@ -41,9 +43,9 @@ function columnsFor(state, namesQueue) {
     lost: ended,
   };
   return [
-    { title: "Job", cell: ({ key }) => keyLink(key) },
+    { title: "Job", width, cell: ({ key }) => keyLink(key) },
     ...(namesQueue ? [queue] : []),
-    { title: "Payload", cell: ({ spec }) => spec && excerpt(spec.payload, spec.payload_encoding) },
+    { title: "Payload", width, cell: ({ spec }) => spec && excerpt(spec.payload, spec.payload_encoding) },
     { title: "Attempts", width: 84, isNumber: true, cell: ({ attempts }) => attempts },
     ...byState[state],
     { title: "", width: 160, isNumber: true, cell: jobButtons },
