@@ -12,15 +12,16 @@ After a bad deploy a queue has thousands of dead letters, and the console listed
 | counters in the state | Not built. Each failure would cost the applying thread a lookup, the snapshot would grow with the number of different errors, and a change to the grouping would be a change of format |
 | **a scan of the dead letters, on request** | Chosen. It is the listing's own search, on the disk's threads, so it costs nothing when nobody looks. The same function of an error selects jobs for a listing and a bulk change, so a group's button takes exactly that group |
 
-Measured once, with a debug build of three replicas on ten cores of a machine whose load average was over 100, with 20,001 dead letters and 1,017,000 waiting jobs. Times are from a change of address until Chromium showed the rows.
+Measured three times, with a debug build of three replicas whose files were in memory, on ten cores of a machine whose load average was over 100, with 20,001 dead letters and a million waiting jobs. Times are from a change of address until Chromium showed the rows.
 
 | view | ms |
 | --- | --: |
-| the overview, the queues, one queue or the failed jobs, until all failures were counted | 865 to 897 |
-| `GET /v1/failures` alone, with curl | 432 |
-| the first page of the million | 145 |
-| a search for the last key of the million | 846 |
-| an order, a job or a schedule | 85 to 265 |
+| the overview, the queues, one queue or the failed jobs, until all failures were counted | 865 to 1,120 |
+| `GET /v1/failures` alone, with curl, once | 432 |
+| the first page of the million | 145 to 235 |
+| a search for the last key of the million | 846 to 1,087 |
+| an order, a job or a schedule | 85 to 322 |
+| "retry all" of 20,000, from the confirmation to the report, once | 1,657 |
 
 A scan grows with the dead letters, so a page rests for ten times as long as its last read took, and stops counting after 25 pages.
 

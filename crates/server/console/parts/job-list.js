@@ -34,7 +34,7 @@ function columnsFor(state, namesQueue) {
   /** @type {Column<Job>} */
   const queue = { title: "Queue", width: 130, cell: ({ queue }) => queueLink(queue) };
   // An error needs the room most.
-  const width = state === "waiting" ? undefined : 190;
+  const width = state === "waiting" ? undefined : 170;
   const ended = [error, time("Ended", "finished_at_ms")];
   const byState = {
     waiting: [{ title: "Waits for", cell: waitsFor }, time("Saved", "saved_at_ms")],
