@@ -78,7 +78,7 @@ function report(action, { matched, changed, skipped, next_page }, expected) {
   if (next_page !== null) {
     notes.push(["It was stopped before the end. Do it again for the rest."]);
   } else if (matched < expected) {
-    notes.push(["None is left. The others were in a step whose answer was lost, or had left the list by then."]);
+    notes.push(["None is left. The others had left the list by then."]);
   }
   const title = `${WORDS[action].done} ${count(changed)} of ${plural(expected, "job")}`;
   return ask(title, null, ...notes.map((note) => h("p", null, note)));

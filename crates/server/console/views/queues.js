@@ -41,7 +41,8 @@ const WORKER_COLUMNS = [
   { title: "Queues", cell: ({ queues }) => queues.toSorted(compare).join(", ") },
   textColumn("Attached to", "replica", { width: 160 }),
   numberColumn("Running", "running"),
-  numberColumn("Slots", "slots", { cell: ({ slots }) => (slots ? count(slots) : badge("takes none", "warn")) }),
+  // One that polls over HTTP is attached nowhere, and has no slot between its polls.
+  numberColumn("Slots", "slots", { cell: ({ slots, replica }) => (slots || !replica ? count(slots) : badge("takes none", "warn")) }),
   numberColumn("Started", "started", { hint: "Attempts given to it in this session." }),
   numberColumn("Failed", "failed", { hint: "Those that failed, timed out or could not be started." }),
   { title: "Last error", cell: ({ last_error }) => h("span", { title: last_error }, last_error) },

@@ -73,7 +73,9 @@ class QueueCalls(abc.ABC):
         """Goes through every page. A job that stays in its state throughout comes exactly once."""
         next_page: str | None = ""
         while next_page is not None:
-            page = await self.list_jobs(state, queue=queue, prefix=prefix, error=error, limit=LARGEST_PAGE, page=next_page)
+            page = await self.list_jobs(
+                state, queue=queue, prefix=prefix, error=error, limit=LARGEST_PAGE, page=next_page
+            )
             for job in page.jobs:
                 yield job
             next_page = page.next_page

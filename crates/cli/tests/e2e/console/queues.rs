@@ -106,7 +106,7 @@ async fn a_queue_is_paused_and_limited_and_one_errors_jobs_are_retried_while_lea
     page.sees(".failures tbody tr:first-child", &["4,001", "HTTP 503 for parcel *"]).await;
     confirm(&mut page, ".failures", "Retry").await;
     cluster.kill(&leader).await;
-    page.sees("dialog", &["Retried", "of 4,001 jobs"]).await;
+    page.sees("dialog", &["Retried 4,001 of 4,001 jobs"]).await;
     page.click("dialog button", "Close").await;
     page.sees(".failures", &["1,502 jobs"]).await;
     let queue = client.get_queue("carrier").await.unwrap();
