@@ -18,6 +18,8 @@ NAMED_TARGETS = {"seeds", "scenarios", "planted_bugs", "e2e", "cluster"}
 # Tests whose limits are so tight that another lane's writes to the disk could break them: those that use `Lab::alone`.
 ALONE = ["faults::retry_storm"]
 INSTALL = "source sdk/tools.sh; exec pytest deploy/tests -m 'not release'"
+# One after the other, since they share a virtual environment.
+EXAMPLES = "examples/tallowbrook/run; examples/outbox/run"
 PLANTED, EVERY_BUG = [*CARGO_TEST, "--test=planted_bugs", "--"], "every_planted_bug_is_caught"
 
 
@@ -118,7 +120,7 @@ STAGES = {
     "upgrade": Stage("a rolling upgrade under load", single("upgrade", "scripts/rolling-upgrade", "--small")),
     "regressions": Stage("reproductions of bugs", single("regressions", "regressions/run")),
     "promises": Stage("one scenario of the outside check", promises),
-    "example": Stage("the shop in examples/", single("example", "env", f"GAVEL={GAVEL}", "examples/tallowbrook/run")),
+    "example": Stage("the programs in examples/", single("example", "env", f"GAVEL={GAVEL}", "sh", "-ec", EXAMPLES)),
 }
 GROUPS = {
     "quick": ["lint", "unit", "simulator"],

@@ -53,6 +53,9 @@ enum Command {
     Gateway(Box<nodes::gateway::Args>),
     /// Run a shard that counts stock, or make a PostgreSQL database a shard
     Shard(Box<nodes::shard::Command>),
+    /// Enqueue jobs from your own PostgreSQL transactions
+    #[command(subcommand)]
+    Outbox(nodes::outbox::Command),
     /// Run a program for each job
     Worker(nodes::worker::Args),
     /// Submit and read transactions
@@ -87,7 +90,7 @@ enum Command {
 impl Command {
     /// Whether it is a part of a cluster, which runs until it is stopped.
     fn is_node(&self) -> bool {
-        matches!(self, Self::Server(_) | Self::Gateway(_) | Self::Shard(_) | Self::Worker(_))
+        matches!(self, Self::Server(_) | Self::Gateway(_) | Self::Shard(_) | Self::Outbox(_) | Self::Worker(_))
     }
 
     async fn run(self) -> anyhow::Result<Exit> {
@@ -99,6 +102,7 @@ impl Command {
             Self::Server(args) => nodes::server::run(*args).await?,
             Self::Gateway(args) => nodes::gateway::run(*args).await?,
             Self::Shard(command) => command.run().await?,
+            Self::Outbox(command) => command.run().await?,
             Self::Worker(args) => nodes::worker::run(args).await?,
             Self::Txn(command) => return command.run().await,
             Self::Job(command) => return command.run().await,

@@ -1,6 +1,7 @@
 //! The processes that run until they are told to stop.
 
 pub mod gateway;
+pub mod outbox;
 mod postgres;
 pub mod program;
 pub mod server;

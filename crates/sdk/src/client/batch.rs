@@ -281,7 +281,8 @@ impl<T> Batch<T> {
         let deadline = retries.deadline;
         let caller = Caller { mailbox: self.mailbox.clone(), slot };
         // The connection's own notes of unanswered keys can be crowded out.
-        let keeps_lineage = retries.is_in_doubt() && !request.is_read();
+        let keeps_lineage = self.client.lineage.is_some() || (retries.is_in_doubt() && !request.is_read());
+        request.lineage = self.client.lineage.unwrap_or(request.lineage);
         match self.client.connection.call(request, keeps_lineage, caller) {
             Ok(()) => self.enter(slot, Stage::Sent, deadline),
             Err(problem) => self.take_problem(slot, problem, now),

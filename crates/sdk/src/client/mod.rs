@@ -56,6 +56,7 @@ pub struct Client {
     deadline: Duration,
     retry_for: Duration,
     retry_budget: RetryBudget,
+    lineage: Option<u64>,
 }
 
 impl Client {
@@ -66,6 +67,7 @@ impl Client {
             deadline: Duration::from_secs(40),
             retry_for: Duration::MAX,
             retry_budget: RetryBudget::of_process(),
+            lineage: None,
         }
     }
 
@@ -83,6 +85,12 @@ impl Client {
     /// Uses this budget instead of the process's. It is for a program that stands in for many, or calls several clusters.
     pub fn retry_budget(self, retry_budget: RetryBudget) -> Self {
         Self { retry_budget, ..self }
+    }
+
+    /// Lets only a cluster of this [lineage](Connection::lineage) take its keys for new. Any other answers `key_expired`
+    /// for a key that it does not know. It is for a caller that records what it has sent, and resends that after a crash.
+    pub fn only_in_lineage(self, lineage: u64) -> Self {
+        Self { lineage: Some(lineage), ..self }
     }
 
     pub fn connection(&self) -> &Connection {

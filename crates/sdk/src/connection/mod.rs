@@ -66,6 +66,11 @@ impl Connection {
         self.multiplexer.cluster.get().map(String::as_str)
     }
 
+    /// The lineage of the cluster that last welcomed it, or 0 if none has. Each restore from a backup raises it.
+    pub fn lineage(&self) -> u64 {
+        self.multiplexer.lineage()
+    }
+
     /// Drops the current stream, and connects to another gateway.
     pub fn reconnect(&self) {
         self.multiplexer.give_up_stream();

@@ -124,6 +124,10 @@ impl Multiplexer {
         Ok(())
     }
 
+    pub(super) fn lineage(&self) -> u64 {
+        self.users().lineage
+    }
+
     pub(super) fn abandon_call(&self, call: &CallRequest) {
         let mut users = self.users();
         users.calls.remove(&call.id);

@@ -13,7 +13,7 @@ use tokio_postgres::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{Error, Settings};
+use super::{Error, Server};
 
 const DEFAULT_PORT: u16 = 5432;
 /// The URL's `connect_timeout` takes its place.
@@ -38,13 +38,13 @@ impl fmt::Display for Address {
 }
 
 /// How long a server may take over a login or a probe before it counts as silent.
-pub fn silence_timeout(settings: &Settings) -> Duration {
-    *settings.server.config.get_connect_timeout().unwrap_or(&LOGIN_TIMEOUT)
+pub fn silence_timeout(server: &Server) -> Duration {
+    *server.config.get_connect_timeout().unwrap_or(&LOGIN_TIMEOUT)
 }
 
 /// Every address of every host, in the URL's order. A name that cannot be resolved is kept, and fails at its login.
-pub async fn resolve(settings: &Settings) -> Vec<Address> {
-    let config = &settings.server.config;
+pub async fn resolve(server: &Server) -> Vec<Address> {
+    let config = &server.config;
     let (hosts, ips, ports) = (config.get_hosts(), config.get_hostaddrs(), config.get_ports());
     let mut addresses = Vec::new();
     for index in 0..hosts.len().max(ips.len()) {
@@ -52,7 +52,7 @@ pub async fn resolve(settings: &Settings) -> Vec<Address> {
         let ip = ips.get(index).copied();
         let host = hosts.get(index).cloned().unwrap_or_else(|| Host::Tcp(ips[index].to_string()));
         if let (Host::Tcp(name), None) = (&host, ip)
-            && let Ok(Ok(found)) = timeout(silence_timeout(settings), lookup_host((name.as_str(), port))).await
+            && let Ok(Ok(found)) = timeout(silence_timeout(server), lookup_host((name.as_str(), port))).await
         {
             addresses.extend(found.map(|found| Address { host: host.clone(), ip: Some(found.ip()), port }));
         } else {
@@ -62,10 +62,31 @@ pub async fn resolve(settings: &Settings) -> Vec<Address> {
     addresses
 }
 
+/// Connects to the first address with a server that takes writes, starting after the one that had to be `left`.
+/// As with `psql`, a server that refuses the login ends the search.
+pub async fn search<T, Login: Future<Output = Result<T, Error>>>(
+    server: &Server,
+    left: Option<&Address>,
+    connect: impl Fn(Address) -> Login,
+) -> Result<T, Error> {
+    let mut addresses = resolve(server).await;
+    if let Some(left) = addresses.iter().position(|address| Some(address) == left) {
+        addresses.rotate_left(left + 1);
+    }
+    let mut failure = Error::Setup("--url names no host; give one, or a socket's folder with ?host=".into());
+    for address in addresses {
+        match connect(address).await {
+            Err(error) if error.may_pass() => failure = error,
+            ended => return ended,
+        }
+    }
+    Err(failure)
+}
+
 impl Address {
     /// The URL's settings, for this address alone. The driver cannot take hosts out of a configuration.
-    fn config(&self, settings: &Settings) -> Config {
-        let (given, mut config) = (&settings.server.config, Config::new());
+    fn config(&self, server: &Server) -> Config {
+        let (given, mut config) = (&server.config, Config::new());
         match &self.host {
             Host::Tcp(name) => config.host(name),
             Host::Unix(folder) => config.host_path(folder),
@@ -90,7 +111,7 @@ impl Address {
         }
         config
             .port(self.port)
-            .application_name(format!("gavel {}", settings.name))
+            .application_name(given.get_application_name().unwrap_or("gavel"))
             .ssl_mode(given.get_ssl_mode())
             .ssl_negotiation(given.get_ssl_negotiation())
             .channel_binding(given.get_channel_binding())
@@ -103,9 +124,9 @@ impl Address {
     }
 
     /// A connection to a server that takes writes. It never reconnects, and is closed when the handle is dropped.
-    pub async fn log_in(&self, settings: &Settings) -> Result<(Client, AbortOnDropHandle<()>), Error> {
-        let config = self.config(settings);
-        let login = timeout(silence_timeout(settings), config.connect(settings.server.tls.clone())).await;
+    pub async fn log_in(&self, server: &Server) -> Result<(Client, AbortOnDropHandle<()>), Error> {
+        let config = self.config(server);
+        let login = timeout(silence_timeout(server), config.connect(server.tls.clone())).await;
         let (client, mut connection) = login.map_err(|_| Error::Silent(self.to_string()))??;
         let task = tokio::spawn(async move {
             while let Some(Ok(message)) = poll_fn(|context| connection.poll_message(context)).await {

@@ -58,14 +58,14 @@ pub struct Backend {
 
 impl Backend {
     pub async fn connect(address: &Address, settings: &Settings) -> Result<Self, Error> {
-        let (client, connection) = address.log_in(settings).await?;
+        let (client, connection) = address.log_in(&settings.server).await?;
         let mark = format!("{:016x}", fastrand::u64(..));
         // In this order, so that the earlier mark is read before it is replaced.
         let introduce = format!(
             "SELECT coalesce(current_setting('gavel.backend', true), ''), pg_backend_pid(),
                 extract(epoch FROM pg_postmaster_start_time())::text, set_config('gavel.backend', '{mark}', false)"
         );
-        let answer = timeout(silence_timeout(settings), client.query_typed_one(&introduce, &[])).await;
+        let answer = timeout(silence_timeout(&settings.server), client.query_typed_one(&introduce, &[])).await;
         let row = answer.map_err(|_| Error::Silent(address.to_string()))??;
         if !row.get::<_, &str>(0).is_empty() {
             return Err(Error::Pooler);

@@ -27,7 +27,7 @@ const SESSION: &str = "SET statement_timeout = 0; SET lock_timeout = 0; SET clie
     SET default_transaction_isolation = 'read committed'";
 /// Makes its transaction's commit wait for the disk, and for that of any synchronous standby. It is not done once for
 /// the session, since a reload changes the setting.
-const DURABLY: &str = "set_config('synchronous_commit',
+pub const DURABLY: &str = "set_config('synchronous_commit',
     CASE current_setting('synchronous_commit') WHEN 'remote_apply' THEN 'remote_apply' ELSE 'on' END, true)";
 
 /// What the last checkpoint left.
@@ -203,9 +203,13 @@ fn check(settings: &Settings, version: i32, most_prepared: i32, has_schema: bool
     })
 }
 
-/// One statement, so that an adapter which pauses here holds no lock.
 fn install(condition: &str, tables: &str) -> String {
-    let sql = escape_literal(&[tables, include_str!("functions.sql")].concat());
+    install_if(condition, &[tables, include_str!("functions.sql")].concat())
+}
+
+/// One statement, so that a process which pauses here holds no lock.
+pub fn install_if(condition: &str, sql: &str) -> String {
+    let sql = escape_literal(sql);
     format!(
         "DO $install$ BEGIN
             PERFORM pg_advisory_xact_lock({LOCKS}, 0);

@@ -7,6 +7,9 @@ use tokio_postgres::error::Severity;
 
 use super::backend::OTHER_BACKEND;
 
+/// What `gavel.outbox_enter` raises until a relay has found the restored cluster.
+const REPLACED_LINEAGE: &str = "GV002";
+
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error(transparent)]
@@ -59,6 +62,7 @@ impl Error {
         ["08", "25", "40", "53", "55", "57", "58"].iter().any(|class| refusal.code().code().starts_with(class))
             || refusal.parsed_severity() == Some(Severity::Panic)
             || is_other_backend(error)
+            || refusal.code().code() == REPLACED_LINEAGE
     }
 }
 

@@ -1,6 +1,7 @@
 //! What the adapter tells probes and Prometheus.
 
 use std::{
+    collections::BTreeMap,
     sync::{Arc, Mutex, MutexGuard},
     time::{Duration, Instant},
 };
@@ -11,6 +12,8 @@ use gavel_sdk::Connection;
 /// Several of the watchdog's probes.
 const SILENT_AFTER: Duration = Duration::from_secs(3);
 
+pub(super) const POSITION: &str = "gavel_adapter_position";
+
 #[derive(Clone, Debug, Default)]
 pub struct Health(Arc<Mutex<Readings>>);
 
@@ -18,7 +21,8 @@ pub struct Health(Arc<Mutex<Readings>>);
 struct Readings {
     /// When the database last answered. `None` unless the adapter is serving from it.
     answered_at: Option<Instant>,
-    position: u64,
+    /// Those that only a shard has, or only a relay, by name.
+    series: BTreeMap<&'static str, f64>,
     failures: u64,
 }
 
@@ -35,8 +39,16 @@ impl Health {
 
     /// A checkpoint has been saved under an open session.
     pub(super) fn note_saved(&self, position: u64) {
-        let mut readings = self.readings();
-        (readings.answered_at, readings.position) = (Some(Instant::now()), position);
+        self.note_serving();
+        self.set(POSITION, position as f64);
+    }
+
+    pub(super) fn note_serving(&self) {
+        self.readings().answered_at = Some(Instant::now());
+    }
+
+    pub(super) fn set(&self, series: &'static str, value: f64) {
+        self.readings().series.insert(series, value);
     }
 
     pub(super) fn note_answer(&self) {
@@ -71,13 +83,14 @@ async fn readiness(State((health, connection)): State<(Health, Connection)>) -> 
 
 async fn metrics(State((health, connection)): State<(Health, Connection)>) -> String {
     let readings = health.readings();
-    let series = [
-        ("cluster_up", "gauge", connection.gateway().is_some().into()),
-        ("database_up", "gauge", readings.has_database().into()),
-        ("database_failures_total", "counter", readings.failures),
-        ("position", "gauge", readings.position),
+    let common = [
+        ("gavel_adapter_cluster_up", connection.gateway().is_some().into()),
+        ("gavel_adapter_database_up", readings.has_database().into()),
+        ("gavel_adapter_database_failures_total", readings.failures as f64),
     ];
-    series
-        .map(|(name, kind, value)| format!("# TYPE gavel_adapter_{name} {kind}\ngavel_adapter_{name} {value}\n"))
-        .concat()
+    let lines = common.into_iter().chain(readings.series.clone()).map(|(name, value)| {
+        let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
+        format!("# TYPE {name} {kind}\n{name} {value}\n")
+    });
+    lines.collect()
 }

@@ -21,6 +21,7 @@ mod error;
 mod health;
 mod lanes;
 mod locks;
+pub mod outbox;
 mod runner;
 mod server;
 mod suspects;
@@ -90,7 +91,9 @@ pub struct Settings {
 }
 
 /// Serves the shard until it cannot go on or the future is dropped. It waits for a server that is down.
-pub async fn serve(connection: &Connection, settings: Settings) -> Error {
+pub async fn serve(connection: &Connection, mut settings: Settings) -> Error {
+    settings.server.config.application_name(format!("gavel {}", settings.name));
+    settings.health.iter().for_each(|health| health.set(health::POSITION, 0.0));
     let trouble = Trouble::new(&settings.name);
     let error = tokio::select! {
         error = keep_serving(connection, settings, trouble.clone()) => error,
@@ -152,24 +155,10 @@ struct Adapter<'a> {
 }
 
 impl Adapter<'_> {
-    /// The first address with a server that takes writes. As with `psql`, a server that refuses the login ends the search.
-    async fn connect(&self) -> Result<Backend, Error> {
-        let mut addresses = address::resolve(&self.settings).await;
-        if let Some(left) = addresses.iter().position(|address| Some(address) == self.left.as_ref()) {
-            addresses.rotate_left(left + 1);
-        }
-        let mut failure = Error::Setup("--url names no host; give one, or a socket's folder with ?host=".into());
-        for address in addresses {
-            match Backend::connect(&address, &self.settings).await {
-                Err(error) if error.may_pass() => failure = error,
-                ended => return ended,
-            }
-        }
-        Err(failure)
-    }
-
     async fn hold_database(&mut self) -> Result<Infallible, Error> {
-        let backend = Arc::new(self.connect().await?);
+        let settings = &self.settings;
+        let connect = |address| async move { Backend::connect(&address, settings).await };
+        let backend = Arc::new(address::search(&settings.server, self.left.as_ref(), connect).await?);
         let Err(error) = self.serve_from(&backend).await;
         if matches!(error, Error::Silent(_) | Error::Superseded { .. }) {
             self.left = Some(backend.address.clone());

@@ -57,7 +57,7 @@ impl<'a> Watchdog<'a> {
 
     /// Returns only with a reason to leave.
     async fn investigate(&self) -> Error {
-        let (address, patience) = (&self.backend.address, silence_timeout(self.settings));
+        let (address, patience) = (&self.backend.address, silence_timeout(&self.settings.server));
         loop {
             sleep(patience).await;
             match timeout(patience, activity(self.backend, self.settings)).await {
@@ -75,7 +75,7 @@ impl<'a> Watchdog<'a> {
     /// Another of the URL's servers that takes writes. A standby is promoted to a later timeline than its primary's.
     async fn find_promoted(&self) -> Option<Address> {
         let ours = self.timeline.as_ref()?;
-        for address in address::resolve(self.settings).await {
+        for address in address::resolve(&self.settings.server).await {
             if address != self.backend.address
                 && let Ok(other) = Backend::connect(&address, self.settings).await
                 && timeline(&other, self.settings).await.is_some_and(|theirs| theirs > *ours)
@@ -90,7 +90,7 @@ impl<'a> Watchdog<'a> {
 /// In hex, if the server will say.
 async fn timeline(backend: &Backend, settings: &Settings) -> Option<String> {
     let query = backend.query_unchecked("SELECT left(pg_walfile_name(pg_current_wal_lsn()), 8)", &[]);
-    timeout(silence_timeout(settings), query).await.ok()?.ok()?.first()?.get(0)
+    timeout(silence_timeout(&settings.server), query).await.ok()?.ok()?.first()?.get(0)
 }
 
 /// What the backend is waiting for, as a new connection sees it. `None` if it is not working on any request of ours.

@@ -7,7 +7,7 @@ use super::*;
 
 impl Bank {
     /// PgBouncer, and the URL that leads through it.
-    async fn pooler(&self, cluster: &Cluster, nth: u16, settings: &str) -> (Process, String) {
+    pub(super) async fn pooler(&self, cluster: &Cluster, nth: u16, settings: &str) -> (Process, String) {
         let port = cluster.site.first_port + 65 + nth;
         let process = Process::start(self.server.pooler(port, settings).unwrap(), cluster.site.path("pooler.log"));
         until("the pooler listens", async || TcpStream::connect(("127.0.0.1", port)).await.is_ok()).await;
@@ -15,7 +15,7 @@ impl Bank {
     }
 
     /// A synchronous standby, and a URL that lists both.
-    async fn standby(&self, cluster: &Cluster) -> (Self, String) {
+    pub(super) async fn standby(&self, cluster: &Cluster) -> (Self, String) {
         let standby = Self { name: self.name, server: self.server.standby(self.server.port + 1).await.unwrap() };
         self.execute("ALTER SYSTEM SET synchronous_standby_names = '*'").await;
         self.execute("SELECT pg_reload_conf()").await;

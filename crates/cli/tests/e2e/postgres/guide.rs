@@ -8,11 +8,19 @@ pub const GUIDE: &str = include_str!("../../../../../docs/postgres.md");
 
 #[tokio::test]
 async fn the_guide_works_as_written_after_the_readme() {
-    let snippets = Vec::from_iter(GUIDE.split("```sh\n").skip(1).map(|rest| rest.split_once("```").unwrap().0));
-    assert!(snippets[0].lines().count() < 20);
+    assert!(snippets(GUIDE)[0].lines().count() < 20);
     let cluster = Cluster::start("").await;
     crate::readme::follow_readme(&cluster).await;
-    let server = Server::create(cluster.site.first_port + 60, SETTINGS).await.unwrap();
+    follow(&cluster, GUIDE, SETTINGS).await;
+}
+
+fn snippets(guide: &str) -> Vec<&str> {
+    guide.split("```sh\n").skip(1).map(|rest| rest.split_once("```").unwrap().0).collect()
+}
+
+pub async fn follow(cluster: &Cluster, guide: &str, settings: &str) {
+    let snippets = snippets(guide);
+    let server = Server::create(cluster.site.first_port + 60, settings).await.unwrap();
     // A reader is unlikely to be a superuser.
     let administrator = server.connect("postgres").await.unwrap();
     administrator.batch_execute("CREATE USER me").await.unwrap();
@@ -23,12 +31,13 @@ async fn the_guide_works_as_written_after_the_readme() {
         [Path::new(env!("CARGO_BIN_EXE_gavel")).parent().unwrap().into(), gavel_postgres_rig::programs().unwrap()];
     let path = env::join_paths(ours.into_iter().chain(env::split_paths(&env::var_os("PATH").unwrap()))).unwrap();
     let mut shell = Command::new("bash");
-    shell.arg("-ec").arg(format!("export GAVEL_DIE_WITH_PARENT=$$\n{}", snippets.concat()));
+    // Without the `exit`, bash would become its last command, and no longer be that command's parent.
+    shell.arg("-ec").arg(format!("export GAVEL_DIE_WITH_PARENT=$$\n{}exit", snippets.concat()));
     shell.env("PATH", path).env("DB", url).env("GAVEL_ENDPOINTS", cluster.endpoints().join(","));
     let ran = run(shell).await.exits(0);
 
     let promised =
-        GUIDE.lines().filter_map(|line| line.split_once("# prints ")).flat_map(|(_, it)| it.split(", then "));
+        guide.lines().filter_map(|line| line.split_once("# prints ")).flat_map(|(_, it)| it.split(", then "));
     let promised = Vec::from_iter(promised);
     assert!(promised.len() >= snippets.len());
     assert_mentions(&ran.stdout, &promised);

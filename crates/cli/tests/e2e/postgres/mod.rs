@@ -10,6 +10,7 @@ mod faults;
 mod guide;
 mod health;
 mod hostile;
+mod outbox;
 mod recovery;
 mod restores;
 mod tls;

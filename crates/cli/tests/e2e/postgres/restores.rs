@@ -39,7 +39,7 @@ impl Bank {
     }
 }
 
-async fn kill_replicas(cluster: &Cluster) {
+pub(super) async fn kill_replicas(cluster: &Cluster) {
     cluster.replicas().iter().for_each(|name| cluster.signal(name, SIGKILL));
     for name in cluster.replicas() {
         cluster.until_gone(&name).await;

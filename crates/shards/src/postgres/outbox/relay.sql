@@ -1,0 +1,174 @@
+-- The relay's steps. Each is one transaction, which calls outbox_enter first, and leaves nothing in the session.
+
+-- Has relays take turns, and notices a restore of the cluster.
+CREATE FUNCTION gavel.outbox_enter(its_cluster text, its_lineage numeric) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    head gavel.outbox_relay;
+    advice text := 'check --endpoints. To move for good, run UPDATE gavel.outbox_relay SET cluster = NULL';
+BEGIN
+    PERFORM pg_advisory_xact_lock(1734440549, 2);
+    SELECT * INTO STRICT head FROM gavel.outbox_relay;
+    IF head.cluster <> its_cluster THEN
+        RAISE USING MESSAGE = 'this outbox belongs to the cluster ' || head.cluster || ', not ' || its_cluster, HINT = advice;
+    ELSIF head.cluster IS NULL OR head.lineage < its_lineage THEN
+        UPDATE gavel.outbox_relay SET cluster = its_cluster, lineage = its_lineage, generation = generation + 1,
+            unchecked_at = 'infinity', unchecked_id = 0;
+    ELSIF head.lineage > its_lineage THEN
+        RAISE USING MESSAGE = 'the relay has reached a cluster that a restore has replaced', HINT = advice, ERRCODE = 'GV002';
+    END IF;
+END $$;
+
+-- The oldest rows that are not deferred: at least one, if there is any.
+CREATE FUNCTION gavel.outbox_oldest_fresh(most_rows integer, most_bytes integer) RETURNS text[] LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN ARRAY(
+        SELECT key FROM (
+            SELECT key, payload_bytes, sum(payload_bytes) OVER (ORDER BY id) AS total FROM gavel.outbox
+            WHERE state = 'waiting' AND NOT is_deferred ORDER BY id LIMIT most_rows
+        ) oldest WHERE total <= greatest(most_bytes, payload_bytes));
+END $$;
+
+-- The oldest deferred rows of up to 16 queues, in equal shares, so that one which stays full holds up no other.
+CREATE FUNCTION gavel.outbox_oldest_deferred(most_rows integer, most_bytes integer) RETURNS text[] LANGUAGE plpgsql AS $$
+DECLARE
+    queues text[] := ARRAY(
+        WITH RECURSIVE found(name) AS (
+            SELECT min(queue) FROM gavel.outbox WHERE is_deferred
+            UNION ALL
+            SELECT (SELECT min(queue) FROM gavel.outbox WHERE is_deferred AND queue > name) FROM found WHERE name IS NOT NULL
+        ) SELECT name FROM found WHERE name IS NOT NULL ORDER BY random() LIMIT 16);
+BEGIN
+    RETURN ARRAY(
+        SELECT key FROM unnest(queues) name, LATERAL (
+            SELECT key, payload_bytes, sum(payload_bytes) OVER (ORDER BY id) AS total FROM gavel.outbox
+            WHERE is_deferred AND queue = name ORDER BY id LIMIT most_rows / greatest(cardinality(queues), 1)
+        ) oldest WHERE total <= greatest(most_bytes / greatest(cardinality(queues), 1), payload_bytes));
+END $$;
+
+-- Records that some rows are about to be sent, and gives their keys. Null means that there is nothing to do.
+-- It gives no payloads, since a relay that paused while it was being sent those would keep the others waiting.
+CREATE FUNCTION gavel.outbox_claim(relay bigint, of_deferred boolean, most_rows integer, most_bytes integer)
+RETURNS json LANGUAGE plpgsql AS $$
+DECLARE
+    head gavel.outbox_relay;
+    lease_age numeric;
+    keys text[];
+    blocked text[];
+BEGIN
+    SELECT * INTO STRICT head FROM gavel.outbox_relay;
+    -- The clock may have been set back.
+    lease_age := abs(extract(epoch FROM clock_timestamp() - head.held_at));
+    IF head.holder <> relay AND lease_age < 2 THEN
+        RETURN NULL;
+    END IF;
+    keys := CASE WHEN of_deferred THEN gavel.outbox_oldest_deferred(most_rows, most_bytes)
+        ELSE gavel.outbox_oldest_fresh(most_rows, most_bytes) END;
+    IF cardinality(keys) = 0 THEN
+        -- Only a commit that hangs shows that an idle primary's synchronous standby has been promoted.
+        UPDATE gavel.outbox_relay SET holder = NULL, held_at = clock_timestamp() WHERE lease_age IS NULL OR lease_age > 2;
+        RETURN NULL;
+    ELSIF head.holder IS DISTINCT FROM relay OR lease_age > 0.5 THEN
+        UPDATE gavel.outbox_relay SET holder = relay, held_at = clock_timestamp();
+    END IF;
+
+    -- No row may overtake a deferred one of its concurrency key.
+    IF (SELECT min(concurrency_key) FROM gavel.outbox WHERE is_deferred) IS NOT NULL THEN
+        blocked := ARRAY(
+            WITH chosen AS MATERIALIZED (SELECT key, id, concurrency_key FROM gavel.outbox WHERE key = ANY (keys)),
+            lines AS MATERIALIZED (SELECT concurrency_key, array_agg(id) ids, array_agg(key) members FROM chosen GROUP BY 1)
+            SELECT member.key FROM lines, LATERAL (
+                SELECT id FROM gavel.outbox o
+                WHERE is_deferred AND o.concurrency_key = lines.concurrency_key AND id <> ALL (ids) ORDER BY id LIMIT 1
+            ) left_out, LATERAL (SELECT * FROM unnest(ids, members) m(id, key) WHERE m.id > left_out.id OFFSET 0) member);
+        UPDATE gavel.outbox SET is_deferred = true, error = 'it waits for an earlier row with its concurrency key'
+        WHERE key = ANY (blocked) AND NOT is_deferred;
+        keys := ARRAY(SELECT unnest(keys) EXCEPT SELECT unnest(blocked));
+    END IF;
+
+    UPDATE gavel.outbox SET sends = sends + 1, generation = CASE sends WHEN 0 THEN head.generation ELSE generation END
+    WHERE key = ANY (keys);
+    RETURN to_json(keys);
+END $$;
+
+CREATE FUNCTION gavel.outbox_read(keys json) RETURNS json LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN (
+        WITH claimed AS MATERIALIZED (
+            SELECT id, key, state, sends, queue, payload, priority, concurrency_key, concurrency_limit, max_attempts,
+                at_most_once, traceparent,
+                CASE WHEN run_at > 'epoch' THEN ceil(extract(epoch FROM run_at) * 1000) END AS run_at_ms,
+                ceil(extract(epoch FROM timeout) * 1000) AS timeout_ms, ceil(extract(epoch FROM backoff) * 1000) AS backoff_ms,
+                generation <> (SELECT generation FROM gavel.outbox_relay) AS was_sent_elsewhere
+            FROM gavel.outbox WHERE key = ANY (ARRAY(SELECT json_array_elements_text(keys)))
+        ) SELECT coalesce(json_agg(claimed), '[]') FROM claimed WHERE state = 'waiting' AND sends > 0);
+END $$;
+
+-- Records what became of one send of each row. Another relay may have settled the row meanwhile.
+CREATE FUNCTION gavel.outbox_record(reports json) RETURNS json LANGUAGE plpgsql AS $$
+BEGIN
+    UPDATE gavel.outbox o SET
+        state = CASE WHEN fate IN ('deferred', 'unsent') THEN state ELSE fate END,
+        settled_at = CASE WHEN fate NOT IN ('deferred', 'unsent') THEN now() END,
+        is_deferred = fate = 'deferred' OR (fate = 'unsent' AND is_deferred),
+        sends = CASE fate WHEN 'relayed' THEN sends ELSE greatest(sends - 1, 0) END,
+        generation = CASE fate WHEN 'relayed' THEN (SELECT generation FROM gavel.outbox_relay) ELSE generation END,
+        error = report.error
+    FROM json_to_recordset(reports) report(id bigint, key text, fate text, error text)
+    WHERE (o.key, o.id) = (report.key, report.id) AND CASE fate WHEN 'relayed' THEN state <> fate ELSE state = 'waiting' END;
+    RETURN NULL;
+END $$;
+
+-- The newest rows that went to an earlier generation, and have not been looked for in this one.
+CREATE FUNCTION gavel.outbox_unchecked(most_rows integer) RETURNS json LANGUAGE plpgsql AS $$
+DECLARE
+    head gavel.outbox_relay;
+    page json;
+BEGIN
+    SELECT * INTO STRICT head FROM gavel.outbox_relay;
+    SELECT json_agg(newest ORDER BY settled_at DESC, id DESC) INTO page FROM (
+        SELECT key, settled_at, id FROM gavel.outbox
+        WHERE state = 'relayed' AND (settled_at, id) < (head.unchecked_at, head.unchecked_id) AND generation <> head.generation
+            AND head.unchecked_at IS NOT NULL
+        ORDER BY settled_at DESC, id DESC LIMIT most_rows
+    ) newest;
+    UPDATE gavel.outbox_relay SET unchecked_at = NULL WHERE page IS NULL AND unchecked_at IS NOT NULL;
+    RETURN coalesce(page, '[]');
+END $$;
+
+CREATE FUNCTION gavel.outbox_checked(last_at timestamptz, last_id bigint, missing json) RETURNS json LANGUAGE plpgsql AS $$
+BEGIN
+    UPDATE gavel.outbox SET state = 'in_doubt', error = 'it was relayed, and the restored cluster has no record of it'
+    WHERE key = ANY (ARRAY(SELECT json_array_elements_text(missing)))
+        AND CASE state WHEN 'relayed' THEN generation <> (SELECT generation FROM gavel.outbox_relay) END;
+    UPDATE gavel.outbox_relay SET unchecked_at = last_at, unchecked_id = last_id
+    WHERE (last_at, last_id) < (unchecked_at, unchecked_id);
+    RETURN NULL;
+END $$;
+
+-- Deletes old relayed rows, unless they may yet prove to be in doubt. Gives their number.
+CREATE FUNCTION gavel.outbox_prune(keep interval, most_rows integer) RETURNS json LANGUAGE plpgsql AS $$
+DECLARE
+    keys text[] := ARRAY(
+        SELECT key FROM gavel.outbox
+        WHERE state = 'relayed' AND settled_at < now() - keep AND (SELECT unchecked_at IS NULL FROM gavel.outbox_relay)
+        ORDER BY settled_at LIMIT most_rows);
+BEGIN
+    DELETE FROM gavel.outbox WHERE key = ANY (keys);
+    RETURN to_json(cardinality(keys));
+END $$;
+
+-- Each count stops at most_rows, so that a backlog does not slow its own relaying.
+CREATE FUNCTION gavel.outbox_counts(most_rows integer) RETURNS json LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN (
+        SELECT json_build_object(
+            'waiting', least(count(*), most_rows),
+            'oldest_wait', coalesce(extract(epoch FROM clock_timestamp() - min(created_at)), 0),
+            'refused', (SELECT count(*) FROM (SELECT FROM gavel.outbox WHERE state = 'refused' LIMIT most_rows) found),
+            'in_doubt', (SELECT count(*) FROM (SELECT FROM gavel.outbox WHERE state = 'in_doubt' LIMIT most_rows) found),
+            'is_checking', (SELECT unchecked_at IS NOT NULL FROM gavel.outbox_relay))
+        FROM (
+            (SELECT created_at FROM gavel.outbox WHERE state = 'waiting' AND NOT is_deferred ORDER BY id LIMIT most_rows)
+            UNION ALL (SELECT created_at FROM gavel.outbox WHERE is_deferred ORDER BY queue, id LIMIT most_rows)
+        ) waiting);
+END $$;

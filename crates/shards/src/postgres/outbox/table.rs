@@ -1,0 +1,194 @@
+//! The relay's connection to the database. Each step is one message and one transaction, so any pooler can carry it,
+//! and a relay that pauses holds no lock.
+
+use std::time::Duration;
+
+use gavel_sdk::{JobSpec, proto::limits};
+use postgres_protocol::escape::escape_literal;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde_json::value::RawValue;
+use tokio::time::timeout;
+use tokio_postgres::{Client, SimpleQueryMessage, error::SqlState};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::{SCHEMA, send::Report};
+use crate::postgres::{
+    Error, Server,
+    address::Address,
+    database::{DURABLY, install_if},
+};
+
+const FORMAT: i32 = 1;
+/// The most rows that one step checks or deletes.
+const PAGE_ROWS: usize = 2 * limits::BATCH_JOBS;
+const MOST_COUNTED: usize = 100_000;
+/// Any longer would overflow PostgreSQL's timestamps.
+const LONGEST_KEEP: Duration = Duration::from_secs(1000 * 365 * 86_400);
+/// Whatever the role's own settings. A queue's statistics are always out of date, so only its indexes may be used.
+const TRANSACTION: &str = "SET TRANSACTION ISOLATION LEVEL READ COMMITTED; SET LOCAL lock_timeout = 0;
+    SET LOCAL client_min_messages = warning; SET LOCAL jit = off; SET LOCAL plan_cache_mode = force_generic_plan;
+    SET LOCAL enable_seqscan = off; SET LOCAL enable_bitmapscan = off; SET LOCAL enable_sort = off;
+    SET LOCAL enable_hashjoin = off; SET LOCAL enable_mergejoin = off; SET LOCAL max_parallel_workers_per_gather = 0";
+
+/// The cluster that a step's answers come from.
+pub struct Destination {
+    pub cluster: String,
+    pub lineage: u64,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Lane {
+    Fresh,
+    /// Rows that the cluster had no room for, and those behind them in their concurrency keys.
+    Deferred,
+}
+
+#[derive(Deserialize)]
+pub struct Row {
+    pub id: i64,
+    pub key: String,
+    pub concurrency_key: Option<String>,
+    /// A cluster that has since been lost may have taken it.
+    pub was_sent_elsewhere: bool,
+    queue: String,
+    payload: Box<RawValue>,
+    priority: i32,
+    concurrency_limit: Option<u32>,
+    max_attempts: Option<u32>,
+    at_most_once: bool,
+    traceparent: Option<String>,
+    run_at_ms: Option<u64>,
+    timeout_ms: Option<u64>,
+    backoff_ms: Option<u64>,
+}
+
+impl Row {
+    pub fn payload_bytes(&self) -> usize {
+        self.payload.get().len()
+    }
+
+    pub fn job(&self) -> JobSpec {
+        JobSpec {
+            key: self.key.clone(),
+            priority: self.priority,
+            concurrency_key: self.concurrency_key.clone(),
+            concurrency_limit: self.concurrency_limit,
+            max_attempts: self.max_attempts,
+            at_most_once: self.at_most_once,
+            traceparent: self.traceparent.clone().unwrap_or_default(),
+            run_at_ms: self.run_at_ms,
+            timeout_ms: self.timeout_ms,
+            backoff_ms: self.backoff_ms,
+            ..JobSpec::new(self.queue.clone(), self.payload.get().to_owned())
+        }
+    }
+}
+
+#[derive(Deserialize)]
+pub struct Relayed {
+    pub key: String,
+    settled_at: String,
+    id: i64,
+}
+
+#[derive(Deserialize)]
+pub struct Counts {
+    pub waiting: f64,
+    /// In seconds.
+    pub oldest_wait: f64,
+    pub refused: f64,
+    pub in_doubt: f64,
+    pub is_checking: bool,
+}
+
+pub struct Table {
+    client: Client,
+    _connection: AbortOnDropHandle<()>,
+    pub address: Address,
+    pub step_timeout: Duration,
+}
+
+impl Table {
+    pub async fn connect(address: Address, server: &Server, step_timeout: Duration) -> Result<Self, Error> {
+        let (client, connection) = address.log_in(server).await?;
+        Ok(Self { client, _connection: connection, address, step_timeout })
+    }
+
+    /// Installs the outbox if it is missing.
+    pub async fn install(&self) -> Result<(), Error> {
+        let is_missing = "NOT EXISTS (SELECT FROM pg_tables WHERE (schemaname, tablename) = ('gavel', 'outbox_relay'))";
+        let install = install_if(is_missing, SCHEMA);
+        if self.transact::<Option<i32>>(&format!("{install}; SELECT format FROM gavel.outbox_relay")).await?
+            != Some(FORMAT)
+        {
+            return Err(Error::Setup("gavel.outbox was made by another version of the relay; run that".into()));
+        }
+        Ok(())
+    }
+
+    /// The next rows to send, oldest first, or `None` if the lane has nothing for this relay.
+    ///
+    /// The claim's commit follows theirs in the write-ahead log, and waits for the disk and any synchronous standby.
+    /// So no job is made of a commit that a crash could still undo, whatever `synchronous_commit` its transaction had.
+    pub async fn claim(&self, to: &Destination, relay: i64, lane: Lane) -> Result<Option<Vec<Row>>, Error> {
+        let (rows, bytes) = (limits::BATCH_JOBS, limits::PAYLOAD_BYTES);
+        let claim = format!("gavel.outbox_claim({relay}, {}, {rows}, {bytes}), {DURABLY}", lane == Lane::Deferred);
+        let Some(keys) = self.step::<Option<Vec<String>>>(to, &claim).await? else { return Ok(None) };
+        let mut rows: Vec<Row> = self.transact(&format!("SELECT gavel.outbox_read({})", json_literal(&keys))).await?;
+        rows.sort_unstable_by_key(|row| row.id);
+        Ok(Some(rows))
+    }
+
+    /// It need not wait for the disk: if it is lost, the rows are sent again under the same keys.
+    pub async fn record(&self, to: &Destination, reports: &[Report]) -> Result<(), Error> {
+        let reports = json_literal(&reports);
+        self.step(to, &format!("gavel.outbox_record({reports}), set_config('synchronous_commit', 'off', true)")).await
+    }
+
+    /// The next rows to look for after a restore, newest first.
+    pub async fn unchecked(&self, to: &Destination) -> Result<Vec<Relayed>, Error> {
+        self.step(to, &format!("gavel.outbox_unchecked({PAGE_ROWS})")).await
+    }
+
+    pub async fn note_checked(&self, to: &Destination, last: &Relayed, missing: &[&str]) -> Result<(), Error> {
+        let (at, missing) = (escape_literal(&last.settled_at), json_literal(&missing));
+        self.step(to, &format!("gavel.outbox_checked({at}, {}, {missing})", last.id)).await
+    }
+
+    /// Returns whether there may be more to delete.
+    pub async fn prune(&self, to: &Destination, keep: Duration) -> Result<bool, Error> {
+        let prune =
+            format!("gavel.outbox_prune(make_interval(secs => {}), {PAGE_ROWS})", keep.min(LONGEST_KEEP).as_secs_f64());
+        Ok(self.step::<usize>(to, &prune).await? == PAGE_ROWS)
+    }
+
+    pub async fn counts(&self) -> Result<Counts, Error> {
+        self.transact(&format!("SELECT gavel.outbox_counts({MOST_COUNTED})")).await
+    }
+
+    async fn step<T: DeserializeOwned>(&self, to: &Destination, columns: &str) -> Result<T, Error> {
+        let cluster = escape_literal(&to.cluster);
+        self.transact(&format!("SELECT gavel.outbox_enter({cluster}, {}); SELECT {columns}", to.lineage)).await
+    }
+
+    /// Gives the JSON in the first column of the last row.
+    async fn transact<T: DeserializeOwned>(&self, statements: &str) -> Result<T, Error> {
+        // The server gives up too, or abandoned steps would pile up behind a lock.
+        let sql =
+            format!("{TRANSACTION}; SET LOCAL statement_timeout = {}; {statements}", self.step_timeout.as_millis());
+        let answer = timeout(self.step_timeout, self.client.simple_query(&sql)).await.ok();
+        let in_time =
+            answer.filter(|answer| !answer.as_ref().is_err_and(|it| it.code() == Some(&SqlState::QUERY_CANCELED)));
+        let messages = in_time.ok_or_else(|| Error::Silent(self.address.to_string()))??;
+        let last = messages.iter().rev().find_map(|message| match message {
+            SimpleQueryMessage::Row(row) => Some(row.try_get(0)),
+            _ => None,
+        });
+        serde_json::from_str(last.transpose()?.flatten().unwrap_or("null"))
+            .map_err(|why| Error::Setup(format!("the outbox has been changed by hand; undo that: {why}")))
+    }
+}
+
+fn json_literal(value: &impl Serialize) -> String {
+    escape_literal(&serde_json::to_string(value).expect("it has only text and numbers"))
+}
