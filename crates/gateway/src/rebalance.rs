@@ -30,7 +30,7 @@ impl Gateway {
             return;
         };
         asked.insert(id);
-        let reason = "it is short of packets, and another has room".into();
+        let reason = "it has more than it can carry, and another has room".into();
         self.streams.send(id, 0, Body::GoAway(GoAway { reason, try_first }));
     }
 }

@@ -71,6 +71,7 @@ pub struct GatewayReport {
     pub delay: Duration,
     pub is_draining: bool,
     pub is_congested: bool,
+    pub is_shedding: bool,
 }
 
 /// What one stream is sent at one time. Only a gateway's link gets a status or a directory.

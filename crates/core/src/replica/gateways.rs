@@ -187,15 +187,14 @@ impl Gateways {
         for gateway in self.links.values_mut() {
             let LinkedGateway { id, report, .. } = &gateway.linked;
             let has_begun = gateway.rebalance_to.is_some();
-            // Moving costs a stream more than a crowd does, until the packets run short.
-            gateway.rebalance_to = if !(report.is_congested || has_begun) || !report.is_home {
+            gateway.rebalance_to = if !report.is_home {
                 None
             } else if id.is_embedded {
-                balance::rebalance_to(report.streams, embedded, has_begun)
+                balance::rebalance_to(report, embedded, has_begun)
             } else {
                 let others = standalone.iter().filter(|(address, _)| *address != id.address);
                 let others = Vec::from_iter(others.map(|(address, streams)| (address, *streams)));
-                balance::rebalance_to(report.streams, &others, has_begun)
+                balance::rebalance_to(report, &others, has_begun)
             };
         }
     }

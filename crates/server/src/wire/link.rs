@@ -41,9 +41,9 @@ pub fn link_hello(hello: LinkHello, cluster: &str) -> Result<GatewayId, Problem>
     Ok(GatewayId { name: name("a gateway's name", &hello.name)?, address, zone, is_embedded: false, build })
 }
 
-pub fn link_ping(LinkPing { is_home, streams, delay_us, is_draining, is_congested }: LinkPing) -> Request {
+pub fn link_ping(LinkPing { is_home, streams, delay_us, is_draining, is_congested, is_shedding }: LinkPing) -> Request {
     let delay = Duration::from_micros(delay_us.into());
-    Request::Ping(GatewayReport { is_home, streams: streams as usize, delay, is_draining, is_congested })
+    Request::Ping(GatewayReport { is_home, streams: streams as usize, delay, is_draining, is_congested, is_shedding })
 }
 
 pub fn link_departure(departure: proto::link_request::Departure, on_behalf_of: Option<Names>) -> Request {

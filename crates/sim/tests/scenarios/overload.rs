@@ -1,6 +1,7 @@
 //! Outages, and more work than can be carried at once.
 
 use gavel_core::Kind;
+use gavel_gateway::HomePolicy;
 use gavel_proto::{Code, TransactionSpec, TransactionState, TransactionWait, limits, reply::Body};
 use gavel_sim::{Fault::*, Loss, Order, Slowness, World, ms};
 
@@ -135,6 +136,31 @@ fn overload_is_refused_with_retry_after_while_votes_still_flow() {
             assert!(answer.took < ms(600), "a refusal must be prompt: {answer:?}");
         }
     });
+}
+
+#[test]
+fn a_gateway_that_sheds_calls_shares_its_few_busy_streams_with_idle_ones() {
+    for (gateways, crowded) in [(3, GATEWAY), (0, REPLICAS[0])] {
+        let mut world = World::calm_with_gateways(5, gateways, HomePolicy::Follower, 0);
+        world.all(REPLICAS.map(|replica| SlowDown(replica, Slowness::Disk(ms(15)))));
+        let clients = [crowded; 12].map(|node| world.add_client(node));
+        world.run(ms(100));
+        let streams = world.count("streams taken up");
+        let refusals_of = |world: &mut World, key: &str| {
+            for _ in 0..300 {
+                for client in clients {
+                    world.submit(client, (0..12).map(|_| Order::Read(Kind::Job, key.into())));
+                }
+                world.run(ms(10));
+            }
+            let answers = clients.iter().flat_map(|&client| world.answers(client));
+            answers.filter(|it| it.key == key && code(&it.body) == Code::Overloaded).count()
+        };
+        assert!(refusals_of(&mut world, "at-first") > 0, "this load must be too much for one gateway");
+        assert_eq!(refusals_of(&mut world, "later"), 0, "no call must be refused while other gateways are idle");
+        let moves = world.count("streams taken up") - streams;
+        assert!(moves <= clients.len() as u64, "streams must not go round, and moved {moves} times");
+    }
 }
 
 #[test]
