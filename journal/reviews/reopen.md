@@ -41,3 +41,5 @@ The promise check's changes for restores and keys are as strict. So are those to
 - **The backup's time is taken on trust.** A second clock, that of the machine which takes the backup, could be written into the file, and delayed jobs lost if the two disagree. It was not built.
 - A transaction that completes an attempt is taken while closed even if its own key, or a job's, was chosen by the caller and used by another request after the backup. The guarantees now say so.
 - Two transactions under one key, both from after the backup, pass for one with two parts if a shard numbered them in a row (read, not run).
+  *Later:* this version cannot bring that about. It takes no transaction for a shard until the whole of its list has been adopted, and from then on refuses every listed key.
+  `a_shard_is_never_sent_a_second_transaction_under_a_key_that_it_holds` tries the key at each entry in between. Whether 0.1.0 could leave a shard so was not tried.

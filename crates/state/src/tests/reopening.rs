@@ -222,6 +222,23 @@ fn a_key_that_a_shard_holds_from_two_transactions_is_not_committed() {
     assert_eq!(steps, [(6, Step::Commit), (7, Step::Commit), (4, Step::Abort), (9, Step::Abort)]);
 }
 
+/// Its part would be numbered next, and after another restore the two would pass for one transaction.
+#[test]
+fn a_shard_is_never_sent_a_second_transaction_under_a_key_that_it_holds() {
+    let mut log = Log::new();
+    log.configure(|settings| settings.steps_per_entry = 4);
+    log.shard("a");
+    log.restore(plan(&log));
+    log.reopen();
+    let mut codes = vec![refused(log.begin("20", across(&["a"])))];
+    let keys = Vec::from_iter((1..=20).map(|number: u64| number.to_string()));
+    report(&mut log, "a", 20, &Vec::from_iter((1..).zip(&keys).map(|(part, key)| (part, key.as_str(), true))));
+    codes.extend((0..40).map(|_| refused(log.begin("20", across(&["a"])))));
+    assert_eq!(codes[10], Code::ShardUnavailable, "the list must take many entries");
+    codes.dedup();
+    assert_eq!(codes, [Code::ShardUnavailable, Code::KeyExpired]);
+}
+
 #[test]
 fn a_shard_that_lists_a_committed_key_twice_applies_it_once() {
     let mut log = Log::new();
