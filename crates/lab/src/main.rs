@@ -2,7 +2,8 @@
 //!
 //! Each module uses only those before it:
 //! `clock`, `workload` (the file), `script` (what each operation asks for), `history` (what is written down), `keyring`,
-//! `hosts` (load, shard and worker processes), `rig` (a cluster on this machine), `run` (the timetable),
+//! `hosts` (load, shard and worker processes), `rig` (a cluster on this machine),
+//! `controls` (a second load, which tries the rules of queues), `run` (the timetable),
 //! `check` (the promises) and `report` (the figures). The last two need nothing but a run's directory.
 //! `versus` builds on them all, to compare Gavel with etcd and with bare PostgreSQL.
 //! `across` does what `run` does, on many machines. `sim` only starts the simulator.
@@ -10,6 +11,7 @@
 mod across;
 mod check;
 mod clock;
+mod controls;
 mod history;
 mod hosts;
 mod keyring;

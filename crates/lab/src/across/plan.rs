@@ -47,6 +47,7 @@ impl Plan {
         ensure!(workload.cluster.replica_packets_per_s.is_none(), "only `gavel-lab run` can limit packets");
         ensure!(workload.cluster.zones.is_empty(), "only `gavel-lab run` can make zones");
         ensure!(!workload.cluster.lasting_witness, "only `gavel-lab run` can give a witness a device");
+        ensure!(workload.controls.is_none(), "only `gavel-lab run` can send the load of [controls]");
         ensure!(workload.cluster.history_keys == 0, "only `gavel-lab run` can write a history");
         ensure!(workload.release_s(WaitsFor::Workers).is_none(), "only `gavel-lab run` can start workers late");
         ensure!(replicas.len() == count as usize, "--replicas must name all {count} replicas");

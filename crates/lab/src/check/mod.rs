@@ -5,6 +5,7 @@
 //! key's whole trail is judged in one place: by `submission`, and by `transaction` or `job`. `piles` does the sorting,
 //! in bounded memory.
 
+mod controls;
 mod group;
 mod job;
 mod majority;
@@ -28,6 +29,11 @@ use std::{
 use anyhow::{Context, Result};
 use rayon::prelude::*;
 
+pub use self::{
+    controls::ControlCounts,
+    survey::Survey,
+    tally::{Counts, Promise, Tally, Timing, Violation},
+};
 use self::{
     group::Group,
     majority::Majorities,
@@ -35,13 +41,11 @@ use self::{
     stock::Stock,
     trail::{Event, Trail},
 };
-pub use self::{
-    survey::Survey,
-    tally::{Counts, Promise, Tally, Timing, Violation},
-};
 use crate::{
     clock::{self, Micros},
-    history::{EXTENSION, HISTORY_FOLDER, OBSERVATIONS_FILE, Observations, Reader, WORKLOAD_FILE},
+    history::{
+        EXTENSION, HISTORY_FOLDER, OBSERVATIONS_FILE, Observations, Reader, WORKLOAD_FILE, controls::ControlHistory,
+    },
     script::Script,
     workload::{Node, Workload},
 };
@@ -116,6 +120,10 @@ fn check_in_piles(evidence: &Evidence, sizes: Sizes) -> Result<Findings> {
     let piles = Piles::deal(evidence, &survey, sizes)?;
     let judge = |events: &mut Vec<Event>, pile| piles.read(pile, events).map(|()| judge_pile(&court, events));
     tally.absorb_all((0..piles.count).into_par_iter().map_init(Vec::new, judge).collect::<Result<_>>()?);
+    if let Some(controls) = &workload.controls {
+        let history = ControlHistory::read(&evidence.directory.join(HISTORY_FOLDER))?;
+        tally.controls = Some(controls::check(controls, &history, &observations.faults, &mut tally));
+    }
     tally.sort();
     court.stock.check(&mut tally);
     service::check(&court, &mut tally);

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use rayon::slice::ParallelSliceMut;
 use serde::Serialize;
 
+use super::ControlCounts;
 use crate::{clock::Micros, history::Answer, workload::Node};
 
 /// All are counted, but only this many of each kind are spelled out.
@@ -31,6 +32,16 @@ pub enum Promise {
     AtMostOnce,
     TokensGrow,
     DelaysAreHonoured,
+    KeysKeepTheirOrder,
+    KeysLimitConcurrency,
+    PrioritiesAreHonoured,
+    MaxRunningHolds,
+    MaxPerSHolds,
+    PausesHold,
+    CancellationsHold,
+    TimeoutsAreHonoured,
+    CompletionIsAtomic,
+    OneJobForEachTick,
     StockAddsUp,
     NoWriteWithoutMajority,
     ExplicitErrorWithoutMajority,
@@ -78,6 +89,7 @@ pub struct Tally {
     pub violations: Vec<Violation>,
     pub violation_counts: BTreeMap<Promise, u64>,
     pub counts: Counts,
+    pub controls: Option<ControlCounts>,
     /// By the fault's number: commits that a client had heard of, and some shard had not, when it bit.
     pub undelivered: BTreeMap<usize, u64>,
     /// By the fault's number: keys on the disk that it searched, which the cluster never committed.

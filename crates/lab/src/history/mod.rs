@@ -3,6 +3,7 @@
 //! Each life of each load, shard and worker process writes one binary file of [`Record`]s. Whoever ran the cluster
 //! adds [`Observations`]: the faults, and what the replicas said of themselves.
 
+pub mod controls;
 mod file;
 mod observations;
 mod record;

@@ -26,7 +26,7 @@ use self::{
 };
 pub use self::{faults::longest_gap, latency::Latency};
 use crate::{
-    check::{Counts, Evidence, Findings, Promise, Survey, Tally, Timing, Violation},
+    check::{ControlCounts, Counts, Evidence, Findings, Promise, Survey, Tally, Timing, Violation},
     clock::{self, MILLISECOND, Micros},
     history::{Machine, Observations, Sample},
     workload::{Kind, Workload},
@@ -55,6 +55,7 @@ pub struct Report {
     transactions: Transactions,
     jobs: Jobs,
     backlog: Option<BacklogReport>,
+    controls: Option<ControlCounts>,
     worst_second_p99: WorstSecond,
     errors: Errors,
     faults: Vec<FaultReport>,
@@ -179,6 +180,7 @@ impl Report {
             transactions,
             jobs,
             backlog: figures.backlog(),
+            controls: tally.controls,
             worst_second_p99: WorstSecond::among(&seconds),
             errors: Errors {
                 count: due_in(&tally.errors, measured).len(),

@@ -158,7 +158,7 @@ impl Layout {
         self.out.join(LOGS_FOLDER).join(format!("{node}.log"))
     }
 
-    fn authority(&self) -> Option<PathBuf> {
+    pub fn authority(&self) -> Option<PathBuf> {
         self.workload.cluster.tls.then(|| self.out.join(DATA_FOLDER).join("authority"))
     }
 

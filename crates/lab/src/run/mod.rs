@@ -19,6 +19,7 @@ use serde_json::Value;
 use self::{progress::Progress, timetable::Timetable};
 use crate::{
     clock::{self, MILLISECOND, Micros, SECOND},
+    controls::ControlLoad,
     history::{HISTORY_FOLDER, OBSERVATIONS_FILE, Observations, WORKLOAD_FILE},
     hosts::load::control::{Command, Notice},
     rig::{
@@ -91,12 +92,14 @@ fn set_aside_if_failed(out: &Path) -> Result<()> {
 fn exercise(rig: &mut Rig, progress: &Progress, observations: &mut Observations) -> Result<()> {
     bring_up(rig, progress)?;
     let workload = rig.layout.workload.clone();
+    let controls = workload.controls.clone().map(|controls| ControlLoad::prepare(rig, controls)).transpose()?;
     let start = clock::now() + 50 * MILLISECOND;
     rig.clients.tell(|_| Command::Start(start))?;
 
     progress.stage("warming up");
     let measured_from = start + clock::from_seconds(workload.warmup_s);
     let end = start + clock::from_seconds(workload.load_s());
+    controls.iter().for_each(|controls| controls.start(start..end));
     let threads = rig.threads.measure([measured_from, end]);
     for server in [rig.layout.endpoints(), rig.layout.gateway_endpoints()].concat() {
         rig.monitor.measure_stages(server, [measured_from, end]);
@@ -124,7 +127,9 @@ fn exercise(rig: &mut Rig, progress: &Progress, observations: &mut Observations)
     run_until(rig, end)?;
     observations.faults = timetable.finish(rig, end)?;
 
-    drain(rig, progress, end + clock::from_seconds(workload.drain_s))?;
+    let deadline = end + clock::from_seconds(workload.drain_s);
+    controls.map(|controls| controls.finish(rig, deadline)).transpose()?;
+    drain(rig, progress, deadline)?;
     observations.threads = threads.join().expect("measuring does not panic");
     observations.stages = rig.monitor.take_stages();
     for replica in rig.layout.nodes(Kind::Replica) {

@@ -47,6 +47,13 @@ pub(super) fn scale(workload: &mut Workload, factor: f64) -> Result<()> {
     cluster.shards = scaled(cluster.shards, transactions.shards_each.largest());
     cluster.workers = scaled(cluster.workers, 1);
     transactions.slow_shards = scaled(transactions.slow_shards, 1);
+    if let Some(controls) = &mut workload.controls {
+        controls.rates_mut().into_iter().for_each(|(_, rate)| *rate *= factor);
+        controls.max_per_s *= factor;
+        for count in [&mut controls.schedules, &mut controls.concurrency_keys, &mut controls.max_running] {
+            *count = scaled(*count, 1);
+        }
+    }
     for fault in &mut workload.fault {
         fault.burst = scaled(fault.burst, 1);
     }

@@ -2,6 +2,7 @@
 //!
 //! `workloads/README.md` describes each key.
 
+mod controls;
 mod edit;
 mod fault;
 mod flags;
@@ -14,6 +15,7 @@ use std::{fs, ops::Range, path::Path};
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
+pub use controls::{Control, Controls};
 pub use fault::{Action, Binary, Fault, Kind, Node, SLOW_CPU_PERIOD_MS, Target};
 pub use mix::Mix;
 use zones::RoundTrips;
@@ -41,6 +43,7 @@ pub struct Workload {
     pub transactions: Transactions,
     pub jobs: Jobs,
     pub backlog: Option<Backlog>,
+    pub controls: Option<Controls>,
     pub keys: Keys,
     pub phase: Vec<Phase>,
     pub fault: Vec<Fault>,
@@ -340,6 +343,7 @@ impl Default for Workload {
             transactions: Transactions::default(),
             jobs: Jobs::default(),
             backlog: None,
+            controls: None,
             keys: Keys::default(),
             phase: Vec::new(),
             fault: Vec::new(),

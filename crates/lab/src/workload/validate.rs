@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 
-use super::{Action, ConnectTo, KeyStyle, Kind, SLOW_CPU_PERIOD_MS, Target, Workload};
+use super::{Action, ConnectTo, Controls, KeyStyle, Kind, SLOW_CPU_PERIOD_MS, Target, Workload};
 
 /// An operation's number has ten bits for the process that made it.
 const MOST_LOAD_PROCESSES: u32 = 1024;
@@ -75,6 +75,7 @@ pub(super) fn validate(workload: &Workload) -> Result<()> {
             "each client and each process has a link, and there can be {MOST_LINKS} at most"
         );
     }
+    workload.controls.iter().try_for_each(Controls::validate)?;
     workload.validate_zones()?;
     for (index, fault) in workload.fault.iter().enumerate() {
         validate_fault(workload, index).with_context(|| format!("the {} at {} s", fault.action, fault.at_s))?;
@@ -176,6 +177,7 @@ mod tests {
             ("[[fault]]\ndo = 'wipe'\ntarget = 'gateway'", &["cluster.gateways=2"], "nothing to a gateway"),
             ("[[fault]]", &["cluster.connect_to=links"], "no faults"),
             ("[backlog]\nfill_s = 2\nrelease_at_s = 1", &[], "backlog.fill_s"),
+            ("[controls]\ncapped = -1", &[], "controls.capped"),
             ("[[phase]]\nevery_s = 0", &[], "every_s"),
             ("[[phase]]\nevery_s = 1e-9", &[], "every_s"),
             ("[[fault]]\none_every_s = 1", &[], "one_every_s"),

@@ -98,6 +98,7 @@ macro_rules! workloads {
 }
 
 workloads!("", SMALL, leader_stall);
+workloads!("", &["--scale", "0.1"], job_controls);
 
 workloads!(
     "faults/",
