@@ -98,7 +98,7 @@ macro_rules! workloads {
 }
 
 workloads!("", SMALL, leader_stall);
-workloads!("", &["--scale", "0.1"], job_controls);
+workloads!("", &["--scale", "0.1", "--set", "cluster.tls=true"], job_controls);
 
 workloads!(
     "faults/",

@@ -51,6 +51,7 @@ impl Checker<'_> {
         };
         self.counts.cancelled += usize::from(is_cancelled);
         self.counts.cancelled_too_late += usize::from(!is_cancelled);
+        self.counts.cancelled_but_committed += usize::from(job.attempts.iter().any(|it| it.committed == Some(true)));
         for attempt in &job.attempts {
             if self.earliest_start(attempt) > answered {
                 self.tally.violate(Promise::CancellationsHold, key, "it started after its cancellation was answered");

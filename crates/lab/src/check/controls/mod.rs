@@ -9,7 +9,10 @@ mod limits;
 mod order;
 mod ticks;
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::BTreeMap,
+    ops::{Range, RangeInclusive},
+};
 
 use serde::Serialize;
 
@@ -33,10 +36,18 @@ pub struct ControlCounts {
     overtakes: usize,
     cancelled: usize,
     cancelled_too_late: usize,
+    cancelled_but_committed: usize,
     timed_out: usize,
     completions_committed: usize,
     completions_aborted: usize,
     ticks: usize,
+}
+
+impl ControlCounts {
+    /// With tokens, a cancellation leaves a record of who asked for it, even if a commit then overrules it.
+    pub(super) fn records_of_actors(&self) -> RangeInclusive<u64> {
+        self.cancelled as u64..=(self.cancelled + self.cancelled_but_committed) as u64
+    }
 }
 
 struct Checker<'a> {

@@ -101,7 +101,10 @@ fn a_sound_history_passes_and_every_rule_has_had_work() {
     assert_eq!(broken, []);
     let counts = serde_json::to_value(counts).unwrap();
     let idle = counts.as_object().unwrap().iter().filter(|&(_, count)| count == 0);
-    assert_eq!(Vec::from_iter(idle.map(|(name, _)| name)), ["cancelled_too_late"]);
+    assert_eq!(
+        Vec::from_iter(BTreeMap::from_iter(idle).into_keys()),
+        ["cancelled_but_committed", "cancelled_too_late"]
+    );
 }
 
 #[test]
