@@ -39,6 +39,7 @@ Each of `workloads/job-controls.toml`, with a debug build, on ten cores of a bus
 | `--scale 0.1` | 11,074 | passed |
 | full size | 106,548 | passed |
 | `--scale 0.1`, with TLS and two gateways | 11,270 | failed `replicas_agree`: the replicas held 331 more keys than the clients had found |
+| the same, once the checker was mended | 11,266 | passed |
 
 That failure was the checker's. With tokens, a cancellation leaves a record of who asked for it. The first guess, one for each cancelled job, gave 325. The other six were put down to cancellations that waited for a transaction, which then committed: `State::cancel_by` records those too.
 A client cannot tell such a one from one that came just too late, so for these jobs alone the count is a range. The test in CI runs with TLS, so that it covers this.
