@@ -309,6 +309,10 @@ impl Queues {
         self.record(id).bytes
     }
 
+    pub(super) fn running(&self, id: QueueId) -> usize {
+        self.record(id).not_ready[NotReady::Running as usize]
+    }
+
     /// In an order that differs between replicas.
     pub(super) fn larger_than(&self, bytes: usize) -> impl Iterator<Item = QueueId> {
         self.records.iter().filter(move |(_, queue)| queue.bytes > bytes).map(|(id, _)| QueueId(id as u32))

@@ -370,3 +370,21 @@ fn a_shelved_timer_is_read_although_the_shelf_has_no_memory_left() {
     log.worker("w", &["q"], 1);
     assert_eq!(settle(&mut log), ["job-199"]);
 }
+
+#[test]
+fn a_queue_with_many_slots_does_not_run_its_shelf_into_the_others_memory() {
+    let mut log = backlog(600, |_| job_in("q"));
+    log.keeps_restoring = false;
+    log.configure(|it| *it = ClusterSettings { backlog_bytes: 4 * HOT_JOBS * ROW_BYTES, ..with_shelf(HOT_JOBS, 4) });
+    let worker = log.worker("w", &["q"], 1000);
+    let mut started = settle(&mut log);
+    assert_eq!(log.enqueue("other", job_in("p")), Verdict::Accepted);
+    assert!(started.len() > HOT_JOBS);
+
+    for _ in 0..10 {
+        let endings = log.state.dispatches(worker).1.iter().map(|dispatch| (dispatch.number, success())).collect();
+        log.run(Command::WorkerReport(worker, WorkerReport { endings, goodbye: false }));
+        started.extend(settle(&mut log));
+    }
+    assert_eq!(started, names(0..600));
+}

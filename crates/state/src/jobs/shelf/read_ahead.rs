@@ -86,9 +86,27 @@ impl State {
         }
 
         let must_wait = self.is_sweeping() && self.jobs.bytes > 2 * self.hot_bytes();
-        let shelf = &self.jobs.shelf;
+        let (state, shelf) = (&*self, &self.jobs.shelf);
         let wanted = shelf.wanted.nearest_first.iter().take_while(move |_| !must_wait);
-        wanted.map(|&(_, number)| (number, shelf.pages.rows[&number].bytes as usize))
+        let pages = wanted.map(|&(_, number)| (number, &shelf.pages.rows[&number]));
+        let mut coming_bytes = 0;
+        pages.filter_map(move |(number, page)| {
+            if !state.has_room_for(page, coming_bytes) {
+                return None;
+            }
+            coming_bytes += page.loaded_bytes();
+            Some((number, page.bytes as usize))
+        })
+    }
+
+    /// No sweep can shelve a job that has started, so a queue with many slots could run its shelf into memory until every
+    /// other queue was refused. Past half of the memory, one that runs jobs and holds more than its fronts must wait.
+    fn has_room_for(&self, page: &PageRow, coming_bytes: usize) -> bool {
+        if self.jobs.bytes + self.queues.reserved_bytes() + coming_bytes <= self.head.settings.backlog_bytes / 2 {
+            return true;
+        }
+        let queue = self.queue_of(page);
+        self.queues.running(queue) == 0 || self.queues.bytes(queue) <= 2 * self.front_bytes()
     }
 
     fn check_shelved_timers(&mut self) {
