@@ -6,8 +6,8 @@
 //! what has waited for [`QUEUE_TARGET`] is refused.
 //!
 //! Each token has such a queue, and they take turns by deficit round robin (Shreedhar and Varghese, 1995), so only a
-//! token that offers more than its share is shed. Halfway to an overload, its reads and writes get lines of their own,
-//! which take turns too, since an SDK begins a cancellation with a read.
+//! token that offers more than its share is shed. Halfway to an overload, its reads, its transactions and its other writes
+//! get lines of their own, which take turns too. So a flood of jobs sheds no order, nor the read that begins a cancellation.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -61,9 +61,10 @@ struct TokenQueue {
     /// Every call, until they are sorted into the lines. It is not used again until those are empty.
     unsorted: Line,
     writes: Line,
+    transactions: Line,
     reads: Line,
-    /// How many more bytes of reads than of writes have been admitted while both were waiting.
-    lead_of_reads: isize,
+    /// The `turn` at which the last call was admitted from those lines.
+    turn: u64,
     bytes: usize,
     /// What is left of its turn.
     deficit: isize,
@@ -74,6 +75,8 @@ struct Line {
     /// Oldest first, each with when it joined.
     calls: VecDeque<(Duration, Box<Call>)>,
     last_empty_at: Duration,
+    /// Of a token's lines, the lowest goes next. It rises by the bytes of each call that is admitted.
+    turn: u64,
 }
 
 impl AdmissionQueue {
@@ -100,7 +103,7 @@ impl AdmissionQueue {
     }
 
     fn lines(&self) -> impl Iterator<Item = &Line> {
-        self.tokens.values().flat_map(|queue| [&queue.unsorted, &queue.writes, &queue.reads])
+        self.tokens.values().flat_map(|queue| [&queue.unsorted, &queue.writes, &queue.transactions, &queue.reads])
     }
 
     pub(crate) fn is_shedding(&self, now: Duration) -> bool {
@@ -193,8 +196,8 @@ impl AdmissionQueue {
 }
 
 impl TokenQueue {
-    fn lines(&mut self) -> [&mut Line; 3] {
-        [&mut self.unsorted, &mut self.reads, &mut self.writes]
+    fn lines(&mut self) -> [&mut Line; 4] {
+        [&mut self.unsorted, &mut self.reads, &mut self.transactions, &mut self.writes]
     }
 
     fn push(&mut self, call: Box<Call>, now: Duration) {
@@ -205,7 +208,13 @@ impl TokenQueue {
     }
 
     fn line_of(&mut self, call: &Call) -> &mut Line {
-        if call.is_read { &mut self.reads } else { &mut self.writes }
+        if call.is_read {
+            &mut self.reads
+        } else if call.is_transaction {
+            &mut self.transactions
+        } else {
+            &mut self.writes
+        }
     }
 
     fn sort_if_standing(&mut self, now: Duration) {
@@ -222,12 +231,12 @@ impl TokenQueue {
         if let Some((_, call)) = self.unsorted.calls.pop_front() {
             return Some(call);
         }
-        if self.reads.calls.is_empty() || self.writes.calls.is_empty() {
-            self.lead_of_reads = 0;
-            return self.writes.admit(now, slack).or_else(|| self.reads.admit(now, slack));
-        }
-        let call = if self.lead_of_reads < 0 { &mut self.reads } else { &mut self.writes }.admit(now, slack)?;
-        self.lead_of_reads += if call.is_read { call.bytes.cast_signed() } else { -call.bytes.cast_signed() };
+        let lines = [&mut self.writes, &mut self.transactions, &mut self.reads];
+        let line = lines.into_iter().filter(|line| !line.calls.is_empty()).min_by_key(|line| line.turn)?;
+        let call = line.admit(now, slack)?;
+        // A line earns nothing while it is empty.
+        self.turn = self.turn.max(line.turn);
+        line.turn = self.turn + call.bytes as u64;
         Some(call)
     }
 }

@@ -17,6 +17,7 @@ pub(crate) struct Call {
     pub(crate) id: u64,
     pub(crate) request: Bytes,
     pub(crate) is_read: bool,
+    pub(crate) is_transaction: bool,
     pub(crate) bytes: usize,
     arrived_at: Duration,
     /// When it arrived, or was last known to be with a replica.
@@ -47,6 +48,7 @@ impl Call {
             request: Bytes::copy_from_slice(&bytes),
             bytes: bytes.len() + OVERHEAD_BYTES,
             is_read: kind == RequestKind::Read,
+            is_transaction: kind == RequestKind::Transaction,
             arrived_at: now,
             undelivered_since: now,
             unsaved_since: now,

@@ -26,6 +26,8 @@ pub enum RequestKind {
     /// From a worker that has no session: a request for a job, and a heartbeat or an ending.
     Take,
     AttemptReport,
+    /// Submits a transaction.
+    Transaction,
     /// Any other call, which may be of a kind that this version does not know.
     Write,
     /// A [`UnaryCall`], which is not relayed over a link.
@@ -90,7 +92,8 @@ impl EncodedRequest {
             Some(Body::TakeJob(_)) => RequestKind::Take,
             Some(Body::ReportAttempt(_)) => RequestKind::AttemptReport,
             Some(Body::GetTransaction(_) | Body::GetJob(_)) => RequestKind::Read,
-            Some(Body::SubmitTransaction(_) | Body::SubmitJob(_) | Body::CancelJob(_)) | None => RequestKind::Write,
+            Some(Body::SubmitTransaction(_)) => RequestKind::Transaction,
+            Some(Body::SubmitJob(_) | Body::CancelJob(_)) | None => RequestKind::Write,
             Some(
                 Body::OpenShard(_)
                 | Body::ShardReport(_)
@@ -134,10 +137,8 @@ mod tests {
                 Some(request::Body::TakeJob(_)) => RequestKind::Take,
                 Some(request::Body::ReportAttempt(_)) => RequestKind::AttemptReport,
                 Some(request::Body::GetJob(_) | request::Body::GetTransaction(_)) => RequestKind::Read,
-                Some(
-                    request::Body::SubmitTransaction(_) | request::Body::SubmitJob(_) | request::Body::CancelJob(_),
-                )
-                | None => RequestKind::Write,
+                Some(request::Body::SubmitTransaction(_)) => RequestKind::Transaction,
+                Some(request::Body::SubmitJob(_) | request::Body::CancelJob(_)) | None => RequestKind::Write,
                 Some(_) => RequestKind::ParticipantMessage,
             };
             let read = EncodedRequest::read(bytes).unwrap();

@@ -140,9 +140,16 @@ fn calls_hold_only_so_much_and_reads_a_quarter_of_that() {
 }
 
 #[test]
-fn a_flood_of_reads_sheds_no_write_or_other_tokens_read_and_one_of_writes_no_read() {
-    use RequestKind::{Read, Write};
-    for (flood, other, token) in [(Read, Write, None), (Write, Read, None), (Read, Read, Some("other".into()))] {
+fn a_flood_of_one_kind_of_call_sheds_no_other_kind_and_no_other_tokens() {
+    use RequestKind::{Read, Transaction, Write};
+    for (flood, other, token) in [
+        (Write, Transaction, None),
+        (Transaction, Write, None),
+        (Transaction, Read, None),
+        (Read, Write, None),
+        (Write, Read, None),
+        (Read, Read, Some("other".into())),
+    ] {
         let mut fixture = Fixture::new();
         let [flooder, client] = [None, token].map(|token| fixture.gateway.open_stream(token));
         let (count, bytes) = if flood == Read { (1024, limits::READ_BYTES) } else { (12, 64 << 10) };
