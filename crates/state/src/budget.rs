@@ -45,6 +45,7 @@ impl State {
             Self::release_ended_workers,
             Self::release_held_jobs,
             Self::end_holds,
+            Self::ripen_pages,
             Self::run_job_timers,
             Self::run_wall_timers,
             Self::end_throttles,

@@ -7,6 +7,7 @@
 mod page;
 mod read_ahead;
 mod restores;
+mod ripening;
 mod sweep;
 
 use std::{
@@ -52,6 +53,7 @@ pub(super) struct PageRow {
     key_holders: u8,
     /// Its first job in each strand of each key's line.
     lines: Box<[Member]>,
+    ripening: Option<Box<ripening::Ripening>>,
 }
 
 /// What some pages take.
@@ -83,6 +85,7 @@ pub(crate) struct Shelf {
     usage: Usage,
     /// The `lines` of all the pages, each with its position there.
     lines: BTreeMap<(Place, PageNumber), u8>,
+    ripening: ripening::RipeningPages,
     wanted: read_ahead::Wanted,
 }
 
@@ -159,6 +162,11 @@ impl Shelf {
         self.usage
     }
 
+    /// Whether the page's jobs are all ready, whatever their rows say.
+    pub(super) fn is_ready(&self, number: PageNumber) -> bool {
+        self.pages.rows.get(&number).is_some_and(|page| matches!(page.lane, LaneKind::Ready(_)))
+    }
+
     /// The first of these places at which a page stands. Its job may have been recalled.
     pub(super) fn first_among(&self, places: Range<Place>) -> Option<(Member, PageNumber)> {
         let (&(_, number), &nth) =
@@ -214,6 +222,9 @@ impl State {
         let shelf = &mut self.jobs.shelf;
         shelf.usage += page.usage();
         shelf.lines.extend(page.lines.iter().zip(0..).map(|(member, nth)| ((member.place, number), nth)));
+        if let Some((clock, last)) = page.ripens_at() {
+            shelf.ripening[clock as usize].insert((last, number));
+        }
         // Lines may wait for it all the same, and only its bytes tell whose they are.
         if page.usage().jobs == 0 {
             shelf.wanted.add(number, read_ahead::WHEN_IDLE);
@@ -230,6 +241,9 @@ impl State {
         let page = shelf.pages.rows.get(&number)?.clone();
         shelf.pages.rows.remove_mut(&number);
         shelf.usage -= page.usage();
+        if let Some((clock, last)) = page.ripens_at() {
+            shelf.ripening[clock as usize].remove(&(last, number));
+        }
         for member in &page.lines {
             shelf.lines.remove(&(member.place, number));
         }
@@ -247,7 +261,7 @@ impl State {
         self.note_read(contents.number, &page);
 
         let jobs = contents.jobs().filter(|job| page.has(job.row));
-        let slots = Vec::from_iter(jobs.map(|job| self.add_row(job.to_row(queue))));
+        let slots = Vec::from_iter(jobs.map(|job| self.add_row(page.update(job.to_row(queue)))));
         // Only now that all are back, or a line could advance past one of them.
         self.catch_up_with_restores(contents.number, slots);
         if !page.lines.is_empty() {
@@ -269,6 +283,7 @@ impl State {
         let shelf = &mut self.jobs.shelf;
         let page = shelf.pages.rows.get_mut(&job.page).expect("it was just found");
         page.gone |= 1 << job.row;
+        let row = page.update(job.to_row(queue));
         shelf.usage.jobs -= 1;
         let shelved = self.queues.shelved_mut(queue);
         shelved.usage.jobs -= 1;
@@ -277,7 +292,7 @@ impl State {
             shelf.wanted.add(job.page, read_ahead::WHEN_IDLE);
         }
 
-        let slot = self.add_row(job.to_row(queue));
+        let slot = self.add_row(row);
         self.catch_up_with_restores(job.page, vec![slot]);
         true
     }

@@ -74,7 +74,8 @@ impl State {
         let by_log = self.first_log_timer().map(|(rank, _)| rank.due());
         let by_wall =
             self.queues.first_timer(Clock::Wall).map(|(rank, _)| self.time() + rank.wall().since(self.wall()));
-        [by_log, by_wall, self.queues.next_slot()].into_iter().flatten().min()
+        let by_page = self.next_to_ripen().map(|(due, _)| due);
+        [by_log, by_wall, by_page, self.queues.next_slot()].into_iter().flatten().min()
     }
 
     pub(crate) fn run_wall_timers(&mut self, budget: &mut Budget) {

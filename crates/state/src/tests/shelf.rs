@@ -349,11 +349,11 @@ fn delayed_jobs_that_fall_due_with_no_worker_do_not_fill_memory_with_their_concu
 fn a_new_job_waits_for_a_due_one_of_its_key_whose_page_is_late_and_no_other_key_does() {
     let key = || sharing("key", 1);
     let mut log = backlog(100, |n| JobSpec { delay: HOUR, concurrency: key().filter(|_| n == 99), ..job_in("q") });
-    log.worker("w", &["q"], 500);
+    log.worker("w", &["p", "q"], 500);
     log.wait(HOUR + seconds(1));
-    log.enqueue("other", JobSpec { concurrency: sharing("other", 1), ..job_in("q") });
+    log.enqueue("other", JobSpec { concurrency: sharing("other", 1), ..job_in("p") });
     assert_eq!(log.started(), ["other"]);
-    log.enqueue("new", JobSpec { concurrency: key(), ..job_in("q") });
+    log.enqueue("new", JobSpec { concurrency: key(), ..job_in("p") });
     assert_eq!(settle(&mut log), names(4..100), "it was saved after the other fell due");
 }
 
@@ -387,4 +387,21 @@ fn a_queue_with_many_slots_does_not_run_its_shelf_into_the_others_memory() {
         started.extend(settle(&mut log));
     }
     assert_eq!(started, names(0..600));
+}
+
+#[test]
+fn jobs_that_fall_due_together_become_ready_on_the_shelf_and_are_not_written_again() {
+    for (delay, run_at) in [(HOUR, None), (Duration::ZERO, Some(START + HOUR))] {
+        let mut log = backlog(300, |n| JobSpec { delay, run_at, priority: (n == 250).into(), ..job_in("q") });
+        let pages = log.pages.len();
+        log.wait(HOUR + seconds(1));
+        settle(&mut log);
+        assert_eq!((log.state.count_queues().by_name()["q"].ready, log.pages.len()), (300, pages));
+        assert_eq!(log.state.job_catalog().oldest_ready()["q"], START + HOUR);
+        let row = log.shelved(KeyId::new(Kind::Job, "job-200")).unwrap();
+        assert_eq!(log.state.shelved_progress(&row).waits_for, Awaited::FreeSlot);
+
+        log.worker("w", &["q"], 500);
+        assert_eq!(settle(&mut log), names([250].into_iter().chain(0..250).chain(251..300)));
+    }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use gavel_types::{LogTime, Name};
 use serde::{Deserialize, Serialize};
 
-use super::{Demand, Page, PageRow};
+use super::{Demand, Page, PageRow, ripening::Ripening};
 use crate::{
     State,
     budget::Budget,
@@ -143,10 +143,11 @@ impl State {
     fn cut_page(&mut self, queue: QueueId, kind: LaneKind, most_jobs: usize, budget: &mut Budget) {
         let mut jobs = Vec::with_capacity(most_jobs);
         let mut bytes = 0;
-        let mut first = Rank::default();
+        let (mut first, mut last) = (Rank::default(), Rank::default());
         while jobs.len() < most_jobs && bytes < FULL_PAGE_BYTES {
             let (rank, slot) = self.jobs.lanes.last(self.queues.lane(queue, kind)).expect("the lane is longer");
             first = rank;
+            last = last.max(rank);
             self.leave_phase(slot);
             let job = self.jobs.rows[slot].clone();
             self.jobs.rows.remove(slot);
@@ -159,7 +160,7 @@ impl State {
 
         let number = self.jobs.shelf.pages.end;
         self.jobs.shelf.pages.end = number.next();
-        let row = self.describe_page(&jobs, kind, first);
+        let row = self.describe_page(&jobs, kind, first, last);
         let page = Page::of(number, jobs);
         let count = usize::from(row.rows);
         self.add_page(number, PageRow { bytes: page.bytes.len() as u32, ..row });
@@ -168,7 +169,7 @@ impl State {
         self.queues.shelved_mut(queue).demand = Demand::default();
     }
 
-    fn describe_page(&self, jobs: &[Job], lane: LaneKind, first: Rank) -> PageRow {
+    fn describe_page(&self, jobs: &[Job], lane: LaneKind, first: Rank, last: Rank) -> PageRow {
         let mut serials = [u64::MAX, 0];
         let mut due_since = self.wall();
         let mut key_holders = 0;
@@ -187,6 +188,18 @@ impl State {
 
         let queue = self.queues.name(jobs[0].queue).clone();
         let rows = jobs.len() as u8;
-        PageRow { queue, lane, first, rows, gone: 0, bytes: 0, serials, due_since, key_holders, lines: lines.into() }
+        PageRow {
+            queue,
+            lane,
+            first,
+            rows,
+            gone: 0,
+            bytes: 0,
+            serials,
+            due_since,
+            key_holders,
+            lines: lines.into(),
+            ripening: Ripening::of(jobs, lane, last),
+        }
     }
 }
