@@ -18,7 +18,7 @@ The key store counts reads and writes apart.
 
 ## Test
 
-`a_flood_of_reads_sheds_no_write_or_other_tokens_read_and_one_of_writes_no_read` in `crates/gateway/src/relay/tests.rs` failed before the fix, with 9 of 100 writes passed.
+`a_flood_of_one_kind_of_call_sheds_no_other_kind_and_no_other_tokens` in `crates/gateway/src/relay/tests.rs` failed before the fix, with 9 of 100 writes passed.
 `reads_of_a_large_record_get_no_submission_of_the_same_caller_refused` in `crates/server/src/disk/keys.rs` fails with the two shares joined. In one more run of each flood, no write or cancellation failed.
 
 ## Cost

@@ -26,6 +26,7 @@ mod http_workers;
 mod job_lists;
 mod jobs;
 mod keys;
+mod measurements;
 mod members;
 mod metrics;
 mod operations;

@@ -22,7 +22,7 @@ async fn fill(cluster: &Cluster, jobs: Range<u32>, delay: Duration) {
     }
 }
 
-async fn metric(cluster: &Cluster, replica: &str, name: &str) -> u64 {
+pub async fn metric(cluster: &Cluster, replica: &str, name: &str) -> u64 {
     let page = cluster.http(replica).get("/metrics").await.text;
     page.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok()).unwrap()
 }

@@ -22,7 +22,7 @@ pub fn check(workload: &Workload, observations: &Observations, group: &Group, ta
     }
 
     // This catches a key that no client knows of. After any other violation, the count would only be an echo of it.
-    let keys_may_expire = workload.cluster.server_flags.iter().any(|flag| flag.starts_with("--key-retention"));
+    let keys_may_expire = workload.replica_flags().iter().any(|flag| flag.starts_with("--key-retention"));
     let expected = tally.counts.keys_on_record + workload.cluster.history_keys;
     let actors = tally.controls.filter(|_| workload.cluster.tls).map_or(0..=0, |it| it.records_of_actors());
     if let Some(&(_, &Audit::Digests { key_count, .. })) = audits.first()

@@ -48,6 +48,11 @@ pub fn check_record(trail: &mut Trail) -> bool {
     for read in final_reads.filter(|read| !read.answer.is_finished() && read.answer.code() != Some(Code::NotFound)) {
         let replica = read.replica.unwrap_or_default() + 1;
         match read.answer.code() {
+            Some(Code::KeyExpired) if may_have_expired(trail, read.returned) => {
+                let was_done =
+                    !was_seen || trail.acts().next().is_some() || trail.calls().any(|it| it.answer.is_finished());
+                trail.require(was_done, AcknowledgedWorkSurvives, "its key has expired, and its work was never done");
+            }
             Some(code) => trail.violate(ReplicasAgree, format!("at the end, replica-{replica} gave {}", code.name())),
             None => trail.violate(WorkFinishes, format!("at the end, replica-{replica} said {:?}", read.answer)),
         }
@@ -61,6 +66,13 @@ pub fn check_record(trail: &mut Trail) -> bool {
     let is_on_record = !is_absent && (was_seen || trail.arrivals().next().is_some());
     trail.tally.counts.keys_on_record += u64::from(is_on_record);
     is_on_record
+}
+
+/// A key finishes after its work first reaches a participant, and is then kept for the retention.
+fn may_have_expired(trail: &Trail, by: Micros) -> bool {
+    let unfinished_at = trail.arrivals().next().map_or(trail.original.due, |(at, _)| at);
+    let retention = trail.court.script.workload.cluster.key_retention_s;
+    retention.is_some_and(|seconds| !trail.precedes(by, unfinished_at + Micros::from(seconds) * SECOND))
 }
 
 /// The last read, sent at `read_at`, did not find the key, so nobody may have seen it. Whoever saw it only afterwards
@@ -147,6 +159,7 @@ fn check_answers(trail: &mut Trail) {
     for call in trail.calls() {
         let is_fitting = match (call.answer.code(), call.purpose) {
             (Some(code), _) if code.is_retryable() => true,
+            (Some(Code::KeyExpired), Purpose::FinalRead) => may_have_expired(trail, call.returned),
             (Some(code), Purpose::Misuse) => code == Code::KeyReused,
             (Some(code), purpose) => code == Code::NotFound && purpose.is_read(),
             (None, purpose) => purpose != Purpose::Misuse && call.answer != Answer::Nonsense,

@@ -23,6 +23,8 @@ pub struct Observations {
     pub audits: Option<Vec<Audit>>,
     /// The size of each replica's directory at the end.
     pub disk_mib: Vec<f64>,
+    /// That of the first replica's in each measured second, if keys expire during the run.
+    pub disk_mib_by_second: Vec<f64>,
     /// These two cover the measured period. There are stages for each server that answered.
     pub threads: Vec<ThreadTime>,
     pub stages: Vec<Stages>,

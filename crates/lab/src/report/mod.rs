@@ -111,6 +111,8 @@ struct Second {
     reconnects: usize,
     /// Of the replica that had most.
     replica_rss_mib: f64,
+    /// Of the first replica. It is measured only if keys expire during the run.
+    replica_disk_mib: Option<f64>,
     generator_late_ms: Latency,
     transactions: Transactions,
     jobs: Jobs,
@@ -284,6 +286,11 @@ impl<'a> Figures<'a> {
         let span = start..(start + 1000).min(self.measured.end);
         let samples = self.observations.samples.iter().filter(|sample| span.contains(&self.ms(sample.at)));
         Second {
+            replica_disk_mib: self
+                .observations
+                .disk_mib_by_second
+                .get((start - self.measured.start) as usize / 1000)
+                .copied(),
             replica_rss_mib: samples.map(|sample| sample.rss_mib).fold(0.0, f64::max),
             at_s: (start - self.measured.start) / 1000,
             reconnects: self.count_within(&self.survey.streams_adopted, &span),

@@ -116,6 +116,11 @@ fn exercise(rig: &mut Rig, progress: &Progress, observations: &mut Observations)
         while clock::now() < moment {
             progress.advance(start);
             timetable.act(rig, progress)?;
+            let next_second = measured_from + observations.disk_mib_by_second.len() as Micros * SECOND;
+            if workload.cluster.key_retention_s.is_some() && clock::now() >= next_second {
+                let first = rig.group[0];
+                observations.disk_mib_by_second.push(files::size_mib(&rig.layout.data(first)));
+            }
             rig.tick()?;
         }
         anyhow::Ok(())

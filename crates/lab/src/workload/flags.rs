@@ -14,6 +14,7 @@ impl Workload {
         let mut flags = self.cluster.server_flags.clone();
         flags.extend(self.cluster.lasting_witness.then(|| "--lasting-witness".into()));
         flags.extend(self.cluster.window_mib.map(|mib| format!("--window-mib={mib}")));
+        flags.extend(self.cluster.key_retention_s.map(|seconds| format!("--key-retention={seconds}s")));
         let needed = self.connections() + SPARE_CONNECTIONS;
         for (limit, raise_from) in [("--max-connections", EMBEDDED_CONNECTIONS), ("--max-embedded-streams", CROWD)] {
             let is_set = flags.iter().any(|flag| flag.starts_with(limit));

@@ -72,6 +72,7 @@ pub struct Cluster {
     pub patience_ms: Option<u64>,
     pub replica_packets_per_s: Option<u32>,
     pub window_mib: Option<u32>,
+    pub key_retention_s: Option<u32>,
     pub watch_every_ms: u32,
     pub server_flags: Vec<String>,
     /// One for each replica, or none.
@@ -373,6 +374,7 @@ impl Default for Cluster {
             patience_ms: None,
             replica_packets_per_s: None,
             window_mib: None,
+            key_retention_s: None,
             watch_every_ms: 25,
             server_flags: Vec::new(),
             zones: Vec::new(),

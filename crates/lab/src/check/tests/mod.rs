@@ -149,6 +149,16 @@ fn only_committed_work_is_delivered_and_intact() {
 }
 
 #[test]
+fn a_key_may_have_expired_by_the_end_only_if_its_retention_has_passed() {
+    for (retention_s, is_sound) in [(None, false), (Some(71), false), (Some(60), true)] {
+        let mut story = Story::new();
+        story.script.workload.cluster.key_retention_s = retention_s;
+        story.reanswer(story.order, FinalRead, Answer::problem(Code::KeyExpired));
+        assert_eq!(story.broken().is_empty(), is_sound, "{retention_s:?}");
+    }
+}
+
+#[test]
 fn a_refusal_is_final_and_doubt_is_not() {
     breaks(&[RefusedMeansAbsent], |s| s.write(None, 3000, 3002, NO_QUORUM, true));
     breaks(&[RefusedMeansAbsent], |s| s.write(None, 3000, 3002, CONFLICT, true));

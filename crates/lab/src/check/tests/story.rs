@@ -206,7 +206,7 @@ impl Story {
     pub fn check(mut self) -> Findings {
         let directory = tempfile::tempdir().unwrap();
         let directory = directory.path();
-        fs::write(directory.join(WORKLOAD_FILE), WORKLOAD).unwrap();
+        fs::write(directory.join(WORKLOAD_FILE), self.script.workload.as_run()).unwrap();
         self.observations.write(&directory.join(OBSERVATIONS_FILE)).unwrap();
         self.lines.sort_by_key(|line| line.ms);
         let mut files = BTreeMap::new();
