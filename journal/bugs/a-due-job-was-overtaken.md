@@ -17,6 +17,9 @@ Only the last was built. A line has a strand for each clock, and only their firs
 
 **It removed a second fault.** Falling due used to take memory, so a queue near the limit read no timers while it had ready pages. One that always had some starved its timers. That rule is gone.
 
+**The first version had a fault of its own,** in 12 of 1,500 fresh seeds, after 400 others had passed. It dated a late timer on the wall clock by how far apart the clocks were when it fired.
+After an outage that was too late, so a `run_at` passed it, and the jobs behind it. The state now remembers the wall clock's last 256 steps.
+
 The tests are in `crates/state/src/tests/due_order.rs`. The simulator now checks the order of delayed jobs too.
 
 ## Other wrong answers that were mended with it

@@ -18,6 +18,7 @@ mod annals;
 mod apply;
 mod budget;
 mod bulk_counts;
+mod clock_steps;
 mod collections;
 mod command;
 mod copy_out;
@@ -145,6 +146,8 @@ struct Head {
     /// What later cluster versions add to the state. A field of its own would make earlier snapshots unreadable.
     #[serde(default)]
     additions: gavel_types::Tagged,
+    #[serde(default)]
+    clock_steps: clock_steps::ClockSteps,
     counters: Counters,
     annals: annals::Annals,
 }

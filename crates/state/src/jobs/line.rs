@@ -152,11 +152,11 @@ impl Job {
 impl State {
     /// For a place whose time has come.
     pub(super) fn fell_due(&self, place: Place) -> FellDue {
-        let wall = match place.due() {
-            Due::Log(due) => self.wall().saturating_sub(self.time().since(due)),
-            Due::Wall(at) => at,
+        let (wall, last_serial) = match place.due() {
+            Due::Log(due) => self.head.clock_steps.at(due),
+            Due::Wall(at) => (at, None),
         };
-        FellDue { wall, last_serial: self.operations() }
+        FellDue { wall, last_serial: last_serial.unwrap_or(self.operations()) }
     }
 
     fn first_of_strand(&self, line: u64, strand: Strand) -> Option<First> {

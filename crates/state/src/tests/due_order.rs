@@ -126,3 +126,20 @@ fn a_run_at_that_seemed_due_under_a_fast_clock_does_not_hold_up_its_key() {
     log.finish_due_work();
     assert_eq!(log.job("new"), Some(JobState::Running));
 }
+
+#[test]
+fn an_outage_while_a_delayed_jobs_page_is_late_lets_no_run_at_ahead() {
+    let mut log = Log::new();
+    log.configure(|settings| *settings = with_shelf(4, 4));
+    let spec = |queue| JobSpec { concurrency: sharing("key", 99), ..job_in(queue) };
+    log.enqueue_many("job", 20, |_| JobSpec { delay: seconds(1), ..spec("p") });
+    log.enqueue("last", JobSpec { run_at: Some(START + seconds(3)), ..spec("q") });
+    log.wait(seconds(2));
+    log.enqueue("between", spec("q"));
+    log.wall = log.wall + seconds(60);
+
+    let worker = log.worker("w", &QUEUES, 99);
+    log.finish_due_work();
+    let started = Vec::from_iter(log.state.dispatches(worker).1.into_iter().map(|dispatch| dispatch.job));
+    assert_eq!(started[19..], ["job-19", "between", "last"]);
+}
