@@ -121,8 +121,11 @@ impl State {
         } else {
             return Ok(());
         };
-        let what =
-            format!("too many jobs are waiting for workers on queue {queue:?}, which has used its share of {setting}");
+        let what = if id.is_some_and(|id| self.queues.has_jobs(id)) {
+            format!("too many jobs are waiting for workers on queue {queue:?}, which has used its share of {setting}")
+        } else {
+            format!("too many jobs are waiting on other queues, so {setting} leaves no room for queue {queue:?}")
+        };
         Err(Refusal::overloaded(&what))
     }
 
