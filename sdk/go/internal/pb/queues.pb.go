@@ -431,7 +431,7 @@ func (x *ChangeJobsRequest) GetError() string {
 	return ""
 }
 
-// The counts are of this call alone.
+// The counts are of this page alone, with what any earlier call for the same page changed.
 type ChangeJobsResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Matched uint64                 `protobuf:"varint,1,opt,name=matched,proto3" json:"matched,omitempty"`
