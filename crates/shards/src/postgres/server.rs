@@ -42,6 +42,10 @@ impl FromStr for Server {
                     return Err("target_session_attrs must allow a server that takes writes".into());
                 }
                 Some(("keepalives_count", count)) => others.push(format!("keepalives_retries={count}")),
+                // The driver would take a list for one name.
+                Some(("host", list)) => {
+                    others.push(format!("host={}", list.replace("%2C", ",").replace(',', "&host=")));
+                }
                 _ => others.push(parameter.into()),
             }
         }
@@ -88,6 +92,12 @@ fn complaint(parameters: &[String]) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn hosts_may_be_listed_in_the_query() {
+        let hosts = |url: &str| url.parse::<Server>().unwrap().config.get_hosts().to_vec();
+        assert_eq!(hosts("postgres:///shop?host=a,b%2C/run/c"), hosts("postgres://a,b,%2Frun%2Fc/shop"));
+    }
 
     #[test]
     fn a_setting_of_psqls_is_taken_or_named_and_no_value_is_shown() {
