@@ -29,6 +29,7 @@ BEGIN
 END $$;
 
 -- The oldest deferred rows of up to 16 queues, in equal shares, so that one which stays full holds up no other.
+-- It passes over rows that wait for another queue's, or they could fill their own queue's share.
 CREATE FUNCTION gavel.outbox_oldest_deferred(most_rows integer, most_bytes integer) RETURNS text[] LANGUAGE plpgsql AS $$
 DECLARE
     queues text[] := ARRAY(
@@ -40,8 +41,11 @@ DECLARE
 BEGIN
     RETURN ARRAY(
         SELECT key FROM unnest(queues) name, LATERAL (
-            SELECT key, payload_bytes, sum(payload_bytes) OVER (ORDER BY id) AS total FROM gavel.outbox
-            WHERE is_deferred AND queue = name ORDER BY id LIMIT most_rows / greatest(cardinality(queues), 1)
+            SELECT key, payload_bytes, sum(payload_bytes) OVER (ORDER BY id) AS total FROM gavel.outbox o
+            WHERE is_deferred AND queue = name AND coalesce((
+                SELECT ahead.queue = o.queue FROM gavel.outbox ahead
+                WHERE ahead.is_deferred AND ahead.concurrency_key = o.concurrency_key ORDER BY ahead.id LIMIT 1), true)
+            ORDER BY id LIMIT most_rows / greatest(cardinality(queues), 1)
         ) oldest WHERE total <= greatest(most_bytes / greatest(cardinality(queues), 1), payload_bytes));
 END $$;
 
@@ -53,6 +57,7 @@ DECLARE
     head gavel.outbox_relay;
     lease_age numeric;
     keys text[];
+    locked text[];
     blocked text[];
 BEGIN
     SELECT * INTO STRICT head FROM gavel.outbox_relay;
@@ -63,6 +68,17 @@ BEGIN
     END IF;
     keys := CASE WHEN of_deferred THEN gavel.outbox_oldest_deferred(most_rows, most_bytes)
         ELSE gavel.outbox_oldest_fresh(most_rows, most_bytes) END;
+    -- An open transaction may be deleting some. They wait for its end, as do those behind them in their concurrency keys.
+    locked := ARRAY(
+        WITH free AS (SELECT key FROM gavel.outbox WHERE key = ANY (keys) FOR NO KEY UPDATE SKIP LOCKED)
+        SELECT unnest(keys) EXCEPT SELECT key FROM free);
+    IF cardinality(locked) > 0 THEN
+        keys := ARRAY(
+            SELECT key FROM (
+                SELECT key, bool_or(key IN (SELECT unnest(locked))) OVER line AS waits FROM gavel.outbox WHERE key = ANY (keys)
+                WINDOW line AS (PARTITION BY concurrency_key, CASE WHEN concurrency_key IS NULL THEN id END ORDER BY id)
+            ) chosen WHERE NOT waits);
+    END IF;
     IF cardinality(keys) = 0 THEN
         -- Only a commit that hangs shows that an idle primary's synchronous standby has been promoted.
         UPDATE gavel.outbox_relay SET holder = NULL, held_at = clock_timestamp() WHERE lease_age IS NULL OR lease_age > 2;
@@ -151,7 +167,7 @@ DECLARE
     keys text[] := ARRAY(
         SELECT key FROM gavel.outbox
         WHERE state = 'relayed' AND settled_at < now() - keep AND (SELECT unchecked_at IS NULL FROM gavel.outbox_relay)
-        ORDER BY settled_at LIMIT most_rows);
+        ORDER BY settled_at LIMIT most_rows FOR UPDATE SKIP LOCKED);
 BEGIN
     DELETE FROM gavel.outbox WHERE key = ANY (keys);
     RETURN to_json(cardinality(keys));

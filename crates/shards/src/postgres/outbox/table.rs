@@ -26,6 +26,7 @@ const MOST_COUNTED: usize = 100_000;
 const LONGEST_KEEP: Duration = Duration::from_secs(1000 * 365 * 86_400);
 /// Whatever the role's own settings. A queue's statistics are always out of date, so only its indexes may be used.
 const TRANSACTION: &str = "SET TRANSACTION ISOLATION LEVEL READ COMMITTED; SET LOCAL lock_timeout = 0;
+    SET LOCAL search_path = pg_catalog, pg_temp;
     SET LOCAL client_min_messages = warning; SET LOCAL jit = off; SET LOCAL plan_cache_mode = force_generic_plan;
     SET LOCAL enable_seqscan = off; SET LOCAL enable_bitmapscan = off; SET LOCAL enable_sort = off;
     SET LOCAL enable_hashjoin = off; SET LOCAL enable_mergejoin = off; SET LOCAL max_parallel_workers_per_gather = 0";
