@@ -5,7 +5,7 @@ A call here is an SDK's, with all of its own retries, so the checks of single tr
 
 from collections.abc import Callable
 
-from . import doctor, effects, keys, queues
+from . import doctor, effects, keys, outbox, queues
 from .history import REFUSALS, History
 from .sessions import Event
 from .timing import REFUSE_S, RESUME_S
@@ -210,6 +210,7 @@ SAFETY_TRIALS = {
     "retention": "keys_are_kept_as_long_as_promised",
     "revocation": "a_revoked_token_can_do_nothing",
     "retries": "a_retry_by_hand_makes_one_job",
+    "rows in doubt": "a_row_that_a_restore_forgot_is_listed_and_not_resent",
     "sameness": "another_request_is_not_a_repeat",
     "shards": "a_shard_counts_each_commit_once",
     "shelves": "a_shelved_job_is_like_any_other",
@@ -226,6 +227,7 @@ TIMING_TRIALS = {
     "names": "a_name_with_several_addresses_gives_failover",
     "newcomers": "an_sdk_is_let_in_or_promptly_refused",
     "payloads": "the_largest_payload_gets_through",
+    "relays": "relaying_resumes_after_a_fault",
     "room": "full_disks_refuse_only_new_work",
     "slots": "slow_jobs_leave_slots_to_other_queues",
     "stops": "a_node_stops_cleanly_when_asked",
@@ -252,6 +254,7 @@ GROUPS = {
     "safety": [
         *SHARED_CHECKS,
         *queues.CHECKS,
+        *outbox.CHECKS,
         a_job_ends_for_a_reason,
         a_job_waits_for_its_rows,
         a_sound_job_outlives_faulty_workers,
@@ -273,7 +276,7 @@ GROUPS = {
     ],
 }
 FORGERIES += [(check, forgery) for check, forgery in doctor.FORGERIES if check in SHARED_CHECKS]
-FORGERIES += queues.FORGERIES
+FORGERIES += queues.FORGERIES + outbox.FORGERIES
 
 
 def _ran_once(h):

@@ -189,8 +189,10 @@ CHECKS = [
 ]
 
 
-def forges(check: Callable[[History, Expect], None]) -> Callable[[Callable[[History], Edits]], object]:
-    register: Callable[[Callable[[History], Edits]], object] = doctor.forges(check, FORGERIES)
+def forges(
+    check: Callable[[History, Expect], None], forgeries: list[Any] = FORGERIES
+) -> Callable[[Callable[[History], Edits]], object]:
+    register: Callable[[Callable[[History], Edits]], object] = doctor.forges(check, forgeries)
     return register
 
 

@@ -22,6 +22,7 @@ from . import (
     newcomers,
     newer_requests,
     operators,
+    outbox,
     participants,
     power,
     reopening,
@@ -41,7 +42,7 @@ from . import (
 
 # The longest come first, so that the others run beside them.
 SUBJECTS = [combined, power, reopening, upgrades, restores, reverts, workers, retries, follow_ups, keys]
-SUBJECTS += [full_shelf, shelves, zones, tokens, limits, bulk, schedules, stuck, newcomers]
+SUBJECTS += [full_shelf, shelves, zones, tokens, limits, bulk, schedules, stuck, newcomers, outbox]
 SUBJECTS += [leases, clocks, disks, links, requests, jobs, participants, operators]
 SUBJECTS += [archives, batches, aborts, endings, surroundings, newer_requests]
 INCIDENTS = {incident.__name__: incident for subject in SUBJECTS for incident in subject.INCIDENTS}
