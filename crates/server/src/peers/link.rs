@@ -299,6 +299,29 @@ mod tests {
         assert!(negotiate(VERSIONS, 8..=8).unwrap_err().contains("upgrade the older"));
     }
 
+    /// A message that has gained, lost or changed a field fails one way or the other.
+    #[test]
+    fn what_released_replicas_sent_is_read_and_would_be_written_the_same() {
+        fn check<T: Serialize + DeserializeOwned>(frames: &mut &[u8]) {
+            let (before, mut written) = (*frames, Vec::new());
+            let (value, _) = frame::take::<T>(frames, 0).expect("see fixtures/README.md");
+            frame::append(&mut written, 0, &value);
+            assert_eq!(written, before[..before.len() - frames.len()], "see fixtures/README.md");
+        }
+        let read =
+            |name| std::fs::read(format!("{}/../../fixtures/format-5/{name}", env!("CARGO_MANIFEST_DIR"))).unwrap();
+        let [greetings, messages] = ["greetings", "messages"].map(read);
+        let (mut greetings, mut messages) = (&greetings[..], &messages[..]);
+        assert!(!greetings.is_empty() && !messages.is_empty());
+        while !greetings.is_empty() {
+            check::<RangeInclusive<u32>>(&mut greetings);
+            check::<Greeting>(&mut greetings);
+        }
+        while !messages.is_empty() {
+            check::<gavel_core::Envelope>(&mut messages);
+        }
+    }
+
     #[test]
     fn what_a_later_release_adds_is_ignored_and_damage_is_not() {
         #[derive(Debug, PartialEq, Deserialize)]
