@@ -51,6 +51,7 @@ async fn each_http_route_takes_only_its_roles() {
         ("PUT", "/v1/schedules/s", "{}", STEERERS),
         ("DELETE", "/v1/schedules/s", "", STEERERS),
         ("POST", "/v1/transactions/k/abort", "", &[Admin]),
+        ("POST", "/v1/cluster/upgrade", "", &[Admin]),
         ("DELETE", "/v1/shards/s", "", &[Admin]),
         ("GET", "/v1/epochs", "", VIEWERS),
         ("GET", "/v1/cluster", "", VIEWERS),
@@ -119,6 +120,7 @@ async fn each_unary_call_takes_only_its_roles() {
             (grpc.list_doubts(ListDoubtsRequest::default()).await.err(), VIEWERS),
             (grpc.settle(SettleRequest::default()).await.err(), &[Admin]),
             (grpc.reopen(ReopenRequest::default()).await.err(), &[Admin]),
+            (grpc.upgrade_cluster(UpgradeClusterRequest::default()).await.err(), &[Admin]),
             (grpc.revoke_token(RevokeTokenRequest::default()).await.err(), &[Admin]),
         ];
         for (number, (failure, allowed)) in calls.into_iter().enumerate() {
