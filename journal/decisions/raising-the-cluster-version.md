@@ -12,6 +12,8 @@ A version in the log is the usual cure. The hard part is a member that is rolled
 The first two were judged by reasoning alone. The third has a price: a replica that is killed between its mark and the call-off refuses the old binary although nothing was raised. One run of the new binary mends that, and the refusal says so.
 A mark cannot cover an emptied disk or an old copy, so two more guards remain: the peers' greeting, and a stop before the `Upgrade` entry is applied.
 
+In the simulator, 40 runs roll a follower back at moments 2.5 ms apart, from the proposal until after the raise. With the mark left out, an old binary starts and is overtaken; with it, none is.
+
 - **A proposal lasts 5 s.** One that waited for the last member would end the chance to roll back at a moment that nobody chose.
 - **A consent names its proposal's entry,** and a leader ends each proposal once. Otherwise a raise could follow a call-off, and count marks that had been taken off.
 - **A silent gateway holds nothing up,** since replicas keep no list of gateways. It stops by itself when it returns.
@@ -32,9 +34,9 @@ Tags carry the version that introduced them, so the gate needs no table. Each ca
 | server, JSON, OpenAPI, CLI and Rust SDK | 12 | 3 |
 | Go | 1 | 1 |
 | Python | 3 | 2 |
-| TypeScript | | 1 |
+| together | 16 | 6 |
 
-The 3 is shown by `fixtures/next_release.py`, which adds an option that way; Rust then has a public field, and no builder. The other counts are from reading. Only a job's options are generated: the rest of `openapi.json` is still written by hand.
+The 3 is shown by `fixtures/next_release.py`, which adds an option that way; Rust then has a public field, and no builder. The other counts are from reading. The SQL outbox names each option in three more files, and any further SDK adds its own. Only a job's options are generated: the rest of `openapi.json` is still written by hand.
 
 ## At the peak
 
