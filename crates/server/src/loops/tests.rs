@@ -109,16 +109,17 @@ fn a_loop_that_seldom_gets_a_core_is_not_split() {
 }
 
 #[test]
-fn only_loops_that_are_busy_with_a_crowd_are_paced() {
+fn only_loops_that_are_busy_with_a_crowd_or_that_together_fill_a_core_are_paced() {
     let interval = |extra, busy, connections| {
         let mut scaler = Scaler::default();
         scaler.extra = extra;
         scaler.poll_interval(&[Work { busy, running: busy, rests: 100 }], PERIOD, connections)
     };
     assert_eq!([0, 2].map(|extra| interval(extra, PERIOD / 5, 5000)), [Duration::ZERO; 2]);
-    assert_eq!([0, 2].map(|extra| interval(extra, PERIOD, 20)), [Duration::ZERO; 2]);
+    assert_eq!([interval(0, PERIOD, 20), interval(2, PERIOD * 4 / 5, 20)], [Duration::ZERO; 2]);
     let [alone, several] = [0, 2].map(|extra| interval(extra, PERIOD, 5000));
     assert!(Duration::ZERO < alone && alone < several);
+    assert_eq!(interval(2, PERIOD, 20), several);
 }
 
 #[tokio::test]
