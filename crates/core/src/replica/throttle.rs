@@ -3,7 +3,7 @@
 //! A window frees as its own replica applies. So left alone, the quickest replica sets the rate of the log, a slower one
 //! never catches up, and every transaction with a shard there stays open. Each replica therefore narrows its window by
 //! the longest delay of any home, with a proportional-integral controller, as PIE does (RFC 8033).
-//! `journal/decisions/overload.md` has the measurements.
+//! `journal/decisions/overloads-that-end.md` has the measurements.
 
 use std::time::Duration;
 
