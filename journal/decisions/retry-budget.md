@@ -1,5 +1,7 @@
 # A retry budget that binds
 
+*Partly superseded:* a success [now earns less](overloads-that-end.md).
+
 **The problem.** The SDKs' retry budget did not bound retries. It belonged to a connection, so a process with many had many. And any call could go without a token after waiting
 2 to 32 s, so retries grew with the backlog, which [kept a starved machine overloaded](../runs/benchmarks-release.md).
 
