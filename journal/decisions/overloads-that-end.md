@@ -31,7 +31,7 @@ Replicas now tell each other their appliers' delays, and all narrow their window
 | option | `A@450000` | a model, whose slowest applier does 330,000 |
 | --- | --- | --- |
 | none | 307,300 on one machine, and 277,300 on a second, where admitted work took 280 ms | a delay without bound |
-| halving for each 10 ms of delay | 290,900 on the first. The rate swung, and the busiest applier ran for 81% of the time | 268,000 to 328,000, and delays of up to 98 ms |
+| halving for each 10 ms of delay (a10b311c) | 290,900 on the first. The rate swung, and the busiest applier ran for 81% of the time | 268,000 to 328,000, and delays of up to 98 ms |
 | the same, four times as gently | not built | 328,000, and 76 to 226 ms |
 | **a proportional-integral controller** | **373,100** on the second. Admitted work took 35 ms, and applying cost 12.0 µs against 16.7 | 327,000, and 20 to 38 ms |
 
