@@ -30,3 +30,6 @@ An unoptimised run was stopped after 129 mutants, since the tests alone now take
 | `message.rs` | 1 |
 
 By their names, most are waits, delays and the choice of a successor, which decide only how long a failover takes. None survives in `log.rs`, `trust.rs` or the outlier detector.
+
+Two rules that guard saved work had survivors, and now have tests, each seen to fail on one of them: a vote from a replica that does not count is dropped (`screen`), and a log takes only its own file of generations (`is_covered_by`).
+The survivors in `membership.rs` and `rollback.rs` are the next to read.

@@ -240,3 +240,31 @@ fn directories_that_were_left_with_the_best_log_do_not_hold_up_a_majority() {
         .run_until(|cluster| [A, B, C, D, E].iter().all(|&id| cluster[id].durable_standing() == Standing::Confirmed));
     assert!(cluster.is_committed("unsaved"));
 }
+
+#[test]
+fn a_vote_is_dropped_if_its_sender_does_not_count_or_has_since_left_its_directory() {
+    let mut cluster = Cluster::new(3);
+    cluster.partition(&[A]);
+    cluster.elect(B);
+    cluster.partition(&[]);
+    let is_taken = |cluster: &Cluster, header| {
+        let body = RaftBody::Vote { pre: false, granted: true };
+        cluster[B].screen(header, &mut RaftMessage { term: cluster[B].term(), body })
+    };
+    let header = cluster.sent.iter().rfind(|packet| packet.goes(C, B)).unwrap().header;
+    assert!(is_taken(&cluster, header));
+    assert!(!is_taken(&cluster, Header { counts: false, ..header }));
+    relocate(&mut cluster, C, Move::ToEmptyDisk);
+    cluster.run(200);
+    assert!(!is_taken(&cluster, header));
+}
+
+#[test]
+fn a_log_takes_only_its_own_file_of_generations_or_a_later_one_of_its_last_run() {
+    let file = |(run, revision)| GenerationsVersion { run, revision };
+    let hard = |named| HardState { generations: file(named), least_claim: 3, ..Disk::empty().hard };
+    let files = [(1, 9), (2, 4), (2, 5), (2, 6), (3, 0), (3, 1), (3, 2), (4, 0)];
+    let taken = |named| Vec::from_iter(files.into_iter().filter(|&it| hard(named).is_covered_by(file(it))));
+    assert_eq!(taken((2, 5)), [(2, 5), (3, 0), (3, 1), (3, 2)]);
+    assert_eq!(taken((3, 1)), [(3, 1), (3, 2)]);
+}
