@@ -5,7 +5,7 @@ A call here is an SDK's, with all of its own retries, so the checks of single tr
 
 from collections.abc import Callable
 
-from . import doctor, effects, keys, outbox, queues
+from . import doctor, effects, http_workers, keys, outbox, queues
 from .history import REFUSALS, History
 from .sessions import Event
 from .timing import REFUSE_S, RESUME_S
@@ -216,6 +216,7 @@ SAFETY_TRIALS = {
     "shelves": "a_shelved_job_is_like_any_other",
     "spread": "a_zone_with_a_majority_is_named",
     "surroundings": "no_node_stops_for_its_log_or_a_hangup",
+    "takes": "an_http_worker_gets_the_documented_answers",
     "unknowns": "what_is_not_understood_is_invalid",
     "upgrades": "an_upgrade_keeps_what_was_stored",
 }
@@ -255,6 +256,7 @@ GROUPS = {
         *SHARED_CHECKS,
         *queues.CHECKS,
         *outbox.CHECKS,
+        *http_workers.CHECKS,
         a_job_ends_for_a_reason,
         a_job_waits_for_its_rows,
         a_sound_job_outlives_faulty_workers,
@@ -276,7 +278,7 @@ GROUPS = {
     ],
 }
 FORGERIES += [(check, forgery) for check, forgery in doctor.FORGERIES if check in SHARED_CHECKS]
-FORGERIES += queues.FORGERIES + outbox.FORGERIES
+FORGERIES += queues.FORGERIES + outbox.FORGERIES + http_workers.FORGERIES
 
 
 def _ran_once(h):

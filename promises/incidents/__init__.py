@@ -14,6 +14,7 @@ from . import (
     endings,
     follow_ups,
     full_shelf,
+    http_workers,
     jobs,
     keys,
     leases,
@@ -44,5 +45,5 @@ from . import (
 SUBJECTS = [combined, power, reopening, upgrades, restores, reverts, workers, retries, follow_ups, keys]
 SUBJECTS += [full_shelf, shelves, zones, tokens, limits, bulk, schedules, stuck, newcomers, outbox]
 SUBJECTS += [leases, clocks, disks, links, requests, jobs, participants, operators]
-SUBJECTS += [archives, batches, aborts, endings, surroundings, newer_requests]
+SUBJECTS += [http_workers, archives, batches, aborts, endings, surroundings, newer_requests]
 INCIDENTS = {incident.__name__: incident for subject in SUBJECTS for incident in subject.INCIDENTS}

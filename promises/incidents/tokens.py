@@ -9,6 +9,7 @@ from ..record.load import Work
 from ..record.site import command
 from .rig import failovers, queues
 from .rig.cluster import Cluster
+from .rig.http_worker import PASSING
 from .rig.load import PADDING, Load
 from .rig.queues import Json
 from .rig.scene import NotAsPlanned, need, until
@@ -16,11 +17,10 @@ from .rig.sdks import SDKS, Agent
 
 LIMIT = "--queue", "invoices", "--queue", "billing-*"
 OWN, FOREIGN = ["invoices", "billing-eu"], ["invoices-eu", "billing", "Invoices"]
-PASSING = "no_quorum", "recovering", "overloaded", "outcome_unknown", "unanswered"
 FLOODERS, FLOOD_PADDING, FLOOD_S = 100, "x" * 200_000, 5
 
 
-async def _create(cluster: Cluster, file: str, role: str, name: str, *flags: str) -> str:
+async def create_token(cluster: Cluster, file: str, role: str, name: str, *flags: str) -> str:
     site = cluster.site
     argv = ["token", "create", "--role", role, "--name", name, "--out", site.credentials / f"{file}.token", *flags]
     await command(site.options.gavel, *argv, "--authority", site.credentials)
@@ -113,8 +113,8 @@ async def tokens_keep_to_their_queues(cluster: Cluster, load: Load) -> None:
     cluster.secure()
     await cluster.found(3, *queues.SMALL_MEMORY)
     await load.start()
-    token = await _create(cluster, "billing", "admin", "billing", *LIMIT)
-    await _create(cluster, "billing-worker", "worker", "worker-*", *LIMIT)
+    token = await create_token(cluster, "billing", "admin", "billing", *LIMIT)
+    await create_token(cluster, "billing-worker", "worker", "worker-*", *LIMIT)
     holders = [Holder(load, await load.client(sdk, token="billing"), token) for sdk in load.rng.sample(SDKS, 3)]
     jobs = await _jobs_in_every_state(cluster, load)
 
@@ -156,7 +156,7 @@ async def one_token_floods_a_gateway(cluster: Cluster, load: Load) -> None:
     names = await cluster.found(3, "--window-mib", 1)
     await load.start(pinned=True)
     await load.worker("go", "flood")
-    token = await _create(cluster, "greedy", "client", "greedy")
+    token = await create_token(cluster, "greedy", "client", "greedy")
 
     async def flood(end: float, codes: Counter[str]) -> None:
         job = None

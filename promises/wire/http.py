@@ -27,7 +27,8 @@ class Http:
             async with asyncio.timeout(timeout):
                 status, *lines = (await reader.readuntil(b"\r\n\r\n")).decode().lower().split("\r\n")
                 headers = dict(line.split(": ", 1) for line in lines if line)
-                answer = await reader.readexactly(int(headers["content-length"]))
+                has_body = status.split()[1] != "204"
+                answer = await reader.readexactly(int(headers["content-length"])) if has_body else b"{}"
         except BaseException:
             writer.transport.abort()
             raise
