@@ -38,7 +38,8 @@ class Holder:
 
         async def attempt() -> list[Json]:
             if " " in do:
-                answer = await self.load.ask(*do.split(), fields or None, token=self.token)
+                method, path = do.split()
+                answer = await self.load.ask(method, path, fields or None, token=self.token)
             else:
                 answer = await self.client.ask({"do": do, "deadline_ms": 10_000} | fields)
             return [] if answer.get("code") in PASSING or answer.get("kind") == "unknown" else [answer]
