@@ -38,3 +38,46 @@ Neither of the short runs was overloaded, and yet both had p99s over 100 ms.
 A small fixed window could never catch up under a heavy load, whose commits are slow. So the window is 1 MiB, plus as much as other work logged during a page's journey, and a page of small jobs counts for up to three times its size.
 
 Both causes were found by reading, from the waits at each stage. Four runs on four busy cores could not tell the builds apart: p99 while filling was 2,814 and 157 ms before the changes, and 10,900 and 73 ms after.
+
+## The disk, measured
+
+After those changes, orders' p99 was still 12.3 s while `deep-due` filled. We sampled every thread's writes and the log's syncs each 6 s, through four fills of 54 s at c9aaa921, on a quiet 32-core machine.
+
+| at 100,000 jobs a second | log | shelf | snapshots | index | the device, for all five replicas | a sync | a commit |
+| --- | --: | --: | --: | --: | --: | --: | --: |
+| while the disk kept up, MB a second | 63 | 54 to 64 | 10 to 16 | up to 6 | 650 to 830 | about 1 ms | 3 to 5 ms |
+| while it did not | 40 to 48 | 43 to 50 | 8 to 12 | up to 7 | 480 to 533 | 31 to 68 ms | 124 to 168 ms |
+
+The slow spells began after 18 to 48 s, in three fills of four, and lasted from a few seconds to over 30. No thread was full.
+**Five plain writers, with nothing else running, met the same limit:** 2,918 and 3,108 MiB a second for 4 s, then 768, 454, 432, 416 and 448, and then 1,088 to 2,794.
+So the virtual disk has a large cache in front of about 450 MiB a second. The payloads are random, and writing them twice on five replicas is 435 MB a second by itself. **No pacing can meet this row on that disk.**
+
+| tried, once each | |
+| --- | --- |
+| dropping the shelf's pages from the page cache after each sync | the same slow spells |
+| that, with `--log-mib 256`, so that the log writes over itself sooner | no slow spell in 54 s. It may be chance, and a short log sends laggards to snapshots, so the default stayed |
+
+Smaller snapshots would save a tenth at most. Pages that point into the log would halve the writes, but one long delay would then keep a whole segment. Neither was built.
+
+## Three more changes
+
+**None of them has been timed on a quiet cluster.** Each has a test that fails without it.
+
+**Jobs and transactions take turns at the gateway.** Commits of 170 ms do not explain waits of 12 s. By the code, one token's writes shared a line, so orders were shed with the jobs, and waited for their retries.
+
+**A page whose jobs are all due moves to the ready lane unread,** unless some have concurrency keys or have failed. In the state alone (`backlog one-instant 10000`, one run), each of ten million jobs was shelved 1.24 times, against 1.95.
+The price: pages of random delays that are all overdue overlap in the order of arrival, so their queue must read many before it starts one.
+
+**A queue's running jobs limit its reads.** The outside check gave 1,200 slots to a queue of 0.5 MiB jobs. They all started, and every other queue was refused for 22 s. The leader now holds such a queue's pages back once jobs take half of `backlog-mib`.
+
+## The other measurements
+
+One run each, of a lightly optimised build, with three replicas and their callers on four cores of a busy machine. Files were in the page cache. [The lab's guide](../../docs/lab.md#the-benchmarks) has the commands.
+
+| | |
+| --- | --- |
+| a replica that had 10 million keys, and missed as many | fetched 338 MB of keys and a snapshot of 4.9 MB, and served after 2.7 s |
+| a backup of 10 million keys, and a second after as many more | 350.2 and 350.1 MB. Restoring both took 5.0 s |
+| with 10 million jobs waiting, p50 in memory and on the shelf | a read takes 1.2 and 1.1 ms, and a cancellation 2.3 and 3.2 |
+| the same | 128 bytes of disk for a 16-byte job, 578 MiB at the leader's peak, and 0.6 s for a restart |
+| 100 flipped bits among a million keys | every page was fetched within 1.4 s, with no rebuild. 200 keys were read back, all rightly |

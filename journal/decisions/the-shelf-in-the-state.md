@@ -57,7 +57,7 @@ Two shapes miss 200,000 a second by far. With 5 million jobs on a busy machine, 
 - **A shelved job from a backup was dated by the cluster's time when its page was read.** One of 2,500 seeds read a page while that time was two days slow, and the job waited two days. Such jobs now go by the time that the reopening checked, carried forward by the log's.
 - **A late page gave the queue's slots away.** See [order and limits](order-and-limits.md#slow-queues).
 
-## Not built
+## Not built at first
 
-Ten million jobs that fall due at once cross the log faster than workers take them, and most are shelved again. A page that is wholly due could move to the ready lane unread.
+[It has been since.](pacing-the-shelf.md#three-more-changes) Ten million jobs that fall due at once cross the log faster than workers take them, and most are shelved again. A page that is wholly due could move to the ready lane unread.
 But pages of random delays overlap completely in the order of arrival, so the queue would stand still until all had been merged.
