@@ -155,7 +155,7 @@ class Member:
             self.unavailable_since = self.unavailable_since or time.time()
             self.site.note("unavailable", endpoint=self.endpoint, problem=reply["unavailable"].get("problem"))
         elif "problem" in reply:
-            self._on_refusal(self.endpoint, self.is_let_in, reply["problem"]["code"])
+            self._on_refusal(self.endpoint, self.is_let_in, reply["problem"])
         if listing := reply.get("welcome") or reply.get("addresses"):
             self.listed = listing["addresses"]
             self.crowd.note_addresses(self.endpoint, listing["addresses"])
@@ -163,14 +163,15 @@ class Member:
     def _note_entry(self, code):
         self.site.note("entry", code=code, began=self.first_dial_at, was_let_in=self.is_let_in)
 
-    def _on_refusal(self, endpoint, was_let_in, code):
-        """A newcomer stops for good once every endpoint has refused it. One may let it in while another has no room."""
+    def _on_refusal(self, endpoint, was_let_in, problem):
+        """A newcomer stops for good once all have refused it, or one for all. One may let it in while another has no room."""
+        code = problem["code"]
         raced_its_welcome = code == "too_large" and self.is_let_in and not was_let_in
         if self.meets_limit and self.running and not raced_its_welcome:
             self.refused_by.add(endpoint)
             if self.is_let_in or code != "too_large":
                 self._note_entry(code)
-            elif len(self.refused_by) == len(self.round):
+            elif problem["holds_everywhere"] or len(self.refused_by) == len(self.round):
                 self._note_entry(code)
                 self.running = False
                 self.turned_away.set()

@@ -10,7 +10,7 @@ def recorded(code, dialled_after_its_welcome):
     crowd.site.options.scenario = LIMITED_CROWD
     member = Member(crowd, None)
     member.running = member.is_let_in = True
-    member._on_refusal(FOUNDERS[0], dialled_after_its_welcome, code)
+    member._on_refusal(FOUNDERS[0], dialled_after_its_welcome, {"code": code})
     return [call.kwargs["code"] for call in crowd.site.note.call_args_list]
 
 

@@ -22,7 +22,7 @@ class Exchange:
         self.greeted = asyncio.Event()
         # What the gateway last said of itself. Exactly one of the first two is set on a stream that is open.
         self.welcome = self.unavailable = self.go_away_at = None
-        self.gateway = self.try_first = self.refusal = None
+        self.gateway = self.try_first = self.refusal = self.problem = None
         self.heard_at = time.time()
         self.last_frame_was_empty = self.ended = False
         self.ping_after_s = self.slack_s = self.frame_spacing_s = self.flushed_at = 0
@@ -48,7 +48,7 @@ class Exchange:
             if not isinstance(error, OSError | EOFError):
                 raise
         if stream and stream.refusal and on_refusal:
-            on_refusal(stream.refusal)
+            on_refusal(stream.problem)
         return stream if stream and not stream.ended else None
 
     @property
@@ -115,7 +115,7 @@ class Exchange:
             self.go_away_at = self.go_away_at or self.heard_at
             self.try_first = reply["go_away"]["try_first"]
         elif "problem" in reply:
-            self.refusal = reply["problem"]["code"]
+            self.refusal, self.problem = reply["problem"]["code"], reply["problem"]
             self.close()
         if self.welcome:
             self.gateway = self.welcome["gateway"]

@@ -201,3 +201,18 @@ def test_addresses_that_are_out_of_reach_do_not_hide_a_refusal(sdk: Sdk, proxy: 
     proxy.on_reply = lambda stream, reply: [pb.Reply(problem=types.Problem(code=types.CODE_INVALID))]
     stream.cut()
     assert worker.exit() == "refused"
+
+
+def test_a_refusal_that_holds_everywhere_ends_the_search(sdk: Sdk, proxy: Proxy) -> None:
+    refusal = types.Problem(code=types.CODE_TOO_LARGE, holds_everywhere=True)
+    proxy.on_reply = lambda stream, reply: [pb.Reply(problem=refusal)]
+    assert sdk.worker(endpoints=[proxy.endpoints[0], "127.0.0.1:1"]).exit() == "refused"
+
+
+def test_one_that_names_its_cluster_is_a_newcomer_until_welcomed(sdk: Sdk, proxy: Proxy, cluster: Cluster) -> None:
+    sdk.worker(cluster=cluster.id())
+    first = proxy.until_stream_with("session_opened")
+    first.cut()
+    second = proxy.until_stream_with("session_opened", other_than=first)
+    hellos = [stream.sent("hello")[0] for stream in (first, second)]
+    assert [hello.is_newcomer for hello in hellos] == [True, False]

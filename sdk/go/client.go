@@ -38,6 +38,8 @@ type Options struct {
 	// Zone is the zone that this process is in. Gateways then send it to one in that zone, unless the endpoints are
 	// fixed. The default is $GAVEL_ZONE.
 	Zone string
+	// SkipStreamLimit lets it in beyond the replicas' --max-embedded-streams. This is for short commands.
+	SkipStreamLimit bool
 }
 
 // A Client submits and reads transactions and jobs. Any number of goroutines may share one.

@@ -2,7 +2,7 @@
 
 use std::{path::PathBuf, time::Duration};
 
-use gavel_sdk::{Admin, Connection, Credentials, Options, Problem, proto::limits::check_zone};
+use gavel_sdk::{Admin, Credentials, Options, Problem, proto::limits::check_zone};
 
 /// Where `gavel dev` puts its replicas unless told otherwise.
 pub const DEV_ENDPOINTS: &str = "127.0.0.1:7401,127.0.0.1:7402,127.0.0.1:7403,127.0.0.1:7404,127.0.0.1:7405";
@@ -37,16 +37,10 @@ pub struct Endpoints {
 }
 
 impl Endpoints {
-    pub fn connect(&self) -> Result<Connection, Problem> {
+    pub fn options(&self) -> Result<Options, Problem> {
         let (cluster, fixed_endpoints, credentials) = (self.cluster.clone(), self.fixed_endpoints, self.credentials()?);
         let zone = self.zone.clone();
-        Connection::with_options(Options {
-            cluster,
-            zone,
-            fixed_endpoints,
-            credentials,
-            ..Options::new(&self.addresses)
-        })
+        Ok(Options { cluster, zone, fixed_endpoints, credentials, ..Options::new(&self.addresses) })
     }
 
     pub fn admin(&self, address: &str, timeout: Duration) -> Result<Admin, Problem> {

@@ -57,10 +57,6 @@ impl Availability {
 
 impl Gateway {
     pub(crate) fn greet(&mut self, from: StreamId, id: u64, hello: Hello) {
-        if let Err(why) = self.check_hello(&hello).and_then(|()| self.check_room_for(&hello)) {
-            self.reject(from, id, why.clone());
-            return self.streams.end(from, why);
-        }
         // What the newcomer is told must have been announced, or its end would not be.
         self.announce_state(false);
         let Some(stream) = self.streams.live(from) else { return };
@@ -86,7 +82,7 @@ impl Gateway {
         }
     }
 
-    fn check_hello(&self, Hello { protocol_version, cluster, zone, .. }: &Hello) -> Result<(), Problem> {
+    pub(crate) fn check_hello(&self, Hello { protocol_version, cluster, zone, .. }: &Hello) -> Result<(), Problem> {
         let own = &self.settings.cluster;
         let detail = if *protocol_version != PROTOCOL_VERSION {
             format!("this gateway speaks protocol {PROTOCOL_VERSION}, not {protocol_version}; upgrade the older side")
@@ -98,17 +94,6 @@ impl Gateway {
             return Ok(());
         };
         Err(Problem::new(Code::Invalid, detail))
-    }
-
-    /// A stream that names its cluster has been welcomed before, and is only moving. A refusal would stop it for good.
-    fn check_room_for(&self, hello: &Hello) -> Result<(), Problem> {
-        let most = self.home_status().and_then(|status| status.most_embedded_streams);
-        if hello.cluster.is_empty() && most.is_some_and(|most| self.streams.greeted.len() >= most as usize) {
-            let detail = "the replicas hold as many connections as --max-embedded-streams allows; run `gavel gateway`, \
-                          and connect to that instead";
-            return Err(Problem::new(Code::TooLarge, detail));
-        }
-        Ok(())
     }
 
     fn unavailable_to(&self, leader_only: bool) -> Option<Problem> {

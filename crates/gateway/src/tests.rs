@@ -226,3 +226,30 @@ fn a_gateway_never_returns_to_replicas_that_a_restore_has_replaced() {
     assert!(fixture.gateway.unavailable().is_some_and(|why| why.detail.contains("restored from a backup")));
     assert_eq!(fixture.gateway.best_link(), None, "histories and retries must not go there either");
 }
+
+#[test]
+fn a_newcomer_waits_until_the_replica_knows_whether_there_is_room() {
+    let mut fixture = Fixture::new(1, true);
+    let allow = |fixture: &mut Fixture, most| {
+        fixture.replicas[0].status.most_embedded_streams = Some(most);
+        fixture.run(2 * PING_EVERY);
+    };
+    allow(&mut fixture, 300);
+    let hellos = [("", None), ("", None), ("own", Some(true)), ("own", None), ("", Some(false))];
+    fixture.gateway.settings.cluster = "own".into();
+    let [gone, first, second, older_sdk, moving] = hellos.map(|(cluster, is_newcomer)| {
+        let stream = fixture.gateway.open_stream(None);
+        let hello = Hello { protocol_version: PROTOCOL_VERSION, is_newcomer, ..Hello::default() };
+        fixture.gateway.take_hello(stream, 0, Hello { cluster: cluster.into(), ..hello });
+        stream
+    });
+    assert_eq!([first, second, older_sdk, moving].map(|stream| fixture.read(stream).len()), [0, 0, 1, 1]);
+
+    fixture.gateway.close_stream(gone);
+    allow(&mut fixture, 303);
+    assert!(matches!(fixture.read(first)[..], [reply::Body::Welcome(_)]));
+    assert_eq!(fixture.read(second), []);
+    allow(&mut fixture, 0);
+    let is_final = |why: &Problem| why.code() == Code::TooLarge && why.holds_everywhere;
+    assert!(matches!(&fixture.read(second)[..], [reply::Body::Problem(why)] if is_final(why)));
+}

@@ -42,7 +42,7 @@ impl Code {
 
 impl Problem {
     pub fn new(code: Code, detail: impl Into<String>) -> Self {
-        Self { code: code.into(), detail: detail.into(), retry_after_ms: 0, ends_at_reopen: false }
+        Self { code: code.into(), detail: detail.into(), ..Self::default() }
     }
 
     /// Whether it also speaks for earlier copies of the request, which went unanswered.

@@ -20,7 +20,7 @@ pub mod txn;
 
 use std::time::Duration;
 
-use gavel_sdk::{Admin, Client, Code, Problem};
+use gavel_sdk::{Admin, Client, Code, Connection, Options, Problem};
 use serde_json::json;
 
 use crate::{
@@ -55,7 +55,8 @@ impl Common {
     }
 
     fn client(&self) -> Result<Client, Problem> {
-        Ok(Client::new(self.endpoints.connect()?).deadline(self.timeout()).retry_for(self.retry_for))
+        let connection = Connection::with_options(Options { skip_stream_limit: true, ..self.endpoints.options()? })?;
+        Ok(Client::new(connection).deadline(self.timeout()).retry_for(self.retry_for))
     }
 
     async fn best_replica(&self) -> Result<survey::Sighting, Problem> {

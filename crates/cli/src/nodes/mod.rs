@@ -23,7 +23,7 @@ const COMPLAIN_EVERY: Duration = Duration::from_secs(3);
 
 /// Connects a shard or a worker. It waits for the cluster however long that takes, so it says when it is waiting.
 fn join(endpoints: &Endpoints) -> anyhow::Result<Connection> {
-    let connection = endpoints.connect()?;
+    let connection = Connection::with_options(endpoints.options()?)?;
     let watched = connection.clone();
     tokio::spawn(async move {
         while timeout(COMPLAIN_EVERY, watched.ready()).await.is_err() {

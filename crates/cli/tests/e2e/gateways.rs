@@ -382,8 +382,11 @@ async fn replicas_together_refuse_a_crowd_but_never_a_stream_that_moves() {
     cluster.client_of("gateway-1").enqueue(JobSpec::new("default", "")).await.unwrap();
 
     let name = cluster.until_serving("replica-3").await.cluster;
-    let moving = Options { cluster: Some(name), fixed_endpoints: true, ..Options::new([cluster.site.address(2)]) };
-    Connection::with_options(moving).unwrap().ready().await.unwrap();
+    let named = Options { cluster: Some(name), fixed_endpoints: true, ..Options::new([cluster.site.address(2)]) };
+    let refusal = Connection::with_options(named.clone()).unwrap().ready().await.unwrap_err();
+    assert_eq!((refusal.code(), refusal.holds_everywhere), (Code::TooLarge, false), "the gateway would take it");
+    // Its Hello is that of a stream which has been welcomed before.
+    Connection::with_options(Options { skip_stream_limit: true, ..named }).unwrap().ready().await.unwrap();
 
     cluster.kill("replica-1").await;
     let mut admitted = Vec::new();

@@ -44,7 +44,7 @@ async fn the_program_gets_the_payload_and_the_attempt_and_prints_the_result() {
 #[tokio::test]
 async fn a_program_can_call_the_cluster_when_newcomers_are_refused() {
     let cluster = Cluster::start(&format!("{NO_WORKERS} -- --max-embedded-streams 2")).await;
-    let _worker = worker(&cluster, "$GAVEL job submit next --queue unserved");
+    let _worker = worker(&cluster, "$GAVEL job submit next --queue unserved && unset GAVEL_CLUSTER && $GAVEL job list");
     let job = run_once(&cluster, JobSpec::new("default", "")).await;
     assert_eq!(job.state(), JobState::Succeeded, "{}", job.error);
 }

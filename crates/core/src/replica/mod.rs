@@ -13,6 +13,7 @@ mod outbox;
 mod reports;
 mod snapshots;
 mod story;
+mod stream_limit;
 #[cfg(test)]
 mod tests;
 mod throttle;
@@ -81,6 +82,7 @@ pub struct Replica {
     was_slow_at: Option<Duration>,
     /// Since when this replica has served, and one that is in touch has not.
     laggard_since: Option<Duration>,
+    stream_limit: stream_limit::StreamLimit,
     order_to_lead: zones::OrderToLead,
     health: health::Health,
     snapshots: snapshots::Snapshots,
@@ -133,6 +135,7 @@ impl Replica {
             slow_since: None,
             was_slow_at: None,
             laggard_since: None,
+            stream_limit: Default::default(),
             order_to_lead: Default::default(),
             health: health::Health::default(),
             story: story::Story::default(),

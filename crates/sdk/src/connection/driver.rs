@@ -162,6 +162,7 @@ impl Driver {
                         .or(self.multiplexer.cluster.get())
                         .cloned()
                         .unwrap_or_default(),
+                    is_newcomer: Some(self.multiplexer.cluster.get().is_none() && !self.options.skip_stream_limit),
                     leader_only: self.options.leader_only,
                     wants_pieces: self.planner.has_met_silence(),
                     shares_search: self.planner.can_share_search(),

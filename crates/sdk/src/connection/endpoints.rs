@@ -112,7 +112,7 @@ impl Endpoints {
         self.known.iter().flat_map(|known| &known.refusal)
     }
 
-    /// Why to stop trying: every gateway has refused for good, or most have refused the token.
+    /// Why to stop trying: every gateway has refused for good or would, or most have refused the token.
     /// A learned address that gives no answer may only be out of reach from here, and is not counted.
     pub(super) fn final_refusal(&self) -> Option<Problem> {
         let is_counted = |known: &&Known| known.is_given || !known.has_failed || known.refusal.is_some();
@@ -122,6 +122,7 @@ impl Endpoints {
         if 2 * of_token.len() > counted {
             return Some(Problem::clone(of_token[0]));
         }
-        (refusals.len() == counted).then(|| refusals[0].clone())
+        let is_unanimous = refusals.len() == counted;
+        refusals.into_iter().find(|problem| is_unanimous || problem.holds_everywhere).cloned()
     }
 }

@@ -34,6 +34,8 @@ pub struct Options {
     pub credentials: Credentials,
     /// Refuse any other cluster. If absent, the first cluster reached is the one.
     pub cluster: Option<String>,
+    /// Be let in even when the replicas hold all that `--max-embedded-streams` allows. This is for short commands.
+    pub skip_stream_limit: bool,
     /// Use only a gateway whose home is the leader. This makes failovers slower.
     pub leader_only: bool,
     /// How long a gateway that owes an answer may be silent before another is sought. It grows on a slow network.
@@ -54,6 +56,7 @@ impl Options {
             zone: None,
             credentials: Credentials::default(),
             cluster: None,
+            skip_stream_limit: false,
             leader_only: false,
             keepalive_timeout: Duration::from_millis(250),
             local_address: None,

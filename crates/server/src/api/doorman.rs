@@ -129,14 +129,17 @@ enum Strain {
     /// It is congested and cannot serve, so it has nothing to offer. It would only collect the streams of the dead, and
     /// have no packets left for the election or the welcomes.
     OutOfAction,
+    /// It is congested, and refuses newcomers. One that is told so stops, and one that is ignored goes on dialling.
+    Refusing,
 }
 
 impl Strain {
     /// Only an embedded gateway shares its network with the log, which matters more than a newcomer's prompt error.
-    fn of(&Stats { frame_spacing, is_serving, streams, .. }: &Stats, is_embedded: bool) -> Self {
+    fn of(&Stats { frame_spacing, is_serving, streams, is_at_stream_limit, .. }: &Stats, is_embedded: bool) -> Self {
         let newcomers = (streams / STREAMS_PER_NEWCOMER).max(LEAST_NEWCOMERS);
         match frame_spacing {
             Duration::ZERO => Self::None,
+            _ if is_at_stream_limit => Self::Refusing,
             spacing if spacing < WIDE_SPACING || !is_embedded => Self::Congested,
             _ if !is_serving => Self::OutOfAction,
             spacing if spacing < LONGEST_FRAME_SPACING * 9 / 10 => Self::Crowded(newcomers),
@@ -234,6 +237,7 @@ impl Door {
         let has_queue = age < QUEUE_REMEMBERED_FOR && queue > SHORT_QUEUE;
         let (cut, kept, risen) = (self.share * CUT, self.share, self.share + RISE);
         let share = match strain {
+            Strain::Refusing => 1.0,
             Strain::Crowded(most) | Strain::Full(most) if dials > 2.0 * most as f64 => kept * most as f64 / dials,
             _ if !is_storm && kept == 1.0 => kept,
             Strain::Congested | Strain::Crowded(_) if is_storm && age == 0 && queue > longest => cut,
@@ -289,6 +293,16 @@ mod tests {
         };
         assert_eq!([2; 20].map(&mut turn)[19], 1.0);
         assert_eq!([50; 20].map(&mut turn)[19], LEAST_SHARE);
+    }
+
+    #[test]
+    fn a_gateway_at_the_limit_on_streams_answers_a_crowd_so_that_it_stops_dialling() {
+        let mut door = Door::default();
+        assert_eq!(turns(&mut door, 1, (NEAR, 50, 1)), 1.0);
+        assert!(turns(&mut door, 5, (NEAR, 50, 150)) < 0.1);
+        let idle = gavel_gateway::Gateway::new(Default::default(), 0, Duration::ZERO).stats();
+        let stats = Stats { frame_spacing: WIDE_SPACING, is_serving: true, is_at_stream_limit: true, ..idle };
+        assert_eq!(door.end_turn(Strain::of(&stats, true), None), 1.0);
     }
 
     /// P1. Nothing in a dial tells this caller from the streams of the dead, and there is no room for those.

@@ -75,6 +75,7 @@ func (d *driver) perform(ctx context.Context, action action, a *attempt) {
 		}
 		hello := &pb.Hello{ProtocolVersion: pb.Version, Cluster: d.options.Cluster, Zone: d.options.Zone}
 		hello.SharesSearch, hello.WantsPieces = d.endpoints.mayHaveSeveral(), d.hasMetSilence
+		hello.IsNewcomer = new(!d.options.SkipStreamLimit)
 		d.dialled[a] = dial(ctx, a.target.address, d.creds, hello)
 		go awaitGreeting(a, d.dialled[a], d.greetings)
 	case doCancelAttempt:
@@ -142,7 +143,7 @@ func (d *driver) takeFrame(ctx context.Context, frame *pb.Replies) {
 	d.hear(frame)
 	for _, reply := range frame.Items {
 		if welcome := reply.GetWelcome(); welcome != nil {
-			d.options.Cluster = welcome.Cluster
+			d.options.Cluster, d.options.SkipStreamLimit = welcome.Cluster, true
 			d.lineage.Store(welcome.Lineage)
 		}
 	}

@@ -134,12 +134,15 @@ func (e *endpoints) anyRefusal() *pb.Problem {
 	return nil
 }
 
-// finalRefusal is why to stop trying, if every gateway has refused for good, or most have refused the token.
+// finalRefusal is why to stop trying, if every gateway has refused for good or would, or most have refused the token.
 // A learned address that gives no answer may only be out of reach from here, and is not counted.
 func (e *endpoints) finalRefusal() *pb.Problem {
 	var refusals, ofToken []*pb.Problem
 	others := 0
 	for _, known := range e.known {
+		if known.refusal.GetHoldsEverywhere() {
+			return known.refusal
+		}
 		if known.refusal != nil {
 			refusals = append(refusals, known.refusal)
 		} else if known.isGiven || known.failures == 0 {

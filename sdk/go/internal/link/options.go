@@ -28,6 +28,7 @@ type Options struct {
 	KeepaliveTimeout time.Duration
 	Logger           *slog.Logger
 	Zone             string
+	SkipStreamLimit  bool
 }
 
 // complete fills in the defaults and checks the endpoints.

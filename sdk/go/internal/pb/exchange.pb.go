@@ -909,7 +909,10 @@ type Hello struct {
 	WantsPieces bool `protobuf:"varint,6,opt,name=wants_pieces,json=wantsPieces,proto3" json:"wants_pieces,omitempty"`
 	// The sender's zone. A gateway in another may later send a GoAway that names one there. Leave it out if you would
 	// not dial the addresses that you are told of.
-	Zone          string `protobuf:"bytes,7,opt,name=zone,proto3" json:"zone,omitempty"`
+	Zone string `protobuf:"bytes,7,opt,name=zone,proto3" json:"zone,omitempty"`
+	// Whether the limit on embedded gateways' streams applies: true until the sender's first Welcome, and false from then
+	// on, or for a short command. If it is absent, a sender that names no cluster is a newcomer.
+	IsNewcomer    *bool `protobuf:"varint,12,opt,name=is_newcomer,json=isNewcomer,proto3,oneof" json:"is_newcomer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -984,6 +987,13 @@ func (x *Hello) GetZone() string {
 		return x.Zone
 	}
 	return ""
+}
+
+func (x *Hello) GetIsNewcomer() bool {
+	if x != nil && x.IsNewcomer != nil {
+		return *x.IsNewcomer
+	}
+	return false
 }
 
 // The gateway is serving, and may know of no participant on this stream, so each must claim its session.
@@ -3192,7 +3202,7 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\tUnaryCall\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12'\n" +
-	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\"\xcf\x01\n" +
+	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\"\x85\x02\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\tR\acluster\x12\x1f\n" +
@@ -3200,7 +3210,10 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"leaderOnly\x12#\n" +
 	"\rshares_search\x18\x05 \x01(\bR\fsharesSearch\x12!\n" +
 	"\fwants_pieces\x18\x06 \x01(\bR\vwantsPieces\x12\x12\n" +
-	"\x04zone\x18\a \x01(\tR\x04zoneJ\x04\b\x04\x10\x05\"u\n" +
+	"\x04zone\x18\a \x01(\tR\x04zone\x12$\n" +
+	"\vis_newcomer\x18\f \x01(\bH\x00R\n" +
+	"isNewcomer\x88\x01\x01B\x0e\n" +
+	"\f_is_newcomerJ\x04\b\x04\x10\x05\"u\n" +
 	"\aWelcome\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
 	"\agateway\x18\x02 \x01(\tR\agateway\x12\x1c\n" +
@@ -3522,6 +3535,7 @@ func file_gavel_v1_exchange_proto_init() {
 		(*Reply_TakenJob)(nil),
 		(*Reply_AttemptStatus)(nil),
 	}
+	file_gavel_v1_exchange_proto_msgTypes[5].OneofWrappers = []any{}
 	file_gavel_v1_exchange_proto_msgTypes[13].OneofWrappers = []any{
 		(*Claim_Resume)(nil),
 		(*Claim_Replace)(nil),

@@ -482,9 +482,11 @@ type Problem struct {
 	// The least time to wait before trying again, or 0 for no advice. Add jitter.
 	RetryAfterMs uint32 `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// With `key_expired`: it holds only until a restored cluster is reopened, so an earlier copy may yet take effect.
-	EndsAtReopen  bool `protobuf:"varint,10,opt,name=ends_at_reopen,json=endsAtReopen,proto3" json:"ends_at_reopen,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EndsAtReopen bool `protobuf:"varint,10,opt,name=ends_at_reopen,json=endsAtReopen,proto3" json:"ends_at_reopen,omitempty"`
+	// In answer to a Hello: every gateway of the cluster would refuse the stream too, so try no other.
+	HoldsEverywhere bool `protobuf:"varint,11,opt,name=holds_everywhere,json=holdsEverywhere,proto3" json:"holds_everywhere,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Problem) Reset() {
@@ -541,6 +543,13 @@ func (x *Problem) GetRetryAfterMs() uint32 {
 func (x *Problem) GetEndsAtReopen() bool {
 	if x != nil {
 		return x.EndsAtReopen
+	}
+	return false
+}
+
+func (x *Problem) GetHoldsEverywhere() bool {
+	if x != nil {
+		return x.HoldsEverywhere
 	}
 	return false
 }
@@ -1738,13 +1747,14 @@ var File_gavel_v1_types_proto protoreflect.FileDescriptor
 
 const file_gavel_v1_types_proto_rawDesc = "" +
 	"\n" +
-	"\x14gavel/v1/types.proto\x12\bgavel.v1\"\x91\x01\n" +
+	"\x14gavel/v1/types.proto\x12\bgavel.v1\"\xbc\x01\n" +
 	"\aProblem\x12\"\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x0e.gavel.v1.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12$\n" +
 	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12$\n" +
 	"\x0eends_at_reopen\x18\n" +
-	" \x01(\bR\fendsAtReopen\"6\n" +
+	" \x01(\bR\fendsAtReopen\x12)\n" +
+	"\x10holds_everywhere\x18\v \x01(\bR\x0fholdsEverywhere\"6\n" +
 	"\x04Part\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\"S\n" +

@@ -193,6 +193,7 @@ def error(problem: pb.Problem) -> errors.Error:
     code = _name(pb.Code, problem.code, "CODE_")
     failure = _ERRORS.get(code, errors.Error)(code, problem.detail, retry_after=problem.retry_after_ms / 1000)
     failure._ends_at_reopen = problem.ends_at_reopen
+    failure._holds_everywhere = problem.holds_everywhere
     return failure
 
 

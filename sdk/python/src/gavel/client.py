@@ -59,6 +59,7 @@ class AsyncClient(QueueCalls):
         credentials: For a secured cluster. By default, what the environment names.
         keepalive_timeout: How long a gateway that owes an answer may be silent before another is sought.
         deadline: How long a call may take, unless it is given a deadline of its own.
+        skip_stream_limit: Be let in beyond the replicas' `--max-embedded-streams`. This is for short commands.
     """
 
     def __init__(
@@ -71,8 +72,10 @@ class AsyncClient(QueueCalls):
         credentials: Credentials | None = None,
         keepalive_timeout: float = 0.25,
         deadline: Seconds = 40,
+        skip_stream_limit: bool = False,
     ) -> None:
         options = Options(endpoints, cluster, credentials, keepalive_timeout, fixed_endpoints, zone)
+        options.is_newcomer = not skip_stream_limit
         self._link = Link(options)
         # The link's own tasks keep it alive, so a client that is dropped unclosed would leak its connection.
         weakref.finalize(self, _thread.tidy, self._link.close).atexit = False

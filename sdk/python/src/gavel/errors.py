@@ -12,6 +12,7 @@ class Error(Exception):
     """
 
     _ends_at_reopen = False
+    _holds_everywhere = False
 
     def __init__(self, code: str, detail: str, key: str = "", retry_after: float = 0) -> None:
         super().__init__(code, detail, key)

@@ -193,7 +193,6 @@ fn order(attempt: &Attempt, connection: &Connection) -> Order {
         ("GAVEL_ENDPOINTS", connection.endpoints().join(",")),
     ];
     let trace = (!attempt.traceparent.is_empty()).then(|| (TRACE_VARIABLE, attempt.traceparent.clone()));
-    // A program that did not name its cluster would be a newcomer, and replicas that hold many streams refuse those.
     let cluster = connection.cluster().map(|id| ("GAVEL_CLUSTER", id.to_owned()));
     let variables = variables.into_iter().chain(trace).chain(cluster).map(|(name, value)| (name.into(), value));
     Order { variables: variables.collect(), payload: attempt.payload.clone() }

@@ -30,6 +30,7 @@ fn odd_problem(random: &mut Rng) -> Problem {
         detail: "\r\n\0é%".repeat(random.usize(..4)),
         retry_after_ms: random.u32(..2),
         ends_at_reopen: false,
+        holds_everywhere: false,
     }
 }
 

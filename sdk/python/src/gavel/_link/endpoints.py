@@ -92,7 +92,7 @@ class Endpoints:
         return next((known.refusal for known in self._known if known.refusal), None)
 
     def final_refusal(self) -> Error | None:
-        """Why to stop trying: every gateway has refused for good, or most have refused the token.
+        """Why to stop trying: every gateway has refused for good or would, or most have refused the token.
 
         A learned address that gives no answer may only be out of reach from here, and is not counted.
         """
@@ -101,4 +101,5 @@ class Endpoints:
         of_token = [refusal for refusal in refusals if refusal.code == "unauthenticated"]
         if 2 * len(of_token) > len(counted):
             return of_token[0]
-        return refusals[0] if len(refusals) == len(counted) else None
+        is_unanimous = len(refusals) == len(counted)
+        return next((refusal for refusal in refusals if is_unanimous or refusal._holds_everywhere), None)

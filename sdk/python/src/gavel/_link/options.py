@@ -32,6 +32,7 @@ class Options:
             raise ValueError("no endpoints were given; name at least one gateway or replica")
         self.fixed_endpoints = fixed_endpoints or os.environ.get("GAVEL_FIXED_ENDPOINTS") == "true"
         self.cluster = cluster or os.environ.get("GAVEL_CLUSTER", "")
+        self.is_newcomer = True
         # With fixed endpoints, it could not go where it was sent.
         self.zone = "" if self.fixed_endpoints else zone or os.environ.get("GAVEL_ZONE", "")
         self.keepalive_timeout = keepalive_timeout

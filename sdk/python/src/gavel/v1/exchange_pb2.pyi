@@ -114,20 +114,22 @@ class UnaryCall(_message.Message):
     def __init__(self, method: _Optional[str] = ..., request: _Optional[bytes] = ..., idempotency_key: _Optional[str] = ...) -> None: ...
 
 class Hello(_message.Message):
-    __slots__ = ("protocol_version", "cluster", "leader_only", "shares_search", "wants_pieces", "zone")
+    __slots__ = ("protocol_version", "cluster", "leader_only", "shares_search", "wants_pieces", "zone", "is_newcomer")
     PROTOCOL_VERSION_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
     LEADER_ONLY_FIELD_NUMBER: _ClassVar[int]
     SHARES_SEARCH_FIELD_NUMBER: _ClassVar[int]
     WANTS_PIECES_FIELD_NUMBER: _ClassVar[int]
     ZONE_FIELD_NUMBER: _ClassVar[int]
+    IS_NEWCOMER_FIELD_NUMBER: _ClassVar[int]
     protocol_version: int
     cluster: str
     leader_only: bool
     shares_search: bool
     wants_pieces: bool
     zone: str
-    def __init__(self, protocol_version: _Optional[int] = ..., cluster: _Optional[str] = ..., leader_only: bool = ..., shares_search: bool = ..., wants_pieces: bool = ..., zone: _Optional[str] = ...) -> None: ...
+    is_newcomer: bool
+    def __init__(self, protocol_version: _Optional[int] = ..., cluster: _Optional[str] = ..., leader_only: bool = ..., shares_search: bool = ..., wants_pieces: bool = ..., zone: _Optional[str] = ..., is_newcomer: bool = ...) -> None: ...
 
 class Welcome(_message.Message):
     __slots__ = ("cluster", "gateway", "addresses", "lineage")

@@ -126,16 +126,18 @@ JOB_WAIT_STARTED: JobWait
 JOB_WAIT_FINISHED: JobWait
 
 class Problem(_message.Message):
-    __slots__ = ("code", "detail", "retry_after_ms", "ends_at_reopen")
+    __slots__ = ("code", "detail", "retry_after_ms", "ends_at_reopen", "holds_everywhere")
     CODE_FIELD_NUMBER: _ClassVar[int]
     DETAIL_FIELD_NUMBER: _ClassVar[int]
     RETRY_AFTER_MS_FIELD_NUMBER: _ClassVar[int]
     ENDS_AT_REOPEN_FIELD_NUMBER: _ClassVar[int]
+    HOLDS_EVERYWHERE_FIELD_NUMBER: _ClassVar[int]
     code: Code
     detail: str
     retry_after_ms: int
     ends_at_reopen: bool
-    def __init__(self, code: _Optional[_Union[Code, str]] = ..., detail: _Optional[str] = ..., retry_after_ms: _Optional[int] = ..., ends_at_reopen: bool = ...) -> None: ...
+    holds_everywhere: bool
+    def __init__(self, code: _Optional[_Union[Code, str]] = ..., detail: _Optional[str] = ..., retry_after_ms: _Optional[int] = ..., ends_at_reopen: bool = ..., holds_everywhere: bool = ...) -> None: ...
 
 class Part(_message.Message):
     __slots__ = ("shard", "payload")

@@ -107,6 +107,7 @@ class Worker:
                 zone=known.zone,
                 credentials=known.credentials,
                 keepalive_timeout=known.keepalive_timeout,
+                skip_stream_limit=True,
             )
             stack.push_async_callback(made.close)
             return made
