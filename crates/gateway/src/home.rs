@@ -4,6 +4,7 @@
 //! about as quick as the quickest, and among those one in the gateway's zone, with the fewest gateways. A home that fails is left at once;
 //! one that is merely worse is left when that has lasted. A replica that is slow only under load looks quick once it has
 //! been left, so it is remembered, by every gateway that saw it late, and it says so itself if its peers found it slow.
+//! In an overload every home looks so, and moving only adds to the load. So each flight makes the gateway more patient.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -15,8 +16,11 @@ use gavel_outlier::{Detector, SUSPECT_AFTER, is_outlier};
 use crate::{
     LinkId, REPLICAS_REMEMBERED,
     link::Link,
-    tuning::{AVOID_FOR, AWAIT_RETURN_FOR, FAILOVER_DELAY, LINK_TIMEOUT, MOVE_AFTER},
+    tuning::{AVOID_FOR, AWAIT_RETURN_FOR, FAILOVER_DELAY, LINK_TIMEOUT, MOVE_AFTER, PATIENT_FOR},
 };
+
+/// The most by which flights multiply the waits before the next move.
+const GREATEST_PATIENCE: u32 = 16;
 
 /// Which replicas a gateway would rather have as its home.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -66,15 +70,20 @@ pub(crate) struct Home {
     pub(crate) link: Option<LinkId>,
     /// When to move, if a better replica stays better.
     move_at: Option<Duration>,
-    /// When it last left a home for being late, and how late the next must be until that is long ago.
-    backoff: Option<(Duration, Duration)>,
+    /// The factor on its waits before a move. It doubles with each flight from a home that is late. A new home has every
+    /// session to open and every backlog to read, and leaving it for that would send the work round the replicas for ever.
+    patience: u32,
+    /// When its home was last failing or slow.
+    home_late_at: Duration,
+    /// The followers that are other gateways' homes.
+    others_homes: Vec<LinkId>,
     slowness: BTreeMap<LinkId, Detector>,
     measured_at: Duration,
     /// The most replicas that have lately been sound at once, and when they last were.
     full_strength: (usize, Duration),
     /// Newest first.
     avoided: VecDeque<Avoided>,
-    /// The last replica to stand out as late, whoever's home it was, so that gateways need not each try it in turn.
+    /// The last replica to stand out as late, or to be deserted, so that gateways need not each try it in turn.
     /// There is only one, or hiccups would herd them all onto whichever had had none.
     seen_late: Option<(String, Duration)>,
     random: fastrand::Rng,
@@ -87,7 +96,9 @@ impl Home {
             zone,
             link: None,
             move_at: None,
-            backoff: None,
+            patience: 1,
+            home_late_at: Duration::ZERO,
+            others_homes: Vec::new(),
             slowness: BTreeMap::new(),
             measured_at: Duration::ZERO,
             full_strength: Default::default(),
@@ -101,12 +112,18 @@ impl Home {
     pub(crate) fn review(&mut self, links: &BTreeMap<LinkId, Link>, slack: Duration, now: Duration) -> Option<Cause> {
         self.find_slow(links, now);
         self.count_sound_replicas(links, now);
-        if let Some(link) = links.values().find(|link| stands_out_as_late(link, links, now)) {
+        let deserted = self.find_deserted(links, now);
+        if let Some(link) = links.values().find(|link| stands_out_as_late(link, links, now)).or(deserted) {
             self.seen_late = Some((link.directory.replica.clone(), now));
         }
         let rated = self.rate(links, now);
         let current = rated.iter().find(|&&(id, _)| Some(id) == self.link).map(|&(_, drawbacks)| drawbacks);
         let best = rated.iter().map(|&(_, drawbacks)| drawbacks).min();
+        if current.is_some_and(|current| current.is_failing || current.is_slow) {
+            self.home_late_at = now;
+        } else if now > self.home_late_at + PATIENT_FOR {
+            self.patience = 1;
+        }
         if current == best && current.is_some() == self.link.is_some() {
             self.move_at = None;
             return None;
@@ -121,6 +138,7 @@ impl Home {
                 let cause = self.cause_to_leave(current, best, home.delay(now).saturating_sub(slack), now)?;
                 if current.is_failing || current.is_slow {
                     self.avoid(&home.directory.replica, now);
+                    self.patience = GREATEST_PATIENCE.min(2 * self.patience);
                 }
                 cause
             }
@@ -134,15 +152,15 @@ impl Home {
 
     /// `delay` is how late the current home is.
     fn cause_to_leave(&mut self, current: Drawbacks, best: Drawbacks, delay: Duration, now: Duration) -> Option<Cause> {
-        let failover_delay = self.failover_delay(now);
+        let failover_delay = LINK_TIMEOUT.min(self.patience * FAILOVER_DELAY);
         if current.is_failing && !best.is_failing && delay > failover_delay {
-            self.backoff = Some((now, LINK_TIMEOUT.min(2 * failover_delay)));
             return Some(Cause::Failed);
         }
         if current.is_leaving && !best.is_leaving {
             return Some(Cause::Failed);
         }
-        let move_at = *self.move_at.get_or_insert_with(|| now + MOVE_AFTER.mul_f64(1.0 + self.random.f64()));
+        let move_at =
+            *self.move_at.get_or_insert_with(|| now + self.patience * MOVE_AFTER.mul_f64(1.0 + self.random.f64()));
         (now >= move_at).then_some(if current.is_slow { Cause::Slow } else { Cause::Balance })
     }
 
@@ -164,11 +182,16 @@ impl Home {
             || self.seen_late.as_ref().is_some_and(|(name, at)| name == replica && now < *at + AVOID_FOR)
     }
 
-    /// It doubles with each failover that follows soon after another. A new home has every session to open and every
-    /// backlog to read, and leaving it for that delay would send the same work round the replicas for ever.
-    fn failover_delay(&self, now: Duration) -> Duration {
-        let recent = self.backoff.filter(|&(left_at, _)| now < left_at + 2 * LINK_TIMEOUT);
-        recent.map_or(FAILOVER_DELAY, |(_, delay)| delay)
+    /// A follower that its last gateway has just left, if the leader and two more can do without it. Nobody does that for
+    /// balance, and a link that is short of packets shows no delay to a gateway that only pings it.
+    fn find_deserted<'a>(&mut self, links: &'a BTreeMap<LinkId, Link>, now: Duration) -> Option<&'a Link> {
+        let serving = || links.iter().filter(|(_, link)| link.is_serving(now));
+        let gateways_on = |link: &Link| link.status.as_ref().filter(|it| !it.leads).map(|it| it.other_gateways);
+        let empty = serving().filter(|&(&id, link)| gateways_on(link) == Some(0) && self.link != Some(id));
+        let deserted = empty.filter(|(id, _)| self.others_homes.contains(id)).map(|(_, link)| link).next();
+        self.others_homes.clear();
+        self.others_homes.extend(serving().filter(|(_, link)| gateways_on(link) > Some(0)).map(|(&id, _)| id));
+        deserted.filter(|_| serving().count() > 3)
     }
 
     /// Sparing the leader is not worth a journey to another region and back.

@@ -253,3 +253,50 @@ fn a_newcomer_waits_until_the_replica_knows_whether_there_is_room() {
     let is_final = |why: &Problem| why.code() == Code::TooLarge && why.holds_everywhere;
     assert!(matches!(&fixture.read(second)[..], [reply::Body::Problem(why)] if is_final(why)));
 }
+
+/// Five replicas with names, of which the last leads.
+fn five_replicas() -> Fixture {
+    let mut fixture = Fixture::new(5, false);
+    for (number, replica) in fixture.replicas.iter_mut().enumerate() {
+        replica.status.leads = number == 4;
+        let directory = Some(Directory { replica: number.to_string(), ..Directory::default() });
+        fixture.gateway.take_frame(replica.link, LinkReplies { directory, ..LinkReplies::default() });
+    }
+    fixture.run(ms(2000));
+    fixture
+}
+
+#[test]
+fn a_gateway_whose_own_load_makes_any_home_late_seldom_moves_until_that_is_over() {
+    let mut fixture = five_replicas();
+    let mut moves_in = |time: Duration, at_home| {
+        let moves = (0..time.div_duration_f64(TICK) as u32).filter(|_| {
+            let home = fixture.gateway.home.link;
+            for replica in &mut fixture.replicas {
+                replica.round_trip = if Some(replica.link) == home { at_home } else { Duration::ZERO };
+            }
+            fixture.run(TICK);
+            fixture.gateway.home.link != home
+        });
+        moves.count()
+    };
+    let moves = moves_in(ms(30_000), ms(300));
+    assert!(moves <= 5, "{moves} moves");
+    moves_in(tuning::PATIENT_FOR + ms(2000), Duration::ZERO);
+    assert_eq!(moves_in(ms(150), ms(300)), 1);
+}
+
+#[test]
+fn a_gateway_does_not_take_the_place_of_those_that_have_fled_a_follower() {
+    let mut fixture = five_replicas();
+    fixture.replicas.iter_mut().for_each(|replica| replica.status.other_gateways = 2);
+    fixture.run(ms(100));
+    let home = fixture.gateway.home.link;
+    let deserted = fixture.replicas.iter_mut().find(|replica| Some(replica.link) != home).unwrap();
+    deserted.status.other_gateways = 0;
+    let deserted = deserted.link;
+    fixture.run(tuning::AVOID_FOR);
+    assert_eq!(fixture.gateway.home.link, home);
+    fixture.run(ms(2000));
+    assert_eq!(fixture.gateway.home.link, Some(deserted));
+}

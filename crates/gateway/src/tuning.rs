@@ -26,6 +26,10 @@ pub const DELAY_SMOOTHING: Duration = Duration::from_millis(250);
 /// Metric: `gavel_gateway_home_changes_total{why="failed"}`.
 pub const FAILOVER_DELAY: Duration = Duration::from_millis(100);
 
+/// How long a home must have been prompt before the flights that led there are forgotten. Until then, each has doubled
+/// [`FAILOVER_DELAY`] and the wait for any other move. Metric: `gavel_gateway_home_changes_total`.
+pub const PATIENT_FOR: Duration = Duration::from_secs(6);
+
 /// How long a reason to move must last, at least, when nothing has failed. Each wait is drawn from this to twice this,
 /// so that gateways do not all choose the same new home at once. It is also how long streams are kept from moving when
 /// an outage starts or ends. Metric: `gavel_gateway_home_changes_total`.
