@@ -45,6 +45,7 @@ impl Plan {
         }
         let count = workload.cluster.replicas;
         ensure!(workload.cluster.replica_packets_per_s.is_none(), "only `gavel-lab run` can limit packets");
+        ensure!(workload.flood.is_none(), "only `gavel-lab run` can make a flood");
         ensure!(workload.cluster.zones.is_empty(), "only `gavel-lab run` can make zones");
         ensure!(!workload.cluster.lasting_witness, "only `gavel-lab run` can give a witness a device");
         ensure!(workload.controls.is_none(), "only `gavel-lab run` can send the load of [controls]");

@@ -23,10 +23,14 @@ pub fn check(workload: &Workload, observations: &Observations, group: &Group, ta
 
     // This catches a key that no client knows of. After any other violation, the count would only be an echo of it.
     let keys_may_expire = workload.replica_flags().iter().any(|flag| flag.starts_with("--key-retention"));
-    let expected = tally.counts.keys_on_record + workload.cluster.history_keys;
+    let flooded: u64 = observations.flood.iter().map(|stream| stream.saved).sum();
+    let in_doubt: u64 = observations.flood.iter().map(|stream| stream.offered - stream.saved - stream.refused).sum();
+    let expected = tally.counts.keys_on_record + workload.cluster.history_keys + flooded;
     let actors = tally.controls.filter(|_| workload.cluster.tls).map_or(0..=0, |it| it.records_of_actors());
     if let Some(&(_, &Audit::Digests { key_count, .. })) = audits.first()
-        && key_count.checked_sub(expected).is_none_or(|extra| !actors.contains(&extra))
+        && key_count
+            .checked_sub(expected)
+            .is_none_or(|extra| !(*actors.start()..=actors.end() + in_doubt).contains(&extra))
         && tally.violations.is_empty()
         && !keys_may_expire
     {

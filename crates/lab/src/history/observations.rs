@@ -32,6 +32,7 @@ pub struct Observations {
     /// In order of time. Empty if the run was on several machines.
     pub commits: Vec<Commit>,
     pub gateway_samples: Vec<GatewaySample>,
+    pub flood: Vec<FloodCounts>,
     /// Empty if the run was on one machine.
     pub machines: Vec<Machine>,
 }
@@ -43,6 +44,15 @@ pub struct ThreadTime {
     pub cpu_s: f64,
     /// How long it was ready to run, and had no core.
     pub queued_s: f64,
+}
+
+/// What became of the jobs on one stream of a flood. Those that were neither saved nor refused are in doubt.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct FloodCounts {
+    pub offered: u64,
+    pub saved: u64,
+    pub refused: u64,
+    pub was_cut_off: bool,
 }
 
 /// By the stage's name.

@@ -140,7 +140,7 @@ fn commit_gaps(commits: &[(u32, u64)], watched: &Range<u32>) -> Option<CommitGap
     })
 }
 
-fn worst_p99(figures: &Figures, span: &Range<u32>) -> f64 {
+pub(super) fn worst_p99(figures: &Figures, span: &Range<u32>) -> f64 {
     figures.waits().map(|series| Latency::of(series, span).p99).into_iter().fold(0.0, f64::max)
 }
 

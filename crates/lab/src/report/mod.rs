@@ -6,6 +6,7 @@ mod backlog;
 mod costs;
 mod expect;
 mod faults;
+mod flood;
 mod html;
 mod latency;
 mod plot;
@@ -56,6 +57,7 @@ pub struct Report {
     jobs: Jobs,
     backlog: Option<BacklogReport>,
     controls: Option<ControlCounts>,
+    flood: Option<flood::FloodReport>,
     worst_second_p99: WorstSecond,
     errors: Errors,
     faults: Vec<FaultReport>,
@@ -183,6 +185,7 @@ impl Report {
             jobs,
             backlog: figures.backlog(),
             controls: tally.controls,
+            flood: figures.flood(),
             worst_second_p99: WorstSecond::among(&seconds),
             errors: Errors {
                 count: due_in(&tally.errors, measured).len(),

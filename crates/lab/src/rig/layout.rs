@@ -166,6 +166,10 @@ impl Layout {
         if let Some(folder) = self.authority() {
             Keyring::create(&folder, &self.cluster, self.nodes(Kind::Replica).chain(self.nodes(Kind::Gateway)))?;
         }
+        self.open_keyring()
+    }
+
+    pub fn open_keyring(&self) -> Result<Keyring> {
         Keyring::open(self.authority().as_deref())
     }
 
@@ -189,7 +193,7 @@ impl Layout {
     pub fn operator_command(&self, arguments: &[String]) -> Result<Command> {
         let mut command = Command::new(&self.next_gavel);
         command.args(arguments).args(["--endpoints", &self.endpoints().join(",")]);
-        if let Some(authority) = Keyring::open(self.authority().as_deref())?.authority() {
+        if let Some(authority) = self.open_keyring()?.authority() {
             let token = authority.sign_token(Role::Admin, "operator", None)?;
             command.env("GAVEL_CA_FILE", authority.ca_file()).env("GAVEL_TOKEN", token.text);
         }
@@ -286,11 +290,7 @@ impl Layout {
         command.args(["gateway", "--name", &gateway.to_string(), "--cluster", &self.cluster]);
         command.args(["--listen", &self.endpoint(gateway), "--replicas", &replicas.join(",")]);
         command.args(self.workload.gateway_flags()).args(self.workload.zone_flags(gateway));
-        Keyring::open(self.authority().as_deref())?.secure_gateway(
-            &mut command,
-            gateway,
-            &self.out.join(DATA_FOLDER),
-        )?;
+        self.open_keyring()?.secure_gateway(&mut command, gateway, &self.out.join(DATA_FOLDER))?;
         Ok(command)
     }
 }

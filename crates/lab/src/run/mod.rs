@@ -1,6 +1,7 @@
 //! One run from start to end: bring the cluster up, load it and hurt it, let it drain, and take it down.
 
 mod binary;
+mod flood;
 mod inject;
 mod order;
 mod partition;
@@ -16,7 +17,7 @@ use anyhow::{Context, Result, bail, ensure};
 use gavel_sdk::proto::Status;
 use serde_json::Value;
 
-use self::{progress::Progress, timetable::Timetable};
+use self::{flood::Flood, progress::Progress, timetable::Timetable};
 use crate::{
     clock::{self, MILLISECOND, Micros, SECOND},
     controls::ControlLoad,
@@ -104,6 +105,7 @@ fn exercise(rig: &mut Rig, progress: &Progress, observations: &mut Observations)
     for server in [rig.layout.endpoints(), rig.layout.gateway_endpoints()].concat() {
         rig.monitor.measure_stages(server, [measured_from, end]);
     }
+    let flood = workload.flood.as_ref().map(|flood| Flood::start(&rig.layout, flood, measured_from)).transpose()?;
     while clock::now() < measured_from {
         progress.advance(start);
         rig.tick()?;
@@ -135,6 +137,7 @@ fn exercise(rig: &mut Rig, progress: &Progress, observations: &mut Observations)
     let deadline = end + clock::from_seconds(workload.drain_s);
     controls.map(|controls| controls.finish(rig, deadline)).transpose()?;
     drain(rig, progress, deadline)?;
+    observations.flood = flood.map_or(Ok(Vec::new()), Flood::finish)?;
     observations.threads = threads.join().expect("measuring does not panic");
     observations.stages = rig.monitor.take_stages();
     for replica in rig.layout.nodes(Kind::Replica) {

@@ -54,6 +54,7 @@ pub(super) fn scale(workload: &mut Workload, factor: f64) -> Result<()> {
             *count = scaled(*count, 1);
         }
     }
+    workload.flood.iter_mut().for_each(|flood| flood.rate *= factor);
     for fault in &mut workload.fault {
         fault.burst = scaled(fault.burst, 1);
     }

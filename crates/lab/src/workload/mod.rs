@@ -44,6 +44,7 @@ pub struct Workload {
     pub jobs: Jobs,
     pub backlog: Option<Backlog>,
     pub controls: Option<Controls>,
+    pub flood: Option<Flood>,
     pub keys: Keys,
     pub phase: Vec<Phase>,
     pub fault: Vec<Fault>,
@@ -129,6 +130,15 @@ pub struct Jobs {
     pub delay_ms: Mix,
     pub fail_first: f64,
     pub at_most_once: f64,
+}
+
+/// One more token offers jobs at this rate, and never backs off.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Flood {
+    pub rate: f64,
+    pub at_s: f64,
+    pub for_s: f64,
 }
 
 /// Jobs pile up, and are then all released at once. Transactions go on throughout.
@@ -345,6 +355,7 @@ impl Default for Workload {
             jobs: Jobs::default(),
             backlog: None,
             controls: None,
+            flood: None,
             keys: Keys::default(),
             phase: Vec::new(),
             fault: Vec::new(),

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 
-use super::{Action, ConnectTo, Controls, KeyStyle, Kind, SLOW_CPU_PERIOD_MS, Target, Workload};
+use super::{Action, ConnectTo, Controls, Flood, KeyStyle, Kind, SLOW_CPU_PERIOD_MS, Target, Workload};
 
 /// An operation's number has ten bits for the process that made it.
 const MOST_LOAD_PROCESSES: u32 = 1024;
@@ -25,6 +25,11 @@ pub(super) fn validate(workload: &Workload) -> Result<()> {
     let phases = workload.phase.iter().map(|phase| ("phase.rate_factor", phase.rate_factor));
     for (name, amount) in amounts.into_iter().chain(phases) {
         ensure!(amount.is_finite() && amount >= 0.0, "{name} must be 0 or more");
+    }
+    if let Some(Flood { rate, at_s, for_s }) = workload.flood {
+        ensure!(cluster.tls, "a flood needs cluster.tls, since there are no tokens without it");
+        ensure!([rate, at_s, for_s].iter().all(|it| it.is_finite() && *it > 0.0), "each key of flood must be above 0");
+        ensure!(at_s + for_s <= workload.duration_s, "the flood must end by duration_s");
     }
     for (name, share) in [
         ("transactions.vote_no", transactions.vote_no),

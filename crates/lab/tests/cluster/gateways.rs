@@ -59,3 +59,9 @@ fn a_shortage_of_packets_and_replicas_breaks_only_the_two_seconds_without_gatewa
     assert!(!text(&output).contains("NOT MET"), "{}", text(&output));
     assert!(report["keys_checked"].as_u64() > Some(1000));
 }
+
+#[test]
+fn the_replicas_hold_just_the_jobs_of_a_flood_that_were_saved() {
+    let expect = "expect=[{figure='flood.saved_per_s',at_least=1},{figure='flood.streams_cut_off',at_most=0}]";
+    passes_small("one-token-floods", &["flood.at_s=1", "flood.for_s=2", "duration_s=3", expect]);
+}
