@@ -1,13 +1,13 @@
 //! Decides how many loops are in use, and how often they poll.
 //!
 //! Being busy is no sign of falling behind, since batches shrink to fill the time. Seldom running out of work is.
+//! That holds on a full machine too: each thread gets an equal share there, so a lone loop may get too little.
 
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
-use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime;
 
 use super::Loops;
@@ -20,8 +20,6 @@ const QUIET_SHARE: f64 = 0.05;
 /// A loop is behind if it is this busy, and works for [`LONG_SPELL`] at a time, on average.
 const FULL_SHARE: f64 = 0.85;
 const LONG_SPELL: Duration = Duration::from_millis(2);
-/// One that had a core for less of the time is on a machine with none to spare, and would only lose by being split.
-const STARVED_SHARE: f64 = 0.3;
 /// A loop is given up once the others could have done its work for this long.
 const SPARE_FOR: Duration = Duration::from_secs(1);
 /// That doubles, up to so many times, whenever the loop is needed again before that time has passed once more.
@@ -43,32 +41,24 @@ const PACED_SHARE: f64 = 0.35;
 /// What a loop has done.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Work {
-    /// How long it has had tasks, and a core.
+    /// How long it has had tasks.
     pub(super) busy: Duration,
-    pub(super) running: Duration,
     /// How often it has run out of tasks. Tokio leaves out the times when one came during a paced wait.
     pub(super) rests: u64,
 }
 
 impl Work {
     pub(super) async fn of_this_loop() -> Self {
-        let running = clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is not negative");
         let metrics = runtime::Handle::current().metrics();
-        Self { busy: metrics.worker_total_busy_duration(0), running, rests: metrics.worker_park_count(0) }
+        Self { busy: metrics.worker_total_busy_duration(0), rests: metrics.worker_park_count(0) }
     }
 
     fn since(self, earlier: Self) -> Self {
-        Self {
-            busy: self.busy - earlier.busy,
-            running: self.running - earlier.running,
-            rests: self.rests - earlier.rests,
-        }
+        Self { busy: self.busy - earlier.busy, rests: self.rests - earlier.rests }
     }
 
     fn is_behind(&self, period: Duration) -> bool {
-        self.busy > period.mul_f64(FULL_SHARE)
-            && self.busy > LONG_SPELL.mul_f64(self.rests as f64)
-            && self.running > period.mul_f64(STARVED_SHARE)
+        self.busy > period.mul_f64(FULL_SHARE) && self.busy > LONG_SPELL.mul_f64(self.rests as f64)
     }
 }
 

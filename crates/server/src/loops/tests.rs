@@ -55,14 +55,14 @@ async fn a_task_that_has_moved_can_still_be_aborted() {
 }
 
 #[tokio::test]
-async fn a_loop_rests_only_when_it_has_no_task_and_runs_only_while_it_has_a_core() {
+async fn a_loop_rests_only_when_it_has_no_task_and_is_busy_even_without_a_core() {
     let start = Work::of_this_loop().await;
     for _ in 0..10 {
         std::thread::sleep(PERIOD);
         tokio::task::yield_now().await;
     }
     let starved = Work::of_this_loop().await;
-    assert!(starved.rests == start.rests && starved.busy > 5 * PERIOD && starved.running - start.running < 5 * PERIOD);
+    assert!(starved.rests == start.rests && starved.busy > 5 * PERIOD);
     let rest = async {
         while Work::of_this_loop().await.rests == start.rests {
             tokio::time::sleep(PERIOD).await;
@@ -73,7 +73,7 @@ async fn a_loop_rests_only_when_it_has_no_task_and_runs_only_while_it_has_a_core
 
 /// Each loop's busy milliseconds and rests, in every period of a second.
 fn after_a_second(scaler: &mut Scaler, loops: [(u64, u64); 3]) -> usize {
-    let work = |busy, rests| Work { busy, running: busy, rests };
+    let work = |busy, rests| Work { busy, rests };
     let loops = loops.map(|(busy_ms, rests)| work(Duration::from_millis(busy_ms), rests));
     (0..50).for_each(|_| scaler.review(&loops, PERIOD));
     scaler.extra
@@ -94,18 +94,29 @@ fn a_loop_that_was_given_up_too_soon_is_kept_for_longer() {
     let mut scaler = Scaler::default();
     let kept_for = [(); 3].map(|()| {
         while scaler.extra == 0 {
-            scaler.review(&[Work { busy: PERIOD, running: PERIOD, rests: 0 }; 2], PERIOD);
+            scaler.review(&[Work { busy: PERIOD, rests: 0 }; 2], PERIOD);
         }
         (1..).find(|_| after_a_second(&mut scaler, [(5, 100); 3]) == 0).unwrap()
     });
     assert_eq!(kept_for, [1, 2, 4]);
 }
 
-#[test]
-fn a_loop_that_seldom_gets_a_core_is_not_split() {
-    let mut scaler = Scaler::default();
-    (0..10).for_each(|_| scaler.review(&[Work { busy: PERIOD, running: PERIOD / 10, rests: 0 }; 2], PERIOD));
-    assert_eq!(scaler.extra, 0);
+#[tokio::test]
+async fn a_loop_that_is_behind_for_want_of_a_core_is_split() {
+    let loops = Loops::start_unscaled(1);
+    let _scaling = AbortOnDropHandle::new(loops.first().spawn(loops.clone().keep_scaling()));
+    let _starved = AbortOnDropHandle::new(loops.first().spawn(async {
+        loop {
+            std::thread::sleep(PERIOD);
+            tokio::task::yield_now().await;
+        }
+    }));
+    let split = async {
+        while loops.extra.load(Relaxed) == 0 {
+            tokio::time::sleep(PERIOD).await;
+        }
+    };
+    timeout(PATIENCE, split).await.unwrap();
 }
 
 #[test]
@@ -113,7 +124,7 @@ fn only_loops_that_are_busy_with_a_crowd_or_that_together_fill_a_core_are_paced(
     let interval = |extra, busy, connections| {
         let mut scaler = Scaler::default();
         scaler.extra = extra;
-        scaler.poll_interval(&[Work { busy, running: busy, rests: 100 }], PERIOD, connections)
+        scaler.poll_interval(&[Work { busy, rests: 100 }], PERIOD, connections)
     };
     assert_eq!([0, 2].map(|extra| interval(extra, PERIOD / 5, 5000)), [Duration::ZERO; 2]);
     assert_eq!([interval(0, PERIOD, 20), interval(2, PERIOD * 4 / 5, 20)], [Duration::ZERO; 2]);
