@@ -20,3 +20,5 @@ The scaler would not split a loop that had a core for under 30% of the time, on 
 ## Fix
 
 That rule is gone. `a_loop_that_is_behind_for_want_of_a_core_is_split` replaces the test that demanded it. Gateways also [changed homes all the time](../decisions/patience-with-homes.md).
+
+With both changes, [one shortened run](../runs/wide-flood-and-storm.md) at full size had no violation, but was still far slower than 0.1.0. So this was not the whole cause.
