@@ -66,10 +66,6 @@ fn busy(loops: &[Work]) -> Duration {
     loops.iter().map(|work| work.busy).sum()
 }
 
-fn running(loops: &[Work]) -> Duration {
-    loops.iter().map(|work| work.running).sum()
-}
-
 #[derive(Default)]
 pub(super) struct Scaler {
     pub(super) extra: usize,
@@ -105,7 +101,7 @@ impl Scaler {
 
     pub(super) fn poll_interval(&self, loops: &[Work], period: Duration, connections: u64) -> Duration {
         match self.extra {
-            1.. if running(loops) > period.mul_f64(HEAVY_CORES) => POLL_SEVERAL_EVERY,
+            1.. if busy(loops) > period.mul_f64(HEAVY_CORES) => POLL_SEVERAL_EVERY,
             _ if connections < CROWD_CONNECTIONS || busy(loops) < period.mul_f64(PACED_SHARE) => Duration::ZERO,
             0 => POLL_EVERY,
             _ => POLL_SEVERAL_EVERY,
