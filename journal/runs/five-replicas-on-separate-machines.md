@@ -36,3 +36,7 @@ I had expected the apply thread to fill, as on one machine. It was 44% to 78% bu
 
 A gateway that sheds calls now passes clients to the one with fewest streams. I also considered evening the streams out whenever a gateway is busy.
 That would put streams on the leader, where a failover moves them, would fight the steering between zones, and would keep refilling a replica that is slow only when loaded. Waiting for the shedding costs half a second of queueing, and moves nothing while all is well.
+
+## The second question, written before those runs
+
+Streams are now shared out, and [overloads end](../decisions/overloads-that-end.md). Do the same twelve machines now carry 300,000 a second, also with two replicas down? What did 0.1.0 carry on them?
