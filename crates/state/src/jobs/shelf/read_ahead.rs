@@ -106,7 +106,9 @@ impl State {
             return true;
         }
         let queue = self.queue_of(page);
-        self.queues.running(queue) == 0 || self.queues.bytes(queue) <= 2 * self.front_bytes()
+        let shelved = self.queues.shelved(queue).expect("it has this page");
+        let fronts = LaneKind::ALL.into_iter().filter(|&kind| !shelved.lane(kind).pages.is_empty()).count();
+        self.queues.running(queue) == 0 || self.queues.bytes(queue) <= (fronts + 1) * self.front_bytes()
     }
 
     fn check_shelved_timers(&mut self) {
