@@ -134,9 +134,6 @@ impl State {
     }
 
     fn awaited(&self, job: &Job, page: Option<PageNumber>) -> Awaited {
-        if page.is_some_and(|page| self.jobs.shelf.is_ready(page)) {
-            return self.awaited_by(&Job { phase: Phase::Ready, ..job.clone() });
-        }
         self.awaited_after_restore(job, page).unwrap_or_else(|| self.awaited_by(job))
     }
 

@@ -177,7 +177,7 @@ impl JobScan {
         let pages = self.pages.clone();
         let known = &pages.rows[&page.number];
         for job in page.jobs().filter(|job| known.has(job.row)) {
-            let mut row = job.to_row(Default::default());
+            let mut row = known.update(job.to_row(Default::default()));
             if self.wants(&row) && !self.restoration.as_ref().is_some_and(|it| it.has_lost(page.number, &row)) {
                 row.body = Bytes::copy_from_slice(&row.body);
                 self.add(ListedJob { row, page: Some(page.number) });

@@ -22,7 +22,10 @@ use serde::{Deserialize, Serialize};
 pub use page::{Page, ShelvedJob};
 pub(crate) use read_ahead::Demand;
 
-use super::line::{Member, Place};
+use super::{
+    Job,
+    line::{Member, Place},
+};
 use crate::{
     Progress, State, Verdict,
     collections::Rank,
@@ -53,7 +56,7 @@ pub(super) struct PageRow {
     key_holders: u8,
     /// Its first job in each strand of each key's line.
     lines: Box<[Member]>,
-    ripening: Option<Box<ripening::Ripening>>,
+    ripening: ripening::Ripening,
 }
 
 /// What some pages take.
@@ -162,9 +165,13 @@ impl Shelf {
         self.usage
     }
 
-    /// Whether the page's jobs are all ready, whatever their rows say.
-    pub(super) fn is_ready(&self, number: PageNumber) -> bool {
-        self.pages.rows.get(&number).is_some_and(|page| matches!(page.lane, LaneKind::Ready(_)))
+    /// The job as it is now, to be looked at and left on the shelf.
+    fn row_of(&self, job: &ShelvedJob) -> Job {
+        let row = job.to_row(QueueId::default());
+        match self.pages.rows.get(&job.page) {
+            Some(page) => page.update(row),
+            None => row,
+        }
     }
 
     /// The first of these places at which a page stands. Its job may have been recalled.
@@ -310,7 +317,7 @@ impl State {
         if self.open(id).is_some() {
             Whereabouts::InMemory
         } else if let Some(job) = row.filter(|job| self.jobs.shelf.pages.holding(job).is_some()) {
-            let is_lost = self.restoration().is_some_and(|it| it.has_lost(job.page, &job.to_row(QueueId::default())));
+            let is_lost = self.restoration().is_some_and(|it| it.has_lost(job.page, &self.jobs.shelf.row_of(job)));
             if is_lost { Whereabouts::Doomed } else { Whereabouts::Shelved }
         } else if self.may_have_left_after(id, through) {
             Whereabouts::Moved
@@ -325,6 +332,6 @@ impl State {
     }
 
     pub fn shelved_progress(&self, job: &ShelvedJob) -> Progress {
-        self.progress_of(&job.to_row(QueueId::default()), Some(job.page))
+        self.progress_of(&self.jobs.shelf.row_of(job), Some(job.page))
     }
 }

@@ -405,3 +405,56 @@ fn jobs_that_fall_due_together_become_ready_on_the_shelf_and_are_not_written_aga
         assert_eq!(settle(&mut log), names([250].into_iter().chain(0..250).chain(251..300)));
     }
 }
+
+#[test]
+fn a_restore_loses_jobs_that_a_fast_clock_made_ready_on_the_shelf() {
+    let mut log = backlog(300, |_| JobSpec { run_at: Some(START + HOUR), ..job_in("q") });
+    for wall in [START + 2 * HOUR, START] {
+        log.wall = wall;
+        log.wait(seconds(1));
+        settle(&mut log);
+    }
+    assert_eq!(log.state.count_queues().by_name()["q"].ready, 300, "so any may run after the backup");
+
+    log.restore(restores::plan(&log));
+    assert_eq!(locate(&log, "job-200"), Whereabouts::Doomed);
+    log.reopen();
+    settle(&mut log);
+    assert!(names(0..300).iter().all(|key| is_lost(&log, key)));
+}
+
+#[test]
+fn pages_that_ripen_out_of_order_start_in_the_order_saved() {
+    let mut log = backlog(400, |n| JobSpec { delay: HOUR + seconds(n as u64 * 157 % 400), ..job_in("q") });
+    log.wait(2 * HOUR);
+    settle(&mut log);
+    log.worker("w", &["q"], 500);
+    assert_eq!(settle(&mut log), names(0..400));
+}
+
+#[test]
+fn a_queue_with_reminders_goes_on_while_anothers_running_jobs_fill_memory() {
+    let mut log = backlog(600, |_| job_in("q"));
+    log.keeps_restoring = false;
+    log.enqueue_many("other", 300, |n| match n % 3 {
+        0 => job_in("p"),
+        1 => JobSpec { delay: HOUR, ..job_in("p") },
+        _ => JobSpec { run_at: Some(START + HOUR), ..job_in("p") },
+    });
+    log.wait(seconds(2));
+    settle(&mut log);
+    log.configure(|it| *it = ClusterSettings { backlog_bytes: 4 * HOT_JOBS * ROW_BYTES, ..with_shelf(HOT_JOBS, 4) });
+    log.worker("slow", &["q"], 1000);
+    settle(&mut log);
+
+    // Its first job never ends either, which leaves one slot.
+    let worker = log.worker("w", &["p"], 2);
+    let mut started = settle(&mut log).len();
+    for _ in 0..200 {
+        let endings = log.state.dispatches(worker).1.iter().skip(1).map(|it| (it.number, success())).collect();
+        log.stall(seconds(1));
+        log.run(Command::WorkerReport(worker, WorkerReport { endings, goodbye: false }));
+        started += settle(&mut log).iter().filter(|key| key.starts_with("other")).count();
+    }
+    assert_eq!(started, 100);
+}

@@ -20,8 +20,16 @@ use crate::{
 /// Moving a page changes several trees.
 const STEPS_PER_PAGE: usize = 16;
 
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Ripening {
+    Never,
+    Awaited(Box<Ranks>),
+    /// Its jobs are ready, whatever their rows say. Its lane cannot tell, since a restore changes that.
+    Done,
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct Ripening {
+pub(super) struct Ranks {
     /// The rank of the page's last timer.
     last: Rank,
     /// That of the first of its jobs in the ready lane.
@@ -32,25 +40,26 @@ pub(super) struct Ripening {
 pub(super) type RipeningPages = [BTreeSet<(Rank, PageNumber)>; 2];
 
 impl Ripening {
-    /// `None` if some job must be seen as it falls due: it has a concurrency key, or belongs in another ready lane.
-    pub(super) fn of(jobs: &[Job], lane: LaneKind, last: Rank) -> Option<Box<Self>> {
+    /// `Never` if some job must be seen as it falls due: it has a concurrency key, or belongs in another ready lane.
+    pub(super) fn of(jobs: &[Job], lane: LaneKind, last: Rank) -> Self {
         let is_plain = |job: &Job| Class::of(job) == Class::Fresh && job.concurrency_id().is_none();
         if !matches!(lane, LaneKind::Timers(_)) || !jobs.iter().all(is_plain) {
-            return None;
+            return Self::Never;
         }
-        Some(Box::new(Self { last, first_when_ready: jobs.iter().map(Job::rank_when_ready).min()? }))
+        let first_when_ready = jobs.iter().map(Job::rank_when_ready).min().expect("a page has a job");
+        Self::Awaited(Box::new(Ranks { last, first_when_ready }))
     }
 }
 
 impl PageRow {
     pub(super) fn ripens_at(&self) -> Option<(Clock, Rank)> {
-        let LaneKind::Timers(clock) = self.lane else { return None };
-        Some((clock, self.ripening.as_ref()?.last))
+        let (LaneKind::Timers(clock), Ripening::Awaited(ranks)) = (self.lane, &self.ripening) else { return None };
+        Some((clock, ranks.last))
     }
 
     /// A job as it is now, given its row as this page was written.
     pub(in crate::jobs) fn update(&self, mut job: Job) -> Job {
-        if matches!(self.lane, LaneKind::Ready(_)) {
+        if matches!(self.ripening, Ripening::Done) {
             job.phase = Phase::Ready;
         }
         job
@@ -86,7 +95,9 @@ impl State {
                 _ => self.wall().saturating_sub(self.time().since(page.first.due())),
             };
             page.lane = LaneKind::Ready(Class::Fresh);
-            page.first = page.ripening.take().expect("it is indexed as ripening").first_when_ready;
+            let Ripening::Awaited(ranks) = page.ripening else { unreachable!("it is indexed as ripening") };
+            page.first = ranks.first_when_ready;
+            page.ripening = Ripening::Done;
             self.add_page(number, page);
         }
     }
