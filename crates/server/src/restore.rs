@@ -169,7 +169,7 @@ pub fn backup_base(path: &Path) -> anyhow::Result<Vec<u8>> {
     let read = || {
         let header = backup::read_header(open(path)?)?;
         let header = header.context("it is in format 4, which no backup can continue; take a whole one")?;
-        anyhow::Ok(postcard::to_stdvec(&header.marks.extent())?)
+        anyhow::Ok(postcard::to_stdvec(&header.marks.as_base())?)
     };
     read().with_context(|| cannot_use(path))
 }

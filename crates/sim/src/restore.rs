@@ -119,13 +119,17 @@ impl World {
         let (store, image) = (self.machines[machine].storage.key_store(), state.image());
         let keys = store.mark(&image).ok()??;
         let mut files = earlier.map(|earlier| earlier.files.clone()).unwrap_or_default();
-        let base = files.last().and_then(|file| Some(backup::read_header(&file[..]).ok()??.marks.extent()));
+        let base = files.last().and_then(|file| Some(backup::read_header(&file[..]).ok()??.marks.as_base()));
         let base = base.filter(|&base| keys.spans_after(Some(base)).is_ok_and(|spans| spans.is_some()));
         files.retain(|_| base.is_some());
 
         let mut file = Vec::new();
-        let mut writer =
-            Writer::new(&mut file, Default::default(), &Header { marks: keys.marks.clone(), base }).ok()?;
+        let mut writer = Writer::new(
+            &mut file,
+            Default::default(),
+            &Header { marks: keys.marks.clone(), base: base.map(|base| base.extent) },
+        )
+        .ok()?;
         for piece in keys.spans_after(base).ok()??.iter().flat_map(Span::pieces) {
             writer.add(piece.clone(), store.pages(&piece).ok()?).ok()?;
         }

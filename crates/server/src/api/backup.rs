@@ -86,7 +86,8 @@ impl Service {
         let (sender, chunks) = mpsc::channel(4);
         let write = move || {
             let out = BufWriter::with_capacity(CHUNK_BYTES, Pipe { chunks: sender, reader });
-            let mut writer = Writer::new(out, snapshot.image.version(), &Header { marks: keys.marks.clone(), base })?;
+            let header = Header { marks: keys.marks.clone(), base: base.map(|base| base.extent) };
+            let mut writer = Writer::new(out, snapshot.image.version(), &header)?;
             for piece in spans.iter().flat_map(Span::pieces) {
                 let pages = self.read_pages(&piece)?;
                 writer.add(piece, pages)?;

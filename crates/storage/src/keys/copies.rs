@@ -42,7 +42,22 @@ pub struct Extent {
     shelved_rows: u64,
 }
 
+/// What a replica must be told of a backup to continue it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Base {
+    pub extent: Extent,
+    held_pages: [u64; Part::ALL.len()],
+}
+
 impl Marks {
+    pub fn as_base(&self) -> Base {
+        Base { extent: self.extent(), held_pages: Part::ALL.map(|part| self.pages_below(part, u64::MAX)) }
+    }
+
+    fn pages_below(&self, part: Part, end: u64) -> u64 {
+        self.of(part).runs(0).map(|run| run.end.min(end).saturating_sub(run.start)).sum()
+    }
+
     pub fn extent(&self) -> Extent {
         let ends = self.parts.each_ref().map(|mark| (mark.pages().end, mark.history().unwrap_or(mark.checksum())));
         let shelved_rows = self.of(Part::Shelf).record_count();
@@ -100,17 +115,16 @@ impl Pinned {
     }
 
     /// Its pages from `base` on. `None` if they do not continue that: it is later, or from another history.
-    pub fn spans_after(&self, base: Option<Extent>) -> Result<Option<Vec<Span>>> {
+    pub fn spans_after(&self, base: Option<Base>) -> Result<Option<Vec<Span>>> {
         let own = self.marks.extent();
-        let base = base.unwrap_or(Extent { ends: Default::default(), ..own });
-        // A page's return moves no end, but a base from after it lacks that page.
-        if base.ends[Part::Shelf as usize] == own.ends[Part::Shelf as usize] && base.shelved_rows < own.shelved_rows {
-            return Ok(None);
-        }
+        let nothing = Base { extent: Extent { ends: Default::default(), ..own }, held_pages: Default::default() };
+        let Base { extent: base, held_pages } = base.unwrap_or(nothing);
         let is_same_history = base.ends[Part::Shelf as usize].1 == own.ends[Part::Shelf as usize].1;
         let mut spans = Vec::new();
         for (part, (end, check)) in Part::ALL.into_iter().zip(base.ends) {
-            if base.set != own.set || !self.continues(part, end, check)?.unwrap_or(is_same_history) {
+            // Keys' expiry and a shelved page's return move no end, but a base from after them lacks those pages.
+            let lacks_pages = held_pages[part as usize] < self.marks.pages_below(part, end);
+            if base.set != own.set || lacks_pages || !self.continues(part, end, check)?.unwrap_or(is_same_history) {
                 return Ok(None);
             }
             spans.extend(self.spans(part, end));

@@ -33,7 +33,7 @@ use gavel_core::{
 };
 
 pub use attention::{Attention, Page};
-pub use copies::{Damage, Extent, Pinned, Span};
+pub use copies::{Base, Damage, Extent, Pinned, Span};
 use set::Set;
 pub use set::{Marks, Part, SetId};
 

@@ -1,3 +1,4 @@
+mod holes;
 mod power_cuts;
 
 use std::{fs, time::Duration};
@@ -324,7 +325,7 @@ fn a_backup_continues_only_its_own_history() {
     };
     let (shared, _) = (extend(&store, 0..100), extend(&fork, 0..100));
     let (later, forked) = (extend(&store, 100..300), extend(&fork, 200..250));
-    let spans = |own: &Pinned, base: &Pinned| own.spans_after(Some(base.marks.extent())).unwrap();
+    let spans = |own: &Pinned, base: &Pinned| own.spans_after(Some(base.marks.as_base())).unwrap();
     assert!(spans(&later, &shared).unwrap().iter().all(|it| it.pages.start == shared.span(it.part).pages.end));
     assert_eq!([spans(&later, &forked), spans(&shared, &later)], [None, None]);
 }
@@ -339,8 +340,8 @@ fn a_replica_that_still_has_a_page_cannot_continue_a_backup_from_after_its_retur
     let behind = store.pin_current().unwrap();
     shelf().free_blocks([0]).unwrap();
     let ahead = store.pin_current().unwrap();
-    assert_eq!(ahead.spans_after(Some(behind.marks.extent())).unwrap(), Some(Vec::new()));
-    assert_eq!(behind.spans_after(Some(ahead.marks.extent())).unwrap(), None);
+    assert_eq!(ahead.spans_after(Some(behind.marks.as_base())).unwrap(), Some(Vec::new()));
+    assert_eq!(behind.spans_after(Some(ahead.marks.as_base())).unwrap(), None);
 }
 
 /// Finishes more keys, and forgets those that expire before the last of them.
@@ -363,24 +364,32 @@ fn a_scan_that_a_fetched_snapshot_overtakes_is_only_declined() {
     assert!(matches!(store.pages(&scanned.span(Part::Expiring)), Err(Error::Unusable(_))), "they are gone for good");
 }
 
+fn back_up(store: &KeyStore, base: Option<Base>) -> Vec<u8> {
+    let snapshot = Snapshot { term: Epoch(1), image: Image::default() };
+    let label = backup::Label { cluster: "c".into(), is_complete: true, horizon: UnixMillis(0), time_by_caller: None };
+    let (keys, mut file) = (store.pin_current().unwrap(), Vec::new());
+    let mut writer = backup::Writer::new(
+        &mut file,
+        Default::default(),
+        &backup::Header { marks: keys.marks.clone(), base: base.map(|base| base.extent) },
+    )
+    .unwrap();
+    for piece in keys.spans_after(base).unwrap().unwrap().iter().flat_map(Span::pieces) {
+        writer.add(piece.clone(), store.pages(&piece).unwrap()).unwrap();
+    }
+    writer.finish(&snapshot, label).unwrap();
+    file
+}
+
 #[test]
 fn restoring_a_chain_takes_no_room_for_keys_that_had_expired_by_its_end() {
     let ([(_one, store), (directory, restored)], records) = ([TINY; 2].map(store_with), assorted(2000));
-    let snapshot = Snapshot { term: Epoch(1), image: Image::default() };
-    let label = backup::Label { cluster: "c".into(), is_complete: true, horizon: UnixMillis(0), time_by_caller: None };
     let (mut chain, mut base) = (Vec::new(), None);
     // The second backup holds none of the first's timed keys, and the fourth needs some of the second's.
     for range in [0..200, 200..1600, 1600..1700, 1700..2000] {
-        let (keys, mut file) = (finish_and_expire(&store, &records[range]), Vec::new());
-        let mut writer =
-            backup::Writer::new(&mut file, Default::default(), &backup::Header { marks: keys.marks.clone(), base })
-                .unwrap();
-        for piece in keys.spans_after(base).unwrap().unwrap().iter().flat_map(Span::pieces) {
-            writer.add(piece.clone(), store.pages(&piece).unwrap()).unwrap();
-        }
-        writer.finish(&snapshot, label.clone()).unwrap();
-        chain.push(file);
-        base = Some(keys.marks.extent());
+        let keys = finish_and_expire(&store, &records[range]);
+        chain.push(back_up(&store, base));
+        base = Some(keys.marks.as_base());
     }
 
     let newest = store.pin_current().unwrap().marks;
