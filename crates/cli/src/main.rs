@@ -51,7 +51,7 @@ enum Command {
     Server(Box<nodes::server::Args>),
     /// Run a gateway, which holds the connections of clients, shards and workers for the replicas
     Gateway(Box<nodes::gateway::Args>),
-    /// Run a shard that counts stock, or make a PostgreSQL database a shard
+    /// Run a shard that counts stock, or make a PostgreSQL or MySQL database a shard
     Shard(Box<nodes::shard::Command>),
     /// Enqueue jobs from your own PostgreSQL transactions
     #[command(subcommand)]

@@ -1,10 +1,12 @@
-//! Throwaway PostgreSQL servers, for tests and benchmarks. Each dies with the thread that started it.
+//! Throwaway PostgreSQL and MySQL servers, for tests and benchmarks. Each dies with the thread that started it.
+
+pub mod mysql;
 
 use std::{
     env,
     fs::{self, File},
     os::unix::fs::chown,
-    path::PathBuf,
+    path::{Path, PathBuf},
     process::{Child, Command},
     time::{Duration, Instant},
 };
@@ -15,7 +17,7 @@ use nix::{
     unistd::{Pid, Uid},
 };
 use tempfile::TempDir;
-use tokio_postgres::{Client, NoTls};
+use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 
 const READY_WITHIN: Duration = Duration::from_secs(60);
 /// PostgreSQL refuses to run as root.
@@ -32,16 +34,61 @@ pub fn programs() -> Result<PathBuf> {
     found.context("there is no PostgreSQL server; run `apt install postgresql`, or set GAVEL_POSTGRES_BIN")
 }
 
-/// A server on loopback, with its data in the temporary directory.
+/// What tests and benchmarks do with a server of either kind.
+#[expect(async_fn_in_trait, reason = "a server stays on the thread that started it")]
+pub trait Database: Sized {
+    /// Its word in `gavel shard`.
+    const KIND: &str;
+
+    /// Creates and starts one. `settings` are lines of its configuration file.
+    async fn create(port: u16, settings: &str) -> Result<Self>;
+
+    /// Returns once it has recovered and takes connections.
+    async fn start(&mut self) -> Result<()>;
+
+    /// Ends all its processes at once. What they had not written is lost, and the next start must recover.
+    fn crash(&mut self);
+
+    /// The URL of the database that it starts with.
+    fn first_url(&self) -> String;
+
+    /// Runs statements on a new connection to that database, and gives all their rows as text. Null is empty.
+    async fn run(&self, statements: &str) -> Result<Vec<Vec<String>>>;
+
+    /// The names of its prepared transactions.
+    async fn prepared(&self) -> Result<Vec<String>>;
+
+    /// The folder that has its `data` and its `log`.
+    fn home(&self) -> &Path;
+
+    /// Copies the data of a server that is down, for [`Database::restore`].
+    fn back_up(&self) -> Result<()> {
+        let status = Command::new("cp").args(["-a", "data", "backup"]).current_dir(self.home()).status()?;
+        ensure!(status.success(), "cp ended with {status}");
+        Ok(())
+    }
+
+    fn restore(&self) -> Result<()> {
+        fs::remove_dir_all(self.home().join("data"))?;
+        Ok(fs::rename(self.home().join("backup"), self.home().join("data"))?)
+    }
+
+    fn log(&self) -> String {
+        fs::read_to_string(self.home().join("log")).unwrap_or_default()
+    }
+}
+
+/// A PostgreSQL server on loopback, with its data in the temporary directory.
 pub struct Server {
     pub port: u16,
     process: Option<Child>,
     home: TempDir,
 }
 
-impl Server {
-    /// Creates and starts one. `settings` are lines of `postgresql.conf`.
-    pub async fn create(port: u16, settings: &str) -> Result<Self> {
+impl Database for Server {
+    const KIND: &str = "postgres";
+
+    async fn create(port: u16, settings: &str) -> Result<Self> {
         let mut server = Self::without_data(port)?;
         let options = "-D data -U postgres -A trust -E UTF8 --no-locale --no-sync".split(' ');
         let status = server.command("initdb")?.args(options).status().context("cannot run setpriv, from util-linux")?;
@@ -52,6 +99,51 @@ impl Server {
         Ok(server)
     }
 
+    async fn start(&mut self) -> Result<()> {
+        self.process = Some(self.command("postgres")?.args(["-D", "data"]).spawn()?);
+        let started = Instant::now();
+        while self.connect("postgres").await.is_err() {
+            let has_ended = self.process.as_mut().is_some_and(|process| !matches!(process.try_wait(), Ok(None)));
+            ensure!(!has_ended && started.elapsed() < READY_WITHIN, "PostgreSQL did not start: {}", self.log());
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        Ok(())
+    }
+
+    fn crash(&mut self) {
+        if let Some(mut process) = self.process.take()
+            && matches!(process.try_wait(), Ok(None))
+        {
+            let _ = kill(Pid::from_raw(process.id().cast_signed()), Signal::SIGQUIT);
+            let _ = process.wait();
+        }
+    }
+
+    fn first_url(&self) -> String {
+        self.url("postgres")
+    }
+
+    async fn run(&self, statements: &str) -> Result<Vec<Vec<String>>> {
+        let messages = self.connect("postgres").await?.simple_query(statements).await?;
+        let rows = messages.iter().filter_map(|message| match message {
+            SimpleQueryMessage::Row(row) => {
+                Some((0..row.len()).map(|at| row.get(at).unwrap_or_default().into()).collect())
+            }
+            _ => None,
+        });
+        Ok(rows.collect())
+    }
+
+    async fn prepared(&self) -> Result<Vec<String>> {
+        Ok(self.run("SELECT gid FROM pg_prepared_xacts").await?.concat())
+    }
+
+    fn home(&self) -> &Path {
+        self.home.path()
+    }
+}
+
+impl Server {
     fn without_data(port: u16) -> Result<Self> {
         let home = TempDir::with_prefix("gavel-postgres-")?;
         if Uid::effective().is_root() {
@@ -109,40 +201,6 @@ impl Server {
         Ok(command)
     }
 
-    /// Returns once it has recovered and takes connections.
-    pub async fn start(&mut self) -> Result<()> {
-        self.process = Some(self.command("postgres")?.args(["-D", "data"]).spawn()?);
-        let started = Instant::now();
-        while self.connect("postgres").await.is_err() {
-            let has_ended = self.process.as_mut().is_some_and(|process| !matches!(process.try_wait(), Ok(None)));
-            ensure!(!has_ended && started.elapsed() < READY_WITHIN, "PostgreSQL did not start: {}", self.log());
-            tokio::time::sleep(Duration::from_millis(20)).await;
-        }
-        Ok(())
-    }
-
-    /// Ends all its processes at once. What they had not written is lost, and the next start must recover.
-    pub fn crash(&mut self) {
-        if let Some(mut process) = self.process.take()
-            && matches!(process.try_wait(), Ok(None))
-        {
-            let _ = kill(Pid::from_raw(process.id().cast_signed()), Signal::SIGQUIT);
-            let _ = process.wait();
-        }
-    }
-
-    /// Copies the data of a server that is down, for [`Server::restore`].
-    pub fn back_up(&self) -> Result<()> {
-        let status = Command::new("cp").args(["-a", "data", "backup"]).current_dir(self.home.path()).status()?;
-        ensure!(status.success(), "cp ended with {status}");
-        Ok(())
-    }
-
-    pub fn restore(&self) -> Result<()> {
-        fs::remove_dir_all(self.home.path().join("data"))?;
-        Ok(fs::rename(self.home.path().join("backup"), self.home.path().join("data"))?)
-    }
-
     pub fn url(&self, database: &str) -> String {
         format!("postgres://postgres@127.0.0.1:{}/{database}", self.port)
     }
@@ -151,10 +209,6 @@ impl Server {
         let (client, connection) = tokio_postgres::connect(&self.url(database), NoTls).await?;
         tokio::spawn(connection);
         Ok(client)
-    }
-
-    pub fn log(&self) -> String {
-        fs::read_to_string(self.home.path().join("log")).unwrap_or_default()
     }
 }
 

@@ -1,8 +1,8 @@
 //! The processes that run until they are told to stop.
 
+mod adapter;
 pub mod gateway;
 pub mod outbox;
-mod postgres;
 pub mod program;
 pub mod server;
 pub mod shard;

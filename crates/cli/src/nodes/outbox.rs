@@ -3,9 +3,9 @@
 use std::{net::SocketAddr, time::Duration};
 
 use anyhow::{anyhow, bail};
-use gavel_shards::postgres::{
-    Health,
-    outbox::{self, Settings},
+use gavel_shards::{
+    postgres::outbox::{self, Settings},
+    sql::Health,
 };
 
 use crate::{endpoints::Endpoints, output, process::StopSignals};
@@ -62,7 +62,7 @@ async fn relay(Args { url, keep, poll_every, http, endpoints }: Args) -> anyhow:
     let settings = Settings { server, keep, poll_every, health: http.map(|_| health.clone()) };
     let mut signals = StopSignals::catch()?;
     let connection = super::join(&endpoints)?;
-    let http = super::listen(http, health.router(connection.clone())).await?;
+    let http = super::listen(http, health.router(connection.clone(), "PostgreSQL")).await?;
     // A row that was being sent is sent again under its key, so the relay can stop at any moment.
     tokio::select! {
         error = outbox::relay(&connection, settings) => bail!("the relay stopped: {error}"),

@@ -25,7 +25,9 @@ pub struct Command {
 #[derive(clap::Subcommand)]
 enum Kind {
     /// Make a PostgreSQL database a shard, whose parts are calls of its functions
-    Postgres(super::postgres::Args),
+    Postgres(super::adapter::Postgres),
+    /// Make a MySQL or MariaDB database a shard, whose parts are calls of its procedures
+    Mysql(super::adapter::Mysql),
 }
 
 impl Command {
@@ -36,7 +38,8 @@ impl Command {
 
     pub async fn run(self) -> anyhow::Result<()> {
         match self.kind {
-            Some(Kind::Postgres(args)) => super::postgres::run(args).await,
+            Some(Kind::Postgres(args)) => args.run().await,
+            Some(Kind::Mysql(args)) => args.run().await,
             None => run(self.stock.expect("its options are required without a subcommand")).await,
         }
     }

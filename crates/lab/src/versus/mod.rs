@@ -3,16 +3,16 @@
 //! A trial is a workload run on an empty cluster. `plan` writes the workloads; `gavel`, `etcd` and `rabbitmq` each know how to
 //! run one; `search` picks the rates, and `report` sums up. Only this file knows the order of the trials.
 //!
-//! `gavel-lab versus postgres` is a comparison of another kind, and all in `postgres`.
+//! `gavel-lab versus postgres` and `versus mysql` are comparisons of another kind, and all in `sql`.
 
 mod driver;
 mod etcd;
 mod gavel;
 mod plan;
-mod postgres;
 mod rabbitmq;
 mod report;
 mod search;
+mod sql;
 mod trial;
 
 use std::{
@@ -57,7 +57,9 @@ pub enum Peer {
         rabbitmq: PathBuf,
     },
     /// A client that drives two-phase commit on two PostgreSQL servers, with no coordinator
-    Postgres(postgres::Args),
+    Postgres(sql::Args),
+    /// The same with XA, on two servers of MariaDB, or of the MySQL whose mysqld is named by GAVEL_MYSQLD
+    Mysql(sql::Args),
 }
 
 #[derive(clap::Args)]
@@ -89,7 +91,8 @@ pub fn run(peer: Peer) -> Result<bool> {
         Peer::Rabbitmq { args, rabbitmq } => {
             compare(&RabbitMq::find(rabbitmq)?, Plan { fault_rounds: 0, ..args.plan(plan::JOBS)? }, args)
         }
-        Peer::Postgres(args) => postgres::run(args),
+        Peer::Postgres(args) => sql::run::<gavel_postgres_rig::Server>(args),
+        Peer::Mysql(args) => sql::run::<gavel_postgres_rig::mysql::Server>(args),
     }
 }
 

@@ -4,16 +4,15 @@ use std::sync::Arc;
 
 use gavel_sdk::{Vote, participant::Fence, proto::limits::DETAIL_BYTES, shard::Receipts};
 use postgres_protocol::escape::escape_literal;
-use rangemap::RangeSet;
 use tokio::task::JoinSet;
 use tokio_postgres::{Row, types::Type};
 
-use super::{
-    Error, Mode, Settings,
-    backend::Backend,
+use super::{Error, Mode, Server, Settings, backend::Backend, runner::Runner};
+use crate::sql::{
+    self,
     book::{Checkpoint, Hold, Voted},
     call::Call,
-    runner::Runner,
+    driver::{self, Blockage, Saved},
 };
 
 /// The first half of this shard's advisory locks: "gave" in ASCII. `functions.sql` has it too.
@@ -30,29 +29,14 @@ const SESSION: &str = "SET statement_timeout = 0; SET lock_timeout = 0; SET clie
 pub const DURABLY: &str = "set_config('synchronous_commit',
     CASE current_setting('synchronous_commit') WHEN 'remote_apply' THEN 'remote_apply' ELSE 'on' END, true)";
 
-/// What the last checkpoint left.
-pub struct Saved {
-    pub fence: Fence,
-    pub done: RangeSet<u64>,
-    pub position: u64,
-    pub receipts: Receipts,
-    pub votes: Vec<Voted>,
-}
-
 pub struct Database {
     backend: Arc<Backend>,
     /// Starts the names of this shard's prepared transactions, which all of a server's databases share.
     gid_prefix: String,
-    pub most_prepared: usize,
+    most_prepared: usize,
 }
 
 impl Database {
-    /// It is only for people, so a failure, as for want of a privilege, stops nothing.
-    pub async fn blockages(&self, waiters: &[i32]) -> Vec<super::locks::Blockage> {
-        let found = super::locks::blockages(&self.backend, &self.gid_prefix, waiters).await;
-        found.inspect_err(|error| tracing::debug!(%error, "the holders of locks were not found")).unwrap_or_default()
-    }
-
     /// Checks the server, and installs the shard's tables if they are missing.
     pub async fn open(backend: Arc<Backend>, settings: &Settings) -> Result<Self, Error> {
         backend.check_for_pooler(settings).await?;
@@ -85,9 +69,22 @@ impl Database {
         self.backend.execute_unchecked(&upgrade).await?;
         Ok(())
     }
+}
 
-    /// Puts this connection behind the fence, and reads what no other can now change.
-    pub async fn load(&self, token: i64) -> Result<Saved, Error> {
+impl driver::Database for Database {
+    type Server = Server;
+    type Runner = Runner;
+
+    fn most_prepared(&self) -> usize {
+        self.most_prepared
+    }
+
+    async fn blockages(&self, waiters: &[i64]) -> Vec<Blockage> {
+        let found = super::locks::blockages(&self.backend, &self.gid_prefix, waiters).await;
+        found.inspect_err(|error| tracing::debug!(%error, "the holders of locks were not found")).unwrap_or_default()
+    }
+
+    async fn load(&self, token: i64) -> Result<Saved, sql::Error> {
         // Again, now that it can be checked which backend gets them.
         self.backend.execute(SESSION).await?;
         enter(&self.backend, token).await?;
@@ -96,7 +93,7 @@ impl Database {
         let votes = "SELECT part, yes, detail, payload, reserved, prepared, key, retryable, truncated FROM gavel.votes";
         let votes = self.backend.query(votes, &[]).await?;
         let Ok(receipts) = <[i64; 4]>::try_from(head.get::<_, Vec<i64>>(3)) else {
-            return Err(Error::Setup("the row of gavel.shard has been changed; restore it".into()));
+            return Err(sql::Error::Setup("the row of gavel.shard has been changed; restore it".into()));
         };
         let [session, serial, delivery, issued_at] = receipts.map(i64::cast_unsigned);
         Ok(Saved {
@@ -108,8 +105,7 @@ impl Database {
         })
     }
 
-    /// They must reach the very server that this connection has: a checkpoint makes only that one's work durable.
-    pub async fn runners(&self, settings: &Settings, token: i64) -> Result<Vec<Runner>, Error> {
+    async fn runners(&self, settings: &Settings, token: i64) -> Result<Vec<Runner>, sql::Error> {
         let mut connecting = JoinSet::new();
         for _ in 0..settings.connections {
             let (first, settings, gid_prefix) = (self.backend.clone(), settings.clone(), self.gid_prefix.clone());
@@ -123,11 +119,10 @@ impl Database {
                 Runner::new(backend, &settings, gid_prefix).await
             });
         }
-        connecting.join_all().await.into_iter().collect()
+        Ok(connecting.join_all().await.into_iter().collect::<Result<_, _>>()?)
     }
 
-    /// Rolls back what an earlier tenure prepared and never saved a vote for, and so never sent one.
-    pub async fn roll_back_unvoted(&self) -> Result<(), Error> {
+    async fn roll_back_unvoted(&self) -> Result<(), sql::Error> {
         let unvoted = "SELECT gid FROM pg_prepared_xacts
             WHERE database = current_database() AND gid ~ ('^' || $1 || '[0-9]+$')
             EXCEPT SELECT $1 || part FROM gavel.votes";
@@ -137,15 +132,14 @@ impl Database {
         Ok(())
     }
 
-    /// The parts whose decisions are known to have been carried out, although their votes are still here.
-    pub async fn ended_parts(&self) -> Result<Vec<u64>, Error> {
+    async fn ended_parts(&self) -> Result<Vec<u64>, sql::Error> {
         let ended = "SELECT part FROM gavel.settled UNION ALL SELECT part FROM gavel.votes
             WHERE CASE WHEN xmin = written THEN pg_xact_status(prepared::text::xid8) <> 'in progress' END";
         Ok(self.backend.query(ended, &[]).await?.iter().map(|row| number(row, 0)).collect())
     }
 
-    /// The write-ahead log is one sequence, so this also makes durable all that the runners have done until now.
-    pub async fn save(&self, fence: &Fence, receipts: Receipts, checkpoint: &Checkpoint) -> Result<(), Error> {
+    /// The write-ahead log is one sequence, so one synchronous commit covers all before it.
+    async fn save(&self, fence: &Fence, receipts: Receipts, checkpoint: &Checkpoint) -> Result<(), sql::Error> {
         let Checkpoint { done, position, new_votes, finished, .. } = checkpoint;
         let done = Vec::from_iter(done.iter().map(|run| format!("[{},{})", run.start, run.end))).join(",");
         let parts = Vec::from_iter(new_votes.iter().map(|new| new.part as i64));

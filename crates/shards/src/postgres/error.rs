@@ -1,35 +1,22 @@
-//! Why the shard stops, or starts over.
+//! What can go wrong with PostgreSQL, and whether connecting again might help.
 
 use std::error::Error as _;
 
-use gavel_sdk::participant::Stopped;
 use tokio_postgres::error::Severity;
 
 use super::backend::OTHER_BACKEND;
+use crate::sql;
 
 /// What `gavel.outbox_enter` raises until a relay has found the restored cluster.
 const REPLACED_LINEAGE: &str = "GV002";
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    #[error(transparent)]
-    Cluster(#[from] Stopped),
     #[error("PostgreSQL: {}", explain(.0))]
     Postgres(#[from] tokio_postgres::Error),
     /// The server or the database is not set up for this shard.
     #[error("{0}")]
     Setup(String),
-    #[error(
-        "the database does not hold what it voted for in transaction {0:?}, so it cannot follow the decision. Was a \
-         prepared transaction ended by hand, or left out of a dump? Correct the rows, and start once with \
-         --accept-data-loss"
-    )]
-    Lost(String),
-    #[error(
-        "quarantined: the database lacks delivery {0}, which the shard has answered, so it is not the copy that the \
-         cluster last heard from; point --url at the current one, or accept the loss with --accept-data-loss"
-    )]
-    Hole(u64),
     #[error(
         "--url leads to a connection pooler that shares server connections among its clients, as PgBouncer does in \
          transaction mode. The shard's fence needs connections of its own; give it the database's direct address"
@@ -43,9 +30,19 @@ pub enum Error {
     Scattered(String),
 }
 
-impl From<tokio::task::JoinError> for Error {
-    fn from(error: tokio::task::JoinError) -> Self {
-        std::panic::resume_unwind(error.into_panic())
+impl From<Error> for sql::Error {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::Silent(_) | Error::Superseded { .. } => Self::Unresponsive(error.to_string()),
+            error if error.may_pass() => Self::Interrupted(error.to_string()),
+            error => Self::Setup(error.to_string()),
+        }
+    }
+}
+
+impl From<tokio_postgres::Error> for sql::Error {
+    fn from(error: tokio_postgres::Error) -> Self {
+        Error::from(error).into()
     }
 }
 

@@ -3,29 +3,20 @@
 use tokio_postgres::types::Type;
 
 use super::backend::{Attempt, Backend};
+use crate::sql::driver::Blockage;
 
 /// A prepared transaction has no process, so `pg_blocking_pids` gives 0 for it. It is found by the id that is awaited.
 const HOLDERS: &str = "SELECT waiter, holder, activity.usename::text, activity.application_name, activity.state,
         (SELECT gid FROM pg_locks JOIN pg_prepared_xacts ON transaction = transactionid
             WHERE pid = waiter AND NOT granted LIMIT 1)
-    FROM unnest($1) waiter CROSS JOIN unnest((pg_blocking_pids(waiter))[1:1]) holder
+    FROM unnest($1::int[]) waiter CROSS JOIN unnest((pg_blocking_pids(waiter))[1:1]) holder
         LEFT JOIN pg_stat_activity activity ON activity.pid = holder";
 
-pub struct Blockage {
-    /// The ids of the two server processes.
-    pub waiter: i32,
-    pub holder: i32,
-    /// If the holder is one of this shard's prepared transactions, its part.
-    pub prepared_part: Option<u64>,
-    /// The holder in words. Its query is left out, since that may hold other people's data.
-    pub description: String,
-}
-
-pub async fn blockages(backend: &Backend, gid_prefix: &str, waiters: &[i32]) -> Attempt<Vec<Blockage>> {
-    let rows = backend.query(HOLDERS, &[(&waiters, Type::INT4_ARRAY)]).await?;
+pub async fn blockages(backend: &Backend, gid_prefix: &str, waiters: &[i64]) -> Attempt<Vec<Blockage>> {
+    let rows = backend.query(HOLDERS, &[(&waiters, Type::INT8_ARRAY)]).await?;
     let blockages = rows.iter().map(|row| {
         let text = |column: usize| row.try_get::<_, &str>(column).ok().filter(|text| !text.is_empty());
-        let (holder, gid) = (row.get(1), text(5));
+        let (holder, gid) = (row.get::<_, i32>(1).into(), text(5));
         let description = match (gid, holder) {
             (Some(gid), _) => format!("the prepared transaction {gid:?}"),
             (None, 0) => "a prepared transaction".into(),
@@ -36,7 +27,7 @@ pub async fn blockages(backend: &Backend, gid_prefix: &str, waiters: &[i32]) -> 
             }
         };
         let prepared_part = gid.and_then(|gid| gid.strip_prefix(gid_prefix)?.parse().ok());
-        Blockage { waiter: row.get(0), holder, prepared_part, description }
+        Blockage { waiter: row.get::<_, i32>(0).into(), holder, prepared_part, description }
     });
     Ok(blockages.collect())
 }

@@ -1,196 +1,68 @@
-//! A PostgreSQL database as a shard. A part's payload is a call of one of its functions.
+//! The driver that makes a PostgreSQL database a [shard](crate::sql), and the relay of its [`outbox`].
 //!
-//! Parts run on many connections and finish in any order. Nothing is answered until a *checkpoint*, one synchronous
-//! write that follows the work, has recorded the set of deliveries that are done. The size of that set is the shard's
-//! position. So a copy of the database that lacks anything which was answered has a lower position or, if it went its own
-//! way, an earlier claim in its receipts. The cluster quarantines it.
-//!
-//! `call` reads payloads. `book` decides what runs next and what is owed, with `turns` for declared keys; neither does
-//! I/O. `database` holds the shard's own tables and its fence, which the SQL files define, and `runner` is a connection
-//! that runs the user's functions. `tenure` joins them for as long as no connection fails, `lanes` shares the
-//! connections out, and `suspects` keeps one part from ending every tenure. Beneath them, `address` finds the server,
-//! `backend` is a connection that no pooler can move unnoticed, and `watchdog` leaves a server that has fallen silent.
-//! `trouble` tells the cluster why parts are slow, with `locks` to find who holds them up.
+//! `database` holds the shard's own tables and its fence, which the SQL files define, and `runner` is a connection that
+//! runs the user's functions. Beneath them, `address` finds the server, `backend` is a connection that no pooler can
+//! move unnoticed, and `watchdog` leaves a server that has fallen silent. `locks` finds who holds parts up.
 
 mod address;
 mod backend;
-mod book;
-mod call;
 mod database;
 mod error;
-mod health;
-mod lanes;
 mod locks;
 pub mod outbox;
 mod runner;
 mod server;
-mod suspects;
-mod tenure;
-mod trouble;
-mod turns;
 mod verifier;
 mod watchdog;
 
-use std::{convert::Infallible, str::FromStr, sync::Arc, time::Duration};
+use std::sync::Arc;
 
-use gavel_sdk::{Connection, shard::Feed};
-use tokio::time::{Instant, sleep};
+use gavel_sdk::Connection;
 
+use crate::sql::{self, COMPLAIN_EVERY, Health, Mode, RECONNECT_AFTER, driver::Driver};
 use address::Address;
 use backend::Backend;
 use database::Database;
 pub use error::Error;
-pub use health::Health;
 pub use server::Server;
-use suspects::Suspects;
-use tenure::Tenure;
-use trouble::Trouble;
 use watchdog::Watchdog;
 
-const RECONNECT_AFTER: Duration = Duration::from_millis(200);
-const COMPLAIN_EVERY: Duration = Duration::from_secs(3);
-
-/// How a part holds what it needs between its vote and its decision.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Mode {
-    /// The function's transaction stays prepared, and keeps its locks.
-    Prepared,
-    /// `NAME_try` commits at once, and `NAME_confirm` or `NAME_cancel` follows.
-    Reserve,
-}
-
-impl FromStr for Mode {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        match text {
-            "prepared" => Ok(Self::Prepared),
-            "reserve" => Ok(Self::Reserve),
-            _ => Err("the modes are `prepared` and `reserve`"),
-        }
-    }
-}
-
-#[derive(Clone, Debug)]
-pub struct Settings {
-    /// The name that transactions call the shard by.
-    pub name: String,
-    pub server: Server,
-    /// Clients may call every function in it, and no other.
-    pub schema: String,
-    pub mode: Mode,
-    /// How many functions and decisions may run at once: at least 2.
-    pub connections: usize,
-    /// As in PostgreSQL, a timeout of zero is no limit.
-    pub lock_timeout: Duration,
-    pub statement_timeout: Duration,
-    /// Carry on without what the database has forgotten. Only a person should decide this.
-    pub accept_data_loss: bool,
-    /// With this, the database is probed even while there is no work.
-    pub health: Option<Health>,
-}
+type Settings = sql::Settings<Server>;
 
 /// Serves the shard until it cannot go on or the future is dropped. It waits for a server that is down.
-pub async fn serve(connection: &Connection, mut settings: Settings) -> Error {
+pub async fn serve(connection: Connection, mut settings: Settings) -> sql::Error {
     settings.server.config.application_name(format!("gavel {}", settings.name));
-    settings.health.iter().for_each(|health| health.set(health::POSITION, 0.0));
-    let trouble = Trouble::new(&settings.name);
-    let error = tokio::select! {
-        error = keep_serving(connection, settings, trouble.clone()) => error,
-        never = trouble.keep_reporting(connection) => match never {},
-    };
-    // The cluster knows its own reasons, and one of them is that another process serves the shard now.
-    if !matches!(error, Error::Cluster(_)) {
-        trouble.set(format!("its adapter has stopped: {error}"), Vec::new());
-        trouble.report(connection).await;
-    }
-    error
+    sql::serve::<Postgres>(&connection, settings).await
 }
 
-async fn keep_serving(connection: &Connection, settings: Settings, trouble: Trouble) -> Error {
-    let mut adapter = Adapter {
-        connection,
-        trouble,
-        settings,
-        token: fastrand::i64(..),
-        is_holder: false,
-        feed: None,
-        position: 0,
-        claim: (0, 0),
-        left: None,
-        suspects: Suspects::default(),
-    };
-    let mut quiet_until = Instant::now();
-    loop {
-        let Err(error) = adapter.hold_database().await;
-        if !error.may_pass() {
-            return error;
-        }
-        adapter.settings.health.iter().for_each(Health::note_failure);
-        adapter.trouble.set(error.to_string(), Vec::new());
-        if Instant::now() >= quiet_until {
-            tracing::warn!("{error}; still trying (see --url)");
-            quiet_until = Instant::now() + COMPLAIN_EVERY;
-        }
-        sleep(RECONNECT_AFTER).await;
-    }
+struct Postgres {
+    backend: Arc<Backend>,
+    /// Read at the start, since a primary on which every commit hangs soon has no connections left to give.
+    timeline: Option<String>,
 }
 
-/// What outlasts the loss of the connections to the database.
-struct Adapter<'a> {
-    connection: &'a Connection,
-    trouble: Trouble,
-    settings: Settings,
-    /// Names this process in the database.
-    token: i64,
-    /// Only a process that has never held the database may take it from another.
-    is_holder: bool,
-    feed: Option<Feed>,
-    /// The latest that this process has seen in the database.
-    position: u64,
-    claim: (u64, u64),
-    /// The address that last had to be left, which is tried last.
-    left: Option<Address>,
-    suspects: Suspects,
-}
+impl Driver for Postgres {
+    type Server = Server;
+    type Address = Address;
+    type Database = Database;
 
-impl Adapter<'_> {
-    async fn hold_database(&mut self) -> Result<Infallible, Error> {
-        let settings = &self.settings;
+    async fn connect(settings: &Settings, left: Option<&Address>) -> Result<Self, sql::Error> {
         let connect = |address| async move { Backend::connect(&address, settings).await };
-        let backend = Arc::new(address::search(&settings.server, self.left.as_ref(), connect).await?);
-        let Err(error) = self.serve_from(&backend).await;
-        if matches!(error, Error::Silent(_) | Error::Superseded { .. }) {
-            self.left = Some(backend.address.clone());
-        }
-        Err(error)
+        let backend = Arc::new(address::search(&settings.server, left, connect).await?);
+        Ok(Self { timeline: watchdog::timeline(&backend, settings).await, backend })
     }
 
-    async fn serve_from(&mut self, backend: &Arc<Backend>) -> Result<Infallible, Error> {
-        let watchdog = Watchdog::new(backend, &self.settings).await;
-        let take_over = async {
-            let database = Database::open(backend.clone(), &self.settings).await?;
-            database.take_over(&self.settings.name, self.token, !self.is_holder).await?;
-            self.is_holder = true;
-            let saved = database.load(self.token).await?;
-            let runners = database.runners(&self.settings, self.token).await?;
-            Ok((database, saved, runners))
-        };
-        let (database, saved, runners) = watchdog.guard(take_over).await?;
+    fn address(&self) -> Address {
+        self.backend.address.clone()
+    }
 
-        // The cluster checks that nothing is missing only for a new session, so a database that has gone back, or is
-        // another copy, must ask for one.
-        let is_current = saved.position >= self.position && saved.receipts.claim >= self.claim;
-        let feed = match self.feed.take().filter(|_| is_current) {
-            Some(feed) => feed.rewind(self.connection),
-            None => Feed::new(self.connection, &self.settings.name, saved.fence.clone()),
-        };
-        let feed = self.feed.insert(feed.with_receipts(saved.receipts));
-        let mut tenure = Tenure::new(&self.settings, database, runners, saved, &mut self.suspects);
-        let ended = watchdog.guard(tenure.run(feed, &self.trouble)).await;
-        self.position = tenure.position;
-        self.claim = tenure.claim;
-        self.settings.accept_data_loss &= !tenure.is_serving;
-        ended
+    async fn take_over(&self, settings: &Settings, token: i64, from_another: bool) -> Result<Database, sql::Error> {
+        let database = Database::open(self.backend.clone(), settings).await?;
+        database.take_over(&settings.name, token, from_another).await?;
+        Ok(database)
+    }
+
+    async fn watch(&self, settings: &Settings) -> sql::Error {
+        Watchdog { backend: &self.backend, settings, timeline: self.timeline.clone() }.watch().await.into()
     }
 }

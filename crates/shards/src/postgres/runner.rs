@@ -12,9 +12,13 @@ use tokio_postgres::{SimpleQueryMessage, error::SqlState, types::Type};
 use super::{
     Error, Mode, Settings,
     backend::{Attempt, Backend},
+    error::{explain, is_other_backend},
+};
+use crate::sql::{
+    self,
     book::{Conflict, Hold, Task},
     call::Call,
-    error::{explain, is_other_backend},
+    driver::{self, Action, Outcome},
 };
 
 const MOST_STATEMENTS: usize = 256;
@@ -27,66 +31,23 @@ const RUN_DEFERRED_TRIGGERS: &str = "SET CONSTRAINTS ALL IMMEDIATE;";
 /// A function's result, and the id of its transaction if that is to be prepared.
 type Answer = (String, Option<i64>);
 
-pub enum Outcome {
-    Voted {
-        part: u64,
-        vote: Vote,
-        prepared_xid: Option<i64>,
-    },
-    Settled {
-        part: u64,
-        as_decided: bool,
-    },
-    /// The prepare did nothing, and may succeed if it is run again.
-    Conflicted {
-        part: u64,
-        conflict: Conflict,
-        reason: String,
-    },
-    /// The decision stands, and must be tried again.
-    Unsettled {
-        part: u64,
-        is_conflict: bool,
-        reason: String,
-    },
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum Action {
-    Prepare,
-    Try,
-    Confirm,
-    Cancel,
-}
-
-impl Action {
-    fn suffix(self) -> &'static str {
-        match self {
-            Self::Prepare => "",
-            Self::Try => "_try",
-            Self::Confirm => "_confirm",
-            Self::Cancel => "_cancel",
-        }
-    }
-
-    /// Joins a call to the record of it. `$1` is the part, `$2` its payload, and `$3` its transaction's key in hex.
-    /// `call` ends in a WHERE clause.
-    fn statement(self, call: &str) -> String {
-        match self {
-            Self::Prepare => format!("SELECT result, pg_current_xact_id() FROM ({call}) call"),
-            Self::Try => format!(
-                "WITH call AS MATERIALIZED ({call}), record AS (
+/// Joins a call to the record of it. `$1` is the part, `$2` its payload, and `$3` its transaction's key in hex.
+/// `call` ends in a WHERE clause.
+fn with_record(action: Action, call: &str) -> String {
+    match action {
+        Action::Prepare => format!("SELECT result, pg_current_xact_id() FROM ({call}) call"),
+        Action::Try => format!(
+            "WITH call AS MATERIALIZED ({call}), record AS (
                     INSERT INTO gavel.votes (part, yes, detail, truncated, payload, reserved, key)
                     SELECT $1, true, substr(detail, 1, {DETAIL_BYTES}), length(detail) > {DETAIL_BYTES},
                         convert_to($2, 'UTF8'), true, decode($3, 'hex')
                     FROM call, convert_to(coalesce(result, ''), 'UTF8') detail
                 ) SELECT result FROM call"
-            ),
-            Self::Confirm | Self::Cancel => format!(
-                "WITH record AS (INSERT INTO gavel.settled VALUES ($1) ON CONFLICT DO NOTHING RETURNING part)
+        ),
+        Action::Confirm | Action::Cancel => format!(
+            "WITH record AS (INSERT INTO gavel.settled VALUES ($1) ON CONFLICT DO NOTHING RETURNING part)
                 {call} AND EXISTS (SELECT FROM record)"
-            ),
-        }
+        ),
     }
 }
 
@@ -118,23 +79,12 @@ pub struct Runner {
     statements: HashMap<(Action, String, Vec<String>), Statement>,
 }
 
-impl Runner {
-    pub async fn new(backend: Backend, settings: &Settings, gid_prefix: String) -> Result<Self, Error> {
-        // The checkpoint waits for the disk and the standbys, so a row need not stay locked for that.
-        let [lock, statement] = [settings.lock_timeout, settings.statement_timeout].map(timeout_setting);
-        let session =
-            format!("SET synchronous_commit = off; SET lock_timeout = {lock}; SET statement_timeout = {statement}");
-        backend.execute(&session).await?;
-        Ok(Self { backend: Box::new(backend), schema: settings.schema.clone(), gid_prefix, statements: HashMap::new() })
+impl driver::Runner for Runner {
+    fn session(&self) -> i64 {
+        self.backend.pid.into()
     }
 
-    /// That of its server process.
-    pub fn pid(&self) -> i32 {
-        self.backend.pid
-    }
-
-    /// An error means that the connection is lost, and with it the knowledge of what happened.
-    pub async fn run(&mut self, task: Task) -> Result<Outcome, Error> {
+    async fn run(&mut self, task: Task) -> Result<Outcome, sql::Error> {
         Ok(match task {
             Task::Prepare { part, transaction, hold, is_hurried } => {
                 match self.prepare(part, &transaction, &hold, is_hurried).await {
@@ -147,20 +97,22 @@ impl Runner {
                     Ok(as_decided) => Outcome::Settled { part, as_decided },
                     Err(error) => {
                         let is_conflict = is_of_class(&error, &["40"]);
-                        let (function, why) = (&hold.call.function, self.recover(error).await?);
-                        if !is_conflict {
-                            tracing::error!(
-                                part,
-                                function,
-                                commit,
-                                "a decision failed, and is tried until it works: {why}"
-                            );
-                        }
-                        Outcome::Unsettled { part, is_conflict, reason: why }
+                        Outcome::unsettled(part, &hold.call, commit, is_conflict, self.recover(error).await?)
                     }
                 }
             }
         })
+    }
+}
+
+impl Runner {
+    pub async fn new(backend: Backend, settings: &Settings, gid_prefix: String) -> Result<Self, Error> {
+        // The checkpoint waits for the disk and the standbys, so a row need not stay locked for that.
+        let [lock, statement] = [settings.lock_timeout, settings.statement_timeout].map(timeout_setting);
+        let session =
+            format!("SET synchronous_commit = off; SET lock_timeout = {lock}; SET statement_timeout = {statement}");
+        backend.execute(&session).await?;
+        Ok(Self { backend: Box::new(backend), schema: settings.schema.clone(), gid_prefix, statements: HashMap::new() })
     }
 
     async fn judge_failed_prepare(&mut self, part: u64, error: tokio_postgres::Error) -> Result<Outcome, Error> {
@@ -324,7 +276,8 @@ impl Runner {
         let check =
             format!("(CASE WHEN {is_current} THEN 'true' ELSE 'the function is replaced or overloaded' END)::bool");
         let note_key = "set_config('gavel.key_in_hex', $3, true) IS NOT NULL";
-        let text = action.statement(&format!("{query} WHERE {} AND {check} AND {note_key}", self.backend.condition()));
+        let text =
+            with_record(action, &format!("{query} WHERE {} AND {check} AND {note_key}", self.backend.condition()));
         self.backend.execute(&format!("PREPARE {}(bigint, text, text) AS {text}", self.statement_name(number))).await?;
         let statement = Statement { number, is_current };
         self.statements.insert(key, statement.clone());

@@ -18,27 +18,13 @@ use super::{
 const PROBE_EVERY: Duration = Duration::from_millis(500);
 
 pub struct Watchdog<'a> {
-    backend: &'a Backend,
-    settings: &'a Settings,
-    /// Read at the start, since a primary on which every commit hangs soon has no connections left to give.
-    timeline: Option<String>,
+    pub backend: &'a Backend,
+    pub settings: &'a Settings,
+    pub timeline: Option<String>,
 }
 
-impl<'a> Watchdog<'a> {
-    pub async fn new(backend: &'a Backend, settings: &'a Settings) -> Self {
-        Self { backend, settings, timeline: timeline(backend, settings).await }
-    }
-
-    /// Runs `work`, unless the server has to be left first.
-    pub async fn guard<T>(&self, work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
-        tokio::select! {
-            biased;
-            done = work => done,
-            reason = self.watch() => Err(reason),
-        }
-    }
-
-    async fn watch(&self) -> Error {
+impl Watchdog<'_> {
+    pub async fn watch(&self) -> Error {
         loop {
             sleep(PROBE_EVERY).await;
             if self.backend.in_flight.is_empty() && self.settings.health.is_none() {
@@ -88,7 +74,7 @@ impl<'a> Watchdog<'a> {
 }
 
 /// In hex, if the server will say.
-async fn timeline(backend: &Backend, settings: &Settings) -> Option<String> {
+pub async fn timeline(backend: &Backend, settings: &Settings) -> Option<String> {
     let query = backend.query_unchecked("SELECT left(pg_walfile_name(pg_current_wal_lsn()), 8)", &[]);
     timeout(silence_timeout(&settings.server), query).await.ok()?.ok()?.first()?.get(0)
 }

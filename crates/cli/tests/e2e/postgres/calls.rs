@@ -65,10 +65,10 @@ async fn a_wrong_setup_is_explained() {
     cluster.commit(alone("works", add(0, 1))).await;
 }
 
-#[tokio::test]
-async fn declared_conflicts_wait_even_across_a_restart_and_undeclared_ones_are_refused() {
+on_both!(declared_conflicts_wait_even_across_a_restart_and_undeclared_ones_are_refused);
+async fn declared_conflicts_wait_even_across_a_restart_and_undeclared_ones_are_refused<S: Dialect>() {
     let mut cluster = Cluster::start(SMALL_CLUSTER).await;
-    let bank = Bank::create(&cluster, "bank", 0, SETTINGS).await;
+    let bank = Bank::<S>::usual(&cluster).await;
     let adapter = bank.adapter(&cluster, "").await;
     cluster.kill("shard-0").await;
     let first = begin_undecided(&cluster, "first", add(0, 50)).await;
@@ -83,7 +83,7 @@ async fn declared_conflicts_wait_even_across_a_restart_and_undeclared_ones_are_r
     let undeclared = json!({"function": "add", "args": {"account": 0, "amount": 1}});
     let refusal = apply(&cluster, alone("undeclared", undeclared).vote_timeout(Duration::from_secs(3))).await;
     assert!(refusal.retryable);
-    assert_mentions(&refusal.reason().unwrap(), &["lock timeout", "\"keys\""]);
+    assert_mentions(&refusal.reason().unwrap(), &[S::LOCK_TIMEOUT, "\"keys\""]);
     let impatient = apply(&cluster, alone("impatient", add(0, 1)).vote_timeout(Duration::from_millis(200))).await;
     assert_mentions(&impatient.reason().unwrap(), &["did not vote in time"]);
     assert_eq!(cluster.client().get_transaction("second").await.unwrap().state(), TransactionState::Pending);

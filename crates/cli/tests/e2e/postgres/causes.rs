@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use super::*;
 
-async fn begin(cluster: &Cluster, spec: TransactionSpec) {
+pub async fn begin(cluster: &Cluster, spec: TransactionSpec) {
     let patient = spec.vote_timeout(Duration::from_secs(300));
     cluster.client().submit_transaction(patient, TransactionWait::Saved).await.unwrap();
 }
 
-async fn until_cause(cluster: &Cluster, key: &str, words: &str) {
+pub async fn until_cause(cluster: &Cluster, key: &str, words: &str) {
     let causes = async || cluster.admin("replica-1").transaction_history(key).await.unwrap().causes.concat();
     until(&format!("{key} is said to be stuck for {words}"), async || causes().await.contains(words)).await;
 }

@@ -51,9 +51,9 @@ impl Load {
     }
 }
 
-async fn survives_every_fault(mode: &str, steps_of_a_commit: &str, steps_of_an_abort: &[&str]) {
+async fn survives_every_fault<S: Dialect>(mode: &str, steps_of_a_commit: &str, steps_of_an_abort: &[&str]) {
     let mut cluster = Cluster::start("--replicas 3 --shards 0 --workers 0").await;
-    let mut banks = two_banks(&cluster).await;
+    let mut banks = two_banks::<S>(&cluster).await;
     let options = format!("--mode {mode} --connections 8 --lock-timeout 20s");
     let mut adapters = [banks[0].adapter(&cluster, &options).await, banks[1].adapter(&cluster, &options).await];
     let (load, client) = (Arc::new(Load::default()), cluster.client());
@@ -63,10 +63,9 @@ async fn survives_every_fault(mode: &str, steps_of_a_commit: &str, steps_of_an_a
     for (bank, adapter) in banks.iter_mut().zip(&mut adapters) {
         bank.server.crash();
         bank.server.start().await.unwrap();
-        load.goes_on("a crash of PostgreSQL").await;
+        load.goes_on("a crash of the database").await;
 
-        let one = "SELECT pid FROM pg_stat_activity WHERE application_name LIKE 'gavel%' ORDER BY random() LIMIT 1";
-        bank.execute(&format!("SELECT pg_terminate_backend(({one}))")).await;
+        bank.execute(S::END_ONE_CONNECTION).await;
         load.goes_on("the loss of one connection").await;
 
         adapter.signal(SIGKILL);
@@ -110,8 +109,7 @@ async fn survives_every_fault(mode: &str, steps_of_a_commit: &str, steps_of_an_a
         // All that was reported as applied must be durable.
         bank.server.crash();
         bank.server.start().await.unwrap();
-        let steps = bank.rows("SELECT tag, string_agg(step, ' ' ORDER BY step DESC) FROM entries GROUP BY tag").await;
-        let mut steps: BTreeMap<String, String> = steps.iter().map(|row| (row.get(0), row.get(1))).collect();
+        let mut steps = bank.steps().await;
         let mut balances = vec![100; ACCOUNTS as usize];
         for Transfer { key, sides, committed } in &transfers {
             let (found, (account, amount)) = (steps.remove(key).unwrap_or_default(), sides[side]);
@@ -124,18 +122,17 @@ async fn survives_every_fault(mode: &str, steps_of_a_commit: &str, steps_of_an_a
             balances[account as usize] += if *committed { amount } else { 0 };
         }
         assert_eq!(steps, BTreeMap::new(), "nobody asked for these");
-        let found = bank.rows("SELECT balance FROM accounts ORDER BY id").await;
-        assert_eq!(Vec::from_iter(found.iter().map(|row| row.get::<_, i64>(0))), balances);
+        assert_eq!(bank.numbers("SELECT balance FROM accounts ORDER BY id").await, balances);
         bank.assert_holds_nothing().await;
     }
 }
 
-#[tokio::test]
-async fn prepared_mode_survives_every_fault_under_load() {
-    survives_every_fault("prepared", "add", &[""]).await;
+on_both!(prepared_mode_survives_every_fault_under_load);
+async fn prepared_mode_survives_every_fault_under_load<S: Dialect>() {
+    survives_every_fault::<S>("prepared", "add", &[""]).await;
 }
 
-#[tokio::test]
-async fn reserve_mode_survives_every_fault_under_load() {
-    survives_every_fault("reserve", "try confirm", &["", "try cancel"]).await;
+on_both!(reserve_mode_survives_every_fault_under_load);
+async fn reserve_mode_survives_every_fault_under_load<S: Dialect>() {
+    survives_every_fault::<S>("reserve", "try confirm", &["", "try cancel"]).await;
 }

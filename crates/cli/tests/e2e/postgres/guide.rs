@@ -19,21 +19,24 @@ fn snippets(guide: &str) -> Vec<&str> {
 }
 
 pub async fn follow(cluster: &Cluster, guide: &str, settings: &str) {
-    let snippets = snippets(guide);
     let server = Server::create(cluster.site.first_port + 60, settings).await.unwrap();
     // A reader is unlikely to be a superuser.
     let administrator = server.connect("postgres").await.unwrap();
     administrator.batch_execute("CREATE USER me").await.unwrap();
     administrator.batch_execute("CREATE DATABASE shop OWNER me").await.unwrap();
     let url = format!("postgres://me@127.0.0.1:{}/shop", server.port);
+    run_snippets(cluster, guide, &[("DB", &url)]).await;
+}
 
+pub async fn run_snippets(cluster: &Cluster, guide: &str, variables: &[(&str, &str)]) {
+    let snippets = snippets(guide);
     let ours =
         [Path::new(env!("CARGO_BIN_EXE_gavel")).parent().unwrap().into(), gavel_postgres_rig::programs().unwrap()];
     let path = env::join_paths(ours.into_iter().chain(env::split_paths(&env::var_os("PATH").unwrap()))).unwrap();
     let mut shell = Command::new("bash");
     // Without the `exit`, bash would become its last command, and no longer be that command's parent.
     shell.arg("-ec").arg(format!("export GAVEL_DIE_WITH_PARENT=$$\n{}exit", snippets.concat()));
-    shell.env("PATH", path).env("DB", url).env("GAVEL_ENDPOINTS", cluster.endpoints().join(","));
+    shell.env("PATH", path).envs(variables.iter().copied()).env("GAVEL_ENDPOINTS", cluster.endpoints().join(","));
     let ran = run(shell).await.exits(0);
 
     let promised =

@@ -31,15 +31,16 @@ async fn an_adapter_that_wakes_after_its_replacement_changes_nothing() {
     bank.assert_holds_nothing().await;
 }
 
-#[tokio::test]
-async fn the_database_alone_stops_an_adapter_that_the_cluster_still_trusts() {
+on_both!(the_database_alone_stops_an_adapter_that_the_cluster_still_trusts);
+async fn the_database_alone_stops_an_adapter_that_the_cluster_still_trusts<S: Dialect>() {
     let cluster = Cluster::start(SMALL_CLUSTER).await;
-    let bank = Bank::create(&cluster, "bank", 0, SETTINGS).await;
+    let bank = Bank::<S>::usual(&cluster).await;
     let mut trusted = bank.adapter(&cluster, "").await;
-    let holder: i64 = bank.rows("SELECT holder FROM gavel.shard").await[0].get(0);
+    let shard = S::table("shard");
+    let holder = bank.numbers(&format!("SELECT holder FROM {shard}")).await[0];
     let nowhere = format!("--endpoints {}", cluster.site.address(70));
     let _cut_off = Process::start(bank.command(&cluster, &nowhere), cluster.site.path("cut-off.log"));
-    until("it has taken over", async || bank.count(&format!("gavel.shard WHERE holder <> {holder}")).await == 1).await;
+    until("it has taken over", async || bank.count(&format!("{shard} WHERE holder <> {holder}")).await == 1).await;
 
     cluster.client().submit_transaction(alone("late", add(0, 1)), TransactionWait::Saved).await.unwrap();
     assert_eq!(trusted.exit().await.code(), Some(1));
@@ -108,10 +109,10 @@ async fn a_start_settles_its_own_prepared_transactions_and_no_others() {
     assert_eq!([bank.balance(0).await, bank.balance(1).await], [105, 100]);
 }
 
-#[tokio::test]
-async fn a_restored_database_is_quarantined_until_a_person_accepts_the_loss() {
+on_both!(a_restored_database_is_quarantined_until_a_person_accepts_the_loss);
+async fn a_restored_database_is_quarantined_until_a_person_accepts_the_loss<S: Dialect>() {
     let mut cluster = Cluster::start(SMALL_CLUSTER).await;
-    let mut bank = Bank::create(&cluster, "bank", 0, SETTINGS).await;
+    let mut bank = Bank::<S>::usual(&cluster).await;
     let mut adapter = bank.adapter(&cluster, "").await;
     // The second waits for the first throughout, so the lowest unfinished delivery says nothing of the loss.
     cluster.kill("shard-0").await;
@@ -147,16 +148,16 @@ async fn a_restored_database_is_quarantined_until_a_person_accepts_the_loss() {
     bank.assert_holds_nothing().await;
 }
 
-#[tokio::test]
-async fn a_prepared_transaction_that_was_ended_by_hand_is_never_passed_off_as_committed() {
+on_both!(a_prepared_transaction_that_was_ended_by_hand_is_never_passed_off_as_committed);
+async fn a_prepared_transaction_that_was_ended_by_hand_is_never_passed_off_as_committed<S: Dialect>() {
     let mut cluster = Cluster::start(SMALL_CLUSTER).await;
-    let bank = Bank::create(&cluster, "bank", 0, SETTINGS).await;
+    let bank = Bank::<S>::usual(&cluster).await;
     let mut adapter = bank.adapter(&cluster, "").await;
     cluster.kill("shard-0").await;
     let meddled = begin_undecided(&cluster, "meddled", add(0, 5)).await;
     bank.until_voted(1).await;
-    let gid: String = bank.rows("SELECT gid FROM pg_prepared_xacts").await[0].get(0);
-    bank.execute(&format!("ROLLBACK PREPARED '{gid}'")).await;
+    let name = &bank.server.prepared().await.unwrap()[0];
+    bank.execute(&format!("{} '{name}'", S::ROLL_BACK_PREPARED)).await;
 
     cluster.restart("shard-0");
     assert_eq!(adapter.exit().await.code(), Some(1));
@@ -220,10 +221,10 @@ async fn a_prepared_transaction_that_a_dump_left_out_is_not_taken_for_another_wi
     assert!(!cluster.client().get_transaction("left-out").await.unwrap().applied);
 }
 
-#[tokio::test]
-async fn a_second_loss_just_after_an_accepted_one_is_noticed() {
+on_both!(a_second_loss_just_after_an_accepted_one_is_noticed);
+async fn a_second_loss_just_after_an_accepted_one_is_noticed<S: Dialect>() {
     let cluster = Cluster::start(SMALL_CLUSTER).await;
-    let mut bank = Bank::create(&cluster, "bank", 0, SETTINGS).await;
+    let mut bank = Bank::<S>::usual(&cluster).await;
     let mut adapter = bank.adapter(&cluster, "").await;
     // It keeps the floor from passing what is lost.
     cluster.kill("shard-0").await;
@@ -245,10 +246,10 @@ async fn a_second_loss_just_after_an_accepted_one_is_noticed() {
     }
 }
 
-#[tokio::test]
-async fn a_second_loss_is_noticed_although_all_it_took_was_a_commit_that_finished_late() {
+on_both!(a_second_loss_is_noticed_although_all_it_took_was_a_commit_that_finished_late);
+async fn a_second_loss_is_noticed_although_all_it_took_was_a_commit_that_finished_late<S: Dialect>() {
     let mut cluster = Cluster::start(SMALL_CLUSTER).await;
-    let mut bank = Bank::create(&cluster, "bank", 0, SETTINGS).await;
+    let mut bank = Bank::<S>::usual(&cluster).await;
     drop(bank.adapter(&cluster, "--mode reserve").await);
     bank.back_up().await;
     let adapter = bank.adapter(&cluster, "--mode reserve").await;
@@ -275,10 +276,10 @@ async fn a_second_loss_is_noticed_although_all_it_took_was_a_commit_that_finishe
     run(bank.command(&cluster, "--mode reserve")).await.complains(1, &["quarantined"]);
 }
 
-#[tokio::test]
-async fn a_part_whose_decision_was_lost_is_released_although_no_more_work_comes() {
+on_both!(a_part_whose_decision_was_lost_is_released_although_no_more_work_comes);
+async fn a_part_whose_decision_was_lost_is_released_although_no_more_work_comes<S: Dialect>() {
     let mut cluster = Cluster::start(SMALL_CLUSTER).await;
-    let mut bank = Bank::create(&cluster, "bank", 0, SETTINGS).await;
+    let mut bank = Bank::<S>::usual(&cluster).await;
     let adapter = bank.adapter(&cluster, "").await;
     cluster.kill("shard-0").await;
     let open = begin_undecided(&cluster, "open", add(0, 1)).await;

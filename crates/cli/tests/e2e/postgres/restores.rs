@@ -26,13 +26,7 @@ async fn load(client: Client, seed: u64) -> Vec<(String, Sides)> {
     }
 }
 
-impl Bank {
-    /// What each transfer has left in `entries`.
-    async fn steps(&self) -> BTreeMap<String, String> {
-        let rows = self.rows("SELECT tag, string_agg(step, ' ' ORDER BY step DESC) FROM entries GROUP BY tag").await;
-        rows.iter().map(|row| (row.get(0), row.get(1))).collect()
-    }
-
+impl<S: Dialect> Bank<S> {
     async fn until_further(&self, by: i64) {
         let goal = self.count("entries").await + by;
         until("the load goes on", async || self.count("entries").await >= goal).await;
@@ -57,9 +51,9 @@ async fn until_finished(cluster: &Cluster) {
     cluster.until_status("replica-1", "has finished everything", |status| status.open_transactions == 0).await;
 }
 
-async fn survives_a_restore(mode: &str, steps_of_a_commit: &str, steps_of_an_abort: &[&str]) {
+async fn survives_a_restore<S: Dialect>(mode: &str, steps_of_a_commit: &str, steps_of_an_abort: &[&str]) {
     let mut cluster = Cluster::start("--replicas 3 --shards 0 --workers 0").await;
-    let mut banks = two_banks(&cluster).await;
+    let mut banks = two_banks::<S>(&cluster).await;
     let options = format!("--mode {mode} --connections 8 --lock-timeout 20s");
     let mut adapters = [banks[0].adapter(&cluster, &options).await, banks[1].adapter(&cluster, &options).await];
     let client = cluster.client().deadline(Duration::from_secs(10)).retry_for(Duration::from_secs(1));
@@ -110,20 +104,19 @@ async fn survives_a_restore(mode: &str, steps_of_a_commit: &str, steps_of_an_abo
             balances[account as usize] += if is_committed { amount } else { 0 };
         }
         assert_eq!(steps, BTreeMap::new(), "nobody asked for these");
-        let found = bank.rows("SELECT balance FROM accounts ORDER BY id").await;
-        assert_eq!(Vec::from_iter(found.iter().map(|row| row.get::<_, i64>(0))), balances);
+        assert_eq!(bank.numbers("SELECT balance FROM accounts ORDER BY id").await, balances);
         bank.assert_holds_nothing().await;
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn prepared_mode_survives_a_restore_under_load() {
-    survives_a_restore("prepared", "add", &[""]).await;
+on_both!(prepared_mode_survives_a_restore_under_load);
+async fn prepared_mode_survives_a_restore_under_load<S: Dialect>() {
+    survives_a_restore::<S>("prepared", "add", &[""]).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn reserve_mode_survives_a_restore_under_load() {
-    survives_a_restore("reserve", "try confirm", &["", "try cancel"]).await;
+on_both!(reserve_mode_survives_a_restore_under_load);
+async fn reserve_mode_survives_a_restore_under_load<S: Dialect>() {
+    survives_a_restore::<S>("reserve", "try confirm", &["", "try cancel"]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -17,8 +17,8 @@ pub fn transfer(key: &str, sides: Sides) -> TransactionSpec {
     })
 }
 
-pub async fn two_banks(cluster: &Cluster) -> [Bank; 2] {
-    // Fewer prepared transactions than clients, so that parts are waiting for those when a fault comes.
-    let settings = "max_prepared_transactions = 32";
-    [Bank::create(cluster, NAMES[0], 0, settings).await, Bank::create(cluster, NAMES[1], 1, settings).await]
+pub async fn two_banks<S: Dialect>(cluster: &Cluster) -> [Bank<S>; 2] {
+    let bank =
+        |nth: u16| Bank::with_settings(cluster, NAMES[usize::from(nth)], nth, S::SETTINGS_UNDER_LOAD[usize::from(nth)]);
+    [bank(0).await, bank(1).await]
 }

@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use gavel_postgres_rig::Server;
+use gavel_postgres_rig::Database;
 use gavel_sdk::{Client, Connection, TransactionSpec, TransactionState, TransactionWait};
 
 use super::{
@@ -28,7 +28,13 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    pub async fn start(gavel: &Path, out: &Path, servers: &[Server; 2], mode: &str, connections: u32) -> Result<Self> {
+    pub async fn start<S: Database>(
+        gavel: &Path,
+        out: &Path,
+        servers: &[S; 2],
+        mode: &str,
+        connections: u32,
+    ) -> Result<Self> {
         let port = free_ports(2 * REPLICAS)?;
         let endpoints = Vec::from_iter((port..port + REPLICAS).map(|port| format!("127.0.0.1:{port}")));
         let (data, mut processes) = (out.join(format!("cluster-{}", gavel_sdk::new_key())), Vec::new());
@@ -42,7 +48,7 @@ impl Cluster {
         processes.push(start_until(dev, &out.join("dev.log"), "Ctrl-C").await?);
         for (name, server) in SHARDS.into_iter().zip(servers) {
             let options = format!("--schema api --mode {mode} --connections {connections} --lock-timeout 10s");
-            let adapter = command(format!("shard postgres --name {name} --url {} {options}", server.url("postgres")));
+            let adapter = command(format!("shard {} --name {name} --url {} {options}", S::KIND, server.first_url()));
             processes.push(start_until(adapter, &out.join(name).with_extension("log"), "serving from").await?);
         }
         Ok(Self { client: Client::new(Connection::open(endpoints)?), processes, data })
@@ -72,7 +78,7 @@ async fn start_until(command: Command, log: &Path, ready: &str) -> Result<Proces
 }
 
 impl Teller for Client {
-    async fn transfer(&self, transfer: Transfer) -> Result<()> {
+    async fn transfer(&mut self, transfer: Transfer) -> Result<()> {
         let spec = SHARDS.into_iter().zip(transfer).fold(TransactionSpec::default(), |spec, (shard, (row, amount))| {
             let args = format!(r#"{{"account":{row},"amount":{amount}}}"#);
             spec.part(shard, format!(r#"{{"function":"add","args":{args},"keys":["{row}"]}}"#))

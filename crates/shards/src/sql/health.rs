@@ -38,46 +38,46 @@ impl Health {
     }
 
     /// A checkpoint has been saved under an open session.
-    pub(super) fn note_saved(&self, position: u64) {
+    pub(crate) fn note_saved(&self, position: u64) {
         self.note_serving();
         self.set(POSITION, position as f64);
     }
 
-    pub(super) fn note_serving(&self) {
+    pub(crate) fn note_serving(&self) {
         self.readings().answered_at = Some(Instant::now());
     }
 
-    pub(super) fn set(&self, series: &'static str, value: f64) {
+    pub(crate) fn set(&self, series: &'static str, value: f64) {
         self.readings().series.insert(series, value);
     }
 
-    pub(super) fn note_answer(&self) {
+    pub(crate) fn note_answer(&self) {
         if let Some(at) = &mut self.readings().answered_at {
             *at = Instant::now();
         }
     }
 
-    pub(super) fn note_failure(&self) {
+    pub(crate) fn note_failure(&self) {
         let mut readings = self.readings();
         readings.answered_at = None;
         readings.failures += 1;
     }
 
     /// `/healthz`, `/readyz` and `/metrics`. They ask for no token, so they show no key, payload or address.
-    pub fn router(self, connection: Connection) -> Router {
+    pub fn router(self, connection: Connection, product: &'static str) -> Router {
         Router::new()
             .route("/healthz", get("ok\n"))
-            .route("/readyz", get(readiness))
+            .route("/readyz", get(move |state| readiness(state, product)))
             .route("/metrics", get(metrics))
             .with_state((self, connection))
     }
 }
 
-async fn readiness(State((health, connection)): State<(Health, Connection)>) -> (StatusCode, &'static str) {
+async fn readiness(State((health, connection)): State<(Health, Connection)>, product: &str) -> (StatusCode, String) {
     match (connection.gateway(), health.readings().has_database()) {
-        (None, _) => (StatusCode::SERVICE_UNAVAILABLE, "it reaches no gateway that is serving\n"),
-        (_, false) => (StatusCode::SERVICE_UNAVAILABLE, "it is not serving from PostgreSQL; see its log\n"),
-        (_, true) => (StatusCode::OK, "ready\n"),
+        (None, _) => (StatusCode::SERVICE_UNAVAILABLE, "it reaches no gateway that is serving\n".into()),
+        (_, false) => (StatusCode::SERVICE_UNAVAILABLE, format!("it is not serving from {product}; see its log\n")),
+        (_, true) => (StatusCode::OK, "ready\n".into()),
     }
 }
 

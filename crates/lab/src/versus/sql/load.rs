@@ -3,11 +3,12 @@
 use std::{fmt, time::Duration};
 
 use anyhow::Result;
-use gavel_postgres_rig::Server;
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use rand_distr::Zipf;
 use serde::Serialize;
 use tokio::{task::JoinSet, time::Instant};
+
+use super::engine::Engine;
 
 const ROWS: u32 = 100_000;
 const SKEW: f64 = 0.99;
@@ -28,7 +29,7 @@ pub type Transfer = [(u32, i64); 2];
 
 pub trait Teller: Send + 'static {
     /// Returns once both servers have committed it.
-    fn transfer(&self, transfer: Transfer) -> impl Future<Output = Result<()>> + Send;
+    fn transfer(&mut self, transfer: Transfer) -> impl Future<Output = Result<()>> + Send;
 }
 
 #[derive(Serialize)]
@@ -48,20 +49,16 @@ impl fmt::Display for Figures {
     }
 }
 
-pub struct Load<'a> {
-    servers: &'a [Server; 2],
+pub struct Load<'a, S> {
+    servers: &'a [S; 2],
     keys: Keys,
     measured: Duration,
 }
 
-impl<'a> Load<'a> {
-    pub async fn prepare(servers: &'a [Server; 2], keys: Keys, measured: Duration) -> Result<Self> {
+impl<'a, S: Engine> Load<'a, S> {
+    pub async fn prepare(servers: &'a [S; 2], keys: Keys, measured: Duration) -> Result<Self> {
         for server in servers {
-            let client = server.connect("postgres").await?;
-            client.batch_execute(include_str!("accounts.sql")).await?;
-            client.batch_execute(&format!("INSERT INTO api.accounts SELECT generate_series(0, {ROWS} - 1)")).await?;
-            client.batch_execute("VACUUM ANALYZE api.accounts").await?;
-            client.batch_execute("CHECKPOINT").await?;
+            server.reset(ROWS).await?;
         }
         Ok(Self { servers, keys, measured })
     }
@@ -70,7 +67,7 @@ impl<'a> Load<'a> {
         let (keys, count, start) = (self.keys, tellers.len() as u32, Instant::now() + self.measured / 4);
         let (period, zipf) = (start..start + self.measured, Zipf::new(f64::from(ROWS), SKEW)?);
         let mut clients = JoinSet::new();
-        for (number, teller) in (0..).zip(tellers) {
+        for (number, mut teller) in (0..).zip(tellers) {
             let (period, mut random) = (period.clone(), SmallRng::seed_from_u64(number.into()));
             clients.spawn(async move {
                 let (mut transfers, mut waits) = (Vec::new(), Vec::new());
@@ -110,10 +107,9 @@ impl<'a> Load<'a> {
         for (side, server) in self.servers.iter().enumerate() {
             let mut balances = vec![0_i64; ROWS as usize];
             transfers.iter().for_each(|transfer| balances[transfer[side].0 as usize] += transfer[side].1);
-            let client = server.connect("postgres").await?;
-            let rows = client.query("SELECT balance, pending FROM api.accounts ORDER BY id", &[]).await?;
-            let right = rows.iter().zip(balances).filter(|(row, due)| (row.get(0), row.get(1)) == (*due, 0_i64));
-            wrong += ROWS as usize - right.count() + client.query("SELECT FROM pg_prepared_xacts", &[]).await?.len();
+            let rows = server.run("SELECT balance, pending FROM api.accounts ORDER BY id").await?;
+            let right = rows.iter().zip(balances).filter(|(row, due)| **row == [&due.to_string(), "0"]);
+            wrong += ROWS as usize - right.count() + server.prepared().await?.len();
         }
         Ok(wrong)
     }

@@ -30,13 +30,18 @@ pub(super) fn give_up_time(vote_within_ms: u64, now: Instant) -> Option<Instant>
 }
 
 impl Book {
+    pub fn with_lock_wait(self, lock_wait: Duration) -> Self {
+        Self { lock_wait, ..self }
+    }
+
     /// Returns how long to wait before [`Book::try_again`], or `None` if the part has had to vote no.
     pub fn conflicted(&mut self, number: u64, conflict: Conflict, reason: String, now: Instant) -> Option<Duration> {
         let may_be_deadlocked = conflict == Conflict::Lock && self.may_be_deadlocked(number, now);
         let part = self.parts.get_mut(&number).expect("a part stays while it runs");
         let most = FIRST_BACKOFF.saturating_mul(2_u32.saturating_pow(part.conflicts)).min(LONGEST_BACKOFF);
         let backoff = most.mul_f64(0.5 + fastrand::f64() / 2.0);
-        let is_too_late = part.give_up_at.is_some_and(|give_up_at| now + backoff >= give_up_at);
+        let wait = if conflict == Conflict::Lock { self.lock_wait } else { Duration::ZERO };
+        let is_too_late = part.give_up_at.is_some_and(|give_up_at| now + backoff + wait >= give_up_at);
         if is_too_late || may_be_deadlocked || part.decision.is_some() {
             self.voted(number, Vote::not_now(reason), None);
             return None;

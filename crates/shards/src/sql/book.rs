@@ -10,7 +10,7 @@ use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     mem,
     sync::Arc,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use gavel_sdk::{
@@ -108,6 +108,8 @@ pub struct Book {
     accept_data_loss: bool,
     /// An accepted loss may have taken deliveries up to this number. Unless the cluster says, it may have taken any.
     written_off: u64,
+    /// How long another try may wait for a lock.
+    lock_wait: Duration,
     /// The numbers of the deliveries that need nothing more. It is every abort's tombstone.
     done: RangeSet<u64>,
     parts: BTreeMap<u64, Part>,
@@ -130,6 +132,7 @@ impl Book {
             mode,
             accept_data_loss,
             written_off: u64::MAX,
+            lock_wait: Duration::ZERO,
             done,
             parts,
             turns,

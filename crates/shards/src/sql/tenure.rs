@@ -23,10 +23,8 @@ use tokio::{
 use super::{
     Error, Health, Settings,
     book::{Book, Checkpoint, Task},
-    database::{Database, Saved},
+    driver::{Blockage, Database, Outcome, Runner, Saved},
     lanes::{Lane, Lanes},
-    locks::Blockage,
-    runner::{Outcome, Runner},
     suspects::Suspects,
     trouble::Trouble,
 };
@@ -41,8 +39,8 @@ const AWAIT_VOTE_FOR: Duration = Duration::from_millis(2);
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 const LOOKS_UNTIL_SLOW: usize = 4;
 
-enum Finished {
-    Task(Runner, Lane, Outcome),
+enum Finished<R> {
+    Task(R, Lane, Outcome),
     Disconnected {
         part: u64,
         error: Error,
@@ -56,11 +54,11 @@ enum Finished {
     },
     Backoff(u64),
     PrepareBackoff(u64),
-    /// With the part that each server process was running when the server was asked.
-    Blockages(Vec<Blockage>, HashMap<i32, u64>),
+    /// With the part that each session was running when the server was asked.
+    Blockages(Vec<Blockage>, HashMap<i64, u64>),
 }
 
-pub struct Tenure<'a> {
+pub struct Tenure<'a, D: Database> {
     /// Those of the last checkpoint.
     pub position: u64,
     pub claim: (u64, u64),
@@ -69,17 +67,17 @@ pub struct Tenure<'a> {
     is_open: bool,
     accept_data_loss: bool,
     health: Option<Health>,
-    database: Arc<Database>,
+    database: Arc<D>,
     book: Book,
     suspects: &'a mut Suspects,
-    idle: Vec<Runner>,
+    idle: Vec<D::Runner>,
     lanes: Lanes,
-    /// The part that each busy runner has, by its server process.
-    busy: HashMap<i32, u64>,
+    /// The part that each busy runner has, by its session.
+    busy: HashMap<i64, u64>,
     /// The newest part at each of the last looks for slow ones, oldest first.
     newest_parts: VecDeque<u64>,
     is_asking_about_locks: bool,
-    running: JoinSet<Result<Finished, Error>>,
+    running: JoinSet<Result<Finished<D::Runner>, Error>>,
     is_saving: bool,
     /// Until when the next checkpoint waits for a vote.
     awaits_vote_until: Option<Instant>,
@@ -88,11 +86,11 @@ pub struct Tenure<'a> {
     owes_inventory: bool,
 }
 
-impl<'a> Tenure<'a> {
+impl<'a, D: Database> Tenure<'a, D> {
     pub fn new(
-        settings: &Settings,
-        database: Database,
-        runners: Vec<Runner>,
+        settings: &Settings<D::Server>,
+        database: D,
+        runners: Vec<D::Runner>,
         saved: Saved,
         suspects: &'a mut Suspects,
     ) -> Self {
@@ -104,7 +102,8 @@ impl<'a> Tenure<'a> {
             accept_data_loss: settings.accept_data_loss,
             health: settings.health.clone(),
             database: Arc::new(database),
-            book: Book::new(settings.mode, settings.accept_data_loss, saved.done, saved.votes),
+            book: Book::new(settings.mode, settings.accept_data_loss, saved.done, saved.votes)
+                .with_lock_wait(D::SHORTEST_LOCK_WAIT),
             suspects,
             lanes: Lanes::new(runners.len()),
             idle: runners,
@@ -188,17 +187,17 @@ impl<'a> Tenure<'a> {
             match (lane, self.suspects.sentence(part)) {
                 (Lane::Prepare, Some(_)) => {
                     self.lanes.end(lane);
-                    let vote = Vote::no("the shard lost its connection each time it ran this; see PostgreSQL's log");
+                    let vote = Vote::no("the shard lost its connection each time it ran this; see the database's log");
                     self.book.voted(part, vote, None);
                 }
                 (Lane::Decision, Some(delay)) => {
                     self.lanes.end(lane);
-                    tracing::error!(part, "a decision keeps ending its connection; see PostgreSQL's log");
+                    tracing::error!(part, "a decision keeps ending its connection; see the database's log");
                     self.retry_after(part, delay);
                 }
                 _ => {
                     let mut runner = self.idle.pop().expect("one is idle");
-                    self.busy.insert(runner.pid(), part);
+                    self.busy.insert(runner.session(), part);
                     self.running.spawn(async move {
                         Ok(match runner.run(task).await {
                             Ok(outcome) => Finished::Task(runner, lane, outcome),
@@ -220,8 +219,8 @@ impl<'a> Tenure<'a> {
     fn next_task(&mut self) -> Option<(Lane, Task)> {
         self.lanes.start(|lane| match lane {
             Lane::Decision => self.book.next_to_settle(),
-            Lane::Prepare => self.book.next_to_prepare(self.database.most_prepared),
-            Lane::Retry => self.book.next_to_retry(self.database.most_prepared),
+            Lane::Prepare => self.book.next_to_prepare(self.database.most_prepared()),
+            Lane::Retry => self.book.next_to_retry(self.database.most_prepared()),
         })
     }
 
@@ -252,11 +251,11 @@ impl<'a> Tenure<'a> {
         self.lanes.is_running(Lane::Prepare) && now < *self.awaits_vote_until.get_or_insert(now + AWAIT_VOTE_FOR)
     }
 
-    fn finish(&mut self, finished: Finished, feed: &mut Feed) -> Result<(), Error> {
+    fn finish(&mut self, finished: Finished<D::Runner>, feed: &mut Feed) -> Result<(), Error> {
         match finished {
             Finished::Task(runner, lane, outcome) => {
                 self.lanes.end(lane);
-                self.busy.remove(&runner.pid());
+                self.busy.remove(&runner.session());
                 self.idle.push(runner);
                 self.note(outcome)?;
             }

@@ -1,10 +1,11 @@
-//! `gavel-lab versus postgres`: what Gavel costs, against a client that drives two-phase commit by itself.
+//! `gavel-lab versus postgres` and `versus mysql`: what Gavel costs, against a client that drives two-phase commit by itself.
 //!
 //! A transaction moves an amount between a row on one server and a row on another. `load` sends them and checks every
 //! row afterwards; `direct` and `coordinated` are the two ways to carry one out. The sides take turns on the same servers.
 
 mod coordinated;
 mod direct;
+mod engine;
 mod load;
 
 use std::{
@@ -16,26 +17,19 @@ use std::{
 
 use anyhow::{Context, Result};
 use clap::ValueEnum;
-use gavel_postgres_rig::Server;
 use serde::Serialize;
 
 use self::{
     coordinated::Cluster,
     direct::Direct,
+    engine::Engine,
     load::{Figures, Keys, Load},
 };
 use crate::rig::layout::gavel_program;
 
-/// Syncing stays on, as it is by default.
-const SETTINGS: &str = "
-max_connections = 600
-max_prepared_transactions = 4096
-shared_buffers = 512MB
-max_wal_size = 1GB";
-
 #[derive(clap::Args, Serialize)]
 pub struct Args {
-    /// Where to put report.json and Gavel's data. PostgreSQL's is in the temporary directory; set TMPDIR to move it
+    /// Where to put report.json and Gavel's data. The servers' is in the temporary directory; set TMPDIR to move it
     #[arg(long)]
     out: PathBuf,
     /// Gavel's server [default: the gavel beside this program]
@@ -84,9 +78,9 @@ struct Trial {
 
 /// Returns whether every row was right after every trial, whichever side was faster.
 #[tokio::main]
-pub async fn run(args: Args) -> Result<bool> {
+pub async fn run<S: Engine>(args: Args) -> Result<bool> {
     fs::create_dir_all(&args.out).with_context(|| format!("cannot create {}", args.out.display()))?;
-    let servers = [Server::create(free_ports(1)?, SETTINGS).await?, Server::create(free_ports(1)?, SETTINGS).await?];
+    let servers = [S::create(free_ports(1)?, S::SETTINGS).await?, S::create(free_ports(1)?, S::SETTINGS).await?];
     let mut trials = Vec::new();
     for &keys in &args.keys {
         for &side in args.sides.iter().cycle().take(args.sides.len() * args.rounds as usize) {
@@ -104,7 +98,7 @@ pub async fn run(args: Args) -> Result<bool> {
     Ok(passed)
 }
 
-async fn measure(args: &Args, servers: &[Server; 2], keys: Keys, side: Side) -> Result<Figures> {
+async fn measure<S: Engine>(args: &Args, servers: &[S; 2], keys: Keys, side: Side) -> Result<Figures> {
     let load = Load::prepare(servers, keys, Duration::try_from_secs_f64(args.seconds)?).await?;
     let mode = match side {
         Side::Prepared => "prepared",
