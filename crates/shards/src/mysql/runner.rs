@@ -92,7 +92,11 @@ impl Runner {
         };
         // A prepared transaction must leave its connection free. MariaDB does that only as it would to replay a log.
         let detach = if is_mariadb { "pseudo_slave_mode" } else { "xa_detach_on_prepare" };
-        session.run(&format!("SET {detach} = 1, lock_wait_timeout = {lock_seconds}")).await?;
+        // In MySQL it is on by default, and setting it needs a privilege.
+        if !session.one::<bool>(&format!("SELECT @@{detach} + 0")).await? {
+            session.run(&format!("SET {detach} = 1")).await?;
+        }
+        session.run(&format!("SET lock_wait_timeout = {lock_seconds}")).await?;
         Ok(Self {
             session,
             address,

@@ -29,8 +29,8 @@ async fn a_bad_call_is_refused_with_the_reason_and_no_payload_is_sql() {
             "fails_late",
             "BEGIN UPDATE shop.accounts SET balance = 0; SELECT 1; SIGNAL SQLSTATE '45000' SET MESSAGE_TEXT = 'late'; END",
         ),
-        ("hangs", "LOOP SET @slept = SLEEP(0.05); END LOOP"),
-        // In MariaDB, DO swallows a cancellation.
+        ("hangs", "LOOP SET @busy = 1; END LOOP"),
+        // MariaDB's DO swallows a cancellation, and so does MySQL's SLEEP.
         ("resists", "LOOP DO SLEEP(0.05); END LOOP"),
         ("quits", "BEGIN SET @id = CONNECTION_ID(); KILL CONNECTION @id; END"),
         ("digits", "BEGIN SELECT 'noise'; SET @gavel_result = REPEAT('7', JSON_VALUE(args, '$.n')); END"),
