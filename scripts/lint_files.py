@@ -15,6 +15,8 @@ BY_SUFFIX = {".py": "python", ".sh": "shell", ".bash": "shell", ".c": "c", ".go"
 WITHOUT_A_LINTER = {".mjs", ".cjs", ".jsx", ".ts", ".tsx", ".java", ".kt", ".rb", ".pl", ".cc", ".cpp", ".lua"}
 # sdk/lint checks the Python in these, types and all.
 CHECKED_BY_SDK_LINT = ("sdk/python/src/", "sdk/conformance/", "examples/")
+# It checks the TypeScript here too.
+TYPESCRIPT_SDK = "sdk/typescript"
 TEST_FOLDERS = {"tests", "cases", "incidents"}
 # It is run for each top folder, since two may have modules of one name. New modules may call older, untyped ones.
 MYPY = ["mypy", "--strict", "--allow-untyped-calls", "--no-warn-return-any", "--follow-imports=silent"]
@@ -28,6 +30,8 @@ TYPED = "// @ts-check"
 
 
 def language(path: Path) -> str | None:
+    if path.suffix == ".ts" and path.is_relative_to(TYPESCRIPT_SDK):
+        return "typescript"
     if path.suffix:
         return "unlinted" if path.suffix in WITHOUT_A_LINTER else BY_SUFFIX.get(path.suffix)
     first_line = path.read_bytes().partition(b"\n")[0]

@@ -14,7 +14,7 @@ from rig import BUILT, ROOT, Cluster
 BLOCK = re.compile(r"^```(\w*)\n(.*?)^```$", re.MULTILINE | re.DOTALL)
 
 
-@pytest.mark.parametrize("language", ["python", "go"])
+@pytest.mark.parametrize("language", ["python", "go", "typescript"])
 def test_the_guide_is_true(language: str, cluster: Cluster, tmp_path: Path) -> None:
     blocks = BLOCK.findall((ROOT / f"docs/{language}.md").read_text())
     first_worker = next(text for kind, text in blocks if kind == language)

@@ -15,6 +15,7 @@ AGENTS = {
     "go": [str(ROOT / "target/sdk-tools/go-agent")],
     "python-blocking": [sys.executable, str(ROOT / "sdk/conformance/agents/python.py"), "blocking"],
     "python-asyncio": [sys.executable, str(ROOT / "sdk/conformance/agents/python.py"), "asyncio"],
+    "typescript": ["node", str(ROOT / "sdk/typescript/dist/conformance/agent.js")],
 }
 WITH_SHARDS = ["rust", "go"]
 

@@ -1,0 +1,168 @@
+/** Sends a call until it has an answer, and never passes an unknown outcome off as a refusal. */
+
+import { randomUUID } from "node:crypto";
+import {
+  create,
+  type DescMessage,
+  fromBinary,
+  type MessageInitShape,
+  type MessageShape,
+  toBinary,
+} from "@bufbuild/protobuf";
+import { noteSuccess, takeToken } from "./budget.js";
+import { errorOf, isRetryable, messageOf, OutcomeUnknown, Refused } from "./errors.js";
+import type { Link } from "./link/link.js";
+import type { RequestBody } from "./link/stream.js";
+import * as pb from "./pb.js";
+import { type Deadline, hasPassed, now, onDeadline } from "./time.js";
+import { refuseOthers } from "./wire.js";
+
+/** Longer than the default vote timeout, so that a transaction is seen through. */
+const DEFAULT_DEADLINE = 40_000;
+const FIRST_BACKOFF = 20;
+const LONGEST_BACKOFF = 1000;
+/** The state so far is asked for this long before the deadline. */
+const ANSWER_MARGIN = 250;
+const LONGEST_WAIT = 2 ** 40;
+const KEYS_REMEMBERED = 65_536;
+
+export interface CallOptions {
+  /** How long to keep trying and waiting. By default it is the client's. */
+  deadlineMs?: number;
+  /** Gives the call up early. It then fails with `Refused` or `OutcomeUnknown`, as at its deadline. */
+  signal?: AbortSignal;
+}
+
+export interface Call<T> {
+  /** The transaction or job that it is about. The two kinds have separate sets of keys. */
+  subject?: { kind: "job" | "transaction"; key: string };
+  isRead: boolean;
+  /** The key was made for this very call. */
+  isKeyNew?: boolean;
+  request(waitMs: bigint): RequestBody;
+  /** `undefined` for a reply of another kind. */
+  answer(reply: pb.Reply["body"]): T | undefined;
+}
+
+/** Runs code that turns a caller's arguments into a request. */
+export function checked<T>(key: string | undefined, translate: () => T): T {
+  try {
+    return translate();
+  } catch (error) {
+    throw new Refused("invalid", messageOf(error), key);
+  }
+}
+
+export class Caller {
+  /** For each key that has had an unknown outcome, the lineage that it was first sent to. Two generations bound it. */
+  #unanswered = new Map<string, bigint>();
+  #unansweredEarlier = new Map<string, bigint>();
+
+  constructor(
+    private readonly link: Link,
+    private readonly deadlineMs = DEFAULT_DEADLINE,
+  ) {}
+
+  deadline({ deadlineMs = this.deadlineMs, signal, ...others }: CallOptions = {}): Deadline {
+    checked(undefined, () => refuseOthers(others));
+    if (!(deadlineMs >= 0)) throw new Refused("invalid", `deadlineMs cannot be ${deadlineMs}`);
+    return { time: now() + deadlineMs, signal };
+  }
+
+  /** `afterTry` is told when each try has ended. */
+  async send<T>(call: Call<T>, deadline: Deadline, afterTry?: () => void): Promise<T> {
+    const key = call.subject?.key;
+    const backoff = new Backoff(deadline);
+    /** Set once a try has had an unknown outcome: the lineage that it went to. */
+    let doubt: bigint | undefined;
+    for (;;) {
+      let lineage = 0n;
+      const outcome = await this.link.call(deadline, (latest) => {
+        lineage = doubt ?? this.#lineageOf(call) ?? latest;
+        const waitMs = Math.min(Math.max(deadline.time - now() - ANSWER_MARGIN, 0), LONGEST_WAIT);
+        return { lineage, isKeyNew: call.isKeyNew, body: call.request(BigInt(Math.floor(waitMs))) };
+      });
+      afterTry?.();
+
+      if (outcome.reply.case !== "problem") {
+        const answer = call.answer(outcome.reply);
+        if (answer === undefined) throw new OutcomeUnknown("outcome_unknown", "the answer was of the wrong kind", key);
+        noteSuccess();
+        return answer;
+      }
+
+      const problem = outcome.reply.value;
+      if (problem.code === pb.Code.OUTCOME_UNKNOWN) {
+        doubt ??= lineage;
+        this.#noteUnanswered(call, lineage);
+      }
+      if (outcome.isFinal || !isRetryable(problem) || !(await backoff.wait(problem, outcome.wasLost))) {
+        if (doubt === undefined || holdsForEarlierTries(problem, call.isRead)) throw errorOf(problem, key);
+        const detail = `an earlier try may yet take effect; send it again with the same key (${problem.detail})`;
+        throw new OutcomeUnknown("outcome_unknown", detail, key);
+      }
+    }
+  }
+
+  /** Calls one of the service's unary methods on the stream. */
+  async unary<Input extends DescMessage, Output extends DescMessage>(
+    method: { name: string; input: Input; output: Output },
+    input: () => MessageInitShape<Input>,
+    options?: CallOptions,
+  ): Promise<MessageShape<Output>> {
+    const request = checked(undefined, () => toBinary(method.input, create(method.input, input())));
+    const value = { method: method.name, request, idempotencyKey: randomUUID() };
+    const call: Call<MessageShape<Output>> = {
+      isRead: /^(Get|List)/.test(method.name),
+      request: () => ({ case: "unary", value }),
+      answer: (reply) => (reply.case === "unary" ? fromBinary(method.output, reply.value) : undefined),
+    };
+    return this.send(call, this.deadline(options));
+  }
+
+  #lineageOf({ subject }: Call<unknown>): bigint | undefined {
+    const id = subject && `${subject.kind} ${subject.key}`;
+    return id ? (this.#unanswered.get(id) ?? this.#unansweredEarlier.get(id)) : undefined;
+  }
+
+  #noteUnanswered(call: Call<unknown>, lineage: bigint): void {
+    if (call.isRead || !call.subject) return;
+    this.#unanswered.set(`${call.subject.kind} ${call.subject.key}`, this.#lineageOf(call) ?? lineage);
+    if (this.#unanswered.size >= KEYS_REMEMBERED) {
+      this.#unansweredEarlier = this.#unanswered;
+      this.#unanswered = new Map();
+    }
+  }
+}
+
+function holdsForEarlierTries({ code, endsAtReopen }: pb.Problem, isRead: boolean): boolean {
+  if (code === pb.Code.NOT_FOUND) return isRead;
+  if (code === pb.Code.KEY_EXPIRED) return isRead || !endsAtReopen;
+  return [pb.Code.KEY_REUSED, pb.Code.TOO_LARGE, pb.Code.OUTCOME_UNKNOWN].includes(code);
+}
+
+/** The pauses between one call's tries. */
+class Backoff {
+  #next = FIRST_BACKOFF;
+  #hasLostStream = false;
+
+  constructor(private readonly deadline: Deadline) {}
+
+  /** Returns whether to try again. */
+  async wait(problem: pb.Problem, wasLost = false): Promise<boolean> {
+    if (wasLost && !this.#hasLostStream) {
+      this.#hasLostStream = true;
+      return !hasPassed(this.deadline);
+    }
+    for (;;) {
+      const backoff = this.#next;
+      this.#next = Math.min(2 * backoff, LONGEST_BACKOFF);
+      const time = now() + Math.max(backoff * (1 - Math.random() / 2), problem.retryAfterMs * (1 + Math.random() / 2));
+      if (time >= this.deadline.time) return false;
+
+      await new Promise<void>((resolve) => onDeadline({ ...this.deadline, time }, resolve));
+      if (hasPassed(this.deadline)) return false;
+      if (problem.code !== pb.Code.OVERLOADED || takeToken(backoff === LONGEST_BACKOFF)) return true;
+    }
+  }
+}
