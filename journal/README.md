@@ -28,18 +28,21 @@ with `*Superseded` or `*Partly superseded`, and link to what replaced it.
 | [Catching up](decisions/catching-up.md) | current |
 | [Changing the group](decisions/changing-the-group.md) | current |
 | [What it costs to check a request](decisions/checking-a-request.md) | current |
+| [Checking keys, limits and schedules on a real cluster](decisions/checking-job-controls.md) | current |
 | [What clients, shards and workers cost](decisions/client-cost.md) | current |
 | [A restored cluster is closed until it is reopened](decisions/closed-after-a-restore.md) | current |
 | [Congestion control](decisions/congestion-control.md) | current |
 | [In containers, a script founds the cluster, and no pod that serves can](decisions/containers.md) | current |
 | [Three narrower rules for crowds](decisions/crowds-tokens-and-leases.md) | current |
 | [As few event loops as keep up, and fewer hand-offs](decisions/event-loops.md) | current |
+| [Failures by error, and what the console can show of an order](decisions/failures-by-error.md) | current |
 | [Fencing](decisions/fencing.md) | current |
 | [What makes two requests the same](decisions/fingerprints.md) | current |
 | [fjall or RocksDB for the finished keys](decisions/fjall-or-rocksdb.md) | current |
 | [The gateway passes bytes; lanes were built, and lost](decisions/gateway-bytes-and-lanes.md) | current |
 | [Gateways: the first attempt](decisions/gateways-first-attempt.md) | superseded |
 | [Gateways](decisions/gateways.md) | current |
+| [Larger batches under a heavy load, and one unit for each crate](decisions/heavy-loads.md) | current |
 | [How workers end attempts](decisions/how-workers-end-attempts.md) | current |
 | [Ignoring dials](decisions/ignoring-dials.md) | superseded |
 | [Keeping supervisors between attempts](decisions/keeping-supervisors.md) | current |
@@ -47,6 +50,7 @@ with `*Superseded` or `*Partly superseded`, and link to what replaced it.
 | [The lab across machines](decisions/lab-across-machines.md) | current |
 | [The lab: how to record a history that can be believed](decisions/lab-design.md) | current |
 | [Learning addresses](decisions/learning-addresses.md) | partly superseded |
+| [A MySQL shard and a TypeScript SDK were left out of 0.2.0](decisions/left-out-of-0-2-0.md) | current |
 | [Nothing is dropped at the edge](decisions/nothing-is-dropped-at-the-edge.md) | current |
 | [Old and empty disks](decisions/old-disks.md) | current |
 | [One outlier detector, and followers that depose a slow leader](decisions/one-outlier-detector.md) | current |
@@ -54,14 +58,18 @@ with `*Superseded` or `*Partly superseded`, and link to what replaced it.
 | [Opening format 4](decisions/opening-format-4.md) | current |
 | [Operating gateways](decisions/operating-gateways.md) | current |
 | [Order by key, queues' limits and `run_at`](decisions/order-and-limits.md) | current |
+| [An outbox in PostgreSQL](decisions/outbox.md) | current |
 | [Overload](decisions/overload.md) | partly superseded |
+| [Overloads that end, and that do not lower the rate](decisions/overloads-that-end.md) | current |
 | [Pacing the shelf](decisions/pacing-the-shelf.md) | current |
+| [A gateway that moves in vain moves less](decisions/patience-with-homes.md) | current |
 | [The PostgreSQL shard: poolers, silent servers and passing errors](decisions/postgres-connections-and-conflicts.md) | current |
 | [The PostgreSQL shard](decisions/postgres.md) | current |
 | [Python's calls where gRPC cannot run](decisions/python-calls-where-grpc-cannot-run.md) | current |
+| [Raising the cluster version](decisions/raising-the-cluster-version.md) | current |
 | [Remembering what each replica has stored](decisions/remembering-what-each-replica-stored.md) | current |
 | [Stuck transactions, and removing a shard](decisions/removing-a-shard.md) | current |
-| [A retry budget that binds](decisions/retry-budget.md) | current |
+| [A retry budget that binds](decisions/retry-budget.md) | partly superseded |
 | [Running a queue from outside](decisions/running-a-queue-from-outside.md) | current |
 | [Schedules](decisions/schedules.md) | current |
 | [SDKs for Python and Go](decisions/sdks.md) | current |
@@ -93,6 +101,7 @@ with `*Superseded` or `*Partly superseded`, and link to what replaced it.
 | [What a key's shape means](decisions/what-a-keys-shape-means.md) | current |
 | [What becomes of a job](decisions/what-becomes-of-a-job.md) | current |
 | [What surrounds a node cannot stop it](decisions/what-surrounds-a-node-cannot-stop-it.md) | current |
+| [Workers over HTTP](decisions/workers-over-http.md) | current |
 | [Writing the log](decisions/writing-the-log.md) | current |
 | [Keeping traffic within zones](decisions/zones.md) | current |
 
@@ -110,6 +119,7 @@ Measurements and checks, as they came.
 - [Runs for the event loops](runs/event-loops.md)
 - [Failover and capacity against 0.1.0](runs/failover-and-capacity-against-0-1-0.md)
 - [Failover, millisecond by millisecond](runs/failover-timelines.md)
+- [Five replicas on separate machines](runs/five-replicas-on-separate-machines.md)
 - [Fresh seeds after the changes to old disks, restores, shards and jobs](runs/fresh-seeds-after-format-4.md)
 - [The simulator and its planted bugs after the redesign](runs/fresh-seeds-after-the-redesign.md)
 - [Fresh seeds over the old-disk families](runs/fresh-seeds.md)
@@ -117,14 +127,17 @@ Measurements and checks, as they came.
 - [The lab: what it found, and what it got wrong](runs/lab-findings.md)
 - [Merging the fixes for wrong answers](runs/merging-the-fixes.md)
 - [The tests, after the redesign was merged](runs/merging-the-redesign.md)
+- [Mutating consensus before 0.2.0](runs/mutating-consensus-before-0-2-0.md)
 - [Mutation testing of consensus, the key store and the state machine](runs/mutation-testing.md)
 - [Trying the runbooks](runs/operations.md)
 - [The scripts that first showed the bugs](runs/original-scripts.md)
+- [Runs for overloads and heavy loads](runs/overload-and-heavy-loads.md)
 - [Performance before gateways](runs/performance-before-gateways.md)
 - [The promise check after the redesign for speed](runs/promise-check-after-the-redesign.md)
 - [The promise check before the redesign for speed](runs/promise-check-before-the-redesign.md)
 - [Every incident, on the redesign](runs/promise-check-of-every-incident.md)
 - [The outside check on the shelf, the job controls and the new failover](runs/promise-check-of-the-job-queue.md)
+- [The outside check on zones, tokens, missed ticks and a full shelf](runs/promise-check-of-zones-and-tokens.md)
 - [The promise check on 1ceb87d, before the fixes to wrong answers](runs/promise-check-on-1ceb87d.md)
 - [The promise check on the fixes to wrong answers](runs/promise-check-on-the-fixes.md)
 - [Every run of the promise check](runs/promise-check-runs.md)
@@ -140,6 +153,7 @@ Measurements and checks, as they came.
 - [Timing the queues' controls](runs/timing-the-queues-controls.md)
 - [Runs while trimming the hot path](runs/trimming-the-hot-path.md)
 - [Where the redesign spends its time](runs/where-the-redesign-spends-its-time.md)
+- [The wide fleet, a flood, a slow link and the storm](runs/wide-flood-and-storm.md)
 
 ## Reviews
 
@@ -156,7 +170,10 @@ Reviews of the code, and of tests that were changed.
 - [Four changes to the outside check](reviews/changes-to-the-outside-check.md)
 - [Checking the gateways from outside](reviews/checking-gateways.md)
 - [Review of the succession, the server's threads, zones, and the rules for crowds](reviews/elections-threads-and-zones.md)
+- [Holes in the archive, ripening pages and the order of due jobs](reviews/holes-in-the-archive-and-ripening-pages.md)
+- [Review of workers over HTTP](reviews/http-workers.md)
 - [Review of the fixes for old disks, and of the upgrade from format 4](reviews/old-disks-and-the-upgrade.md)
+- [Review of the outbox](reviews/outbox.md)
 - [Checking the promises from outside](reviews/release-check.md)
 - [A review of restores, reopening and keys](reviews/reopen.md)
 - [A review of bounded entries](reviews/review-of-bounded-entries.md)
@@ -188,9 +205,11 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [A caller that alone could reach a gateway heard no news of it](bugs/a-caller-that-alone-can-reach-a-gateway.md)
 - [A Python worker started jobs that had been cancelled seconds before](bugs/a-cancelled-python-job-starts.md)
 - [A command waited for a stalled replica until its timeout](bugs/a-command-stays-with-a-stalled-replica.md)
+- [A crowd passed the limit on embedded streams](bugs/a-crowd-passed-the-limit.md)
 - [A gateway that was cut off passed for congested](bugs/a-cut-passes-for-congestion.md)
 - [A dead run's claim unseated a sound replica](bugs/a-dead-claim-unseats-a-sound-replica.md)
 - [A slow download held up a Python worker's heartbeats](bugs/a-download-held-up-heartbeats.md)
+- [A due job was overtaken within its concurrency key](bugs/a-due-job-was-overtaken.md)
 - [A worker's flood of reports stopped its replica from serving](bugs/a-flood-of-reports.md)
 - [Sorting the admission queue made a flood take more memory](bugs/a-flood-took-more-memory.md)
 - [A transaction named the shard that had taken a forgotten one's place](bugs/a-forgotten-shards-name.md)
@@ -207,6 +226,7 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [A short lease ran out before a failed gateway was left](bugs/a-short-lease-and-a-silent-gateway.md)
 - [A silent stream hid the only gateway that served](bugs/a-silent-stream-hides-its-gateway.md)
 - [A snapshot that was ahead of the simulator's keys](bugs/a-snapshot-ahead-of-the-simulators-keys.md)
+- [The wide fleet collapsed on a full machine](bugs/a-starved-gateway-kept-to-one-loop.md)
 - [A starved replica sat on its workers' heartbeats](bugs/a-starved-replica-sat-on-heartbeats.md)
 - [A test's listener outlived its test step, now and then](bugs/a-test-keeps-a-port.md)
 - [A test killed a restored cluster's newcomer before it had its vote](bugs/a-test-killed-a-newcomer-before-its-vote.md)

@@ -1,0 +1,10 @@
+# A MySQL shard and a TypeScript SDK were left out of 0.2.0
+
+Both were built, and are in the history. Neither was reviewed by somebody who had not written it, and neither is in the product.
+
+| | commit | what it still needs |
+| --- | --- | --- |
+| `gavel shard mysql`, over XA, with what it shares with PostgreSQL above a driver trait | a3d366b5 | a review and the whole of CI. It moves the PostgreSQL shard's ledger, checkpoints and retries, so a mistake could lose the work of today's users |
+| `sdk/typescript`, for clients and workers | e375e66c | [the new retry budget](overloads-that-end.md), and `Hello.is_newcomer` and `Problem.holds_everywhere`; then the conformance suite and a review. It also has mends to `docs/protocol.md` |
+
+They were merged with `git merge -s ours`, so take them up with `git cherry-pick`. Meanwhile Node.js can use [HTTP](../../docs/http-workers.md), for workers too.
