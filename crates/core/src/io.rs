@@ -162,6 +162,8 @@ pub struct PeerReport {
     pub is_crowded: bool,
     /// Some gateway's streams have just lost their way to it.
     pub has_lost_streams: bool,
+    /// How long the oldest committed entry has waited to be applied there, if it serves any stream.
+    pub apply_delay: Duration,
     /// How many streams its embedded gateway has, if that could take more.
     pub embedded_streams: Option<u32>,
     /// The newest cluster version that it supports.

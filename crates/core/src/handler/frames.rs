@@ -206,8 +206,9 @@ impl Handler {
     }
 
     fn take_status(&mut self) -> Option<LinkStatus> {
+        let window_bytes = self.window_bytes().unbounded_shr(self.advice.window_halvings);
         // Each may have as much as is still free, as switches share their buffers (Choudhury and Hahne, 1998).
-        let free_bytes = self.window_bytes().saturating_sub(self.others.unsaved_bytes + self.calls.unsaved_bytes());
+        let free_bytes = window_bytes.saturating_sub(self.others.unsaved_bytes + self.calls.unsaved_bytes());
         let gateway = self.frames.gateway.as_mut()?;
         let (advice, lineage) = (&self.advice, self.view.lineage);
         gateway.told = Some((self.service.clone(), advice.leadership, lineage));

@@ -2,11 +2,12 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use super::Replica;
+use super::{Replica, reports::in_touch};
 use crate::{
     Index,
     mail::{ApplierToReplica, Progress, ReplicaToApplier},
     state::Image,
+    tuning::{APPLY_DELAY_TARGET, BUSY_APPLIER_SHARE, HALVE_WINDOW_EVERY},
 };
 
 /// The applier is given this much at a time. The rest waits in consensus, which takes no more of the log beyond a limit.
@@ -14,19 +15,53 @@ const HANDED_BYTES: usize = 16 << 20;
 /// An applier that has had entries for this long without applying any is given no more, and consensus counts that
 /// time as a stalled disk's.
 const STUCK_AFTER: Duration = Duration::from_millis(100);
+/// How busy the applier is, is judged from about this many heartbeats.
+const BUSY_SAMPLES: f64 = 24.0;
+
+/// An entry that the applier has, and has not reported.
+struct Handed {
+    index: Index,
+    bytes: usize,
+    at: Duration,
+}
 
 #[derive(Default)]
 pub(super) struct Applying {
-    /// The index and the bytes of each entry that the applier has, and has not reported.
-    handed: VecDeque<(Index, usize)>,
+    handed: VecDeque<Handed>,
     handed_bytes: usize,
+    /// At how many of the latest heartbeats it had any.
+    busy_share: f64,
     /// When the applier last reported progress, or had nothing to do.
     moved_at: Duration,
     /// The last entry of the latest snapshot that it was told to install.
     installed: Index,
 }
 
+impl Applying {
+    /// Is called once for each heartbeat, with the longest delay of any home.
+    ///
+    /// A window frees as its own replica applies. So left alone, the quickest replica sets the rate of the log, a slower
+    /// one never catches up, and every transaction with a shard there stays open. See `journal/decisions/overload.md`.
+    fn window_halvings(&mut self, longest_delay: Duration) -> u32 {
+        self.busy_share += (f64::from(!self.handed.is_empty()) - self.busy_share) / BUSY_SAMPLES;
+        let halvings = longest_delay.saturating_sub(APPLY_DELAY_TARGET).div_duration_f64(HALVE_WINDOW_EVERY).ceil();
+        if self.busy_share < BUSY_APPLIER_SHARE { 0 } else { halvings as u32 }
+    }
+}
+
 impl Replica {
+    /// See [`PeerReport`](crate::PeerReport).
+    pub(super) fn apply_delay(&self) -> Duration {
+        let oldest = self.applying.handed.front().filter(|_| self.intake.is_open() && self.gateways.streams() > 0);
+        oldest.map_or(Duration::ZERO, |oldest| self.uptime - oldest.at)
+    }
+
+    pub(super) fn review_window(&mut self) -> u32 {
+        let delays = in_touch(&self.reports, &self.consensus).map(|(_, report)| report.apply_delay);
+        let longest = delays.fold(self.apply_delay(), Duration::max);
+        self.applying.window_halvings(longest)
+    }
+
     pub(super) fn hand_over_entries(&mut self) {
         let applying = &mut self.applying;
         if applying.handed.is_empty() {
@@ -37,7 +72,7 @@ impl Replica {
             && let Some(entry) = self.consensus.next_committed()
             && self.versions.admit(&entry, self.settings.newest_version)
         {
-            applying.handed.push_back((entry.position.index, entry.bytes()));
+            applying.handed.push_back(Handed { index: entry.position.index, bytes: entry.bytes(), at: self.uptime });
             applying.handed_bytes += entry.bytes();
             self.intake.to_applier.push(ReplicaToApplier::Entry(entry, self.now.monotonic));
         }
@@ -74,8 +109,8 @@ impl Replica {
     fn take_progress(&mut self, Progress { view, at, cost_bytes, parcel, successor }: Progress) {
         assert!(view.applied > self.view.applied, "the state only moves forward");
         self.intake.outbox.note_applied(parcel, view.epoch > self.view.epoch, self.uptime);
-        while let Some((_, bytes)) = self.applying.handed.pop_front_if(|(index, _)| *index <= view.applied) {
-            self.applying.handed_bytes -= bytes;
+        while let Some(applied) = self.applying.handed.pop_front_if(|entry| entry.index <= view.applied) {
+            self.applying.handed_bytes -= applied.bytes;
         }
         self.applying.moved_at = self.uptime;
         if view.time != self.log_time.0 {
