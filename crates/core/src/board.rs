@@ -48,8 +48,8 @@ pub struct Advice {
     pub(crate) network_delay: Option<Duration>,
     /// The least time that the network adds to a commit.
     pub(crate) commit_distance: Duration,
-    /// How many times the window for calls is halved, because the log is outrunning a home's applier.
-    pub(crate) window_halvings: u32,
+    /// The share of the window for calls that is withheld, because the log is outrunning a home's applier.
+    pub(crate) withheld_share: f64,
     pub(crate) was_found_slow: bool,
     pub(crate) outliers: Vec<GatewayId>,
     /// The gateways that should pass on streams, each with the address to pass them to.

@@ -45,11 +45,9 @@ pub(crate) const WINDOW_DISTANCES: u32 = 4;
 pub(crate) const WINDOW_GROWTH: usize = 8;
 pub(crate) const LARGEST_GROWN_WINDOW: usize = 32 << 20;
 
-/// Entries may wait this long for any home's applier. Beyond that, the window halves with each [`HALVE_WINDOW_EVERY`],
-/// so that an overload waits at the gateways, which can refuse it. Metric: `gavel_stage_seconds_bucket{stage="apply"}`.
-pub(crate) const APPLY_DELAY_TARGET: Duration = Duration::from_millis(10);
-/// A shorter span would make the rate swing, since a home's delay is known only from its last heartbeat.
-pub(crate) const HALVE_WINDOW_EVERY: Duration = Duration::from_millis(10);
+/// The window narrows until entries wait no longer than this for any home's applier, so that an overload waits at the
+/// gateways, which can refuse it. Metric: `gavel_stage_seconds_bucket{stage="apply"}`.
+pub(crate) const APPLY_DELAY_TARGET: Duration = Duration::from_millis(25);
 /// A replica whose own applier is less busy than this ignores those delays. The home that lags is then at fault, not the load.
 pub(crate) const BUSY_APPLIER_SHARE: f64 = 0.6;
 

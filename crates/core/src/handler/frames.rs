@@ -206,7 +206,7 @@ impl Handler {
     }
 
     fn take_status(&mut self) -> Option<LinkStatus> {
-        let window_bytes = self.window_bytes().unbounded_shr(self.advice.window_halvings);
+        let window_bytes = (self.window_bytes() as f64 * (1.0 - self.advice.withheld_share)) as usize;
         // Each may have as much as is still free, as switches share their buffers (Choudhury and Hahne, 1998).
         let free_bytes = window_bytes.saturating_sub(self.others.unsaved_bytes + self.calls.unsaved_bytes());
         let gateway = self.frames.gateway.as_mut()?;

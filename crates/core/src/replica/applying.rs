@@ -2,12 +2,11 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use super::{Replica, reports::in_touch};
+use super::{Replica, reports::in_touch, throttle::Throttle};
 use crate::{
     Index,
     mail::{ApplierToReplica, Progress, ReplicaToApplier},
     state::Image,
-    tuning::{APPLY_DELAY_TARGET, BUSY_APPLIER_SHARE, HALVE_WINDOW_EVERY},
 };
 
 /// The applier is given this much at a time. The rest waits in consensus, which takes no more of the log beyond a limit.
@@ -15,8 +14,6 @@ const HANDED_BYTES: usize = 16 << 20;
 /// An applier that has had entries for this long without applying any is given no more, and consensus counts that
 /// time as a stalled disk's.
 const STUCK_AFTER: Duration = Duration::from_millis(100);
-/// How busy the applier is, is judged from about this many heartbeats.
-const BUSY_SAMPLES: f64 = 24.0;
 
 /// An entry that the applier has, and has not reported.
 struct Handed {
@@ -29,24 +26,11 @@ struct Handed {
 pub(super) struct Applying {
     handed: VecDeque<Handed>,
     handed_bytes: usize,
-    /// At how many of the latest heartbeats it had any.
-    busy_share: f64,
+    throttle: Throttle,
     /// When the applier last reported progress, or had nothing to do.
     moved_at: Duration,
     /// The last entry of the latest snapshot that it was told to install.
     installed: Index,
-}
-
-impl Applying {
-    /// Is called once for each heartbeat, with the longest delay of any home.
-    ///
-    /// A window frees as its own replica applies. So left alone, the quickest replica sets the rate of the log, a slower
-    /// one never catches up, and every transaction with a shard there stays open. See `journal/decisions/overload.md`.
-    fn window_halvings(&mut self, longest_delay: Duration) -> u32 {
-        self.busy_share += (f64::from(!self.handed.is_empty()) - self.busy_share) / BUSY_SAMPLES;
-        let halvings = longest_delay.saturating_sub(APPLY_DELAY_TARGET).div_duration_f64(HALVE_WINDOW_EVERY).ceil();
-        if self.busy_share < BUSY_APPLIER_SHARE { 0 } else { halvings as u32 }
-    }
 }
 
 impl Replica {
@@ -56,10 +40,11 @@ impl Replica {
         oldest.map_or(Duration::ZERO, |oldest| self.uptime - oldest.at)
     }
 
-    pub(super) fn review_window(&mut self) -> u32 {
+    /// Returns the share of the window to withhold until the next heartbeat.
+    pub(super) fn review_window(&mut self) -> f64 {
         let delays = in_touch(&self.reports, &self.consensus).map(|(_, report)| report.apply_delay);
         let longest = delays.fold(self.apply_delay(), Duration::max);
-        self.applying.window_halvings(longest)
+        self.applying.throttle.review(!self.applying.handed.is_empty(), longest)
     }
 
     pub(super) fn hand_over_entries(&mut self) {

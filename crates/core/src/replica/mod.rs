@@ -15,6 +15,7 @@ mod snapshots;
 mod story;
 #[cfg(test)]
 mod tests;
+mod throttle;
 mod versions;
 mod zones;
 
