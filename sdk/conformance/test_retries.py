@@ -72,6 +72,19 @@ def test_all_clients_of_a_process_share_one_budget_with_no_way_round_it(sdk: Sdk
     assert BUDGET < retries <= BUDGET + REFILL_PER_SECOND * (time.monotonic() - began)
 
 
+def test_successes_pay_for_few_retries_that_are_refused_again(sdk: Sdk, proxy: Proxy, name: str) -> None:
+    """With more, refusals take enough of a full cluster's time to keep it overloaded."""
+    refuser = Refuser(proxy, lambda key, earlier: "overloaded" if "stuck" in key else None)
+    client, began = sdk.client(), time.monotonic()
+    enqueue(client, f"{name}-stuck", 200, deadline_ms=60_000)
+    until("the budget is spent", lambda: refuser.count() >= 200 + BUDGET)
+    for turn in range(10):
+        assert outcomes(client, enqueue(client, f"{name}-{turn}", 20)) == {"waiting"}
+        time.sleep(0.2)
+    retries = refuser.count() - 400
+    assert BUDGET + 200 / 8 < retries <= BUDGET + 200 / 4 + REFILL_PER_SECOND * (time.monotonic() - began)
+
+
 def test_an_empty_budget_holds_up_only_retries_after_an_overload(sdk: Sdk, proxy: Proxy, name: str) -> None:
     """The refill alone would take 15 s to let the later calls past any one of these fates, and they have 10."""
     fates = ["no_quorum", "recovering", "outcome_unknown", "shard_unavailable", "conflict"]

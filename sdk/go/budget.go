@@ -8,8 +8,8 @@ import (
 const (
 	// The most retries that can be saved up, and what the budget starts with.
 	budgetCapacity = 64
-	// More than one, so that a backlog of waiting calls clears faster and faster once the overload is over.
-	tokensPerSuccess = 2
+	// What any success earns, and so how many retries may be refused for each.
+	tokensPerSuccess = 0.25
 	// Added whatever happens. Without it, a process whose calls are all waiting would never have another success.
 	tokensPerSecond = 4
 	// What calls that have waited long must leave for newer ones. Otherwise those stuck on one full queue would take all.
@@ -20,16 +20,19 @@ const (
 var processBudget = retryBudget{tokens: budgetCapacity, refilledAt: time.Now()}
 
 // A retryBudget keeps retries from sustaining an overload. It is a token bucket, after gRPC's retry throttling:
-// a retry after Overloaded takes a token, and successes put tokens back.
+// a retry after Overloaded takes a token, and returns it if it succeeds.
 type retryBudget struct {
 	mu         sync.Mutex
 	tokens     float64
 	refilledAt time.Time
 }
 
-func (b *retryBudget) recordSuccess() {
+func (b *retryBudget) recordSuccess(hasToken bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if hasToken {
+		b.tokens++
+	}
 	b.tokens = min(b.tokens+tokensPerSuccess, budgetCapacity)
 }
 

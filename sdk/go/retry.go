@@ -53,13 +53,14 @@ func (c *call) send(ctx context.Context) {
 func finish[T any](ctx context.Context, c *call, answerIn reader[T]) (*T, *Error) {
 	inDoubt := false
 	hasFreeRetry := true
+	wasOverloaded := false
 	backoff := firstBackoff
 	for ; ; c.send(ctx) {
 		problem := c.problem
 		if problem == nil {
 			reply := c.sent.Await(ctx)
 			if answer := answerIn(reply); answer != nil {
-				processBudget.recordSuccess()
+				processBudget.recordSuccess(wasOverloaded)
 				return answer, nil
 			} else if problem = reply.GetProblem(); problem == nil {
 				return nil, &Error{Code: OutcomeUnknown, Detail: "the replica's answer was of the wrong kind", Key: c.key}
@@ -67,6 +68,7 @@ func finish[T any](ctx context.Context, c *call, answerIn reader[T]) (*T, *Error
 		}
 		isUnknown := problem.Code == pb.Code_CODE_OUTCOME_UNKNOWN
 		inDoubt = inDoubt || isUnknown
+		wasOverloaded = wasOverloaded || problem.Code == pb.Code_CODE_OVERLOADED
 		if isUnknown && !c.isRead {
 			c.doubtedIn = c.lineage
 			if !c.isUnary {

@@ -1,8 +1,9 @@
 //! Keeps a process's retries from sustaining an overload: a token bucket, after gRPC's retry throttling (gRFC A6).
 //!
-//! A retry after `overloaded` takes a token, and successes put tokens back. Unlike in gRPC, a call that finds none does
-//! not fail: it backs off as if it had been refused again, until its deadline. No other retry takes a token, so neither
-//! a failover nor a dead shard has anything to do with the budget.
+//! A retry after `overloaded` takes a token, and returns it if it succeeds. So a backlog of waiting calls clears faster
+//! and faster while there is room, and adds few refusals while there is none. Unlike in gRPC, a call that finds no token
+//! does not fail: it backs off as if it had been refused again, until its deadline. No other retry takes a token, so
+//! neither a failover nor a dead shard has anything to do with the budget.
 
 use std::{
     sync::{Arc, LazyLock, Mutex, MutexGuard},
@@ -11,8 +12,8 @@ use std::{
 
 /// The most retries that can be saved up, and what a new budget starts with.
 const CAPACITY: f64 = 64.0;
-/// More than one, so that a backlog of waiting calls clears faster and faster once the overload is over.
-const TOKENS_PER_SUCCESS: f64 = 2.0;
+/// What any success earns, and so how many retries may be refused for each.
+const TOKENS_PER_SUCCESS: f64 = 0.25;
 /// Added whatever happens. Without it, a process whose calls are all waiting would never have another success.
 const TOKENS_PER_SECOND: f64 = 4.0;
 /// What calls that have waited long must leave for newer ones. Otherwise those stuck on one full queue would take all.
@@ -37,8 +38,8 @@ impl RetryBudget {
         SHARED.clone()
     }
 
-    pub(crate) fn record_success(&self) {
-        self.bucket().add(TOKENS_PER_SUCCESS);
+    pub(crate) fn record_success(&self, has_token: bool) {
+        self.bucket().add(TOKENS_PER_SUCCESS + f64::from(has_token));
     }
 
     /// Takes a token for one retry, if there is one.
@@ -89,18 +90,20 @@ mod tests {
         let budget = RetryBudget::default();
         thread::scope(|scope| {
             for _ in 0..4 {
-                scope.spawn(|| (0..100_000).for_each(|_| budget.record_success()));
+                scope.spawn(|| (0..100_000).for_each(|_| budget.record_success(false)));
             }
         });
         assert_eq!(take_all(&budget, Instant::now() + Duration::from_secs(3600)), 64);
     }
 
     #[test]
-    fn an_empty_budget_gains_two_for_a_success_and_four_a_second() {
+    fn an_empty_budget_gains_one_for_four_successes_one_for_a_retry_that_succeeds_and_four_a_second() {
         let budget = RetryBudget::default();
         let now = Instant::now();
         take_all(&budget, now);
-        budget.record_success();
+        (0..7).for_each(|_| budget.record_success(false));
+        assert_eq!(take_all(&budget, now), 1);
+        budget.record_success(true);
         assert_eq!(take_all(&budget, now), 2);
         assert_eq!(take_all(&budget, now + Duration::from_millis(125)), 0);
         assert_eq!(take_all(&budget, now + Duration::from_secs(1)), 4);

@@ -311,7 +311,7 @@ impl<T> Batch<T> {
             Some(reply::Body::Problem(problem)) => self.take_problem(slot, problem, now),
             Some(reply) => {
                 let answer = Some(reply).filter(|reply| call.request.is_answered_by(reply));
-                let answer = answer.inspect(|_| self.client.retry_budget.record_success());
+                let answer = answer.inspect(|_| self.client.retry_budget.record_success(call.retries.was_overloaded));
                 self.finish(slot, answer.ok_or_else(|| unknown("the replica's answer was of the wrong kind")));
             }
         }

@@ -28,6 +28,8 @@ pub(super) struct Retries {
     tried_at: Instant,
     backoff: Duration,
     has_free_move: bool,
+    /// It has been refused as `overloaded`, so a later try has taken a token from the budget.
+    pub(super) was_overloaded: bool,
     doubt: Doubt,
 }
 
@@ -40,6 +42,7 @@ impl Retries {
             tried_at: now,
             backoff: FIRST_BACKOFF,
             has_free_move: true,
+            was_overloaded: false,
             doubt: Doubt::default(),
         }
     }
@@ -52,6 +55,7 @@ impl Retries {
 
     pub(super) fn after_problem(&mut self, problem: &Problem, client: &Client, now: Instant) -> Next {
         self.doubt.note(problem);
+        self.was_overloaded |= problem.code() == Code::Overloaded;
         let is_unknown = problem.code() == Code::OutcomeUnknown;
         if is_unknown && now - self.tried_at > client.retry_for.saturating_mul(2) {
             // That was a long and healthy wait, so the trouble has only now begun.

@@ -124,7 +124,7 @@ class Batch:
         if reply is None:
             self._take_error(request_id, started, _unknown("the gateway was lost first"))
         elif reply.HasField(ANSWER_TO[started.call.body]):
-            PROCESS_BUDGET.record_success()
+            PROCESS_BUDGET.record_success(has_token=started.retries is not None and started.retries.was_overloaded)
             self._finish(started, reply)
         elif reply.HasField("problem"):
             self._take_error(request_id, started, _wire.error(reply.problem))

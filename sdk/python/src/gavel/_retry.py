@@ -28,10 +28,13 @@ class Retries:
         self._backoff = _FIRST_BACKOFF
         self._has_free_retry = True
         self._is_in_doubt = False
+        self.was_overloaded = False
+        """It has been refused as `overloaded`, so a later try has taken a token from the budget."""
 
     def after_error(self, error: Error) -> float | None:
         is_unknown = isinstance(error, OutcomeUnknown)
         self._is_in_doubt |= is_unknown
+        self.was_overloaded |= error.code == "overloaded"
         if self._has_free_retry and is_unknown and not error.retry_after and time.monotonic() < self._deadline:
             # The first time that a stream is lost, the wait for the next one is backoff enough.
             self._has_free_retry = False
@@ -64,14 +67,14 @@ class Retries:
 class _RetryBudget:
     """Keeps retries from sustaining an overload. It needs no lock, since only the SDK's own thread uses it.
 
-    It is a token bucket, after gRPC's retry throttling: a retry after `overloaded` takes a token, and successes put
-    tokens back.
+    It is a token bucket, after gRPC's retry throttling: a retry after `overloaded` takes a token, and returns it if
+    it succeeds.
     """
 
     CAPACITY = 64
     """The most retries that can be saved up, and what the budget starts with."""
-    TOKENS_PER_SUCCESS = 2
-    """More than one, so that a backlog of waiting calls clears faster and faster once the overload is over."""
+    TOKENS_PER_SUCCESS = 0.25
+    """What any success earns, and so how many retries may be refused for each."""
     TOKENS_PER_SECOND = 4
     """Added whatever happens. Without it, a process whose calls are all waiting would never have another success."""
     RESERVE = 8
@@ -81,8 +84,8 @@ class _RetryBudget:
         self._tokens: float = self.CAPACITY
         self._refilled_at = time.monotonic()
 
-    def record_success(self) -> None:
-        self._tokens = min(self._tokens + self.TOKENS_PER_SUCCESS, self.CAPACITY)
+    def record_success(self, *, has_token: bool) -> None:
+        self._tokens = min(self._tokens + self.TOKENS_PER_SUCCESS + has_token, self.CAPACITY)
 
     def try_take(self, *, has_waited_long: bool) -> bool:
         """Takes a token for one retry, if there is one."""
