@@ -250,6 +250,9 @@ impl Layout {
         command.args(self.workload.host_flags(node.kind));
         if self.workload.processes(node.kind) > MOST_PROCESSES_WITH_HUGE_PAGES {
             command.env("MIMALLOC_ALLOW_THP", "0");
+        } else {
+            // As a replica does. Each huge page that was given back would stall the process when it is next needed.
+            command.env("MIMALLOC_PURGE_DELAY", "300000");
         }
         command.arg("--history").arg(&self.history);
         if let Some(authority) = self.authority() {
