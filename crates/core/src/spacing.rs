@@ -10,6 +10,9 @@ use crate::tuning::{ENTRY_SPACING, LONGEST_GATHERING};
 
 /// Each operation of the last period that overlapped another adds this much, up to [`ENTRY_SPACING`].
 const SPACING_PER_OVERLAP: Duration = Duration::from_micros(10);
+/// Or this much, if that comes to more, up to twice the spacing. From 100,000 a second, the processors that it saves
+/// shorten a commit by more than it adds.
+const SPACING_PER_HEAVY_OVERLAP: Duration = Duration::from_nanos(400);
 /// A lone caller can have this many entries uncommitted: a submission, and its shards' answers to the one before.
 const FREE_ENTRIES: u32 = 8;
 /// Each further one adds this much, so that distant replicas or slow disks do not fill Raft's window with small entries.
@@ -30,7 +33,9 @@ pub(crate) struct Spacing {
 impl Spacing {
     /// Ends a period of a few dozen milliseconds.
     pub(crate) fn review(&mut self, is_congested: bool) {
-        self.for_load = (SPACING_PER_OVERLAP * std::mem::take(&mut self.overlaps)).min(ENTRY_SPACING);
+        let overlaps = std::mem::take(&mut self.overlaps);
+        let for_heavy_load = (SPACING_PER_HEAVY_OVERLAP * overlaps).min(2 * ENTRY_SPACING);
+        self.for_load = (SPACING_PER_OVERLAP * overlaps).min(ENTRY_SPACING).max(for_heavy_load);
         self.is_congested = is_congested;
     }
 
@@ -73,6 +78,12 @@ mod tests {
             spacing.review(false);
             assert_eq!(spacing.given(0), Duration::ZERO);
         }
+    }
+
+    #[test]
+    fn only_a_heavy_load_spreads_entries_further_and_not_without_bound() {
+        let spacings = [1_200, 7_500, 1_000_000].map(|operations| after(1, operations, false).given(0));
+        assert_eq!(spacings, [1, 2, 2].map(|times| times * ENTRY_SPACING));
     }
 
     #[test]
