@@ -73,6 +73,11 @@ pub(crate) const CONGESTED_FRAME_SPACING: Duration = Duration::from_micros(500);
 pub(crate) const FULL_FRAME_ITEMS: usize = 64;
 pub(crate) const FULL_FRAME_SPACING: Duration = Duration::from_micros(500);
 
+/// With more than this in a [`RATE_PERIOD`], processors are scarcer than time, and parcels and frames are spaced by at
+/// least [`HEAVY_LOAD_SPACING`]. Metric: `gavel_stage_seconds_bucket{stage="gather"}`.
+pub(crate) const HEAVY_LOAD_ITEMS: usize = 6000;
+pub(crate) const HEAVY_LOAD_SPACING: Duration = Duration::from_millis(1);
+
 /// The longest time between two frames to a gateway, however many say that they are busy. It is their interval between
 /// pings, and far from what makes them give a replica up. Metric: `gavel_gateway_link_delay_seconds`.
 pub(crate) const LONGEST_FRAME_SPACING: Duration = Duration::from_millis(20);

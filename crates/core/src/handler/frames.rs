@@ -139,7 +139,7 @@ impl Handler {
         } else {
             FRAME_SPACING * links
         };
-        spacing.min(LONGEST_FRAME_SPACING)
+        spacing.clamp(self.least_spacing(), LONGEST_FRAME_SPACING)
     }
 
     /// It says that the replica serves only while it would hear of the opposite.

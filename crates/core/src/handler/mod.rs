@@ -24,7 +24,10 @@ use crate::{
     Advice, Board, CallerId, Code, Found, LookUp, Mail, Refusal, Settings, Ticket, Usage,
     mail::{ApplierToHandler, Closing, HandlerToApplier, HandlerToReplica, Service, Waiter},
     state::{Outgoing, View},
-    tuning::{LARGEST_GROWN_WINDOW, RATE_PERIOD, WINDOW_DISTANCES, WINDOW_GROWTH, WINDOW_SPAN},
+    tuning::{
+        HEAVY_LOAD_ITEMS, HEAVY_LOAD_SPACING, LARGEST_GROWN_WINDOW, RATE_PERIOD, WINDOW_DISTANCES, WINDOW_GROWTH,
+        WINDOW_SPAN,
+    },
 };
 
 #[derive(Debug)]
@@ -162,6 +165,12 @@ impl Handler {
         self.frames.items.advance(now);
     }
 
+    /// Of parcels, and of frames.
+    fn least_spacing(&self) -> Duration {
+        let is_heavy = self.frames.items.recent() + self.others.recent_items > HEAVY_LOAD_ITEMS;
+        if is_heavy { HEAVY_LOAD_SPACING } else { Duration::ZERO }
+    }
+
     pub fn post_usage(&mut self, board: &mut Board) {
         let usage = if self.has_ended() { Usage::default() } else { self.usage() };
         board.usage = board.usage + usage - mem::replace(&mut self.posted, usage);
@@ -199,7 +208,7 @@ impl Handler {
 
     /// When it next needs a step, if nothing arrives.
     pub fn due_at(&self) -> Option<Duration> {
-        [self.frame_due_at(), self.proposals.due_at(), self.calls.due_at()].into_iter().flatten().min()
+        [self.frame_due_at(), self.parcel_due_at(), self.calls.due_at()].into_iter().flatten().min()
     }
 
     pub fn handle(&mut self, input: Input) {

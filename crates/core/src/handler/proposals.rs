@@ -111,16 +111,6 @@ impl Proposals {
         self.draft_commands = 0;
     }
 
-    /// When the draft is due, if it has any commands.
-    pub(super) fn due_at(&self) -> Option<Duration> {
-        if self.draft_commands == 0 {
-            return None;
-        }
-        let spacing = PARCEL_SPACING * (1 + self.in_flight.len() as u32 / PARCELS_PER_SPACING);
-        let last = self.in_flight.back().filter(|_| self.in_flight.len() >= UNSPACED_PARCELS);
-        Some(last.map_or(Duration::ZERO, |last| last.proposed_at + spacing.min(LONGEST_GATHERING)))
-    }
-
     /// The workers whose departures have not been applied.
     pub(super) fn into_departures(self) -> impl Iterator<Item = Grant> {
         let sealed = self.sealed.into_iter().map(|(.., receipt)| receipt);
@@ -129,11 +119,20 @@ impl Proposals {
 }
 
 impl Handler {
+    /// When the draft is due, if it has any commands.
+    pub(super) fn parcel_due_at(&self) -> Option<Duration> {
+        let Proposals { draft_commands: 1.., in_flight, .. } = &self.proposals else { return None };
+        let spacing = PARCEL_SPACING * (1 + in_flight.len() as u32 / PARCELS_PER_SPACING);
+        let spacing = spacing.clamp(self.least_spacing(), LONGEST_GATHERING);
+        let last = in_flight.back().filter(|_| in_flight.len() >= UNSPACED_PARCELS);
+        Some(last.map_or(Duration::ZERO, |last| last.proposed_at + spacing))
+    }
+
     pub(super) fn flush_proposals(&mut self) {
-        let (proposals, now) = (&mut self.proposals, self.now);
-        if proposals.due_at().is_some_and(|at| at <= now) {
-            proposals.seal();
+        if self.parcel_due_at().is_some_and(|at| at <= self.now) {
+            self.proposals.seal();
         }
+        let (proposals, now) = (&mut self.proposals, self.now);
         for (parcel, waiters, receipt) in proposals.sealed.drain(..) {
             let held_for = now - proposals.held_since.take().unwrap_or(now);
             if receipt.weight.calls > 0 {
