@@ -35,6 +35,8 @@ const POLL_EVERY: Duration = Duration::from_micros(200);
 const POLL_SEVERAL_EVERY: Duration = Duration::from_millis(1);
 /// With fewer, calls already share packets, and polling would lengthen their slowest waits.
 const CROWD_CONNECTIONS: u64 = 1000;
+/// Unless the loops take more cores than this, when their wake-ups cost others more than the polling does.
+const HEAVY_CORES: f64 = 0.9;
 /// While all together are less busy than this, as with a lone caller, every packet wakes its loop at once.
 const PACED_SHARE: f64 = 0.35;
 
@@ -74,6 +76,10 @@ fn busy(loops: &[Work]) -> Duration {
     loops.iter().map(|work| work.busy).sum()
 }
 
+fn running(loops: &[Work]) -> Duration {
+    loops.iter().map(|work| work.running).sum()
+}
+
 #[derive(Default)]
 pub(super) struct Scaler {
     pub(super) extra: usize,
@@ -109,6 +115,7 @@ impl Scaler {
 
     pub(super) fn poll_interval(&self, loops: &[Work], period: Duration, connections: u64) -> Duration {
         match self.extra {
+            1.. if running(loops) > period.mul_f64(HEAVY_CORES) => POLL_SEVERAL_EVERY,
             _ if connections < CROWD_CONNECTIONS || busy(loops) < period.mul_f64(PACED_SHARE) => Duration::ZERO,
             0 => POLL_EVERY,
             _ => POLL_SEVERAL_EVERY,
