@@ -34,7 +34,7 @@ impl Spacing {
     /// Ends a period of a few dozen milliseconds.
     pub(crate) fn review(&mut self, is_congested: bool) {
         let overlaps = std::mem::take(&mut self.overlaps);
-        let for_heavy_load = (SPACING_PER_HEAVY_OVERLAP * overlaps).min(2 * ENTRY_SPACING);
+        let for_heavy_load = (SPACING_PER_HEAVY_OVERLAP * overlaps).min(Duration::from_micros(gavel_types::knob!("ES", 2000)));
         self.for_load = (SPACING_PER_OVERLAP * overlaps).min(ENTRY_SPACING).max(for_heavy_load);
         self.is_congested = is_congested;
     }

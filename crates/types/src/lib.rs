@@ -40,3 +40,6 @@ pub type HashSet<K> = std::collections::HashSet<K, foldhash::fast::FixedState>;
 /// each look-up a scan on every replica. Nothing may depend on the order of iteration.
 pub type ClientKeyedMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::RandomState>;
 pub type ClientKeyedSet<K> = std::collections::HashSet<K, foldhash::fast::RandomState>;
+
+#[macro_export]
+macro_rules! knob { ($n:literal, $d:expr) => {{ static K: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |v| v.parse().unwrap())); *K }} }

@@ -168,7 +168,7 @@ impl Handler {
     /// Of parcels, and of frames.
     fn least_spacing(&self) -> Duration {
         let is_heavy = self.frames.items.recent() + self.others.recent_items > HEAVY_LOAD_ITEMS;
-        if is_heavy { HEAVY_LOAD_SPACING } else { Duration::ZERO }
+        if is_heavy { Duration::from_micros(gavel_types::knob!("HS", 1000)) } else { Duration::ZERO }
     }
 
     pub fn post_usage(&mut self, board: &mut Board) {

@@ -74,7 +74,7 @@ impl Replica {
         // With a large backlog, snapshots come less often, so that they never write much more than the log does.
         let backlog = self.view.transaction_bytes + self.view.job_bytes;
         let is_due = |it: &mut Snapshots| {
-            it.is_due(self.settings.snapshot_every_bytes, self.uptime) && it.applied_bytes >= backlog / 2
+            it.is_due(self.settings.snapshot_every_bytes * gavel_types::knob!("SNAP", 1) as usize, self.uptime) && it.applied_bytes >= backlog / 2
         };
         // Until a snapshot follows the import, the keys are on the disk twice, and a start would import them again.
         let has_just_imported = self.view.has_imported_keys()

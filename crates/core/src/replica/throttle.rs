@@ -33,7 +33,7 @@ impl Throttle {
             self.lasting_halvings = 0.0;
             return 0.0;
         }
-        let excess_s = longest_delay.as_secs_f64() - APPLY_DELAY_TARGET.as_secs_f64();
+        let excess_s = longest_delay.as_secs_f64() - Duration::from_micros(gavel_types::knob!("TARGET", 25000)).as_secs_f64();
         self.lasting_halvings = (self.lasting_halvings + excess_s / HALVING_SUM_S).clamp(0.0, MOST_LASTING_HALVINGS);
         1.0 - (-(self.lasting_halvings + excess_s / HALVING_DELAY_S).max(0.0)).exp2()
     }

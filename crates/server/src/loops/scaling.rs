@@ -115,7 +115,7 @@ impl Scaler {
 
     pub(super) fn poll_interval(&self, loops: &[Work], period: Duration, connections: u64) -> Duration {
         match self.extra {
-            1.. if running(loops) > period.mul_f64(HEAVY_CORES) => POLL_SEVERAL_EVERY,
+            1.. if running(loops) > period.mul_f64(HEAVY_CORES) => Duration::from_micros(gavel_core::knob!("POLL", 1000)),
             _ if connections < CROWD_CONNECTIONS || busy(loops) < period.mul_f64(PACED_SHARE) => Duration::ZERO,
             0 => POLL_EVERY,
             _ => POLL_SEVERAL_EVERY,
