@@ -40,3 +40,30 @@ That would put streams on the leader, where a failover moves them, would fight t
 ## The second question, written before those runs
 
 Streams are now shared out, and [overloads end](../decisions/overloads-that-end.md). Do the same twelve machines now carry 300,000 a second, also with two replicas down? What did 0.1.0 carry on them?
+
+## The second runs, at 92807d5b
+
+These were twelve other machines of the same size, and slower: at least 2 ms apart, with 0.7 to 2.9 cores withheld from every replica. So they compare only with each other.
+Every history was checked, and none broke a promise. One run of 0.1.0 was stopped unfinished, to make room for the comparison below.
+
+| offered | seconds | shards | carried | p50 / p99 | elections |
+| --: | --: | --- | --: | --: | --: |
+| 3,000 | 10 | syncing | 3,017 | 32 / 85 | 0 |
+| 150,000 | 30 | syncing | 139,200 | 162 / 24,092 | 0 |
+| 300,000 | 60 | syncing | 204,900 | 19,617 / 73,054 | **4** |
+| 300,000, with two followers killed | 30 | syncing | 173,100 | 21,839 / 48,947 | 2 |
+| 400,000 | 15 | not syncing | 186,200 | 17,406 / 34,566 | 1 |
+| 400,000, on 0.1.0 | 5 | not syncing | 87,300 | 15,511 / 28,762 | 0 |
+
+186,200 is little over half of the first runs' 340,400. I suspected the new throttle, which lets the slowest replica set the pace. That was wrong. Taking turns for 10 s each at 400,000, under the same lab:
+
+| servers | carried | elections |
+| --- | --- | --- |
+| 1a85561c | 159,300; 182,700; 150,300 | 1, 0, 1 |
+| 92807d5b | 153,900; 210,200; 193,000 | 1, 0, 0 |
+
+## The answer
+
+**The aim is missed.** The better machines carried 285,000 a second with shards that sync, and 340,000 without, both with waits of seconds. The worse ones did not keep up with 150,000.
+What stops a group there is cores that the host withholds, and then the leader's link. The machines differed by more than the two versions did, and the sharing of streams was not timed by itself:
+only the simulator shows its gain, from 15,570 refusals to none. An overload on such machines also causes needless elections.
