@@ -61,7 +61,7 @@ pub enum TakeProgress {
     Waiting,
     /// It has no job, and no longer waits for one.
     Empty,
-    /// It has an attempt, of which this copy's caller may be told only after another [`Take`].
+    /// It has or had an attempt, of which this copy's caller may be told only after another [`Take`].
     Unclaimed,
     /// With the length of its lease.
     Given(Box<Dispatch>, Duration),
@@ -286,6 +286,8 @@ impl State {
             }
             Some(_) => TakeProgress::Unclaimed,
             None if self.takes.waits_by_take.contains_key(&take) => TakeProgress::Waiting,
+            // Its attempt ended later in the same entry. Another copy will be told how.
+            None if self.takes.endings.check_unused(take).is_err() => TakeProgress::Unclaimed,
             None => TakeProgress::Empty,
         }
     }
