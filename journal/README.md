@@ -44,6 +44,7 @@ with `*Superseded` or `*Partly superseded`, and link to what replaced it.
 | [Gateways](decisions/gateways.md) | current |
 | [Larger batches under a heavy load, and one unit for each crate](decisions/heavy-loads.md) | current |
 | [How workers end attempts](decisions/how-workers-end-attempts.md) | current |
+| [Workers over HTTP](decisions/http-workers.md) | current |
 | [Ignoring dials](decisions/ignoring-dials.md) | superseded |
 | [Keeping supervisors between attempts](decisions/keeping-supervisors.md) | current |
 | [Idempotency keys](decisions/keys.md) | current |
@@ -101,7 +102,6 @@ with `*Superseded` or `*Partly superseded`, and link to what replaced it.
 | [What a key's shape means](decisions/what-a-keys-shape-means.md) | current |
 | [What becomes of a job](decisions/what-becomes-of-a-job.md) | current |
 | [What surrounds a node cannot stop it](decisions/what-surrounds-a-node-cannot-stop-it.md) | current |
-| [Workers over HTTP](decisions/workers-over-http.md) | current |
 | [Writing the log](decisions/writing-the-log.md) | current |
 | [Keeping traffic within zones](decisions/zones.md) | current |
 
@@ -122,6 +122,7 @@ Measurements and checks, as they came.
 - [Five replicas on separate machines](runs/five-replicas-on-separate-machines.md)
 - [Fresh seeds after the changes to old disks, restores, shards and jobs](runs/fresh-seeds-after-format-4.md)
 - [The simulator and its planted bugs after the redesign](runs/fresh-seeds-after-the-redesign.md)
+- [20,000 fresh seeds before 0.2.0](runs/fresh-seeds-of-0-2-0.md)
 - [Fresh seeds over the old-disk families](runs/fresh-seeds.md)
 - [What the lab found when it first ran gateways](runs/gateways-in-the-lab.md)
 - [The lab: what it found, and what it got wrong](runs/lab-findings.md)

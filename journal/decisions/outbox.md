@@ -18,4 +18,19 @@ Every write that enqueued a job had to become a shard's stored function. That ru
 | the relay is a process of its own, with a client's token | it needs no shard and no prepared transactions, and its token can be limited to some queues |
 | each step is one message and one transaction | any pooler can carry it, and a paused relay holds no lock |
 
-No other design was built. `examples/outbox/measure` times it beside a plain table, but no figure from a quiet machine was recorded.
+No other design was built.
+
+## What it costs
+
+One run of `examples/outbox/measure`, on four cores of a busy machine, before the review's changes:
+
+| | Gavel | a plain table, and a poller in Python |
+| --- | --: | --: |
+| one row to its job's start, p50 / p99 | 16 / 28 ms | 20 / 37 ms |
+| 200,000 rows of 100 bytes | 12.5 s | 19.8 s |
+| the same beside an old snapshot | **30.1 s** | 15.7 s |
+| 1,000 rows of 100 kB | **8.6 s** | 2.9 s |
+| the user's transaction, which takes 803 µs with no job | **1,276 µs** | 980 µs |
+| transactions a second from 16 clients | **4,661** | 7,760 |
+
+The relay claims, sends and marks in turn, 1 MiB at a time, which is probably what limits large rows.

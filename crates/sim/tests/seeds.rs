@@ -169,10 +169,22 @@ fn seeds_that_once_failed() {
         86644, 100048, 102590, 114536, 197172, 1000006176, 1000008040, 1000012673, 1000019766, 1000018627, 1000026421,
         1000003607, 1002200332, 1000000173, 1000000174, 3000000085, 3000000346, 2000000154, 3008000588, 2012000146,
         2020001721, 3120000791, 3000000260, 3071000366, 3071000396, 1083, 1000000585, 3300000175, 3300001116,
-        1000000826, 1360,
+        1000000826, 1360, 6900000471,
     ] {
         run_seed(seed).unwrap();
     }
+}
+
+#[test]
+#[should_panic(expected = "open transactions must finish within 5 s")]
+fn known_issue_a_bare_majority_is_slow_behind_a_gateway_that_has_just_started() {
+    run_seed(2900001382).and(run_seed(2900002461)).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "a new key must be accepted")]
+fn known_issue_a_new_cluster_with_fast_clocks_refuses_keys_early() {
+    run_seed(7900000591).unwrap();
 }
 
 #[test]
