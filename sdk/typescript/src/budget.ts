@@ -3,7 +3,7 @@
 import { now } from "./time.js";
 
 const CAPACITY = 64;
-const EARNED_PER_SUCCESS = 2;
+const EARNED_PER_SUCCESS = 0.25;
 const EARNED_PER_MS = 4 / 1000;
 /** What calls that have backed off for long leave to newer ones. */
 const RESERVE = 8;
@@ -11,8 +11,9 @@ const RESERVE = 8;
 let tokens = CAPACITY;
 let filledAt = now();
 
-export function noteSuccess(): void {
-  tokens = Math.min(tokens + EARNED_PER_SUCCESS, CAPACITY);
+/** A call that took a token returns one. */
+export function noteSuccess(tookToken: boolean): void {
+  tokens = Math.min(tokens + EARNED_PER_SUCCESS + (tookToken ? 1 : 0), CAPACITY);
 }
 
 export function takeToken(hasWaitedLong: boolean): boolean {

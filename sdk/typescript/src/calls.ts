@@ -87,7 +87,7 @@ export class Caller {
       if (outcome.reply.case !== "problem") {
         const answer = call.answer(outcome.reply);
         if (answer === undefined) throw new OutcomeUnknown("outcome_unknown", "the answer was of the wrong kind", key);
-        noteSuccess();
+        noteSuccess(backoff.tookToken);
         return answer;
       }
 
@@ -143,6 +143,7 @@ function holdsForEarlierTries({ code, endsAtReopen }: pb.Problem, isRead: boolea
 
 /** The pauses between one call's tries. */
 class Backoff {
+  tookToken = false;
   #next = FIRST_BACKOFF;
   #hasLostStream = false;
 
@@ -162,7 +163,11 @@ class Backoff {
 
       await new Promise<void>((resolve) => onDeadline({ ...this.deadline, time }, resolve));
       if (hasPassed(this.deadline)) return false;
-      if (problem.code !== pb.Code.OVERLOADED || takeToken(backoff === LONGEST_BACKOFF)) return true;
+      if (problem.code !== pb.Code.OVERLOADED) return true;
+      if (takeToken(backoff === LONGEST_BACKOFF)) {
+        this.tookToken = true;
+        return true;
+      }
     }
   }
 }

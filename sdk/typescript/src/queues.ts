@@ -35,6 +35,8 @@ export interface JobFilter<State = "waiting" | "running" | "failed" | "lost"> {
   queue?: string;
   /** Of the jobs' keys. */
   prefix?: string;
+  /** Only the failed or lost jobs whose errors have the same pattern as this one. */
+  error?: string;
 }
 
 export interface ListedJob extends Job {
@@ -93,11 +95,11 @@ export class Queues {
   }
 
   /** Every job that matches. The deadline is for each page. */
-  async *jobs({ state, queue, prefix, ...others }: JobFilter, options?: CallOptions): AsyncGenerator<ListedJob> {
+  async *jobs({ state, queue, prefix, error, ...others }: JobFilter, options?: CallOptions): AsyncGenerator<ListedJob> {
     let page = "";
     const request = () => {
       wire.refuseOthers(others);
-      return { state: wire.valueIn(pb.JobState, "state", state), queue, prefix, limit: LARGEST_PAGE, page };
+      return { state: wire.valueIn(pb.JobState, "state", state), queue, prefix, error, limit: LARGEST_PAGE, page };
     };
     do {
       const listed = await this.caller.unary(pb.Gavel.method.listJobs, request, options);
@@ -127,14 +129,24 @@ export class Queues {
 
   async #change(
     action: pb.BulkAction,
-    { state, queue, prefix, all, ...others }: Selection<string>,
+    { state, queue, prefix, error, all, ...others }: Selection<string>,
     { dryRun, onProgress, ...options }: BulkOptions = {},
   ): Promise<BulkResult> {
     const total: BulkResult = { matched: 0, changed: 0, skipped: new Map() };
     const step = (limit: number, page: string) => {
       const request = () => {
         wire.refuseOthers(others);
-        return { action, state: wire.valueIn(pb.JobState, "state", state), queue, prefix, all, dryRun, limit, page };
+        return {
+          action,
+          state: wire.valueIn(pb.JobState, "state", state),
+          queue,
+          prefix,
+          error,
+          all,
+          dryRun,
+          limit,
+          page,
+        };
       };
       return this.caller.unary(pb.Gavel.method.changeJobs, request, options);
     };
