@@ -53,7 +53,7 @@ def mostly_waited(queues):
 
 def the_crowd_was_short_of_packets(history, expect):
     """The whole run counts too, since crowded seconds leave out the outages, which matter most."""
-    if history.run["scenario"] in CROWDS:
+    if history.run["scenario"] == "crowd":
         queues = grouped(history.events["packets"], "machine")
         expect(len(queues) == len(FOUNDERS + history.gateways), "only these were limited", sorted(queues))
         for endpoint, machine in holders(history).items():

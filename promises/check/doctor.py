@@ -6,7 +6,6 @@ One that turns an answer into a refusal spares keys from before a restore, which
 
 import zlib
 
-from ..plan import CROWDS
 from . import admission, crowd, effects, keys, timing
 from .history import FINISHED, REFUSALS, SKEW_S, History, grouped
 
@@ -345,14 +344,14 @@ def a_gateway_sits_on_a_dispatch(h):
 
 @forges(crowd.the_crowd_was_short_of_packets)
 def one_endpoint_has_packets_to_spare(h):
-    for endpoint in crowd.holders(h) if h.run["scenario"] in CROWDS and h.events["packets"] else []:
+    for endpoint in crowd.holders(h) if h.run["scenario"] == "crowd" and h.events["packets"] else []:
         if crowd.mostly_waited(seconds := crowd.crowded_seconds(h, endpoint)):
             yield [(queue, {"overlimits": 0}) for queue in seconds]
 
 
 @forges(crowd.the_crowd_was_short_of_packets)
 def one_endpoints_shortage_is_brief(h):
-    for queue in h.events["packets"] if h.run["scenario"] in CROWDS else []:
+    for queue in h.events["packets"] if h.run["scenario"] == "crowd" else []:
         if queue["machine"] in crowd.holders(h).values() and crowd.mostly_waited([queue]):
             yield [(queue, {"sent": 2 * queue["overlimits"]})]
 
@@ -360,9 +359,28 @@ def one_endpoints_shortage_is_brief(h):
 @forges(crowd.the_crowd_was_short_of_packets)
 def one_endpoint_has_no_crowd(h):
     reports = grouped(h.events["crowd"], "endpoint")
-    for endpoint in crowd.holders(h) if h.run["scenario"] in CROWDS and h.events["packets"] else []:
+    for endpoint in crowd.holders(h) if h.run["scenario"] == "crowd" and h.events["packets"] else []:
         if len(crowd.crowded_seconds(h, endpoint)) >= crowd.CROWDED_S:
             yield [(report, {"streams": 0}) for report in reports[endpoint]]
+
+
+@forges(admission.packets_were_short_at_the_limit)
+def the_crowd_comes_with_packets_to_spare(h):
+    for machine in crowd.holders(h).values() if h.events["entry"] else []:
+        yield [(queue, {"overlimits": 0}) for queue in admission.seconds_of_arrival(h, machine)]
+
+
+@forges(admission.packets_were_short_at_the_limit)
+def the_shortage_ends_once_the_crowd_is_in(h):
+    for machine in crowd.holders(h).values() if h.events["entry"] else []:
+        arrival = admission.seconds_of_arrival(h, machine)
+        yield [(q, {"overlimits": 0}) for q in h.events["queue"] if q["machine"] == machine and q not in arrival]
+
+
+@forges(admission.packets_were_short_at_the_limit)
+def no_queue_overflows(h):
+    if h.events["entry"] and h.events["packets"]:
+        yield [(queue, {"drops": 0}) for queue in h.events["packets"]]
 
 
 @forges(crowd.the_crowd_waited)

@@ -190,6 +190,7 @@ def groups():
             crowd.the_crowd_was_short_of_packets,
             crowd.the_crowd_waited,
             admission.the_crowd_met_the_limit,
+            admission.packets_were_short_at_the_limit,
         ],
         "safety": keys.CHECKS
         + effects.CHECKS
