@@ -139,6 +139,7 @@ Measurements and checks, as they came.
 - [Every incident, on the redesign](runs/promise-check-of-every-incident.md)
 - [The outside check on the shelf, the job controls and the new failover](runs/promise-check-of-the-job-queue.md)
 - [The outside check on zones, tokens, missed ticks and a full shelf](runs/promise-check-of-zones-and-tokens.md)
+- [The outside check of 0.2.0](runs/promise-check-of-0-2-0.md)
 - [The promise check on 1ceb87d, before the fixes to wrong answers](runs/promise-check-on-1ceb87d.md)
 - [The promise check on the fixes to wrong answers](runs/promise-check-on-the-fixes.md)
 - [Every run of the promise check](runs/promise-check-runs.md)
