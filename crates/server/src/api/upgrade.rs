@@ -40,6 +40,8 @@ impl Service {
             if versions.current >= version {
                 return Ok(());
             } else if versions.proposed.is_none() {
+                // A replica that failed just as the proposal was made can be named by now.
+                self.inspect(move |replica| replica.plan_upgrade(Some(version))).await?.map_err(wire::problem)?;
                 let detail = format!(
                     "a replica or a gateway did not agree to cluster version {version} in time, so the cluster stays at \
                      {}; see `gavel cluster status`, and try again",
