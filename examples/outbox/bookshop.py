@@ -4,10 +4,11 @@ import contextlib
 import os
 import sys
 
-import gavel
 from sqlalchemy import cast, create_engine, func, select
 from sqlalchemy.dialects.postgresql import JSONB
 from sqlalchemy.orm import DeclarativeBase, Mapped, Session, mapped_column
+
+import gavel
 
 engine = create_engine(os.environ["DATABASE_URL"])
 

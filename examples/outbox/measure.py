@@ -1,4 +1,4 @@
-"""Run by ./measure, with the gavel command and a URL. With a third argument, it is the plain table's poller."""
+"""Run by ./measure, with the gavel command and the database's URL. With a third argument it is the plain table's poller."""
 
 import contextlib
 import queue
@@ -11,8 +11,9 @@ import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-import gavel
 from sqlalchemy import create_engine, text
+
+import gavel
 
 GAVEL, URL = sys.argv[1:3]
 engine = create_engine(URL.replace("postgres", "postgresql+psycopg", 1), isolation_level="AUTOCOMMIT")
