@@ -119,6 +119,7 @@ Measurements and checks, as they came.
 - [Runs for the event loops](runs/event-loops.md)
 - [Failover and capacity against 0.1.0](runs/failover-and-capacity-against-0-1-0.md)
 - [Failover, millisecond by millisecond](runs/failover-timelines.md)
+- [The figures of 0.2.0](runs/figures-of-0-2-0.md)
 - [Five replicas on separate machines](runs/five-replicas-on-separate-machines.md)
 - [Fresh seeds after the changes to old disks, restores, shards and jobs](runs/fresh-seeds-after-format-4.md)
 - [The simulator and its planted bugs after the redesign](runs/fresh-seeds-after-the-redesign.md)
