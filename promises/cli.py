@@ -84,6 +84,7 @@ def _parser():
         "--packets", type=int, default=2000, help="in `crowd`, how many a replica or gateway may send in a second"
     )
     load.add_argument("--old-gavel", type=_path, help="the last release's binary, which the upgrades begin on")
+    load.add_argument("--next-gavel", type=_path, help="the next release's binary, which `rolling` rolls to")
     parser = argparse.ArgumentParser(prog="promises/run", description=__doc__)
     commands = parser.add_subparsers(dest="command", required=True)
 
@@ -142,6 +143,7 @@ def _record(options, name, route):
         return subprocess.run([*local.UNSHARE, *local.RUN, "incident", name, *arguments])
     arguments += ["--scenario", name, "--seed", str(options.seed), "--rate", str(options.rate)]
     arguments += ["--packets", str(options.packets), *old]
+    arguments += ["--next-gavel", options.next_gavel] if name == "rolling" else []
     arguments += ["--postgres"] if postgres.programs() else []
     if name in ("members", "restore"):
         folder.mkdir()
@@ -171,6 +173,11 @@ def _all(options):
             return 2
         left_out = [name for name in UPGRADES if name in [*options.only, *incidents]]
         incidents = [name for name in incidents if name not in left_out]
+    if "rolling" in options.only and not options.next_gavel:
+        if options.only != NAMES:
+            print("`rolling` needs --next-gavel", file=sys.stderr)
+            return 2
+        left_out.append("rolling")
     for gavel, checkout in {
         (options.old_gavel, options.old_sdks) if name in UPGRADES else (options.gavel, options.sdks)
         for name in incidents
@@ -201,7 +208,7 @@ def _all(options):
         return [(name, route) for name in names if name in options.only and name not in left_out for route in routes]
 
     # The lanes take about as long as each other. The crowd needs the machine to itself.
-    light = ["faults", "fences", "upgrade"], ["members", "restore", "overload"]
+    light = ["faults", "fences", "upgrade"], ["members", "restore", "overload", "rolling"]
     with ThreadPoolExecutor() as pool:
         lanes = list(pool.map(lane, [runs(names, [route]) for names in light for route in options.through]))
     with ThreadPoolExecutor(min(len(os.sched_getaffinity(0)), MOST_INCIDENTS_AT_ONCE)) as pool:
@@ -210,7 +217,7 @@ def _all(options):
     lanes.append(lane(runs([plan.LIMITED_CROWD], set(options.through) & {"embedded"})))
     worst = max((code for codes in lanes for code in codes), key=BY_SEVERITY.index, default=2)
     if left_out:
-        print("not run, for want of --old-gavel and --old-sdks:", *left_out)
+        print("not run, for want of --old-gavel and --old-sdks, or of --next-gavel:", *left_out)
     print(*sorted(failures), VERDICTS[worst], sep="\n")
     return worst
 

@@ -10,7 +10,7 @@ KEY_RETENTION_S = 30
 # The same load and faults as `crowd`, on embedded gateways that keep their default limit.
 LIMITED_CROWD, MOST_EMBEDDED_STREAMS = "crowd_at_the_limit", 1024
 CROWDS = ["crowd", LIMITED_CROWD]
-SCENARIOS = ["faults", "members", "restore", "overload", "upgrade", *CROWDS]
+SCENARIOS = ["faults", "members", "restore", "overload", "upgrade", "rolling", *CROWDS]
 # How many streams that is, and how many machines it has to itself when they are namespaces.
 CROWD, CROWD_MACHINES = 2100, 7
 # Between steps: time to recover, and then to move the leadership to the next victim.
@@ -214,6 +214,31 @@ def _upgrade(machines):
     return Step("power off everything, and start the new release", acts, None, FOUNDERS)
 
 
+def _roll(name, release, replicas, gateways):
+    """Restarts them on that release, one replica and one gateway at a time, beginning with the leader."""
+    acts = [
+        Act("terminate", node, 3 * turn, 3 * turn + 1, {"release": release})
+        for nodes in (replicas, gateways)
+        for turn, node in enumerate(nodes)
+    ]
+    return Step(name, acts, replicas[0])
+
+
+def _rolling_upgrade(rng, faults, gateways):
+    """Forward with faults half way, back, forward again, and then the raise and the loss of two disks."""
+    first, back, again = (rng.sample(FOUNDERS, 5) for _ in range(3))
+    return [
+        _roll("roll some forward", "next", first[:2], gateways[:1]),
+        *faults,
+        Step("ask for the raise too soon", [Act("raise_too_soon", first[0], 0, 0)]),
+        _roll("roll the rest forward", "next", first[2:], gateways[1:]),
+        _roll("roll back", "this", back, gateways),
+        _roll("roll forward again", "next", again, gateways),
+        Step("raise the cluster version", [Act("raise_version", again[0], 0, 0)]),
+        next(step for step in _disk_faults(*rng.sample(FOUNDERS, 5)) if step.name == "wipe two"),
+    ]
+
+
 def _changes_of_members():
     r0, r1, r2, r3, r4, r5, r6 = REPLICAS
     replace = [Act("retire", r1, 0, 0), Act("join", r5, 0, 8, {"replaces": r1}), Act("kill", r2, 0.3, 3)]
@@ -289,6 +314,8 @@ def timetable(scenario, seed, machines, gateway_count):
         steps = steps[:5] + changes
     if scenario == "upgrade":
         steps = [*steps[:4], _upgrade(machines + gateway_count), *steps[4:9]]
+    if scenario == "rolling":
+        steps = _rolling_upgrade(rng, steps[:4], gateways)
     if scenario == "overload":
         steps = _overloaded(rng, gateways)
     # The blackout is last so that no request is still in a socket when the final reads begin.

@@ -234,6 +234,7 @@ def trials_of(promise, name):
 
 TRIALS = {
     "fences": trials_of("fences", "participants_reject_old_epochs_and_repeats"),
+    "versions": trials_of("versions", "the_version_is_raised_only_when_all_can"),
     "relaying": trials_of("relaying", "a_gateway_keeps_the_rules_for_relaying"),
     "leases": trials_of("leases", "only_a_heartbeat_renews_a_lease"),
     "privileges": trials_of("privileges", "replicas_and_gateways_need_no_privilege"),

@@ -111,13 +111,15 @@ class Faults:
         node.signal(signal.SIGCONT)
 
     @asynccontextmanager
-    async def terminate(self, node):
+    async def terminate(self, node, release=None):
         node.is_stopping = True
         node.signal(signal.SIGTERM)
         yield
         await asyncio.wait([node.watcher], timeout=10)
         await node.kill()
         node.is_stopping = False
+        if release:
+            releases.install(self.site, release)
         await node.start()
 
     @asynccontextmanager
@@ -206,6 +208,19 @@ class Faults:
             await asyncio.sleep(0.5)
         self.site.note("admin", command=argv[0], ok=code == 0, output=output[:500])
         return json.loads(output) if code == 0 else None
+
+    @asynccontextmanager
+    async def raise_too_soon(self, _):
+        code, _ = await self.site.admin("cluster", "upgrade")
+        self.site.note("trial", promise="versions", what="the exit code while releases are mixed", wanted=[2], got=code)
+        yield
+
+    @asynccontextmanager
+    async def raise_version(self, _):
+        answer = await self._operate("upgrade")
+        rise = answer and answer["cluster_version"] - answer["previous_cluster_version"]
+        self.site.note("trial", promise="versions", what="the rise of the cluster version", wanted=[1], got=rise)
+        yield
 
     @asynccontextmanager
     async def retire(self, node):

@@ -19,8 +19,7 @@ from .site import Site, sleep_until
 class GatewayMachine:
     def __init__(self, options):
         site = self.site = Site(options)
-        if options.scenario == "upgrade":
-            releases.begin_on_the_old(site)
+        releases.begin(site)
         self.steps, self.members = site.timetable()
         self.client = Client(site)
         self.gateway = nodes.gateway(site, site.gateways[site.index - len(site.hosts)])

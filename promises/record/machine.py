@@ -23,8 +23,7 @@ FINISH_S = 2 * QUIET_S + 210
 class Machine:
     def __init__(self, options):
         site = self.site = Site(options)
-        if options.scenario == "upgrade":
-            releases.begin_on_the_old(site)
+        releases.begin(site)
         self.steps, self.members = site.timetable()
         self.client, self.disk, self.nodes = Client(site), host.Disk(site.disk), {}
         # The replicas' machines are short of packets, and the others hold the crowd.
