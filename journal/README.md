@@ -137,10 +137,10 @@ Measurements and checks, as they came.
 - [Performance before gateways](runs/performance-before-gateways.md)
 - [The promise check after the redesign for speed](runs/promise-check-after-the-redesign.md)
 - [The promise check before the redesign for speed](runs/promise-check-before-the-redesign.md)
+- [The outside check of 0.2.0](runs/promise-check-of-0-2-0.md)
 - [Every incident, on the redesign](runs/promise-check-of-every-incident.md)
 - [The outside check on the shelf, the job controls and the new failover](runs/promise-check-of-the-job-queue.md)
 - [The outside check on zones, tokens, missed ticks and a full shelf](runs/promise-check-of-zones-and-tokens.md)
-- [The outside check of 0.2.0](runs/promise-check-of-0-2-0.md)
 - [The promise check on 1ceb87d, before the fixes to wrong answers](runs/promise-check-on-1ceb87d.md)
 - [The promise check on the fixes to wrong answers](runs/promise-check-on-the-fixes.md)
 - [Every run of the promise check](runs/promise-check-runs.md)
@@ -188,6 +188,7 @@ Reviews of the code, and of tests that were changed.
 - [Review of pacing and balance](reviews/review-of-pacing.md)
 - [A review of backup and restore](reviews/review-of-restore.md)
 - [Review of the changed checks](reviews/review-of-the-changed-checks.md)
+- [Review of rolling upgrades](reviews/rolling-upgrades.md)
 - [Review of schedules, stuck transactions and the queues' controls](reviews/schedules-and-queue-controls.md)
 - [Review of the shards' receipts, the PostgreSQL shard, and what surrounds a node](reviews/shards-and-edges.md)
 - [Review of the state's rewrite, of two fixes, and of the SDKs' batches](reviews/state-and-batches.md)
