@@ -1,4 +1,4 @@
-"""Run by ./measure, with the gavel command and the database's URL. With a third argument it is the plain table's poller."""
+"""Run by ./measure, with the gavel command and the database's URL. With a third argument it polls the plain table."""
 
 import contextlib
 import queue
