@@ -41,10 +41,11 @@ impl Service {
                 return Ok(());
             } else if versions.proposed.is_none() {
                 // A replica that failed just as the proposal was made can be named by now.
-                self.inspect(move |replica| replica.plan_upgrade(Some(version))).await?.map_err(wire::problem)?;
+                let plan = self.inspect(move |replica| replica.plan_upgrade(Some(version))).await?;
+                let cause = plan.err().map(|why| format!(" ({})", wire::problem(why).detail)).unwrap_or_default();
                 let detail = format!(
                     "a replica or a gateway did not agree to cluster version {version} in time, so the cluster stays at \
-                     {}; see `gavel cluster status`, and try again",
+                     {}{cause}; see `gavel cluster status`, and try again",
                     versions.current
                 );
                 return Err(Problem::new(Code::Recovering, detail));
