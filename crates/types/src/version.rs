@@ -16,8 +16,10 @@ pub struct ClusterVersion(pub u32);
 impl ClusterVersion {
     /// The numbers carry on from those of the storage formats.
     pub const FIRST: Self = Self(5);
+    /// The first after release 0.2.0. A rule that differs from that release's holds from here on.
+    pub const SIXTH: Self = Self(6);
     /// The newest that this build supports.
-    pub const NEWEST: Self = Self(5);
+    pub const NEWEST: Self = Self(6);
 
     /// The end of a sentence that refuses something of this version, such as "the cluster is at".
     pub fn beyond_this_build(self) -> String {

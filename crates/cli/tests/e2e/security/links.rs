@@ -77,7 +77,7 @@ fn hello(cluster: &Cluster) -> LinkHello {
     let cluster = cluster.authority().cluster().into();
     LinkHello {
         release: "test".into(),
-        newest_cluster_version: 5,
+        newest_cluster_version: 6,
         lowest_version: 1,
         highest_version: 1000,
         cluster,
