@@ -103,6 +103,8 @@ pub type Waiters = Vec<(u32, Waiter)>;
 #[derive(Debug)]
 pub enum Waiter {
     Call(Watch),
+    /// A submission that is to be screened again once this barrier has been applied.
+    CatchUp(Ticket),
     /// A participant's id on its link, and the number through which a worker needs no dispatch again.
     Claim(u64, Sequence),
     Inventory(u64),
@@ -160,6 +162,8 @@ pub enum Question {
         action: Action,
         other_job_ids: Vec<(usize, KeyId)>,
         scope: Option<std::sync::Arc<crate::QueueScope>>,
+        /// The state has all that was acknowledged before the call came.
+        has_caught_up: bool,
     },
 }
 
@@ -301,6 +305,8 @@ pub enum Outcome {
         as_of: Index,
     },
     CheckAgain,
+    /// The submission names an attempt that this replica may have yet to hear of.
+    MayBeBehind,
     /// The job may have moved while the disk was being read.
     Moved,
     /// The job must be brought back from the shelf, to be cancelled or to be recorded as lost.
@@ -333,7 +339,12 @@ impl Outcome {
             Self::Status { took_effect, .. } | Self::NotOpen { took_effect, .. } => !took_effect,
             Self::Mismatch(_) | Self::CheckAgain | Self::Refused(_) | Self::Open => true,
             Self::Screened { refusal, .. } => refusal.is_some(),
-            Self::InDoubt(_) | Self::Located { .. } | Self::Confirmed { .. } | Self::Moved | Self::Recall(_) => false,
+            Self::MayBeBehind
+            | Self::InDoubt(_)
+            | Self::Located { .. }
+            | Self::Confirmed { .. }
+            | Self::Moved
+            | Self::Recall(_) => false,
         }
     }
 }

@@ -1,4 +1,6 @@
 //! The applier's side of each handler: its mail, and how much work and how many large answers it has outstanding.
+//!
+//! A link can end at any moment, so whatever is done to one that has ended does nothing.
 
 use std::mem;
 
@@ -48,11 +50,7 @@ impl Links {
     }
 
     pub(super) fn remove(&mut self, stream: StreamId) {
-        self.copied_bytes -= self.open.remove(&stream).expect("a handler ends once").copied_bytes;
-    }
-
-    fn get(&mut self, stream: StreamId) -> &mut Link {
-        self.open.get_mut(&stream).expect("the handler has not ended")
+        self.copied_bytes -= self.open.remove(&stream).map_or(0, |link| link.copied_bytes);
     }
 
     pub(super) fn tell(&mut self, stream: StreamId, message: ApplierToHandler) {
@@ -75,7 +73,7 @@ impl Links {
     }
 
     pub(super) fn send_work(&mut self, to: Address, work: Reply, bytes: usize) {
-        self.get(to.stream).work_bytes += bytes;
+        self.open.entry(to.stream).and_modify(|link| link.work_bytes += bytes);
         self.tell(to.stream, ApplierToHandler::Work(to.id, work, bytes));
         if !self.takes_work(to.stream) {
             self.tell(to.stream, ApplierToHandler::WorkHeldUp);
@@ -88,25 +86,30 @@ impl Links {
     }
 
     pub(super) fn note_work_read(&mut self, stream: StreamId, bytes: usize) {
-        self.get(stream).work_bytes -= bytes;
+        self.open.entry(stream).and_modify(|link| link.work_bytes -= bytes);
     }
 
     /// Whether a large answer may be built. A link may have as much as is still free, and always one.
     pub(super) fn has_room_for_copy(&self, stream: StreamId) -> bool {
-        self.copied_bytes == 0 || self.open[&stream].copied_bytes <= COPIED_BYTES.saturating_sub(self.copied_bytes)
+        let free = COPIED_BYTES.saturating_sub(self.copied_bytes);
+        self.copied_bytes == 0 || self.open.get(&stream).is_some_and(|link| link.copied_bytes <= free)
     }
 
     pub(super) fn note_copy(&mut self, stream: StreamId, bytes: usize) {
-        if bytes >= LARGE_ANSWER_BYTES {
-            self.get(stream).copied_bytes += bytes;
+        if bytes >= LARGE_ANSWER_BYTES
+            && let Some(link) = self.open.get_mut(&stream)
+        {
+            link.copied_bytes += bytes;
             self.copied_bytes += bytes;
             self.tell(stream, ApplierToHandler::Copied(bytes));
         }
     }
 
     pub(super) fn note_copies_sent(&mut self, stream: StreamId, bytes: usize) {
-        self.get(stream).copied_bytes -= bytes;
-        self.copied_bytes -= bytes;
+        if let Some(link) = self.open.get_mut(&stream) {
+            link.copied_bytes -= bytes;
+            self.copied_bytes -= bytes;
+        }
     }
 
     pub(super) fn flush(&mut self, out: &mut impl FnMut(Output)) {

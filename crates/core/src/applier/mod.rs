@@ -203,6 +203,7 @@ impl Applier {
         match message {
             HandlerToApplier::Ended => {
                 self.hang_up_all(stream);
+                self.watchers.remove_link(stream);
                 self.links.remove(stream);
             }
             HandlerToApplier::Ask(ticket, question) => {
@@ -355,6 +356,9 @@ impl Applier {
                         Some(outcome) => self.links.tell(stream, ApplierToHandler::Call(watch.ticket, outcome)),
                         None => watching.push((watch.ticket, watch.id, took_effect)),
                     }
+                }
+                (Waiter::CatchUp(ticket), _) => {
+                    self.links.tell(stream, ApplierToHandler::Call(ticket, Outcome::CheckAgain))
                 }
                 (Waiter::Claim(id, received), verdict) => {
                     self.take_claim_verdict(Address { stream, id }, received, verdict)

@@ -20,9 +20,12 @@ pub(super) fn answer(question: Question, state: &State, as_of: Index) -> Outcome
             may_have_moved: ids.into_iter().any(|id| state.locate(id, None, through) != Whereabouts::Absent),
         },
         Question::Screen { id, .. } if state.open(id).is_some() => Outcome::Open,
-        Question::Screen { action, other_job_ids, scope, .. } => {
+        Question::Screen { action, other_job_ids, scope, has_caught_up, .. } => {
             let imported_job = find_imported_job(&other_job_ids, state);
             let is_allowed = scope.map_or(Ok(()), |scope| check_completed_queue(&action, &scope, state));
+            if is_allowed.is_err() && !has_caught_up {
+                return Outcome::MayBeBehind;
+            }
             Outcome::Screened { refusal: is_allowed.and_then(|()| action.admit(state)).err(), imported_job, as_of }
         }
     }

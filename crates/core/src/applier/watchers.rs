@@ -7,7 +7,7 @@ use std::{
 
 use super::Applier;
 use crate::{
-    ClientKeyedMap, Few, KeyId, Kind, Milestone, Record, Status, StreamId, Ticket,
+    ClientKeyedMap, Few, HashMap, KeyId, Kind, Milestone, Record, Status, StreamId, Ticket,
     handler::LARGE_ANSWER_BYTES,
     mail::{ApplierToHandler, Outcome, WaitEnd, Watch},
     state::{Page, ShelvedJob, Verdict},
@@ -37,6 +37,8 @@ pub(super) struct Watchers {
     shelved: ClientKeyedMap<KeyId, Status>,
     filter: Filter,
     bytes: usize,
+    /// How many each link has, so that one which ends with none, as nearly all do, needs no search.
+    counts: HashMap<StreamId, usize>,
     last_serial: u64,
     /// Those next in line to be evicted, the oldest last. Some may have gone. It is filled only when it is needed.
     eviction_queue: Vec<(KeyId, Watcher)>,
@@ -99,6 +101,7 @@ impl Watchers {
         self.last_serial += 1;
         self.filter.count(id, 1);
         self.bytes += bytes as usize;
+        *self.counts.entry(stream).or_default() += 1;
         let watcher = Watcher { stream, ticket, serial: self.last_serial, bytes, until, took_effect };
         match self.first.entry(id) {
             Entry::Vacant(vacant) => _ = vacant.insert(watcher),
@@ -109,9 +112,23 @@ impl Watchers {
     pub(super) fn remove(&mut self, id: KeyId, stream: StreamId, ticket: Ticket) -> Option<Watcher> {
         let is_first = self.first.get(&id).is_some_and(|first| (first.stream, first.ticket) == (stream, ticket));
         let watcher = if is_first { self.first.remove(&id) } else { self.others.remove(&(id, stream, ticket)) }?;
+        self.count_out(id, &watcher);
+        Some(watcher)
+    }
+
+    fn count_out(&mut self, id: KeyId, watcher: &Watcher) {
         self.bytes -= watcher.bytes as usize;
         self.filter.count(id, -1);
-        Some(watcher)
+        self.counts.entry(watcher.stream).and_modify(|count| *count -= 1);
+    }
+
+    /// A handler can end before it hears that one of its calls has begun to watch.
+    pub(super) fn remove_link(&mut self, stream: StreamId) {
+        if self.counts.remove(&stream).is_some_and(|count| count > 0) {
+            for (id, watcher) in Vec::from_iter(self.all().filter(|(_, watcher)| watcher.stream == stream)) {
+                self.remove(id, stream, watcher.ticket);
+            }
+        }
     }
 
     /// Removes those of a key's watchers that wait for no more than it has `reached`.
@@ -121,15 +138,12 @@ impl Watchers {
             && first.get().until <= reached
         {
             satisfied.push(first.remove());
-            self.filter.count(id, -1);
         }
-        if self.filter.may_have(id) {
-            for (_, other) in self.others.extract_if(all_of(id), |_, other| other.until <= reached) {
-                satisfied.push(other);
-                self.filter.count(id, -1);
-            }
+        if !self.others.is_empty() {
+            let others = self.others.extract_if(all_of(id), |_, other| other.until <= reached);
+            satisfied.extend(others.map(|(_, other)| other));
         }
-        self.bytes -= satisfied.iter().map(|watcher| watcher.bytes as usize).sum::<usize>();
+        satisfied.iter().for_each(|watcher| self.count_out(id, watcher));
         satisfied
     }
 
@@ -141,9 +155,13 @@ impl Watchers {
         self.shelved.insert(id, status);
     }
 
-    fn newest_first(&self) -> Vec<(KeyId, Watcher)> {
+    fn all(&self) -> impl Iterator<Item = (KeyId, Watcher)> {
         let others = self.others.iter().map(|((id, ..), watcher)| (id, watcher));
-        let mut all = Vec::from_iter(self.first.iter().chain(others).map(|(&id, &watcher)| (id, watcher)));
+        self.first.iter().chain(others).map(|(&id, &watcher)| (id, watcher))
+    }
+
+    fn newest_first(&self) -> Vec<(KeyId, Watcher)> {
+        let mut all = Vec::from_iter(self.all());
         all.sort_unstable_by_key(|(_, watcher)| std::cmp::Reverse(watcher.serial));
         all
     }
@@ -162,6 +180,11 @@ impl Watchers {
 }
 
 impl Applier {
+    #[cfg(test)]
+    pub(crate) fn waiting_calls(&self) -> usize {
+        self.watchers.len()
+    }
+
     /// Returns nothing if the call now watches its key.
     pub(super) fn take_call_verdict(&mut self, stream: StreamId, watch: &Watch, verdict: Verdict) -> Option<Outcome> {
         let took_effect = match verdict {

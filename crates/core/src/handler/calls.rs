@@ -71,6 +71,8 @@ struct Pending {
     took_effect: bool,
     /// The call's id is not its key's own, but one from format 4, which new work must never get.
     is_imported: bool,
+    /// It has sent a barrier through the log, to be screened after that.
+    has_caught_up: bool,
     /// What screening has found against it, which counts only if its key is not on the disk.
     objections: Option<Box<Objections>>,
     operation: Option<Operation>,
@@ -182,6 +184,7 @@ impl Handler {
             is_saved: false,
             took_effect: false,
             is_imported: false,
+            has_caught_up: false,
             objections: None,
             operation: Operation::of(&call),
             arrived_at: self.now,
@@ -239,7 +242,8 @@ impl Handler {
         let Call { id, action, queue_check, .. } = &self.calls.table[ticket].call;
         let scope = queue_check.as_ref().map(|check| check.scope.clone());
         let other_job_ids = imported::other_job_ids(action.jobs(), &self.view);
-        self.ask(ticket, Question::Screen { id: *id, action: action.clone(), other_job_ids, scope });
+        let has_caught_up = self.calls.table[ticket].has_caught_up;
+        self.ask(ticket, Question::Screen { id: *id, action: action.clone(), other_job_ids, scope, has_caught_up });
     }
 
     fn check(&mut self, ticket: Ticket, as_of: Index) {
@@ -387,6 +391,10 @@ impl Handler {
             }
             Outcome::CheckAgain if matches!(pending.call.action, Action::Cancel) => self.forward_again(ticket, None),
             Outcome::CheckAgain => self.screen(ticket),
+            Outcome::MayBeBehind => {
+                pending.has_caught_up = true;
+                self.proposals.push(&Outgoing::Barrier, Waiter::CatchUp(ticket));
+            }
             Outcome::Moved => self.forward_again(ticket, None),
             Outcome::Recall(job) => self.forward_again(ticket, Some(*job)),
             Outcome::Refused(refusal) => self.refuse(ticket, refusal),

@@ -45,6 +45,8 @@ struct Fixture {
     last_id: u64,
     /// The key in the `completes` of the next call.
     completed_job: Option<crate::Key>,
+    /// The queues to which the next call is held.
+    queue_check: Option<QueueCheck>,
     /// Both the log's time and the cluster's, as of the next `settle`.
     now: Duration,
 }
@@ -89,6 +91,7 @@ impl Fixture {
             pages: vec![],
             last_id: 100,
             completed_job: None,
+            queue_check: None,
             now: Duration::ZERO,
         };
         fixture.open();
@@ -238,7 +241,7 @@ impl Fixture {
     fn call(&mut self, kind: Kind, key: &str, action: Action, until: Milestone) -> u64 {
         self.last_id += 1;
         let (id, wait) = (KeyId::new(kind, key), Duration::from_secs(3600));
-        let completed_job = self.completed_job.take();
+        let (completed_job, queue_check) = (self.completed_job.take(), self.queue_check.take().map(Box::new));
         self.send(
             self.last_id,
             Request::Call(Call {
@@ -253,7 +256,7 @@ impl Fixture {
                 lineage: None,
                 is_key_new: false,
                 completed_job,
-                queue_check: None,
+                queue_check,
             }),
         );
         self.last_id

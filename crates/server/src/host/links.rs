@@ -38,7 +38,9 @@ impl Links {
     }
 
     pub(super) fn send(&self, stream: StreamId, event: HandlerEvent) {
-        self.0[&stream].send(event);
+        if let Some(link) = self.0.get(&stream) {
+            link.send(event);
+        }
     }
 
     pub(super) fn close_fullest(&self, totals: &Totals) {

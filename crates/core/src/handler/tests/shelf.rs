@@ -144,3 +144,16 @@ fn a_shelf_that_has_been_turned_off_does_not_shut_the_queues_that_still_have_pag
     fixture.settle();
     assert_eq!(state_in(&fixture, call), JobState::Waiting);
 }
+
+#[test]
+fn a_wait_that_begins_as_its_link_closes_ends_with_the_link() {
+    let mut fixture = with_shelved_job();
+    fixture.link = StreamId(2);
+    fixture.call(Kind::Job, "cold", Action::Read, Milestone::Underway);
+    fixture.look_ups = vec![commit_and_hold_look_up(&mut fixture)];
+    fixture.answer_look_ups();
+    fixture.handler().handle(Input::LinkClosed);
+    fixture.flush();
+    assert_eq!(fixture.handlers.len(), 1);
+    assert_eq!(fixture.applier.waiting_calls(), 0, "a wait must not outlive its link");
+}

@@ -129,3 +129,31 @@ fn a_job_does_not_overtake_the_word_that_its_worker_has_gone() {
         assert_eq!(fixture.state().open(KeyId::new(Kind::Job, "j")).unwrap().milestone, Milestone::Saved);
     }
 }
+
+#[test]
+fn a_replica_that_is_behind_catches_up_before_it_forbids_a_completion() {
+    for (own_queue, expected) in [("q", None), ("other", Some(Code::Forbidden))] {
+        let mut fixture = Fixture::new(Settings::default());
+        fixture.claim_worker();
+        fixture.settle();
+        // Other replicas have applied this, and so started the job.
+        fixture.enqueue("j", 0, Milestone::Saved);
+        fixture.flush();
+
+        let attempt =
+            Completion { job: KeyId::new(Kind::Job, "j"), token: crate::Token(1), result: Default::default() };
+        let spec = TransactionSpec {
+            parts: Default::default(),
+            jobs: vec![],
+            completes: Some(attempt.into()),
+            vote_timeout: Duration::from_secs(1),
+        };
+        let begin = Action::Begin(Box::new(Keyed::new(Kind::Transaction, "t".into(), spec)));
+        let scope = Arc::new(crate::QueueScope(vec![crate::Names(own_queue.into())]));
+        fixture.queue_check = Some(QueueCheck { scope, then_cancels: false });
+        let call = fixture.call(Kind::Transaction, "t", begin, Milestone::Saved);
+        fixture.settle();
+        assert!(fixture.answer_to(call).is_some());
+        assert_eq!(code(&fixture, call), expected);
+    }
+}
