@@ -3,16 +3,13 @@
 //! Another build may have other rules for a zone, so nothing that applies the log may use this. The leader does, and
 //! logs what it finds.
 
+mod expression;
 #[cfg(test)]
 mod tests;
 
-use std::iter;
+use std::{iter, time::Duration};
 
-use croner::{
-    Cron,
-    parser::{CronParser, FixedTimeRule, Seconds, Year},
-};
-use jiff::{Timestamp, ZonedDateTime, tz::TimeZone};
+use expression::Expression;
 
 use crate::{
     MissedTicks, ScheduleSpec, UnixMillis,
@@ -20,13 +17,23 @@ use crate::{
     tuning::{CLOCK_JITTER, MOST_TICKS_MADE_UP, SCHEDULE_RETRY},
 };
 
+const NEVER: UnixMillis = UnixMillis(u64::MAX);
+
+#[derive(Default)]
 pub struct Timetable {
-    cron: Cron,
-    zone: TimeZone,
+    /// Oldest first. The last never ends.
+    periods: Vec<Period>,
     /// Every tick from the cursor up to this has been chosen to get its job, so they need not be counted again.
     chosen_through: UnixMillis,
     /// How many ticks have been counted since this was last taken.
     pub(crate) counted: usize,
+}
+
+/// The time between two edits of a schedule.
+struct Period {
+    after: UnixMillis,
+    through: UnixMillis,
+    expression: Expression,
 }
 
 /// The cluster's time, as the leader sees it.
@@ -47,36 +54,41 @@ pub(crate) enum Need {
 
 impl Timetable {
     /// An error names the field that is wrong.
-    pub fn new(ScheduleSpec { cron, timezone, .. }: &ScheduleSpec) -> Result<Self, String> {
-        // As in Vixie cron, set times run once on the days that clocks change, and intervals keep their pace.
-        let parser = CronParser::builder()
-            .seconds(Seconds::Optional)
-            .year(Year::Disallowed)
-            .fixed_time_rule(FixedTimeRule::NoWildcard);
-        let cron = parser.build().parse(cron).map_err(|why| {
-            format!("cron must be five fields, like \"30 2 * * MON\", or six with seconds first, and {cron:?} is not ({why})")
-        })?;
-        let zone = TimeZone::get(timezone).ok().filter(|zone| !zone.is_unknown()).ok_or_else(|| {
-            format!("timezone must be a name from the IANA database, like \"Europe/London\", and {timezone:?} is not")
-        })?;
-        Ok(Self { cron, zone, chosen_through: UnixMillis(0), counted: 0 })
+    pub fn new(spec: &ScheduleSpec) -> Result<Self, String> {
+        let mut timetable = Self::default();
+        timetable.add_period(&spec.cron, &spec.timezone, NEVER)?;
+        Ok(timetable)
     }
 
-    /// Ticks are on whole seconds, so this rounds down to one.
-    fn local(&self, time: UnixMillis) -> Option<ZonedDateTime> {
-        let time = Timestamp::from_second((time.0 / 1000).try_into().ok()?).ok()?;
-        Some(time.to_zoned_datetime(self.zone.clone()))
+    /// Likewise, with the earlier expressions that may still have ticks.
+    pub fn of(Schedule { earlier, spec, .. }: &Schedule) -> Result<Self, String> {
+        let mut timetable = Self::default();
+        earlier.iter().try_for_each(|times| timetable.add_period(&times.cron, &times.timezone, times.through))?;
+        timetable.add_period(&spec.cron, &spec.timezone, NEVER)?;
+        Ok(timetable)
+    }
+
+    fn add_period(&mut self, cron: &str, timezone: &str, through: UnixMillis) -> Result<(), String> {
+        let after = self.periods.last().map_or(UnixMillis(0), |period| period.through);
+        self.periods.push(Period { after, through, expression: Expression::new(cron, timezone)? });
+        Ok(())
     }
 
     pub fn first_after(&self, time: UnixMillis) -> Option<UnixMillis> {
-        instant(&self.cron.find_next_occurrence(&self.local(time)?, false).ok()?)
+        let mut periods = self.periods.iter().filter(|period| time < period.through);
+        periods.find_map(|it| it.expression.first_after(time.max(it.after)).filter(|&tick| tick <= it.through))
+    }
+
+    fn last_through(&self, time: UnixMillis) -> Option<UnixMillis> {
+        let mut periods = self.periods.iter().rev().filter(|period| time > period.after);
+        periods.find_map(|it| it.expression.last_through(time.min(it.through)).filter(|&tick| tick > it.after))
     }
 
     /// The ticks up to this time, latest first.
     fn back_from(&self, time: UnixMillis) -> impl Iterator<Item = UnixMillis> {
-        let last = self.local(time).and_then(|time| self.cron.find_previous_occurrence(&time, true).ok());
-        iter::successors(last, |later| self.cron.find_previous_occurrence(later, false).ok())
-            .map_while(|it| instant(&it))
+        iter::successors(self.last_through(time), |later| {
+            self.last_through(later.saturating_sub(Duration::from_secs(1)))
+        })
     }
 
     /// The first tick after the schedule's cursor that has had no job.
@@ -93,7 +105,15 @@ impl Timetable {
             self.chosen_through = UnixMillis(0);
             return Need::Tick(now, TickKind::Rewind);
         }
-        let Some(next) = self.next_tick(schedule) else { return Need::Nothing };
+        let next = self.next_tick(schedule);
+        if let Some(times) = schedule.earlier.last() {
+            // An edit that was made under a fast clock holds at once when that comes back.
+            let edited = if times.through > now + CLOCK_JITTER { now } else { times.through };
+            if next.is_none_or(|next| next > edited) {
+                return if edited > now { Need::Wait(edited) } else { Need::Tick(edited, TickKind::PassEdits) };
+            }
+        }
+        let Some(next) = next else { return Need::Nothing };
         if next > now {
             return Need::Wait(next);
         }
@@ -138,8 +158,4 @@ impl Timetable {
         self.chosen_through = through;
         Need::Tick(next, TickKind::Next)
     }
-}
-
-fn instant(time: &ZonedDateTime) -> Option<UnixMillis> {
-    time.timestamp().as_millisecond().try_into().ok().map(UnixMillis)
 }

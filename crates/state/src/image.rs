@@ -142,7 +142,7 @@ impl State {
             return Image::of_format4(frozen.image());
         }
         Image {
-            head: self.head.clone(),
+            head: Head { additions: self.all_additions(), ..self.head.clone() },
             keys: self.keys.rows(),
             shards: self.shards.rows(),
             pools: self.workers.pools().rows(),
@@ -175,6 +175,7 @@ impl State {
             state.workers.add(worker);
         }
         state.takes = Takes::restore(image.takes);
+        state.restore_additions();
         for (queue, served) in queues {
             state.queues.open(queue.as_str().into(), served);
         }

@@ -13,6 +13,7 @@
 //! by prefetching (`lookahead`). None of those holds a rule.
 
 mod actors;
+mod additions;
 mod admission;
 mod annals;
 mod apply;

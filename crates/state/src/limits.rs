@@ -26,6 +26,8 @@ pub(super) const REMOVED_SHARDS: usize = 1 << 16;
 pub(super) const SCHEDULES: usize = 10_000;
 /// How many deleted schedules are remembered, and how many requests that changed one.
 pub(super) const SCHEDULE_CHANGES: usize = 4096;
+/// How many earlier expressions of one schedule may still have ticks that are due.
+pub(super) const EARLIER_EXPRESSIONS: usize = 16;
 /// The takes that wait for a job, or hold one.
 pub(super) const OPEN_TAKES: usize = 1 << 16;
 /// The sessions of workers that poll. They leave the rest to workers that have streams.

@@ -6,18 +6,22 @@
 //! A schedule has a *cursor*, after which its next tick is looked for, and which follows the clock even backwards. What
 //! keeps a tick from repeating is the record of the stretches of time whose ticks have had their jobs.
 
+mod edits;
 mod stretches;
 
 use std::{collections::VecDeque, sync::Arc};
 
 use gavel_types::{
-    Actor, Code, Fingerprint, Fingerprinted, Key, KeyId, Keyed, Kind, Name, Refusal, ScheduleSpec, UnixMillis, tick_key,
+    Actor, ClusterVersion, Code, Fingerprint, Fingerprinted, Key, KeyId, Keyed, Kind, Name, Refusal, ScheduleSpec,
+    UnixMillis, tick_key,
 };
 use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use super::{Act, Effect, State, limits};
+use edits::EarlierTimes;
+pub(crate) use edits::EditRows;
 use stretches::Stretches;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -50,7 +54,10 @@ pub struct Schedule {
     /// Counts the changes to the spec.
     pub revision: u64,
     pub updated: Act,
-    /// When it was given its cron expression and time zone or, if the clock was then ahead, its earliest tick since.
+    /// Oldest first. A snapshot has them among its additions.
+    #[serde(skip)]
+    pub earlier: Vec<EarlierTimes>,
+    /// When it was given the oldest of the times that it has or, if the clock was then ahead, its earliest tick since.
     /// No earlier tick counts as missed.
     pub since: UnixMillis,
     pub cursor: UnixMillis,
@@ -101,6 +108,8 @@ pub enum TickKind {
     Skip,
     /// Follows a clock that has stepped back, and makes no job.
     Rewind,
+    /// Moves on to the latest edit, since the earlier expressions have no more ticks, and makes no job.
+    PassEdits,
 }
 
 impl Schedule {
@@ -112,6 +121,7 @@ impl Schedule {
             fingerprint: spec.job.fingerprint(),
             spec: Arc::new(spec),
             revision: 1,
+            earlier: Vec::new(),
             since: act.at,
             cursor: act.at,
             updated: act,
@@ -170,10 +180,12 @@ impl State {
             return Ok(());
         }
 
-        // With the same times, a tick that is due stays due.
         if (&schedule.spec.cron, &schedule.spec.timezone) != (&spec.cron, &spec.timezone) {
-            schedule.since = act.at;
-            schedule.cursor = act.at;
+            if self.head.versions.current >= ClusterVersion::SIXTH {
+                schedule.end_times(act.at)?;
+            } else {
+                schedule.begin_afresh(act.at);
+            }
         }
         schedule.fingerprint = spec.job.fingerprint();
         schedule.spec = Arc::new(spec);
@@ -215,9 +227,13 @@ impl State {
             TickKind::Next => self.make_job(&mut schedule, seen.cursor, instant),
             TickKind::AfterSkipping => self.make_job(&mut schedule, instant, instant),
             TickKind::Skip | TickKind::Rewind => Ok(()),
+            TickKind::PassEdits => {
+                schedule.begin_afresh(instant);
+                Ok(())
+            }
         };
         if outcome.is_ok() {
-            schedule.cursor = instant;
+            schedule.move_cursor(instant);
             if matches!(kind, TickKind::AfterSkipping | TickKind::Skip) {
                 schedule.last_skipped = Some(self.wall());
             }

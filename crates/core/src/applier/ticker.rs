@@ -26,8 +26,8 @@ pub(crate) struct Ticker {
     agenda: BTreeSet<(UnixMillis, Name)>,
     looks: BTreeMap<Name, UnixMillis>,
     in_flight: BTreeSet<Name>,
-    /// With the number and the revision of the schedule that each was made for.
-    timetables: BTreeMap<Name, ((u64, u64), Timetable)>,
+    /// With the number and the revision of the schedule that each was made for, and how many earlier expressions it had.
+    timetables: BTreeMap<Name, ((u64, u64, usize), Timetable)>,
     /// The times of the last entry seen, once there has been one of this epoch while there were schedules.
     last_entry: Option<(LogTime, UnixMillis)>,
     /// The latest time since every schedule was last put on the agenda.
@@ -160,13 +160,14 @@ impl Ticker {
         1 + counted
     }
 
-    fn timetable(&mut self, Schedule { name, number, revision, spec, .. }: &Schedule) -> Option<&mut Timetable> {
-        let version = (*number, *revision);
+    fn timetable(&mut self, schedule: &Schedule) -> Option<&mut Timetable> {
+        let Schedule { name, number, revision, earlier, .. } = schedule;
+        let version = (*number, *revision, earlier.len());
         if self.timetables.get(name).is_none_or(|(made_for, _)| *made_for != version) {
             // A newer replica may have accepted a zone that this build does not know.
             let complain =
                 |why: &String| tracing::error!(%name, "a schedule makes no jobs while this build leads: {why}");
-            self.timetables.insert(name.clone(), (version, Timetable::new(spec).inspect_err(complain).ok()?));
+            self.timetables.insert(name.clone(), (version, Timetable::of(schedule).inspect_err(complain).ok()?));
         }
         self.timetables.get_mut(name).map(|(_, timetable)| timetable)
     }

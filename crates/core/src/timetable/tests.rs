@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use jiff::Timestamp;
+
 use super::*;
 use crate::{
     BootId, ClusterSettings, Entry, Epoch, JobSpec, JobState, KeyId, Kind, LogTime, Member, Position, Record,
@@ -61,6 +63,7 @@ impl Cluster {
             finished: Vec::new(),
         };
         cluster.elect();
+        cluster.apply(cluster.state.epoch(), crate::state::Upgrade(crate::ClusterVersion::NEWEST).encode());
         cluster.change("s", Some(spec), None);
         cluster
     }
@@ -224,6 +227,83 @@ fn so_it_is_where_clocks_change_at_midnight_or_by_half_an_hour() {
     assert_eq!(ticks_of_a_day("@daily", "America/Santiago", "2024-09-07T12:00:00Z"), ["04:00"]);
     assert_eq!(ticks_of_a_day("15 2 * * *", "Australia/Lord_Howe", "2024-10-05T00:00:00Z"), ["15:30"]);
     assert_eq!(ticks_of_a_day("45 1 * * *", "Australia/Lord_Howe", "2024-04-06T00:00:00Z"), ["14:45"]);
+}
+
+#[test]
+fn a_range_with_a_step_is_a_list_of_set_times() {
+    for day in ["2027-03-14T00:00:00Z", "2027-11-07T00:00:00Z"] {
+        let ticks = |cron| ticks_of_a_day(cron, "America/New_York", day);
+        for (stepped, listed) in [
+            ("30 0-4/2 * * *", "30 0,2,4 * * *"),
+            ("0 1-5/2 * * *", "0 1,3,5 * * *"),
+            ("0-59/30 1-2 * * *", "0,30 1,2 * * *"),
+            ("0-59/30 15 1,2 * * *", "0,30 15 1,2 * * *"),
+        ] {
+            assert_eq!(ticks(stepped), ticks(listed), "{stepped} on {day}");
+        }
+    }
+}
+
+/// In Nuuk, Saturday's 23:00 becomes Sunday's 00:00 at 01:00 UTC.
+#[test]
+fn a_skipped_time_belongs_to_its_own_day() {
+    let ticks = |cron| ticks_of_a_day(cron, "America/Nuuk", "2027-03-27T12:00:00Z");
+    assert_eq!([ticks("30 23 * * SAT"), ticks("0 23 27 * *"), ticks("30 23 * * *")], [["01:00"]; 3]);
+    assert_eq!(ticks("30 23 * * SUN"), [""; 0]);
+}
+
+#[test]
+fn a_search_from_within_a_change_of_the_clocks_finds_the_same_ticks() {
+    for cron in ["10,50 1,2 * * *", "*/20 1,2 * * *", "@hourly", "@daily"] {
+        let spec = ScheduleSpec { timezone: "America/New_York".into(), ..spec(cron, MissedTicks::All) };
+        let timetable = Timetable::new(&spec).unwrap();
+        for start in ["2027-03-14T04:00:00Z", "2027-11-07T04:00:00Z"].map(time) {
+            let all = iter::successors(Some(start.saturating_sub(2 * DAY)), |&tick| timetable.first_after(tick));
+            let all = Vec::from_iter(all.take(100));
+            for now in (0..48).map(|step| start + 5 * MINUTE * step) {
+                let next = all.partition_point(|&tick| tick <= now);
+                assert_eq!(timetable.first_after(now), Some(all[next]), "{cron}");
+                assert_eq!(timetable.back_from(now).next(), Some(all[next - 1]), "{cron}");
+            }
+        }
+    }
+}
+
+#[test]
+fn an_edit_leaves_the_ticks_that_were_due_to_the_policy() {
+    let cases: [(_, &[_]); 3] = [
+        (MissedTicks::Skip, &["01T18", "01T21"]),
+        (MissedTicks::Latest, &["01T16", "01T18", "01T21"]),
+        (MissedTicks::All, &["01T13", "01T14", "01T16", "01T18", "01T21"]),
+    ];
+    for (policy, expected) in cases {
+        let mut cluster = Cluster::with(spec(HOURLY, policy));
+        for (now, cron) in [("2030-06-01T14:30:00Z", "0 */2 * * *"), ("2030-06-01T18:00:00Z", "0 */3 * * *")] {
+            cluster.wall = time(now);
+            cluster.elect();
+            assert_eq!(cluster.change("s", Some(spec(cron, policy)), None), Verdict::Done);
+        }
+        cluster.outage(SECOND);
+        cluster.run(4 * HOUR);
+        assert_eq!(cluster.take_hours(), expected, "{policy:?}");
+    }
+}
+
+#[test]
+fn edits_are_refused_only_while_many_earlier_expressions_may_have_ticks_due() {
+    for is_ticking in [true, false] {
+        let mut cluster = Cluster::with(spec("@yearly", MissedTicks::All));
+        let accepted = (0..40).take_while(|minute| {
+            cluster.wall = cluster.wall + SECOND;
+            if is_ticking {
+                cluster.settle();
+            }
+            cluster.change("s", Some(spec(&format!("{minute} 0 1 1 *"), MissedTicks::All)), None) == Verdict::Done
+        });
+        assert_eq!(accepted.count(), if is_ticking { 40 } else { 16 });
+        cluster.settle();
+        assert_eq!((cluster.state.schedule("s").unwrap().last_skipped, cluster.made.len()), (None, 0));
+    }
 }
 
 #[test]

@@ -76,7 +76,7 @@ pub(crate) fn describe(schedule: &Schedule, is_closed: bool) -> proto::Schedule 
         MissedTicks::Skip => proto::MissedTicks::Skip,
         MissedTicks::All => proto::MissedTicks::All,
     };
-    let timetable = Timetable::new(spec);
+    let timetable = Timetable::of(schedule);
     let next = timetable.as_ref().ok().and_then(|timetable| timetable.next_tick(schedule));
     let closed = is_closed.then(|| "the cluster has been restored, and waits for `gavel cluster reopen`".into());
     proto::Schedule {

@@ -33,8 +33,8 @@ pub(super) struct ScheduleReferee {
 }
 
 /// The simulator's expressions all begin `*/N`, for a number of seconds that divides a minute.
-fn period(schedule: &Schedule) -> Duration {
-    Duration::from_secs(schedule.spec.cron[2..3].parse().expect("it has that form"))
+fn period(cron: &str) -> Duration {
+    Duration::from_secs(cron[2..3].parse().expect("it has that form"))
 }
 
 impl Referee {
@@ -69,7 +69,9 @@ impl Referee {
         }
         assert_eq!(self.schedules.made.insert(tick.clone(), key.clone()), None, "a tick must make one job");
         assert!(instant <= now, "{key} must not be made early");
-        assert!(u128::from(instant.0).is_multiple_of(period(schedule).as_millis()), "{key} must be at a tick");
+        let replaced = schedule.earlier.iter().find(|times| instant <= times.through);
+        let period = period(replaced.map_or(&schedule.spec.cron, |times| &times.cron));
+        assert!(u128::from(instant.0).is_multiple_of(period.as_millis()), "{key} must be at a tick");
 
         let status = self.log.finished.get(&id).map(|record| &record.status);
         if matches!(status, Some(Status::Job(job)) if matches!(job.state, JobState::Lost(_))) {
@@ -82,8 +84,11 @@ impl Referee {
             self.count("ticks made");
         }
 
+        if replaced.is_some() {
+            return;
+        }
         let earlier = self.schedules.latest.insert((schedule.number, schedule.revision), instant);
-        let before = instant.saturating_sub(period(schedule));
+        let before = instant.saturating_sub(period);
         if earlier.is_some_and(|earlier| earlier < before) && schedule.done_through(before).is_none() {
             let may_skip = schedule.spec.missed != MissedTicks::All || before <= self.schedules.wrong_at;
             assert!(may_skip && before + schedule.spec.missed_after <= now, "the tick before {key} must have a job");
