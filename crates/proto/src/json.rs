@@ -20,6 +20,12 @@ pub fn payload(value: &RawValue) -> Result<Bytes, Problem> {
     Ok(text.into())
 }
 
+/// A result that cannot be kept is dropped, as the SDKs drop it. A refusal would have a finished job run again.
+fn result(value: Option<Box<RawValue>>) -> Bytes {
+    let result = value.map_or(Ok(Bytes::new()), |value| payload(&value));
+    result.map_or_else(|why| crate::limits::dropped_result(&why.detail), crate::limits::fit_result)
+}
+
 /// Reads a job's `run_at`.
 pub fn run_at(text: &str) -> Result<SystemTime, Problem> {
     let form = "an RFC 3339 time with an offset, like 2027-01-31T09:00:00Z, and before the year 3000";

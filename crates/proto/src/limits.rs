@@ -71,3 +71,17 @@ pub const SCHEDULE_PAYLOAD_BYTES: usize = 8 << 10;
 /// How many waits are kept of a shard's report of trouble, and how much of each reason and of its error.
 pub const TROUBLE_WAITS: usize = 16;
 pub const TROUBLE_BYTES: usize = 400;
+
+/// What stands in for a result that cannot be kept. The job's work is done, so it succeeds all the same.
+/// It is not JSON, so that nothing decodes it as the result.
+pub fn dropped_result(why: &str) -> bytes::Bytes {
+    format!("gavel: result dropped: {why}").into()
+}
+
+/// The result, or if that is too large, its [`dropped_result`].
+pub fn fit_result(result: bytes::Bytes) -> bytes::Bytes {
+    if result.len() <= RESULT_BYTES {
+        return result;
+    }
+    dropped_result(&format!("it has {} bytes, and the limit is {}", result.len(), RESULT_BYTES))
+}

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, process::Command, time::Duration};
 use nix::sys::signal::Signal;
 use reqwest::Method;
 use serde_json::{Value, json};
-use tokio::time::sleep;
+use tokio::{io::AsyncWriteExt, net::TcpStream, time::sleep};
 
 use crate::{harness::*, readme::snippets};
 
@@ -32,6 +32,14 @@ impl Http {
     async fn enqueue(&self, key: &str, mut options: Value) {
         (options["queue"], options["payload"]) = (json!("q"), json!({"for": key}));
         self.put(&format!("/v1/jobs/{key}"), options).await.with_status(200);
+    }
+
+    async fn post_raw(&self, path: &str, body: &str, tail: &str) -> TcpStream {
+        let mut connection = TcpStream::connect(self.0.trim_start_matches("http://")).await.unwrap();
+        let request =
+            format!("POST {path} HTTP/1.1\r\nhost: localhost\r\ncontent-length: {}\r\n\r\n{body}{tail}", body.len());
+        connection.write_all(request.as_bytes()).await.unwrap();
+        connection
     }
 
     async fn until_slots(&self, slots: u64) {
@@ -196,7 +204,7 @@ async fn a_bad_call_is_refused_and_changes_nothing() {
         http.post_take(0, body).await.is_problem(400, "invalid", &[word]);
     }
     let attempt = http.next_job("r").await;
-    http.report(&attempt, "complete", json!({"result": "x".repeat(70_000)})).await.is_problem(413, "too_large", &[]);
+    http.report(&attempt, "complete", json!({"result": "x".repeat(5 << 20)})).await.is_problem(413, "too_large", &[]);
     http.report(&attempt, "complete", json!({"error": "no"})).await.is_problem(400, "invalid", &["error"]);
     http.report(&attempt, "snooze", json!({"delay_ms": u64::MAX})).await.is_problem(400, "invalid", &["delay_ms"]);
     for wrong in [json!({"key": "other", "token": attempt["token"]}), json!({"key": "job", "token": 99})] {
@@ -211,7 +219,10 @@ async fn the_guides_worker_completes_and_fails_jobs() {
     let cluster = Cluster::start(LONE).await;
     let http = cluster.http("replica-1");
     let script = snippets(include_str!("../../../../docs/http-workers.md"), "bash")[0];
+    // Its work also warns, and for one payload prints what is not JSON.
+    let script = script.replace("jq -c 'ascii_upcase';", "echo warning >&2; jq -c ascii_upcase | sed 's/.GARBLE//';");
     let mut shell = Command::new("bash");
+    shell.args(["-o", "pipefail"]);
     shell.arg("-c").arg(script.replace("http://localhost:7401", &http.0)).env("no_proxy", "*");
     let _worker = Process::start(shell, cluster.site.path("worker.log"));
 
@@ -221,4 +232,38 @@ async fn the_guides_worker_completes_and_fails_jobs() {
     };
     assert_eq!(run("a%2Fb%20c", json!("say \"hi\"")).await["result"], "SAY \"HI\"");
     assert_mentions(run("number", json!(1)).await["error"].as_str().unwrap(), &["jq: error"]);
+    for (key, payload) in [("large", "a".repeat(70_000)), ("garbled", "garble".into())] {
+        assert_mentions(run(key, json!(payload)).await["result"].as_str().unwrap(), &["gavel: result dropped: "]);
+    }
+}
+
+#[tokio::test]
+async fn an_ending_counts_though_its_result_or_its_error_cannot_be_kept_as_it_is() {
+    let cluster = Cluster::start(LONE).await;
+    let http = cluster.http("replica-1");
+    let deep = (0..100).fold(json!(1), |inner, _| json!([inner]));
+    for (key, result) in [("large", json!("x".repeat(70_000))), ("deep", deep)] {
+        http.enqueue(key, json!({})).await;
+        http.report(&http.next_job(key).await, "complete", json!({"result": result})).await.with_status(200);
+        let job = http.get(&format!("/v1/jobs/{key}")).await.json;
+        assert_mentions(job["result"].as_str().unwrap(), &["gavel: result dropped: "]);
+    }
+
+    http.enqueue("cut", json!({"max_attempts": 1})).await;
+    let body = format!(r#"{{"token": {}, "error": "half \ud83d"}}"#, http.next_job("cut").await["token"]);
+    let _connection = http.post_raw("/v1/jobs/cut/fail", &body, "").await;
+    assert_mentions(http.get("/v1/jobs/cut?wait=finished").await.json["error"].as_str().unwrap(), &["half \u{fffd}"]);
+}
+
+#[tokio::test]
+async fn bytes_after_a_take_do_not_hide_that_its_caller_has_gone() {
+    let cluster = Cluster::start(LONE).await;
+    let http = cluster.http("replica-1");
+    for tail in ["\r\n", "GET /healthz HTTP/1.1\r\nhost: localhost\r\n\r\n"] {
+        let connection =
+            http.post_raw("/v1/queues/q/take?wait_ms=300000", r#"{"worker": "w", "request": "r"}"#, tail).await;
+        http.until_slots(1).await;
+        drop(connection);
+        http.until_slots(0).await;
+    }
 }

@@ -2,7 +2,6 @@
 
 use std::fmt;
 
-use bytes::Bytes;
 use serde::{
     Deserialize, Deserializer,
     de::{Error, SeqAccess, Visitor},
@@ -146,7 +145,7 @@ impl Transaction {
             key,
             parts: self.parts.into_iter().flat_map(|parts| parts.0).map(part).collect::<Result<_, Problem>>()?,
             jobs: self.jobs.into_iter().flat_map(|jobs| jobs.0).map(Job::spec).collect::<Result<_, _>>()?,
-            completes: self.completes.map(Completion::spec).transpose()?,
+            completes: self.completes.map(Completion::spec),
             vote_timeout_ms: self.vote_timeout_ms,
             traceparent: String::new(),
         })
@@ -154,9 +153,8 @@ impl Transaction {
 }
 
 impl Completion {
-    fn spec(self) -> Result<proto::Completion, Problem> {
-        let result = self.result.map_or(Ok(Bytes::new()), |result| json::payload(&result))?;
-        Ok(proto::Completion { job_key: self.job_key, token: self.token, result })
+    fn spec(self) -> proto::Completion {
+        proto::Completion { job_key: self.job_key, token: self.token, result: json::result(self.result) }
     }
 }
 

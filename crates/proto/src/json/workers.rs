@@ -68,8 +68,7 @@ pub struct Complete {
 
 impl Report for Complete {
     fn request(self, job_key: String) -> Result<ReportAttempt, Problem> {
-        let result = self.result.map_or(Ok(Bytes::new()), |result| super::payload(&result))?;
-        Ok(ending(job_key, self.token, Outcome::Result(result)))
+        Ok(ending(job_key, self.token, Outcome::Result(super::result(self.result))))
     }
 }
 
@@ -77,14 +76,16 @@ impl Report for Complete {
 #[serde(deny_unknown_fields)]
 pub struct Fail {
     token: u64,
-    error: String,
+    /// Text, read as bytes so that half of a surrogate pair, which cutting a string can leave, is no reason to refuse it.
+    error: Bytes,
     permanent: Option<bool>,
 }
 
 impl Report for Fail {
     /// A long error is cut, as the SDKs cut it. Refusing a stack trace would leave the attempt to its lease.
     fn request(self, job_key: String) -> Result<ReportAttempt, Problem> {
-        let Self { token, mut error, permanent } = self;
+        let Self { token, error, permanent } = self;
+        let mut error = String::from_utf8_lossy(&error).into_owned();
         error.truncate(error.floor_char_boundary(limits::DETAIL_BYTES));
         let outcome = if permanent == Some(true) { Outcome::PermanentError(error) } else { Outcome::Error(error) };
         Ok(ending(job_key, token, outcome))
