@@ -537,3 +537,19 @@ def test_an_endpoint_that_cannot_be_reached_does_not_hide_anothers_refusal(clust
 
             until("it is refused", names_the_refusal)
             assert all(names_the_refusal() for _ in range(50))
+
+
+def test_a_spec_that_was_made_with_generators_is_whole_each_time(control: gavel.Client, name: str) -> None:
+    parts = (gavel.Part(f"shard-{n}", {"item": name, "add": 1}) for n in range(2))
+    spec = gavel.TransactionSpec(parts, jobs=iter([gavel.JobSpec(name)]))
+    for _ in range(2):
+        [outcome] = control.transact_many([spec])
+        assert (outcome.committed, len(outcome.votes), len(outcome.jobs)) == (True, 2, 1)
+
+
+def test_whole_milliseconds_are_sent_as_they_are_and_others_rounded_up(proxy: Proxy, name: str) -> None:
+    times: list[float | timedelta] = [16.1, timedelta(milliseconds=16100), 2.007, 2.007001]
+    with gavel.Client(proxy.endpoints, fixed_endpoints=True, deadline=PATIENCE) as client:
+        keys = [client.enqueue(name, timeout=each, backoff=each).key for each in times]
+    sent = {it.spec.key: (it.spec.timeout_ms, it.spec.backoff_ms) for it in proxy.sent("submit_job")}
+    assert [sent[key] for key in keys] == [(millis, millis) for millis in (16100, 16100, 2007, 2008)]

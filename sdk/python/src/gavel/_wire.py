@@ -41,7 +41,8 @@ def payload(value: object) -> bytes:
 
 def millis(seconds: Seconds) -> int:
     """Rounds up, so that a job never starts early. A time that has passed is no time."""
-    return max(math.ceil(in_seconds(seconds) * 1000), 0)
+    # To microseconds first, or a float's error would add a millisecond: 16.1 * 1000 is just over 16100.
+    return max(math.ceil(round(in_seconds(seconds) * 1000, 3)), 0)
 
 
 def in_seconds(time: Seconds) -> float:

@@ -80,6 +80,11 @@ class TransactionSpec:
     vote_timeout: Seconds | None = None
     traceparent: str | None = None
 
+    def __post_init__(self) -> None:
+        # A generator can be read once, and a spec may be sent any number of times.
+        object.__setattr__(self, "parts", tuple(self.parts))
+        object.__setattr__(self, "jobs", tuple(self.jobs))
+
 
 @dataclass(frozen=True)
 class Vote:
