@@ -319,6 +319,26 @@ def test_it_stops_if_its_name_is_taken_or_the_cluster_is_another(sdk: Sdk, contr
     assert stranger.exit() == "refused"
 
 
+def test_a_worker_that_was_away_does_not_take_its_name_back_from_a_successor(
+    sdk: Sdk, cluster: Cluster, control: gavel.Client, proxy: Proxy, name: str
+) -> None:
+    sdk.keepalive_timeout = 600
+    first = sdk.worker()
+    stream = proxy.until_stream_with("session_opened")
+    # Its heartbeats are lost, and the news that its lease has expired waits for it.
+    stream.flowing.clear()
+    proxy.on_request = lambda *_: False
+    until("its lease has expired", lambda: proxy.received("session_refused"))
+    second = sdk.worker(endpoints=cluster.endpoints)
+    key = control.enqueue(name, {"gate": "/never"}, at_most_once=True).key
+    second.until_said("started", key)
+
+    proxy.on_request = lambda *_: True
+    stream.flowing.set()
+    until("one of them stops", lambda: first.said("exit") or second.said("exit"))
+    assert (first.said("exit"), second.said("exit"), control.get_job(key).state) == (["replaced"], [], "running")
+
+
 def test_nothing_follows_a_goodbye_whose_answer_is_slow(sdk: Sdk, proxy: Proxy) -> None:
     worker = sdk.worker()
     proxy.until_stream_with("session_opened")

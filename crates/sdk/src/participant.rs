@@ -120,12 +120,14 @@ pub(crate) struct Claimant {
     claim: Claim,
     /// The highest serial of a claim that has been granted.
     granted: u64,
+    /// The last session that it was granted, even if that has expired.
+    last_session: Option<u64>,
 }
 
 impl Claimant {
     /// `incarnation` must be drawn at random by each process.
     pub fn new(name: &str, incarnation: u64) -> Self {
-        Self { claim: Claim { name: name.into(), incarnation, intent: None, serial: 0 }, granted: 0 }
+        Self { claim: Claim { name: name.into(), incarnation, intent: None, serial: 0 }, granted: 0, last_session: None }
     }
 
     /// The claim to send now.
@@ -148,13 +150,18 @@ impl Claimant {
     pub fn opened(&mut self, opened: &SessionOpened) {
         self.granted = self.granted.max(opened.serial);
         self.claim.intent = Some(Intent::Resume(opened.session));
+        self.last_session = Some(opened.session);
     }
 
     /// Returns whether the participant must claim again. A worker then gives up any session that it has.
     pub fn refused(&mut self, refused: SessionRefused) -> Result<bool, Stopped> {
+        let names_successor = self.last_session.is_some_and(|own| refused.session > own);
         self.claim.intent = match (refused.reason(), self.claim.intent) {
             (Reason::Quarantined, _) => return Err(Stopped::Quarantined(refused.detail)),
             (Reason::Replaced | Reason::Unspecified, _) => return Err(Stopped::Replaced(self.claim.name.clone())),
+            (Reason::Held, None | Some(Intent::Replace(_))) if names_successor => {
+                return Err(Stopped::Replaced(self.claim.name.clone()));
+            }
             (Reason::Held, None | Some(Intent::Replace(_))) => Some(Intent::Replace(refused.session)),
             (Reason::Expired, Some(Intent::Resume(own))) if own != refused.session => return Ok(false),
             (Reason::Expired, _) => None,

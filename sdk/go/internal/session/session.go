@@ -43,6 +43,8 @@ type Claimant struct {
 	serial      uint64
 	// At most one of these names a session.
 	resume, replace *uint64
+	// The last session that it was granted, or zero.
+	lastSession uint64
 }
 
 func NewClaimant(name string) *Claimant {
@@ -66,6 +68,7 @@ func (c *Claimant) IsLatest(opened *pb.SessionOpened) bool { return opened.Seria
 
 func (c *Claimant) Opened(opened *pb.SessionOpened) {
 	c.resume, c.replace = &opened.Session, nil
+	c.lastSession = opened.Session
 }
 
 // Refused reports whether the participant must claim again. An error means that it must stop.
@@ -75,6 +78,10 @@ func (c *Claimant) Refused(refused *pb.SessionRefused) (again bool, err error) {
 		if c.resume != nil {
 			// The answer to an earlier claim. Dropping a live session for it could start its jobs a second time.
 			return false, nil
+		}
+		if c.lastSession != 0 && refused.Session > c.lastSession {
+			// A successor took the name after this process's session had expired.
+			return false, c.replaced()
 		}
 		c.replace = &refused.Session
 	case pb.SessionRefused_REASON_EXPIRED:
@@ -86,9 +93,13 @@ func (c *Claimant) Refused(refused *pb.SessionRefused) (again bool, err error) {
 	case pb.SessionRefused_REASON_QUARANTINED:
 		return false, fmt.Errorf("%w: %s", gavel.ErrQuarantined, refused.Detail)
 	default:
-		return false, fmt.Errorf("%w: another process has taken the name %q; give each its own", gavel.ErrReplaced, c.name)
+		return false, c.replaced()
 	}
 	return true, nil
+}
+
+func (c *Claimant) replaced() error {
+	return fmt.Errorf("%w: another process has taken the name %q; give each its own", gavel.ErrReplaced, c.name)
 }
 
 // Error is the error with which a problem stops a participant.

@@ -19,6 +19,7 @@ class Claimant:
 
     def __init__(self, name: str) -> None:
         self._claim = pb.Claim(name=name, incarnation=secrets.randbits(64))
+        self._last_session: int | None = None
 
     def claim(self) -> pb.Claim:
         """The claim to send now."""
@@ -30,7 +31,7 @@ class Claimant:
         return opened.serial == self._claim.serial
 
     def opened(self, session: int) -> None:
-        self._claim.resume = session
+        self._claim.resume = self._last_session = session
 
     def refused(self, refusal: pb.SessionRefused) -> bool:
         """Returns whether the worker must give up any session that it has, and claim again."""
@@ -39,14 +40,20 @@ class Claimant:
             if has_session:
                 # The answer to an earlier claim. Dropping a live session for it could start its jobs a second time.
                 return False
+            if self._last_session is not None and refusal.session > self._last_session:
+                # A successor took the name after this process's session had expired.
+                raise self._replaced()
             self._claim.replace = refusal.session
         elif refusal.reason == refusal.REASON_EXPIRED:
             if has_session and self._claim.resume != refusal.session:
                 return False
             self._claim.ClearField("intent")
         else:
-            raise Replaced("replaced", f"another process has taken the name {self._claim.name!r}; give each its own")
+            raise self._replaced()
         return True
+
+    def _replaced(self) -> Replaced:
+        return Replaced("replaced", f"another process has taken the name {self._claim.name!r}; give each its own")
 
 
 class Docket:
