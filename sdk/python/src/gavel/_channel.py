@@ -34,14 +34,16 @@ class _Pickler(pickle.Pickler):
         return NotImplemented
 
 
-def spawn(module: str, stdin: socket.socket) -> "subprocess.Popen[bytes]":
+def spawn(module: str, stdin: socket.socket, *pass_fds: int) -> "subprocess.Popen[bytes]":
     """Runs the module's `main` in a new Python, and gives it this process's id."""
     # In a frozen or embedded program, the executable is that program.
     if getattr(sys, "frozen", False) or not Path(sys.executable or "").name.startswith(("python", "pypy")):
         raise OSError("a child process needs an ordinary Python")
     bootstrap = f"import sys; sys.path[:] = sys.argv[2:]; import {module} as it; it.main(int(sys.argv[1]))"
     argv = [sys.executable, "-c", bootstrap, str(os.getpid()), *map(str, sys.path)]
-    return subprocess.Popen(argv, stdin=stdin.fileno(), stdout=subprocess.DEVNULL, start_new_session=True)
+    return subprocess.Popen(
+        argv, stdin=stdin.fileno(), stdout=subprocess.DEVNULL, pass_fds=pass_fds, start_new_session=True
+    )
 
 
 def _pack(message: object) -> bytes:

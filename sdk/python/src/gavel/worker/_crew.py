@@ -24,7 +24,7 @@ _END_WITHIN = 2.0
 
 
 class Crew:
-    """Belongs to the event loop that makes it. Only `start` and `stop` are for other threads."""
+    """Belongs to the event loop that makes it. Only `start`, `stop` and `wake` are for other threads."""
 
     def __init__(
         self,
@@ -39,7 +39,10 @@ class Crew:
         self._tasks: set[asyncio.Task[None]] = set()
         self._wanted: dict[Attempt, tuple[int, asyncio.Task[None]]] = {}
         """Those that have not been stopped, with their dispatches."""
-        self._is_dismissed = False
+        self._begun: set[Attempt] = set()
+        """Those of them whose tasks have begun to run."""
+        self.dismissal: asyncio.Future[None] = self._loop.create_future()
+        """What the worker awaits while it serves. It is cancelled at the very moment that the worker's task is."""
 
     def start(self, dispatch: int, attempt: Attempt) -> None:
         self._soon(lambda: self._start(dispatch, attempt))
@@ -48,17 +51,29 @@ class Crew:
         attempt.cancelled.set()
         self._soon(lambda: self._stop(attempt))
 
+    def wake(self) -> None:
+        self._soon(lambda: None)
+
+    def dismiss(self) -> None:
+        if not self.dismissal.done():
+            self.dismissal.set_result(None)
+
     async def hand_back(self) -> None:
         """Stops every handler, waits a little for them to end, and reports their jobs as handed back."""
-        self._is_dismissed = True
-        interrupted = {attempt: dispatch for attempt, (dispatch, _) in self._wanted.items()}
-        for attempt in interrupted:
+        endings = {
+            attempt: Ending(dispatch=dispatch, handed_back=STOPPING)
+            if attempt in self._begun
+            else Ending(dispatch=dispatch, not_started=STOPPING)
+            for attempt, (dispatch, _) in self._wanted.items()
+        }
+        for attempt in endings:
             self._stop(attempt)
-        closing = asyncio.create_task(self._threads.close(_END_WITHIN))
-        await asyncio.wait([closing, *self._tasks], timeout=_END_WITHIN)
-        for attempt, dispatch in interrupted.items():
-            self._ended(attempt, Ending(dispatch=dispatch, handed_back=STOPPING))
-        await closing
+        try:
+            await wait_despite_cancellation(lambda: not self._tasks and self._threads.is_idle(), _END_WITHIN)
+        finally:
+            self._threads.close()
+            for attempt, ending in endings.items():
+                self._ended(attempt, ending)
 
     async def join(self) -> None:
         """Waits for the handlers that are coroutines."""
@@ -69,7 +84,7 @@ class Crew:
             self._loop.call_soon_threadsafe(action)
 
     def _start(self, dispatch: int, attempt: Attempt) -> None:
-        if self._is_dismissed:
+        if self.dismissal.done():
             self._ended(attempt, Ending(dispatch=dispatch, not_started=STOPPING))
         elif not attempt.cancelled.is_set():
             task = asyncio.create_task(self._run(dispatch, attempt))
@@ -81,20 +96,28 @@ class Crew:
         # Only once, or the second cancellation would interrupt the handler's cleaning up after the first.
         if attempt in self._wanted:
             _, task = self._wanted.pop(attempt)
+            self._begun.discard(attempt)
             attempt.cancelled.set()
             task.cancel()
 
     async def _run(self, dispatch: int, attempt: Attempt) -> None:
+        self._begun.add(attempt)
         try:
             ending = Ending(dispatch=dispatch, result=await self._result(attempt))
         except BaseException as error:  # Whatever it is, the job must not be left running for ever.
-            if attempt not in self._wanted:
+            if self._is_interrupted(attempt):
                 return
             if not isinstance(error, Snooze):
                 _log.log(logging.WARNING, "attempt %d of job %r failed", attempt.number, attempt.key, error=error)
             ending = after_error(dispatch, error)
-        if self._wanted.pop(attempt, None):
+        if not self._is_interrupted(attempt):
+            del self._wanted[attempt]
+            self._begun.remove(attempt)
             self._ended(attempt, ending)
+
+    def _is_interrupted(self, attempt: Attempt) -> bool:
+        """As `asyncio.run` ends, it cancels every task at once, so a handler may end before `hand_back` has begun."""
+        return attempt not in self._wanted or self.dismissal.cancelled()
 
     async def _result(self, attempt: Attempt) -> bytes:
         handler = self._handlers[attempt.queue]
@@ -129,6 +152,20 @@ class Crew:
             failure = Undecided if outcome.state == "pending" else RuntimeError
             raise failure(f"transaction {outcome.key} has not committed: {outcome.reason}")
         return result
+
+
+async def wait_despite_cancellation(is_done: Callable[[], bool], within: float) -> None:
+    """Any cancellation is raised only afterwards. A stop that was cut short would cost its jobs their attempts."""
+    now = asyncio.get_running_loop().time
+    deadline = now() + within
+    cancellation: asyncio.CancelledError | None = None
+    while not is_done() and now() < deadline:
+        try:
+            await asyncio.sleep(0.01)
+        except asyncio.CancelledError as error:
+            cancellation = error
+    if cancellation:
+        raise cancellation
 
 
 def _call(handler: Handler, attempt: Attempt) -> object:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import os
 import socket
 import sys
 import time
@@ -21,10 +22,20 @@ _STALE_AFTER = 0.1
 
 
 class Session:
-    def __init__(self, options: Options, name: str, queues: list[str], slots: int, crew: Crew) -> None:
+    def __init__(
+        self,
+        options: Options,
+        name: str,
+        queues: list[str],
+        slots: int,
+        grace: float | None,
+        crew: Crew,
+        signals: socket.socket | None,
+    ) -> None:
         self.onward = options
         """For a client of the same cluster, with what the session has learned. Any thread may read it."""
-        self._terms, self._crew = (options, name, queues, slots), crew
+        self._terms, self._crew = (options, name, queues, slots, grace), crew
+        self._signals = signals
         self._channel: Channel | None = None
         self._is_winding_down = False
         self._attempts: dict[int, Attempt] = {}
@@ -80,6 +91,9 @@ class Session:
                 case "stop", id_ if stopped := self._attempts.pop(id_, None):
                     del self._ids[stopped]
                     self._crew.stop(stopped)
+                case ("signalled",):
+                    # If another thread got the signal, the main one must wake to run Python's handler for it.
+                    self._crew.wake()
                 case "onward", options:
                     self.onward = options
                 case "log", level, text:
@@ -96,12 +110,13 @@ class Session:
             raise OSError("heartbeats from another process need Linux")
         ours, theirs = socket.socketpair()
         with theirs, contextlib.closing(await Channel.over(ours)) as channel:
-            process = spawn(_session_process.__name__, theirs)
+            signals_fd = self._signals.fileno() if self._signals else None
+            process = spawn(_session_process.__name__, theirs, *([] if signals_fd is None else [signals_fd]))
             theirs.close()
             try:
                 if not await channel.receive():
                     raise OSError("the process for its heartbeats did not start")
-                channel.send(self._terms, _log.logger.getEffectiveLevel())
+                channel.send(self._terms, _log.logger.getEffectiveLevel(), signals_fd)
                 yield channel
             finally:
                 process.kill()
@@ -109,7 +124,7 @@ class Session:
 
     async def _on_this_thread(self) -> Channel:
         ours, theirs = [await Channel.over(end) for end in socket.socketpair()]
-        _thread.spawn(_session_process.Relay(theirs, *self._terms).run())
+        _thread.spawn(_session_process.Relay(theirs, *self._terms).run(os.getpid(), self._signals))
         return ours
 
 

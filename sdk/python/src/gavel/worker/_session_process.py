@@ -16,6 +16,7 @@ from pathlib import Path
 from .. import _log
 from .._channel import Channel
 from .._link import Options
+from . import _signals
 from ._docket import Docket, Ending
 from ._endings import STOPPING
 from ._shift import Shift
@@ -26,13 +27,18 @@ _BUSY_AFTER = 3.0
 that takes long."""
 _LOOK_EVERY = 0.1
 _HAND_BACK_WITHIN = 2.0
+_OVERDUE_AFTER = 3.0
+"""How long after its grace a worker's jobs are handed back for it. One that can run Python has done that itself."""
 
 
 class Relay:
     """Runs a `Shift` for the worker at the other end of a channel."""
 
-    def __init__(self, channel: Channel, options: Options, name: str, queues: list[str], slots: int) -> None:
+    def __init__(
+        self, channel: Channel, options: Options, name: str, queues: list[str], slots: int, grace: float | None
+    ) -> None:
         self._channel = channel
+        self._grace = grace
         self._shift = Shift(options, name, queues, slots, Docket(self._start, self._stop))
         self._onward = options
         self._next_id = itertools.count()
@@ -40,11 +46,12 @@ class Relay:
         self._ids: dict[Attempt, tuple[int, int]] = {}
         """Each with its dispatch."""
         self._is_alone = False
-        """The worker has gone."""
+        """The worker has gone, or is too busy to stop."""
 
-    async def run(self) -> None:
+    async def run(self, worker: int, signals: socket.socket | None) -> None:
         """Returns when the worker has closed the channel."""
         shift = asyncio.create_task(self._run_shift())
+        obeying = asyncio.create_task(self._obey(worker, signals)) if signals else None
         try:
             while message := await self._channel.receive():
                 match message:
@@ -54,16 +61,38 @@ class Relay:
                     case "echo", *_:
                         self._channel.send(*message)
                     case ("wind down",):
-                        self._shift.wind_down()
+                        self._wind_down()
             if self._shift.is_winding_down:
                 # It was killed while it was stopping, as by a second signal, and that is no fault of its jobs.
-                self._is_alone = True
-                for attempt, (_, dispatch) in self._ids.items():
-                    self._shift.finish(attempt, Ending(dispatch=dispatch, handed_back=STOPPING))
+                self._hand_back()
                 await asyncio.wait([shift], timeout=_HAND_BACK_WITHIN)
         finally:
             self._channel.close()
             shift.cancel()
+            if obeying:
+                obeying.cancel()
+
+    async def _obey(self, worker: int, signals: socket.socket) -> None:
+        """Acts on the worker's signals, which it may be too busy to notice."""
+        is_first = True
+        async for _ in _signals.arrivals(signals):
+            if is_first:
+                is_first = False
+                self._wind_down()
+                self._channel.send("signalled")
+            elif worker in (os.getpid(), os.getppid()):
+                os.kill(worker, signal.SIGKILL)
+
+    def _wind_down(self) -> None:
+        if self._grace is not None and not self._shift.is_winding_down:
+            asyncio.get_running_loop().call_later(self._grace + _OVERDUE_AFTER, self._hand_back)
+        self._shift.wind_down()
+
+    def _hand_back(self) -> None:
+        self._is_alone = True
+        for attempt, (_, dispatch) in list(self._ids.items()):
+            self._stop(attempt)
+            self._shift.finish(attempt, Ending(dispatch=dispatch, handed_back=STOPPING))
 
     def watch_worker(self) -> None:
         self._shift.set_busy(time.monotonic() > self._channel.heard_at + _BUSY_AFTER)
@@ -109,11 +138,12 @@ async def _serve(worker: int, connected: socket.socket) -> None:
     _is_stopped(worker)  # If this cannot be told, it fails while the worker can still do without it.
     channel.send("ready")
     if message := await channel.receive():
-        terms, log_level = message
+        terms, log_level, signals_fd = message
         _log.logger.setLevel(log_level)
         _log.logger.addHandler(_LogForwarder(channel))
         relay = Relay(channel, *terms)
-        relaying = asyncio.create_task(relay.run())
+        signals = None if signals_fd is None else socket.socket(fileno=signals_fd)
+        relaying = asyncio.create_task(relay.run(worker, signals))
         while not (await asyncio.wait([relaying], timeout=_LOOK_EVERY))[0]:
             # It blocks its own event loop, so that the cluster sees just what it would of a paused worker.
             while _is_stopped(worker):

@@ -4,8 +4,9 @@ import asyncio
 import contextlib
 import os
 import signal
+import socket
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from typing import Any
 
 _SIGNALS = (signal.SIGINT, signal.SIGTERM)
@@ -16,24 +17,40 @@ _forking = threading.local()
 
 
 @contextlib.contextmanager
-def caught(action: Callable[[], None]) -> Iterator[None]:
-    """The first signal runs the action on the main thread's event loop, and a second kills the process."""
-    loop = asyncio.get_running_loop()
+def caught(action: Callable[[], None]) -> Iterator[socket.socket]:
+    """The first signal runs the action on the main thread, and a second kills the process.
 
-    def on_signal() -> None:
+    Both need the main thread to run Python, which a busy handler can prevent. So the interpreter also writes each
+    signal, without taking its lock, to the socket that this yields, for `arrivals` to read in another process.
+    """
+
+    def on_signal(*_: object) -> None:
         action()
         for number in _SIGNALS:
             signal.signal(number, signal.SIG_DFL)
 
-    _replaced.update({number: signal.getsignal(number) for number in _SIGNALS})
-    for number in _SIGNALS:
-        loop.add_signal_handler(number, on_signal)
-    try:
-        yield
-    finally:
+    reader, writer = socket.socketpair()
+    with reader, writer:
+        writer.setblocking(False)
+        earlier_wakeup_fd = signal.set_wakeup_fd(writer.fileno(), warn_on_full_buffer=False)
+        _replaced.update({number: signal.getsignal(number) for number in _SIGNALS})
         for number in _SIGNALS:
-            loop.remove_signal_handler(number)
-        _restore_handlers()
+            signal.signal(number, on_signal)
+            signal.siginterrupt(number, False)
+        try:
+            yield reader
+        finally:
+            signal.set_wakeup_fd(earlier_wakeup_fd)
+            _restore_handlers()
+
+
+async def arrivals(reader: socket.socket) -> AsyncIterator[int]:
+    """Each SIGINT and SIGTERM that has been `caught`."""
+    reader.setblocking(False)
+    while numbers := await asyncio.get_running_loop().sock_recv(reader, 64):
+        for number in numbers:
+            if number in _SIGNALS:
+                yield number
 
 
 def _restore_handlers() -> None:
@@ -54,7 +71,7 @@ def _unblock() -> None:
 
 def _part_from_parent() -> None:
     if _replaced:
-        # The event loop learns of signals through a socket. The parent would read the child's from it as its own.
+        # Or the child's signals would be read from the socket as the worker's own.
         signal.set_wakeup_fd(-1)
         _restore_handlers()
     _unblock()

@@ -36,13 +36,12 @@ class Threads:
         self._tasks.put((function, future))
         return await asyncio.wrap_future(future)
 
-    async def close(self, within: float) -> None:
+    def is_idle(self) -> bool:
+        return not self._running
+
+    def close(self) -> None:
         for _ in range(self._started):
             self._tasks.put(None)
-        now = asyncio.get_running_loop().time
-        deadline = now() + within
-        while self._running and now() < deadline:
-            await asyncio.sleep(0.01)
         if self._running:
             _log.log(
                 logging.WARNING,

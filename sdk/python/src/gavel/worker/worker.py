@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import secrets
+import socket
 import threading
 from collections.abc import Callable, Iterable
 from typing import TypeVar
@@ -14,7 +15,7 @@ from ..client import AsyncClient
 from ..credentials import Credentials
 from ..model import Seconds
 from . import _signals
-from ._crew import Crew, Handler
+from ._crew import Crew, Handler, wait_despite_cancellation
 from ._docket import Ending
 from ._session import Session
 from .attempt import Attempt
@@ -86,6 +87,9 @@ class Worker:
 
         Jobs that it cancels because it is stopping are handed back, which costs them no attempt.
         """
+        await self._serve(None)
+
+    async def _serve(self, signals: socket.socket | None) -> None:
         if not self._handlers:
             raise ValueError("the worker has no handlers; decorate one with @worker.handler(QUEUE)")
         if self._session:
@@ -115,28 +119,27 @@ class Worker:
         options, name = self._options, self._name or f"worker-{secrets.token_hex(8)}"
         async with contextlib.AsyncExitStack() as stack:
             crew = Crew(dict(self._handlers), self._slots, client, ended)
-            session = self._session = Session(options, name, list(self._handlers), self._slots, crew)
+            session = Session(options, name, list(self._handlers), self._slots, self._grace, crew, signals)
+            self._session = session
             stack.push_async_callback(crew.join)
             await self._serve_session(session, crew)
 
     async def _serve_session(self, session: Session, crew: Crew) -> None:
-        loop, is_over = asyncio.get_running_loop(), asyncio.Event()
+        loop = asyncio.get_running_loop()
         if (grace := self._grace) is not None:
-            self._begin_grace = lambda: loop.call_soon_threadsafe(loop.call_later, grace, is_over.set)
+            self._begin_grace = lambda: loop.call_soon_threadsafe(loop.call_later, grace, crew.dismiss)
         if self._is_shut_down:
             return
-        running = asyncio.create_task(_thread.run(session.run()))
-        running.add_done_callback(lambda _: is_over.set())
-        try:
-            await is_over.wait()
-        finally:
-            try:
-                self.shutdown()
-                await crew.hand_back()
-                await asyncio.wait([running], timeout=_HAND_BACK_WITHIN)
-            finally:
-                is_cut_short = running.cancel()
-        if not is_cut_short:
+        # A future and not a task, since `asyncio.run` cancels every task as it ends, and a hand-back needs the session.
+        running = asyncio.wrap_future(asyncio.run_coroutine_threadsafe(session.run(), _thread.loop()))
+        running.add_done_callback(lambda _: crew.dismiss())
+        async with contextlib.AsyncExitStack() as last_first:
+            last_first.callback(running.cancel)
+            last_first.push_async_callback(wait_despite_cancellation, running.done, _HAND_BACK_WITHIN)
+            last_first.push_async_callback(crew.hand_back)
+            last_first.callback(self.shutdown)
+            await crew.dismissal
+        if not running.cancelled():
             running.result()
 
     def shutdown(self) -> None:
@@ -148,5 +151,5 @@ class Worker:
                 self._begin_grace()
 
     async def _serve_until_signalled(self) -> None:
-        with _signals.caught(self.shutdown):
-            await self.serve()
+        with _signals.caught(self.shutdown) as signals:
+            await self._serve(signals)
