@@ -551,5 +551,5 @@ def test_whole_milliseconds_are_sent_as_they_are_and_others_rounded_up(proxy: Pr
     times: list[float | timedelta] = [16.1, timedelta(milliseconds=16100), 2.007, 2.007001]
     with gavel.Client(proxy.endpoints, fixed_endpoints=True, deadline=PATIENCE) as client:
         keys = [client.enqueue(name, timeout=each, backoff=each).key for each in times]
-    sent = {it.spec.key: (it.spec.timeout_ms, it.spec.backoff_ms) for it in proxy.sent("submit_job")}
+    sent = {it.job.key: (it.job.timeout_ms, it.job.backoff_ms) for it in proxy.sent("submit_job")}
     assert [sent[key] for key in keys] == [(millis, millis) for millis in (16100, 16100, 2007, 2008)]

@@ -73,6 +73,7 @@ def test_a_second_signal_hands_back_the_jobs_of_such_a_worker(
     with running(busy_worker(name, "def", None), cluster) as worker:
         assert worker.stdout and worker.stdout.readline() == "began\n"
         worker.terminate()
-        worker.send_signal(signal.SIGINT)
+        until("it asks for no more jobs", lambda: cluster.slots_of(name) == 0)
+        worker.terminate()
         assert worker.wait(PATIENCE) == -signal.SIGKILL
     until("the job is handed back", lambda: control.get_job(key).state == "waiting")

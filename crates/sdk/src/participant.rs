@@ -127,7 +127,11 @@ pub(crate) struct Claimant {
 impl Claimant {
     /// `incarnation` must be drawn at random by each process.
     pub fn new(name: &str, incarnation: u64) -> Self {
-        Self { claim: Claim { name: name.into(), incarnation, intent: None, serial: 0 }, granted: 0, last_session: None }
+        Self {
+            claim: Claim { name: name.into(), incarnation, intent: None, serial: 0 },
+            granted: 0,
+            last_session: None,
+        }
     }
 
     /// The claim to send now.
