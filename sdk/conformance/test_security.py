@@ -129,3 +129,22 @@ def test_python_takes_credentials_as_arguments(secured: Secured, name: str, tmp_
         pytest.raises(gavel.Denied, match="viewer"),
     ):
         client.enqueue(name, 1)
+
+
+def test_a_job_is_finished_with_the_last_good_credentials(
+    sdk: Sdk, secured: Secured, name: str, tmp_path: Path
+) -> None:
+    token_file, ca_file, gate = tmp_path / "token", tmp_path / "ca.pem", tmp_path / "gate"
+    secured.token("worker", f"{name}*", token_file)
+    ca_file.write_text(secured.ca_file.read_text())
+    sdk.env = secured.env(token_file) | {"GAVEL_CA_FILE": str(ca_file)}
+    worker, client = sdk.worker(endpoints=secured.endpoints), sdk.client(secured.endpoints)
+    parts = [{"shard": "shard-0", "payload": {"item": name, "add": 1}}]
+    order = {"do": "finish", "text": "shipped", "parts": parts, "gate": str(gate)}
+    key = client.call("enqueue", queue=name, payload=order, max_attempts=1)["key"]
+    worker.until_said("started", key)
+
+    token_file.write_text("")
+    ca_file.unlink()
+    gate.touch()
+    assert client.call("get_job", key=key, wait="finished")["state"] == "succeeded"

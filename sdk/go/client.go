@@ -62,6 +62,10 @@ func NewClient(options Options) (*Client, error) {
 	return &Client{link: l}, nil
 }
 
+func init() {
+	link.NewClient = func(l *link.Link) any { return &Client{link: l} }
+}
+
 // Close fails the calls in flight, and any later ones.
 func (c *Client) Close() { c.link.Close() }
 

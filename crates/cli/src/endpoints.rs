@@ -47,7 +47,7 @@ impl Endpoints {
         Admin::with_credentials(address, timeout, &self.credentials()?)
     }
 
-    fn credentials(&self) -> Result<Credentials, Problem> {
+    pub fn credentials(&self) -> Result<Credentials, Problem> {
         Credentials::from_files(self.ca_file.as_deref(), self.token_file.as_deref())
     }
 }

@@ -1,5 +1,7 @@
 //! Exit codes. Scripts depend on these numbers.
 
+use std::fmt;
+
 use gavel_sdk::{Code, Problem};
 
 pub const HELP: &str = "\
@@ -27,6 +29,16 @@ pub enum Exit {
     OutcomeUnknown = 7,
     StillWaiting = 8,
     Denied = 9,
+}
+
+/// As an error's context, this says that the machine is at fault, and not the request.
+#[derive(Debug)]
+pub struct LocalFault;
+
+impl fmt::Display for LocalFault {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("nothing was sent")
+    }
 }
 
 impl Exit {

@@ -2,6 +2,7 @@
 //! something, `trust` those that make its certificates and tokens, and `dev` starts a whole cluster on one
 //! machine.
 
+mod arguments;
 mod client;
 mod dev;
 mod endpoints;
@@ -131,15 +132,16 @@ fn grammar() -> clap::Command {
 }
 
 fn parse() -> Result<Cli, clap::Error> {
+    let words = arguments::disambiguate(grammar(), env::args_os())?;
     // Leniently at first, since what is missing may be in the file.
-    let lenient = grammar().ignore_errors(true).try_get_matches()?;
+    let lenient = grammar().ignore_errors(true).try_get_matches_from(&words)?;
     let Some((name, given)) = lenient.subcommand().filter(|(name, _)| CONFIGURABLE.contains(name)) else {
-        return Cli::from_arg_matches(&grammar().try_get_matches()?);
+        return Cli::from_arg_matches(&grammar().try_get_matches_from(&words)?);
     };
     let mut grammar = grammar();
     grammar.build();
     let command = grammar.find_subcommand(name).expect("it has matched").clone();
-    let matches = grammar.try_get_matches_from(env::args_os().chain(settings::flags_from_file(&command, given)?))?;
+    let matches = grammar.try_get_matches_from(words.into_iter().chain(settings::flags_from_file(&command, given)?))?;
     let all = matches.subcommand_matches(name).expect("it has matched before");
     let mut cli = Cli::from_arg_matches(&matches)?;
     let file = match &mut cli.command {
@@ -178,7 +180,10 @@ fn run(command: Command, log_format: logging::Format) -> anyhow::Result<Exit> {
     let exit = runtime.block_on(command.run());
     // A thread that is stuck on a disk must not keep a finished process alive.
     runtime.shutdown_background();
-    exit
+    match exit? {
+        Exit::Success => output::check().map(|()| Exit::Success),
+        other => Ok(other),
+    }
 }
 
 fn main() -> ExitCode {

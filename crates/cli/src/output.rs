@@ -1,8 +1,9 @@
-//! Printing. A reader that has gone away, as `head` does, is not an error.
+//! Printing. A reader that has gone away, as `head` does, is not an error. Any other failure to write is.
 
 use std::{
     fmt::Display,
     io::{self, Write},
+    sync::OnceLock,
     time::{Duration, SystemTime},
 };
 
@@ -12,8 +13,23 @@ use tabwriter::TabWriter;
 
 const LONGEST_CELL: usize = 200;
 
+static FIRST_FAILURE: OnceLock<io::Error> = OnceLock::new();
+
+/// A failure is kept for [`check`], so that a command is not cut short between its steps.
 pub fn say(text: impl Display) {
-    let _ = writeln!(io::stdout(), "{text}");
+    if let Err(error) = writeln!(io::stdout(), "{text}")
+        && error.kind() != io::ErrorKind::BrokenPipe
+    {
+        FIRST_FAILURE.get_or_init(|| error);
+    }
+}
+
+/// Fails if anything that was said could not be written.
+pub fn check() -> anyhow::Result<()> {
+    match FIRST_FAILURE.get() {
+        Some(error) => anyhow::bail!("cannot write to standard output: {error}; whatever the command did still stands"),
+        None => Ok(()),
+    }
 }
 
 pub fn warn(text: impl Display) {
@@ -77,5 +93,13 @@ pub struct Format {
 impl Format {
     pub fn print<T: Serialize>(self, value: &T, for_people: impl FnOnce(&T) -> String) {
         say(if self.json { serde_json::to_string(value).expect("keys are strings") } else { for_people(value) });
+    }
+
+    /// For a submission's answer, which may hold the only copy of a key that the command made.
+    pub fn print_saved<T: Serialize>(self, key: &str, value: &T, for_people: impl FnOnce(&T) -> String) {
+        self.print(value, for_people);
+        if check().is_err() {
+            warn(format_args!("it is saved under the key {}", one_line(key)));
+        }
     }
 }

@@ -33,7 +33,7 @@ const (
 type shift struct {
 	*Worker
 	link     *link.Link
-	client   func() (*gavel.Client, error)
+	client   func() *gavel.Client
 	log      *slog.Logger
 	claimant *session.Claimant
 	docket   docket
@@ -53,7 +53,7 @@ type finished struct {
 	ending *pb.WorkerReport_Ending
 }
 
-func newShift(w *Worker, l *link.Link, client func() (*gavel.Client, error)) *shift {
+func newShift(w *Worker, l *link.Link, client func() *gavel.Client) *shift {
 	return &shift{
 		Worker:    w,
 		link:      l,

@@ -69,9 +69,9 @@ func (w *Worker) Run(ctx context.Context) error {
 	}
 	// Most workers never finish a job with a transaction, and so need no client.
 	var opened *gavel.Client
-	client := sync.OnceValues(func() (_ *gavel.Client, err error) {
-		opened, err = gavel.NewClient(gavel.Options(l.Onward()))
-		return opened, err
+	client := sync.OnceValue(func() *gavel.Client {
+		opened = link.NewClient(l.ForOwnCalls()).(*gavel.Client)
+		return opened
 	})
 	err = newShift(w, l, client).run(ctx)
 	if opened != nil {
@@ -94,7 +94,7 @@ type Attempt struct {
 	// Traceparent is the W3C traceparent that the job was submitted with, or else empty.
 	Traceparent string
 
-	client func() (*gavel.Client, error)
+	client func() *gavel.Client
 }
 
 // Finish submits a transaction that ends the job with this result if it commits, which it can do only while this
@@ -104,17 +104,13 @@ type Attempt struct {
 // error, which is [Permanent] if the transaction can never work.
 // Leave the transaction's key out: each attempt needs its own. Its Traceparent defaults to the attempt's.
 func (a *Attempt) Finish(ctx context.Context, result any, spec gavel.TransactionSpec) error {
-	client, err := a.client()
-	if err != nil {
-		return err
-	}
 	if spec.Key == "" {
 		// The attempt's token keeps it from having a second effect, so this is no reason to fail the job.
 		spec.Key = nil
 	}
 	spec.Completes = &gavel.Completion{JobKey: a.Key, Token: a.Token, Result: encodeResult(result)}
 	spec.Traceparent = cmp.Or(spec.Traceparent, a.Traceparent)
-	outcome, err := client.Transact(ctx, spec)
+	outcome, err := a.client().Transact(ctx, spec)
 	switch {
 	case errors.Is(err, gavel.Invalid), errors.Is(err, gavel.TooLarge), errors.Is(err, gavel.KeyReused):
 		return Permanent(err)

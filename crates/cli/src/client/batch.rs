@@ -71,6 +71,8 @@ pub async fn run(
             else => break,
         }
         report.print();
+        // Or the rest would be submitted with no record of their results, or of the keys that were made for them.
+        output::check()?;
     }
 
     let Report { lines, failures, .. } = report;
@@ -116,7 +118,9 @@ fn read(
         } else {
             call_on(text)
         };
-        to.blocking_send((number, call)).expect("lines are taken until there are no more");
+        if to.blocking_send((number, call)).is_err() {
+            break;
+        }
     }
     Ok(())
 }

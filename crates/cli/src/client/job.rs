@@ -115,14 +115,14 @@ pub struct Template {
     queue: String,
 
     /// JSON, or @FILE, or @- for standard input
-    #[arg(long, default_value = "null", allow_negative_numbers = true)]
+    #[arg(long, default_value = "null")]
     payload: String,
 
     #[command(flatten)]
     encoding: Encoding,
 
     /// Within a queue, higher starts first
-    #[arg(long, value_name = "N", default_value_t = 0, allow_negative_numbers = true)]
+    #[arg(long, value_name = "N", default_value_t = 0)]
     priority: i32,
 
     /// Do not start it until this much later
@@ -220,7 +220,7 @@ impl Command {
 async fn submit(draft: Draft, wait: Wait, common: &Common) -> anyhow::Result<Exit> {
     let spec = draft.into_spec()?.traceparent(process::traceparent());
     let job = common.client()?.submit_job(spec, wait.into()).await?;
-    common.format.print(&job, describe);
+    common.format.print_saved(&job.key, &job, describe);
     Ok(verdict(&job, wait))
 }
 
@@ -267,9 +267,9 @@ async fn dismiss(key: &str, common: &Common) -> anyhow::Result<Exit> {
 }
 
 impl Draft {
-    fn into_spec(self) -> Result<JobSpec, Problem> {
+    fn into_spec(self) -> anyhow::Result<JobSpec> {
         if self.key.as_deref() == Some("") {
-            return Err(Problem::empty_key());
+            return Err(Problem::empty_key().into());
         }
         let run_at = self.run_at.as_deref().map(json::run_at).transpose()?;
         let spec = JobSpec { key: self.key.unwrap_or_default(), ..self.template.into_spec()? };
@@ -278,7 +278,7 @@ impl Draft {
 }
 
 impl Template {
-    pub fn into_spec(self) -> Result<JobSpec, Problem> {
+    pub fn into_spec(self) -> anyhow::Result<JobSpec> {
         Ok(JobSpec {
             queue: self.queue,
             payload: self.encoding.read(&self.payload)?,

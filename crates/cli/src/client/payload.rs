@@ -3,12 +3,16 @@
 use std::{
     fs::File,
     io::{self, Read},
+    sync::OnceLock,
 };
 
+use anyhow::Context;
 use gavel_sdk::{
     Bytes, Code, Problem,
     proto::{json, limits},
 };
+
+use crate::exit::LocalFault;
 
 #[derive(Clone, Copy, clap::Args)]
 pub struct Encoding {
@@ -19,9 +23,10 @@ pub struct Encoding {
 
 impl Encoding {
     /// Takes the text itself, `@FILE`, or `@-` for standard input. JSON becomes the bytes that HTTP would make of it.
-    pub fn read(self, argument: &str) -> Result<Bytes, Problem> {
+    pub fn read(self, argument: &str) -> anyhow::Result<Bytes> {
         let bytes = match argument.strip_prefix('@') {
-            Some(path) => read_file(path)?,
+            Some("-") => read_standard_input()?,
+            Some(path) => read_whole(path, File::open(path))?,
             None => argument.into(),
         };
         if self.raw {
@@ -30,19 +35,28 @@ impl Encoding {
         let value = serde_json::from_slice(&bytes).map_err(|error| {
             Problem::new(Code::Invalid, format!("a payload is not JSON ({error}); check its quotes, or pass --raw"))
         })?;
-        json::payload(value)
+        Ok(json::payload(value)?)
     }
 }
 
-fn read_file(path: &str) -> Result<Vec<u8>, Problem> {
+/// It can be read only once, and several payloads may name it.
+fn read_standard_input() -> anyhow::Result<Vec<u8>> {
+    static INPUT: OnceLock<Vec<u8>> = OnceLock::new();
+    if let Some(bytes) = INPUT.get() {
+        return Ok(bytes.clone());
+    }
+    let bytes = read_whole("-", Ok(io::stdin()))?;
+    Ok(INPUT.get_or_init(|| bytes).clone())
+}
+
+fn read_whole(path: &str, source: io::Result<impl Read>) -> anyhow::Result<Vec<u8>> {
     let unreadable = |error| Problem::new(Code::Invalid, format!("cannot read a payload from {path}: {error}"));
-    let source: Box<dyn Read> =
-        if path == "-" { Box::new(io::stdin()) } else { Box::new(File::open(path).map_err(unreadable)?) };
     let mut bytes = Vec::new();
-    source.take(limits::FRAME_BYTES as u64 + 1).read_to_end(&mut bytes).map_err(unreadable)?;
+    let read = source.and_then(|source| source.take(limits::FRAME_BYTES as u64 + 1).read_to_end(&mut bytes));
+    read.map_err(unreadable).context(LocalFault)?;
     if bytes.len() > limits::FRAME_BYTES {
         let detail = format!("a request's payloads may total {} bytes; send less", limits::PAYLOAD_BYTES);
-        return Err(Problem::new(Code::TooLarge, detail));
+        return Err(Problem::new(Code::TooLarge, detail).into());
     }
     Ok(bytes)
 }

@@ -1,9 +1,11 @@
 //! `gavel txn`: transactions.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use anyhow::Context;
+use clap::builder::ArgPredicate;
 use gavel_sdk::{
-    Call, Code, JobSpec, Problem, Transaction, TransactionSpec, TransactionState, TransactionWait,
+    Call, JobSpec, Transaction, TransactionSpec, TransactionState, TransactionWait,
     proto::{Completion, ListTransactionsRequest, OpenTransaction, PartStatus, json::body, limits::STUCK_AFTER_MS},
     worker::{fit_result, is_hopeless},
 };
@@ -13,11 +15,13 @@ use super::{
     payload::{Addressed, Encoding},
 };
 use crate::{
-    exit::Exit,
+    exit::{Exit, LocalFault},
     nodes::program::GIVE_UP,
     output::{self, cell, moment, span, table, titled},
     process,
 };
+
+const READ_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 const EXAMPLE: &str = r#"A PAYLOAD is JSON, or @FILE, or @- for standard input. For example:
 
@@ -28,6 +32,8 @@ const EXAMPLE: &str = r#"A PAYLOAD is JSON, or @FILE, or @- for standard input. 
 pub enum Command {
     /// Submit a transaction. Repeating it with the same key has no further effect
     #[command(after_help = EXAMPLE)]
+    // The job's work is done, so an outage must not cost it the attempt. `--timeout` still ends the command.
+    #[command(mut_arg("retry_for", |arg| arg.default_value_if("completes", ArgPredicate::IsPresent, "1y")))]
     Submit {
         #[command(flatten)]
         draft: Draft,
@@ -94,7 +100,7 @@ pub struct Draft {
     #[arg(long = "job", value_name = "QUEUE=PAYLOAD", value_parser = Addressed::parse)]
     jobs: Vec<Addressed>,
 
-    /// A running job that succeeds if and only if the transaction commits
+    /// A running job that succeeds if and only if the transaction commits. --retry-for then defaults to --timeout
     #[arg(long, value_name = "JOB_KEY", requires = "token")]
     completes: Option<String>,
 
@@ -159,7 +165,7 @@ impl Command {
             Self::Submit { draft, wait, common } => {
                 let completes_a_job = draft.completes.is_some();
                 let outcome = submit(draft, wait, &common).await;
-                let must_give_up = completes_a_job && outcome.as_ref().err().and_then(code_of).is_some_and(is_hopeless);
+                let must_give_up = completes_a_job && outcome.as_ref().is_err_and(can_never_work);
                 let exit = common.conclude(outcome);
                 if must_give_up {
                     // For the `gavel worker` that runs this, which would otherwise repeat the work in vain.
@@ -176,14 +182,31 @@ impl Command {
     }
 }
 
-fn code_of(error: &anyhow::Error) -> Option<Code> {
-    error.downcast_ref().map(gavel_sdk::Error::code).or(error.downcast_ref().map(Problem::code))
+/// Whether the request itself is at fault. This machine's files and settings may be mended, and another's be sound.
+fn can_never_work(error: &anyhow::Error) -> bool {
+    let problem = error.downcast_ref::<gavel_sdk::Error>().map(|error| &error.problem).or(error.downcast_ref());
+    !error.is::<LocalFault>() && problem.is_some_and(is_hopeless)
+}
+
+/// A worker keeps its last good credentials while their files are being replaced. Its programs can only wait.
+async fn wait_for_credentials(common: &Common) {
+    let Err(problem) = common.endpoints.credentials() else { return };
+    output::warn(format_args!("waiting for the credentials: {}", problem.detail));
+    while common.endpoints.credentials().is_err() {
+        tokio::time::sleep(READ_AGAIN_AFTER).await;
+    }
 }
 
 async fn submit(draft: Draft, wait: Wait, common: &Common) -> anyhow::Result<Exit> {
     let spec = draft.into_spec()?.traceparent(process::traceparent());
-    let transaction = common.client()?.submit_transaction(spec, wait.into()).await?;
-    common.format.print(&transaction, describe);
+    let started = Instant::now();
+    if spec.completes.is_some() {
+        // If they stay unusable, making the client says why.
+        let _ = tokio::time::timeout(common.retry_for.min(common.timeout()), wait_for_credentials(common)).await;
+    }
+    let client = common.client().context(LocalFault)?.deadline(common.timeout().saturating_sub(started.elapsed()));
+    let transaction = client.submit_transaction(spec, wait.into()).await?;
+    common.format.print_saved(&transaction.key, &transaction, describe);
     Ok(verdict(&transaction, wait))
 }
 
@@ -231,7 +254,7 @@ async fn list(filter: Filter, common: &Common) -> anyhow::Result<Exit> {
 }
 
 impl Draft {
-    fn into_spec(self) -> Result<TransactionSpec, Problem> {
+    fn into_spec(self) -> anyhow::Result<TransactionSpec> {
         let mut spec = self.key.map_or_else(TransactionSpec::default, |key| TransactionSpec::default().key(key));
         spec.vote_timeout_ms = self.vote_timeout.map(millis);
         for part in self.parts {

@@ -36,6 +36,7 @@ mod postgres;
 mod queues;
 mod readme;
 mod schedules;
+mod scripting;
 mod security;
 mod seeing;
 mod settings;

@@ -401,7 +401,7 @@ impl<T> Batch<T> {
             (Some(attempt), Ok(reply::Body::Transaction(transaction))) => {
                 worker::note_completion(attempt, Ok(transaction))
             }
-            (Some(attempt), Err(error)) => worker::note_completion(attempt, Err(error.code())),
+            (Some(attempt), Err(error)) => worker::note_completion(attempt, Err(&error.problem)),
             _ => {}
         }
         self.finished.push_back((tag, result));
@@ -482,7 +482,7 @@ impl<T> Drop for Batch<T> {
                 self.client.connection.abandon(request);
             }
             if let Some(attempt) = completes.filter(|_| is_sent || retries.is_in_doubt()) {
-                worker::note_completion(attempt, Err(Code::OutcomeUnknown));
+                worker::note_completion(attempt, Err(&Problem::new(Code::OutcomeUnknown, "it was dropped")));
             }
         }
     }

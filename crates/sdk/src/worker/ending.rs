@@ -8,7 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use gavel_proto::{Code, Transaction, TransactionState, limits, worker_report::ending::Outcome};
+use gavel_proto::{Code, Problem, Transaction, TransactionState, limits, worker_report::ending::Outcome};
 
 use super::Attempt;
 
@@ -76,9 +76,10 @@ pub fn fit_result(result: Bytes) -> Bytes {
     dropped_result(&format!("it has {} bytes, and the limit is {}", result.len(), limits::RESULT_BYTES))
 }
 
-/// Whether a transaction that would complete a job, and was refused with this code, would be so on every attempt.
-pub fn is_hopeless(code: Code) -> bool {
-    matches!(code, Code::Invalid | Code::TooLarge | Code::KeyReused)
+/// Whether a transaction that would complete a job, and met this problem, would do so on every attempt.
+/// A refusal of the whole connection, as for naming another cluster, is no fault of the job.
+pub fn is_hopeless(problem: &Problem) -> bool {
+    matches!(problem.code(), Code::Invalid | Code::TooLarge | Code::KeyReused) && !problem.holds_everywhere
 }
 
 /// Names an attempt within this process: its token and, since two clusters may give out one token, its key's checksum.
@@ -129,11 +130,11 @@ impl Drop for Running {
 }
 
 /// Takes what is known of a transaction that would complete a job. Unless the attempt runs here, it does nothing.
-pub(crate) fn note_completion(attempt: AttemptId, answer: Result<&Transaction, Code>) {
+pub(crate) fn note_completion(attempt: AttemptId, answer: Result<&Transaction, &Problem>) {
     let kind = match answer {
         Ok(transaction) if transaction.state() == TransactionState::Pending => Kind::Unknown,
-        Err(Code::OutcomeUnknown) => Kind::Unknown,
-        Err(code) if is_hopeless(code) => Kind::Permanent,
+        Err(problem) if problem.code() == Code::OutcomeUnknown => Kind::Unknown,
+        Err(problem) if is_hopeless(problem) => Kind::Permanent,
         _ => Kind::Error,
     };
     error_meanings().entry(attempt).and_modify(|meaning| *meaning = kind);

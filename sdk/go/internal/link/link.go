@@ -21,6 +21,7 @@ const (
 
 // A Link carries the calls of a client, or the messages of one shard or worker.
 type Link struct {
+	creds   credentials
 	events  chan *pb.Reply
 	wanted  chan struct{} // tells the driver that somebody has begun to wait
 	cancel  context.CancelFunc
@@ -60,8 +61,20 @@ func open(options Options, events chan *pb.Reply) (*Link, error) {
 	if err != nil {
 		return nil, err
 	}
+	return start(options, creds, events), nil
+}
+
+// NewClient makes a *gavel.Client of a link. Package gavel sets it, so that its own API need not name a Link.
+var NewClient func(*Link) any
+
+// ForOwnCalls starts a link for a participant's calls. It has what this one has learned, and shares its credentials,
+// whose last good contents stand while their files are being replaced.
+func (l *Link) ForOwnCalls() *Link { return start(*l.onward.Load(), l.creds, nil) }
+
+func start(options Options, creds credentials, events chan *pb.Reply) *Link {
 	ctx, cancel := context.WithCancel(context.Background())
 	l := &Link{
+		creds:   creds,
 		events:  events,
 		wanted:  make(chan struct{}, 1),
 		cancel:  cancel,
@@ -76,7 +89,7 @@ func open(options Options, events chan *pb.Reply) (*Link, error) {
 	plan := planner{endpoints: known, options: options, stream: closed, lastFailure: l.trouble.Detail}
 	d := driver{Link: l, planner: plan, creds: creds, current: noStream, dialled: map[*attempt]*stream{}, greetings: make(chan greeting)}
 	l.running.Go(func() { d.run(ctx) })
-	return l, nil
+	return l
 }
 
 // Close ends every stream, and fails the calls in flight.
@@ -84,9 +97,6 @@ func (l *Link) Close() {
 	l.cancel()
 	l.running.Wait()
 }
-
-// Onward returns the options for another link to the same cluster, with what this one has learned.
-func (l *Link) Onward() Options { return *l.onward.Load() }
 
 // Events delivers what the participant hears, in order. After a Welcome, the gateway knows nothing of it.
 func (l *Link) Events() <-chan *pb.Reply { return l.events }
@@ -127,7 +137,7 @@ func (l *Link) Call(ctx context.Context, build func(lineage uint64) *pb.Request)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	trySend(l.wanted, struct{}{})
-	for l.trouble.IsRetryable() && ctx.Err() == nil {
+	for holdsCalls(l.trouble) && ctx.Err() == nil {
 		changed := l.changed
 		l.held++
 		l.mu.Unlock()
@@ -176,11 +186,14 @@ func (l *Link) currentNeed() (_ need, hasCallsInFlight bool) {
 	return needsNothing, false
 }
 
+// holdsCalls reports whether calls wait for this trouble to pass. They do not once every gateway has refused the link.
+func holdsCalls(trouble *pb.Problem) bool { return trouble.IsRetryable() && !trouble.HoldsEverywhere }
+
 // publish says which stream is current, and why calls cannot be sent, if they cannot.
 func (l *Link) publish(s *stream, trouble *pb.Problem) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.trouble.IsRetryable() && !trouble.IsRetryable() {
+	if holdsCalls(l.trouble) && !holdsCalls(trouble) {
 		close(l.changed)
 		l.changed = make(chan struct{})
 	}
