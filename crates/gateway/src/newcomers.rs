@@ -48,7 +48,7 @@ impl Gateway {
         Problem { holds_everywhere, ..Problem::new(Code::TooLarge, detail) }
     }
 
-    fn refuse_stream(&mut self, stream: StreamId, id: u64, why: Problem) {
+    pub(crate) fn refuse_stream(&mut self, stream: StreamId, id: u64, why: Problem) {
         self.reject(stream, id, why.clone());
         self.streams.end(stream, why);
     }

@@ -57,6 +57,10 @@ impl Availability {
 
 impl Gateway {
     pub(crate) fn greet(&mut self, from: StreamId, id: u64, hello: Hello) {
+        let wanted = (&hello).into();
+        if let Err(why) = self.identity.check(wanted) {
+            return self.refuse_stream(from, id, why);
+        }
         // What the newcomer is told must have been announced, or its end would not be.
         self.announce_state(false);
         let Some(stream) = self.streams.live(from) else { return };
@@ -64,7 +68,8 @@ impl Gateway {
             leader_only: hello.leader_only,
             told: Told::Unavailable,
             search: Terms::default(),
-            lineage: 0,
+            wanted,
+            cluster: [0; 2],
         });
         self.steering.greet(from, &hello, &self.settings.zone, self.now);
         let is_new = self.streams.greeted.insert(from);
@@ -130,10 +135,10 @@ impl Gateway {
 
     fn tell_state(&mut self, to: StreamId, id: u64, unavailable: Option<Problem>) {
         let (told, search) = (self.what_to_tell(unavailable.is_some()), self.search_terms_of(to));
-        let lineage = self.lineage();
+        let (lineage, identity) = (self.lineage(), self.identity);
         let Some(stream) = self.streams.live(to) else { return };
         let Some(greeting) = stream.greeting.as_mut() else { return };
-        (greeting.told, greeting.search, greeting.lineage) = (told, search, lineage);
+        (greeting.told, greeting.search, greeting.cluster) = (told, search, [lineage, identity.number]);
         if told == Told::Welcome {
             self.streams.never_welcomed.remove(&to);
         }
@@ -143,6 +148,8 @@ impl Gateway {
                 gateway: self.settings.name.clone(),
                 addresses: self.addresses.clone(),
                 lineage,
+                identity: identity.number,
+                is_drill: identity.is_drill,
             }),
             Some(problem) => {
                 let rivals = self.streams.rivals_of(to);
@@ -177,7 +184,10 @@ impl Gateway {
         };
         let has_new_terms = self.shared_search.review(conditions, self.now);
         let is_home_silent = self.is_home_silent();
-        let state = ([is_serving, self.home_follows(), is_home_silent, self.is_settling()], self.lineage());
+        let state = (
+            [is_serving, self.home_follows(), is_home_silent, self.is_settling()],
+            [self.lineage(), self.identity.number],
+        );
         if std::mem::replace(&mut self.announced, state) == state && !has_new_home && !has_new_terms {
             return;
         }
@@ -198,11 +208,11 @@ impl Gateway {
     /// Returns whether there was any.
     fn tell_any_news(&mut self, id: StreamId, must_claim: bool) -> bool {
         let greeting = self.streams.live(id).and_then(|stream| stream.greeting.as_ref());
-        let Some(&Greeting { leader_only, told, search, lineage }) = greeting else { return false };
+        let Some(&Greeting { leader_only, told, search, cluster, .. }) = greeting else { return false };
         let unavailable = self.unavailable_to(leader_only);
         let is_news = match unavailable {
             None if told != Told::Welcome => !self.is_home_silent(),
-            None => must_claim || lineage != self.lineage(),
+            None => must_claim || cluster != [self.lineage(), self.identity.number],
             Some(_) if search != self.search_terms_of(id) => true,
             Some(_) => told != Told::Unavailable && told != self.what_to_tell(true),
         };

@@ -64,10 +64,8 @@ pub struct Restore {
     #[arg(long, value_name = "RFC3339", value_parser = parse_time)]
     now: Option<UnixMillis>,
 
-    /// Restore although the old replicas' addresses answer. Keep all clients, shards and workers of the old group away
-    /// from the new one
-    // For rehearsing a restore beside a live cluster. It is off because two clusters that both serve run keys twice.
-    // See journal/decisions/closed-after-a-restore.md.
+    /// Rehearse beside the live cluster. The copy gets an identity of its own, so it never serves the live cluster's
+    /// gateways, clients, shards or workers, and cannot take its place
     #[arg(long)]
     drill: bool,
 
@@ -284,6 +282,7 @@ impl Restore {
             rerun_jobs,
             epoch_above,
         };
+        let image = if self.drill { image.for_drill(machine::random()) } else { image };
         let (snapshot, lost) = image.restore_from_backup(plan);
         let lost_jobs = lost.len() as u64;
         keys.append(lost, snapshot.image.archive_format())?;

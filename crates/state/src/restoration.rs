@@ -7,6 +7,7 @@
 //! The restoring machine cannot tell whether its clock is right. So which epochs, keys and tokens the lost cluster may have used
 //! is decided later, by the time on which the new replicas agree. A group of one has the operator's word instead.
 
+mod identity;
 mod points;
 mod reopening;
 
@@ -171,6 +172,7 @@ impl Image {
     pub fn restore_from_backup(self, plan: RestorePlan) -> (Snapshot, Vec<(KeyId, Record)>) {
         assert!(self.format4.is_none(), "a backup is converted as it is read");
         let mut state = State::restore(self);
+        state.keep_identity();
         let backup_time = state.head.wall;
         let birth = state.head.birth();
         let lost_lead = state.lead_of_numbers();

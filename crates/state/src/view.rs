@@ -8,8 +8,8 @@ use std::{
 };
 
 use gavel_types::{
-    ArchiveFormat, Epoch, Few, Generation, Generations, Index, KeyId, Lineage, LogTime, Name, Record, ReplicaId,
-    Roster, UnixMillis,
+    ArchiveFormat, ClusterIdentity, Epoch, Few, Generation, Generations, Index, KeyId, Lineage, LogTime, Name, Record,
+    ReplicaId, Roster, UnixMillis,
 };
 
 use crate::{Group, Reign, State, Versions, Wish, jobs::resolutions::has_forgotten, keys::imported_ids};
@@ -22,6 +22,7 @@ pub struct View {
     pub time: LogTime,
     pub wall: UnixMillis,
     pub lineage: Lineage,
+    pub identity: ClusterIdentity,
     pub archive_format: Option<ArchiveFormat>,
     pub next_timer: Option<LogTime>,
     pub has_due_work: bool,
@@ -63,12 +64,15 @@ impl State {
     /// Its cost does not grow with the open work. `earlier` is any earlier view of the same log, or the default.
     pub fn view(&self, earlier: &View) -> View {
         let reigns = self.reigns();
+        // This spares each entry a hash.
+        let has_same_identity = (earlier.lineage, earlier.archive_format) == (self.lineage(), self.archive_format());
         View {
             applied: self.applied(),
             epoch: self.epoch(),
             time: self.time(),
             wall: self.wall(),
             lineage: self.lineage(),
+            identity: if has_same_identity { earlier.identity } else { self.identity() },
             archive_format: self.archive_format(),
             next_timer: self.next_timer(),
             has_due_work: self.has_due_work(),

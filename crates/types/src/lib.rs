@@ -3,6 +3,7 @@
 mod archive;
 mod detail;
 mod fingerprint;
+mod identity;
 mod ids;
 pub mod job_options;
 mod key;
@@ -19,6 +20,7 @@ mod version;
 pub use archive::{ArchiveFormat, Secret};
 pub use detail::Detail;
 pub use fingerprint::{Fingerprint, Fingerprinted};
+pub use identity::ClusterIdentity;
 pub use ids::*;
 pub use key::*;
 pub use log::{Entry, Generation, Generations, Outline};

@@ -20,7 +20,7 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 #[derive(Clone)]
 pub struct Sighting {
     pub address: String,
-    /// Absent if nothing answered, or it refused the token.
+    /// Absent if nothing answered, it refused the token, or it is a drill that was not meant.
     pub status: Option<Status>,
     denial: Option<Problem>,
 }
@@ -37,6 +37,10 @@ impl Sighting {
 
     pub fn lineage(&self) -> Option<u64> {
         self.status.as_ref().map(|status| status.lineage)
+    }
+
+    fn is_drill(&self) -> bool {
+        self.status.as_ref().is_some_and(|status| status.is_drill)
     }
 
     fn leads(&self) -> bool {
@@ -72,8 +76,8 @@ async fn survey_within(
             Sighting { address, status: answer.ok(), denial }
         });
     }
-    let mut sightings = Vec::new();
-    while !sightings.last().is_some_and(enough)
+    let mut sightings = Vec::<Sighting>::new();
+    while !sightings.last().is_some_and(|seen| enough(seen) && !seen.is_drill())
         && let Some(sighting) = asking.join_next().await
     {
         let sighting = sighting.expect("a panic ends the process");
@@ -84,6 +88,16 @@ async fn survey_within(
             return Err(Problem::new(Code::Invalid, detail));
         }
         sightings.push(sighting);
+    }
+    // One endpoint may be that of a machine which has left the live cluster.
+    if !sightings.iter().all(Sighting::is_drill) {
+        for seen in sightings.iter_mut().filter(|seen| seen.is_drill()) {
+            let detail = format!(
+                "only a drill answers, at {}; if you mean it, give no endpoint that does not answer for it",
+                seen.address
+            );
+            (seen.status, seen.denial) = (None, Some(Problem::new(Code::NoQuorum, detail)));
+        }
     }
     sightings.sort_by_key(|sighting| endpoints.addresses.iter().position(|address| *address == sighting.address));
     Ok(sightings)

@@ -1,5 +1,7 @@
 //! Backing up under load, losing every replica, and restoring.
 
+mod drills;
+
 use std::{
     fs,
     time::{Duration, SystemTime},

@@ -90,6 +90,7 @@ pub struct LinkStatus {
     pub window_bytes: usize,
     pub applied: Index,
     pub lineage: Lineage,
+    pub identity: crate::ClusterIdentity,
     pub unavailable: Option<Refusal>,
     pub is_leaving: bool,
     pub was_found_slow: bool,
@@ -107,6 +108,7 @@ pub struct LinkStatus {
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Directory {
     pub replicas: Vec<Name>,
+    pub has_every_replica: bool,
     pub gateways: Vec<Name>,
     /// Those of the gateways that have far fewer streams than the others, and could take more.
     pub underused: Vec<Name>,

@@ -6,7 +6,7 @@ use std::{mem, sync::Arc, time::Duration};
 
 use super::{Directory, Frame, GatewayId, GatewayReport, Handler, Life, LinkStatus, Measure, Rate, Reply, Stage};
 use crate::{
-    Lineage, Refusal,
+    ClusterIdentity, ClusterVersion, Code, Index, Lineage, Refusal,
     board::Leadership,
     mail::{HandlerToApplier, HandlerToReplica, Service},
     tuning::{
@@ -29,7 +29,7 @@ struct Gateway {
     ping: u64,
     pass_ping_on_at: Duration,
     /// What its last frame said.
-    told: Option<(Service, Leadership, Lineage)>,
+    told: Option<(Service, Leadership, Lineage, ClusterIdentity)>,
     told_directory: Option<Arc<Directory>>,
     /// Why the replica stopped serving since the last frame. The gateway must hear that even if it is over.
     interruption: Option<Refusal>,
@@ -186,13 +186,20 @@ impl Handler {
         if withholds_status {
             return Some(Frame { items, ..Frame::default() });
         }
-        Some(Frame { directory: self.take_directory(), status: self.take_status(), items })
+        let frame = Frame { directory: self.take_directory(), status: self.take_status(), items };
+        let is_old = |gateway: &Gateway| !gateway.id.is_embedded && gateway.id.build.newest < ClusterVersion::SIXTH;
+        if self.view.identity.is_drill && self.frames.gateway.as_ref().is_some_and(is_old) {
+            return Some(Frame { status: frame.status.map(as_replaced), ..Frame::default() });
+        }
+        Some(frame)
     }
 
     fn is_up_to_date(&self, gateway: &Gateway) -> bool {
-        let is_current = |(service, leadership, lineage): &(Service, Leadership, Lineage)| {
-            (service, *leadership, *lineage) == (&self.service, self.advice.leadership, self.view.lineage)
-        };
+        let is_current =
+            |(service, leadership, lineage, identity): &(Service, Leadership, Lineage, ClusterIdentity)| {
+                (service, *leadership) == (&self.service, self.advice.leadership)
+                    && (*lineage, *identity) == (self.view.lineage, self.view.identity)
+            };
         gateway.told.as_ref().is_some_and(is_current)
             && gateway.told_directory.as_ref().is_some_and(|told| Arc::ptr_eq(told, &self.advice.directory))
     }
@@ -211,7 +218,7 @@ impl Handler {
         let free_bytes = window_bytes.saturating_sub(self.others.unsaved_bytes + self.calls.unsaved_bytes());
         let gateway = self.frames.gateway.as_mut()?;
         let (advice, lineage) = (&self.advice, self.view.lineage);
-        gateway.told = Some((self.service.clone(), advice.leadership, lineage));
+        gateway.told = Some((self.service.clone(), advice.leadership, lineage, self.view.identity));
 
         let unavailable = if let Service::Closed(why) = &self.service { Some(why.clone()) } else { None };
         self.frames.has_news |= gateway.interruption.is_some() && gateway.interruption != unavailable;
@@ -222,6 +229,7 @@ impl Handler {
             window_bytes: free_bytes.max(LEAST_WINDOW_BYTES),
             applied: self.view.applied,
             lineage,
+            identity: self.view.identity,
             unavailable: gateway.interruption.take().or(unavailable),
             is_leaving: self.service == Service::Leaving,
             was_found_slow: advice.was_found_slow,
@@ -233,5 +241,16 @@ impl Handler {
             rebalance_to: destination.map(|(_, address)| address.clone()),
             network_delay: advice.network_delay,
         })
+    }
+}
+
+/// What a drill tells a gateway of 0.2.0, which reads no identity, but keeps away from a lineage that is below its own.
+fn as_replaced(status: LinkStatus) -> LinkStatus {
+    let detail = "this replica is a drill's, which the gateway is too old to tell from the live cluster; upgrade it";
+    LinkStatus {
+        lineage: Lineage(0),
+        applied: Index(0),
+        unavailable: Some(Refusal::new(Code::NoQuorum, detail)),
+        ..status
     }
 }

@@ -137,9 +137,11 @@ impl Gateways {
         let underused = standalone().filter(|gateway| has_room(&gateway.report));
         let underused: Vec<_> = underused.map(|gateway| gateway.id.address.clone()).collect();
 
+        let has_every_replica = replicas.len() == view.group().members().count();
         let told = &self.directory;
         let has_same_addresses = (&told.replicas, &told.gateways, &told.underused)
             == (&replicas, &gateways, &underused)
+            && told.has_every_replica == has_every_replica
             && told.destinations == destinations;
         let cluster_version = view.versions().current;
         let is_urgent = told.revoked.len() != view.revoked().len() || told.cluster_version != cluster_version;
@@ -148,6 +150,7 @@ impl Gateways {
             let revoked = view.revoked().iter().cloned().collect();
             self.directory = Arc::new(Directory {
                 replicas,
+                has_every_replica,
                 gateways,
                 underused,
                 revoked,

@@ -146,6 +146,8 @@ object!(Status, |status| {
     cluster, name,
     role: status.role().name(),
     epoch, lineage, closed, cluster_version, newest_cluster_version,
+    identity: (status.identity != 0).then(|| format!("{:016x}", status.identity)),
+    drill: status.is_drill,
     leader: non_empty(&status.leader),
     unavailable, replicas, members, first_index, last_index, commit_index, applied_index, snapshot_index,
     applied_operations, uncommitted_operations, truncated_operations, open_transactions, undelivered_decisions,

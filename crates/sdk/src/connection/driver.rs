@@ -113,6 +113,9 @@ impl Driver {
         for body in frame.items.iter().filter(|reply| reply.id == 0).flat_map(|reply| &reply.body) {
             if let reply::Body::Welcome(welcome) = body {
                 self.multiplexer.cluster.get_or_init(|| welcome.cluster.clone());
+                if welcome.identity != 0 {
+                    self.multiplexer.identity.get_or_init(|| (welcome.identity, welcome.is_drill));
+                }
             }
             self.multiplexer.endpoints.send_replace(self.planner.addresses());
         }
@@ -163,6 +166,8 @@ impl Driver {
                         .cloned()
                         .unwrap_or_default(),
                     is_newcomer: Some(self.multiplexer.cluster.get().is_none() && !self.options.skip_stream_limit),
+                    identity: self.multiplexer.identity.get().map_or(0, |&(identity, _)| identity),
+                    allows_drill: self.multiplexer.cluster.get().is_none() && self.planner.was_given_only_drills(),
                     leader_only: self.options.leader_only,
                     wants_pieces: self.planner.has_met_silence(),
                     shares_search: self.planner.can_share_search(),

@@ -13,6 +13,8 @@ struct Known {
     is_exclusive: bool,
     /// Its last attempt got no greeting.
     has_failed: bool,
+    /// Its last failure was a drill's refusal.
+    is_drill: bool,
     /// Its last word, if that was that it will never serve this connection.
     refusal: Option<Problem>,
 }
@@ -54,6 +56,10 @@ impl Endpoints {
         if !self.known.iter().any(|known| known.is_listed) {
             self.learn(listed, random);
         }
+    }
+
+    pub(super) fn are_all_drills(&self) -> bool {
+        self.known.iter().all(|known| known.is_drill || !known.is_given)
     }
 
     pub(super) fn may_have_several(&self) -> bool {
@@ -99,6 +105,7 @@ impl Endpoints {
     pub(super) fn note(&mut self, address: &str, failure: Option<&Problem>) {
         let Some(known) = self.known.iter_mut().find(|known| known.address == address) else { return };
         known.has_failed = failure.is_some();
+        known.is_drill = failure.map_or(known.is_drill, |problem| problem.code() == Code::Conflict);
         known.refusal = failure.filter(|problem| !problem.code().is_retryable()).cloned();
     }
 

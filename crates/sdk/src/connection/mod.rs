@@ -66,6 +66,17 @@ impl Connection {
         self.multiplexer.cluster.get().map(String::as_str)
     }
 
+    /// What tells its cluster from any other of that name. A restore keeps it, unless that is a drill. It is 0 until a
+    /// gateway has stated one, and from then on no cluster with another serves this connection.
+    pub fn identity(&self) -> u64 {
+        self.multiplexer.identity.get().map_or(0, |&(identity, _)| identity)
+    }
+
+    /// Whether its cluster is a copy, made with `gavel cluster restore --drill`.
+    pub fn is_drill(&self) -> bool {
+        self.multiplexer.identity.get().is_some_and(|&(_, is_drill)| is_drill)
+    }
+
     /// The lineage of the cluster that last welcomed it, or 0 if none has. Each restore from a backup raises it.
     pub fn lineage(&self) -> u64 {
         self.multiplexer.lineage()

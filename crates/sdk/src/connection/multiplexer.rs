@@ -29,6 +29,8 @@ pub(super) struct Multiplexer {
     pub(super) endpoints: watch::Sender<Vec<String>>,
     /// What the first `Welcome` called the cluster.
     pub(super) cluster: OnceLock<String>,
+    /// The first identity that a `Welcome` stated, and whether it is a drill's.
+    pub(super) identity: OnceLock<(u64, bool)>,
     /// Wakes the driver, because the need has grown or the stream has been given up.
     pub(super) changed: Notify,
 }
@@ -87,7 +89,14 @@ impl Multiplexer {
     pub(super) fn new(planner: &Planner) -> Self {
         let service = watch::Sender::new(Err(planner.problem().unwrap_or_else(moving)));
         let endpoints = watch::Sender::new(planner.addresses());
-        Self { users: Mutex::default(), service, endpoints, cluster: OnceLock::new(), changed: Notify::new() }
+        Self {
+            users: Mutex::default(),
+            service,
+            endpoints,
+            cluster: OnceLock::new(),
+            identity: OnceLock::new(),
+            changed: Notify::new(),
+        }
     }
 
     fn users(&self) -> MutexGuard<'_, Users> {

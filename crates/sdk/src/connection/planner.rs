@@ -397,6 +397,11 @@ impl Planner {
         self.endpoints.may_have_several()
     }
 
+    /// Whether every address that it was given has last answered as a drill does.
+    pub fn was_given_only_drills(&self) -> bool {
+        self.endpoints.are_all_drills()
+    }
+
     /// Every address that it knows.
     pub fn addresses(&self) -> Vec<String> {
         self.endpoints.addresses().cloned().collect()

@@ -238,6 +238,8 @@ pub(super) fn describe(replica: &Replica, group: &Group) -> proto::Status {
         role: role.into(),
         epoch: view.epoch.0,
         lineage: view.lineage.0,
+        identity: view.identity.number,
+        is_drill: view.identity.is_drill,
         closed: view.is_closed,
         cluster_version: view.versions().current.0,
         newest_cluster_version: gavel_core::ClusterVersion::NEWEST.0,

@@ -1,5 +1,7 @@
 //! Keeps a gateway's link to every replica open, so that changing its home needs no new connection.
 
+mod allegiance;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     net::IpAddr,
@@ -14,6 +16,7 @@ use gavel_sdk::{Credentials, Options};
 use tokio::{net::TcpStream, runtime, sync::watch, time::sleep};
 use tonic::transport::Channel;
 
+use self::allegiance::Allegiance;
 use super::{GatewayHandle, Link};
 use crate::tcp;
 
@@ -33,6 +36,7 @@ pub(crate) struct Dialer {
     gateway: GatewayHandle,
     options: Options,
     addresses: Mutex<Addresses>,
+    allegiance: Mutex<Allegiance>,
     /// The ids of the tokens that any replica has said are revoked.
     pub(crate) revoked: watch::Sender<BTreeSet<Name>>,
     /// Why this gateway must stop, once a replica has said that the cluster's version is beyond this build's.
@@ -43,7 +47,7 @@ pub(crate) struct Dialer {
 struct Addresses {
     /// What a replica listed last. It lists only those that it has heard from since it started.
     listed: Vec<String>,
-    /// What any replica has listed, newest first.
+    /// What any replica has listed since one that served listed every member, newest first.
     remembered: Vec<String>,
     /// Those that have a task.
     dialed: BTreeSet<String>,
@@ -52,9 +56,9 @@ struct Addresses {
 }
 
 impl Addresses {
-    fn take_list(&mut self, list: &[String]) {
+    fn take_list(&mut self, list: &[String], is_whole: bool) {
         self.listed = list.to_vec();
-        self.remembered.retain(|address| !list.contains(address));
+        self.remembered.retain(|address| !is_whole && !list.contains(address));
         self.remembered.splice(..0, list.iter().cloned());
         self.remembered.truncate(ADDRESSES_REMEMBERED);
     }
@@ -89,6 +93,7 @@ impl Dialer {
         let dialer = Arc::new(Self {
             runtime,
             gateway,
+            allegiance: Mutex::new(Allegiance::new(&options.endpoints)),
             options,
             addresses: Mutex::default(),
             revoked: Default::default(),
@@ -168,15 +173,25 @@ impl Dialer {
         let mut client = self.options.grpc(address, LINK_TIMEOUT)?.max_decoding_message_size(4 * limits::FRAME_BYTES);
         let mut frames = client.link(link.frames()).await?.into_inner();
         while let Some(frame) = frames.message().await? {
+            if let Some(status) = &frame.status {
+                self.allegiance.lock().expect("nothing panics under this lock").check(address, status)?;
+            }
             if let Some(directory) = &frame.directory {
-                self.take_directory(link.id, address, directory)?;
+                let is_serving = frame.status.as_ref().is_some_and(|status| status.unavailable.is_none());
+                self.take_directory(link.id, address, directory, is_serving)?;
             }
             link.take_frame(frame);
         }
         Err(Problem::new(Code::NoQuorum, "it has closed the link"))
     }
 
-    fn take_directory(self: &Arc<Self>, link: LinkId, address: &str, directory: &Directory) -> Result<(), Problem> {
+    fn take_directory(
+        self: &Arc<Self>,
+        link: LinkId,
+        address: &str,
+        directory: &Directory,
+        is_serving: bool,
+    ) -> Result<(), Problem> {
         let version = ClusterVersion(directory.cluster_version);
         if version > ClusterVersion::NEWEST {
             let why = format!("the cluster is at {}; upgrade gavel", version.beyond_this_build());
@@ -190,7 +205,7 @@ impl Dialer {
             if first.link != link {
                 return Err(Problem::new(Code::Conflict, "another address leads to the same replica"));
             }
-            addresses.take_list(&directory.replicas);
+            addresses.take_list(&directory.replicas, is_serving && directory.has_every_replica);
         }
         self.dial_new(&directory.replicas);
         self.revoked.send_if_modified(|revoked| {
@@ -199,5 +214,20 @@ impl Dialer {
             revoked.len() > known
         });
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_address_is_forgotten_only_for_a_list_of_every_member() {
+        let mut addresses = Addresses::default();
+        addresses.take_list(&["a".into(), "b".into()], true);
+        addresses.take_list(&["a".into()], false);
+        assert_eq!(addresses.remembered, ["a", "b"]);
+        addresses.take_list(&["a".into(), "c".into()], true);
+        assert_eq!(addresses.remembered, ["a", "c"]);
     }
 }

@@ -20,6 +20,7 @@ type endpoint struct {
 	isListed bool
 	// It is listed once among others, so it leads to one gateway alone.
 	isExclusive bool
+	isDrill     bool        // its last failure was a drill's refusal
 	failures    int         // how many attempts in a row have got no greeting
 	refusal     *pb.Problem // its last word, if that was that it will never serve this link
 }
@@ -37,6 +38,11 @@ func (e *endpoints) addresses() (addresses []string) {
 		addresses = append(addresses, known.address)
 	}
 	return addresses
+}
+
+// areAllDrills reports whether every address that was given has last answered as a drill does.
+func (e *endpoints) areAllDrills() bool {
+	return !slices.ContainsFunc(e.known, func(known *endpoint) bool { return known.isGiven && !known.isDrill })
 }
 
 func (e *endpoints) learn(listed []string) {
@@ -109,6 +115,9 @@ func (e *endpoints) round(last string, hasStream bool) []*endpoint {
 // note records how an attempt ended: with a greeting, or else with this problem.
 func (tried *endpoint) note(failure *pb.Problem) {
 	tried.failures++
+	if failure != nil {
+		tried.isDrill = failure.Code == pb.Code_CODE_CONFLICT
+	}
 	tried.refusal = nil
 	if failure == nil {
 		tried.failures = 0

@@ -912,7 +912,12 @@ type Hello struct {
 	Zone string `protobuf:"bytes,7,opt,name=zone,proto3" json:"zone,omitempty"`
 	// Whether the limit on embedded gateways' streams applies: true until the sender's first Welcome, and false from then
 	// on, or for a short command. If it is absent, a sender that names no cluster is a newcomer.
-	IsNewcomer    *bool `protobuf:"varint,12,opt,name=is_newcomer,json=isNewcomer,proto3,oneof" json:"is_newcomer,omitempty"`
+	IsNewcomer *bool `protobuf:"varint,12,opt,name=is_newcomer,json=isNewcomer,proto3,oneof" json:"is_newcomer,omitempty"`
+	// The first that a Welcome has stated. A gateway of a cluster with another refuses the stream.
+	Identity uint64 `protobuf:"fixed64,30,opt,name=identity,proto3" json:"identity,omitempty"`
+	// A drill answers `conflict` unless it has that identity, or this is set. Set it only if no Welcome has come yet, and
+	// every address that you were given has last answered so.
+	AllowsDrill   bool `protobuf:"varint,31,opt,name=allows_drill,json=allowsDrill,proto3" json:"allows_drill,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -996,6 +1001,20 @@ func (x *Hello) GetIsNewcomer() bool {
 	return false
 }
 
+func (x *Hello) GetIdentity() uint64 {
+	if x != nil {
+		return x.Identity
+	}
+	return 0
+}
+
+func (x *Hello) GetAllowsDrill() bool {
+	if x != nil {
+		return x.AllowsDrill
+	}
+	return false
+}
+
 // The gateway is serving, and may know of no participant on this stream, so each must claim its session.
 // It comes again, with id 0, after an Unavailable and, on a stream with participants, whenever the gateway changes its home.
 type Welcome struct {
@@ -1006,7 +1025,11 @@ type Welcome struct {
 	// The host:port of each gateway that could take this stream instead.
 	Addresses []string `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	// Changes when the cluster is restored from a backup, and at no other time. See Request.
-	Lineage       uint64 `protobuf:"varint,4,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Lineage uint64 `protobuf:"varint,4,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// Tells the cluster from any other of its name, or is 0 if it is not stated. A restore keeps it, unless that is a drill.
+	Identity uint64 `protobuf:"fixed64,30,opt,name=identity,proto3" json:"identity,omitempty"`
+	// The cluster is a copy, made with `gavel cluster restore --drill`.
+	IsDrill       bool `protobuf:"varint,31,opt,name=is_drill,json=isDrill,proto3" json:"is_drill,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1067,6 +1090,20 @@ func (x *Welcome) GetLineage() uint64 {
 		return x.Lineage
 	}
 	return 0
+}
+
+func (x *Welcome) GetIdentity() uint64 {
+	if x != nil {
+		return x.Identity
+	}
+	return 0
+}
+
+func (x *Welcome) GetIsDrill() bool {
+	if x != nil {
+		return x.IsDrill
+	}
+	return false
 }
 
 // Replaces the list in the last Welcome.
@@ -3202,7 +3239,7 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\tUnaryCall\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12'\n" +
-	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\"\x85\x02\n" +
+	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\"\xc4\x02\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\tR\acluster\x12\x1f\n" +
@@ -3212,13 +3249,17 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\fwants_pieces\x18\x06 \x01(\bR\vwantsPieces\x12\x12\n" +
 	"\x04zone\x18\a \x01(\tR\x04zone\x12$\n" +
 	"\vis_newcomer\x18\f \x01(\bH\x00R\n" +
-	"isNewcomer\x88\x01\x01B\x0e\n" +
-	"\f_is_newcomerJ\x04\b\x04\x10\x05\"u\n" +
+	"isNewcomer\x88\x01\x01\x12\x1a\n" +
+	"\bidentity\x18\x1e \x01(\x06R\bidentity\x12!\n" +
+	"\fallows_drill\x18\x1f \x01(\bR\vallowsDrillB\x0e\n" +
+	"\f_is_newcomerJ\x04\b\x04\x10\x05\"\xac\x01\n" +
 	"\aWelcome\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
 	"\agateway\x18\x02 \x01(\tR\agateway\x12\x1c\n" +
 	"\taddresses\x18\x03 \x03(\tR\taddresses\x12\x18\n" +
-	"\alineage\x18\x04 \x01(\x04R\alineage\")\n" +
+	"\alineage\x18\x04 \x01(\x04R\alineage\x12\x1a\n" +
+	"\bidentity\x18\x1e \x01(\x06R\bidentity\x12\x19\n" +
+	"\bis_drill\x18\x1f \x01(\bR\aisDrill\")\n" +
 	"\tAddresses\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"\xd8\x01\n" +
 	"\vUnavailable\x12+\n" +

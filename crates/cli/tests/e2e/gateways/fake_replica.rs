@@ -75,6 +75,7 @@ fn odd_frame(requests: LinkRequests, real_replica: &str, random: &mut Rng, answe
     let items = ids.map(|id| odd_reply(id, random)).collect();
     let directory = Directory {
         cluster_version: 5,
+        has_every_replica: false,
         zone: String::new(),
         destinations: Vec::new(),
         version: random.u32(..3),

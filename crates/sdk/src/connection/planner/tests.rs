@@ -16,7 +16,13 @@ fn frame(body: Body) -> Replies {
 
 fn welcome(gateway: &str, listed: &[&str]) -> Replies {
     let addresses = listed.iter().map(|&address| address.into()).collect();
-    frame(Body::Welcome(Welcome { cluster: "c".into(), gateway: gateway.into(), addresses, lineage: 1 }))
+    frame(Body::Welcome(Welcome {
+        cluster: "c".into(),
+        gateway: gateway.into(),
+        addresses,
+        lineage: 1,
+        ..Default::default()
+    }))
 }
 
 fn unavailable(retry_after_ms: u32) -> Replies {

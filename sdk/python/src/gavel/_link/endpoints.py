@@ -24,6 +24,8 @@ class Endpoint:
     is_listed: bool = False
     is_exclusive: bool = False
     """It is listed once among others, so it leads to one gateway alone."""
+    is_drill: bool = False
+    """Its last failure was a drill's refusal."""
     failures: int = 0
     """How many attempts in a row have got no greeting."""
     refusal: Error | None = None
@@ -53,6 +55,10 @@ class Endpoints:
         if not any(known.is_listed for known in self._known):
             self.learn(listed)
 
+    def are_all_drills(self) -> bool:
+        """Whether every address that was given has last answered as a drill does."""
+        return all(known.is_drill for known in self._known if known.is_given)
+
     def may_have_several(self) -> bool:
         return self._learns or len(self._known) > 1
 
@@ -80,6 +86,7 @@ class Endpoints:
     def note(self, tried: Endpoint, failure: Error | None) -> None:
         """Records how an attempt ended: with a greeting, or else with this error."""
         tried.failures = tried.failures + 1 if failure else 0
+        tried.is_drill = failure.code == "conflict" if failure else tried.is_drill
         tried.refusal = failure if failure and not _wire.is_retryable(failure) else None
 
     def forget_refusals(self) -> None:

@@ -161,6 +161,8 @@ class Link:
                     _log.log(logging.WARNING, "still looking for a gateway: %s", self._planner.problem())
                 hello = pb.Hello(protocol_version=_wire.VERSION, cluster=self.onward.cluster, zone=self.onward.zone)
                 hello.is_newcomer = self.onward.is_newcomer
+                hello.identity = self.onward.identity
+                hello.allows_drill = not self._lineage and self._planner.endpoints.are_all_drills()
                 hello.shares_search = self._planner.endpoints.may_have_several()
                 hello.wants_pieces = self._planner.has_met_silence
                 self._attempts[Stream(target.address, self.onward.credentials, hello, self._on_news)] = action
@@ -220,6 +222,7 @@ class Link:
         onward = copy.copy(self.onward)
         onward.endpoints = self._planner.endpoints.addresses()
         onward.cluster = notice.welcome.cluster or onward.cluster
+        onward.identity = onward.identity or notice.welcome.identity
         onward.is_newcomer &= not notice.HasField("welcome")
         self.onward = onward
         if notice.HasField("welcome"):

@@ -114,7 +114,7 @@ class UnaryCall(_message.Message):
     def __init__(self, method: _Optional[str] = ..., request: _Optional[bytes] = ..., idempotency_key: _Optional[str] = ...) -> None: ...
 
 class Hello(_message.Message):
-    __slots__ = ("protocol_version", "cluster", "leader_only", "shares_search", "wants_pieces", "zone", "is_newcomer")
+    __slots__ = ("protocol_version", "cluster", "leader_only", "shares_search", "wants_pieces", "zone", "is_newcomer", "identity", "allows_drill")
     PROTOCOL_VERSION_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
     LEADER_ONLY_FIELD_NUMBER: _ClassVar[int]
@@ -122,6 +122,8 @@ class Hello(_message.Message):
     WANTS_PIECES_FIELD_NUMBER: _ClassVar[int]
     ZONE_FIELD_NUMBER: _ClassVar[int]
     IS_NEWCOMER_FIELD_NUMBER: _ClassVar[int]
+    IDENTITY_FIELD_NUMBER: _ClassVar[int]
+    ALLOWS_DRILL_FIELD_NUMBER: _ClassVar[int]
     protocol_version: int
     cluster: str
     leader_only: bool
@@ -129,19 +131,25 @@ class Hello(_message.Message):
     wants_pieces: bool
     zone: str
     is_newcomer: bool
-    def __init__(self, protocol_version: _Optional[int] = ..., cluster: _Optional[str] = ..., leader_only: bool = ..., shares_search: bool = ..., wants_pieces: bool = ..., zone: _Optional[str] = ..., is_newcomer: bool = ...) -> None: ...
+    identity: int
+    allows_drill: bool
+    def __init__(self, protocol_version: _Optional[int] = ..., cluster: _Optional[str] = ..., leader_only: bool = ..., shares_search: bool = ..., wants_pieces: bool = ..., zone: _Optional[str] = ..., is_newcomer: bool = ..., identity: _Optional[int] = ..., allows_drill: bool = ...) -> None: ...
 
 class Welcome(_message.Message):
-    __slots__ = ("cluster", "gateway", "addresses", "lineage")
+    __slots__ = ("cluster", "gateway", "addresses", "lineage", "identity", "is_drill")
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
     GATEWAY_FIELD_NUMBER: _ClassVar[int]
     ADDRESSES_FIELD_NUMBER: _ClassVar[int]
     LINEAGE_FIELD_NUMBER: _ClassVar[int]
+    IDENTITY_FIELD_NUMBER: _ClassVar[int]
+    IS_DRILL_FIELD_NUMBER: _ClassVar[int]
     cluster: str
     gateway: str
     addresses: _containers.RepeatedScalarFieldContainer[str]
     lineage: int
-    def __init__(self, cluster: _Optional[str] = ..., gateway: _Optional[str] = ..., addresses: _Optional[_Iterable[str]] = ..., lineage: _Optional[int] = ...) -> None: ...
+    identity: int
+    is_drill: bool
+    def __init__(self, cluster: _Optional[str] = ..., gateway: _Optional[str] = ..., addresses: _Optional[_Iterable[str]] = ..., lineage: _Optional[int] = ..., identity: _Optional[int] = ..., is_drill: bool = ...) -> None: ...
 
 class Addresses(_message.Message):
     __slots__ = ("addresses",)
