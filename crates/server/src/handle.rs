@@ -149,6 +149,8 @@ pub(crate) struct Handle {
     pub(crate) unread: Arc<Totals>,
     /// The ids of the tokens whose revocations the replica has applied.
     pub(crate) revoked: watch::Sender<BTreeSet<Name>>,
+    /// Those whose revocations were in its log at the start, each until the replica has applied that far.
+    pub(crate) suspended: watch::Sender<std::collections::BTreeMap<Name, gavel_core::Index>>,
 }
 
 /// The sending half of a connection to a handler. Dropping it closes the connection.
@@ -168,6 +170,7 @@ impl Handle {
             last_stream: Arc::default(),
             unread: Arc::default(),
             revoked: watch::Sender::default(),
+            suspended: watch::Sender::default(),
         };
         (handle, Inboxes { replica: replica_inbox, applier: applier_inbox })
     }

@@ -17,7 +17,13 @@ impl State {
         let before = self.head.time;
         self.head.time = before.max(batch.time);
         self.head.wall = batch.wall;
-        self.head.clock_steps.note(before, self.head.time, batch.wall, self.head.counters.operations);
+        self.head.clock_steps.note(
+            before,
+            self.head.time,
+            batch.wall,
+            self.head.counters.operations,
+            self.head.versions.current,
+        );
         self.head.annals.note_batch(self.epoch(), batch.wall);
         let jobs_before = self.jobs.rows().len();
         for directive in batch.directives {

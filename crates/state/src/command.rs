@@ -184,6 +184,10 @@ pub enum Order {
     LimitQueue(Name, QueueChange),
     /// The cluster version is to be raised to this, if every member consents.
     ProposeVersion(ClusterVersion),
+    /// An order that counts only if the token with this id has not been revoked. Its replica may not have known.
+    WithToken(Name, Box<Order>),
+    /// A bulk change has been through all its jobs, so a slower copy of it is to change no more.
+    EndBulk(BulkId),
 }
 
 /// A handler's word on what its disk held, which spares every replica from reading its own while it applies.

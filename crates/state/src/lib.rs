@@ -81,7 +81,7 @@ pub use jobs::{
     EncodedJob, JobCatalog, JobFilter, JobScan, ListedJob,
     shelf::{LivePages, Page, ShelvedJob, Whereabouts},
 };
-pub use orders::{Group, Wish};
+pub use orders::{Group, Wish, revocations_in};
 pub use parcel::{Parcel, ParcelWriter};
 pub use queue_names::check_queue_name;
 pub use queues::{Failures, QueueChange, QueueCounts, QueueLimits, QueueSummary};
@@ -234,9 +234,8 @@ impl State {
     #[inline]
     fn finish(&mut self, id: KeyId, fingerprint: Fingerprint, status: Status, saved: Saved, underway: UnixMillis) {
         let finished_at = self.head.applied.index;
-        let made = self.time_if_forgettable(id, saved.at);
+        let made = self.time_if_forgettable(id, saved.at).filter(|_| !self.head.keeps_for_good(&status));
         let Head { retention, time, wall, settings, .. } = &mut self.head;
-        let made = made.filter(|_| !status.is_dead_letter());
         let expires = made.map(|made| {
             let note_finish = || retention.note_finish(*time, *wall, settings.key_retention);
             made.max(*self.earliest_expiry.get_or_insert_with(note_finish))

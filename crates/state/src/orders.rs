@@ -2,10 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use gavel_types::{Code, LogTime, MOST_MEMBERS, Member, Name, Refusal, ReplicaId, Roster};
+use gavel_types::{Code, Entry, Index, LogTime, MOST_MEMBERS, Member, Name, Refusal, ReplicaId, Roster};
 use serde::{Deserialize, Serialize};
 
-use super::{Order, State, Verdict};
+use super::{
+    BatchView, Command, Order, State, Verdict,
+    encoding::{CommandView, List},
+};
 
 /// A copy of an [`Order::Once`] is noticed until this many others have been obeyed.
 const ORDERS_REMEMBERED: usize = 4096;
@@ -69,6 +72,29 @@ impl<'a> Group<'a> {
     }
 }
 
+/// The tokens that these entries will revoke if they are committed, each with its entry. The others are `revoked` already.
+pub fn revocations_in(entries: &[Entry], revoked: &BTreeSet<Name>) -> BTreeMap<Name, Index> {
+    let mut found = BTreeMap::new();
+    for entry in entries {
+        let parcels = BatchView::decode(&entry.data).into_iter().flat_map(|batch| batch.parcels);
+        for command in parcels.flat_map(|parcel| List::of(parcel.commands).checked_items().map_while(|view| view)) {
+            let CommandView::Rare(command) = command else { continue };
+            let order = match command.deserialize() {
+                Some(Command::Order(Order::WithToken(id, _))) if revoked.contains(&id) || found.contains_key(&id) => {
+                    continue;
+                }
+                Some(Command::Order(Order::WithToken(_, order))) => *order,
+                Some(Command::Order(order)) => order,
+                _ => continue,
+            };
+            if let Order::Revoke(id) = order {
+                found.entry(id).or_insert(entry.position.index);
+            }
+        }
+    }
+    found
+}
+
 impl State {
     pub fn group(&self) -> Group<'_> {
         Group { roster: self.roster(), wishes: self.wishes() }
@@ -78,6 +104,11 @@ impl State {
     pub(super) fn take_order(&mut self, order: Order) -> Verdict {
         let outcome = match order {
             Order::Once(digest, order) => return self.take_order_once(digest, *order),
+            Order::WithToken(id, _) if self.revoked().contains(&id) => {
+                return Verdict::Refused(Refusal::new(Code::Forbidden, format!("token {id} has been revoked")));
+            }
+            Order::WithToken(_, order) => return self.take_order(*order),
+            Order::EndBulk(bulk) => return self.end_bulk(bulk),
             Order::Revoke(credential) => return self.revoke(credential),
             Order::LimitQueue(queue, change) => return self.limit_queue(&queue, change),
             Order::ProposeVersion(version) => return self.propose_version(version),

@@ -54,6 +54,8 @@ impl Order {
     pub fn version(&self) -> ClusterVersion {
         match self {
             Self::Once(_, order) => order.version(),
+            Self::WithToken(_, order) => order.version().max(ClusterVersion::SIXTH),
+            Self::EndBulk(_) => ClusterVersion::SIXTH,
             Self::Schedule(change) => change.spec.as_ref().map(|spec| spec.job.options.version()).unwrap_or_default(),
             Self::Revoke(_)
             | Self::Add { .. }

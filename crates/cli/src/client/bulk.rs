@@ -45,6 +45,8 @@ pub async fn run(action: BulkAction, selection: Selection, common: &Common) -> a
     let state = selection.state.map_or(usual_state, JobState::from);
     let filter = selection.narrowing.filter(state);
     let (client, filter) = (common.client()?, if selection.all { filter.all() } else { filter });
+    // Before the count, which takes a while.
+    let filter = client.begin_change(action, filter).await?;
 
     // It is hidden unless standard error is a terminal, and is cleared when it is dropped.
     let bar = ProgressBar::no_length().with_style(style("counting: {human_pos}"));

@@ -1,5 +1,7 @@
 //! Retrying, dismissing and cancelling jobs by a filter.
 
+mod copies;
+
 use std::{
     collections::BTreeMap,
     sync::{Arc, Mutex},

@@ -12,7 +12,7 @@ mod queue_check;
 mod screen;
 mod table;
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 pub(crate) use imported::held_by_a_transaction;
 
@@ -50,6 +50,8 @@ enum Phase {
     Checking,
     /// It had not by this entry. The applier is confirming that the disk has missed none of its jobs' other ids.
     Checked(Index),
+    /// A retry has been checked as of this entry, with this finding, and waits for an earlier one to be proposed.
+    InLine(Index, Option<usize>),
     InLog,
     /// The key was not open at this entry, so the disk has the answer, if the key had finished by then.
     Fetching(Index),
@@ -91,6 +93,8 @@ pub(super) struct Calls {
     table: table::Table,
     pub(super) look_ups: look_ups::LookUps,
     pub(super) screen: screen::Screen,
+    /// Those that have yet to be proposed. They keep their order, although some take longer to check than others.
+    retries: VecDeque<Ticket>,
     taken: u64,
 }
 
@@ -191,6 +195,9 @@ impl Handler {
             timed_from: (self.calls.taken % SAMPLE_EVERY == 1).then_some(self.now),
             call,
         });
+        if matches!(self.calls.table[ticket].call.action, Action::Retry(..)) {
+            self.calls.retries.push_back(ticket);
+        }
         if self.view.has_imported_keys() { self.resolve(ticket) } else { self.start(ticket) }
     }
 
@@ -249,6 +256,7 @@ impl Handler {
     fn check(&mut self, ticket: Ticket, as_of: Index) {
         let job_ids = match &self.calls.table[ticket].call.action {
             Action::Retry(_, resolution) => vec![resolution.id()],
+            Action::Resolve(it) if it.retry.is_none() => vec![crate::Resolution::retry_id(it.job)],
             action if action.jobs().is_empty() => Vec::new(),
             action => {
                 let other_ids = imported::other_job_ids(action.jobs(), &self.view).into_iter().map(|(_, id)| id);
@@ -308,9 +316,23 @@ impl Handler {
         }
     }
 
+    pub(super) fn submit_retries(&mut self) {
+        while let Some(&first) = self.calls.retries.front() {
+            match self.calls.table.contains(first).then(|| self.calls.table[first].phase) {
+                Some(Phase::InLine(through, taken_on_disk)) => self.submit(first, through, taken_on_disk),
+                None | Some(Phase::InLog | Phase::Fetching(_) | Phase::Watching) => _ = self.calls.retries.pop_front(),
+                Some(_) => break,
+            }
+        }
+    }
+
     /// Proposes a submission whose key had not finished by the entry `through`.
     fn submit(&mut self, ticket: Ticket, through: Index, taken_on_disk: Option<usize>) {
         let pending = &mut self.calls.table[ticket];
+        if self.calls.retries.iter().skip(1).any(|&later| later == ticket) {
+            pending.phase = Phase::InLine(through, taken_on_disk);
+            return;
+        }
         let (refusal, imported_job) =
             pending.objections.take().map_or((None, None), |it| (it.refusal, it.imported_job));
         let call = &pending.call;
@@ -318,6 +340,9 @@ impl Handler {
             Some(ImportedJob::Reserved) => return self.refuse(ticket, held_by_a_transaction()),
             Some(ImportedJob::OnRecord(position)) => Some(position),
             None if matches!(call.action, Action::Retry(..)) => taken_on_disk,
+            None if taken_on_disk.is_some() && matches!(call.action, Action::Resolve(_)) => {
+                return self.refuse(ticket, Refusal::new(Code::Conflict, "that job has just been retried"));
+            }
             None => taken_on_disk.map(|place| imported::job_at(place, call.action.jobs(), &self.view)),
         };
         if let Some(refusal) = refusal {

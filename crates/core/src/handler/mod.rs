@@ -345,6 +345,7 @@ impl Handler {
     /// Does all the work that is due.
     pub fn drain(&mut self, out: &mut impl FnMut(Output)) {
         self.end_overdue_waits();
+        self.submit_retries();
         if let Some(is_stalled) = self.calls.look_ups.review(self.now) {
             self.to_replica.push_quietly(HandlerToReplica::LookUpsStalled(is_stalled));
         }

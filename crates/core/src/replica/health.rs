@@ -19,6 +19,8 @@ use crate::{
 pub(super) struct Health {
     /// When this replica last applied an entry that left it level with the current leader.
     fresh_at: Option<Duration>,
+    /// How far the leader had got when this process first came near it.
+    first_goal: Option<crate::LogTime>,
     cut_off_since: Option<Duration>,
     trouble: Option<Trouble>,
     pub(super) stopping_since: Option<Duration>,
@@ -100,7 +102,12 @@ impl Trouble {
 impl Replica {
     pub(super) fn note_freshness(&mut self) {
         if self.settled_leader().is_some() && !self.is_behind() && !self.view.awaits_upgrade {
-            self.health.fresh_at = Some(self.uptime);
+            // The log's time stands still while it is idle, so a small lag may hide a revocation from long ago.
+            let leaders = self.consensus.leader().and_then(|leader| self.reports.get(&leader));
+            let goal = *self.health.first_goal.get_or_insert(leaders.map_or(self.view.time, |report| report.time));
+            if self.view.time >= goal {
+                self.health.fresh_at = Some(self.uptime);
+            }
         }
     }
 

@@ -166,8 +166,8 @@ impl Job {
     }
 
     /// For a job whose key is in the path.
-    pub fn spec_at(self, key: String) -> Result<proto::JobSpec, Problem> {
-        if self.key.iter().flatten().any(|own| *own != key) {
+    pub fn spec_at(self, key: String, is_same_key: fn(&str, &str) -> bool) -> Result<proto::JobSpec, Problem> {
+        if self.key.iter().flatten().any(|own| !is_same_key(own, &key)) {
             return Err(Problem::new(Code::Invalid, "key differs from the key in the path; leave it out"));
         }
         Ok(self.spec()?.key(key))

@@ -20,12 +20,14 @@ pub struct JobFilter {
     prefix: Option<String>,
     error: Option<String>,
     all: bool,
+    /// The first page of a change that has begun.
+    page: String,
 }
 
 impl JobFilter {
     /// `state` is waiting, running, failed or lost.
     pub fn new(state: JobState) -> Self {
-        Self { state, queue: None, prefix: None, error: None, all: false }
+        Self { state, queue: None, prefix: None, error: None, all: false, page: String::new() }
     }
 
     /// Only the jobs of this queue.
@@ -46,6 +48,13 @@ impl JobFilter {
     /// Says that a change with neither a queue nor a prefix is meant. A listing needs no such word.
     pub fn all(self) -> Self {
         Self { all: true, ..self }
+    }
+
+    /// It only fixes which jobs are meant, so that a late copy of it can do no harm.
+    fn first_request(&self, action: BulkAction, dry_run: bool) -> ChangeJobsRequest {
+        let Self { state, queue, prefix, error, all, page } = self.clone();
+        let (action, state) = (action.into(), state.into());
+        ChangeJobsRequest { action, state, queue, prefix, error, all, dry_run, limit: Some(0), page }
     }
 }
 
@@ -101,6 +110,12 @@ impl Client {
         self.change_in_steps(action, filter, true, on_progress).await
     }
 
+    /// Narrows a filter to the jobs that match by now, for any dry runs and then one [`Client::change_jobs`].
+    pub async fn begin_change(&self, action: BulkAction, filter: JobFilter) -> Result<JobFilter, Error> {
+        let first: ChangeJobsResponse = self.unary("ChangeJobs", "", &filter.first_request(action, false)).await?;
+        Ok(JobFilter { page: first.next_page, ..filter })
+    }
+
     async fn change_in_steps(
         &self,
         action: BulkAction,
@@ -108,20 +123,7 @@ impl Client {
         dry_run: bool,
         mut on_progress: impl FnMut(&ChangeJobsResponse),
     ) -> Result<ChangeJobsResponse, Error> {
-        let JobFilter { state, queue, prefix, error, all } = filter.clone();
-        let (action, state) = (action.into(), state.into());
-        // The first call only fixes which jobs are meant, so that a late copy of it can do no harm.
-        let mut request = ChangeJobsRequest {
-            action,
-            state,
-            queue,
-            prefix,
-            error,
-            all,
-            dry_run,
-            limit: Some(0),
-            page: String::new(),
-        };
+        let mut request = filter.first_request(action, dry_run);
         let mut total = ChangeJobsResponse::default();
         loop {
             let answer = self.unary("ChangeJobs", "", &request).await;

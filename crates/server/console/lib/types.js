@@ -26,6 +26,7 @@
  *
  * @typedef {object} Job
  * @property {string} key
+ * @property {boolean} duplicate
  * @property {ListedState | "succeeded" | "cancelled"} state
  * @property {string} queue
  * @property {number} attempts

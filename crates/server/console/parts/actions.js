@@ -18,21 +18,18 @@ const WORDS = {
 };
 
 /** The job's row has left its list by now, so this says where it went. @param {keyof typeof WORDS} action @param {Job} job */
-function showOutcome(action, { key, state }) {
+function showOutcome(action, { key, state, duplicate }) {
   const link = keyLink(key);
+  const retry = duplicate ? ["Already retried as ", link, ` (${state})`] : ["Retried as ", link];
   const cancellation = state === "cancelled" ? ["Cancelled ", link] : ["Not cancelled: ", link, ` is ${state}`];
-  const outcome = h(
-    "p",
-    null,
-    { retry: ["Retried as ", link], dismiss: ["Dismissed ", link], cancel: cancellation }[action],
-  );
+  const outcome = h("p", null, { retry, dismiss: ["Dismissed ", link], cancel: cancellation }[action]);
   document.getElementById("outcome")?.replaceChildren(outcome);
   setTimeout(() => outcome.remove(), OUTCOME_SHOWN_MS);
 }
 
-/** @param {keyof typeof WORDS} action @param {Job} job */
-function button(action, { key, state }) {
-  const { verb, effect } = WORDS[action];
+/** @param {keyof typeof WORDS} action @param {Job} job @param {string} effect */
+function button(action, { key, state }, effect = WORDS[action].effect) {
+  const { verb } = WORDS[action];
   const onclick = async () => {
     const text = h("p", null, h("code", null, key), effect);
     const isRisky = action === "retry" && state === "lost";
@@ -48,4 +45,10 @@ function button(action, { key, state }) {
 export function jobButtons(job) {
   if (job.state === "waiting" || job.state === "running") return [button("cancel", job)];
   return job.state === "failed" || job.state === "lost" ? [button("retry", job), button("dismiss", job)] : [];
+}
+
+/** A job that has been retried is on no list, so it cannot be dismissed. @param {Job} job */
+export function retriedJobButtons(job) {
+  const effect = " has been retried already. If its last retry has failed, been lost or been cancelled, that is retried.";
+  return job.state === "failed" || job.state === "lost" ? [button("retry", job, effect)] : [];
 }

@@ -3,7 +3,7 @@
 
 import { badge, h, muted } from "../lib/dom.js";
 import { moment } from "../lib/format.js";
-import { jobButtons } from "./actions.js";
+import { jobButtons, retriedJobButtons } from "./actions.js";
 import { block, jobSpec, queueLink, titled } from "./details.js";
 import { timeline } from "./history.js";
 import { table } from "./table.js";
@@ -29,10 +29,11 @@ export function jobCard(history) {
   const { job } = history;
   const hasErrors = job.details.errors.length > 0;
   const what = muted("job in the queue ", queueLink(job.queue));
+  const buttons = history.events.some(({ kind }) => kind === "retried") ? retriedJobButtons : jobButtons;
   return h(
     "section",
     { class: "card item" },
-    h("header", null, h("h1", null, job.key), badge(job.state), what, jobButtons(job)),
+    h("header", null, h("h1", null, job.key), badge(job.state), what, buttons(job)),
     h(
       "div",
       { class: "body" },

@@ -121,14 +121,18 @@ impl Service {
         self.inspect_state(move |state| list_doubts(state, after.into())).await
     }
 
-    pub(super) async fn settle(&self, settle: proto::SettleRequest) -> Result<proto::SettleResponse> {
+    pub(super) async fn settle(&self, caller: &Caller, settle: proto::SettleRequest) -> Result<proto::SettleResponse> {
         let proto::SettleRequest { key, commit, despite_silent_shards } = settle;
-        self.order(Order::Settle { key: wire::key(&key)?, commit, despite_silent_shards }).await?;
+        self.order(caller, Order::Settle { key: wire::key(&key)?, commit, despite_silent_shards }).await?;
         Ok(proto::SettleResponse {})
     }
 
-    pub(super) async fn reopen(&self, reopen: proto::ReopenRequest) -> Result<proto::ListDoubtsResponse> {
-        self.order(Order::Reopen(reopen.now_ms.map(UnixMillis))).await?;
+    pub(super) async fn reopen(
+        &self,
+        caller: &Caller,
+        reopen: proto::ReopenRequest,
+    ) -> Result<proto::ListDoubtsResponse> {
+        self.order(caller, Order::Reopen(reopen.now_ms.map(UnixMillis))).await?;
         self.inspect_state(|state| proto::ListDoubtsResponse { doubts: Vec::new(), ..list_doubts(state, Key::new()) })
             .await
     }

@@ -4,28 +4,29 @@
 //! stays bounded, and each job is as safe from a second retry as if it had been named. The state counts those that take
 //! effect, so a page that is asked for again reports what its first copy did too.
 //!
-//! Every page carries a *cut-off* from when the first was asked for. Without one, retries that fail again would be
-//! retried for ever, and a late copy of a cancellation would take jobs that were submitted after it had been answered.
+//! A change's id and *cut-off* are fixed once, before any job changes: by its page or, for the copies of a request that
+//! has none, by the first to reach the log. Otherwise a late copy would take jobs from after the call was answered.
 
-use std::{fmt, time::Duration};
+mod position;
+
+use std::{collections::HashSet, time::Duration};
 
 use gavel_core::{
-    JobState, Lineage, Status,
+    ClusterVersion, JobState, Status,
     handler::{Reply, Request},
-    state::{BulkId, State},
+    state::{Order, State},
 };
-use gavel_proto::{
-    BulkAction, ChangeJobsRequest, ChangeJobsResponse, Code, Problem, RetryJobRequest, change_jobs_response::Skipped,
-};
+use gavel_proto::{BulkAction, ChangeJobsRequest, ChangeJobsResponse, Code, Problem, change_jobs_response::Skipped};
 use tokio::time::Instant;
 
 use super::{
     access::Caller,
-    dead_letters::Unfinished,
-    job_lists::{Cursor, Filter, Found, FoundJob, Place, Search, bad_page},
+    dead_letters::{OldRetries, Unfinished},
+    job_lists::{Filter, Found, FoundJob, Place, Search},
     service::{Result, Service},
 };
-use crate::{machine::random, wire};
+use crate::wire;
+use position::Position;
 
 const WORK_FOR: Duration = Duration::from_secs(5);
 /// A quarter of an entry's steps, so that other callers' work still fits beside them.
@@ -37,59 +38,34 @@ const SKIPPED_NAMED: usize = 100;
 /// How long a cancellation waits for a transaction that would complete its job.
 const CANCEL_WAIT: Duration = Duration::from_secs(1);
 
-/// How far a change has got: a `next_page`.
-#[derive(Clone, Copy)]
-struct Position {
-    lineage: Lineage,
-    cut_off: u64,
-    id: BulkId,
-    /// How many changed jobs the earlier pages have reported.
-    reported: u64,
-    after: Option<Cursor>,
+/// The work on one page.
+struct Change<'a> {
+    service: &'a Service,
+    caller: &'a Caller,
+    request: &'a ChangeJobsRequest,
+    search: Search,
+    position: Position,
+    /// By any copy of this page.
+    changed: u64,
+    /// Those that were skipped, or that a dry run has counted.
+    unchanged: u64,
+    skipped: Vec<Skipped>,
+    is_complete: bool,
 }
 
 enum Outcome {
     Changed,
+    /// It has a retry already.
+    Superseded,
     Skipped(String),
     /// It may yet take effect, or may work later.
     Unsettled(Problem),
-}
-
-impl Position {
-    fn parse(text: &str) -> Result<Self> {
-        let [lineage, cut_off, id, reported, after] = Vec::from_iter(text.split('.'))[..] else {
-            return Err(bad_page());
-        };
-        let [lineage, cut_off, id, reported] =
-            [lineage, cut_off, id, reported].map(|number| number.parse().map_err(|_| bad_page()));
-        Ok(Self {
-            lineage: Lineage(lineage?),
-            cut_off: cut_off?,
-            id: BulkId(id?),
-            reported: reported?,
-            after: Cursor::parse(after)?,
-        })
-    }
-}
-
-impl fmt::Display for Position {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}.{}.{}.{}.", self.lineage.0, self.cut_off, self.id.0, self.reported)?;
-        self.after.iter().try_for_each(|after| after.fmt(f))
-    }
 }
 
 impl From<Problem> for Outcome {
     fn from(problem: Problem) -> Self {
         if problem.code().is_retryable() { Self::Unsettled(problem) } else { Self::Skipped(problem.detail) }
     }
-}
-
-pub(super) fn counted_in(bulk: Option<BulkId>, mut request: Request) -> Request {
-    if let (Some(bulk), Request::Call(call)) = (bulk, &mut request) {
-        call.count_in(bulk);
-    }
-    request
 }
 
 fn filter_of(caller: &Caller, request: &ChangeJobsRequest) -> Result<Filter> {
@@ -108,132 +84,210 @@ fn filter_of(caller: &Caller, request: &ChangeJobsRequest) -> Result<Filter> {
     Err(Problem::new(Code::Invalid, detail))
 }
 
+/// How many of these may be retried at once. The log may refuse one and take the next, so no two share a concurrency key.
+fn independent_retries(jobs: &[FoundJob], old_retries: &OldRetries) -> usize {
+    let mut keys = HashSet::new();
+    jobs.iter()
+        .take_while(|found| !old_retries.contains_key(&found.job.key))
+        .take_while(|found| found.job.spec.concurrency.as_ref().is_none_or(|it| keys.insert(&it.key)))
+        .count()
+}
+
 impl Service {
-    pub(super) async fn change_jobs(&self, caller: &Caller, request: ChangeJobsRequest) -> Result<ChangeJobsResponse> {
+    /// `request_id` is empty if the caller has given no [`REQUEST_ID`](super::dead_letters::REQUEST_ID).
+    pub(super) async fn change_jobs(
+        &self,
+        caller: &Caller,
+        request: ChangeJobsRequest,
+        request_id: &[u8],
+    ) -> Result<ChangeJobsResponse> {
         let filter = filter_of(caller, &request)?;
+        // Before its turn, or it would take what is saved while it waits.
+        let position = self.starting_position(&request, request_id).await?;
         let _turn = self.bulk_changes.acquire().await.expect("it is never closed");
-        let mut position = self.starting_position(&filter, &request.page).await?;
         let until = Instant::now() + WORK_FOR;
-        let mut search = Search { filter, through: position.cut_off, limit: 0, most_bytes: FOUND_BYTES, until };
-        let most = request.limit.map_or(u64::MAX, u64::from);
-
-        let mut answer = ChangeJobsResponse::default();
-        let mut has_more = true;
-        while has_more && answer.matched < most && !search.is_out_of_time() {
-            search.limit = (most - answer.matched).min(FOUND_AT_ONCE as u64) as usize;
-            match self.change_next_jobs(caller, &request, search.clone(), position, &mut answer).await {
-                Ok(None) => has_more = false,
-                Ok(after) => position.after = after,
-                // A refusal would say that nothing was done. The jobs that were changed have left the list.
-                Err(_) if answer.changed > 0 => break,
-                Err(problem) => return Err(problem),
-            }
-        }
-
-        if !request.dry_run {
-            let total = self.inspect_after_order(move |state| state.jobs_changed_by(position.id)).await?;
-            let unreported = total.saturating_sub(position.reported);
-            answer.matched = answer.matched - answer.changed + unreported;
-            answer.changed = unreported;
-            position.reported = total;
-        }
-        Ok(ChangeJobsResponse { next_page: if has_more { position.to_string() } else { String::new() }, ..answer })
+        let change = Change {
+            service: self,
+            caller,
+            request: &request,
+            search: Search { filter, through: position.cut_off, limit: 0, most_bytes: FOUND_BYTES, until },
+            position,
+            changed: 0,
+            unchanged: 0,
+            skipped: Vec::new(),
+            is_complete: false,
+        };
+        change.run().await
     }
 
-    async fn starting_position(&self, filter: &Filter, page: &str) -> Result<Position> {
+    async fn starting_position(&self, request: &ChangeJobsRequest, request_id: &[u8]) -> Result<Position> {
         self.catch_up().await?;
-        let look = |state: &State| (state.lineage(), state.operations(), state.applied());
-        let (lineage, last_serial, applied) = self.inspect_state(look).await?;
-        if page.is_empty() {
-            let cut_off = if filter.is_of_open_jobs() { last_serial } else { applied.0 };
-            return Ok(Position { lineage, cut_off, id: BulkId(random()), reported: 0, after: None });
-        }
+        let listed = request.state();
+        let now = self.inspect_state(move |state| Position::first(state, listed)).await?;
+        let page = if !request.page.is_empty() {
+            request.page.clone()
+        } else if request.dry_run || request.limit == Some(0) {
+            return Ok(now);
+        } else {
+            let selection = (request.action, request.state, &request.queue, &request.prefix, &request.error);
+            self.agree_with_first_copy(request_id, ("bulk", selection), now.to_string()).await?
+        };
         let restored = || Problem::new(Code::Invalid, "page is from before the cluster was restored; begin again");
-        Some(Position::parse(page)?).filter(|position| position.lineage == lineage).ok_or_else(restored)
+        Some(Position::parse(&page, listed)?).filter(|position| position.lineage == now.lineage).ok_or_else(restored)
+    }
+}
+
+impl Change<'_> {
+    async fn run(mut self) -> Result<ChangeJobsResponse> {
+        let outcome = self.work().await;
+        if !self.request.dry_run {
+            self.recount().await?;
+        }
+        // Otherwise a refusal would say that nothing was done. The next page meets it again.
+        if self.changed == 0 && !self.is_complete {
+            outcome?;
+        }
+        self.position.reported += self.changed;
+        Ok(ChangeJobsResponse {
+            matched: self.changed + self.unchanged,
+            changed: self.changed,
+            skipped: self.skipped,
+            next_page: if self.is_complete { String::new() } else { self.position.to_string() },
+        })
     }
 
-    /// Returns where to go on, if there may be more. After an error, only the jobs that it changed have been counted.
-    async fn change_next_jobs(
-        &self,
-        caller: &Caller,
-        request: &ChangeJobsRequest,
-        search: Search,
-        position: Position,
-        answer: &mut ChangeJobsResponse,
-    ) -> Result<Option<Cursor>> {
-        let Found { jobs, next } = self.find_jobs(search, position.after).await?;
-        if request.dry_run {
-            answer.matched += jobs.len() as u64;
-            return Ok(next);
-        }
+    /// How many more jobs this page may take.
+    fn room(&self) -> usize {
+        self.request.limit.map_or(u64::MAX, u64::from).saturating_sub(self.changed + self.unchanged) as usize
+    }
 
-        let mut skipped = Vec::new();
-        for jobs in jobs.chunks(CHANGED_AT_ONCE) {
-            let mut unsettled = Vec::new();
-            for (found, outcome) in jobs.iter().zip(self.change_each(caller, request.action(), jobs, position).await?) {
-                match outcome {
-                    Outcome::Changed => {
-                        answer.matched += 1;
-                        answer.changed += 1;
-                    }
-                    Outcome::Skipped(reason) => skipped.push(Skipped { key: found.job.key.to_string(), reason }),
-                    Outcome::Unsettled(problem) => unsettled.push(problem),
-                }
+    async fn recount(&mut self) -> Result<()> {
+        let id = self.position.id;
+        let look = move |state: &State| (state.jobs_changed_by(id), state.has_bulk_ended(id));
+        let (total, has_ended) = self.service.inspect_after_order(look).await?;
+        self.changed = total.saturating_sub(self.position.reported);
+        self.is_complete |= has_ended;
+        Ok(())
+    }
+
+    async fn work(&mut self) -> Result<()> {
+        while !self.is_complete && self.room() > 0 && !self.search.is_out_of_time() {
+            self.search.limit = self.room().min(FOUND_AT_ONCE);
+            let Found { mut jobs, next } = self.service.find_jobs(self.search.clone(), self.position.after).await?;
+            jobs.retain(|found| self.position.includes(found));
+            if !self.take(&jobs).await? {
+                break;
             }
-            // Doubt about one job outweighs the refusal of any other.
-            unsettled.into_iter().max_by_key(|problem| problem.code() == Code::OutcomeUnknown).map_or(Ok(()), Err)?;
+            match next {
+                Some(_) => self.position.after = next,
+                None => self.end().await?,
+            }
         }
-        answer.matched += skipped.len() as u64;
-        answer.skipped.extend(skipped.into_iter().take(SKIPPED_NAMED - answer.skipped.len()));
-        Ok(next)
+        Ok(())
     }
 
-    async fn change_each(
-        &self,
-        caller: &Caller,
-        action: BulkAction,
-        jobs: &[FoundJob],
-        position: Position,
-    ) -> Result<Vec<Outcome>> {
-        let now = self.inspect_state(|state| state.wall()).await?;
+    /// A job may have left its list while a slower copy holds its cancellation, which the log must refuse from now on.
+    async fn end(&mut self) -> Result<()> {
+        let has_cancelled = self.request.action() == BulkAction::Cancel && !self.request.dry_run;
+        if has_cancelled && self.service.inspect_state(State::versions).await?.current >= ClusterVersion::SIXTH {
+            self.service.order(self.caller, Order::EndBulk(self.position.id)).await?;
+        }
+        self.is_complete = true;
+        Ok(())
+    }
+
+    /// Returns whether it has got through them all.
+    async fn take(&mut self, jobs: &[FoundJob]) -> Result<bool> {
+        let is_retry = self.request.action() == BulkAction::Retry;
+        let old_retries = match jobs.first().map(|oldest| &oldest.place) {
+            Some(Place::Finished(_, record)) if is_retry => self.service.old_retries(record.finished_at).await?,
+            _ => Default::default(),
+        };
+        if self.request.dry_run {
+            self.unchanged += jobs.iter().filter(|found| !old_retries.contains_key(&found.job.key)).count() as u64;
+            return Ok(true);
+        }
+
+        // After the search, so that all that another copy has taken off the list counts against the limit.
+        self.recount().await?;
+        let mut rest = jobs;
+        while let Some(first) = rest.first() {
+            if self.is_complete || self.room() == 0 || (self.search.is_out_of_time() && rest.len() < jobs.len()) {
+                return Ok(false);
+            }
+            let most = rest.len().min(self.room()).min(CHANGED_AT_ONCE);
+            let count = if is_retry { independent_retries(&rest[..most], &old_retries) } else { most };
+            let step = rest.split_off(..count.max(1)).expect("there are that many");
+            if count > 0 || !self.is_superseded(first).await? {
+                self.change(step).await?;
+            }
+            self.position.after = step.last().map(FoundJob::cursor);
+        }
+        Ok(true)
+    }
+
+    /// After an error, none of these has been counted.
+    async fn change(&mut self, jobs: &[FoundJob]) -> Result<()> {
+        let now = self.service.inspect_state(State::wall).await?;
         let mut requests = Vec::new();
         for FoundJob { job, place } in jobs {
-            let request = match place {
-                Place::Open(_) => Ok(wire::cancel(job, CANCEL_WAIT, caller.actor())),
-                Place::Finished(_, record) if action == BulkAction::Retry => {
-                    self.first_retry(record, now, caller).await
+            let mut request = match place {
+                Place::Open(_) => Ok(wire::cancel(job, CANCEL_WAIT, self.caller.actor())),
+                Place::Finished(_, record) if self.request.action() == BulkAction::Retry => {
+                    self.service.first_retry(record, now, self.caller).await
                 }
-                Place::Finished(_, record) => Ok(Unfinished::of(record).resolve(None, caller)),
+                Place::Finished(_, record) => Ok(Unfinished::of(record).resolve(None, self.caller)),
             };
-            requests.push(request.map(|request| counted_in(Some(position.id), request)));
+            if let Ok(Request::Call(call)) = &mut request {
+                call.count_in(self.position.id);
+            }
+            requests.push(request);
         }
 
-        let mut outcomes = Vec::new();
-        for (found, reply) in jobs.iter().zip(self.ask_all(requests, 0).await) {
-            outcomes.push(match (action, reply) {
-                (BulkAction::Cancel, Ok(Reply::Status { status: Status::Job(job), .. }))
-                    if job.state != JobState::Cancelled =>
-                {
-                    Outcome::Skipped("it had finished first".into())
-                }
-                (BulkAction::Retry, Ok(Reply::Status { duplicate: true, .. })) => {
-                    self.follow_chain(caller, found, position).await
-                }
-                (_, Ok(_)) => Outcome::Changed,
-                (_, Err(problem)) if problem.code() == Code::KeyReused => {
-                    self.follow_chain(caller, found, position).await
-                }
-                (_, Err(problem)) => problem.into(),
-            });
+        self.service.check_token(self.caller)?;
+        let (mut changed, mut skipped, mut unsettled) = (0, Vec::new(), Vec::new());
+        for (found, reply) in jobs.iter().zip(self.service.ask_all(requests, 0).await) {
+            match self.judge(found, reply).await {
+                Outcome::Changed => changed += 1,
+                Outcome::Superseded => {}
+                Outcome::Skipped(reason) => skipped.push(Skipped { key: found.job.key.to_string(), reason }),
+                Outcome::Unsettled(problem) => unsettled.push(problem),
+            }
         }
-        Ok(outcomes)
+        // Doubt about one job outweighs the refusal of any other.
+        unsettled.into_iter().max_by_key(|problem| problem.code() == Code::OutcomeUnknown).map_or(Ok(()), Err)?;
+        self.changed += changed;
+        self.unchanged += skipped.len() as u64;
+        self.skipped.extend(skipped.into_iter().take(SKIPPED_NAMED - self.skipped.len()));
+        Ok(())
     }
 
-    /// For a job whose `KEY.retry` is taken, as by a retry from format 4, which left the job on its list.
-    async fn follow_chain(&self, caller: &Caller, found: &FoundJob, position: Position) -> Outcome {
-        let retry = RetryJobRequest { key: found.job.key.to_string(), new_key: String::new() };
-        let request_id = position.id.0.to_string();
-        let answer = self.retry_chain(caller, retry, request_id.as_bytes(), Some(position.id)).await;
-        answer.map_or_else(Outcome::from, |_| Outcome::Changed)
+    async fn judge(&self, found: &FoundJob, reply: Result<Reply>) -> Outcome {
+        let is_cancellation = self.request.action() == BulkAction::Cancel;
+        let problem = match reply {
+            Ok(Reply::Status { status: Status::Job(job), .. })
+                if is_cancellation && job.state != JobState::Cancelled =>
+            {
+                return Outcome::Skipped("it had finished first".into());
+            }
+            Ok(Reply::Status { duplicate: true, key, .. }) => Problem::new(
+                Code::KeyReused,
+                format!("another job has the key {key:?}; retry this one under a new key"),
+            ),
+            Ok(_) => return Outcome::Changed,
+            Err(problem) if matches!(problem.code(), Code::KeyReused | Code::Conflict) => problem,
+            Err(problem) => return problem.into(),
+        };
+        // Its retry is never retried in turn: if that had failed by the cut-off, it is on the list itself.
+        match self.is_superseded(found).await {
+            Ok(true) => Outcome::Superseded,
+            Ok(false) => problem.into(),
+            Err(other) => other.into(),
+        }
+    }
+
+    async fn is_superseded(&self, found: &FoundJob) -> Result<bool> {
+        let Place::Finished(_, record) = &found.place else { return Ok(false) };
+        self.service.unlist_if_retried(&Unfinished::of(record)).await
     }
 }

@@ -3,24 +3,27 @@
 //! A job and its retries make a *chain*. Each link is a [`Resolution`], which the log accepts once for each job, so a
 //! chain never forks and only its last job can be open.
 
+mod format4;
+
 use std::time::Duration;
 
 use gavel_core::{
-    Chain, JobSpec, JobState, JobStatus, Key, KeyId, Keyed, Kind, Listing, Name, Record, Resolution, Retry, Status,
-    UnixMillis,
+    Chain, Index, JobSpec, JobState, JobStatus, Key, KeyId, Keyed, Kind, Listing, Name, Record, Resolution, Retry,
+    Status, UnixMillis,
     handler::{Reply, Request},
-    state::BulkId,
+    state::State,
 };
 use gavel_proto::{self as proto, Code, Problem, request::Body};
 
 use super::{
     access::Caller,
-    bulk::counted_in,
     service::{Result, Service},
 };
 use crate::wire;
+use format4::OldRetry;
+pub(super) use format4::{OldRetries, OldRetrySearch};
 
-/// The HTTP header, or gRPC metadata entry, by which the copies of one request to retry are known.
+/// The HTTP header, or gRPC metadata entry, by which the copies of one request are known.
 pub(super) const REQUEST_ID: &str = "idempotency-key";
 
 /// A job that is over, and has not succeeded.
@@ -64,66 +67,86 @@ fn id_of(key: &str, job: &JobStatus) -> KeyId {
     job.state.dead_letter().map_or_else(|| KeyId::new(Kind::Job, key), |submission| submission.id)
 }
 
+fn retried_already(key: &str, retry: &str, status: JobStatus, advice: &str) -> Problem {
+    let state = wire::job(retry, status).state().name();
+    Problem::new(Code::Invalid, format!("job {key:?} has been retried already as {retry:?}, which is {state}{advice}"))
+}
+
+/// What has taken a job's place.
+enum Successor {
+    Retry(Retry),
+    /// A retry that release 0.1.0 made has succeeded, and its key is on no record.
+    Nameless,
+}
+
 impl Service {
-    /// `request` is empty if the caller has given no [`REQUEST_ID`].
+    /// `request_id` is empty if the caller has given no [`REQUEST_ID`].
     pub(super) async fn retry_job(
         &self,
         caller: &Caller,
         retry: proto::RetryJobRequest,
-        request: &[u8],
-    ) -> Result<proto::Job> {
-        self.retry_chain(caller, retry, request, None).await
-    }
-
-    /// The job that is named counts towards `bulk` as it leaves its list.
-    pub(super) async fn retry_chain(
-        &self,
-        caller: &Caller,
-        retry: proto::RetryJobRequest,
-        request: &[u8],
-        mut bulk: Option<BulkId>,
+        request_id: &[u8],
     ) -> Result<proto::Job> {
         let _turn = self.retries.acquire().await.expect("it is never closed");
-        let request: Name = if request.is_empty() { "".into() } else { blake3::hash(request).to_hex()[..22].into() };
+        let request: Name =
+            if request_id.is_empty() { "".into() } else { blake3::hash(request_id).to_hex()[..22].into() };
         let job = self.read_job(&retry.key).await?;
         caller.check_queue(&job.queue)?;
+        let began = self.inspect_state(State::applied).await?;
         let mut last = self.dead_letter(&retry.key, &job, "retried").await?;
         let mut chain = self.chain_through(&last.key, job).await?;
         loop {
-            let next = match self.find_retry(&last.key, last.id).await? {
-                Some(next) => next,
+            let next = match self.successor(&last).await? {
+                Some(Successor::Retry(next)) => next,
+                Some(Successor::Nameless) => {
+                    let detail =
+                        format!("job {:?} was retried under another key by 0.1.0, and has succeeded", last.key);
+                    return Err(Problem::new(Code::Invalid, detail));
+                }
                 None => {
                     let key = wire::retry_key(&last.key, &retry.new_key)?;
                     let own = Retry { key, chain: chain.clone(), request: request.clone() };
-                    match self.submit_retry(&last, own, caller, bulk).await {
+                    match self.submit_retry(&last, own, caller).await {
                         Err(problem) if problem.code() == Code::Conflict => {
-                            self.find_retry(&last.key, last.id).await?.ok_or(problem)?
+                            self.find_retry(&last.key, last.id, None).await?.ok_or(problem)?
                         }
                         answer => return answer,
                     }
                 }
             };
-            // A retry from format 4 has no resolution yet, and the job that it repeats is still listed.
-            self.resolve(&last, Some(next.clone()), &Caller::UNRESTRICTED, bulk.take()).await?;
 
-            let job = self.read_job(&next.key).await?;
-            let is_own = next.key == retry.new_key.as_str() || (!request.is_empty() && next.request == request);
-            let is_over = matches!(job.state, JobState::Failed(_) | JobState::Lost(_) | JobState::Cancelled);
+            let job = self.read_retry(&last.key, &next.key).await?;
+            let is_own = KeyId::new(Kind::Job, &next.key) == KeyId::new(Kind::Job, &retry.new_key)
+                || (!request.is_empty() && next.request == request);
+            // A copy that is late must not retry a job that was still open for the one that was answered.
+            let is_over = !is_own && {
+                let copies = ("retry", KeyId::new(Kind::Job, &retry.key), KeyId::new(Kind::Job, &retry.new_key));
+                let began = self.agree_with_first_copy(request_id, copies, began.0.to_string()).await?;
+                self.was_over_by(&next.key, &job, Index(began.parse().expect("it is a number"))).await?
+            };
             if is_own || (!is_over && retry.new_key.is_empty()) {
                 return Ok(proto::Job { duplicate: true, ..wire::job(&next.key, job) });
-            }
-            if !is_over {
-                let state = wire::job(&next.key, job).state().name();
-                let detail =
-                    format!("job {:?} has been retried already as {:?}, which is {state}", retry.key, next.key);
-                return Err(Problem::new(Code::Invalid, detail));
+            } else if !is_over {
+                return Err(retried_already(&retry.key, &next.key, job, ""));
             }
 
             chain.earlier_attempts = chain.earlier_attempts.saturating_add(job.attempts);
-            last = match job.state {
-                JobState::Cancelled => Unfinished { id: id_of(&next.key, &job), key: next.key, listing: None, ..last },
-                _ => self.dead_letter(&next.key, &job, "retried").await?,
-            };
+            last = self.next_link(last, next.key, &job).await?;
+        }
+    }
+
+    /// Whether it had failed, been lost or been cancelled by that entry.
+    async fn was_over_by(&self, key: &str, job: &JobStatus, entry: Index) -> Result<bool> {
+        let (id, is_over) =
+            (id_of(key, job), matches!(job.state, JobState::Failed(_) | JobState::Lost(_) | JobState::Cancelled));
+        // A record that is under some other id is from format 4.
+        Ok(is_over && self.read_keys(move |keys| keys.get(id)).await?.is_none_or(|it| it.finished_at <= entry))
+    }
+
+    async fn next_link(&self, last: Unfinished, key: Key, job: &JobStatus) -> Result<Unfinished> {
+        match job.state {
+            JobState::Cancelled => Ok(Unfinished { id: id_of(&key, job), key, listing: None, ..last }),
+            _ => self.dead_letter(&key, job, "retried").await,
         }
     }
 
@@ -131,14 +154,45 @@ impl Service {
         let _turn = self.retries.acquire().await.expect("it is never closed");
         let job = self.read_job(key).await?;
         caller.check_queue(&job.queue)?;
-        self.resolve(&self.dead_letter(key, &job, "dismissed").await?, None, caller, None).await?;
-        Ok(wire::job(key, job))
+        let named = self.dead_letter(key, &job, "dismissed").await?;
+        while !self.unlist_if_retried(&named).await? {
+            match self.resolve(&named, None, caller).await {
+                // A retry has just been saved.
+                Err(problem) if problem.code() == Code::Conflict => {}
+                outcome => return outcome.map(|()| wire::job(key, job)),
+            }
+        }
+        self.check_chain_has_ended(key, named).await.map(|()| wire::job(key, job))
     }
 
-    /// The job that has taken this one's place. One of format 4 is found only under the usual key.
-    pub(super) async fn retry_of(&self, key: &str, job: &JobStatus) -> Result<Option<(Key, JobStatus)>> {
-        let Some(retry) = self.find_retry(key, id_of(key, job)).await? else { return Ok(None) };
-        Ok(self.find_job(&retry.key).await?.map(|status| (retry.key, status)))
+    /// Fails if the job's last retry may still run, or is on a list, since "dismissed" would then mislead.
+    async fn check_chain_has_ended(&self, key: &str, mut last: Unfinished) -> Result<()> {
+        let mut verdict = Ok(());
+        while let Some(successor) = self.successor(&last).await? {
+            let Successor::Retry(next) = successor else { return Ok(()) };
+            let Some(job) = self.find_job(&next.key).await? else { return Ok(()) };
+            verdict = match job.state {
+                JobState::Succeeded(_) => return Ok(()),
+                JobState::Cancelled => Ok(()),
+                JobState::Failed(_) | JobState::Lost(_) => {
+                    Err(retried_already(key, &next.key, job.clone(), "; dismiss that instead"))
+                }
+                _ => return Err(retried_already(key, &next.key, job, "; cancel that instead")),
+            };
+            if self.dismissed_at(&next.key, &job).await?.is_some() {
+                verdict = Ok(());
+            }
+            last = self.next_link(last, next.key, &job).await?;
+        }
+        verdict
+    }
+
+    /// The job that has taken this one's place, with its status unless that has expired.
+    pub(super) async fn retry_of(&self, key: &str, job: &JobStatus) -> Result<Option<(Key, Option<JobStatus>)>> {
+        let key = job.state.dead_letter().map_or(key, |stored| &stored.key);
+        let Some(retry) = self.find_retry(key, id_of(key, job), None).await? else { return Ok(None) };
+        let status = self.find_job(&retry.key).await?;
+        Ok(Some((retry.key, status)))
     }
 
     pub(super) async fn dismissed_at(&self, key: &str, job: &JobStatus) -> Result<Option<UnixMillis>> {
@@ -152,6 +206,17 @@ impl Service {
             Reply::Status { status: Status::Job(job), .. } => Ok(job),
             other => unreachable!("a job's key was answered with {other:?}"),
         }
+    }
+
+    /// Before cluster version 6, a retry's record expired like any other.
+    async fn read_retry(&self, job: &str, retry: &str) -> Result<JobStatus> {
+        self.read_job(retry).await.map_err(|problem| {
+            let detail = format!(
+                "job {job:?} was retried as {retry:?}, which has expired, and may have succeeded; if you know that it \
+                 was cancelled, submit a new job"
+            );
+            if problem.code() == Code::KeyExpired { Problem::new(Code::KeyExpired, detail) } else { problem }
+        })
     }
 
     async fn find_job(&self, key: &str) -> Result<Option<JobStatus>> {
@@ -177,8 +242,43 @@ impl Service {
         Ok(record.and_then(|record| if let Status::Resolution(it) = record.status { it.retry } else { None }))
     }
 
-    async fn find_retry(&self, key: &str, id: KeyId) -> Result<Option<Retry>> {
-        let usual = Key::from(format!("{key}.retry"));
+    /// Whether it has been retried. A retry from format 4 left its job on the list, and this takes it off.
+    pub(super) async fn unlist_if_retried(&self, job: &Unfinished) -> Result<bool> {
+        Ok(self.successor(job).await?.is_some())
+    }
+
+    /// Gives a retry from format 4 its resolution, too.
+    async fn successor(&self, job: &Unfinished) -> Result<Option<Successor>> {
+        if let Some(retry) = self.stored_retry(job.id).await? {
+            return Ok(Some(Successor::Retry(retry)));
+        }
+        let old = match job.listing {
+            Some(listing) => self.old_retries(listing.finished_at).await?.get(&job.key).cloned(),
+            None => None,
+        };
+        let retry = match &old {
+            Some(OldRetry::Open(key) | OldRetry::DeadLetter(key)) => {
+                self.find_retry(&job.key, job.id, Some(key)).await?
+            }
+            _ => self.find_retry(&job.key, job.id, None).await?,
+        };
+        let is_nameless = old == Some(OldRetry::Succeeded)
+            && match &retry {
+                Some(usual) => !matches!(self.read_job(&usual.key).await?.state, JobState::Succeeded(_)),
+                None => true,
+            };
+        if is_nameless {
+            self.resolve(job, None, &Caller::UNRESTRICTED).await?;
+            return Ok(Some(Successor::Nameless));
+        }
+        let Some(retry) = retry else { return Ok(None) };
+        self.resolve(job, Some(retry.clone()), &Caller::UNRESTRICTED).await?;
+        Ok(Some(Successor::Retry(retry)))
+    }
+
+    /// One from format 4 is looked for under `old_key`, or else under the usual key.
+    async fn find_retry(&self, key: &str, id: KeyId, old_key: Option<&Key>) -> Result<Option<Retry>> {
+        let usual = old_key.cloned().unwrap_or_else(|| format!("{key}.retry").into());
         let found = self.find_job(&usual).await?.filter(|job| job.retry_of.as_deref().is_some_and(|of| of == key));
         self.catch_up().await?;
         if let Some(retry) = self.stored_retry(id).await? {
@@ -214,24 +314,14 @@ impl Service {
         Ok(job.retry(Retry { key: wire::retry_key(&job.key, "")?, chain, request: Name::default() }, now, caller))
     }
 
-    async fn submit_retry(
-        &self,
-        job: &Unfinished,
-        retry: Retry,
-        caller: &Caller,
-        bulk: Option<BulkId>,
-    ) -> Result<proto::Job> {
+    async fn submit_retry(&self, job: &Unfinished, retry: Retry, caller: &Caller) -> Result<proto::Job> {
         let now = self.inspect_state(|state| state.wall()).await?;
-        Ok(self.as_job(self.ask(counted_in(bulk, job.retry(retry, now, caller)), job.spec.payload.len()).await?))
+        self.check_token(caller)?;
+        Ok(self.as_job(self.ask(job.retry(retry, now, caller), job.spec.payload.len()).await?))
     }
 
-    async fn resolve(
-        &self,
-        job: &Unfinished,
-        retry: Option<Retry>,
-        caller: &Caller,
-        bulk: Option<BulkId>,
-    ) -> Result<()> {
-        self.ask(counted_in(bulk, job.resolve(retry, caller)), 0).await.map(drop)
+    async fn resolve(&self, job: &Unfinished, retry: Option<Retry>, caller: &Caller) -> Result<()> {
+        self.check_token(caller)?;
+        self.ask(job.resolve(retry, caller), 0).await.map(drop)
     }
 }

@@ -125,7 +125,8 @@ impl gavel_server::Gavel for Grpc {
     }
 
     async fn change_jobs(&self, request: Request<ChangeJobsRequest>) -> Answer<ChangeJobsResponse> {
-        answer(self.replica()?.service.change_jobs(&caller(&request), request.into_inner()).await)
+        let (caller, id) = (caller(&request), request_id(&request));
+        answer(self.replica()?.service.change_jobs(&caller, request.into_inner(), &id).await)
     }
 
     async fn update_queue(&self, request: Request<UpdateQueueRequest>) -> Answer<QueueLimits> {
@@ -170,19 +171,19 @@ impl gavel_server::Gavel for Grpc {
     }
 
     async fn add_replica(&self, request: Request<AddReplicaRequest>) -> Answer<Status> {
-        answer(self.replica()?.service.add_replica(request.into_inner()).await)
+        answer(self.replica()?.service.add_replica(&caller(&request), request.into_inner()).await)
     }
 
     async fn remove_replica(&self, request: Request<RemoveReplicaRequest>) -> Answer<Status> {
-        answer(self.replica()?.service.remove_replica(&request.get_ref().name).await)
+        answer(self.replica()?.service.remove_replica(&caller(&request), &request.get_ref().name).await)
     }
 
     async fn move_leadership(&self, request: Request<MoveLeadershipRequest>) -> Answer<Status> {
-        answer(self.replica()?.service.move_leadership(&request.get_ref().name).await)
+        answer(self.replica()?.service.move_leadership(&caller(&request), &request.get_ref().name).await)
     }
 
     async fn upgrade_cluster(&self, request: Request<UpgradeClusterRequest>) -> Answer<UpgradeClusterResponse> {
-        answer(self.replica()?.service.upgrade_cluster(request.into_inner()).await)
+        answer(self.replica()?.service.upgrade_cluster(&caller(&request), request.into_inner()).await)
     }
 
     async fn backup(&self, request: Request<BackupRequest>) -> Answer<backup::Chunks> {
@@ -194,15 +195,21 @@ impl gavel_server::Gavel for Grpc {
     }
 
     async fn settle(&self, request: Request<SettleRequest>) -> Answer<SettleResponse> {
-        answer(self.replica()?.service.settle(request.into_inner()).await)
+        answer(self.replica()?.service.settle(&caller(&request), request.into_inner()).await)
     }
 
     async fn reopen(&self, request: Request<ReopenRequest>) -> Answer<ListDoubtsResponse> {
-        answer(self.replica()?.service.reopen(request.into_inner()).await)
+        answer(self.replica()?.service.reopen(&caller(&request), request.into_inner()).await)
     }
 
     async fn revoke_token(&self, request: Request<RevokeTokenRequest>) -> Answer<RevokeTokenResponse> {
-        answer(self.replica()?.service.revoke_token(&request.get_ref().id).await.map(|()| RevokeTokenResponse {}))
+        answer(
+            self.replica()?
+                .service
+                .revoke_token(&caller(&request), &request.get_ref().id)
+                .await
+                .map(|()| RevokeTokenResponse {}),
+        )
     }
 
     async fn get_status(&self, request: Request<GetStatusRequest>) -> Answer<Status> {

@@ -40,7 +40,10 @@ pub(super) struct Filter {
 
 #[derive(Clone, Copy)]
 enum List {
-    Open { is_running: bool },
+    /// With `None`, both the running and the waiting.
+    Open {
+        is_running: Option<bool>,
+    },
     Dead(Attention),
 }
 
@@ -90,8 +93,8 @@ fn non_empty(text: &str) -> Option<&str> {
 impl Filter {
     pub(super) fn new(caller: &Caller, state: JobState, queue: Option<&str>, prefix: Option<&str>) -> Result<Self> {
         let list = match state {
-            JobState::Waiting => List::Open { is_running: false },
-            JobState::Running => List::Open { is_running: true },
+            JobState::Waiting => List::Open { is_running: Some(false) },
+            JobState::Running => List::Open { is_running: Some(true) },
             JobState::Failed => List::Dead(Attention::Failed),
             JobState::Lost => List::Dead(Attention::Lost),
             _ => return Err(Problem::new(Code::Invalid, "state must be waiting, running, failed or lost")),
@@ -158,7 +161,7 @@ impl fmt::Display for Cursor {
 }
 
 impl FoundJob {
-    fn cursor(&self) -> Cursor {
+    pub(super) fn cursor(&self) -> Cursor {
         match &self.place {
             Place::Open(job) => Cursor::Open(job.serial()),
             Place::Finished(at, _) => Cursor::Finished(*at),
@@ -239,6 +242,22 @@ impl Service {
             (List::Dead(kind), None) => self.find_dead_jobs(search, kind, None).await,
             (List::Dead(kind), Some(Cursor::Finished(after))) => self.find_dead_jobs(search, kind, Some(after)).await,
             _ => Err(bad_page()),
+        }
+    }
+
+    /// A job that stays open throughout is visited exactly once.
+    pub(super) async fn for_each_open_job(&self, mut visit: impl FnMut(&Keyed<JobSpec>)) -> Result<()> {
+        const AT_ONCE: usize = 10_000;
+        let list = List::Open { is_running: None };
+        let filter = Filter { list, queue: None, prefix: String::new(), error: None, scope: None };
+        let mut after = None;
+        loop {
+            let Found { jobs, next } = self.find_jobs(Search::for_page(filter.clone(), AT_ONCE), after).await?;
+            jobs.iter().for_each(|found| visit(&found.job));
+            if next.is_none() {
+                return Ok(());
+            }
+            after = next;
         }
     }
 

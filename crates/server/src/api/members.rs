@@ -7,7 +7,10 @@ use gavel_core::{
 };
 use gavel_proto::{self as proto, Code, Problem};
 
-use super::service::{Result, Service, stopped};
+use super::{
+    access::Caller,
+    service::{Result, Service, stopped},
+};
 use crate::{
     config::Peer,
     group::{id_of, member},
@@ -15,7 +18,7 @@ use crate::{
 };
 
 impl Service {
-    pub(super) async fn add_replica(&self, add: proto::AddReplicaRequest) -> Result<proto::Status> {
+    pub(super) async fn add_replica(&self, caller: &Caller, add: proto::AddReplicaRequest) -> Result<proto::Status> {
         let Peer { name, address } =
             Peer::new(&add.name, &add.peer_address).map_err(|why| Problem::new(Code::Invalid, why))?;
         let replaces = (!add.replaces.is_empty()).then(|| id_of(&add.replaces));
@@ -28,7 +31,7 @@ impl Service {
         self.check_ready().await?;
         self.inspect(removal).await?.map_err(wire::problem)?;
         self.check_newcomer(newcomer.clone(), replaces).await?;
-        self.order(Order::Add { newcomer, replaces }).await?;
+        self.order(caller, Order::Add { newcomer, replaces }).await?;
         self.status().await
     }
 
@@ -62,16 +65,16 @@ impl Service {
         tokio::task::spawn_blocking(probe).await.map_err(|_| stopped())?
     }
 
-    pub(super) async fn remove_replica(&self, name: &str) -> Result<proto::Status> {
+    pub(super) async fn remove_replica(&self, caller: &Caller, name: &str) -> Result<proto::Status> {
         let id = id_of(name);
         self.check_ready().await?;
         self.inspect(move |replica| replica.check_removal(id)).await?.map_err(wire::problem)?;
-        self.order(Order::Remove(id)).await?;
+        self.order(caller, Order::Remove(id)).await?;
         self.status().await
     }
 
-    pub(super) async fn move_leadership(&self, name: &str) -> Result<proto::Status> {
-        self.order(Order::Lead(id_of(name))).await?;
+    pub(super) async fn move_leadership(&self, caller: &Caller, name: &str) -> Result<proto::Status> {
+        self.order(caller, Order::Lead(id_of(name))).await?;
         self.status().await
     }
 }

@@ -111,8 +111,10 @@ impl Proxy {
 
 async fn forward(State(proxy): State<Arc<Proxy>>, route: MatchedPath, request: Request) -> Response {
     let (mut parts, body) = request.into_parts();
-    // Or a second copy of a retry could find that the first one's job has failed, and start another.
-    parts.headers.entry(REQUEST_ID).or_insert_with(|| crate::machine::random().into());
+    // By this, replicas know the copies that are sent below for one request.
+    if parts.headers.get(REQUEST_ID).is_none_or(|id| id.is_empty()) {
+        parts.headers.insert(REQUEST_ID, crate::machine::random().into());
+    }
     let is_grpc = is_grpc(&parts.headers);
     let most_bytes = if route.as_str() == "/v1/schedules/{name}" { SCHEDULE_BYTES } else { REQUEST_BYTES };
     let body = match drain(body, most_bytes, gavel_proto::limits::FRAME_BYTES).await {

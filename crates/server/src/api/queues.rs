@@ -35,7 +35,7 @@ impl Service {
         let names = [name.clone()];
         self.inspect_state(move |state| state.check_queues_in_use(&names)).await?.map_err(wire::problem)?;
 
-        self.order_once(Order::LimitQueue(name.clone(), change), request_id).await?;
+        self.order_once(caller, Order::LimitQueue(name.clone(), change), request_id).await?;
         let limits = self.inspect_after_order(move |state| state.queue_limits(&name)).await?;
         let (paused, max_running, max_per_s) = (limits.paused, limits.max_running, limits.max_per_s);
         tracing::info!(queue = update.name, paused, max_running, max_per_s, "changed a queue's limits");

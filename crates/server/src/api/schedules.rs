@@ -24,6 +24,14 @@ fn describe(found: Result<(Schedule, bool)>) -> Result<proto::Schedule> {
     found.map(|(schedule, is_closed)| schedules::describe(&schedule, is_closed))
 }
 
+/// What the copies of one request are known by, which every release must work out alike. The change is hashed too, so
+/// that an id which a caller uses for two changes hides neither.
+fn digest_of(request_id: &[u8], caller: &Caller, name: &Name, spec: Option<ScheduleSpec>) -> Option<u64> {
+    let change = ScheduleChange { name: name.clone(), spec, by: caller.actor(), request_id: None };
+    let hasher = postcard::to_io(&(request_id, change), blake3::Hasher::new()).expect("it always encodes");
+    (!request_id.is_empty()).then(|| u64::from_le_bytes(digest(&hasher)))
+}
+
 impl Service {
     /// `request_id` is empty if the caller has given no [`REQUEST_ID`](super::dead_letters::REQUEST_ID).
     pub(super) async fn put_schedule(
@@ -34,8 +42,10 @@ impl Service {
     ) -> Result<proto::Schedule> {
         let name = schedules::name(&put.name)?;
         let now = self.inspect_state(State::wall).await?;
+        let sent = put.spec.clone().unwrap_or_default();
         let spec = self.read_disk(move || schedules::spec(put.spec, now)).await??;
-        self.change_schedule(caller, name.clone(), Some(spec.clone()), request_id).await?;
+        let copies = digest_of(request_id, caller, &name, Some(schedules::in_digest(&sent, spec.clone())));
+        self.change_schedule(caller, name.clone(), Some(spec.clone()), copies).await?;
 
         // A later change may have replaced or deleted it already. This one was saved all the same.
         let as_put = Schedule::new(name, spec, Act { at: now, by: caller.actor() });
@@ -47,7 +57,8 @@ impl Service {
     }
 
     pub(super) async fn delete_schedule(&self, caller: &Caller, name: &str, request_id: &[u8]) -> Result<()> {
-        self.change_schedule(caller, schedules::name(name)?, None, request_id).await
+        let name = schedules::name(name)?;
+        self.change_schedule(caller, name.clone(), None, digest_of(request_id, caller, &name, None)).await
     }
 
     async fn change_schedule(
@@ -55,16 +66,11 @@ impl Service {
         caller: &Caller,
         name: Name,
         spec: Option<ScheduleSpec>,
-        request_id: &[u8],
+        request_id: Option<u64>,
     ) -> Result<()> {
-        let mut change = ScheduleChange { name: name.clone(), spec, by: caller.actor(), request_id: None };
-        if !request_id.is_empty() {
-            // The change is hashed too, so that an id which a caller uses for two changes hides neither.
-            let hasher = postcard::to_io(&(request_id, &change), blake3::Hasher::new()).expect("it always encodes");
-            change.request_id = Some(u64::from_le_bytes(digest(&hasher)));
-        }
+        let change = ScheduleChange { name: name.clone(), spec, by: caller.actor(), request_id };
         let deed = if change.spec.is_some() { "put" } else { "deleted" };
-        self.order(Order::Schedule(Box::new(change))).await?;
+        self.order(caller, Order::Schedule(Box::new(change))).await?;
         tracing::info!(%name, by = caller.actor().as_deref(), "{deed} a schedule");
         Ok(())
     }

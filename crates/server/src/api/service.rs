@@ -3,7 +3,7 @@
 use std::{future::poll_fn, sync::Arc};
 
 use gavel_core::{
-    CallerId, Replica, Role,
+    CallerId, ClusterVersion, Replica, Role,
     handler::{Reply, Request},
     state::{Image, Order, State, Wish},
 };
@@ -11,7 +11,7 @@ use gavel_proto::{self as proto, Code, Membership, Problem, reply, request::Body
 use gavel_storage::{Error, KeyStore, Pinned};
 use tokio::sync::Semaphore;
 
-use super::{access::Caller, link_places::LinkPlaces, monitor::gateways};
+use super::{access::Caller, dead_letters::OldRetrySearch, link_places::LinkPlaces, monitor::gateways};
 use crate::{disk::KeyKeeper, group::Group, handle::Handle, machine::random, wire};
 
 const DEFAULT_PAGE: u32 = 100;
@@ -40,6 +40,7 @@ pub(super) struct Service {
     pub(super) bulk_changes: Semaphore,
     /// For holding a catalog of the open jobs.
     pub(super) catalogs: Semaphore,
+    pub(super) old_retry_search: OldRetrySearch,
     pub(super) links: LinkPlaces,
     pub(super) group: Arc<Group>,
 }
@@ -71,6 +72,7 @@ impl Service {
             searches,
             bulk_changes: Semaphore::new(BULK_CHANGES_AT_ONCE),
             catalogs: Semaphore::new(1),
+            old_retry_search: OldRetrySearch::default(),
             links: LinkPlaces::default(),
             group,
         }
@@ -108,26 +110,46 @@ impl Service {
     }
 
     /// For an order that a later one can undo. Of the copies with one `request_id`, only the first is obeyed.
-    pub(super) async fn order_once(&self, order: Order, request_id: &[u8]) -> Result<()> {
+    pub(super) async fn order_once(&self, caller: &Caller, order: Order, request_id: &[u8]) -> Result<()> {
         if request_id.is_empty() {
-            return self.order(order).await;
+            return self.order(caller, order).await;
         }
         let digest = blake3::hash(&postcard::to_stdvec(&(request_id, &order)).expect("orders always encode"));
         let digest = u64::from_le_bytes(*digest.as_bytes().first_chunk().expect("it has 32 bytes"));
-        self.order(Order::Once(digest, Box::new(order))).await
+        self.order(caller, Order::Once(digest, Box::new(order))).await
     }
 
     /// Returns once this replica has applied the order.
-    pub(super) async fn order(&self, order: Order) -> Result<()> {
-        self.ask(Request::Order(order), 0).await.map(drop)
+    pub(super) async fn order(&self, caller: &Caller, mut order: Order) -> Result<()> {
+        // The token was let in by what this replica had applied, and that may be behind.
+        if let Some(id) = caller.token_id() {
+            if self.inspect_state(State::versions).await?.current >= ClusterVersion::SIXTH {
+                order = Order::WithToken(id.into(), Box::new(order));
+            } else {
+                self.catch_up().await?;
+                self.check_token(caller)?;
+            }
+        }
+        match self.ask(Request::Order(order), 0).await {
+            // The state has no word for "unauthenticated".
+            Err(problem) if problem.code() == Code::Forbidden => self.check_token(caller).and(Err(problem)),
+            answer => answer.map(drop),
+        }
     }
 
-    pub(super) async fn revoke_token(&self, id: &str) -> Result<()> {
+    /// Fails if the caller's token is revoked. After [`Self::catch_up`], that is known of all that were before the call.
+    pub(super) fn check_token(&self, caller: &Caller) -> Result<()> {
+        let Some(id) = caller.token_id().filter(|&id| self.core.revoked.borrow().contains(id)) else { return Ok(()) };
+        let detail = format!("token {id} has been revoked; get another from `gavel token create`");
+        Err(Problem::new(Code::Unauthenticated, detail))
+    }
+
+    pub(super) async fn revoke_token(&self, caller: &Caller, id: &str) -> Result<()> {
         if !gavel_trust::token::is_id(id) {
             // It is not quoted, in case it is the token itself.
             return Err(Problem::new(Code::Invalid, "a token's id is 16 hexadecimal digits; see `gavel token list`"));
         }
-        self.order(Order::Revoke(id.into())).await.inspect(|()| tracing::info!(id, "revoked a token"))
+        self.order(caller, Order::Revoke(id.into())).await.inspect(|()| tracing::info!(id, "revoked a token"))
     }
 
     pub(super) async fn call(&self, caller: &Caller, body: Body) -> Result<Reply> {

@@ -25,7 +25,7 @@ impl Service {
         let Reply::Status { id, .. } = self.call(caller, get.clone()).await? else {
             unreachable!("a read gets a status");
         };
-        self.order(Order::Abort(id, caller.actor())).await?;
+        self.order(caller, Order::Abort(id, caller.actor())).await?;
 
         let unread = |why: Problem| {
             Problem::new(Code::OutcomeUnknown, format!("the abort is saved; repeat it to learn the outcome ({why})"))
@@ -62,7 +62,7 @@ impl Service {
             return Err(unconfirmed(&listing, &remove.write_off));
         }
 
-        self.order(Order::RemoveShard(name.clone(), mark, caller.actor())).await?;
+        self.order(caller, Order::RemoveShard(name.clone(), mark, caller.actor())).await?;
         tracing::warn!(%name, by = caller.actor().as_deref(), written_off = listing.total, "removed a shard for good");
         let removal = self.inspect_after_order(move |state| state.shard_removal(&name).cloned()).await?;
         Ok(as_removed(listing, removal.expect("a removal is never undone")))
@@ -89,7 +89,7 @@ impl Service {
             error: (!error.is_empty()).then(|| error.into()),
             parts: waits.into_iter().map(|wait| (Sequence(wait.part), wait.reason.into())).collect(),
         };
-        self.order(Order::NoteTrouble(shard, Box::new(trouble))).await
+        self.order(caller, Order::NoteTrouble(shard, Box::new(trouble))).await
     }
 }
 

@@ -9,7 +9,10 @@ use gavel_core::{
 use gavel_proto::{Code, Problem, UpgradeClusterRequest, UpgradeClusterResponse};
 use tokio::time::{Instant, sleep};
 
-use super::service::{Result, Service};
+use super::{
+    access::Caller,
+    service::{Result, Service},
+};
 use crate::wire;
 
 /// A leader ends a proposal well within this, so one that lasts longer has met an outage.
@@ -17,7 +20,11 @@ const ENDED_WITHIN: Duration = Duration::from_secs(15);
 const LOOK_EVERY: Duration = Duration::from_millis(10);
 
 impl Service {
-    pub(super) async fn upgrade_cluster(&self, request: UpgradeClusterRequest) -> Result<UpgradeClusterResponse> {
+    pub(super) async fn upgrade_cluster(
+        &self,
+        caller: &Caller,
+        request: UpgradeClusterRequest,
+    ) -> Result<UpgradeClusterResponse> {
         let wanted = request.cluster_version.map(ClusterVersion);
         self.catch_up().await?;
         let before = self.inspect_state(State::versions).await?;
@@ -27,7 +34,7 @@ impl Service {
             _ => self.inspect(move |replica| replica.plan_upgrade(wanted)).await?.map_err(wire::problem)?,
         };
         if version > before.current {
-            self.order(Order::ProposeVersion(version)).await?;
+            self.order(caller, Order::ProposeVersion(version)).await?;
             self.await_version(version).await?;
         }
         Ok(UpgradeClusterResponse { cluster_version: version.0, previous_cluster_version: before.current.0 })

@@ -61,6 +61,9 @@ fn perform(output: Output, shared: &Shared, links: &Links) {
             if notice.view.revoked().len() != shared.core.revoked.borrow().len() {
                 shared.core.revoked.send_replace(notice.view.revoked().clone());
             }
+            if !shared.core.suspended.borrow().is_empty() {
+                shared.core.suspended.send_modify(|tokens| tokens.retain(|_, entry| *entry > notice.view.applied));
+            }
             shared.board().notice = notice;
         }
         Output::ToReplica(mail) => {

@@ -3,7 +3,7 @@
 use std::{ops::RangeInclusive, time::Duration};
 
 use gavel_core::{
-    Key, Keyed, Kind, MissedTicks, Name, ScheduleSpec, Timetable, UnixMillis,
+    Key, Keyed, Kind, MissedTicks, Name, Retries, ScheduleSpec, Timetable, UnixMillis,
     state::{Act, Schedule, check_queue_name},
 };
 use gavel_proto::{self as proto, Problem, limits};
@@ -53,6 +53,21 @@ pub(crate) fn spec(spec: Option<proto::ScheduleSpec>, now: UnixMillis) -> Result
         return Err(invalid(format!("cron must match some time to come, and {cron:?} never does")));
     }
     Ok(spec)
+}
+
+/// The `spec` with release 0.2.0's defaults wherever what was `sent` left something out. They stay whatever the defaults
+/// become, or two releases would take the copies of one put for two puts.
+pub(crate) fn in_digest(sent: &proto::ScheduleSpec, mut spec: ScheduleSpec) -> ScheduleSpec {
+    spec.missed_after = Duration::from_millis(sent.missed_after_ms.unwrap_or(60_000));
+    spec.timezone = sent.timezone.as_deref().unwrap_or("UTC").into();
+    if sent.missed() == proto::MissedTicks::Unspecified {
+        spec.missed = MissedTicks::Latest;
+    }
+    if let (Some(job), Retries::UpTo { attempts, backoff }) = (&sent.job, &mut spec.job.retries) {
+        *attempts = job.max_attempts.unwrap_or(10);
+        *backoff = Duration::from_millis(job.backoff_ms.unwrap_or(1000));
+    }
+    spec
 }
 
 fn template(job: proto::JobSpec) -> Result<gavel_core::JobSpec, Problem> {

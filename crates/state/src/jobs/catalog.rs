@@ -10,7 +10,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use gavel_types::{JobSpec, Keyed, LogTime, Name, PageNumber, QueueScope, UnixMillis};
+use gavel_types::{JobSpec, Keyed, LogTime, Name, PageNumber, QueueScope, Token, UnixMillis};
 
 use super::{
     Job, Phase,
@@ -32,8 +32,8 @@ pub struct JobCatalog {
 
 #[derive(Clone, Debug, Default)]
 pub struct JobFilter {
-    /// Or else waiting.
-    pub is_running: bool,
+    /// Or else waiting. With `None`, either.
+    pub is_running: Option<bool>,
     pub queue: Option<Name>,
     /// Of the job's key.
     pub prefix: String,
@@ -72,6 +72,11 @@ impl State {
         }
     }
 
+    /// Every attempt that starts from now on has a higher one.
+    pub fn last_token(&self) -> Token {
+        self.head.counters.token
+    }
+
     /// The job as its scan found it.
     pub fn describe_job(&self, job: &ListedJob) -> Progress {
         self.progress_of(&job.row, job.page)
@@ -100,7 +105,7 @@ impl JobCatalog {
         }
         drop(rows);
 
-        if !scan.filter.is_running {
+        if scan.filter.is_running != Some(true) {
             let pages = scan.pages.rows.iter();
             let chosen = pages.filter(|(_, page)| page.serials[1] > after && scan.filter.has_queue(&page.queue));
             scan.unread = chosen.map(|(&number, page)| Reverse((page.serials[0], number))).collect();
@@ -142,7 +147,7 @@ impl JobScan {
     fn wants(&self, job: &Job) -> bool {
         if job.serial <= self.after
             || !self.has_room_for(job.serial)
-            || job.attempt().is_some() != self.filter.is_running
+            || self.filter.is_running.is_some_and(|is_running| job.attempt().is_some() != is_running)
         {
             return false;
         }
@@ -199,6 +204,17 @@ impl ListedJob {
     /// The cursor that is just after it.
     pub fn serial(&self) -> u64 {
         self.row.serial
+    }
+
+    /// That of its attempt, if it is running.
+    pub fn token(&self) -> Option<Token> {
+        self.row.attempt().map(|attempt| attempt.token)
+    }
+
+    /// For a job that waits: whether its latest attempt is known to have been open then. A snooze leaves no time.
+    pub fn was_running_at(&self, wall: UnixMillis) -> bool {
+        let ending = self.row.setbacks().and_then(|setbacks| setbacks.errors.last());
+        ending.is_some_and(|it| it.attempt == self.row.attempts && (self.row.started..it.at).contains(&wall))
     }
 
     pub fn submission(&self) -> Keyed<JobSpec> {

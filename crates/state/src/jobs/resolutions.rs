@@ -1,6 +1,8 @@
 //! Retries and dismisses failed and lost jobs. The sender has read the job's record, which never changes.
 
-use gavel_types::{Code, Fingerprint, JobSpec, Keyed, Record, Refusal, Resolution, Status, UnixMillis, names_a_group};
+use gavel_types::{
+    ClusterVersion, Code, Fingerprint, JobSpec, Keyed, Record, Refusal, Resolution, Status, UnixMillis, names_a_group,
+};
 
 use crate::{Head, KeyCheck, State, Verdict, keys::check_form};
 
@@ -35,7 +37,10 @@ impl State {
 
     /// Starts no work, so it is taken even where a restore has left new keys in doubt.
     pub(crate) fn resolve(&mut self, resolution: Resolution, check: KeyCheck) -> Verdict {
-        if self.keys.may_have_finished_after(resolution.id(), check.through) {
+        // A handler refuses to dismiss a job whose retry it finds.
+        let may_be_retried = self.versions().current >= ClusterVersion::SIXTH
+            && self.keys.may_have_finished_after(Resolution::retry_id(resolution.job), check.through);
+        if may_be_retried || self.keys.may_have_finished_after(resolution.id(), check.through) {
             Verdict::CheckAgain
         } else {
             self.record_resolution(resolution);
@@ -60,6 +65,12 @@ impl State {
 }
 
 impl Head {
+    /// Whether such a record never expires, whatever its key. Without a retry's, its chain could not be followed.
+    pub(crate) fn keeps_for_good(&self, status: &Status) -> bool {
+        let is_retry = matches!(status, Status::Job(job) if job.retry_of.is_some());
+        status.is_dead_letter() || (is_retry && self.versions.current >= ClusterVersion::SIXTH)
+    }
+
     pub(crate) fn has_forgotten(&self, record: &Record) -> bool {
         has_forgotten(record, self.retention.horizon(), self.failed_jobs_kept_from)
     }

@@ -143,3 +143,32 @@ fn an_outage_while_a_delayed_jobs_page_is_late_lets_no_run_at_ahead() {
     let started = Vec::from_iter(log.state.dispatches(worker).1.into_iter().map(|dispatch| dispatch.job));
     assert_eq!(started[19..], ["job-19", "between", "last"]);
 }
+
+#[test]
+fn a_job_that_is_held_while_the_clock_drifts_stays_between_the_run_ats_around_it() {
+    for (steps, wall_ms_per_step) in [(300, 97), (6000, 97), (6000, 104)] {
+        let mut log = Log::new();
+        log.state.raise_version(ClusterVersion::SIXTH);
+        let shard = log.shard("s");
+        let spec = JobSpec { concurrency: sharing("key", 1), ..job_in("q") };
+        log.enqueue("holder", spec.clone());
+        let jobs = vec![keyed("second", JobSpec { delay: seconds(2), ..spec.clone() })];
+        log.begin("t", TransactionSpec { jobs, ..across(&["s"]) });
+        log.vote(shard, 1, true);
+        for (key, millis) in [("first", 20 * wall_ms_per_step - 50), ("third", 20 * wall_ms_per_step + 50)] {
+            log.enqueue(key, JobSpec { run_at: Some(START + Duration::from_millis(millis)), ..spec.clone() });
+        }
+        log.keeps_restoring = false;
+        for _ in 0..steps {
+            log.wall.0 = log.wall.0 + wall_ms_per_step - 100;
+            log.wait(Duration::from_millis(100));
+        }
+
+        log.acknowledge(shard, 1);
+        let worker = log.worker("w", &["q"], 1);
+        for (dispatch, key) in (1..).zip(["holder", "first", "second", "third"]) {
+            assert_eq!(log.started(), [key]);
+            log.end(worker, dispatch, success());
+        }
+    }
+}

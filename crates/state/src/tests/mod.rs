@@ -16,6 +16,7 @@ mod imported_jobs;
 mod interventions;
 mod jobs;
 mod keys;
+mod late_commands;
 mod leases;
 mod losses;
 mod measures;

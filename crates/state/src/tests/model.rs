@@ -165,7 +165,12 @@ impl Model {
             assert_eq!(running, jobs().filter(|job| job.is_running()).count());
             for is_running in [false, true] {
                 let expected = jobs().filter(|job| job.is_running() == is_running).map(|job| job.name.as_str());
-                let filter = JobFilter { scope: None, is_running, queue: Some(queue.into()), prefix: String::new() };
+                let filter = JobFilter {
+                    scope: None,
+                    is_running: Some(is_running),
+                    queue: Some(queue.into()),
+                    prefix: String::new(),
+                };
                 assert_eq!(self.log.list(&filter, 3), Vec::from_iter(expected));
             }
         }

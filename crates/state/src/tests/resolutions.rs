@@ -100,3 +100,26 @@ fn a_retry_is_completed_although_its_first_key_is_stored_in_another_case_too() {
     log.begin("finish", TransactionSpec { completes, ..across(&[]) });
     assert_eq!(log.transaction("finish").decision, Some(Decision::Commit));
 }
+
+#[test]
+fn a_dismissal_that_a_retry_has_overtaken_is_checked_again() {
+    for (version, verdict) in [(ClusterVersion::FIRST, Verdict::Accepted), (ClusterVersion::SIXTH, Verdict::CheckAgain)]
+    {
+        let (mut log, _) = failed("ship");
+        log.state.head.versions.current = version;
+        let dismissal = Resolution { job: KeyId::new(Kind::Job, "ship"), listing: None, retry: None, by: None };
+        let commands = [retry(&log, "again"), Command::Resolve(Box::new(dismissal), log.check(&[]))];
+        assert_eq!(log.entry(Vec::new(), &commands), [Verdict::Accepted, verdict]);
+    }
+}
+
+#[test]
+fn a_retry_with_a_timed_key_never_expires_from_version_6_on() {
+    for (version, expires) in [(ClusterVersion::FIRST, true), (ClusterVersion::SIXTH, false)] {
+        let ((mut log, _), key) = (failed("ship"), key_made_at(START));
+        log.state.head.versions.current = version;
+        log.run(retry(&log, &key));
+        log.cancel(&key);
+        assert_eq!(log.disk[&KeyId::new(Kind::Job, &key)].expires.is_some(), expires);
+    }
+}

@@ -139,3 +139,17 @@ async fn a_schedule_leads_to_its_last_job_and_is_deleted() {
     page.sees("main", &["There are no schedules"]).await;
     assert_eq!(cluster.client().list_schedules().await.unwrap(), []);
 }
+
+#[tokio::test]
+async fn the_page_of_a_job_that_has_been_retried_promises_no_dismissal_and_no_new_run() {
+    let cluster = Cluster::start("--replicas 1 --shards 0 --workers 0").await;
+    let (client, _) = (cluster.client(), fail_each_once(&cluster, &["default"]));
+    client.submit_job(job("ship"), gavel_sdk::JobWait::Finished).await.unwrap();
+    client.retry_job("ship", None).await.unwrap();
+    let mut page = open(&cluster, "replica-1").await;
+    page.evaluate("location.hash = '#/key/ship'").await;
+    page.click(".item header button:only-of-type", "Retry").await;
+    page.sees("dialog", &["retried already"]).await;
+    page.click("dialog .primary", "Retry").await;
+    page.sees("#outcome", &["Already retried as", "ship.retry"]).await;
+}

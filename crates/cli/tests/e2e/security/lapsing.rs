@@ -129,3 +129,24 @@ async fn a_backup_ends_with_its_token_although_another_keeps_the_connection() {
     }
     assert!(bytes < JOBS * PAYLOAD_BYTES, "it sent all {bytes} bytes");
 }
+
+#[tokio::test]
+async fn a_restarted_replica_takes_no_token_that_its_log_revokes_although_it_cannot_apply_that_yet() {
+    let mut cluster = Cluster::start("--secure --replicas 3 --shards 0 --workers 0").await;
+    let left = cluster.authority().sign_token(Role::Admin, "left", None).unwrap();
+    let (revoked, good) = (left.text, cluster.token(Role::Admin, "stayed"));
+    cluster.admin("replica-1").revoke_token(&left.claims.id).await.unwrap();
+    for name in cluster.replicas() {
+        cluster.signal(&name, nix::sys::signal::Signal::SIGTERM);
+        cluster.until_gone(&name).await;
+    }
+    cluster.restart("replica-1");
+    cluster.until_status("replica-1", "it answers", |_| true).await;
+    assert_eq!(cluster.curl("GET", "/v1/status", Some(&good), "").await.0, 200);
+    let (status, answer) = cluster.curl("GET", "/v1/status", Some(&revoked), "").await;
+    assert!([401, 503].contains(&status) && answer.contains("revoked"), "{answer}");
+
+    cluster.restart("replica-2");
+    until("it is refused for good", async || cluster.curl("GET", "/v1/status", Some(&revoked), "").await.0 == 401)
+        .await;
+}

@@ -23,8 +23,8 @@ use gavel_trust::token::Role;
 
 pub(super) use holdings::Charge;
 pub(super) use intake::Intake;
-pub(super) use passes::Passes;
 use passes::{Pass, unauthenticated};
+pub(super) use passes::{Passes, Suspended};
 use rules::Need;
 pub(super) use rules::{is_proxied_write, proxied_routes};
 
@@ -194,6 +194,11 @@ impl Caller {
     pub(super) fn actor(&self) -> Option<gavel_core::Actor> {
         let claims = &self.0.as_ref()?.claims;
         Some(format!("the {} {:?} (token {})", claims.role, claims.name, claims.id).into())
+    }
+
+    /// What its token is revoked by.
+    pub(super) fn token_id(&self) -> Option<&str> {
+        self.0.as_ref().map(|pass| pass.claims.id.as_str())
     }
 
     pub(super) fn id(&self) -> CallerId {

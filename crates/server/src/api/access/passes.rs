@@ -1,7 +1,7 @@
 //! The tokens that have been checked, and when they stop being good.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     sync::{
         Arc, Mutex, MutexGuard, OnceLock,
         atomic::{AtomicU64, Ordering},
@@ -10,7 +10,7 @@ use std::{
 };
 
 use foldhash::HashMap;
-use gavel_core::{CallerId, Name, Names, QueueScope};
+use gavel_core::{CallerId, Index, Name, Names, QueueScope};
 use gavel_proto::{Code, Problem};
 use gavel_trust::token::{self, Claims, PublicKey};
 use tokio::{sync::watch, time::timeout};
@@ -40,9 +40,13 @@ pub(crate) struct Passes {
     cluster: String,
     trust: Trust,
     revoked: watch::Receiver<BTreeSet<Name>>,
+    suspended: Suspended,
     known: Mutex<Known>,
     last_caller: AtomicU64,
 }
+
+/// The tokens that a replica may have refused before it was restarted, each with the entry that will tell.
+pub(crate) type Suspended = watch::Sender<BTreeMap<Name, Index>>;
 
 /// By a digest of the token, so that how long a look-up takes says nothing about any.
 type Known = HashMap<blake3::Hash, Arc<Pass>>;
@@ -52,11 +56,17 @@ pub(super) fn unauthenticated(detail: impl Into<String>) -> Problem {
 }
 
 impl Passes {
-    pub(crate) fn start(cluster: String, trust: Trust, mut revoked: watch::Receiver<BTreeSet<Name>>) -> Arc<Self> {
+    pub(crate) fn start(
+        cluster: String,
+        trust: Trust,
+        mut revoked: watch::Receiver<BTreeSet<Name>>,
+        suspended: Suspended,
+    ) -> Arc<Self> {
         let passes = Arc::new(Self {
             cluster,
             trust,
             revoked: revoked.clone(),
+            suspended,
             known: Mutex::default(),
             last_caller: AtomicU64::default(),
         });
@@ -77,6 +87,14 @@ impl Passes {
         let (digest, identity) = (blake3::hash(text.as_bytes()), self.trust.current());
         let remembered = self.known().get(&digest).cloned();
         let pass = remembered.map_or_else(|| self.verify(text, &identity.token_keys), Ok)?;
+        // Before the revoked ones, which it joins before it leaves these.
+        if self.suspended.borrow().contains_key(pass.claims.id.as_str()) {
+            let detail = format!(
+                "this replica has yet to apply its log again, in which token {} is revoked; use another token",
+                pass.claims.id
+            );
+            return Err(Problem::new(Code::Recovering, detail));
+        }
         let mut known = self.known();
         if let Some(why) = why_not(&pass, &self.revoked.borrow(), &identity.token_keys) {
             return Err(why);

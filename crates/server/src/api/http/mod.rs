@@ -185,6 +185,10 @@ async fn get_transaction(
     )
 }
 
+fn is_same_key(one: &str, other: &str) -> bool {
+    gavel_core::Spelling::Standard.of(one) == gavel_core::Spelling::Standard.of(other)
+}
+
 async fn put_job(
     State(api): Relay,
     Extension(caller): Who,
@@ -194,7 +198,8 @@ async fn put_job(
     JsonBody(body): JsonBody<body::Job>,
 ) -> Answer {
     let stage = wait.unwrap_or_default();
-    let request = SubmitJobRequest { job: Some(body.spec_at(key)?.traceparent(trace)), wait: stage.wait(), wait_ms };
+    let request =
+        SubmitJobRequest { job: Some(body.spec_at(key, is_same_key)?.traceparent(trace)), wait: stage.wait(), wait_ms };
     stage.answer(api.job(&caller, Body::SubmitJob(request)).await?)
 }
 
@@ -208,6 +213,12 @@ async fn get_job(
     stage.answer(api.job(&caller, Body::GetJob(GetJobRequest { key, wait: stage.wait(), wait_ms })).await?)
 }
 
-async fn cancel_job(State(api): Relay, Extension(caller): Who, Key(key): Key) -> Answer {
+async fn cancel_job(
+    State(api): Relay,
+    Extension(caller): Who,
+    Key(key): Key,
+    _: Params<NoFields>,
+    _: NoFields,
+) -> Answer {
     JobStage::Finished.answer(api.cancel(&caller, CancelJobRequest { key }).await?)
 }

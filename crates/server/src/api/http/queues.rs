@@ -48,6 +48,7 @@ async fn retry_job(
     Key(key): Key,
     Params(Retry { new_key }): Params<Retry>,
     headers: HeaderMap,
+    _: NoFields,
 ) -> Answer {
     if new_key.as_deref() == Some("") {
         return Err(Problem::empty_key().into());
@@ -56,7 +57,13 @@ async fn retry_job(
     ok(api.retry_job(&caller, retry, request_id(&headers)).await?)
 }
 
-async fn dismiss_job(State(api): Api, Extension(caller): Who, Key(key): Key) -> Answer {
+async fn dismiss_job(
+    State(api): Api,
+    Extension(caller): Who,
+    Key(key): Key,
+    _: Params<NoFields>,
+    _: NoFields,
+) -> Answer {
     ok(api.dismiss_job(&caller, &key).await?)
 }
 
@@ -112,6 +119,7 @@ async fn change_jobs(
     State(api): Api,
     Extension(caller): Who,
     Key(action): Key,
+    headers: HeaderMap,
     _: Params<NoFields>,
     JsonBody(change): JsonBody<BulkChange>,
 ) -> Answer {
@@ -120,7 +128,7 @@ async fn change_jobs(
     let BulkChange { state, queue, prefix, error, all, dry_run, limit, page } = change;
     let (state, page) = (job_state(&state), page.unwrap_or_default());
     let change = ChangeJobsRequest { action, state, queue, prefix, error, all, dry_run, limit, page };
-    ok(api.change_jobs(&caller, change).await?)
+    ok(api.change_jobs(&caller, change, request_id(&headers)).await?)
 }
 
 async fn get_queue(State(monitor): State<Arc<Monitor>>, Extension(caller): Who, Key(name): Key) -> Answer {

@@ -17,7 +17,7 @@ pub(super) fn router() -> Router<Arc<Service>> {
     Router::new().route("/v1/transactions/{key}/abort", post(abort)).route("/v1/shards/{name}", delete(remove_shard))
 }
 
-async fn abort(State(api): Api, Extension(caller): Who, Key(key): Key) -> Answer {
+async fn abort(State(api): Api, Extension(caller): Who, Key(key): Key, _: Params<NoFields>, _: NoFields) -> Answer {
     ok(api.abort_transaction(&caller, &key).await?)
 }
 

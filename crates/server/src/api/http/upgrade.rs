@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use axum::{Router, extract::State, routing::post};
+use axum::{Extension, Router, extract::State, routing::post};
 use gavel_proto::UpgradeClusterRequest;
 use serde::Deserialize;
 
-use super::{Answer, Api, NoFields, Params, ok};
+use super::{Answer, Api, NoFields, Params, Who, ok};
 use crate::api::service::Service;
 
 pub(super) fn router() -> Router<Arc<Service>> {
@@ -19,6 +19,11 @@ struct Target {
     cluster_version: Option<u32>,
 }
 
-async fn upgrade(State(api): Api, Params(Target { cluster_version }): Params<Target>, _: NoFields) -> Answer {
-    ok(api.upgrade_cluster(UpgradeClusterRequest { cluster_version }).await?)
+async fn upgrade(
+    State(api): Api,
+    Extension(caller): Who,
+    Params(Target { cluster_version }): Params<Target>,
+    _: NoFields,
+) -> Answer {
+    ok(api.upgrade_cluster(&caller, UpgradeClusterRequest { cluster_version }).await?)
 }

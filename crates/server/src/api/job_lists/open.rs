@@ -25,7 +25,7 @@ enum Turn {
 }
 
 impl Service {
-    pub(super) async fn find_open_jobs(&self, search: Search, is_running: bool, after: u64) -> Result<Found> {
+    pub(super) async fn find_open_jobs(&self, search: Search, is_running: Option<bool>, after: u64) -> Result<Found> {
         let (mut scan, mut pauses) = (self.scan_memory(&search, is_running, after).await?, 0);
         while scan.next_page().is_some() {
             let turn;
@@ -51,7 +51,7 @@ impl Service {
         self.read_disk(move || finish(scan, search.through)).await
     }
 
-    async fn scan_memory(&self, search: &Search, is_running: bool, after: u64) -> Result<JobScan> {
+    async fn scan_memory(&self, search: &Search, is_running: Option<bool>, after: u64) -> Result<JobScan> {
         let Search { filter, limit, .. } = search.clone();
         let filter = JobFilter { is_running, queue: filter.queue, prefix: filter.prefix, scope: filter.scope };
         // The state copies the rows that change while a catalog is held, so none is held while it waits its turn.

@@ -183,7 +183,8 @@ impl Monitor {
         let retrier = self.actor_in(Resolution::retry_id(*id)).await?.unwrap_or("hand".into());
         let dismisser = self.actor_in(Resolution::dismissal_id(*id)).await?.unwrap_or("hand".into());
         let retried = retry.map(|(key, retry)| {
-            let text = format!("Retried by {retrier} ({}) as", wire::job(&key, retry).state().name());
+            let state = retry.map_or("expired".into(), |retry| wire::job(&key, retry).state().name());
+            let text = format!("Retried by {retrier} ({state}) as");
             about_job("retried", &text, &key)
         });
         Ok(dismissed
