@@ -162,13 +162,3 @@ impl Spawner {
         }
     }
 }
-
-/// Gives the tasks of a connection's HTTP/2 streams to [`spawn`].
-#[derive(Clone, Copy)]
-pub(crate) struct Executor;
-
-impl<F: Future<Output: Send> + Send + 'static> hyper::rt::Executor<F> for Executor {
-    fn execute(&self, future: F) {
-        spawn(future);
-    }
-}

@@ -17,12 +17,12 @@ pub(super) const ALONE: &str = "--secure --replicas 1 --shards 0 --workers 0";
 
 impl Cluster {
     pub(super) async fn tls(&self) -> TlsStream<TcpStream> {
-        self.try_tls().await.unwrap()
+        self.try_tls("replica-1").await.unwrap()
     }
 
-    async fn try_tls(&self) -> std::io::Result<TlsStream<TcpStream>> {
+    pub(super) async fn try_tls(&self, node: &str) -> std::io::Result<TlsStream<TcpStream>> {
         let identity = Identity::new(&Files::read(&self.authority().folder_of("replica-1")).unwrap(), "replica-1");
-        let socket = TcpStream::connect(self.site.address(0)).await.unwrap();
+        let socket = TcpStream::connect(self.http(node).0.replace("https://", "")).await.unwrap();
         socket.set_nodelay(true).unwrap();
         let name = gavel_sdk::proto::TLS_NAME.try_into().unwrap();
         TlsConnector::from(identity.unwrap().dialling).connect(name, socket).await
@@ -33,14 +33,18 @@ impl Cluster {
     }
 
     pub(super) async fn try_http2(&self) -> Option<SendRequest<Bytes>> {
-        let (requests, connection) = h2::client::handshake(self.try_tls().await.ok()?).await.ok()?;
+        let (requests, connection) = h2::client::handshake(self.try_tls("replica-1").await.ok()?).await.ok()?;
         tokio::spawn(connection);
         Some(requests)
     }
 
     /// A number from the replica's `/proc/PID/status`.
     pub(super) fn usage(&self, name: &str) -> u64 {
-        let status = fs::read_to_string(format!("/proc/{}/status", self.node("replica-1").pid)).unwrap();
+        self.usage_at("replica-1", name)
+    }
+
+    pub(super) fn usage_at(&self, node: &str, name: &str) -> u64 {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.node(node).pid)).unwrap();
         let value = status.lines().find_map(|line| line.strip_prefix(name)?.split_whitespace().nth(1));
         value.unwrap().parse().unwrap()
     }

@@ -15,6 +15,7 @@ mod queues;
 mod roles;
 mod setup;
 mod stolen_keys;
+mod strangers;
 
 use std::{fs, process::Command, time::Duration};
 

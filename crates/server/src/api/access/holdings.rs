@@ -20,7 +20,7 @@ use http_body::Body as _;
 use http_body_util::{BodyExt, Full};
 use tokio::sync::Notify;
 
-const ALL_BYTES: usize = 1 << 30;
+pub(super) const ALL_BYTES: usize = 1 << 30;
 /// A connection that holds this much is refused single answers that are large.
 const CONNECTION_BYTES: usize = 64 << 20;
 const LARGE_BYTES: usize = 4 << 10;
@@ -34,8 +34,8 @@ const STREAM_BYTES: usize = 32 << 10;
 const HEADER_BYTES: usize = 128;
 const PIECE_BYTES: usize = 1 << 10;
 
-#[derive(Default)]
 pub(super) struct Holdings {
+    most_bytes: usize,
     bytes: AtomicUsize,
     last_number: AtomicU64,
     /// Those that have not been told to close.
@@ -70,6 +70,10 @@ struct Piece {
 }
 
 impl Holdings {
+    pub(super) fn new(most_bytes: usize) -> Arc<Self> {
+        Arc::new(Self { most_bytes, bytes: 0.into(), last_number: 0.into(), accounts: Mutex::default() })
+    }
+
     fn accounts(&self) -> MutexGuard<'_, BTreeMap<u64, Weak<Account>>> {
         self.accounts.lock().expect("nothing panics under this lock")
     }
@@ -93,7 +97,8 @@ impl Holdings {
         let with_bytes = |account: Arc<Account>| (account.bytes.load(Relaxed), account);
         let mut open = Vec::from_iter(accounts.values().filter_map(Weak::upgrade).map(with_bytes));
         let mut held: usize = open.iter().map(|(bytes, _)| bytes).sum();
-        if held > ALL_BYTES {
+        if held > self.most_bytes {
+            tracing::warn!(bytes = held, "closing the connections that hold most in requests and unread answers");
             // Each is ranked by what its token would still hold once that token's fuller connections had been closed.
             open.sort_by_key(|&(bytes, _)| bytes);
             let mut by_owner = HashMap::<Option<&Owner>, usize>::default();
@@ -106,11 +111,10 @@ impl Holdings {
             }));
             ranked.sort_by_key(|&(rank, bytes, _)| Reverse((rank, bytes)));
             for (_, bytes, account) in ranked {
-                tracing::warn!(bytes, "closing a connection that has too many calls open, or answers unread");
                 accounts.remove(&account.number);
                 account.must_close.notify_one();
                 held -= bytes;
-                if held <= ALL_BYTES - ALL_BYTES / 8 {
+                if held <= self.most_bytes - self.most_bytes / 8 {
                     break;
                 }
             }
@@ -146,7 +150,7 @@ impl Account {
 impl Charge {
     #[cfg(test)]
     pub(crate) fn of_nobody() -> Self {
-        Arc::<Holdings>::default().open(Arc::default()).open_buffer()
+        Holdings::new(ALL_BYTES).open(Arc::default()).open_buffer()
     }
 
     /// For a stream's buffers, which never shrink.
@@ -154,7 +158,7 @@ impl Charge {
         if let more @ 1.. = bytes.saturating_sub(self.bytes) {
             self.bytes = bytes;
             self.account.bytes.fetch_add(more, Relaxed);
-            if self.account.holdings.bytes.fetch_add(more, Relaxed) + more > ALL_BYTES {
+            if self.account.holdings.bytes.fetch_add(more, Relaxed) + more > self.account.holdings.most_bytes {
                 self.account.holdings.close_fullest();
             }
         }
@@ -247,7 +251,7 @@ mod tests {
     #[test]
     fn a_token_that_spreads_what_it_holds_over_many_connections_has_nobody_elses_closed() {
         for (is_gateway, each) in [(true, 8 << 20), (false, 1 << 20)] {
-            let holdings = Arc::<Holdings>::default();
+            let holdings = Holdings::new(ALL_BYTES);
             let honest = open(&holdings, "honest", false).charge(2 << 20);
             let hoard = Vec::from_iter((0..ALL_BYTES / each).map(|_| open(&holdings, "eve", is_gateway).charge(each)));
             assert!(!must_close(&honest.account) && hoard.iter().any(|charge| must_close(&charge.account)));
@@ -256,7 +260,7 @@ mod tests {
 
     #[test]
     fn the_connection_that_holds_most_is_closed_and_no_other() {
-        let holdings = Arc::<Holdings>::default();
+        let holdings = Holdings::new(ALL_BYTES);
         let [hoarder, modest] = [(); 2].map(|()| holdings.open(Arc::default()));
         let mut charges = vec![hoarder.charge(ALL_BYTES - CALL_BYTES), modest.charge(CALL_BYTES)];
         assert!(!must_close(&hoarder));
@@ -270,7 +274,7 @@ mod tests {
 
     #[test]
     fn many_that_each_hold_less_than_a_gateways_link_are_closed_before_it() {
-        let holdings = Arc::<Holdings>::default();
+        let holdings = Holdings::new(ALL_BYTES);
         let link = open(&holdings, "gateway", true);
         let _held = link.charge(8 << 20);
         let crowd = Vec::from_iter((0..1024).map(|n| open(&holdings, &n.to_string(), false).charge(1 << 20)));

@@ -2,6 +2,8 @@
 //!
 //! The window does not bound that: each frame has a cost of its own, and keeps the whole buffer that it was read into.
 //! So everything that is read counts, less what calls take, until a moment at which no call has anything waiting.
+//!
+//! It also counts all that a stranger sends, in any protocol, and lets the HTTP layer have only a little at a time.
 
 use std::{
     future::poll_fn,
@@ -9,7 +11,7 @@ use std::{
     pin::Pin,
     sync::{
         Arc, Mutex, MutexGuard,
-        atomic::{AtomicUsize, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
     },
     task::{Context, Poll, Wake, Waker, ready},
 };
@@ -25,6 +27,14 @@ use super::Visitor;
 const PREFACE_BYTES: usize = 24;
 const HEADER_BYTES: usize = 9;
 const DATA_FRAME: u8 = 0;
+const HEADERS_FRAME: u8 = 1;
+const END_HEADERS: u8 = 4;
+/// What the HTTP layer keeps for a stream, even one that it refuses by itself.
+const STREAM_BYTES: usize = 1 << 10;
+/// What headers may have been decoded to while the rest of them is awaited, however few bytes they came in.
+const UNFINISHED_HEADERS_BYTES: usize = 64 << 10;
+/// The HTTP layer decodes all that it can read before it hands over the first call, and a byte can become a hundred.
+const STRANGERS_TURN_BYTES: usize = 4 << 10;
 /// What a frame of data costs while it waits, besides its own bytes.
 const FRAME_BYTES: usize = 256;
 /// Part of what any connection costs.
@@ -35,6 +45,9 @@ pub(crate) struct Intake {
     bytes: AtomicUsize,
     /// How many bodies may have frames waiting.
     behind: AtomicUsize,
+    is_known: AtomicBool,
+    /// The cost of what has been read from a stranger in this poll of its connection.
+    turn_bytes: AtomicUsize,
 }
 
 impl Intake {
@@ -53,13 +66,20 @@ impl Intake {
     }
 
     /// Runs a connection, and charges its visitor. Between two polls, all that it has read has reached its bodies.
-    pub(crate) async fn run<F: Future + Unpin>(&self, mut connection: F, visitor: &Visitor) -> F::Output {
+    pub(crate) async fn run<F: Future + Unpin>(&self, mut connection: F, visitor: &Visitor) {
         let mut charge = visitor.account.open_buffer();
         poll_fn(|cx| {
             self.waiting_bytes();
             let polled = Pin::new(&mut connection).poll(cx);
-            charge.set_to(self.waiting_bytes().saturating_sub(UNCHARGED_BYTES));
-            polled
+            if self.is_known.load(SeqCst) || visitor.is_known() {
+                self.is_known.store(true, SeqCst);
+                charge.set_to(self.waiting_bytes().saturating_sub(UNCHARGED_BYTES));
+            } else if visitor.is_cut_off() {
+                return Poll::Ready(());
+            } else {
+                visitor.count_strangers_bytes(self.turn_bytes.swap(0, SeqCst));
+            }
+            polled.map(drop)
         })
         .await
     }
@@ -83,8 +103,9 @@ pub(crate) struct Metered<Io> {
 }
 
 impl<Io> Metered<Io> {
-    fn count(&mut self, mut bytes: &[u8]) {
-        let mut cost = bytes.len();
+    /// Returns what they cost if they are a stranger's.
+    fn count(&mut self, mut bytes: &[u8]) -> usize {
+        let (mut cost, mut headers_cost) = (bytes.len(), 0);
         loop {
             let skipped = bytes.len().min(self.left);
             self.left -= skipped;
@@ -92,20 +113,38 @@ impl<Io> Metered<Io> {
             (self.header[self.header_bytes], bytes) = (byte, rest);
             self.header_bytes = (self.header_bytes + 1) % HEADER_BYTES;
             if self.header_bytes == 0 {
-                let [high, middle, low, kind, ..] = self.header;
+                let [high, middle, low, kind, flags, ..] = self.header;
                 self.left = u32::from_be_bytes([0, high, middle, low]) as usize;
-                cost += if kind == DATA_FRAME { FRAME_BYTES } else { 0 };
+                match kind {
+                    DATA_FRAME => cost += FRAME_BYTES,
+                    HEADERS_FRAME if flags & END_HEADERS == 0 => headers_cost += UNFINISHED_HEADERS_BYTES,
+                    HEADERS_FRAME => headers_cost += STREAM_BYTES,
+                    _ => {}
+                }
             }
         }
         self.intake.bytes.fetch_add(cost, SeqCst);
+        cost + headers_cost
     }
 }
 
 impl<Io: AsyncRead + Unpin> AsyncRead for Metered<Io> {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
-        let before = buffer.filled().len();
-        ready!(Pin::new(&mut self.io).poll_read(cx, buffer))?;
-        self.count(&buffer.filled()[before..]);
+        if self.intake.is_known.load(SeqCst) {
+            let before = buffer.filled().len();
+            ready!(Pin::new(&mut self.io).poll_read(cx, buffer))?;
+            self.count(&buffer.filled()[before..]);
+            return Poll::Ready(Ok(()));
+        }
+        let allowed @ 1.. = STRANGERS_TURN_BYTES.saturating_sub(self.intake.turn_bytes.load(SeqCst)) else {
+            cx.waker().wake_by_ref();
+            return Poll::Pending;
+        };
+        let mut piece = ReadBuf::new(buffer.initialize_unfilled_to(allowed.min(buffer.remaining())));
+        ready!(Pin::new(&mut self.io).poll_read(cx, &mut piece))?;
+        let (cost, length) = (self.count(piece.filled()), piece.filled().len());
+        self.intake.turn_bytes.fetch_add(cost, SeqCst);
+        buffer.advance(length);
         Poll::Ready(Ok(()))
     }
 }

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use axum::{
     body::Body,
-    extract::{MatchedPath, Request, State},
+    extract::{MatchedPath, Request},
     http::{HeaderMap, header},
     middleware::Next,
     response::{IntoResponse, Response},
@@ -28,6 +28,7 @@ pub(super) use passes::{Passes, Suspended};
 use rules::Need;
 pub(super) use rules::{is_proxied_write, proxied_routes};
 
+use visit::Admission;
 pub(super) use visit::{Room, Visit, Visitor};
 
 use super::{
@@ -219,19 +220,13 @@ impl Caller {
     }
 }
 
-pub(super) async fn guard(State(policy): State<Policy>, request: Request, next: Next) -> Response {
-    let visit = request.extensions().get::<Visit>().expect("the gate adds it");
-    let caller = policy.identify(&request).and_then(|caller| visit.introduce(&caller).map(|()| caller));
-    if caller.is_err() {
-        visit.count_call();
-    }
-    // Strangers' calls are few, and counting them would let strangers have others' connections closed.
-    if visit.0.latest.borrow().is_none() {
-        return serve(caller, request, None, next).await;
-    }
+pub(super) async fn guard(mut request: Request, next: Next) -> Response {
+    let Admission { caller, charge } = request.extensions_mut().remove().expect("its connection adds it");
+    // It may have waited for the pool.
+    let caller = caller.and_then(|caller| caller.why_lapsed().map_or(Ok(caller), Err));
+    let Some(call) = charge.and_then(Arc::into_inner) else { return serve(caller, request, None, next).await };
     let (has_many_answers, is_grpc) = (rules::has_many_answers(request.uri().path()), is_grpc(request.headers()));
-    let (call, buffer) =
-        (visit.0.account.open_call(request.headers(), has_many_answers), visit.0.account.open_buffer());
+    let buffer = request.extensions().get::<Visit>().expect("its connection adds it").open_buffer();
     let response = serve(caller, request, Some(buffer), next).await;
     if has_many_answers {
         call.answer_often(response)
@@ -265,8 +260,6 @@ async fn serve(caller: Result<Caller, Problem>, mut request: Request, buffer: Op
             }
         }
         Err(problem) if need == Need::Nothing && matches!(problem.code(), Code::Unauthenticated | Code::Overloaded) => {
-            // Nothing reads them, and a few compressed bytes can stand for hundreds.
-            *request.headers_mut() = HeaderMap::new();
             return next.run(request).await;
         }
         Err(problem) => {
