@@ -70,6 +70,11 @@ pub fn take<T: DeserializeOwned>(bytes: &mut &[u8], seed: u32) -> Option<(T, u32
     Some((value, checksum))
 }
 
+/// Whether the first frame is whole and passes its checksum, whatever it holds.
+pub(crate) fn is_intact(mut bytes: &[u8], seed: u32) -> bool {
+    take::<()>(&mut bytes, seed).is_some()
+}
+
 fn checksum(seed: u32, body: &[u8]) -> u32 {
     let mut hasher = crc32fast::Hasher::new();
     hasher.update(&seed.to_le_bytes());

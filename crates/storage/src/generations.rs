@@ -4,7 +4,7 @@
 
 use gavel_core::consensus::SavedGenerations;
 
-use crate::{Disk, Result, damaged, disk, frame};
+use crate::{Disk, Result, damaged, disk, frame, undecodable};
 
 pub(crate) const NAME: &str = "generations";
 
@@ -21,7 +21,9 @@ pub fn load(disk: &impl Disk) -> Result<SavedGenerations> {
     let seal = disk.seal();
     let saved = frame::take(&mut &bytes[..], seal.seed).map(|(saved, _)| saved);
     let inherited = || Some(SavedGenerations { newest: seal.take_inherited(&mut &bytes[..])?, ..Default::default() });
-    saved
-        .or_else(inherited)
-        .map_or_else(|| damaged("the file of generations fails its checksum, or is another directory's"), Ok)
+    match saved.or_else(inherited) {
+        Some(generations) => Ok(generations),
+        None if seal.vouches_for(&bytes) => undecodable(NAME),
+        None => damaged("the file of generations fails its checksum, or is another directory's"),
+    }
 }

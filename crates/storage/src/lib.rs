@@ -67,3 +67,10 @@ pub type Result<T> = std::result::Result<T, Error>;
 fn damaged<T>(what: impl Into<String>) -> Result<T> {
     Err(Error::Damaged(what.into()))
 }
+
+/// Bytes that pass their checksum are as they were written, and every replica may have the same. So they are no damage.
+fn undecodable<T>(file: &str) -> Result<T> {
+    Err(Error::Unusable(format!(
+        "its file `{file}` is intact, but this build cannot decode it. Nothing has been changed; use the gavel that wrote it"
+    )))
+}

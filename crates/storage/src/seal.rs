@@ -28,6 +28,11 @@ impl Seal {
         Self { seed, inherited: Arc::default() }
     }
 
+    /// Whether a file's first frame is as this directory stored it, in either format.
+    pub(crate) fn vouches_for(&self, mut bytes: &[u8]) -> bool {
+        frame::is_intact(bytes, self.seed) || self.take_inherited::<()>(&mut bytes).is_some()
+    }
+
     /// Takes the first frame off a file of format 4, if the file is this directory's own.
     pub(crate) fn take_inherited<T: DeserializeOwned>(&self, bytes: &mut &[u8]) -> Option<T> {
         frame::stated_checksum(bytes).filter(|checksum| self.inherited.contains(checksum))?;

@@ -4,7 +4,7 @@ use std::{fs::File, io::Read};
 
 use gavel_core::Snapshot;
 
-use crate::{Disk, FORMAT, Folder, Marks, Result, damaged, disk, frame};
+use crate::{Disk, FORMAT, Folder, Marks, Result, damaged, disk, frame, undecodable};
 
 pub(crate) const NAME: &str = "snapshot";
 const BAD_CHECKSUM: &str = "the snapshot fails its checksum, or is another directory's";
@@ -43,7 +43,11 @@ pub fn load(disk: &impl Disk) -> Result<(Option<Snapshot>, Option<Marks>)> {
         return Ok((Some(snapshot), Some(marks)));
     }
     let old = disk.seal().take_inherited::<gavel_format4::Snapshot>(&mut &bytes[..]);
-    old.map_or_else(|| damaged(BAD_CHECKSUM), |old| Ok((Some(old.into()), None)))
+    match old {
+        Some(old) => Ok((Some(old.into()), None)),
+        None if disk.seal().vouches_for(&bytes) => undecodable(NAME),
+        None => damaged(BAD_CHECKSUM),
+    }
 }
 
 /// The snapshot as [`encode`] gives it, checked but not decoded. A large one takes long, so it reports its progress.
@@ -56,7 +60,7 @@ pub fn read_encoded(folder: &Folder, mut on_progress: impl FnMut()) -> Result<Op
     while (&file).take(1 << 20).read_to_end(&mut bytes)? > 0 {
         on_progress();
     }
-    if frame::take::<()>(&mut &bytes[..], folder.seal.seed).is_none() {
+    if !frame::is_intact(&bytes, folder.seal.seed) {
         return damaged(BAD_CHECKSUM);
     }
     frame::reseed(&mut bytes, FORMAT);

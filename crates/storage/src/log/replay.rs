@@ -12,7 +12,7 @@ use super::{
     persisted::{Beyond, Ending, Persisted},
     segment::{self, Preamble, Segment, Summary},
 };
-use crate::{Disk, DiskFile, Result, Witness, damaged, disk};
+use crate::{Disk, DiskFile, Result, Witness, damaged, disk, frame, undecodable};
 
 /// Ends the name of a file with bytes that were cut from the log, which are kept for a person.
 const CUT: &str = ".cut";
@@ -96,6 +96,9 @@ impl Replay {
                 replay.compare_with(witnessed);
                 replay.take_entries(write);
                 intact = end;
+            }
+            if frame::is_intact(&bytes[intact..], replay.summary.mark.checksum) {
+                return undecodable(&segment::name(preamble.number));
             }
             replay.ending = Ending::of(preamble.number, &bytes, intact);
             replay.rest = bytes.split_off(intact);

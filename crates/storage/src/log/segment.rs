@@ -11,7 +11,7 @@ use super::{
     persisted::{Beyond, Persisted, RECORD_BYTES},
     writer::NewFile,
 };
-use crate::{Disk, DiskFile, Result, Seal, aligned::Aligned, disk::PIECE_BYTES, frame};
+use crate::{Disk, DiskFile, Result, Seal, aligned::Aligned, disk::PIECE_BYTES, frame, undecodable};
 
 const EXTENSION: &str = ".log";
 /// The most that a persist record and a preamble take together.
@@ -132,6 +132,9 @@ impl Segment {
 pub(super) fn read_preamble(disk: &impl Disk, number: u64) -> Result<Option<Preamble>> {
     let bytes = disk.read(&name(number), PREAMBLE_BYTES)?;
     let preamble = take_preamble(&disk.seal(), &mut after_record(&bytes));
+    if preamble.is_none() && disk.seal().vouches_for(after_record(&bytes)) {
+        return undecodable(&name(number));
+    }
     Ok(preamble.map(|(preamble, _)| preamble).filter(|preamble| preamble.number == number))
 }
 

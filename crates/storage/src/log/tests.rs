@@ -122,6 +122,21 @@ fn a_log_with_no_sound_preamble_does_not_pass_for_none() {
 }
 
 #[test]
+fn a_write_or_a_preamble_that_is_intact_and_does_not_decode_is_neither_torn_nor_damaged() {
+    let fixture = Fixture::new(ONE_SEGMENT, &[(1, 1..=3)]);
+    let is_refused = || matches!(fixture.replay(NO_SNAPSHOT), Err(crate::Error::Unusable(_)));
+    let seal = fixture.disk.seal();
+    let (_, checksum, _) = segment::frames(&seal, &fixture.bytes(1)).last().unwrap();
+    fixture.edit(1, |bytes| _ = frame::append(bytes, checksum, &"another build's"));
+    assert!(is_refused());
+    fixture.edit(1, |bytes| {
+        bytes.truncate(persisted::RECORD_BYTES);
+        frame::append(bytes, seal.seed, &"another build's");
+    });
+    assert!(is_refused());
+}
+
+#[test]
 fn a_cut_torn_at_any_byte_leaves_the_old_suffix_whole() {
     let mut fixture = Fixture::new(ONE_SEGMENT, &[(1, 1..=9)]);
     let synced = fixture.bytes(1).len();

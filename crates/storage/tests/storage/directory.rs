@@ -162,6 +162,24 @@ fn a_rotten_snapshot_is_damage() {
 }
 
 #[test]
+fn a_file_that_is_intact_and_does_not_decode_stops_the_start_and_loses_nothing() {
+    for name in ["snapshot", "generations"] {
+        let machine = Machine::used();
+        machine.save_snapshot(2);
+        let root = machine.lock().unwrap().root();
+        gavel_storage::generations::save(&root, &Default::default()).unwrap();
+        let seed = u32::from_str_radix(&gavel_storage::Disk::seal(&root).to_string(), 16).unwrap();
+        let path = machine.data().join(name);
+        let (own, mut foreign) = (fs::read(&path).unwrap(), Vec::new());
+        gavel_storage::frame::append(&mut foreign, seed, &u64::MAX);
+        fs::write(&path, foreign).unwrap();
+        assert_unusable(machine.open(), "cannot decode");
+        fs::write(&path, own).unwrap();
+        assert_eq!(machine.start().entries, entries(3..=3));
+    }
+}
+
+#[test]
 fn an_emptied_snapshot_is_damage() {
     assert_rebuilt_after(|_, data| edit(&data.join("snapshot"), Vec::clear));
 }

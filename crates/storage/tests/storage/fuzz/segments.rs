@@ -115,6 +115,6 @@ proptest! {
             mutate(place.get_mut(&mut bodies), &mutations);
             *bytes = first_segment(&bodies);
         });
-        prop_assert!(matches!(history.recover(snapshot), Ok(_) | Err(Error::Damaged(_))));
+        prop_assert!(matches!(history.recover(snapshot), Ok(_) | Err(Error::Damaged(_) | Error::Unusable(_))));
     }
 }
