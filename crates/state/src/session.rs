@@ -48,6 +48,11 @@ pub(super) fn judge(holder: Option<Holder>, claim: &Claim) -> Result<Ruling, Ver
 }
 
 impl State {
+    /// That of the latest claim that a worker's open session has been granted.
+    pub fn claim_serial(&self, session: SessionId) -> Option<u64> {
+        self.workers.holder(session).map(|holder| holder.serial)
+    }
+
     pub(super) fn next_session(&mut self) -> SessionId {
         self.head.counters.session = self.head.counters.session.next();
         self.head.counters.session

@@ -110,6 +110,9 @@ impl Referee {
                 Effect::Dismiss(session, Dismissal::Expired(_)) => {
                     self.check_expiry(epoch, session, previous_at, appended_at)
                 }
+                Effect::SessionMoved(session) => {
+                    self.log.model.claim_serial(session).into_iter().for_each(|it| self.leases.note_claim(session, it))
+                }
                 Effect::Dispatch(session, number) => {
                     let job = self.log.model.dispatch(session, number).job;
                     self.leases.holders.insert(KeyId::new(Kind::Job, &job), session);
