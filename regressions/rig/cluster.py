@@ -122,7 +122,9 @@ class Cluster:
 
     _numbers = itertools.count(1)
 
-    def __init__(self, replicas, *flags, gateways=0, is_secure=False, slow_disks=False, cores=None, backup=None):
+    def __init__(
+        self, replicas, *flags, gateways=0, is_secure=False, slow_disks=False, disk_mib=None, cores=None, backup=None
+    ):
         """With `backup`, which is a list of arguments for `gavel cluster restore`, it is restored and not founded."""
         number = next(self._numbers)
         self.folder, self.is_secure, self.id, self.others = Path(f"cluster-{number}").resolve(), is_secure, None, []
@@ -131,6 +133,8 @@ class Cluster:
         self.replicas = [Node(self, f"r{n}", f"127.{number}.1.{n}") for n in range(1, replicas + 1)]
         self.gateways = [Node(self, f"g{n}", f"127.{number}.2.{n}") for n in range(1, gateways + 1)]
         self.peers = ",".join(f"{node.name}={node.ip}:{PEER_PORT}" for node in self.replicas)
+        for node in self.replicas if disk_mib else []:
+            node.data = disks.mount(self.folder / f"{node.name}-disk", disk_mib) / node.name
         if backup:
             self._restore(backup)
         else:

@@ -27,6 +27,13 @@ def set_delay(data, kind, milliseconds):
     draft.replace(f"{data}.{kind}")
 
 
+def mount(folder: Path, mib: int) -> Path:
+    """Gives a new folder a file system of its own."""
+    folder.mkdir()
+    shell(f"mount -t tmpfs -o size={mib}m disk {folder}")
+    return folder
+
+
 def disk_mib(folder):
     blocks = 0
     for path in folder.rglob("*"):

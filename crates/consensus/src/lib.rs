@@ -7,6 +7,7 @@
 //! - `rejoin` keeps a replica whose disk may be old out of every quorum;
 //! - `generation` does the same for a disk that the replica has left for another;
 //! - `rollback` does so for one that has gone back with its witness;
+//! - `promises` does so if only a vote or an acknowledgement shows that;
 //! - `trust` says when an operator's word may stand in for a witness;
 //! - `membership` changes the group, by rosters in the log;
 //! - `peers` knows who is alive, and which run of each process it is talking to;
@@ -14,12 +15,14 @@
 //! - `slowness` finds the replicas that are alive but slow;
 //! - `slow_leader` moves the leadership away from one;
 //! - `thin_leader` does so if its link is too thin for a large payload, and another's is not;
+//! - `deaf_leader` does so if no full packet reaches it;
 //! - `flow` sizes the send windows and the cache by the rate of the log;
 //! - `log` serves entries from memory, or has them read back from the disk;
 //! - `ready` turns the library's output into [`Action`]s.
 //!
 //! The caller performs each in order. It makes writes durable in order, and reports them by [`Consensus::written`].
 
+mod deaf_leader;
 mod disks;
 mod durable;
 mod election;
@@ -29,6 +32,7 @@ mod log;
 mod membership;
 mod message;
 mod peers;
+mod promises;
 mod ready;
 mod rejoin;
 mod rollback;
@@ -127,6 +131,8 @@ pub struct Consensus {
     succession: succession::Succession,
     leader_record: Option<slow_leader::LeaderRecord>,
     thin_leaders: thin_leader::ThinLeaders,
+    /// When the leader may next be probed.
+    probe_at: Duration,
     shares_a_crowd: bool,
     last_write_took: Duration,
     syncs: disks::Syncs,
@@ -143,6 +149,7 @@ pub struct Consensus {
     durable_term: Epoch,
     /// Votes for this replica that came before its own was durable.
     early_votes: BTreeMap<ReplicaId, (Header, RaftMessage)>,
+    awaits_room: bool,
     reading_log: bool,
     committed: VecDeque<Entry>,
     committed_bytes: usize,
@@ -205,6 +212,7 @@ impl Consensus {
             succession: Default::default(),
             leader_record: None,
             thin_leaders: Default::default(),
+            probe_at: Duration::ZERO,
             shares_a_crowd: false,
             last_write_took: Duration::ZERO,
             syncs: Default::default(),
@@ -218,6 +226,7 @@ impl Consensus {
             written_hard: hard,
             durable_term: hard.term,
             early_votes: BTreeMap::new(),
+            awaits_room: false,
             reading_log: false,
             committed: VecDeque::new(),
             committed_bytes: 0,
@@ -237,6 +246,7 @@ impl Consensus {
         if !self.screen(header, &mut message) {
             return;
         }
+        self.note_promise(header, &message);
         let log = &self.node.raft.raft_log;
         match message.body {
             RaftBody::LogStartsAfter { base }
@@ -298,8 +308,14 @@ impl Consensus {
         }
     }
 
+    /// While it is set, the log does not grow.
+    pub fn set_awaits_room(&mut self, awaits_room: bool) {
+        self.awaits_room = awaits_room;
+    }
+
     pub fn is_backlogged(&self) -> bool {
-        self.committed_bytes + self.unwritten.iter().map(|write| write.bytes).sum::<usize>() > BACKLOG_BYTES
+        self.awaits_room
+            || self.committed_bytes + self.unwritten.iter().map(|write| write.bytes).sum::<usize>() > BACKLOG_BYTES
     }
 
     /// Whether [`Consensus::propose`] may be called.

@@ -5,7 +5,7 @@ use std::{collections::btree_map::Entry, time::Duration};
 use gavel_outlier::Detector;
 use gavel_types::{BootId, Index, ReplicaId};
 
-use super::{Action, Consensus, Generation, Header, Pulse, Standing, flow, slowness::AverageDelay};
+use super::{Action, Consensus, Generation, Header, Pulse, Standing, flow, promises::Promise, slowness::AverageDelay};
 use crate::{
     tuning::HEARTBEAT_EVERY,
     tuning::{
@@ -42,6 +42,10 @@ pub(super) struct Peer {
     has_hung_up: bool,
     /// When, by its own clock, it wrote the newest message that has arrived.
     newest: Option<Duration>,
+    /// The age of the newest message of ours that it had by then.
+    pub(super) deaf_for: Duration,
+    /// The furthest that any of its runs has made to this one.
+    pub(super) promise: Option<Promise>,
     /// Twice its longest recent silence.
     adaptive_timeout: Duration,
     /// The latest that was addressed to this run of ours.
@@ -103,6 +107,7 @@ impl Consensus {
         if Some(header.written_at) > peer.newest {
             peer.end_silence(self.now);
             peer.heard_at = Some(self.now);
+            peer.deaf_for = header.you_wrote_at.map_or(Duration::ZERO, |at| self.now.saturating_sub(at));
             (peer.newest, peer.has_hung_up, peer.arriving_bytes) = (Some(header.written_at), false, 0);
         }
         if header.to_boot != Some(self.boot) || self.has_forked || self.past.must_stop {
@@ -144,8 +149,8 @@ impl Consensus {
 
     /// A restarted peer may have lost anything, so all that was known of its log, or said on that basis, is dropped.
     fn meet(&mut self, id: ReplicaId, boot: BootId) {
-        let distance = self.peers.get(&id).and_then(|peer| peer.distance);
-        self.peers.insert(id, Peer { boot: Some(boot), distance, ..Peer::default() });
+        let (distance, promise) = self.peers.get(&id).map(|peer| (peer.distance, peer.promise)).unwrap_or_default();
+        self.peers.insert(id, Peer { boot: Some(boot), distance, promise, ..Peer::default() });
         self.node.raft.msgs.retain(|message| message.to != id.0);
         self.early_votes.remove(&id);
         self.forget_progress(id);
@@ -192,6 +197,7 @@ impl Consensus {
         }
         self.learn_generations(&pulse.generations);
         self.learn_stored(&pulse.stored);
+        self.check_promise(header, &pulse);
         let was_held_up = self.is_held_up(from);
         let peer = self.peers.get_mut(&from).expect("it has been heard");
         peer.applied = peer.applied.max(pulse.applied);

@@ -169,9 +169,10 @@ impl Consensus {
                 // The follower does the fetching, so the library must keep probing it rather than wait.
                 self.node.report_snapshot(to.0, SnapshotStatus::Failure);
             }
-            Action::Send(to, self.header(to), RaftMessage::from_library(message))
+            (!self.has_yet_to_keep_promise(to))
+                .then(|| Action::Send(to, self.header(to), RaftMessage::from_library(message)))
         };
-        messages.into_iter().map(send).collect()
+        messages.into_iter().filter_map(send).collect()
     }
 
     fn hand_over_committed(&mut self, committed: Vec<eraftpb::Entry>) {

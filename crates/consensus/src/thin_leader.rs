@@ -70,7 +70,7 @@ impl Consensus {
         self.send_now(from, RaftBody::SampleArrived { sent_at });
     }
 
-    fn send_now(&mut self, to: ReplicaId, body: RaftBody) {
+    pub(super) fn send_now(&mut self, to: ReplicaId, body: RaftBody) {
         self.actions.push(Action::Send(to, self.header(to), RaftMessage { term: self.term(), body }));
     }
 

@@ -60,6 +60,10 @@ pub const COMMIT_STALL: Duration = Duration::from_millis(2500);
 /// doubles each time that this does not help. Metric: `gavel_epoch`.
 pub const LONG_MESSAGE: Duration = Duration::from_millis(3500);
 
+/// Once a follower's work has not reached the leader for this long, the others try their own way there.
+/// Metric: `gavel_epoch`.
+pub const UNHEARD_AFTER: Duration = Duration::from_millis(300);
+
 /// How long requests are held while nothing commits, as during an election, before they get errors. While there is a
 /// majority whose syncs are not overdue, two of its usual syncs are added, or three until an epoch has opened.
 /// Metric: `gavel_serving`.

@@ -47,10 +47,22 @@ pub enum Input {
     SnapshotFetched(ReplicaId, Option<Box<Snapshot>>),
     /// To be passed to every peer's host. See [`Replica::bulletins`](crate::Replica::bulletins).
     Announce(Bytes),
+    Room(Room),
     /// An operator's word that the disk is current.
     TrustDisk(Assurance),
     /// Hand over and finish, until [`Replica::has_stopped`](crate::Replica::has_stopped).
     Stop,
+}
+
+/// What the host has lately found of the room on disks.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Room {
+    /// On this replica's disk.
+    pub free_bytes: Option<u64>,
+    /// That is no more than what is kept for finishing open work.
+    pub is_in_reserve: bool,
+    /// No majority has room for new work.
+    pub are_disks_full: bool,
 }
 
 /// They are performed in order.

@@ -26,6 +26,8 @@ pub(crate) struct Call {
     pub(crate) unsaved_since: Duration,
     /// A copy has reached a replica, and was not definitely refused. This never clears: the copy may yet commit.
     is_in_doubt: bool,
+    /// How many homes in a row have given it up without knowing whether it was saved.
+    pub(crate) failed_homes: u32,
     /// That of the replica that had the latest copy.
     lineage: u64,
     /// The latest state reported by a replica that could not see the wait through.
@@ -53,6 +55,7 @@ impl Call {
             undelivered_since: now,
             unsaved_since: now,
             is_in_doubt: false,
+            failed_homes: 0,
             lineage: 0,
             state_so_far: None,
         })

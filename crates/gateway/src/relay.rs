@@ -29,6 +29,8 @@ const CALL_BYTES: usize = 256 << 20;
 const READ_BYTES: usize = CALL_BYTES / 4;
 /// Beyond this, the token that has most loses its fullest stream.
 const MOST_PARTICIPANTS: usize = 1 << 15;
+/// Homes that fail a write in turns all seem sound in between, so its caller might otherwise never get an answer.
+const MOST_FAILED_HOMES: u32 = 3;
 
 #[derive(Default)]
 pub(crate) struct CallBytes {
@@ -211,7 +213,7 @@ impl Gateway {
         call.qualify_duplicate(&mut answer);
         let reply::Body::Problem(why) = answer else {
             if is_interrupted {
-                call.unsaved_since = self.now;
+                (call.unsaved_since, call.failed_homes) = (self.now, 0);
                 call.doubt();
                 call.state_so_far = Some(Box::new(answer));
                 return self.enqueue(call);
@@ -221,10 +223,11 @@ impl Gateway {
 
         if why.code() == Code::OutcomeUnknown {
             call.doubt();
+            call.failed_homes += 1;
         }
         let is_replicas_trouble = why.code().is_retryable() && !self.links[&from].is_serving(self.now);
         let is_on_sdk_stream = self.streams.greeted.contains(&call.stream);
-        if is_replicas_trouble && self.unavailable().is_none() {
+        if is_replicas_trouble && self.unavailable().is_none() && call.failed_homes < MOST_FAILED_HOMES {
             self.enqueue(call);
         } else if why.code() == Code::Unauthenticated && is_on_sdk_stream {
             self.streams.end(call.stream, why);

@@ -71,6 +71,36 @@ fn a_request_for_its_vote_tells_the_replica_even_if_no_pulse_has() {
     assert!(!cluster[C].counts(), "it must have been caught");
 }
 
+#[test]
+fn an_acknowledgement_is_evidence_although_its_entry_was_never_committed() {
+    let mut cluster = Cluster::new(5);
+    cluster.run(100);
+    let copy = cluster.backup(C);
+    cluster.partition(&[A, C]);
+    cluster[A].propose("acknowledged".into());
+    cluster.run_until(|cluster| cluster[A].matched(C) == cluster[A].last().index);
+    cluster.start(C, copy, Standing::Confirmed);
+    cluster.run(200);
+    assert_eq!(cluster[C].durable_standing(), Standing::Stale, "it must have been caught");
+
+    cluster.partition(&[]);
+    cluster.run_until(|cluster| cluster[C].durable_standing() == Standing::Confirmed && cluster.is_level(C));
+}
+
+#[test]
+fn a_vote_is_evidence_although_no_entry_followed_it() {
+    let mut cluster = Cluster::new(3);
+    cluster.run(100);
+    let copy = cluster.backup(C);
+    cluster.drop_if(|packet| packet.to == C && matches!(packet.raft(), Some(RaftBody::Append { .. })));
+    cluster[A].hand_over(B);
+    cluster.run(100);
+    assert_eq!((cluster.backup(C).hard.vote, cluster[C].last().epoch), (Some(B), copy.hard.term));
+    cluster.start(C, copy, Standing::Confirmed);
+    cluster.run(200);
+    assert_eq!(cluster[C].durable_standing(), Standing::Stale, "it must have been caught");
+}
+
 /// The edge of the fault model. C, D and E see exactly what they would if C had only been paused.
 #[test]
 #[should_panic(expected = "an index must have one committed entry")]

@@ -6,7 +6,7 @@ use super::{Replica, reports::in_touch, throttle::Throttle};
 use crate::{
     Index,
     mail::{ApplierToReplica, Progress, ReplicaToApplier},
-    state::Image,
+    state::{Directive, Image},
 };
 
 /// The applier is given this much at a time. The rest waits in consensus, which takes no more of the log beyond a limit.
@@ -80,7 +80,11 @@ impl Replica {
             ApplierToReplica::Detach(grant) => self.intake.outbox.detach(grant),
             ApplierToReplica::Directives(epoch, directives) => {
                 if let Some(sequencer) = self.sequencer.as_mut().filter(|it| it.epoch() == epoch) {
-                    sequencer.lease_directives.extend(directives);
+                    for directive in directives {
+                        let is_tick = matches!(directive, Directive::Tick(_));
+                        if is_tick { &mut sequencer.ticks } else { &mut sequencer.lease_directives }
+                            .push_back(directive);
+                    }
                 }
             }
             ApplierToReplica::Unshelve(epoch, page) => {
@@ -100,6 +104,8 @@ impl Replica {
         self.applying.moved_at = self.uptime;
         if view.time != self.log_time.0 {
             self.log_time = (view.time, at);
+            let is_current = view.reigns.last().is_some_and(|reign| reign.epoch == self.consensus.term());
+            self.has_fresh_wall |= is_current && self.consensus.leader().is_some();
         }
         if view.versions().current > self.view.versions().current {
             tracing::info!(version = view.versions().current.0, "the cluster version has been raised");

@@ -33,8 +33,8 @@ pub use gateways::LinkedGateway;
 pub use health::{ReplicaStatus, Role};
 
 use crate::{
-    Advice, Board, BootId, ClusterSettings, Envelope, Input, LogTime, Message, Need, Now, Output, PeerReport, Relay,
-    ReplicaId, SessionId, Settings, Snapshot, StreamId, Usage,
+    Advice, Board, BootId, Envelope, Input, LogTime, Message, Need, Now, Output, PeerReport, Relay, ReplicaId,
+    SessionId, Settings, Snapshot, StreamId, Usage,
     applier::Applier,
     board::Leadership,
     clocks::Clocks,
@@ -74,7 +74,9 @@ pub struct Replica {
     /// The latest from each peer.
     reports: BTreeMap<ReplicaId, PeerReport>,
     clocks: Clocks,
-    /// This machine's clock is far from the cluster's time, and that has been logged.
+    /// This run has applied an entry that was stamped by the leader of the day. Until then, the log's time may be old.
+    has_fresh_wall: bool,
+    /// This machine's clock is far from a median of the replicas', and that has been logged.
     has_wrong_clock: bool,
     /// Since when the others have found it late, without a break.
     slow_since: Option<Duration>,
@@ -130,7 +132,8 @@ impl Replica {
             sequencer: None,
             early_heartbeats: BTreeSet::new(),
             reports: BTreeMap::new(),
-            clocks: Clocks::new(ClusterSettings::from(&settings).clock_tolerance()),
+            clocks: Clocks::default(),
+            has_fresh_wall: false,
             has_wrong_clock: false,
             slow_since: None,
             was_slow_at: None,
@@ -199,6 +202,7 @@ impl Replica {
             Input::SnapshotFetched(from, snapshot) => self.snapshot_fetched(from, snapshot),
             Input::VersionMarked(version) => self.versions.note_mark(version),
             Input::Announce(contents) => self.announce(&contents),
+            Input::Room(room) => self.snapshots.room = room,
             Input::TrustDisk(assurance) => {
                 if !self.awaits_second_clock() && self.consensus.trust(assurance) {
                     tracing::warn!(?assurance, "an operator has vouched for this replica's disk");
@@ -325,6 +329,9 @@ impl Replica {
         if let Some(mut sequencer) = self.sequencer.take() {
             let now = Now { wall: self.cluster_time(), ..self.now };
             let is_majority_serving = self.is_majority_serving();
+            if !self.snapshots.room.are_disks_full {
+                sequencer.lease_directives.append(&mut sequencer.ticks);
+            }
             while sequencer.propose(&mut self.consensus, &self.view, now, is_majority_serving) {}
             for news in sequencer.lease_news.drain(..) {
                 // A heartbeat may call for an entry, which clears its worker's mark. The rest can wait for one.

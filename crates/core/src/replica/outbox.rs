@@ -9,7 +9,7 @@ use crate::{
     BootId, HashSet, Relay, SessionId,
     handler::{FULL_PARCEL_BYTES, FULL_PARCEL_STEPS},
     state::{Grant, Outgoing, Parcel, ParcelWriter},
-    tuning::LONGEST_GATHERING,
+    tuning::{HOLD, LONGEST_GATHERING},
 };
 
 /// While packets are short, and this many are on their way, parcels gather to share the next.
@@ -85,6 +85,10 @@ impl Outbox {
         Some(if may_wait { self.sent_at + LONGEST_GATHERING } else { Duration::ZERO })
     }
 
+    pub(super) fn has_sent_lately(&self, now: Duration) -> bool {
+        self.next_number > 0 && now < self.sent_at + HOLD
+    }
+
     fn has_news_of_workers(&self) -> bool {
         !self.alive.is_empty() || !self.congested.is_empty()
     }
@@ -153,7 +157,7 @@ impl Outbox {
 
     /// Drops all but the departures. Returns the number below which parcels may be applied all the same.
     pub(crate) fn abandon(&mut self) -> u64 {
-        let fresh = Self { next_number: self.next_number, ..Self::new(self.origin) };
+        let fresh = Self { next_number: self.next_number, sent_at: self.sent_at, ..Self::new(self.origin) };
         let Self { parcels, departed, in_doubt_below, .. } = mem::replace(self, fresh);
         self.departed = parcels.into_iter().flat_map(|(_, departed)| departed).chain(departed).collect();
         in_doubt_below

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::{Replica, reports::in_touch};
 use crate::{
-    Code, Index, LogTime, Need, Output, Refusal, ReplicaId, Settings, Snapshot, consensus::Roster,
+    Code, Index, LogTime, Need, Output, Refusal, ReplicaId, Room, Settings, Snapshot, consensus::Roster,
     mail::ReplicaToApplier,
 };
 
@@ -18,8 +18,19 @@ const STANDSTILL: Duration = Duration::from_secs(1);
 const FULL_RATE_BYTES_PER_S: f64 = (32 << 20) as f64;
 const LONGEST_STRETCH: usize = 3;
 
+/// Only a snapshot lets log be deleted. So the log between two takes at most one part in this many of the free room,
+/// and as much again while the second is being saved.
+const ROOM_DIVISOR: usize = 6;
+/// With less log than this, a snapshot would free next to none.
+const LEAST_LOG_BYTES: usize = 8 << 20;
+/// Expired keys and emptied pages of the shelf wait for a snapshot too, and a log that is refused work makes none due.
+/// So a disk in its reserve gets one this often, and less often if they would write more than the rate.
+const IN_RESERVE_EVERY: Duration = Duration::from_secs(3);
+const IN_RESERVE_BYTES_PER_S: usize = 8 << 20;
+
 #[derive(Default)]
 pub(super) struct Snapshots {
+    pub(super) room: Room,
     /// The last entry of the newest snapshot on disk that this replica's log continues from.
     pub(super) saved: Index,
     /// What the others are told of it. See [`PeerReport`](crate::PeerReport).
@@ -55,6 +66,18 @@ impl Snapshots {
         (self.applied_bytes, self.skipped_turns, self.taken_at) = (0, 0, now);
     }
 
+    /// `backlog` is about the size of a snapshot.
+    fn has_log_used_its_room(&self, backlog: usize) -> bool {
+        let share = |free| (free as usize).saturating_sub(backlog) / ROOM_DIVISOR;
+        self.room.free_bytes.is_some_and(|free| self.applied_bytes > share(free).max(LEAST_LOG_BYTES))
+    }
+
+    fn is_due_for_room(&self, backlog: usize, now: Duration) -> bool {
+        let pause = IN_RESERVE_EVERY.max(Duration::from_secs((backlog / IN_RESERVE_BYTES_PER_S) as u64));
+        let fits = self.room.free_bytes > Some(backlog as u64);
+        fits && (self.has_log_used_its_room(backlog) || (self.room.is_in_reserve && now >= self.taken_at + pause))
+    }
+
     /// Only whole turns are skipped. If time alone could end the wait, a lull would put every replica in step for good.
     fn is_due(&mut self, every_bytes: usize, now: Duration) -> bool {
         let turn = self.skipped_turns + 1;
@@ -79,7 +102,9 @@ impl Replica {
         // Until a snapshot follows the import, the keys are on the disk twice, and a start would import them again.
         let has_just_imported = self.view.has_imported_keys()
             && self.view.archive_format.is_some_and(|format| format.since > snapshots.saved);
-        if snapshots.saving.is_none() && (is_due(snapshots) || has_just_imported) {
+        if snapshots.saving.is_none()
+            && (is_due(snapshots) || snapshots.is_due_for_room(backlog, self.uptime) || has_just_imported)
+        {
             // Open work must be copied whole, so it spares nothing.
             let open = (self.view.open_transactions + self.view.open_jobs) as u64;
             let shortcut_below = self.view.operations.saturating_sub(open + self.settings.shortcut_operations);
@@ -87,6 +112,7 @@ impl Replica {
             snapshots.note_taken(self.uptime);
             self.intake.to_applier.push(ReplicaToApplier::TakeSnapshot(self.consensus.term()));
         }
+        self.consensus.set_awaits_room(snapshots.saving.is_some() && snapshots.has_log_used_its_room(backlog));
         if std::mem::take(&mut snapshots.trim_due) {
             let snapshot = snapshots.saved;
             out(Output::Trim { snapshot, wanted_after: self.consensus.slowest_follower().unwrap_or(snapshot) });

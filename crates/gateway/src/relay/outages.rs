@@ -144,3 +144,28 @@ fn a_slow_call_outlasts_a_short_cut_while_entries_are_being_applied() {
     let replica = Replica::new(&mut gateway, u64::MAX, vec![3000..3300, 4000..4300]);
     assert_eq!(waits(&mut gateway, &mut [Replica { applies_until: u64::MAX, ..replica }]), [None; 10]);
 }
+
+#[test]
+fn a_write_that_each_home_fails_in_turn_gets_an_error() {
+    let mut gateway = gateway(1);
+    let mut replicas =
+        [(); 4].map(|()| Replica { applies_until: u64::MAX, ..Replica::new(&mut gateway, u64::MAX, vec![]) });
+    let caller = gateway.open_stream(None);
+    let is_answered = (0..OUTAGE + 5000).step_by(TICK.as_millis() as usize).any(|now| {
+        gateway.set_time(Duration::from_millis(now));
+        gateway.tick();
+        if now == OUTAGE {
+            gateway.take_request(caller, EncodedRequest { id: 1, kind: RequestKind::Write, bytes: Bytes::new() });
+        }
+        for replica in &mut replicas {
+            if !replica.held.is_empty() {
+                replica.refuses_from = replica.refuses_from.min(now + 1400);
+            } else if now > replica.refuses_from.saturating_add(600) {
+                replica.refuses_from = u64::MAX;
+            }
+            replica.step(&mut gateway, now);
+        }
+        matches!(gateway.poll_stream(caller), Poll::Ready(Ok(_)))
+    });
+    assert!(is_answered);
+}

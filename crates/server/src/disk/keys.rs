@@ -109,11 +109,9 @@ impl KeyKeeper {
         self.send(Task::ReadPages(pages));
     }
 
-    /// While it is set, only keys that are on record get through, and calls that end work.
-    pub(crate) fn refuse_new_work(&self, are_disks_full: bool) {
-        if self.reads.are_disks_full.swap(are_disks_full, SeqCst) != are_disks_full {
-            tracing::warn!(are_disks_full, "the room on the replicas' disks has changed whether new work is taken");
-        }
+    /// What look-ups for new work are held to.
+    pub(crate) fn allowance(&self) -> &super::Allowance {
+        &self.reads.allowance
     }
 
     /// The keys that go with an image of the last entry stored. There is no answer while the replica is catching up.

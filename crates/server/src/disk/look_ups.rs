@@ -5,10 +5,7 @@
 
 use std::{
     collections::VecDeque,
-    sync::{
-        Arc, Condvar, Mutex,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::{Arc, Condvar, Mutex},
     time::Duration,
 };
 
@@ -17,6 +14,7 @@ use gavel_core::{CallerId, Found, LookUp, Ticket};
 use gavel_storage::{Error, KeyStore, Result};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use super::Allowance;
 use crate::meters::METERS;
 
 /// How many reads may wait for the disk at once.
@@ -122,7 +120,7 @@ pub(super) struct Reads {
     queue: Mutex<Queue>,
     has_work: Condvar,
     room: Arc<Semaphore>,
-    pub(super) are_disks_full: AtomicBool,
+    pub(super) allowance: Allowance,
 }
 
 impl Reads {
@@ -134,7 +132,7 @@ impl Reads {
             has_early: Condvar::new(),
             queue: Mutex::default(),
             has_work: Condvar::new(),
-            are_disks_full: false.into(),
+            allowance: Allowance::default(),
             room,
         }
     }
@@ -147,7 +145,7 @@ impl Reads {
             early.push((waiting.collect(), later.clone()));
             self.has_early.notify_one();
         }
-        if self.are_disks_full.load(Relaxed) {
+        if self.allowance.is_spent() {
             let mut new_work = Vec::from_iter(look_ups.extract_if(.., |look_up| look_up.is_for_new_work));
             let declined = self.store.rule_out(&mut new_work).iter().map(|found| (found.ticket, DISKS_FULL)).collect();
             later(Answers { declined, ..Answers::default() });
@@ -210,7 +208,7 @@ impl Reads {
     fn read(&self, look_up: &LookUp, bytes_read: &mut usize) -> Result<Found> {
         let found = METERS.key_look_ups.time(|| self.store.look_up(look_up, bytes_read))?;
         let is_absent = found.record.is_none() && found.shelved.is_none();
-        if look_up.is_for_new_work && is_absent && self.are_disks_full.load(Relaxed) {
+        if look_up.is_for_new_work && is_absent && self.allowance.is_spent() {
             return Err(Error::Unavailable(DISKS_FULL));
         }
         Ok(found)
@@ -292,7 +290,7 @@ mod tests {
     #[test]
     fn on_full_disks_only_new_work_is_declined() {
         let (_directory, reads, later, answers) = set_up();
-        reads.are_disks_full.store(true, Relaxed);
+        reads.allowance.grant_until(0);
         let found = reads.look_up(vec![look_up(0, 3, false), look_up(1, 3, true), look_up(2, 2, false)], &later);
         assert!(matches!(found[..], [Found { ticket: Ticket(1), .. }]));
         assert_eq!(answers.recv().unwrap().declined, [(Ticket(0), DISKS_FULL)]);

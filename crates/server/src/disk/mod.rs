@@ -1,8 +1,10 @@
 //! The threads that do the core's disk work, so that it waits for none.
 
+mod allowance;
 mod keys;
 pub(crate) mod log;
 mod look_ups;
 
+pub(crate) use allowance::Allowance;
 pub(crate) use keys::KeyKeeper;
 pub(crate) use look_ups::{Answers, Later};

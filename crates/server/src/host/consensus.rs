@@ -154,7 +154,10 @@ impl Outputs {
                 }
                 self.shared.core.applier.post_with(ApplierEvent::Input(applier::Input::FromReplica(mail), None), wakes);
             }
-            Output::Write(number, write) => self.log.send(log::Task::Write(number, write)),
+            Output::Write(number, write) => {
+                self.shared.keys.allowance().spend(write.entries.iter().map(|entry| entry.bytes()).sum());
+                self.log.send(log::Task::Write(number, write));
+            }
             Output::ReadLog { from, through } => self.log.send(log::Task::Read { from, through }),
             Output::Trim { snapshot, wanted_after } => self.log.send(log::Task::Trim { snapshot, wanted_after }),
             Output::FetchSnapshot { from, .. } => self.peers.fetch_snapshot(from),

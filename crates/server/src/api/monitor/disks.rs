@@ -1,42 +1,109 @@
-//! Decides when the disks are too full for new work, so that the rest of the room goes to finishing the old.
+//! Decides how much new work the disks have room for, so that the rest of the room goes to finishing the old.
+//!
+//! Every replica stores the same log, so what this one has logged since a reading is charged against all of them.
 
+use std::collections::VecDeque;
+
+use gavel_core::Room;
 use gavel_proto::{Condition, ReplicaView};
 
 use super::words::Quorum;
+use crate::{disk::Allowance, meters::system::Space};
 
-/// The reserve is one part in this many of a disk. An alert fires at twice that.
+/// The reserve is at least one part in this many of a disk. An alert fires at twice that.
 const RESERVE_DIVISOR: u64 = 20;
-/// Enough for two snapshots of a full backlog, and the log between them.
-const LARGEST_RESERVE: u64 = 4 << 30;
+const LARGEST_PART: u64 = 4 << 30;
+/// It also has room for two snapshots, and for this much log that is on its way or that no snapshot covers yet.
+const LOG_RESERVE: u64 = 128 << 20;
+/// New work is stored in the log, and then on the shelf or in two snapshots.
+const COPIES: u64 = 3;
+/// A peer's reading can be this many glances old.
+const READING_AGE: usize = 4;
 
-fn is_in_reserve(replica: &ReplicaView) -> bool {
-    let space = replica.disk_free_bytes.zip(replica.disk_size_bytes);
-    space.is_some_and(|(free, size)| free < (size / RESERVE_DIVISOR).min(LARGEST_RESERVE))
+#[derive(Default)]
+pub(super) struct Accounts {
+    /// What had been logged at each of the last glances, oldest first.
+    logged: VecDeque<u64>,
+    were_full: bool,
 }
 
-/// Whether every majority needs a replica that is down to its reserve. A minority may fill up and stop, as any may fail.
-pub(super) fn are_too_full(replicas: &[ReplicaView]) -> bool {
-    let Quorum { in_touch, needed, .. } = Quorum::among(replicas);
-    let voters = replicas.iter().filter(|replica| replica.votes && replica.condition() != Condition::Silent);
-    let full = voters.filter(|replica| is_in_reserve(replica)).count();
-    full > 0 && in_touch - full < needed
+/// The room beyond the reserve.
+fn spare_bytes(Space { free_bytes, size_bytes }: Space, snapshot_bytes: u64) -> u64 {
+    free_bytes.saturating_sub((size_bytes / RESERVE_DIVISOR).min(LARGEST_PART).max(LOG_RESERVE + 2 * snapshot_bytes))
+}
+
+/// What the best majority has to spare. A minority may fill up and stop, as any may fail.
+fn spare_in_majority(replicas: &[ReplicaView], snapshot_bytes: u64) -> u64 {
+    let counts = |it: &&ReplicaView| it.votes && !matches!(it.condition(), Condition::Silent | Condition::Recovering);
+    let spare = |replica: &ReplicaView| match replica.disk_free_bytes.zip(replica.disk_size_bytes) {
+        Some((free_bytes, size_bytes)) => spare_bytes(Space { free_bytes, size_bytes }, snapshot_bytes),
+        None => u64::MAX,
+    };
+    let mut spares = Vec::from_iter(replicas.iter().filter(counts).map(spare));
+    spares.sort_unstable();
+    spares.into_iter().rev().take(Quorum::among(replicas).needed).min().unwrap_or(u64::MAX)
+}
+
+impl Accounts {
+    /// Renews the allowance. `own` is this replica's disk.
+    pub(super) fn review(
+        &mut self,
+        allowance: &Allowance,
+        own: Option<Space>,
+        replicas: &[ReplicaView],
+        snapshot_bytes: u64,
+    ) -> Room {
+        if self.logged.len() == READING_AGE {
+            self.logged.pop_front();
+        }
+        self.logged.push_back(allowance.logged_bytes());
+        allowance.grant_until(self.logged[0] + spare_in_majority(replicas, snapshot_bytes) / COPIES);
+        let are_disks_full = allowance.is_spent();
+        if std::mem::replace(&mut self.were_full, are_disks_full) != are_disks_full {
+            tracing::warn!(are_disks_full, "the room on the replicas' disks has changed whether new work is taken");
+        }
+        // Near enough, since the allowance runs out a little before the reserve is reached.
+        let is_in_reserve = own.is_some_and(|space| spare_bytes(space, snapshot_bytes) < LOG_RESERVE / 8);
+        Room { free_bytes: own.map(|space| space.free_bytes), is_in_reserve, are_disks_full }
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    #[test]
-    fn new_work_is_refused_only_once_no_majority_has_room() {
-        // In GiB, of 1,000. With none, the replica has stopped.
-        let replica = |free: u64| ReplicaView {
+    /// In GiB, of 1,000. With none, the replica has stopped.
+    fn replica(free: u64) -> ReplicaView {
+        ReplicaView {
             votes: true,
             condition: if free == 0 { Condition::Silent.into() } else { 0 },
-            disk_free_bytes: Some(free << 30),
+            disk_free_bytes: Some((free << 30) + (1 << 20)),
             disk_size_bytes: Some(1000 << 30),
             ..ReplicaView::default()
-        };
-        let verdicts = [[4, 4, 4], [3, 9, 9], [3, 3, 9], [0, 3, 9], [0, 0, 9]].map(|it| are_too_full(&it.map(replica)));
+        }
+    }
+
+    fn are_full(replicas: &[ReplicaView], snapshot_bytes: u64) -> bool {
+        Accounts::default().review(&Allowance::default(), None, replicas, snapshot_bytes).are_disks_full
+    }
+
+    #[test]
+    fn new_work_is_refused_only_once_no_majority_has_room() {
+        let verdicts = [[4, 4, 4], [3, 9, 9], [3, 3, 9], [0, 3, 9], [0, 0, 9]].map(|it| are_full(&it.map(replica), 0));
         assert_eq!(verdicts, [false, false, true, true, false]);
+        let recovering = ReplicaView { condition: Condition::Recovering.into(), ..replica(900) };
+        assert!(are_full(&[recovering, replica(3), replica(9)], 0));
+        assert!(are_full(&[9; 3].map(replica), 5 << 30), "two snapshots must fit");
+    }
+
+    #[test]
+    fn a_burst_is_refused_before_any_reading_shows_it() {
+        let (mut accounts, allowance, replicas) = (Accounts::default(), Allowance::default(), [5; 3].map(replica));
+        accounts.review(&allowance, None, &replicas, 0);
+        allowance.spend(300 << 20);
+        assert!(!allowance.is_spent());
+        allowance.spend(100 << 20);
+        assert!(allowance.is_spent());
+        assert!(accounts.review(&allowance, None, &replicas, 0).are_disks_full, "an old reading grants nothing more");
     }
 }

@@ -38,7 +38,6 @@ use survey::Survey;
 
 const GLANCE_EVERY: Duration = Duration::from_millis(250);
 const GLANCES_PER_SAMPLE: u64 = 4;
-const CHECK_SPACE_EVERY: Duration = Duration::from_secs(5);
 const COUNT_JOBS_EVERY: Duration = Duration::from_secs(2);
 
 pub(super) struct Monitor {
@@ -65,6 +64,7 @@ struct Memory {
     shards: Arc<listings::Shards>,
     shard_warnings: words::ShardWarnings,
     space: Option<Space>,
+    disks: disks::Accounts,
     /// Failed ones and lost ones.
     listed_jobs: [usize; 2],
     /// Those whose homes are other replicas.
@@ -171,7 +171,7 @@ impl Monitor {
                 let data = self.data.clone();
                 let space = tokio::task::spawn_blocking(move || system::space(&data)).await;
                 self.memory().space = space.ok().flatten();
-                sleep(CHECK_SPACE_EVERY).await;
+                sleep(GLANCE_EVERY).await;
             }
         };
         let count_jobs = async {
@@ -190,7 +190,9 @@ impl Monitor {
         let heard = self.bulletins(&glance);
         self.service.core.send(Input::Announce(heard[0].bulletin.encode_to_vec().into()));
         let replicas = self.memory().roster.update(&glance, &heard);
-        self.service.keys.refuse_new_work(disks::are_too_full(&replicas));
+        let (space, snapshot_bytes) = (self.memory().space, glance.backlog_bytes.iter().sum::<usize>() as u64);
+        let room = self.memory().disks.review(self.service.keys.allowance(), space, &replicas, snapshot_bytes);
+        self.service.core.send(Input::Room(room));
         let peers = heard[1..].iter().filter(|peer| peer.is_in_touch);
         self.memory().gateways_elsewhere = peers.flat_map(|peer| peer.bulletin.gateways.clone()).collect();
         if is_sampled {
