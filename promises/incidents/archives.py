@@ -67,7 +67,8 @@ async def chain_of_backups_is_restored(cluster: Cluster, load: Load) -> None:
         site.trial("backups", "an incremental backup replaces an earlier one", is_replaced, False)
         for *chain, wanted in (
             (whole, second, third, "whole"),
-            (second, third, "incremental"),
+            (second, third, "refused"),
+            (third, "refused"),
             (whole, third, "refused"),
             (whole, third, second, "refused"),
         ):

@@ -126,6 +126,12 @@ impl Group {
         *self.write().lineage.get_or_insert(lineage) == lineage
     }
 
+    /// Whether it has its lineage only from a caller, and stores no roster of it.
+    pub(crate) fn is_lineage_borrowed(&self) -> bool {
+        let learned = self.read();
+        learned.lineage.is_some() && learned.members.is_empty()
+    }
+
     /// Unknown to a replica whose disk is empty, until it is called on.
     pub(crate) fn lineage(&self) -> Option<Lineage> {
         self.read().lineage

@@ -42,7 +42,7 @@ pub use api::decode::relayed as decode_request;
 pub use config::{Config, Peer, Tuning, check_name};
 use group::Group;
 pub use machine::hurry;
-pub use restore::{Contents, Restore, backup_base, verify_backup};
+pub use restore::{Base, Contents, Restore, verify_backup, verify_increment};
 pub use standalone::{GatewayConfig, check_gateway, run_gateway};
 pub use trust::Security;
 

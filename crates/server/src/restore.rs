@@ -1,25 +1,29 @@
-//! Checks a backup, and makes the first replica of a new group from one.
+//! Makes the first replica of a new group from a backup.
+
+mod chain;
 
 use std::{
-    fs::{self, File},
-    io::{self, BufReader},
+    collections::BTreeMap,
+    fs,
     net::{SocketAddr, TcpStream, ToSocketAddrs},
-    path::{Path, PathBuf},
+    path::PathBuf,
     thread,
     time::Duration,
 };
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use gavel_core::{
     Epoch, Snapshot, UnixMillis,
     consensus::Member,
-    state::{Restoration, RestorePlan, State},
+    state::{Restoration, RestorePlan},
 };
 use gavel_storage::{
     DataDirectory, Owner,
-    backup::{self, Backup, Destination},
+    backup::{Backup, Destination},
 };
-use serde::Serialize;
+
+pub use chain::{Base, Contents, verify_backup, verify_increment};
+use chain::{read_chain, second_clock};
 
 use crate::{
     config::{Peer, check_name, default_witness, listed_group},
@@ -69,6 +73,15 @@ pub struct Restore {
     #[arg(long)]
     drill: bool,
 
+    /// A replica's address, old or new, at which what answers is no replica, such as a proxy with none behind it
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
+    ignore_address: Vec<String>,
+
+    /// The backup's time, which `gavel cluster verify` prints, is right, although it has no second clock. Otherwise its
+    /// delayed jobs may have run, and end as lost
+    #[arg(long)]
+    trust_backup_time: bool,
+
     /// This machine's clock is right, although the backup's time is later
     #[arg(long)]
     trust_clock: bool,
@@ -77,99 +90,6 @@ pub struct Restore {
     /// Shards that have seen it refuse any lower one
     #[arg(long, value_name = "EPOCH", value_parser = clap::value_parser!(u64).range(..1 << 48))]
     epoch_above: Option<u64>,
-}
-
-/// What a backup holds, or what restoring one has made of it.
-#[derive(Serialize)]
-pub struct Contents {
-    pub cluster: String,
-    /// The time of its last entry.
-    pub time_ms: u64,
-    /// It holds all that was acknowledged before it was taken.
-    pub complete: bool,
-    /// It can be restored only after the earlier backups that it continues.
-    pub incremental: bool,
-    pub keys: u64,
-    pub open_transactions: usize,
-    pub open_jobs: usize,
-    pub shards: usize,
-    pub transactions_in_doubt: usize,
-    pub lost_jobs: u64,
-    /// Delayed jobs that wait for the cluster to be reopened, in memory or on the shelf.
-    pub held_jobs: usize,
-    /// Those of the open jobs that are on the shelf. A restore judges them only as they are read back.
-    pub shelved_jobs: usize,
-    #[serde(skip)]
-    replicas: Vec<Member>,
-}
-
-impl Contents {
-    fn of(Backup { header, label, snapshot, keys }: Backup) -> Self {
-        let state = State::restore(snapshot.image);
-        Self {
-            cluster: label.cluster,
-            time_ms: state.wall().0,
-            complete: label.is_complete,
-            incremental: header.is_some_and(|header| header.base.is_some()),
-            keys,
-            open_transactions: state.open_transactions(),
-            open_jobs: state.open_jobs(),
-            shards: state.shard_count(),
-            transactions_in_doubt: state.doubts().len(),
-            lost_jobs: 0,
-            held_jobs: state.jobs_held_by_restore(),
-            shelved_jobs: state.shelved_jobs(),
-            replicas: state.members().cloned().collect(),
-        }
-    }
-}
-
-fn open(path: &Path) -> io::Result<BufReader<File>> {
-    File::open(path).map(BufReader::new)
-}
-
-fn cannot_use(path: &Path) -> String {
-    format!("cannot use the backup {}", path.display())
-}
-
-/// Reads backups of which each continues the last, as if they were one.
-fn read_chain(paths: &[PathBuf], into: Option<Destination>) -> anyhow::Result<Backup> {
-    let read = |path: &Path| (|| backup::read(open(path)?, into))().with_context(|| cannot_use(path));
-    let mut chain = read(&paths[0])?;
-    for (earlier, path) in paths.iter().zip(&paths[1..]) {
-        let mut next = read(path)?;
-        match (&chain.header, &mut next.header) {
-            (Some(before), Some(after)) if after.base == Some(before.marks.extent()) => after.base = before.base,
-            _ => bail!(
-                "{} was not made with --since {}; give every backup of one chain, oldest first",
-                path.display(),
-                earlier.display()
-            ),
-        }
-        ensure!(
-            next.snapshot.image.position() >= chain.snapshot.image.position(),
-            "{} is older than {}; give the oldest first",
-            path.display(),
-            earlier.display()
-        );
-        chain = next;
-    }
-    Ok(chain)
-}
-
-/// Reads all of a backup, or of a chain of them, and rebuilds its state.
-pub fn verify_backup(paths: &[PathBuf]) -> anyhow::Result<Contents> {
-    read_chain(paths, None).map(Contents::of)
-}
-
-/// What a replica must be told for a backup that continues this one.
-pub fn backup_base(path: &Path) -> anyhow::Result<Vec<u8>> {
-    let read = || {
-        let header = backup::read_header(open(path)?)?;
-        let header = header.context("it is in format 4, which no backup can continue; take a whole one")?;
-        anyhow::Ok(postcard::to_stdvec(&header.marks.as_base())?)
-    };
-    read().with_context(|| cannot_use(path))
 }
 
 fn parse_time(text: &str) -> Result<UnixMillis, String> {
@@ -187,26 +107,28 @@ fn is_listening(address: &str) -> bool {
     answering.iter().any(answers)
 }
 
-/// Two clusters from one history would each run the same keys and jobs.
-fn check_stopped(replicas: &[Member]) -> anyhow::Result<()> {
-    let running: Vec<_> = thread::scope(|scope| {
-        let dials = Vec::from_iter(replicas.iter().map(|replica| scope.spawn(|| is_listening(&replica.address))));
-        let answering = replicas.iter().zip(dials).filter_map(|(replica, dial)| {
-            let is_running = dial.join().expect("dialling does not panic");
-            is_running.then(|| format!("{} at {}", replica.name, replica.address))
-        });
-        answering.collect()
-    });
-    ensure!(
-        running.is_empty(),
-        "the old cluster is still running, and work could be done by both: {}. Stop each for good or, if this is a \
-         drill or something else listens there, give --drill",
-        running.join(", ")
-    );
-    Ok(())
-}
-
 impl Restore {
+    /// Two clusters from one history would each run the same keys and jobs. The old one may have moved to the new
+    /// addresses since its backup, and a new replica that is started early keeps to the old one if that calls on it.
+    fn check_stopped<'a>(&self, replicas: impl Iterator<Item = &'a Member>) -> anyhow::Result<()> {
+        let mut names = BTreeMap::from_iter(replicas.map(|replica| (replica.address.as_str(), &replica.name)));
+        names.retain(|address, _| !self.ignore_address.iter().any(|ignored| ignored == address));
+        let running: Vec<_> = thread::scope(|scope| {
+            let dial =
+                |(address, name)| scope.spawn(move || is_listening(address).then(|| format!("{name} at {address}")));
+            let dials = Vec::from_iter(names.into_iter().map(dial));
+            dials.into_iter().filter_map(|dial| dial.join().expect("dialling does not panic")).collect()
+        });
+        ensure!(
+            running.is_empty(),
+            "replicas are still running, and work could be done by two clusters: {}. Stop the old ones for good, and \
+             start new ones only after this, on empty directories. To rehearse at other addresses, give --drill. If \
+             what listens there is no replica, give --ignore-address",
+            running.join(", ")
+        );
+        Ok(())
+    }
+
     /// How far the operator's time is ahead of this machine's clock. The later is used, since too early a time reuses numbers.
     fn check_time(&self, replicas: usize) -> anyhow::Result<Duration> {
         let clock = machine::wall_clock();
@@ -231,14 +153,13 @@ impl Restore {
         let (first, listed) = listed_group(&self.name, &self.peers)?;
         ensure!(listed.members.len() <= 7, "--peers lists {} replicas; list 7 at most", listed.members.len());
         let slow_by = self.check_time(listed.members.len())?;
+        for path in &self.backup {
+            let is_file = fs::metadata(path).map_or(true, |found| found.is_file());
+            ensure!(is_file, "{} is not a regular file, and a restore reads it twice; copy it to one", path.display());
+        }
         let chain = read_chain(&self.backup, None)?;
         let newest = chain.header.as_ref().map(|header| header.marks.clone());
         let verified = Contents::of(chain);
-        ensure!(
-            !verified.incremental,
-            "{} was made with --since; give the whole backup first, and then each that followed",
-            self.backup[0].display()
-        );
         let now = machine::wall_clock() + slow_by;
         ensure!(
             now.0 >= verified.time_ms || self.trust_clock,
@@ -249,7 +170,7 @@ impl Restore {
         let is_empty =
             fs::read_dir(&self.data).map_or(true, |entries| entries.flatten().all(|it| it.file_name() == "lost+found"));
         ensure!(is_empty, "{} is not empty; move what it holds aside, or choose another", self.data.display());
-        let witness = self.witness.unwrap_or_else(|| default_witness(&verified.cluster, &self.name));
+        let witness = self.witness.clone().unwrap_or_else(|| default_witness(&verified.cluster, &self.name));
         if self.drill {
             ensure!(
                 !witness.exists(),
@@ -257,14 +178,13 @@ impl Restore {
                  another --witness, or delete it if its replica is gone for good",
                 witness.display()
             );
-        } else {
-            check_stopped(&verified.replicas)?;
         }
+        self.check_stopped(verified.replicas.iter().filter(|_| !self.drill).chain(&listed.members))?;
 
         let directory =
             DataDirectory::lock(&self.data, Owner { cluster: verified.cluster.clone(), replica: self.name })?;
         let keys = directory.create_keys()?;
-        let Backup { header, label, snapshot: Snapshot { image, .. }, keys: count } =
+        let Backup { header, label, snapshot: Snapshot { image, .. }, keys: count, .. } =
             read_chain(&self.backup, Some(Destination { store: &keys, newest: newest.as_ref() }))?;
         if let Some(header) = header {
             keys.adopt(keys.expect(header.marks)?, &image)?.context("the last backup needs pages that none has")?;
@@ -274,7 +194,8 @@ impl Restore {
         let (rerun_jobs, epoch_above) = (self.rerun_jobs, self.epoch_above.map(Epoch));
         let plan = RestorePlan {
             now: machine::wall_clock() + slow_by,
-            backup_time_by_caller: label.time_by_caller,
+            // One clock may have been fast by any amount.
+            backup_time_by_caller: second_clock(&label, &image).or((!self.trust_backup_time).then_some(UnixMillis(0))),
             is_time_checked: self.now.is_some(),
             first,
             others,
@@ -290,7 +211,8 @@ impl Restore {
             fs::remove_file(&witness).with_context(|| format!("cannot delete the witness {}", witness.display()))?;
         }
         directory.format_from(&snapshot, &keys)?;
-        let restored = Contents::of(Backup { header: None, label, snapshot, keys: count });
-        Ok(Contents { time_ms: verified.time_ms, lost_jobs, ..restored })
+        let restored = Contents::of(Backup { header: None, label, snapshot, keys: count, spans: Vec::new() });
+        let has_second_clock = verified.has_second_clock || self.trust_backup_time;
+        Ok(Contents { time_ms: verified.time_ms, has_second_clock, lost_jobs, ..restored })
     }
 }

@@ -168,6 +168,11 @@ impl Image {
         self.head.awaits_first_epoch()
     }
 
+    /// How late it was at least, by the clocks of the clients that sent timed keys, if any did.
+    pub fn time_by_clients(&self) -> Option<UnixMillis> {
+        self.head.retention.agreed()
+    }
+
     /// Returns the new cluster's first snapshot, and the records to be stored with it.
     pub fn restore_from_backup(self, plan: RestorePlan) -> (Snapshot, Vec<(KeyId, Record)>) {
         assert!(self.format4.is_none(), "a backup is converted as it is read");

@@ -60,6 +60,10 @@ impl Retention {
         if self.agreed.is_some() { self.oldest_key() } else { UnixMillis(0) }
     }
 
+    pub(super) fn agreed(&self) -> Option<UnixMillis> {
+        self.agreed.map(in_millis)
+    }
+
     /// The time before which unknown keys are refused.
     pub(super) fn oldest_key(&self) -> UnixMillis {
         in_millis(self.horizon.unwrap_or_default())

@@ -1,7 +1,7 @@
 //! A backup: one file with a snapshot, and the pages of the finished keys that go with it.
 //!
 //! An *incremental* one leaves out the pages that an earlier one has. The file is a run of frames whose checksums are
-//! chained, so any damage, gap or early end is noticed.
+//! chained, so any damage, gap, early end or addition is noticed.
 
 use std::io::{self, Read, Write};
 
@@ -56,6 +56,8 @@ pub struct Backup {
     pub label: Label,
     pub snapshot: Snapshot,
     pub keys: u64,
+    /// The pages that it holds.
+    pub spans: Vec<Span>,
 }
 
 /// Where a restore puts a backup's keys.
@@ -139,6 +141,13 @@ impl<R: Read> Reader<R> {
         self.checksum = checksum;
         Ok(value)
     }
+
+    fn expect_end(mut self) -> Result<()> {
+        if self.read_up_to(1)? == 0 {
+            return Ok(());
+        }
+        damaged("the file goes on after the backup's end; if several were joined, give each as a file of its own")
+    }
 }
 
 /// Reads only the start of a backup.
@@ -151,14 +160,24 @@ pub fn read(from: impl Read, into: Option<Destination>) -> Result<Backup> {
     let (mut reader, header) = Reader::start(from)?;
     let Some(header) = header else { return read_format4(reader, into.map(|into| into.store)) };
     let incoming = into.map(|into| into.store.expect(into.newest.unwrap_or(&header.marks).clone())).transpose()?;
-    let mut encoded = Vec::new();
+    let (mut encoded, mut spans) = (Vec::new(), Vec::new());
     loop {
         match reader.take()? {
-            Piece::Pages(span, bytes) => incoming.iter().try_for_each(|incoming| incoming.receive(&span, &bytes))?,
+            Piece::Pages(span, bytes) => {
+                incoming.iter().try_for_each(|incoming| incoming.receive(&span, &bytes))?;
+                spans.push(span);
+            }
             Piece::Snapshot(more) => encoded.extend_from_slice(&more),
             Piece::End(label) => {
+                reader.expect_end()?;
                 let (marks, snapshot) = snapshot::decode(&encoded)?;
-                return Ok(Backup { header: Some(header), label, snapshot: upgraded(snapshot), keys: marks.keys() });
+                return Ok(Backup {
+                    header: Some(header),
+                    label,
+                    snapshot: upgraded(snapshot),
+                    keys: marks.keys(),
+                    spans,
+                });
             }
         }
     }
@@ -177,10 +196,11 @@ fn read_format4(mut reader: Reader<impl Read>, into: Option<&KeyStore>) -> Resul
             }
             Format4Piece::Snapshot(more) => encoded.extend_from_slice(&more),
             Format4Piece::End { cluster, is_complete, horizon } => {
+                reader.expect_end()?;
                 let old = frame::take::<gavel_format4::Snapshot>(&mut &encoded[..], gavel_format4::FORMAT);
                 let Some((old, _)) = old else { return damaged(BAD_CHECKSUM) };
                 let label = Label { cluster, is_complete, horizon, time_by_caller: None };
-                return Ok(Backup { header: None, label, snapshot: upgraded(old.into()), keys });
+                return Ok(Backup { header: None, label, snapshot: upgraded(old.into()), keys, spans: Vec::new() });
             }
         }
     }

@@ -26,7 +26,7 @@ use gavel_core::{ClusterVersion, Snapshot, UnixMillis, consensus::Generations};
 
 use crate::{
     Disk, Error, Folder, KeyFolder, KeySizes, KeyStore, Marks, Owner, Recovered, Result, Seal, Start, VersionMark,
-    WitnessFile, WitnessPlace, damaged, disk, frame, generations,
+    Witness, WitnessFile, WitnessPlace, damaged, disk, frame, generations,
     identity::{self, with_checksum},
     keys::format4,
     log::{self, Limits},
@@ -54,6 +54,7 @@ pub struct DataDirectory {
     marked: Arc<Mutex<Marked>>,
     pub key_sizes: KeySizes,
     _lock: File,
+    witness_lock: Cell<Option<File>>,
 }
 
 pub struct Opened {
@@ -83,6 +84,7 @@ impl DataDirectory {
             marked: Arc::default(),
             key_sizes: KeySizes::default(),
             _lock: lock,
+            witness_lock: Cell::default(),
         };
         directory.check_identity()?;
         Ok(directory)
@@ -261,12 +263,22 @@ impl DataDirectory {
         }
         marks.iter().try_for_each(|marks| self.key_folder().check(marks))?;
         // It names format 4 for good, so that a witness goes on vouching for its disk through an upgrade.
-        let witness = witness.open(&self.owner.identity_in_format4()).map_err(|error| {
+        let opened = witness.open(&self.owner.identity_in_format4(), &self.seal).and_then(|opened| {
+            self.witness_lock.take();
+            self.witness_lock.set(Some(WitnessFile::lock(&witness.path)?));
+            Ok(opened)
+        });
+        let witness = opened.map_err(|error| {
             Error::Unusable(format!(
                 "its witness {} cannot be opened: {error}; choose another with --witness",
                 witness.path.display()
             ))
         })?;
+        let is_new_drill = |it: &Snapshot| it.image.awaits_first_epoch() && it.image.identity().is_drill;
+        if snapshot.as_ref().is_some_and(is_new_drill) && witness.is_of_another_directory() {
+            let why = "it is a drill's, and its witness may be a live replica's; choose another with --witness";
+            return Err(Error::Unusable(why.into()));
+        }
         let start = Start { trust_disk, wall, place: Some(place::of(&self.log().path)?), generations };
         let recovered = recover(self.log(), witness, limits, snapshot.as_ref(), &start)?;
         self.set_cuts_aside()?;

@@ -81,7 +81,11 @@ pub fn recover<D: Disk, W: Witness>(
         Some(mut replay) => {
             may_lack_last_write = replay.is_in_doubt() && replay.testimony != Testimony::Reached(Standing::Confirmed);
             // A restored disk is merely new too, and must hear the others' clocks before it chooses its first epoch.
-            let is_new = replay.last() == position && snapshot.is_some_and(|it| it.image.awaits_first_epoch());
+            let is_new = replay.last() <= position && snapshot.is_some_and(|it| it.image.awaits_first_epoch());
+            // The lost cluster's witness has nothing to say of it.
+            if is_new && replay.testimony == Testimony::Missed && witness.is_of_another_directory() {
+                replay.testimony = Testimony::Absent;
+            }
             let caveats = start.caveats_of(&replay.hard());
             let is_trusted = start.trust_disk && !may_lack_last_write && !is_new && caveats.objection().is_none();
             let mut standing = judge(replay.hard(), replay.testimony, replay.last(), is_trusted);

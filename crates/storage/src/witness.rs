@@ -3,20 +3,27 @@
 //! An old copy of a disk looks healthy from inside. The witness is updated after each sync and before any reply, so
 //! a disk that reaches its mark holds everything that was acknowledged. Unless it is *lasting*, it is never synced,
 //! and so is good for one boot of the machine only.
+//!
+//! The mark is followed by the seal of the directory that it is about. Release 0.2.0 neither writes nor reads that.
 
 use std::{
-    fs::{self, File},
+    fs::{self, File, TryLockError},
     io,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
 
-use crate::{Disk, Folder, frame, log::Mark};
+use crate::{Disk, Folder, Seal, frame, log::Mark};
 
 pub trait Witness {
     /// The last mark recorded, unless a later one may have been lost.
     fn recall(&self) -> Option<Mark>;
     fn record(&mut self, mark: Mark) -> io::Result<()>;
+
+    /// Whether that mark was not recorded for this directory, or a copy of it.
+    fn is_of_another_directory(&self) -> bool {
+        false
+    }
 }
 
 /// For a log that acknowledges nothing.
@@ -40,8 +47,8 @@ pub struct WitnessPlace {
 }
 
 impl WitnessPlace {
-    pub(crate) fn open(&self, subject: &str) -> io::Result<WitnessFile> {
-        let witness = WitnessFile::open(&self.path, subject)?;
+    pub(crate) fn open(&self, subject: &str, seal: &Seal) -> io::Result<WitnessFile> {
+        let witness = WitnessFile { seal: seal.seed, ..WitnessFile::open(&self.path, subject)? };
         if !self.is_lasting {
             return Ok(witness);
         }
@@ -56,6 +63,7 @@ pub struct WitnessFile {
     file: File,
     /// Stands for the machine's boot and the replica, so that any other's record fails its checksum.
     seed: u32,
+    seal: u32,
     is_lasting: bool,
 }
 
@@ -67,20 +75,45 @@ impl WitnessFile {
             fs::create_dir_all(parent)?;
         }
         let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
-        Ok(Self { file, seed: crc32fast::hash(format!("{machine_boot}{subject}").as_bytes()), is_lasting: false })
+        Ok(Self {
+            file,
+            seed: crc32fast::hash(format!("{machine_boot}{subject}").as_bytes()),
+            seal: 0,
+            is_lasting: false,
+        })
+    }
+
+    /// Keeps other replicas from it for as long as the result lives.
+    pub(crate) fn lock(path: &Path) -> io::Result<File> {
+        let file = File::open(path)?;
+        file.try_lock().map(|()| file).map_err(|error| match error {
+            TryLockError::WouldBlock => io::Error::other("another replica is using it"),
+            TryLockError::Error(error) => error,
+        })
+    }
+
+    fn read(&self) -> Option<(Mark, Option<u32>)> {
+        let mut bytes = [0; 64];
+        let length = self.file.read_at(&mut bytes, 0).ok()?;
+        let mut rest = &bytes[..length];
+        let (mark, checksum) = frame::take(&mut rest, self.seed)?;
+        Some((mark, frame::take(&mut rest, checksum).map(|(seal, _)| seal)))
     }
 }
 
 impl Witness for WitnessFile {
     fn recall(&self) -> Option<Mark> {
-        let mut bytes = [0; 64];
-        let length = self.file.read_at(&mut bytes, 0).ok()?;
-        frame::take(&mut &bytes[..length], self.seed).map(|(mark, _)| mark)
+        self.read().map(|(mark, _)| mark)
+    }
+
+    fn is_of_another_directory(&self) -> bool {
+        self.read().is_some_and(|(_, seal)| seal != Some(self.seal))
     }
 
     fn record(&mut self, mark: Mark) -> io::Result<()> {
         let mut bytes = Vec::with_capacity(64);
-        frame::append(&mut bytes, self.seed, &mark);
+        let checksum = frame::append(&mut bytes, self.seed, &mark);
+        frame::append(&mut bytes, checksum, &self.seal);
         self.file.write_all_at(&bytes, 0)?;
         if self.is_lasting { self.file.sync_data() } else { Ok(()) }
     }
@@ -97,7 +130,8 @@ mod tests {
         let path = directory.path().join("witness");
         std::os::unix::fs::symlink("/dev/null", &path).unwrap();
         let record = |is_lasting| {
-            let mut witness = WitnessPlace { path: path.clone(), is_lasting }.open("replica").unwrap();
+            let mut witness =
+                WitnessPlace { path: path.clone(), is_lasting }.open("replica", &Seal::default()).unwrap();
             witness.record(Mark::default())
         };
         assert!(record(false).is_ok() && record(true).is_err());
@@ -111,7 +145,11 @@ mod tests {
             let mut bytes = Vec::new();
             frame::append(&mut bytes, crc32fast::hash(written_as.as_bytes()), &Mark::default());
             fs::write(&path, bytes).unwrap();
-            WitnessPlace { path: path.to_path_buf(), is_lasting }.open("a").unwrap().recall().is_some()
+            WitnessPlace { path: path.to_path_buf(), is_lasting }
+                .open("a", &Seal::default())
+                .unwrap()
+                .recall()
+                .is_some()
         };
         let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap();
         let writers = ["a", "b", &format!("{boot}a"), &format!("{boot}b")];

@@ -68,6 +68,9 @@ pub fn write_secret(path: &Path, text: &str) -> anyhow::Result<()> {
 }
 
 fn write(path: &Path, text: &str, mode: u32) -> anyhow::Result<()> {
+    // Renaming would replace a pipe or a device, and give its reader nothing.
+    let is_file = fs::metadata(path).map_or(true, |found| found.is_file());
+    anyhow::ensure!(is_file, "cannot write {}: it is not a regular file", path.display());
     let replace = || {
         let path = std::path::absolute(path)?;
         let folder = path.parent().unwrap_or(&path);

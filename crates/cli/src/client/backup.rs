@@ -12,7 +12,7 @@ use std::{
 
 use anyhow::{Context, anyhow, ensure};
 use gavel_sdk::{Code, Problem};
-use gavel_server::{Contents, backup_base, verify_backup};
+use gavel_server::{Base, Contents, verify_backup, verify_increment};
 use nix::fcntl::OFlag;
 use tokio::{task::spawn_blocking, time::timeout};
 
@@ -32,7 +32,7 @@ pub(super) async fn take(
         let [path, claimed, replaced] = [path; 3].map(Path::to_owned);
         let base = spawn_blocking(move || since.map(|since| read_base(&since, &replaced)).transpose()).await??;
         let draft_path = draft.insert(spawn_blocking(move || Draft::claim(&claimed)).await??).path.clone();
-        let contents = copy(&draft_path, base.unwrap_or_default(), replica, common).await?;
+        let contents = copy(&draft_path, base, replica, common).await?;
         is_whole = true;
         let whole = draft.take().expect("it has been claimed");
         spawn_blocking(move || whole.publish(&path)).await??;
@@ -50,19 +50,19 @@ pub(super) async fn take(
     }
 }
 
-fn read_base(since: &Path, replaced: &Path) -> anyhow::Result<Vec<u8>> {
-    let base = backup_base(since)?;
+fn read_base(since: &Path, replaced: &Path) -> anyhow::Result<Base> {
     ensure!(
         !replaced.try_exists()?,
         "{} exists, and may be a backup that this one needs; with --since, choose a new file",
         replaced.display()
     );
-    Ok(base)
+    Base::read(since)
 }
 
-async fn copy(to: &Path, base: Vec<u8>, replica: Option<String>, common: &Common) -> anyhow::Result<Contents> {
+async fn copy(to: &Path, base: Option<Base>, replica: Option<String>, common: &Common) -> anyhow::Result<Contents> {
     let admin = if let Some(name) = &replica { common.admin_of(name).await? } else { common.admin().await? };
-    let mut chunks = admin.backup_since(base, replica.is_some()).await?;
+    let mut chunks =
+        admin.backup_since(base.as_ref().map(Base::request).unwrap_or_default(), replica.is_some()).await?;
     let path = to.to_owned();
     let creating = spawn_blocking(move || File::options().write(true).create_new(true).mode(0o600).open(path));
     let mut file = creating.await?.with_context(|| cannot_write(to))?;
@@ -74,7 +74,7 @@ async fn copy(to: &Path, base: Vec<u8>, replica: Option<String>, common: &Common
     let to = to.to_owned();
     spawn_blocking(move || {
         file.sync_all().with_context(|| cannot_write(&to))?;
-        verify_backup(&[to])
+        if let Some(base) = base { verify_increment(&to, &base) } else { verify_backup(&[to]) }
     })
     .await?
 }
@@ -95,6 +95,12 @@ struct Draft {
 
 impl Draft {
     fn claim(backup: &Path) -> anyhow::Result<Self> {
+        // Renaming would replace a pipe, a device or a link, and give its reader nothing.
+        ensure!(
+            backup != "-" && backup.symlink_metadata().map_or(true, |found| found.is_file()),
+            "{} is not a regular file; back up to one, which is then checked, and copy that",
+            backup.display()
+        );
         // It is never removed, or two processes could each lock a different file of this name.
         let lock_path = backup.with_added_extension("lock");
         // In a shared folder, somebody may have left a link or a pipe there.

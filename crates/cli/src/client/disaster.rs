@@ -39,9 +39,9 @@ pub enum Command {
         #[command(flatten)]
         common: Common,
     },
-    /// Check that a backup is whole, and say what it holds
+    /// Check that a backup can be restored, and say what it holds
     Verify {
-        /// One backup, or several of which each was made with --since the one before
+        /// A whole backup, and then any that were made with --since, oldest first
         #[arg(required = true)]
         file: Vec<PathBuf>,
         #[command(flatten)]
@@ -132,9 +132,18 @@ fn describe_backup(contents: &Contents) -> String {
     let needs = if contents.incremental { "\nit is incremental, so a restore needs the backups before it" } else { "" };
     format!(
         "a sound backup of cluster {cluster} as of {}\n\
-         finished keys {keys}, open transactions {open_transactions}, open jobs {open_jobs}, shards {shards}{caveat}{needs}",
-        moment(contents.time_ms)
+         finished keys {keys}, open transactions {open_transactions}, open jobs {open_jobs}, shards {shards}{caveat}{needs}{}",
+        moment(contents.time_ms),
+        limits_of(contents)
     )
+}
+
+fn limits_of(contents: &Contents) -> String {
+    let drill = "\nit is a DRILL's, and cannot take the live cluster's place";
+    let one_clock =
+        "\nno second clock dates it, so its delayed jobs are lost unless `restore` is given --trust-backup-time";
+    let limits = [(contents.drill, drill), (!contents.has_second_clock, one_clock)];
+    limits.into_iter().filter_map(|(holds, limit)| holds.then_some(limit)).collect()
 }
 
 fn what_is_lost(backup_time_ms: u64, lost_jobs: u64) -> String {
@@ -179,9 +188,10 @@ fn describe_restore(contents: &Contents) -> String {
         }
     };
     format!(
-        "restored cluster {cluster}, with {keys} finished keys\n{}{shelved}\n\
+        "restored cluster {cluster}, with {keys} finished keys{}\n{}{shelved}\n\
          - {transactions_in_doubt} transactions that were open are in doubt, and shards may hold others.\n{}\n\
          Start this replica, then the others on empty directories, then the shards; then run `gavel cluster doubts`.",
+        limits_of(contents),
         what_is_lost(contents.time_ms, contents.lost_jobs),
         while_closed(contents.held_jobs)
     )

@@ -87,6 +87,14 @@ async fn a_backup_since_another_holds_only_what_is_new_and_only_the_whole_chain_
 
     cluster.cli(&format!("cluster backup {first} --since {third}")).await.complains(1, &["choose a new file"]);
     cluster.cli(&format!("cluster verify {first} {third}")).await.complains(1, &["was not made with --since"]);
+    cluster.cli(&format!("cluster verify {second} {third}")).await.complains(1, &["the whole backup first"]);
+    let ([whole, increment], odd) = ([&first, &second].map(|file| fs::read(file).unwrap()), cluster.site.arg("odd"));
+    for (bytes, why) in [(whole[..whole.len() / 2].to_vec(), "cut short"), ([whole, increment].concat(), "were joined")]
+    {
+        fs::write(&odd, bytes).unwrap();
+        cluster.cli(&format!("cluster verify {odd}")).await.complains(1, &[why]);
+        cluster.cli(&format!("cluster backup {odd}.next --since {odd}")).await.complains(1, &[why]);
+    }
     let place = format!("--data {} --name a --peers a=127.0.0.1:1,b=127.0.0.1:2", cluster.site.arg("unused"));
     cluster.cli(&format!("cluster restore {second} {third} {place}")).await.complains(1, &["the whole backup first"]);
 

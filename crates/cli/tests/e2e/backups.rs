@@ -76,3 +76,35 @@ async fn a_backup_that_stops_halfway_ends_at_its_timeout_and_leaves_the_last_one
     scene.back_up_through_the_proxy("--timeout 3s").await.complains(7, &["the file is as it was"]);
     assert!(fs::read(&scene.file).unwrap() == last && !fs::exists(scene.partial()).unwrap());
 }
+
+#[tokio::test]
+async fn a_backup_replaces_no_pipe_and_no_link() {
+    let Scene { cluster, file, .. } = Scene::start().await;
+    let [pipe, link] = ["pipe", "link"].map(|name| cluster.site.arg(name));
+    nix::unistd::mkfifo(pipe.as_str(), nix::sys::stat::Mode::S_IRWXU).unwrap();
+    std::os::unix::fs::symlink(file, &link).unwrap();
+    for path in [&pipe, &link, "-"] {
+        cluster.cli(&format!("cluster backup {path}")).await.complains(1, &["not a regular file"]);
+    }
+}
+
+#[tokio::test]
+async fn a_replica_that_is_behind_a_backup_cannot_continue_it() {
+    let mut cluster = Cluster::start("--replicas 3 --shards 0 --workers 0").await;
+    let [whole, next] = ["whole", "next"].map(|name| cluster.site.arg(name));
+    cluster.client().enqueue(job("early")).await.unwrap();
+    // A replica's disk learns that an entry is committed only with a later one.
+    cluster.client().enqueue(job("later")).await.unwrap();
+    cluster.until_converged().await;
+    cluster.kill("replica-3").await;
+    cluster.client().enqueue(job("missed")).await.unwrap();
+    cluster.cli(&format!("cluster backup {whole}")).await.exits(0);
+    cluster.kill("replica-1").await;
+    cluster.kill("replica-2").await;
+    cluster.restart("replica-3");
+    cluster.until_status("replica-3", "has read its log", |status| status.applied_operations > 0).await;
+
+    let continued = cluster.cli(&format!("cluster backup {next} --since {whole} --replica replica-3")).await;
+    continued.complains(1, &["is older than"]);
+    assert!(!fs::exists(next).unwrap());
+}

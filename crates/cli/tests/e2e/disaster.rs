@@ -449,8 +449,14 @@ async fn a_restore_needs_the_old_replicas_stopped_and_a_second_clock() {
     cluster.cli(&format!("{alone} --now {}", now())).await.complains(1, &["still running", "replica-3"]);
     assert!(!fs::exists(&data).unwrap());
     cluster.cli(&format!("{alone} --now {} --drill", now())).await.exits(0);
+    fs::remove_dir_all(&data).unwrap();
 
     cluster.kill("replica-3").await;
+    let newcomer = listen().await;
+    let address = newcomer.local_addr().unwrap().to_string();
+    cluster.cli(&format!("{alone},b={address}")).await.complains(1, &["still running", &address]);
+    cluster.cli(&format!("{alone},b={address} --ignore-address {address}")).await.exits(0);
+
     let place = place_of_first(&cluster);
     cluster.replicas().iter().for_each(|name| cluster.wipe(name));
     cluster.cli(&format!("cluster restore {backup} {place}")).await.exits(0);
@@ -459,4 +465,37 @@ async fn a_restore_needs_the_old_replicas_stopped_and_a_second_clock() {
     assert_mentions(&cluster.admin("replica-1").trust_disk(true).await.unwrap_err().detail, &["second replica"]);
     cluster.restart("replica-2");
     until("it is trusted", async || cluster.admin("replica-1").trust_disk(false).await.is_ok()).await;
+}
+
+#[tokio::test]
+async fn empty_replicas_do_not_pass_the_lost_clusters_lineage_to_each_other() {
+    let mut cluster = Cluster::start("--replicas 3 --shards 0 --workers 0").await;
+    let (backup, restored) = (cluster.site.arg("backup"), cluster.site.arg("restored"));
+    cluster.cli(&format!("cluster backup {backup}")).await.exits(0);
+    for name in cluster.replicas() {
+        cluster.kill(&name).await;
+    }
+    let aside = place_of_first(&cluster).replacen(cluster.data("replica-1").to_str().unwrap(), &restored, 1);
+    cluster.cli(&format!("cluster restore {backup} {aside}")).await.exits(0);
+
+    // An old replica returns, and calls on the empty ones before the restored one does.
+    let empty = ["replica-2", "replica-3"];
+    empty.iter().for_each(|name| cluster.wipe(name));
+    cluster.replicas().iter().for_each(|name| cluster.restart(name));
+    let has_heard_all = |status: &Status| !status.unavailable.iter().any(|why| why.detail.contains("has not heard"));
+    cluster.until_status("replica-1", "has heard the others", has_heard_all).await;
+    cluster.kill("replica-1").await;
+    cluster.wipe("replica-1");
+    fs::rename(restored, cluster.data("replica-1")).unwrap();
+
+    for name in empty {
+        cluster.kill(name).await;
+        cluster.wipe(name);
+        cluster.restart(name);
+        cluster.until_status(name, "is up", |_| true).await;
+        // Time for the other to call on it.
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    cluster.restart("replica-1");
+    cluster.until_serving("replica-3").await;
 }

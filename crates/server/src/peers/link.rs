@@ -61,6 +61,13 @@ struct Greeting {
     /// The cluster version, as far as the dialler has applied the log, and the newest that it supports.
     version: ClusterVersion,
     newest_version: ClusterVersion,
+    /// Release 0.2.0 does not send this, and ignores it.
+    #[serde(skip_serializing_if = "std::ops::Not::not", deserialize_with = "false_if_absent")]
+    is_lineage_borrowed: bool,
+}
+
+fn false_if_absent<'de, D: serde::Deserializer<'de>>(from: D) -> Result<bool, D::Error> {
+    Ok(bool::deserialize(from).unwrap_or_default())
 }
 
 pub(super) struct Link {
@@ -128,6 +135,7 @@ impl Link {
             purpose,
             version: group.version(),
             newest_version: ClusterVersion::NEWEST,
+            is_lineage_borrowed: group.is_lineage_borrowed(),
         })?;
         let refused = |why| io::Error::new(io::ErrorKind::InvalidInput, why);
         let version = link.receive::<Result<u32, String>>()?.map_err(refused)?;
@@ -145,7 +153,13 @@ impl Link {
         let mut link = Self::new(Pipe::answer(socket, group.trust.as_ref())?);
         let greeting = match negotiate(VERSIONS, link.receive()?) {
             Ok(version) => {
-                link.receive::<Greeting>()?.check(group, &link.pipe, on_outdated).map(|greeting| (version, greeting))
+                let greeting = link.receive::<Greeting>()?;
+                // Empty replicas would otherwise keep a lost cluster's lineage alive among themselves. This is no
+                // refusal, so the dialler tries again soon.
+                if greeting.is_lineage_borrowed && group.lineage().is_none() {
+                    return Err(io::Error::other("neither replica holds a log yet"));
+                }
+                greeting.check(group, &link.pipe, on_outdated).map(|greeting| (version, greeting))
             }
             Err(why) => Err(why),
         };

@@ -9,12 +9,21 @@ use crate::{Head, Image, State};
 const IDENTITY: Tag<ClusterIdentity> = Tag::new(ClusterVersion::SIXTH, 30);
 
 impl Head {
+    fn identity(&self) -> ClusterIdentity {
+        let of_secret = || Some(ClusterIdentity::of_secret(self.archive_format?.secret));
+        self.additions.get(&IDENTITY).or_else(of_secret).unwrap_or_default()
+    }
+
     fn set_identity(&mut self, identity: ClusterIdentity) {
         self.additions = std::mem::take(&mut self.additions).with(&IDENTITY, Some(identity));
     }
 }
 
 impl Image {
+    pub fn identity(&self) -> ClusterIdentity {
+        self.head.identity()
+    }
+
     /// Makes a backup, before it is restored, that of a cluster which nobody takes for the one that was backed up.
     #[must_use]
     pub fn for_drill(mut self, random: u64) -> Self {
@@ -26,8 +35,7 @@ impl Image {
 impl State {
     /// It has none before its first batch, which is before it takes any work.
     pub fn identity(&self) -> ClusterIdentity {
-        let of_secret = || Some(ClusterIdentity::of_secret(self.archive_format()?.secret));
-        self.head.additions.get(&IDENTITY).or_else(of_secret).unwrap_or_default()
+        self.head.identity()
     }
 
     /// A backup of format 4 has no secret, and the lost cluster may have drawn one since. Its callers would refuse

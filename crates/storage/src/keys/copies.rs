@@ -54,6 +54,15 @@ impl Marks {
         Base { extent: self.extent(), held_pages: Part::ALL.map(|part| self.pages_below(part, u64::MAX)) }
     }
 
+    /// Whether every page that it needs is in these spans. Each archive's must be in order.
+    pub fn is_covered_by(&self, spans: &[Span]) -> bool {
+        Part::ALL.into_iter().all(|part| {
+            let of_part = spans.iter().filter(|span| (span.set, span.part) == (self.set, part));
+            let mut held = of_part.flat_map(|span| span.pages.clone());
+            self.of(part).runs(0).flatten().all(|needed| held.any(|page| page == needed))
+        })
+    }
+
     fn pages_below(&self, part: Part, end: u64) -> u64 {
         self.of(part).runs(0).map(|run| run.end.min(end).saturating_sub(run.start)).sum()
     }

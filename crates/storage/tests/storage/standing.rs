@@ -8,7 +8,7 @@ use gavel_core::{
         HardState, Member,
         Standing::{Confirmed, Stale, Unvouched},
     },
-    state::RestorePlan,
+    state::{Image, RestorePlan},
 };
 use gavel_storage::{Recovered, Witness, WitnessFile, WitnessPlace, frame, log::Mark};
 
@@ -275,8 +275,7 @@ fn an_operators_trust_stands_in_for_a_missing_witness_but_overrules_no_evidence(
     }
 }
 
-#[test]
-fn a_restored_disk_is_not_trusted_until_it_has_opened_an_epoch_however_often_it_is_started() {
+fn restore_to(machine: &Machine, backup: Image) {
     let first = Member { id: ReplicaId(1), name: "a".into(), address: "a:1".into(), votes: true };
     let (now, horizon) = (UnixMillis(5000), UnixMillis(0));
     let plan = RestorePlan {
@@ -289,12 +288,41 @@ fn a_restored_disk_is_not_trusted_until_it_has_opened_an_epoch_however_often_it_
         epoch_above: None,
         is_time_checked: false,
     };
-    let (snapshot, _) = samples::snapshot(3).image.restore_from_backup(plan);
-    let mut machine = Machine::empty();
+    let (snapshot, _) = backup.restore_from_backup(plan);
     let directory = machine.lock().unwrap();
     directory.format_from(&snapshot, &directory.create_keys().unwrap()).unwrap();
-    drop(directory);
+}
 
+#[test]
+fn the_lost_clusters_witness_does_not_judge_a_restored_disk_but_its_own_does() {
+    let machine = Machine::used();
+    fs::remove_dir_all(machine.data()).unwrap();
+    restore_to(&machine, samples::snapshot(3).image);
+    let put_back = machine.back_up_log();
+    assert_eq!(machine.standing(), Unvouched);
+    machine.acknowledge(4..=4);
+    put_back();
+    assert_eq!(machine.standing(), Stale);
+}
+
+#[test]
+fn a_drill_leaves_a_live_replicas_witness_alone() {
+    let (live, drill, empty) = (Machine::used(), Machine::empty(), Machine::empty());
+    restore_to(&drill, samples::snapshot(3).image.for_drill(1));
+    for machine in [&drill, &empty] {
+        std::os::unix::fs::symlink(live.witness(), machine.witness()).unwrap();
+    }
+    assert!(drill.open().is_err());
+    let (directory, witness) = (live.lock().unwrap(), WitnessPlace { path: live.witness(), is_lasting: false });
+    let running = directory.open(&witness, LIMITS, false, UnixMillis(0)).unwrap();
+    assert!(empty.open().is_err());
+    assert_eq!(running.recovered.contents.hard.standing, Confirmed);
+}
+
+#[test]
+fn a_restored_disk_is_not_trusted_until_it_has_opened_an_epoch_however_often_it_is_started() {
+    let mut machine = Machine::empty();
+    restore_to(&machine, samples::snapshot(3).image);
     machine.trust_disk = true;
     assert_eq!([machine.standing(), machine.standing()], [Unvouched; 2]);
     machine.acknowledge(4..=4);

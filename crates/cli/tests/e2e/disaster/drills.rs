@@ -55,9 +55,9 @@ async fn a_drill_at_a_replicas_address_serves_only_those_who_were_given_no_other
     cluster.client_of("gateway-1").enqueue(job("through-a-running-gateway")).await.unwrap();
     cluster.kill("gateway-1").await;
     cluster.kill("replica-2").await;
+    cluster.until_status("replica-1", "has no majority", |status| status.unavailable.is_some()).await;
     cluster.restart("gateway-1");
     until("the new gateway has met it", async || gateway_has_said(&cluster, "not every address")).await;
-    until("the live cluster is down", async || cluster.cli("cluster status").await.code != Some(0)).await;
     for command in ["job submit --queue q".into(), format!("cluster backup {backup}")] {
         cluster.cli(&format!("{command} --retry-for 1s")).await.exits(6);
     }

@@ -103,7 +103,9 @@ proptest! {
         let path = tempfile::NamedTempFile::new().unwrap().into_temp_path();
         let mut witness = WitnessFile::open(&path, "replica-1").unwrap();
         witness.record(Mark::default()).unwrap();
-        let intact = fs::read(&path).unwrap();
+        let mut intact = fs::read(&path).unwrap();
+        // The mark does not depend on the seal that follows it.
+        intact.truncate(frame::length(intact.first_chunk().unwrap()).unwrap());
         edit(&path, |bytes| mutate(bytes, &mutations));
         let is_intact = fs::read(&path).unwrap().starts_with(&intact);
         prop_assert_eq!(within_memory(|| witness.recall()), is_intact.then(Mark::default));

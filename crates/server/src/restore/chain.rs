@@ -1,0 +1,156 @@
+//! Reads and checks backups, of which each may continue the one before.
+
+use std::{
+    fs::File,
+    io::BufReader,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, ensure};
+use gavel_core::{
+    Position, UnixMillis,
+    consensus::Member,
+    state::{Image, State},
+};
+use gavel_storage::{
+    Marks,
+    backup::{self, Backup, Destination, Label},
+};
+use serde::Serialize;
+
+/// What a backup holds, or what restoring one has made of it.
+#[derive(Serialize)]
+pub struct Contents {
+    pub cluster: String,
+    /// The time of its last entry.
+    pub time_ms: u64,
+    /// It holds all that was acknowledged before it was taken.
+    pub complete: bool,
+    /// It can be restored only after the earlier backups that it continues.
+    pub incremental: bool,
+    /// It is a drill's, and cannot take the live cluster's place.
+    pub drill: bool,
+    /// A clock other than the replicas' dates it. Otherwise nothing shows that its delayed jobs have not run.
+    pub has_second_clock: bool,
+    pub keys: u64,
+    pub open_transactions: usize,
+    pub open_jobs: usize,
+    pub shards: usize,
+    pub transactions_in_doubt: usize,
+    pub lost_jobs: u64,
+    /// Delayed jobs that wait for the cluster to be reopened, in memory or on the shelf.
+    pub held_jobs: usize,
+    /// Those of the open jobs that are on the shelf. A restore judges them only as they are read back.
+    pub shelved_jobs: usize,
+    #[serde(skip)]
+    pub(super) replicas: Vec<Member>,
+}
+
+impl Contents {
+    pub(super) fn of(Backup { header, label, snapshot, keys, .. }: Backup) -> Self {
+        let has_second_clock = second_clock(&label, &snapshot.image).is_some();
+        let state = State::restore(snapshot.image);
+        Self {
+            cluster: label.cluster,
+            time_ms: state.wall().0,
+            complete: label.is_complete,
+            incremental: header.is_some_and(|header| header.base.is_some()),
+            drill: state.identity().is_drill,
+            has_second_clock,
+            keys,
+            open_transactions: state.open_transactions(),
+            open_jobs: state.open_jobs(),
+            shards: state.shard_count(),
+            transactions_in_doubt: state.doubts().len(),
+            lost_jobs: 0,
+            held_jobs: state.jobs_held_by_restore(),
+            shelved_jobs: state.shelved_jobs(),
+            replicas: state.members().cloned().collect(),
+        }
+    }
+}
+
+/// The time of a backup's last entry, by the machine that took it or, failing that, by the cluster's clients.
+pub(super) fn second_clock(label: &Label, image: &Image) -> Option<UnixMillis> {
+    label.time_by_caller.or(image.time_by_clients())
+}
+
+fn read(path: &Path, into: Option<Destination>) -> anyhow::Result<Backup> {
+    let read = || backup::read(BufReader::new(File::open(path)?), into);
+    read().with_context(|| format!("cannot use the backup {}", path.display()))
+}
+
+/// A sound backup, which another is to continue.
+pub struct Base {
+    path: PathBuf,
+    marks: Marks,
+    position: Position,
+    is_drill: bool,
+}
+
+impl Base {
+    pub fn read(path: &Path) -> anyhow::Result<Self> {
+        Self::of(path, &read(path, None)?)
+    }
+
+    fn of(path: &Path, Backup { header, snapshot, .. }: &Backup) -> anyhow::Result<Self> {
+        let in_format4 =
+            || format!("{} is in format 4, which no backup can continue; take a whole one", path.display());
+        let marks = header.as_ref().with_context(in_format4)?.marks.clone();
+        let (position, is_drill) = (snapshot.image.position(), snapshot.image.identity().is_drill);
+        Ok(Self { path: path.into(), marks, position, is_drill })
+    }
+
+    /// What a replica must be told for a backup that continues this one.
+    pub fn request(&self) -> Vec<u8> {
+        postcard::to_stdvec(&self.marks.as_base()).expect("numbers always encode")
+    }
+
+    fn check_next(&self, path: &Path, Backup { header, snapshot, .. }: &Backup) -> anyhow::Result<()> {
+        let (next, earlier) = (path.display(), self.path.display());
+        ensure!(
+            header.as_ref().is_some_and(|header| header.base == Some(self.marks.extent())),
+            "{next} was not made with --since {earlier}; give every backup of one chain, oldest first"
+        );
+        ensure!(snapshot.image.identity().is_drill == self.is_drill, "only one of {earlier} and {next} is a drill's");
+        ensure!(
+            snapshot.image.position() >= self.position,
+            "{next} is older than {earlier}, and cannot continue it; give the oldest first, and take each from a \
+             replica that has caught up"
+        );
+        Ok(())
+    }
+}
+
+/// Reads a whole backup, and those that continue it, as if they were one.
+pub(super) fn read_chain(paths: &[PathBuf], into: Option<Destination>) -> anyhow::Result<Backup> {
+    let mut chain = read(&paths[0], into)?;
+    ensure!(
+        chain.header.as_ref().is_none_or(|header| header.base.is_none()),
+        "{} was made with --since; give the whole backup first, and then each that followed",
+        paths[0].display()
+    );
+    for (earlier, path) in paths.iter().zip(&paths[1..]) {
+        let (base, spans) = (Base::of(earlier, &chain)?, chain.spans);
+        chain = read(path, into)?;
+        base.check_next(path, &chain)?;
+        chain.spans.splice(..0, spans);
+    }
+    if let Some(header) = &mut chain.header {
+        ensure!(header.marks.is_covered_by(&chain.spans), "the last backup needs pages that none of these has");
+        header.base = None;
+    }
+    Ok(chain)
+}
+
+/// Reads all that a restore would, and rebuilds the state.
+pub fn verify_backup(paths: &[PathBuf]) -> anyhow::Result<Contents> {
+    read_chain(paths, None).map(Contents::of)
+}
+
+/// The same for one backup, of whose chain only the `base` is at hand.
+pub fn verify_increment(path: &Path, base: &Base) -> anyhow::Result<Contents> {
+    let backup = read(path, None)?;
+    base.check_next(path, &backup)?;
+    Ok(Contents::of(backup))
+}
