@@ -1,4 +1,5 @@
-//! What the state keeps only so that people can see it: who led when, and how work has ended. No rule reads it.
+//! What the state keeps only so that people can see it: who led when, and how work has ended.
+//! No rule reads it, but for the time at which the epoch opened, which `shards::nonce` uses.
 
 use gavel_types::{AbortCause, Decision, Epoch, Index, JobState, Name, Position, UnixMillis};
 use serde::{Deserialize, Serialize};

@@ -3,6 +3,7 @@
 mod backlog;
 mod forgetting;
 mod inventory;
+mod nonce;
 mod quarantine;
 mod removal;
 mod trouble;
@@ -385,11 +386,15 @@ impl State {
 
     fn rule_on_claim(&mut self, known: Option<ShardId>, open: &OpenShard) -> Result<Holder, Verdict> {
         let holder = known.map(|id| self.shards.holder(id)).filter(|holder| *holder != Holder::NOBODY);
-        let ruling = judge(holder, &open.claim)?;
+        let nonce = known.and_then(|id| self.nonce_for(id, open));
+        let ruling = judge(holder, &nonce.map_or_else(|| open.claim.clone(), |nonce| nonce.resolve(&open.claim)))?;
         let comparison = self.compare_disk(known, open, matches!(ruling, Ruling::Resume(_)));
         let has_lost_data = comparison == Comparison::Behind;
         if comparison == Comparison::Ahead || (has_lost_data && !open.accept_data_loss) {
             return Err(self.quarantine(known, open, comparison));
+        }
+        if let Some(nonce) = nonce {
+            nonce.check(&open.claim).map_err(Verdict::Dismissed)?;
         }
         if let Ruling::Resume(holder) = ruling {
             self.note_moved(holder);
@@ -473,6 +478,9 @@ impl State {
 
     /// Takes in what a report shows of its shard. Returns whether its votes and acknowledgements count.
     pub(super) fn hear_shard(&mut self, report: &ShardReportView) -> bool {
+        if self.awaits_nonce(report.shard) {
+            return false;
+        }
         let shard = &mut self.shards.rows[report.shard.0];
         // What a replaced process says may be true of a disk that its successor does not have.
         if shard.holder.session != report.session || shard.is_recovering() {

@@ -69,12 +69,59 @@ fn only_an_outdated_shard_claims_again_before_it_gets_a_new_epochs_work() {
     assert_eq!(log.state.check_grant(again), Ok(()));
 }
 
+/// A cluster at version 6 that has opened an epoch `after` so long, and has issued the shard its first number.
+fn gone_back_at_version_6(after: Duration) -> (Log, Grant) {
+    let mut log = Log::new();
+    log.raise_to(gavel_types::ClusterVersion::SIXTH);
+    let a = log.shard("a");
+    log.wait(after);
+    log.elect();
+    log.direct(Directive::Introduce("leader".into()));
+    log.begin("new", across(&["a"]));
+    (log, a)
+}
+
+/// Follows the refusals as an old library does, up to the intent of its next claim, whose serial is 4.
+fn ask_for_nonce(log: &mut Log, shard: Grant) -> Intent {
+    let resumed = log.run(open_shard(claim("a", 1, 2, Intent::Resume(shard.session)), 0));
+    assert_eq!(resumed, Verdict::Dismissed(Dismissal::Expired(shard.session)));
+    match log.run(open_shard(claim("a", 1, 3, Intent::StartIfFree), 0)) {
+        Verdict::Dismissed(Dismissal::Held(nonce)) => Intent::Replace(nonce),
+        other => panic!("{other:?}"),
+    }
+}
+
 /// An old library goes on with the deliveries in its queue after it has made a claim, and its votes say nothing of that.
 #[test]
+fn an_outdated_shard_that_takes_a_lost_delivery_after_it_has_claimed_is_quarantined() {
+    let (mut log, a) = gone_back_at_version_6(seconds(1));
+    let intent = ask_for_nonce(&mut log, a);
+    log.vote(a, 1, true);
+    assert_quarantined(log.run(open_shard(claim("a", 1, 4, intent), 1)), "the cluster has lost");
+    assert_eq!(log.transaction("new").decision, None, "a vote for other work must not commit");
+}
+
+#[test]
+fn a_sound_outdated_shard_keeps_its_session_but_not_by_another_historys_nonce() {
+    let (mut lost, a) = gone_back_at_version_6(seconds(1));
+    let stale = ask_for_nonce(&mut lost, a);
+    let (mut log, _) = gone_back_at_version_6(seconds(2));
+    let fresh = ask_for_nonce(&mut log, a);
+    assert!(matches!(log.run(open_shard(claim("a", 1, 4, stale), 0)), Verdict::Dismissed(Dismissal::Held(_))));
+
+    let again = granted(log.run(open_shard(claim("a", 1, 5, fresh), 0)));
+    assert_eq!(again.session, a.session);
+    log.vote(again, 1, true);
+    assert_eq!(log.transaction("new").decision, Some(Decision::Commit));
+}
+
+/// 0.1.0's PostgreSQL adapter works out of order, so its position leaves out what it has begun or done beyond a gap.
+#[test]
 #[should_panic(expected = "a vote for other work must not commit")]
-fn known_issue_an_outdated_shard_takes_a_lost_delivery_after_it_has_claimed() {
-    let (mut log, a) = gone_back();
-    log.run(open_shard(claim("a", 1, 2, Intent::Resume(a.session)), 0));
+fn known_issue_an_outdated_shard_holds_a_lost_delivery_beyond_its_position() {
+    let (mut log, a) = gone_back_at_version_6(seconds(1));
+    let intent = ask_for_nonce(&mut log, a);
+    log.run(open_shard(claim("a", 1, 4, intent), 0));
     log.vote(a, 1, true);
     assert_ne!(log.transaction("new").decision, Some(Decision::Commit), "a vote for other work must not commit");
 }
