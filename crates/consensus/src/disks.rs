@@ -78,6 +78,11 @@ impl Consensus {
         self.disk_of(id).stuck_for >= DISK_HUNG
     }
 
+    /// For how long this replica's own disk has finished no write, once that makes it count as down.
+    pub fn disk_hung_for(&self) -> Option<Duration> {
+        self.has_hung_disk(self.id).then_some(self.disk_of(self.id).stuck_for)
+    }
+
     /// The worst figure in the best majority that this replica can reach, if there is one.
     fn of_best_majority<T: Ord>(&self, figure: impl Fn(DiskReport) -> T) -> Option<T> {
         let usable = self.roster().voters().filter(|&id| self.is_present(id) && !self.is_lost(id));

@@ -242,3 +242,24 @@ async fn rot_in_log_that_the_snapshot_covers_costs_the_leader_only_that_log() {
     cluster.client_of("replica-1").get_job(MARK).await.unwrap();
     assert!(cluster.until_serving("replica-1").await.first_index > 1, "it was rebuilt from a snapshot");
 }
+
+#[tokio::test]
+async fn the_status_does_not_count_a_replica_whose_disk_hangs() {
+    let cluster = Cluster::start(THREE).await;
+    let (leader, followers) = cluster.roles().await;
+    cluster.kill(&followers[0]).await;
+    // Each thread's 50th write hangs. With -D, the replica is still this test's own child.
+    let mut strace = std::process::Command::new("strace");
+    strace.args(["-Df", "-o", "/dev/null", "-e", "trace=pwrite64", "-e", "inject=pwrite64:delay_enter=120s:when=50"]);
+    strace.args(&cluster.node(&followers[0]).argv);
+    let _hung = Process::start(strace, cluster.site.path("hung.log"));
+
+    let client = cluster.client_of(&leader);
+    until("the status says why it does not count", async || {
+        client.enqueue(JobSpec::new("default", "")).await.unwrap();
+        let said = cluster.cli("cluster status").await.stdout;
+        said.contains("2 of 3 replicas count") && said.contains("disk has finished no write for")
+    })
+    .await;
+    until("none is spare", async || cluster.metric(&leader, "gavel_spare_replicas").await == Some(0.0)).await;
+}

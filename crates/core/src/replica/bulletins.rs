@@ -29,6 +29,8 @@ pub struct Load {
     pub backlog_limit: usize,
     /// How much older its state is than the newest among the peers that it is in touch with, if there are any.
     pub lag: Option<Duration>,
+    /// For how long its disk has finished no write, once that makes it count as down.
+    pub disk_hung_for: Option<Duration>,
 }
 
 /// What the failure detector has measured of one peer.
@@ -81,6 +83,7 @@ impl Replica {
             unsaved_bytes: self.usage.unsaved_bytes,
             backlog_limit: self.settings.backlog_bytes,
             lag,
+            disk_hung_for: self.consensus.disk_hung_for(),
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use gavel_proto::{Condition, GatewayView, ReplicaView, Role};
+use gavel_proto::{Code, Condition, GatewayView, Problem, ReplicaView, Role};
 use prost::Message;
 
 use super::{Glance, Monitor};
@@ -43,9 +43,14 @@ pub(super) struct Heard {
 
 impl Bulletin {
     pub(super) fn new(Glance { status, load, attached, .. }: &Glance, monitor: &Monitor) -> Self {
+        let hung = load.disk_hung_for.map(|time| {
+            let detail = format!("this replica's disk has finished no write for {} s; mend or replace it", time.as_secs());
+            Problem::new(Code::Recovering, detail)
+        });
+        let unavailable = hung.or_else(|| status.unavailable.clone());
         let condition = match status.role() {
             Role::Recovering => Condition::Recovering,
-            _ if status.unavailable.is_some() => Condition::Refusing,
+            _ if unavailable.is_some() => Condition::Refusing,
             Role::Leader => Condition::Leader,
             Role::Candidate => Condition::Candidate,
             Role::Follower | Role::Unspecified => Condition::Follower,
@@ -56,7 +61,7 @@ impl Bulletin {
             address: Some(monitor.address.clone()),
             zone: monitor.zone.clone(),
             condition: condition.into(),
-            unavailable: status.unavailable.clone(),
+            unavailable,
             epoch: status.epoch,
             applied_index: status.applied_index,
             lag_ms: load.lag.map(|lag| lag.as_millis() as u64),
@@ -66,6 +71,7 @@ impl Bulletin {
             started_at_ms: Some(monitor.started_at_ms),
             disk_free_bytes: space.map(|space| space.free_bytes),
             disk_size_bytes: space.map(|space| space.size_bytes),
+            disk_hung_for_ms: load.disk_hung_for.map(|time| time.as_millis() as u64),
             shedding: METERS.shedding(),
             damaged_shelf_pages: METERS.damaged_shelf_pages.load(Relaxed),
             // The rest is for whoever reads it to say.

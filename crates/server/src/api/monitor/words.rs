@@ -8,6 +8,8 @@ use gavel_proto::{Condition, ReplicaView, limits::STUCK_AFTER_MS};
 const MOST_NAMED: usize = 4;
 /// A disk with less than one part in this many free is nearly full.
 const NEARLY_FULL: u64 = 10;
+/// A majority that needed a replica this far behind would stop writes while it caught up.
+const FAR_BEHIND_MS: u64 = 5000;
 
 pub(super) const CLOSED: &str = "The cluster has been restored from a backup, and refuses unknown keys until \
     `gavel cluster reopen`. See `gavel cluster doubts`.";
@@ -28,16 +30,25 @@ pub(super) fn list<T: AsRef<str>>(names: impl IntoIterator<Item = T>) -> String 
 pub(super) struct Quorum {
     pub(super) voters: usize,
     pub(super) in_touch: usize,
-    /// In touch, and sure of their disks.
+    /// Those that [`counts`] is true of.
     pub(super) counted: usize,
     pub(super) needed: usize,
+}
+
+/// Whether it could save a write now: it is in touch and near the others, and its disk is vouched for and working.
+fn counts(replica: &ReplicaView) -> bool {
+    match replica.condition() {
+        Condition::Silent | Condition::Recovering => false,
+        Condition::Refusing if replica.lag_ms >= Some(FAR_BEHIND_MS) => false,
+        _ => replica.disk_hung_for_ms.is_none(),
+    }
 }
 
 impl Quorum {
     pub(super) fn among(replicas: &[ReplicaView]) -> Self {
         let voters = replicas.iter().filter(|replica| replica.votes);
         let in_touch = voters.clone().filter(|replica| replica.condition() != Condition::Silent);
-        let counted = in_touch.clone().filter(|replica| replica.condition() != Condition::Recovering).count();
+        let counted = in_touch.clone().filter(|replica| counts(replica)).count();
         let voters = voters.count();
         Self { voters, in_touch: in_touch.count(), counted, needed: voters / 2 + 1 }
     }
@@ -62,9 +73,10 @@ pub(super) fn summary(own: &str, replicas: &[ReplicaView], takes_writes: bool) -
             names(Condition::Silent)
         )
     } else if counted < needed {
-        let why = that_are(Condition::Recovering).find_map(|it| Some((&it.name, &it.unavailable.as_ref()?.detail)));
+        let mut unfit = replicas.iter().filter(|it| it.votes && it.condition() != Condition::Silent && !counts(it));
+        let why = unfit.find_map(|it| Some((&it.name, &it.unavailable.as_ref()?.detail)));
         format!(
-            "{in_touch} of {voters} replicas are up, but only {counted} can vouch for a disk, and {needed} are needed. {}",
+            "{in_touch} of {voters} replicas are up, but only {counted} can vouch for a disk that is current and working, and {needed} are needed. {}",
             why.map_or_else(String::new, |(name, detail)| format!("{name} says: {detail}."))
         )
     } else {
@@ -216,9 +228,17 @@ mod tests {
         says(
             &[Refusing, Recovering, Silent],
             false,
-            "only 1 can vouch for a disk, and 2 are needed. b says: b's reason",
+            "only 1 can vouch for a disk that is current and working, and 2 are needed. b says: b's reason",
         );
         says(&[Refusing, Refusing, Silent], false, "which is enough, but none is serving");
+    }
+
+    #[test]
+    fn a_replica_that_is_far_behind_or_whose_disk_hangs_does_not_count() {
+        let refusing = ReplicaView { condition: Refusing.into(), lag_ms: Some(600), ..ReplicaView::default() };
+        let far_behind = ReplicaView { lag_ms: Some(60_000), ..refusing.clone() };
+        let hung = ReplicaView { disk_hung_for_ms: Some(3000), ..refusing.clone() };
+        assert_eq!([&refusing, &far_behind, &hung].map(counts), [true, false, false]);
     }
 
     #[test]
