@@ -50,5 +50,5 @@ At first these were unprotected once the cluster had passed their position, whic
 We took that for the end of it, wrongly: the state can know which numbers were never *sent*, if it makes them so. Going back always opens an epoch. So when an epoch first has work for such a shard, the state notes the last number,
 and challenges the shard, which old libraries understand. No sound disk can be beyond that number at the next claim. It costs those shards one more round of the log after each election, and the others nothing.
 
-*Left.* An old library still takes what is in its queue after it has claimed. If it had saved none of the lost history by then, nothing that it sends differs from a sound shard's.
+*Left.* An old library still takes what is in its queue after it has claimed. If it had saved none of the lost history by then, nothing that it sends differs from a sound shard's. [Cluster version 6 closes that.](../bugs/an-outdated-shard-claimed-before-its-queue-was-empty.md)
 A cluster that goes back while a shard also moves to a copy from the abandoned history, with exactly the reported position, is not noticed by receipts.

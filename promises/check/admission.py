@@ -47,7 +47,7 @@ def packets_were_short_at_the_limit(history: History, expect: Expect) -> None:
 
 def only_a_newcomer_is_turned_away(history: History, expect: Expect) -> None:
     for entry in history.events["entry"]:
-        expect(entry["code"] in ("ok", "too_large") and not entry["was_let_in"], "wrongly refused", entry)
+        expect(entry["code"] in ("ok", "overloaded") and not entry["was_let_in"], "wrongly refused", entry)
 
 
 def the_limit_is_kept_and_the_rest_hear_within_2_s(history: History, expect: Expect) -> None:
@@ -56,5 +56,5 @@ def the_limit_is_kept_and_the_rest_hear_within_2_s(history: History, expect: Exp
         room = MOST_EMBEDDED_STREAMS - len(entries(history, "ok"))
         expect(room >= 0, "let in beyond the limit", -room)
         expect(room <= OTHER_STREAMS_EACH * history.run["machines"], "refused with room for so many", room)
-    for entry in entries(history, "too_large"):
+    for entry in entries(history, "overloaded"):
         expect(entry["at"] - entry["began"] <= REFUSE_S, "refused late", entry)

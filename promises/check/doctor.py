@@ -439,7 +439,7 @@ def only_the_crowd_waits(h):
 
 @forges(admission.only_a_newcomer_is_turned_away)
 def a_stream_that_moves_is_refused(h):
-    return ([(entry, {"again": True, "code": "too_large", "was_let_in": True})] for entry in admission.entries(h, "ok"))
+    return ([(entry, {"again": True, "code": "overloaded", "was_let_in": True})] for entry in admission.entries(h, "ok"))
 
 
 @forges(admission.only_a_newcomer_is_turned_away)
@@ -449,7 +449,7 @@ def a_newcomer_is_refused_with_another_code(h):
 
 @forges(admission.the_limit_is_kept_and_the_rest_hear_within_2_s)
 def a_refusal_is_slow(h):
-    prompt = (entry for entry in admission.entries(h, "too_large") if entry["at"] - entry["began"] <= timing.REFUSE_S)
+    prompt = (entry for entry in admission.entries(h, "overloaded") if entry["at"] - entry["began"] <= timing.REFUSE_S)
     return ([(entry, {"at": entry["began"] + 2.1})] for entry in prompt)
 
 

@@ -30,8 +30,8 @@ async def sdks_meet_the_limit(cluster: Cluster, load: Load) -> None:
         began = time.time()
         answer = await client.ask({"do": "get_job", "key": known.key, "client": connection, "deadline_ms": 10_000})
         code, seconds = answer.get("code", "ok"), time.time() - began
-        found = "late" if code == "too_large" and seconds > REFUSE_S else code
-        site.trial("newcomers", f"the answer on {client.sdk}, after {seconds:.2f} s", found, "ok", "too_large")
+        found = "late" if code == "overloaded" and seconds > REFUSE_S else code
+        site.trial("newcomers", f"the answer on {client.sdk}, after {seconds:.2f} s", found, "ok", "overloaded")
         return code == "ok"
 
     places = [(clients[n % len(clients)], n + 1) for n in range(CROWD)]

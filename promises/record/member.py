@@ -166,10 +166,10 @@ class Member:
     def _on_refusal(self, endpoint, was_let_in, problem):
         """A newcomer stops for good once all have refused it, or one for all. One may let it in while another has no room."""
         code = problem["code"]
-        raced_its_welcome = code == "too_large" and self.is_let_in and not was_let_in
+        raced_its_welcome = code == "overloaded" and self.is_let_in and not was_let_in
         if self.meets_limit and self.running and not raced_its_welcome:
             self.refused_by.add(endpoint)
-            if self.is_let_in or code != "too_large":
+            if self.is_let_in or code != "overloaded":
                 self._note_entry(code)
             elif problem["holds_everywhere"] or len(self.refused_by) == len(self.round):
                 self._note_entry(code)

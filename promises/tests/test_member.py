@@ -15,9 +15,9 @@ def recorded(code, dialled_after_its_welcome):
 
 
 class RefusalsOfAStreamThatIsIn(unittest.TestCase):
-    def test_only_too_large_may_race_the_first_welcome(self):
-        self.assertEqual(recorded("too_large", False), [])
+    def test_only_overloaded_may_race_the_first_welcome(self):
+        self.assertEqual(recorded("overloaded", False), [])
         self.assertEqual(recorded("invalid", False), ["invalid"])
 
     def test_a_later_dial_has_no_excuse(self):
-        self.assertEqual(recorded("too_large", True), ["too_large"])
+        self.assertEqual(recorded("overloaded", True), ["overloaded"])

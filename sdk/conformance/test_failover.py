@@ -13,11 +13,8 @@ def test_every_order_takes_effect_once(sdk: Sdk, cluster: Cluster, control: gave
     client, shard = sdk.client(cluster.endpoints), sdk.shard(endpoints=cluster.endpoints)
     workers = [sdk.worker(worker, cluster.endpoints) for worker in ("steady", "sleepy")]
 
-    def counter() -> list[int] | None:
-        try:
-            return list(control.transact(gavel.Part(name, {}), wait="applied").votes[0].json())
-        except gavel.Invalid:
-            return None
+    def counter() -> list[int]:
+        return list(control.transact(gavel.Part(name, {}), wait="applied").votes[0].json())
 
     until("the shard has joined", counter)
     ship = {"do": "finish", "text": "shipped", "parts": [{"shard": "shard-1", "payload": {"item": name, "add": 1}}]}

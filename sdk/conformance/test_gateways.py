@@ -27,10 +27,7 @@ def proxy(gateways: Gateways) -> Iterator[Proxy]:
 
 
 def add_one(control: gavel.Client, shard: str) -> bool:
-    try:
-        return control.transact(gavel.Part(shard, {"add": 1})).committed
-    except gavel.Invalid:
-        return False  # It has not joined yet.
+    return control.transact(gavel.Part(shard, {"add": 1})).committed
 
 
 def streams_with_claims(proxy: Proxy) -> list[Stream]:

@@ -159,3 +159,11 @@ def test_a_batch_far_larger_than_the_budget_keeps_to_it(sdk: Sdk, proxy: Proxy, 
         # A try that is in flight at its deadline has an unknown outcome.
         assert fates - {"outcome_unknown"} == {"overloaded"}
         assert BUDGET <= refuser.count() - len(calls) <= BUDGET + REFILL_PER_SECOND * (time.monotonic() - began)
+
+
+def test_a_transaction_waits_for_a_shard_that_has_yet_to_join(sdk: Sdk, proxy: Proxy, name: str) -> None:
+    client = sdk.client()
+    call = client.send("transact", parts=[{"shard": name, "payload": {"add": 1}}])
+    until("it has been refused", lambda: proxy.received("problem"))
+    sdk.shard()
+    assert client.answer(call).get("state") == "committed"

@@ -13,13 +13,7 @@ def seen(agent: Agent, step: str, key: str) -> str:
 
 
 def joined(shard: Agent, control: gavel.Client, name: str) -> Agent:
-    def takes_work() -> bool:
-        try:
-            return control.transact(gavel.Part(name, {}), wait="applied").committed
-        except gavel.Invalid:
-            return False
-
-    until("the shard has joined", takes_work)
+    assert control.transact(gavel.Part(name, {}), wait="applied").committed
     return shard
 
 

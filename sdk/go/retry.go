@@ -82,7 +82,7 @@ func finish[T any](ctx context.Context, c *call, answerIn reader[T]) (*T, *Error
 		}
 		// Or calls for one full queue, or one dead shard, would hold up the rest of their batch.
 		c.leavePlaces()
-		if !problem.IsRetryable() || !backOff(ctx, problem, &backoff) {
+		if !problem.IsRetryable() || problem.HoldsEverywhere || !backOff(ctx, problem, &backoff) {
 			return nil, failure(ctx, c.key, problem, inDoubt && !holdsForEveryCopy(problem, c.isRead))
 		}
 	}

@@ -45,7 +45,7 @@ impl Gateway {
                       and connect to that instead";
         // A standalone gateway may be among the caller's endpoints.
         let holds_everywhere = self.home_link().is_some_and(|link| link.directory.gateways.is_empty());
-        Problem { holds_everywhere, ..Problem::new(Code::TooLarge, detail) }
+        Problem { holds_everywhere, ..Problem::new(Code::Overloaded, detail) }
     }
 
     pub(crate) fn refuse_stream(&mut self, stream: StreamId, id: u64, why: Problem) {

@@ -250,8 +250,8 @@ fn a_newcomer_waits_until_the_replica_knows_whether_there_is_room() {
     assert!(matches!(fixture.read(first)[..], [reply::Body::Welcome(_)]));
     assert_eq!(fixture.read(second), []);
     allow(&mut fixture, 0);
-    let is_final = |why: &Problem| why.code() == Code::TooLarge && why.holds_everywhere;
-    assert!(matches!(&fixture.read(second)[..], [reply::Body::Problem(why)] if is_final(why)));
+    let is_full = |why: &Problem| why.code() == Code::Overloaded && why.holds_everywhere;
+    assert!(matches!(&fixture.read(second)[..], [reply::Body::Problem(why)] if is_full(why)));
 }
 
 /// Five replicas with names, of which the last leads.

@@ -26,12 +26,12 @@ _http = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 class Cluster:
     """Three replicas, and the stock shards shard-0 and shard-1."""
 
-    def __init__(self, program: Path, directory: Path, *flags: str) -> None:
+    def __init__(self, program: Path, directory: Path, *flags: str, server_flags: str = "") -> None:
         self._program = program
         self._log = (directory / "dev.log").open("w")
         self._processes: list[subprocess.Popen[bytes]] = []
         self._claim, port = claim_ports()
-        options = f"--port {port} --replicas 3 --shards 2 --workers 0 -- --worker-lease {LEASE:.0f}s"
+        options = f"--port {port} --replicas 3 --shards 2 --workers 0 -- --worker-lease {LEASE:.0f}s {server_flags}"
         dev = self.start([str(program), "dev", "--dir", str(directory / "dev"), *flags, *options.split()])
         log = Path(self._log.name)
         until("gavel dev is up", lambda: "Ctrl-C" in log.read_text() or dev.poll() is not None)

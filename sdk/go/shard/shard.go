@@ -108,7 +108,10 @@ func (s *Server) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("gavel: opening shard %s: %w", s.Name, err)
 	}
-	l, err := link.ForParticipant(link.Options(s.Options))
+	options := link.Options(s.Options)
+	// A shard that has joined before is no newcomer, and transactions may be waiting for it.
+	options.SkipStreamLimit = options.SkipStreamLimit || ledger.head.Fence.Cluster != ""
+	l, err := link.ForParticipant(options)
 	if err != nil {
 		return err
 	}

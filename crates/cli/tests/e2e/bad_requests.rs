@@ -24,7 +24,6 @@ async fn malformed_transactions_are_refused() {
         (json!({"parts": []}), "part"),
         (json!({"parts": 7}), "7"),
         (json!({"parts": [{"payload": 1}]}), "shard"),
-        (json!({"parts": [{"shard": "shard-9", "payload": 1}]}), "shard-9"),
         (json!({"parts": [part], "jbos": []}), "jbos"),
         (json!({"parts": [part], "jobs": [twin, twin]}), "twin"),
         (json!({"parts": [part], "jobs": [{"queue": "", "payload": 1}]}), "queue"),
@@ -32,6 +31,8 @@ async fn malformed_transactions_are_refused() {
     for (body, fault) in cases {
         http.put("/v1/transactions/k", body).await.is_problem(400, "invalid", &[fault]);
     }
+    let early = json!({"parts": [{"shard": "shard-9", "payload": 1}]});
+    http.put("/v1/transactions/k", early).await.is_problem(503, "shard_unavailable", &["shard-9", "has not joined"]);
     for not_json in ["", "{", "[1,", "\0", &"[".repeat(100_000)] {
         http.put("/v1/transactions/k", not_json).await.is_problem(400, "invalid", &[]);
     }

@@ -27,7 +27,7 @@ async fn each_outcome_of_a_transaction_has_its_exit_code() {
     cluster.cli("txn get too-much --wait decided").await.exits(3);
     cluster.cli("txn get unknown").await.complains(4, &["not_found"]);
     cluster.cli(&submit("t", 1)).await.complains(5, &["key_reused"]);
-    cluster.cli("txn submit --part nowhere=1").await.complains(2, &["invalid", "nowhere"]);
+    cluster.cli("txn submit --part nowhere=1").await.complains(6, &["shard_unavailable", "nowhere"]);
 
     cluster.signal("shard-0", SIGSTOP);
     cluster.cli(&format!("{} --wait saved", submit("slow", 1))).await.exits(0);

@@ -32,7 +32,7 @@ impl Cluster {
         status.await.name
     }
 
-    async fn metric(&self, node: &str, series: &str) -> Option<f64> {
+    pub async fn metric(&self, node: &str, series: &str) -> Option<f64> {
         let page = self.http(node).get("/metrics").await.text;
         page.lines().find_map(|line| line.strip_prefix(series)?.strip_prefix(' ')?.parse().ok())
     }
@@ -375,7 +375,7 @@ async fn replicas_together_refuse_a_crowd_but_never_a_stream_that_moves() {
         client.connection().ready().await.unwrap();
     }
     let is_refused = async || match cluster.client_of("replica-3").enqueue(JobSpec::new("default", "")).await {
-        Err(why) => why.code() == Code::TooLarge && why.to_string().contains("gavel gateway"),
+        Err(why) => why.code() == Code::Overloaded && why.to_string().contains("gavel gateway"),
         Ok(_) => false,
     };
     until("a newcomer is refused", is_refused).await;
@@ -383,8 +383,13 @@ async fn replicas_together_refuse_a_crowd_but_never_a_stream_that_moves() {
 
     let name = cluster.until_serving("replica-3").await.cluster;
     let named = Options { cluster: Some(name), fixed_endpoints: true, ..Options::new([cluster.site.address(2)]) };
-    let refusal = Connection::with_options(named.clone()).unwrap().ready().await.unwrap_err();
-    assert_eq!((refusal.code(), refusal.holds_everywhere), (Code::TooLarge, false), "the gateway would take it");
+    let with_another = Options { endpoints: vec![cluster.site.address(2), "127.0.0.1:1".into()], ..named.clone() };
+    let client = gavel_sdk::Client::new(Connection::with_options(with_another).unwrap());
+    let refusal = until_some("the replica has answered", async || {
+        let refusal = client.clone().retry_for(Duration::from_millis(100)).enqueue(job("j")).await.unwrap_err();
+        refusal.to_string().contains("gavel gateway").then_some(refusal)
+    });
+    assert_eq!(refusal.await.code(), Code::NoQuorum, "the other address may be the gateway's, which would take it");
     // Its Hello is that of a stream which has been welcomed before.
     Connection::with_options(Options { skip_stream_limit: true, ..named }).unwrap().ready().await.unwrap();
 

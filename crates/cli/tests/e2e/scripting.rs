@@ -75,7 +75,9 @@ async fn a_fault_of_the_workers_machine_does_not_fail_a_job_for_good() {
     let cluster = Cluster::start(SMALL).await;
     let script = format!("[ $GAVEL_ATTEMPT = 1 ] && fault=$(cat); $GAVEL txn submit $fault {COMPLETES}");
     let _worker = worker(&cluster, &script);
-    for fault in ["--ca-file missing --retry-for 0s", "--part shard-0=@missing", "--endpoints nowhere"] {
+    for fault in
+        ["--ca-file missing --retry-for 0s", "--part shard-0=@missing", "--endpoints nowhere", "--cluster another"]
+    {
         let spec = JobSpec { backoff_ms: Some(1), ..JobSpec::new("default", fault) };
         let job = cluster.client().submit_job(spec, JobWait::Finished).await.unwrap();
         assert_eq!((job.state(), job.attempts), (JobState::Succeeded, 2), "{fault}: {}", job.error);

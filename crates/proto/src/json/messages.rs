@@ -168,7 +168,7 @@ object!(GatewayView, |gateway| {
 
 object!(ReplicaView, |replica| {
     name, address, votes, condition_for_ms, unavailable, epoch, applied_index, lag_ms, streams, version, started_at_ms,
-    disk_free_bytes, disk_size_bytes, shedding, damaged_shelf_pages, zone, newest_cluster_version,
+    disk_free_bytes, disk_size_bytes, disk_hung_for_ms, shedding, damaged_shelf_pages, zone, newest_cluster_version,
     condition: replica.condition().name(),
 });
 

@@ -413,7 +413,7 @@ impl<T> Batch<T> {
         }
         let readiness = self.readiness.get_or_insert_with(|| {
             let connection = self.client.connection.clone();
-            Box::pin(async move { connection.ready().await })
+            Box::pin(async move { connection.ready_for_calls().await })
         });
         readiness.as_mut().poll(cx)
     }

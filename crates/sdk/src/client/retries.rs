@@ -61,7 +61,7 @@ impl Retries {
             // That was a long and healthy wait, so the trouble has only now begun.
             self.give_up_at = after(now, client.retry_for).min(self.deadline);
         }
-        if !problem.code().is_retryable() || now >= self.give_up_at {
+        if !problem.code().is_retryable() || problem.holds_everywhere || now >= self.give_up_at {
             return Next::Fail;
         }
 

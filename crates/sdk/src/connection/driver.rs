@@ -3,7 +3,7 @@
 use std::{
     future::poll_fn,
     pin::Pin,
-    sync::{Arc, LazyLock},
+    sync::{Arc, LazyLock, atomic::Ordering::Relaxed},
     task::Poll,
     time::Duration,
 };
@@ -50,6 +50,7 @@ impl Driver {
         let planner = Planner::new(given, !options.fixed_endpoints, options.keepalive_timeout, fastrand::u64(..))
             .sharing(DIALS.clone());
         let multiplexer = Arc::new(Multiplexer::new(&planner));
+        multiplexer.skips_stream_limit.store(options.skip_stream_limit, Relaxed);
         Ok(Self {
             options,
             multiplexer,
@@ -113,6 +114,7 @@ impl Driver {
         for body in frame.items.iter().filter(|reply| reply.id == 0).flat_map(|reply| &reply.body) {
             if let reply::Body::Welcome(welcome) = body {
                 self.multiplexer.cluster.get_or_init(|| welcome.cluster.clone());
+                self.multiplexer.skips_stream_limit.store(true, Relaxed);
                 if welcome.identity != 0 {
                     self.multiplexer.identity.get_or_init(|| (welcome.identity, welcome.is_drill));
                 }
@@ -165,7 +167,7 @@ impl Driver {
                         .or(self.multiplexer.cluster.get())
                         .cloned()
                         .unwrap_or_default(),
-                    is_newcomer: Some(self.multiplexer.cluster.get().is_none() && !self.options.skip_stream_limit),
+                    is_newcomer: Some(!self.multiplexer.skips_stream_limit.load(Relaxed)),
                     identity: self.multiplexer.identity.get().map_or(0, |&(identity, _)| identity),
                     allows_drill: self.multiplexer.cluster.get().is_none() && self.planner.was_given_only_drills(),
                     leader_only: self.options.leader_only,

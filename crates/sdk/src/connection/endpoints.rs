@@ -106,7 +106,7 @@ impl Endpoints {
         let Some(known) = self.known.iter_mut().find(|known| known.address == address) else { return };
         known.has_failed = failure.is_some();
         known.is_drill = failure.map_or(known.is_drill, |problem| problem.code() == Code::Conflict);
-        known.refusal = failure.filter(|problem| !problem.code().is_retryable()).cloned();
+        known.refusal = failure.filter(|why| why.code() == Code::Overloaded || !why.code().is_retryable()).cloned();
     }
 
     /// Once a gateway has taken the stream, the others may have changed their minds too, as with a new token.
@@ -119,9 +119,9 @@ impl Endpoints {
         self.known.iter().flat_map(|known| &known.refusal)
     }
 
-    /// Why to stop trying: every gateway has refused for good or would, or most have refused the token.
+    /// Why calls fail at once: every gateway has refused or would, or most have refused the token.
     /// A learned address that gives no answer may only be out of reach from here, and is not counted.
-    pub(super) fn final_refusal(&self) -> Option<Problem> {
+    pub(super) fn general_refusal(&self) -> Option<Problem> {
         let is_counted = |known: &&Known| known.is_given || !known.has_failed || known.refusal.is_some();
         let counted = self.known.iter().filter(is_counted).count();
         let refusals: Vec<_> = self.refusals().collect();
@@ -130,6 +130,9 @@ impl Endpoints {
             return Some(Problem::clone(of_token[0]));
         }
         let is_unanimous = refusals.len() == counted;
-        refusals.into_iter().find(|problem| is_unanimous || problem.holds_everywhere).cloned()
+        let general = refusals.into_iter().filter(|problem| is_unanimous || problem.holds_everywhere);
+        // One that is only full may have room later.
+        let mildest = general.min_by_key(|problem| !problem.code().is_retryable())?;
+        Some(Problem { holds_everywhere: true, ..mildest.clone() })
     }
 }

@@ -16,7 +16,10 @@ mod stream;
 mod tls;
 mod unanswered;
 
-use std::{fmt, sync::Arc};
+use std::{
+    fmt,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use gavel_proto::{Problem, request};
 use tokio_util::task::AbortOnDropHandle;
@@ -89,9 +92,18 @@ impl Connection {
 
     /// Waits until a gateway has welcomed it. Fails only if every endpoint refuses it for good, or most refuse its token.
     pub async fn ready(&self) -> Result<(), Problem> {
+        self.wait_while(|why| why.code().is_retryable()).await
+    }
+
+    /// Like [`Connection::ready`], but it also fails while every gateway is full, which a caller is told promptly.
+    pub(crate) async fn ready_for_calls(&self) -> Result<(), Problem> {
+        self.wait_while(|why| why.code().is_retryable() && !why.holds_everywhere).await
+    }
+
+    async fn wait_while(&self, may_pass: impl Fn(&Problem) -> bool) -> Result<(), Problem> {
         let mut service = self.multiplexer.service.subscribe();
         self.multiplexer.changed.notify_one();
-        let settled = service.wait_for(|service| !service.as_ref().is_err_and(|why| why.code().is_retryable()));
+        let settled = service.wait_for(|service| !service.as_ref().is_err_and(&may_pass));
         settled.await.expect("the multiplexer outlives its handles").clone().map(drop)
     }
 
@@ -113,6 +125,12 @@ impl Connection {
     /// Stops waiting for the latest try of a call, which may yet take effect.
     pub(crate) fn abandon(&self, request: &CallRequest) {
         self.multiplexer.abandon_call(request);
+    }
+
+    /// Registers a shard. One that `has_joined` before is no newcomer, and transactions may be waiting for it.
+    pub(crate) fn shard_line(&self, has_joined: bool) -> Line {
+        self.multiplexer.skips_stream_limit.fetch_or(has_joined, Relaxed);
+        self.line()
     }
 
     /// Registers a shard or a worker.

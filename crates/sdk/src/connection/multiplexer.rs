@@ -2,7 +2,7 @@
 
 use std::{
     ops::Range,
-    sync::{Arc, Mutex, MutexGuard, OnceLock},
+    sync::{Arc, Mutex, MutexGuard, OnceLock, atomic::AtomicBool},
 };
 
 use foldhash::HashMap;
@@ -31,6 +31,7 @@ pub(super) struct Multiplexer {
     pub(super) cluster: OnceLock<String>,
     /// The first identity that a `Welcome` stated, and whether it is a drill's.
     pub(super) identity: OnceLock<(u64, bool)>,
+    pub(super) skips_stream_limit: AtomicBool,
     /// Wakes the driver, because the need has grown or the stream has been given up.
     pub(super) changed: Notify,
 }
@@ -94,6 +95,7 @@ impl Multiplexer {
             service,
             endpoints,
             cluster: OnceLock::new(),
+            skips_stream_limit: false.into(),
             identity: OnceLock::new(),
             changed: Notify::new(),
         }

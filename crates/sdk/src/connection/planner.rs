@@ -383,7 +383,7 @@ impl Planner {
     pub fn problem(&self) -> Option<Problem> {
         match &self.stream {
             Some(stream) => stream.unavailable.clone(),
-            None => self.endpoints.final_refusal().or_else(|| Some(Problem::new(Code::NoQuorum, &self.last_failure))),
+            None => self.endpoints.general_refusal().or_else(|| Some(Problem::new(Code::NoQuorum, &self.last_failure))),
         }
     }
 

@@ -40,7 +40,7 @@ impl Feed {
         let claimant = Claimant::new(name, unique_number());
         Self {
             name: name.into(),
-            line: connection.line(),
+            line: connection.shard_line(fence.cluster().is_some()),
             claimant,
             fence,
             is_open: false,

@@ -32,7 +32,8 @@ pub struct Session {
 
 impl Session {
     pub fn new<S, B>(connection: &Connection, ledger: &Ledger<S, B>) -> Self {
-        Self { line: connection.line(), clerk: Clerk::new(ledger.name(), unique_number()) }
+        let line = connection.shard_line(ledger.cluster().is_some());
+        Self { line, clerk: Clerk::new(ledger.name(), unique_number()) }
     }
 
     /// The id that this session's replies carry, as a [`Tap`](crate::Tap) sees them.

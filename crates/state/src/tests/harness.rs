@@ -120,6 +120,10 @@ impl Log {
         self.entry(vec![directive], &[]);
     }
 
+    pub(super) fn raise_to(&mut self, version: gavel_types::ClusterVersion) {
+        self.apply(self.state.epoch(), Upgrade(version).encode().into());
+    }
+
     pub(super) fn change_roster(&mut self, roster: &Roster) {
         self.apply(self.state.epoch(), roster.encode().into());
     }

@@ -113,20 +113,17 @@ impl State {
 
     fn find_shards(&self, body: &TransactionBody, found: &mut PartShards) -> Result<(), Refusal> {
         for part in body.parts.iter() {
-            let (code, trouble) = match self.shards.named(part.shard) {
+            let trouble = match self.shards.named(part.shard) {
                 Some(shard) if !self.shards.owes_inventory(shard) => {
                     found.push(shard);
                     continue;
                 }
-                Some(_) => (Code::ShardUnavailable, "has not said what it holds since the restore; start it"),
-                // The job's work is done. `invalid` would fail it for good, although the shard may be about to join.
-                None if self.completes_attempt(&body.terms) => {
-                    (Code::ShardUnavailable, "has not joined; check its name, or start it")
-                }
-                None => (Code::Invalid, "has never joined; check its name, or start it"),
+                Some(_) => "has not said what it holds since the restore; start it",
+                // Not `invalid`, which is final: the shard may be about to join.
+                None => "has not joined; check its name, or start it",
             };
             self.check_not_removed(part.shard.as_str())?;
-            return Err(Refusal::new(code, format!("shard {:?} {trouble}", part.shard)));
+            return Err(Refusal::new(Code::ShardUnavailable, format!("shard {:?} {trouble}", part.shard)));
         }
         Ok(())
     }

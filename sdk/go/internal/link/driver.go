@@ -1,7 +1,6 @@
 package link
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -18,11 +17,9 @@ const finishCallsWithin = time.Second
 type driver struct {
 	*Link
 	planner
-	creds     credentials
 	current   *stream
 	dialled   map[*attempt]*stream
 	greetings chan greeting
-	identity  uint64 // the first that a Welcome stated
 }
 
 // A greeting is an attempt's first frame, or nil if its stream has ended without one.
@@ -78,7 +75,7 @@ func (d *driver) perform(ctx context.Context, action action, a *attempt) {
 		hello := &pb.Hello{ProtocolVersion: pb.Version, Cluster: d.options.Cluster, Zone: d.options.Zone}
 		hello.SharesSearch, hello.WantsPieces = d.endpoints.mayHaveSeveral(), d.hasMetSilence
 		hello.IsNewcomer = new(!d.options.SkipStreamLimit)
-		hello.Identity, hello.AllowsDrill = d.identity, d.lineage.Load() == 0 && d.endpoints.areAllDrills()
+		hello.Identity, hello.AllowsDrill = d.identity.Load(), d.lineage.Load() == 0 && d.endpoints.areAllDrills()
 		d.dialled[a] = dial(ctx, a.target.address, d.creds, hello)
 		go awaitGreeting(a, d.dialled[a], d.greetings)
 	case doCancelAttempt:
@@ -148,7 +145,7 @@ func (d *driver) takeFrame(ctx context.Context, frame *pb.Replies) {
 		if welcome := reply.GetWelcome(); welcome != nil {
 			d.options.Cluster, d.options.SkipStreamLimit = welcome.Cluster, true
 			d.lineage.Store(welcome.Lineage)
-			d.identity = cmp.Or(d.identity, welcome.Identity)
+			d.identity.CompareAndSwap(0, welcome.Identity)
 		}
 	}
 	d.publish(d.current, d.problem())

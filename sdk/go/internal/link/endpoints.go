@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"gavel.example/gavel.git/sdk/go/internal/pb"
 )
 
@@ -121,7 +123,7 @@ func (tried *endpoint) note(failure *pb.Problem) {
 	tried.refusal = nil
 	if failure == nil {
 		tried.failures = 0
-	} else if !failure.IsRetryable() {
+	} else if !failure.IsRetryable() || failure.Code == pb.Code_CODE_OVERLOADED {
 		tried.refusal = failure
 	}
 }
@@ -143,9 +145,9 @@ func (e *endpoints) anyRefusal() *pb.Problem {
 	return nil
 }
 
-// finalRefusal is why to stop trying, if every gateway has refused for good or would, or most have refused the token.
+// generalRefusal is why calls fail at once, if every gateway has refused or would, or most have refused the token.
 // A learned address that gives no answer may only be out of reach from here, and is not counted.
-func (e *endpoints) finalRefusal() *pb.Problem {
+func (e *endpoints) generalRefusal() *pb.Problem {
 	var refusals, ofToken []*pb.Problem
 	others := 0
 	for _, known := range e.known {
@@ -164,6 +166,12 @@ func (e *endpoints) finalRefusal() *pb.Problem {
 	if 2*len(ofToken) > len(refusals)+others {
 		return ofToken[0]
 	} else if others == 0 {
+		// One that is only full may have room later.
+		if place := slices.IndexFunc(refusals, (*pb.Problem).IsRetryable); place >= 0 {
+			full := proto.CloneOf(refusals[place])
+			full.HoldsEverywhere = true
+			return full
+		}
 		return refusals[0]
 	}
 	return nil

@@ -21,13 +21,14 @@ const (
 
 // A Link carries the calls of a client, or the messages of one shard or worker.
 type Link struct {
-	creds   credentials
-	events  chan *pb.Reply
-	wanted  chan struct{} // tells the driver that somebody has begun to wait
-	cancel  context.CancelFunc
-	running sync.WaitGroup
-	onward  atomic.Pointer[Options]
-	lineage atomic.Uint64 // that of the latest Welcome
+	creds    credentials
+	events   chan *pb.Reply
+	wanted   chan struct{} // tells the driver that somebody has begun to wait
+	cancel   context.CancelFunc
+	running  sync.WaitGroup
+	onward   atomic.Pointer[Options]
+	lineage  atomic.Uint64 // that of the latest Welcome
+	identity atomic.Uint64 // the first that a Welcome stated
 
 	mu      sync.Mutex
 	stream  *stream
@@ -61,7 +62,7 @@ func open(options Options, events chan *pb.Reply) (*Link, error) {
 	if err != nil {
 		return nil, err
 	}
-	return start(options, creds, events), nil
+	return start(options, creds, 0, events), nil
 }
 
 // NewClient makes a *gavel.Client of a link. Package gavel sets it, so that its own API need not name a Link.
@@ -69,9 +70,9 @@ var NewClient func(*Link) any
 
 // ForOwnCalls starts a link for a participant's calls. It has what this one has learned, and shares its credentials,
 // whose last good contents stand while their files are being replaced.
-func (l *Link) ForOwnCalls() *Link { return start(*l.onward.Load(), l.creds, nil) }
+func (l *Link) ForOwnCalls() *Link { return start(*l.onward.Load(), l.creds, l.identity.Load(), nil) }
 
-func start(options Options, creds credentials, events chan *pb.Reply) *Link {
+func start(options Options, creds credentials, identity uint64, events chan *pb.Reply) *Link {
 	ctx, cancel := context.WithCancel(context.Background())
 	l := &Link{
 		creds:   creds,
@@ -85,9 +86,10 @@ func start(options Options, creds credentials, events chan *pb.Reply) *Link {
 		calls:   map[callID]chan *pb.Reply{},
 	}
 	l.onward.Store(&options)
+	l.identity.Store(identity)
 	known := newEndpoints(options.Endpoints, !options.FixedEndpoints)
 	plan := planner{endpoints: known, options: options, stream: closed, lastFailure: l.trouble.Detail}
-	d := driver{Link: l, planner: plan, creds: creds, current: noStream, dialled: map[*attempt]*stream{}, greetings: make(chan greeting)}
+	d := driver{Link: l, planner: plan, current: noStream, dialled: map[*attempt]*stream{}, greetings: make(chan greeting)}
 	l.running.Go(func() { d.run(ctx) })
 	return l
 }

@@ -316,7 +316,7 @@ func (p *planner) problem() *pb.Problem {
 	if p.stream.isOpen {
 		return p.stream.unavailable
 	}
-	return cmp.Or(p.endpoints.finalRefusal(), &pb.Problem{Code: pb.Code_CODE_NO_QUORUM, Detail: p.lastFailure})
+	return cmp.Or(p.endpoints.generalRefusal(), &pb.Problem{Code: pb.Code_CODE_NO_QUORUM, Detail: p.lastFailure})
 }
 
 // doubled is first doubled so many times, but not beyond most, unless it began there.

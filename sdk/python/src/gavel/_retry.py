@@ -39,7 +39,7 @@ class Retries:
             # The first time that a stream is lost, the wait for the next one is backoff enough.
             self._has_free_retry = False
             return 0
-        return self._pause(error) if _wire.is_retryable(error) else None
+        return self._pause(error) if _wire.is_retryable(error) and not error._holds_everywhere else None
 
     def after_backoff(self, error: Error) -> float | None:
         self._backoff = min(2 * self._backoff, _LONGEST_BACKOFF)

@@ -44,7 +44,8 @@ pub(super) struct Heard {
 impl Bulletin {
     pub(super) fn new(Glance { status, load, attached, .. }: &Glance, monitor: &Monitor) -> Self {
         let hung = load.disk_hung_for.map(|time| {
-            let detail = format!("this replica's disk has finished no write for {} s; mend or replace it", time.as_secs());
+            let detail =
+                format!("this replica's disk has finished no write for {} s; mend or replace it", time.as_secs());
             Problem::new(Code::Recovering, detail)
         });
         let unavailable = hung.or_else(|| status.unavailable.clone());

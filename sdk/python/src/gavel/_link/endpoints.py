@@ -1,5 +1,6 @@
 """The gateways that a link knows of, and the order in which to try them."""
 
+import copy
 import itertools
 import random
 import re
@@ -87,7 +88,8 @@ class Endpoints:
         """Records how an attempt ended: with a greeting, or else with this error."""
         tried.failures = tried.failures + 1 if failure else 0
         tried.is_drill = failure.code == "conflict" if failure else tried.is_drill
-        tried.refusal = failure if failure and not _wire.is_retryable(failure) else None
+        is_refusal = failure and (failure.code == "overloaded" or not _wire.is_retryable(failure))
+        tried.refusal = failure if is_refusal else None
 
     def forget_refusals(self) -> None:
         """Once a gateway has taken the stream, the others may have changed their minds too, as with a new token."""
@@ -98,8 +100,8 @@ class Endpoints:
         """It says more of why there is no stream than an endpoint that does not answer."""
         return next((known.refusal for known in self._known if known.refusal), None)
 
-    def final_refusal(self) -> Error | None:
-        """Why to stop trying: every gateway has refused for good or would, or most have refused the token.
+    def general_refusal(self) -> Error | None:
+        """Why calls fail at once: every gateway has refused or would, or most have refused the token.
 
         A learned address that gives no answer may only be out of reach from here, and is not counted.
         """
@@ -109,4 +111,8 @@ class Endpoints:
         if 2 * len(of_token) > len(counted):
             return of_token[0]
         is_unanimous = len(refusals) == len(counted)
+        # One that is only full may have room later.
+        if is_unanimous and (full := copy.copy(next(filter(_wire.is_retryable, refusals), None))):
+            full._holds_everywhere = True
+            return full
         return next((refusal for refusal in refusals if is_unanimous or refusal._holds_everywhere), None)

@@ -70,11 +70,11 @@ class Link:
             self._perform(action)
 
         problem = self._planner.problem()
-        if problem and _wire.is_retryable(problem):
+        if problem and _wire.is_retryable(problem) and not problem._holds_everywhere:
             self._is_settled = False
         else:
             self._settle()
-            if problem and self._participant:
+            if problem and not _wire.is_retryable(problem) and self._participant:
                 self._participant.refused(problem)
 
         # Each frame puts the next ping off. A timer that fires early costs less than setting it again each time.

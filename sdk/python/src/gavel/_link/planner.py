@@ -349,7 +349,7 @@ class Planner:
         """Why calls cannot be sent now, if they cannot. An error that is not retryable is final."""
         if self._stream:
             return self._stream.unavailable
-        return self.endpoints.final_refusal() or Unavailable("no_quorum", self._last_failure)
+        return self.endpoints.general_refusal() or Unavailable("no_quorum", self._last_failure)
 
     def _wants_another_gateway(self) -> bool:
         stream = self._stream
