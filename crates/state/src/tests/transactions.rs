@@ -91,7 +91,7 @@ fn a_decision_waits_for_its_shard_however_long_that_takes() {
 fn a_shard_that_has_never_joined_is_refused_without_using_the_key() {
     let mut log = Log::new();
     let a = log.shard("a");
-    assert_eq!(refused(log.begin("order", across(&["a", "b"]))), Code::Invalid);
+    assert_eq!(refused(log.begin("order", across(&["a", "b"]))), Code::ShardUnavailable);
     log.shard("b");
     assert_eq!(log.begin("order", across(&["a", "b"])), Verdict::Accepted);
     assert_eq!(log.owed(a), [(1, 1, prepare())]);
