@@ -252,7 +252,7 @@ async fn the_status_does_not_count_a_replica_whose_disk_hangs() {
     let mut strace = std::process::Command::new("strace");
     strace.args(["-Df", "-o", "/dev/null", "-e", "trace=pwrite64", "-e", "inject=pwrite64:delay_enter=120s:when=50"]);
     strace.args(&cluster.node(&followers[0]).argv);
-    let _hung = Process::start(strace, cluster.site.path("hung.log"));
+    let hung = Process::start(strace, cluster.site.path("hung.log"));
 
     let client = cluster.client_of(&leader);
     until("the status says why it does not count", async || {
@@ -262,4 +262,11 @@ async fn the_status_does_not_count_a_replica_whose_disk_hangs() {
     })
     .await;
     until("none is spare", async || cluster.metric(&leader, "gavel_spare_replicas").await == Some(0.0)).await;
+
+    // The write goes ahead once strace has gone.
+    let status = fs::read_to_string(format!("/proc/{}/status", hung.pid())).unwrap();
+    let tracer: i32 = status.lines().find_map(|line| line.strip_prefix("TracerPid:	")?.parse().ok()).unwrap();
+    assert!(tracer > 0);
+    nix::sys::signal::kill(nix::unistd::Pid::from_raw(tracer), SIGKILL).unwrap();
+    until("it counts again", async || cluster.metric(&leader, "gavel_spare_replicas").await == Some(1.0)).await;
 }
