@@ -9,6 +9,7 @@
 
 **Fix.** `crates/cli/src/arguments.rs` judges each word before the parser does, for every command, and rewrites values as `--option=VALUE` or `-- VALUE`.
 `-h` beside other arguments of a command that takes a key exits with 2.
+The first version did not know options' aliases, and broke `--tz`, which a test of schedules caught.
 
 | rejected | why |
 | --- | --- |

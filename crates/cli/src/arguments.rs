@@ -71,8 +71,10 @@ fn takes_operands(command: &Command) -> bool {
 /// The option that `--name` or `--name=value` gives.
 fn find_option<'a>(command: &'a Command, word: &OsStr) -> Option<&'a Arg> {
     let word = word.to_string_lossy();
-    let name = word.strip_prefix("--")?.split('=').next();
-    command.get_arguments().find(|arg| arg.get_long() == name)
+    let name = word.strip_prefix("--")?.split('=').next()?;
+    let has_name =
+        |arg: &&Arg| arg.get_long() == Some(name) || arg.get_all_aliases().unwrap_or_default().contains(&name);
+    command.get_arguments().find(has_name)
 }
 
 fn awaits_value(command: &Command, word: &OsStr) -> bool {
