@@ -439,7 +439,9 @@ def only_the_crowd_waits(h):
 
 @forges(admission.only_a_newcomer_is_turned_away)
 def a_stream_that_moves_is_refused(h):
-    return ([(entry, {"again": True, "code": "overloaded", "was_let_in": True})] for entry in admission.entries(h, "ok"))
+    return (
+        [(entry, {"again": True, "code": "overloaded", "was_let_in": True})] for entry in admission.entries(h, "ok")
+    )
 
 
 @forges(admission.only_a_newcomer_is_turned_away)

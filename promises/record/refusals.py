@@ -34,7 +34,9 @@ class Refusals:
 
     async def run(self):
         (await self._stream("client")).close()
-        await self._submit("errors", "a shard that has never joined", "shard_unavailable", parts=[part("nobody-0", "x", 1)])
+        await self._submit(
+            "errors", "a shard that has never joined", "shard_unavailable", parts=[part("nobody-0", "x", 1)]
+        )
         await self._submit("errors", "65 parts", "invalid too_large", parts=[part("shard-0", "x", 1)] * 65)
         await self._submit("errors", "over 1 MiB", "too_large", jobs=[{"queue": "probes", "payload": "x" * 1_100_000}])
         await self._list_too_much()
