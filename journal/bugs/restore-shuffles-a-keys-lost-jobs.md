@@ -1,0 +1,23 @@
+# A restore shuffles the lost jobs of a concurrency key if some were on the shelf
+
+A model testing the operator's tools found this in 0.2.0, on real processes. `regressions/run restore_shuffles_a_keys_lost_jobs` shows it.
+
+## How it shows
+
+A queue has 2,000 waiting jobs, 100 for each of 20 concurrency keys, and about half are on the shelf. After a restore, `reopen` and `gavel job retry --state lost`, one key's jobs ran as 0, 70 to 99, 39 to 69, and so on.
+The case lowers `--backlog-mib` to 8. With the defaults, it takes a backlog of over 128 MiB.
+
+## The promise
+
+[Order by key](../../docs/jobs.md#order-by-key): jobs that share a key start in the order in which they were saved, even from disk. A retry goes to the end of the line, so this is not broken to the letter. But retrying is the runbook's way to resume a backlog, and its order depends on where the jobs happened to be stored.
+
+## Cause
+
+`lose_open_jobs` (`crates/state/src/jobs.rs:235`) ends the jobs in memory, which are a line's first and its newest. `catch_up_with_restores` (`crates/state/src/jobs/shelf/restores.rs:69`) ends the others page by page, and pages are not read in any one line's order.
+Dead letters are listed and retried in the order of their ending.
+
+The bulk retry has a disorder of its own, since it sends its requests together. In one run of three, it moved one job of a list that was in order, although all had the same size. The case cannot always pass until that is mended too.
+
+## Control
+
+With the same jobs all in memory, the list is in order.

@@ -1,0 +1,48 @@
+"""The replicas were started on old copies of their disks, and a shard says that the cluster has lost work. The runbook
+says to stop every replica, and to start them on their current disks. The cluster must then serve, with that work.
+
+The control reboots the machines first, which the runbook does not ask for."""
+
+import shutil
+
+from ..rig import Cluster, expect, gavel, need, until, within
+
+CORES, SECONDS = 1, 18
+PARTS = {"stock": {"item": "a", "add": 1}}
+
+
+def restart(cluster, change, reboots=False):
+    for node in cluster.replicas:
+        node.process.terminate()
+    for node in cluster.replicas:
+        node.process.wait()
+        change(node.data)
+        if reboots:
+            node.witness.unlink()
+    for node in cluster.replicas:
+        node.start()
+
+
+def swap(data):
+    data.rename(f"{data}.aside")
+    shutil.move(f"{data}.other", data)
+    shutil.move(f"{data}.aside", f"{data}.other")
+
+
+def serves_again(reboots):
+    with Cluster(3) as cluster:
+        node, shard = cluster.replicas[0], cluster.shard("stock")
+        restart(cluster, lambda data: shutil.copytree(data, f"{data}.other"))
+        until("a transaction", lambda: node.transact("saved", PARTS, "applied")[1].get("applied"))
+        restart(cluster, swap, reboots=True)
+        cluster.await_ready(cluster.replicas)
+        until("the shard to exit", lambda: shard.poll() is not None)
+        need("the cluster has lost work" in gavel("cluster", "shards", *cluster.reach()).stdout, "no loss was noticed")
+
+        restart(cluster, swap, reboots)
+        return within(10, node.is_ready) and node.read("/v1/transactions/saved").get("state") == "committed"
+
+
+def test():
+    need(serves_again(reboots=True), "the control did not serve")
+    expect(serves_again(reboots=False), "the replicas do not serve on their current disks")

@@ -1,0 +1,45 @@
+"""What the cases about restores share: backups, a worker's calls over HTTP, and jobs in large numbers."""
+
+import uuid
+
+from .checks import need, until
+from .processes import gavel
+
+
+def back_up(cluster, path="backup"):
+    gavel("cluster", "backup", path, *cluster.reach())
+
+
+def take(node, queue="default", wait_ms=1000):
+    """An attempt, or None if no job came."""
+    body = {"worker": "worker-http", "request": uuid.uuid4().hex, "lease_ms": 60_000}
+    status, attempt = node.call("POST", f"/v1/queues/{queue}/take?wait_ms={wait_ms}", body)
+    need(status in (200, 204), f"a take got {attempt}")
+    return attempt if status == 200 else None
+
+
+def run_all(node, queue="default"):
+    """Completes a queue's jobs one by one until no more come, and returns their keys."""
+    keys = []
+    while attempt := take(node, queue, 2000):
+        keys.append(attempt["key"])
+        status, answer = node.call("POST", f"/v1/jobs/{attempt['key']}/complete", {"token": attempt["token"]})
+        need(status == 200, f"a completion got {answer}")
+    return keys
+
+
+def save_in_order(node, name, jobs):
+    for first in range(0, len(jobs), 100):
+        request = "PUT", f"/v1/transactions/{name}-{first}?wait=applied", {"jobs": jobs[first : first + 100]}
+        until("a batch to be saved", lambda request=request: node.call(*request)[0] == 200)
+
+
+def listed(node, state, queue="default"):
+    """The keys of a queue's jobs in that state."""
+    keys, page = [], ""
+    while True:
+        answer = node.read(f"/v1/jobs?state={state}&queue={queue}&limit=1000{page}")
+        keys += [job["key"] for job in answer["jobs"]]
+        if not answer["next_page"]:
+            return keys
+        page = f"&page={answer['next_page']}"
