@@ -134,6 +134,9 @@ impl State {
 
 pub(super) fn imported_ids(id: KeyId, key: &str, imported_through: Option<UnixMillis>) -> Vec<KeyId> {
     let Some(through) = imported_through else { return Vec::new() };
+    if let Some(undated) = KeyId::of_tick_in_format4(id.kind(), key) {
+        return vec![undated, id];
+    }
     // This spares the SDKs' own keys a second look-up. A key as it was written is looked for whatever its time.
     let is_later = id.time().is_some_and(|made| made > through) && Spelling::Standard.of(key) == key;
     if is_later || Spelling::Lower.of(key) == Spelling::Upper.of(key) {

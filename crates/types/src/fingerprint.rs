@@ -116,7 +116,10 @@ impl Keyed<TransactionSpec> {
         Spelling::IN_FORMAT4.into_iter().any(|own| {
             Spelling::IN_FORMAT4.into_iter().any(|given| {
                 let spelling = |position| if self.has_derived_job_key(position) { own } else { given };
-                let completed = completed_job.map(|key| KeyId::as_written(Kind::Job, &given.of(key)));
+                let completed = completed_job.map(|key| {
+                    KeyId::of_tick_in_format4(Kind::Job, key)
+                        .unwrap_or_else(|| KeyId::as_written(Kind::Job, &given.of(key)))
+                });
                 self.spec.finish_fingerprint(parts.clone(), spelling, completed).matches(fingerprint)
             })
         })

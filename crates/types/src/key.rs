@@ -36,14 +36,24 @@ impl KeyId {
         Self::as_written(kind, &Spelling::Standard.of(key))
     }
 
-    /// The id of exactly this text, which is what format 4 gave every key.
+    /// The id of exactly this text, which is what format 4 gave every key but one of a tick's shape.
     pub fn as_written(kind: Kind, key: &str) -> Self {
+        let id = Self::undated(kind, key);
+        time_in(key).map_or(id, |time| id.dated(UnixMillis(time)))
+    }
+
+    fn undated(kind: Kind, key: &str) -> Self {
         let mut text = SmallVec::<[u8; blake3::BLOCK_LEN]>::from_slice(&[kind as u8]);
         text.extend_from_slice(key.as_bytes());
         let mut id: [u8; Self::BYTES] = digest_of(&text);
         id[0] &= !TIMED;
         id[Self::BYTES - 1] = id[Self::BYTES - 1] & !1 | kind as u8;
-        time_in(key).map_or(Self(id), |time| Self(id).dated(UnixMillis(time)))
+        Self(id)
+    }
+
+    /// The id that format 4 gave a key of a tick's shape. It had no schedules, and saw no time in one.
+    pub fn of_tick_in_format4(kind: Kind, key: &str) -> Option<Self> {
+        tick_time(key).map(|_| Self::undated(kind, key))
     }
 
     pub(crate) fn dated(mut self, time: UnixMillis) -> Self {

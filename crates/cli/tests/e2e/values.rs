@@ -84,3 +84,30 @@ async fn a_key_whose_slash_was_decoded_on_the_way_is_not_said_to_be_unsaved() {
         http.send(Method::POST, "/v1/jobs/orders/42/cancel", "").await.is_problem(400, "invalid", &["%2F"]);
     }
 }
+
+#[tokio::test]
+async fn a_path_that_may_mean_two_keys_is_refused_and_the_query_says_which() {
+    let cluster = Cluster::start("--replicas 1 --gateways 1 --shards 0 --workers 0").await;
+    let job = json!({"queue": "q", "payload": 1});
+    for (kind, body) in [("jobs", job.clone()), ("transactions", json!({"jobs": [job]}))] {
+        for key in ["a", "a/history", "b/history", "c", "/../d"] {
+            let saved = cluster.http("gateway-1").put(&format!("/v1/{kind}/-?key={key}&wait=saved"), &body).await;
+            assert_eq!(saved.with_status(200)["key"], key);
+        }
+        for http in [cluster.http("replica-1"), cluster.http("gateway-1")] {
+            let get = async |rest| http.get(&format!("/v1/{kind}/{rest}")).await;
+            get("a/history").await.is_problem(400, "invalid", &["key="]);
+            get("b/history").await.is_problem(400, "invalid", &["key="]);
+            get("a?key=c").await.is_problem(400, "invalid", &["different keys"]);
+            get("-?key=a&key=c").await.with_status(400);
+            get("-?key=a&unknown=1").await.with_status(400);
+            get("neither/history").await.with_status(404);
+            for rest in ["a%2Fhistory", "-?key=a%2Fhistory"] {
+                assert_eq!(get(rest).await.with_status(200)["key"], "a/history");
+            }
+            for (rest, key) in [("c/history", "c"), ("-/history?key=a", "a"), ("a/history?key=a", "a")] {
+                assert_eq!(get(rest).await.with_status(200)[kind.trim_end_matches('s')]["key"], key);
+            }
+        }
+    }
+}

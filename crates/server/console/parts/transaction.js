@@ -79,7 +79,7 @@ function abortButton(key) {
 
 /** Null once it has been forgotten. @param {string} key @returns {Promise<?JobHistory>} */
 async function readJob(key) {
-  return call(`jobs/${segment(key)}/history`, { hasPayloads: true }).catch((error) => {
+  return call(`jobs/${segment(key)}/history`, { query: { key }, hasPayloads: true }).catch((error) => {
     if (error.code === "not_found" || error.code === "key_expired") return null;
     throw error;
   });

@@ -11,7 +11,7 @@ import { transactionCard } from "../parts/transaction.js";
 /** Resolves to the history, or to the problem that says why there is none. @param {string} kind @param {string} key */
 async function read(kind, key) {
   try {
-    return await call(`${kind}/${segment(key)}/history`, { hasPayloads: true });
+    return await call(`${kind}/${segment(key)}/history`, { query: { key }, hasPayloads: true });
   } catch (error) {
     if (error instanceof Problem && ["not_found", "key_expired", "invalid", "forbidden"].includes(error.code))
       return error;

@@ -72,7 +72,7 @@ pub(crate) fn no_such_path(uri: &Uri) -> Failure {
     if path.contains("/v1/jobs/") || path.contains("/v1/transactions/") {
         return invalid(format!(
             "there is no route {path:.300}; see /openapi.json. A key must not be empty, and a slash in one must arrive \
-             as %2F, so have any proxy pass the path on as it is"
+             as %2F. Behind a proxy that changes paths, put - in place of the key, and give it in the query, as key="
         ));
     }
     let Failure(_, problem) = invalid(format!("there is no route {path:.300}; see /openapi.json"));

@@ -161,6 +161,17 @@ fn a_stored_key_that_names_a_group_can_be_read_and_repeated() {
 }
 
 #[test]
+fn a_stored_key_of_a_ticks_shape_can_be_repeated_and_cancelled() {
+    let [open, done, new] = ["open", "done", "new"].map(|name| format!("~0~{name}.1@2027-01-01T02:00:00Z"));
+    let mut fixture = upgraded(vec![enqueue(&open, 1), enqueue(&done, 1), cancel(&done)]);
+    assert_eq!(fixture.submit_job(&open, 1), Ok((true, Some(JobState::Waiting))));
+    assert_eq!(fixture.submit_job(&done, 1), Ok((true, Some(JobState::Cancelled))));
+    assert_eq!(fixture.submit_job(&new, 1), Err(Code::Invalid));
+    fixture.outcome(Kind::Job, &open, Action::Cancel).unwrap();
+    assert_eq!(fixture.submit_job(&open, 1), Ok((true, Some(JobState::Cancelled))));
+}
+
+#[test]
 fn a_transaction_completes_an_imported_job_in_any_case() {
     for key in [UPPER, LOWER] {
         let mut fixture = upgraded(vec![enqueue(UPPER, 1)]);

@@ -18,7 +18,7 @@ use crate::api::{
 /// An oversized body is read this far and thrown away.
 const DISCARD_BYTES: usize = 64 << 20;
 
-/// The key in the path.
+/// The key in the path, or in the query's `key`, where no proxy changes it. It must be taken before the [`Params`].
 pub(super) struct Key(pub(super) String);
 
 impl<S: Send + Sync> FromRequestParts<S> for Key {
@@ -26,8 +26,22 @@ impl<S: Send + Sync> FromRequestParts<S> for Key {
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Failure> {
         let key = Path::from_request_parts(parts, state).await;
-        key.map(|Path(key)| Self(key)).map_err(|_| invalid("key must be percent-encoded UTF-8".into()))
+        let Path::<String>(in_path) = key.map_err(|_| invalid("key must be percent-encoded UTF-8".into()))?;
+        let Params(KeyInQuery { key }) = Params::from_request_parts(parts, state).await?;
+        let Some(key) = key else { return Ok(Self(in_path)) };
+        if in_path != "-" && in_path != key {
+            return Err(invalid("the path and the query name different keys; put - in the path".into()));
+        }
+        let others = parts.uri.query().unwrap_or_default().split('&').filter(|pair| !pair.starts_with("key="));
+        let rest = format!("{}?{}", parts.uri.path(), Vec::from_iter(others).join("&"));
+        parts.uri = rest.parse().map_err(|_| invalid("the query must be percent-encoded".into()))?;
+        Ok(Self(key))
     }
+}
+
+#[derive(Deserialize)]
+pub(super) struct KeyInQuery {
+    pub(super) key: Option<String>,
 }
 
 /// The query string.

@@ -4,19 +4,20 @@ use std::sync::Arc;
 
 use axum::{Extension, Router, extract::State, http::header, response::IntoResponse, routing::get};
 use gavel_core::Kind;
-use gavel_proto::{GetActivityRequest, ListTransactionsRequest};
+use gavel_proto::{Code, GetActivityRequest, ListTransactionsRequest};
 use serde::Deserialize;
 use serde_json::json;
 
-use super::{Answer, Failure, Key, Params, Who, ok};
-use crate::api::monitor::{Monitor, metrics};
+use super::{Answer, Failure, Key, Params, Who, extract::KeyInQuery, ok};
+use crate::api::{
+    failure::invalid,
+    monitor::{Monitor, metrics},
+};
 
 type Api = State<Arc<Monitor>>;
 
 pub(super) fn router() -> Router<Arc<Monitor>> {
-    let history = |kind| {
-        get(async move |State(api): Api, Extension(caller): Who, Key(key)| ok(api.history(&caller, kind, key).await?))
-    };
+    let history = |kind| get(move |api, caller, query, key| get_history(kind, api, caller, query, key));
     Router::new()
         .route("/v1/status", get(async |State(api): Api| ok(api.status().await?)))
         .route("/v1/cluster", get(async |State(api): Api| ok(api.cluster().await?)))
@@ -31,6 +32,30 @@ pub(super) fn router() -> Router<Arc<Monitor>> {
         .route("/metrics", get(get_metrics))
         .route("/healthz", get(async |State(api): Api| api.probe().await.map(|_| "ok\n").map_err(Failure::from)))
         .route("/readyz", get(get_readiness))
+}
+
+/// Behind a proxy that decodes `%2F`, a read of the key `a/history` arrives as a request for the history of `a`.
+async fn get_history(
+    kind: Kind,
+    State(api): Api,
+    Extension(caller): Who,
+    Params(query): Params<KeyInQuery>,
+    Key(key): Key,
+) -> Answer {
+    let whole = format!("{key}/history");
+    if query.key.is_none() {
+        match api.read(kind, &whole).await {
+            Ok(_) => {
+                return Err(invalid(format!(
+                    "this path may mean the key {whole:?} or the history of {key:?}; put - in place of the key, and \
+                     give it in the query, as key="
+                )));
+            }
+            Err(why) if matches!(why.code(), Code::NotFound | Code::KeyExpired | Code::Invalid | Code::TooLarge) => {}
+            Err(why) => return Err(why.into()),
+        }
+    }
+    ok(api.history(&caller, kind, key).await?)
 }
 
 async fn list_queues(State(api): Api, Extension(caller): Who) -> Answer {

@@ -123,7 +123,7 @@ impl Monitor {
     }
 
     /// An ordinary read, which is linearizable.
-    async fn read(&self, kind: Kind, key: &str) -> Result<Reply> {
+    pub(in crate::api) async fn read(&self, kind: Kind, key: &str) -> Result<Reply> {
         self.service
             .call(
                 &Caller::UNRESTRICTED,
