@@ -120,6 +120,44 @@ def test_an_unanswered_key_does_not_run_again_after_a_restore(
         assert outcomes({sdk: enqueue(sdk, key) for sdk in clients}) == all_say("waiting")
 
 
+def test_an_unanswered_key_keeps_its_lineage_in_any_spelling_or_place(sdk: Sdk, proxy: Proxy) -> None:
+    uuid, ulid = "919108f7-52d1-4320-9bac-f847db4148a8", "7ZZZZ3NDEKTSV4RRFFQ69G5FAV"
+    lost, restored, problem = 1, 7, types.Problem(code=types.CODE_OUTCOME_UNKNOWN, retry_after_ms=2 * FOR_EVER_MS)
+    lineages = []
+
+    def answer(stream: Stream, request: pb.Request) -> bool:
+        if request.lineage:
+            lineages.append(request.lineage)
+            stream.inject(pb.Reply(id=request.id, problem=problem))
+        return not request.lineage
+
+    def restore(stream: Stream, reply: pb.Reply) -> list[pb.Reply]:
+        if reply.HasField("welcome"):
+            reply.welcome.lineage = restored
+        return [reply]
+
+    def lineage_of(do: str, key: str, *job_keys: str | None) -> int:
+        job = {"queue": "q", "payload": 1}
+        jobs = [job | {"key": job_key} if job_key else job for job_key in job_keys]
+        lineages.clear()
+        client.call(do, key=key, **({"parts": [], "jobs": jobs} if jobs else job if do == "enqueue" else {}))
+        return lineages[-1]
+
+    proxy.on_request = answer
+    client = sdk.client()
+    assert lineage_of("enqueue", uuid) == lineage_of("transact", ulid, "ship", None) == lost
+    proxy.on_reply, problem = restore, types.Problem(code=types.CODE_KEY_EXPIRED)
+    for stream in list(proxy.streams):
+        stream.cut()
+    until("it has heard of the restore", lambda: lineage_of("get_job", "new") == restored)
+
+    assert lineage_of("get_transaction", ulid.lower()) == lineage_of("transact", ulid.lower(), "other") == lost
+    noted, new = [uuid.upper(), "ship", f"{ulid.lower()}.job-1"], ["SHIP", f"{ulid}.job-0", f"{ulid}.JOB-1"]
+    for key in noted + new:
+        sent = [lineage_of(do, key) for do in ("enqueue", "get_job", "cancel_job")] + [lineage_of("transact", "t", key)]
+        assert sent == [lost if key in noted else restored] * 4, key
+
+
 def test_a_closed_clusters_refusal_says_nothing_of_an_unanswered_try(sdk: Sdk, proxy: Proxy) -> None:
     unknown = types.Problem(code=types.CODE_OUTCOME_UNKNOWN)
     closed = types.Problem(code=types.CODE_KEY_EXPIRED, ends_at_reopen=True)

@@ -41,7 +41,7 @@ func (c *call) send(ctx context.Context) {
 		left := max(time.Until(deadline), 0)
 		request := c.build(new(uint64((left - min(answerMargin, left/2)).Milliseconds())))
 		if !c.isUnary {
-			latestLineage = cmp.Or(c.client.unanswered.lineageOf(c.key), latestLineage)
+			latestLineage = c.client.unanswered.lineageFor(c.key, request, latestLineage)
 		}
 		c.lineage = cmp.Or(c.doubtedIn, latestLineage)
 		request.Lineage = c.lineage
@@ -72,7 +72,7 @@ func finish[T any](ctx context.Context, c *call, answerIn reader[T]) (*T, *Error
 		if isUnknown && !c.isRead {
 			c.doubtedIn = c.lineage
 			if !c.isUnary {
-				c.client.unanswered.note(c.key, c.lineage)
+				c.client.unanswered.note(c.key, c.build(nil), c.lineage)
 			}
 		}
 		if hasFreeRetry && isUnknown && problem.RetryAfterMs == 0 && ctx.Err() == nil {

@@ -394,8 +394,8 @@ impl Refusal {
 
     pub fn key_of_another_lineage(key: &str) -> Self {
         let detail = format!(
-            "key {key:?} was first sent on the other side of a restore from a backup; it may have run once, and was \
-             not run now. Look for its effect before using a new key"
+            "key {key:?}, or a job's key that came with it, was first sent on the other side of a restore from a \
+             backup; it may have run once, and was not run now. Look for its effect before using a new key"
         );
         Self::new(Code::KeyExpired, detail)
     }

@@ -369,6 +369,43 @@ async fn neither_a_gateway_nor_a_command_that_outlives_a_restore_has_an_untimed_
 }
 
 #[tokio::test]
+async fn a_key_that_a_surviving_gateway_took_is_new_nowhere_in_any_spelling_or_place() {
+    use serde_json::json;
+    const UUID: &str = "919108f7-52d1-4320-9bac-f847db4148a8";
+    let mut cluster = Cluster::start("--replicas 3 --gateways 2 --shards 0 --workers 0").await;
+    let (http, backup) = (cluster.http("gateway-1"), cluster.site.arg("backup"));
+    let job = json!({"queue": "q", "payload": 1});
+    let with_job = |key: &str| json!({"jobs": [{"key": key, "queue": "q", "payload": 1}, job]});
+    http.put("/v1/transactions/before", with_job("kept")).await.with_status(200);
+    cluster.cli(&format!("cluster backup {backup}")).await.exits(0);
+    http.put(&format!("/v1/jobs/{UUID}"), &job).await.with_status(200);
+    http.put("/v1/transactions/order", with_job("ship")).await.with_status(200);
+    cluster.http("replica-1").put("/v1/jobs/cancelled", &job).await.with_status(200);
+    http.send(axum::http::Method::POST, "/v1/jobs/cancelled/cancel", "").await.with_status(200);
+    for name in cluster.replicas() {
+        cluster.kill(&name).await;
+    }
+    restore(&mut cluster, &backup).await;
+
+    for node in ["gateway-1", "gateway-2", "replica-1", "replica-2", "replica-3"] {
+        let http = cluster.http(node);
+        until("it has heard", async || http.get("/v1/transactions/order").await.status == 410).await;
+        for key in [UUID, &UUID.to_uppercase(), "ship", "order.job-1", "cancelled"] {
+            let path = format!("/v1/jobs/{key}");
+            http.get(&path).await.with_status(410);
+            http.get(&format!("{path}/history")).await.with_status(410);
+            http.send(axum::http::Method::POST, &format!("{path}/cancel"), "").await.with_status(410);
+            http.put(&path, &job).await.with_status(410);
+            http.put(&format!("/v1/transactions/{node}"), with_job(key)).await.with_status(410);
+        }
+        assert_eq!(http.put("/v1/transactions/before", with_job("kept")).await.with_status(200)["duplicate"], true);
+        http.get("/v1/jobs/SHIP").await.with_status(404);
+        http.get("/v1/jobs/order").await.with_status(404);
+        http.put(&format!("/v1/transactions/{node}"), with_job(node)).await.with_status(200);
+    }
+}
+
+#[tokio::test]
 async fn a_restored_cluster_denies_no_key_and_starts_no_delayed_job_until_it_is_reopened() {
     let mut cluster = Cluster::start("--replicas 3 --shards 2 --workers 1").await;
     let (http, backup) = (cluster.http("replica-1"), cluster.site.arg("backup"));

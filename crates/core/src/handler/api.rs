@@ -261,7 +261,7 @@ impl Action {
     }
 
     /// Those that its transaction would enqueue.
-    pub(super) fn jobs(&self) -> &[Keyed<JobSpec>] {
+    pub fn jobs(&self) -> &[Keyed<JobSpec>] {
         if let Self::Begin(transaction) = self { &transaction.spec.jobs } else { &[] }
     }
 

@@ -141,6 +141,14 @@ impl CallRequest {
         str::from_utf8(&self.body[self.key.clone()]).expect("it was text")
     }
 
+    /// The keys of the jobs that it would enqueue, if it is a transaction.
+    pub(crate) fn job_keys(&self) -> Vec<String> {
+        let Kind::SubmitTransaction = self.kind else { return Vec::new() };
+        let request = SubmitTransactionRequest::decode(&self.body[..]).expect("it was encoded from one");
+        let jobs = request.transaction.into_iter().flat_map(|transaction| transaction.jobs).enumerate();
+        jobs.map(|(nth, job)| if job.key.is_empty() { format!("{}.job-{nth}", self.key()) } else { job.key }).collect()
+    }
+
     pub(crate) fn is_read(&self) -> bool {
         self.is_read
     }

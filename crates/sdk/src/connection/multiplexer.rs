@@ -119,8 +119,7 @@ impl Multiplexer {
         }
 
         if !keeps_lineage {
-            // The only one that may take this key for new.
-            call.lineage = users.unanswered.lineage_of(call.key()).unwrap_or(users.lineage);
+            call.lineage = users.unanswered.lineage_for(call, users.lineage);
         }
         users.last_id += 1;
         call.id = users.last_id;
@@ -143,7 +142,7 @@ impl Multiplexer {
         let mut users = self.users();
         users.calls.remove(&call.id);
         if !call.is_read() && !call.key().is_empty() {
-            users.unanswered.note(call.key(), call.lineage);
+            users.unanswered.note(call);
         }
     }
 

@@ -87,6 +87,11 @@ impl gavel_server::Gavel for Grpc {
         answer(Ok(link::open(service.clone(), policy.clone(), caller(&request), request.into_inner())))
     }
 
+    async fn report_lost_keys(&self, request: Request<ReportLostKeysRequest>) -> Answer<ReportLostKeysResponse> {
+        self.replica()?.service.take_lost_keys(request.into_inner()).await?;
+        answer(Ok(ReportLostKeysResponse {}))
+    }
+
     async fn submit_transaction(&self, request: Request<SubmitTransactionRequest>) -> Answer<Transaction> {
         answer(self.gateway.transaction(&caller(&request), Body::SubmitTransaction(request.into_inner())).await)
     }

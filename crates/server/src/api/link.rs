@@ -289,6 +289,7 @@ impl Reader {
                     let mut request = caller.request(body, &self.service.sender.cluster)?;
                     if let Request::Call(call) = &mut request {
                         call.bind(lineage, is_key_new);
+                        self.service.lost_keys.bind(call);
                     }
                     weigh(request, bytes)
                 });

@@ -11,7 +11,9 @@ use gavel_proto::{self as proto, Code, Membership, Problem, reply, request::Body
 use gavel_storage::{Error, KeyStore, Pinned};
 use tokio::sync::Semaphore;
 
-use super::{access::Caller, dead_letters::OldRetrySearch, link_places::LinkPlaces, monitor::gateways};
+use super::{
+    access::Caller, dead_letters::OldRetrySearch, link_places::LinkPlaces, lost_keys::LostKeys, monitor::gateways,
+};
 use crate::{disk::KeyKeeper, group::Group, handle::Handle, machine::random, wire};
 
 const DEFAULT_PAGE: u32 = 100;
@@ -42,6 +44,7 @@ pub(super) struct Service {
     pub(super) catalogs: Semaphore,
     pub(super) old_retry_search: OldRetrySearch,
     pub(super) links: LinkPlaces,
+    pub(super) lost_keys: LostKeys,
     pub(super) group: Arc<Group>,
 }
 
@@ -74,6 +77,7 @@ impl Service {
             catalogs: Semaphore::new(1),
             old_retry_search: OldRetrySearch::default(),
             links: LinkPlaces::default(),
+            lost_keys: LostKeys::default(),
             group,
         }
     }
@@ -87,7 +91,10 @@ impl Service {
     /// The same for many, with their answers in order. One that could not be made is answered with its own error.
     pub(super) async fn ask_all(&self, requests: Vec<Result<Request>>, bytes: usize) -> Vec<Result<Reply>> {
         let (mut items, mut answers) = (vec![(0, Request::From(CallerId(random())))], Vec::new());
-        for (id, request) in (0..).zip(requests) {
+        for (id, mut request) in (0..).zip(requests) {
+            if let Ok(Request::Call(call)) = &mut request {
+                self.lost_keys.bind(call);
+            }
             answers.push(request.as_ref().err().cloned().map(Err));
             items.extend(request.map(|request| (id, request)));
         }

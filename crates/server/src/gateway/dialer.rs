@@ -1,6 +1,7 @@
 //! Keeps a gateway's link to every replica open, so that changing its home needs no new connection.
 
 mod allegiance;
+mod testimony;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -129,8 +130,10 @@ impl Dialer {
         let mut last_complaint = None;
         loop {
             let link = self.gateway.open_link();
+            let lineage = watch::Sender::new(0);
             let Err(problem) = tokio::select! {
-                ended = self.relay(&link, &address) => ended,
+                ended = self.relay(&link, &address, &lineage) => ended,
+                never = self.testify(&address, lineage.subscribe()) => Ok(never),
                 timed_out = self.time_out(link.id) => Err(timed_out),
             };
             link.close();
@@ -169,12 +172,18 @@ impl Dialer {
         Problem::new(Code::NoQuorum, "it has fallen silent")
     }
 
-    async fn relay(self: &Arc<Self>, link: &Arc<Link>, address: &str) -> Result<std::convert::Infallible, Problem> {
+    async fn relay(
+        self: &Arc<Self>,
+        link: &Arc<Link>,
+        address: &str,
+        lineage: &watch::Sender<u64>,
+    ) -> Result<std::convert::Infallible, Problem> {
         let mut client = self.options.grpc(address, LINK_TIMEOUT)?.max_decoding_message_size(4 * limits::FRAME_BYTES);
         let mut frames = client.link(link.frames()).await?.into_inner();
         while let Some(frame) = frames.message().await? {
             if let Some(status) = &frame.status {
                 self.allegiance.lock().expect("nothing panics under this lock").check(address, status)?;
+                lineage.send_if_modified(|known| std::mem::replace(known, status.lineage) != status.lineage);
             }
             if let Some(directory) = &frame.directory {
                 let is_serving = frame.status.as_ref().is_some_and(|status| status.unavailable.is_none());

@@ -4,7 +4,7 @@
 //! has given something to send. A writer takes its frame only when its socket can, so frames grow with the load.
 
 pub(crate) mod dialer;
-mod recent_keys;
+pub(crate) mod recent_keys;
 
 use std::{
     future::poll_fn,
@@ -24,7 +24,7 @@ use tokio::{
 };
 
 use crate::{machine::random, meters::METERS};
-use recent_keys::{Digest, RecentKeys};
+use recent_keys::{Keys, RecentKeys};
 
 #[derive(Clone)]
 pub(crate) struct GatewayHandle(Arc<Shared>);
@@ -101,21 +101,22 @@ impl GatewayHandle {
 
     /// Relays one unary or HTTP call.
     pub(crate) async fn call(&self, token: Option<Arc<str>>, body: request::Body) -> Result<reply::Body, Problem> {
-        let key = self.recent_keys().and_then(|keys| keys.digest(&body));
-        let lineage = key.and_then(|key| self.recent_keys()?.lineage_of(key)).unwrap_or(0);
+        let keys = self.0.recent_keys.as_ref().and_then(|_| Keys::of(&body));
+        let lineage = keys.as_ref().and_then(|keys| self.recent_keys()?.lineage_of(keys)).unwrap_or(0);
         let stream = self.open_stream(token);
         let sent_to = self.with(|gateway| {
             gateway.take_request(stream.id, Request { id: 0, lineage, is_key_new: false, body: Some(body) });
             gateway.latest_lineage()
         });
-        let mut write = Write { gateway: self, key, sent_to };
+        let mut write = Write { gateway: self, keys, sent_to };
         let frame = poll_fn(|cx| stream.poll_frame(cx)).await?;
         let detail = "the replica's answer could not be read; try again with the same key";
         let answer = frame.decoded().ok().and_then(|mut frame| frame.items.pop()?.body);
         match answer.ok_or_else(|| Problem::new(Code::OutcomeUnknown, detail))? {
             reply::Body::Problem(problem) => {
                 // After `key_reused`, an earlier request stands.
-                write.key = key.filter(|_| matches!(problem.code(), Code::OutcomeUnknown | Code::KeyReused));
+                write.keys =
+                    write.keys.take().filter(|_| matches!(problem.code(), Code::OutcomeUnknown | Code::KeyReused));
                 Err(problem)
             }
             answer => Ok(answer),
@@ -135,20 +136,20 @@ impl GatewayHandle {
     }
 }
 
-/// A unary call that may take effect. Dropping it notes its key, so that is done even if its caller hangs up.
+/// A unary call that may take effect. Dropping it notes its keys, so that is done even if its caller hangs up.
 struct Write<'a> {
     gateway: &'a GatewayHandle,
-    key: Option<Digest>,
+    keys: Option<Keys>,
     /// The lineage when it arrived, or 0 if the gateway had yet to have a home.
     sent_to: u64,
 }
 
 impl Drop for Write<'_> {
     fn drop(&mut self) {
-        let Some(key) = self.key else { return };
+        let Some(keys) = &self.keys else { return };
         let lineage = if self.sent_to == 0 { self.gateway.with(|it| it.latest_lineage()) } else { self.sent_to };
-        if let Some(mut keys) = self.gateway.recent_keys().filter(|_| lineage != 0) {
-            keys.note(key, lineage);
+        if let Some(mut notes) = self.gateway.recent_keys().filter(|_| lineage != 0) {
+            notes.note(keys, lineage);
         }
     }
 }

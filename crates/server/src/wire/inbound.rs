@@ -27,7 +27,7 @@ const LONGEST_MS: u64 = 10 * 366 * 86_400_000;
 /// The start of the year 3000. A later `run_at_ms` is in the wrong unit.
 const LATEST_MS: u64 = 32_503_680_000_000;
 /// A transaction's key may be followed by the suffix that names one of its jobs.
-pub(super) const DERIVED_KEY_BYTES: usize = limits::KEY_BYTES + 16;
+pub(crate) const DERIVED_KEY_BYTES: usize = limits::KEY_BYTES + 16;
 
 const _: () = assert!(limits::DETAIL_BYTES <= Vote::DETAIL_BYTES);
 

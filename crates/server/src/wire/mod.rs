@@ -10,7 +10,9 @@ mod traceparent;
 mod writer;
 
 pub use inbound::request;
-pub(crate) use inbound::{cancel, key, key_prefix, queue_name, resolve, retry, retry_key, shard_name};
+pub(crate) use inbound::{
+    DERIVED_KEY_BYTES, cancel, key, key_prefix, queue_name, resolve, retry, retry_key, shard_name,
+};
 pub use link::{link_departure, link_hello, link_ping};
 pub use outbound::Sender;
 pub(crate) use outbound::{job, job_details, job_spec, problem};

@@ -153,7 +153,7 @@ class Batch:
             getattr(request, body).wait_ms = may_wait_ms
         elif ANSWER_TO[body] == "unary":
             key = ""  # It only names the call in errors, so no lineage is noted under it.
-        request.lineage = started.lineage = started.kept_lineage or self._link.lineage_for(key)
+        request.lineage = started.lineage = started.kept_lineage or self._link.lineage_for(key, started.call.job_keys())
         self._sent[request.id] = started
         return None
 
@@ -176,7 +176,7 @@ class Batch:
         self._link.forget(request_id)
         started.kept_lineage = started.lineage
         if not started.call.is_read and started.call.body != "unary_write":
-            self._link.unanswered.note(started.call.key, started.lineage)
+            self._link.unanswered.note(started.call.key, started.call.job_keys(), started.lineage)
 
     def _retry_or_fail(self, started: _Started, error: Error) -> None:
         retries = started.retries = started.retries or Retries(self._deadline)

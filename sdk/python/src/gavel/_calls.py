@@ -1,6 +1,6 @@
 """Calls, encoded on the caller's thread. That keeps the caller's own code, such as a generator, off the SDK's."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any, Literal, NamedTuple
 
 from google.protobuf.message import Message
@@ -46,6 +46,12 @@ class Call(NamedTuple):
     @property
     def is_read(self) -> bool:
         return self.body in ("get_transaction", "get_job", "unary_read")
+
+    def job_keys(self) -> Iterator[str]:
+        """The keys of the jobs that it would enqueue, if it is a transaction."""
+        if self.body == "submit_transaction":
+            for nth, job in enumerate(pb.Request.FromString(self.encoded).submit_transaction.transaction.jobs):
+                yield job.key or f"{self.key}.job-{nth}"
 
 
 def submit_transaction(spec: TransactionSpec, wait: TransactionWait) -> Call:

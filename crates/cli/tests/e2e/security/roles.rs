@@ -111,6 +111,7 @@ async fn each_unary_call_takes_only_its_roles() {
             (grpc.abort_transaction(AbortTransactionRequest::default()).await.err(), &[Admin]),
             (grpc.remove_shard(RemoveShardRequest::default()).await.err(), &[Admin]),
             (grpc.report_trouble(ReportTroubleRequest::default()).await.err(), &[Shard]),
+            (grpc.report_lost_keys(ReportLostKeysRequest::default()).await.err(), &[Gateway]),
             (grpc.audit(AuditRequest::default()).await.err(), &[Admin]),
             (grpc.trust_disk(TrustDiskRequest::default()).await.err(), &[Admin]),
             (grpc.add_replica(AddReplicaRequest::default()).await.err(), &[Admin]),

@@ -128,6 +128,7 @@ const GRPC: &[(&str, Need)] = &[
     ("/gavel.v1.Gavel/GetSchedule", Need::Read),
     ("/gavel.v1.Gavel/PutSchedule", Need::Steer),
     ("/gavel.v1.Gavel/DeleteSchedule", Need::Steer),
+    ("/gavel.v1.Gavel/ReportLostKeys", Need::BeGateway),
     ("/gavel.v1.Gavel/ReportTrouble", Need::BeShard),
     ("/gavel.v1.Gavel/AbortTransaction", Need::Operate),
     ("/gavel.v1.Gavel/RemoveShard", Need::Operate),

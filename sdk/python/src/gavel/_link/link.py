@@ -5,7 +5,7 @@ import copy
 import itertools
 import logging
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Protocol
 
 from .. import _log, _wire
@@ -118,9 +118,8 @@ class Link:
             return Invalid("invalid", "the client has been closed; make a new one")
         return self._planner.problem()
 
-    def lineage_for(self, key: str) -> int:
-        """The only lineage that may take this key for new."""
-        return self.unanswered.lineage_of(key) or self._lineage
+    def lineage_for(self, key: str, job_keys: Iterable[str]) -> int:
+        return self.unanswered.lineage_for(key, job_keys, self._lineage)
 
     def call(self, encoded: bytes, respond: Respond) -> pb.Request | None:
         """Sends a request while there is no `problem`, and gives it an id. It returns what `Stream.add` does."""
