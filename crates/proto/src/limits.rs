@@ -20,6 +20,8 @@ pub const WORKER_QUEUES: usize = 1024;
 pub const WORKER_SLOTS: u32 = 10_000;
 /// A read, as it is encoded. Any key fits, and all the reads that a replica lets wait fit in a gateway's room for reads.
 pub const READ_BYTES: usize = 512;
+/// Likewise a take, which a gateway keeps for as long as it waits.
+pub const TAKE_BYTES: usize = 1024;
 /// The most parts that a shard may list to a restored cluster.
 pub const INVENTORY_PARTS: usize = 1 << 20;
 /// One gRPC message or HTTP body.

@@ -62,6 +62,11 @@ impl Problem {
         let most = crate::limits::READ_BYTES;
         Self::new(Code::TooLarge, format!("a read may be {most} bytes at most; send only its key and its wait"))
     }
+
+    pub fn take_too_large() -> Self {
+        let most = crate::limits::TAKE_BYTES;
+        Self::new(Code::TooLarge, format!("a take may be {most} bytes at most; shorten its queue, worker or request"))
+    }
 }
 
 impl fmt::Display for Problem {

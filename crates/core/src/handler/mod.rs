@@ -259,6 +259,7 @@ impl Handler {
             }
             self.limit_waiting_reports();
         }
+        self.limit_waiting_takes();
     }
 
     /// Forgets the call or the participant with this id.

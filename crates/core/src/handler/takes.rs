@@ -97,6 +97,21 @@ impl Handler {
         }
     }
 
+    /// Ends the oldest waits, before they and the other calls that only wait can get a read refused.
+    ///
+    /// Each link does this with every frame, if only a ping, so takes make way for calls on other links too.
+    pub(super) fn limit_waiting_takes(&mut self) {
+        // Other waits are ended beyond three quarters, so takes always have the sixteenth.
+        let most = self.max_calls - self.max_calls / 4 + self.max_calls / 16;
+        let excess = (self.calls.len() + self.worker_calls.len() + self.others.calls).saturating_sub(most);
+        let waiting =
+            self.worker_calls.0.iter().filter(|(_, it)| matches!(it, Pending::Take { phase: Phase::Waiting, .. }));
+        for id in Vec::from_iter(waiting.map(|(&id, _)| id).take(excess)) {
+            self.release_worker_call(id);
+            self.frames.send(id, Reply::Refused(Refusal::overloaded("too many calls are waiting at this replica")));
+        }
+    }
+
     pub(super) fn release_all_worker_calls(&mut self) {
         for id in Vec::from_iter(self.worker_calls.0.keys().copied()) {
             self.release_worker_call(id);

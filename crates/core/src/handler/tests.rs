@@ -505,6 +505,33 @@ fn calls_that_only_wait_leave_room_for_other_work_and_the_oldest_make_way() {
 }
 
 #[test]
+fn takes_that_wait_get_no_read_refused_and_the_oldest_make_way() {
+    use crate::state::{Take, TakeId};
+    for are_copies in [false, true] {
+        let mut fixture = Fixture::new(Settings { max_calls: 32, ..Settings::default() });
+        fixture.enqueue("unserved", 0, Milestone::Saved);
+        let takes = Vec::from_iter((0..30).map(|nth| {
+            let id = TakeId::new("idle", "w", &if are_copies { 0 } else { nth }.to_string());
+            let wait = Duration::from_secs(300);
+            let take = Take { id, worker: "w".into(), queue: "idle".into(), epoch: Epoch(0), lease: None, wait };
+            fixture.last_id += 1;
+            fixture.send(fixture.last_id, Request::WorkerCall(Box::new(WorkerCall::Take(take))));
+            fixture.settle();
+            fixture.last_id
+        }));
+        for _ in 0..20 {
+            fixture.call(Kind::Job, "unserved", Action::Read, Milestone::Finished);
+            fixture.settle();
+        }
+        let read = fixture.call(Kind::Job, "unserved", Action::Read, Milestone::Saved);
+        fixture.settle();
+        assert!(matches!(fixture.answer_to(read), Some(Reply::Status { .. })), "{:?}", fixture.answer_to(read));
+        assert!(matches!(fixture.answer_to(takes[0]), Some(Reply::Refused(why)) if why.code == Code::Overloaded));
+        assert!(fixture.answer_to(takes[29]).is_none());
+    }
+}
+
+#[test]
 fn submissions_that_only_wait_do_not_fill_their_gateway() {
     let mut fixture = Fixture::new(Settings::default());
     let job = Box::new(job("unserved", 1 << 20));

@@ -206,6 +206,22 @@ fn padded_reads_take_neither_the_turns_nor_the_room_of_another_tokens() {
 }
 
 #[test]
+fn padded_takes_that_wait_leave_room_for_other_calls() {
+    let mut fixture = Fixture::new();
+    let [hoarder, other] = [None, Some("other".into())].map(|token| fixture.gateway.open_stream(token));
+    for bytes in [LARGE, LARGE >> 8, 1] {
+        for _ in 0..300 {
+            fixture.send(hoarder, RequestKind::Take, bytes);
+            fixture.frame();
+        }
+    }
+    for kind in [RequestKind::AttemptReport, RequestKind::Write, RequestKind::Take] {
+        fixture.send(other, kind, limits::TAKE_BYTES);
+        assert_eq!(fixture.answer_frame(), [limits::TAKE_BYTES]);
+    }
+}
+
+#[test]
 fn one_stream_may_leave_only_so_many_replies_unread() {
     static ZEROS: [u8; LARGE] = [0; LARGE];
     let mut fixture = Fixture::new();
