@@ -17,7 +17,13 @@ and the next begins only once it is saved. One command for many retries would be
 
 ## Cost
 
-Each of one key's retries takes a commit. Those jobs took at least as many to fail.
+Each of one key's retries takes a commit. Those jobs took at least as many to fail. Retrying 2,000 jobs on three replicas, in one run each, on four cores of a busy machine:
+
+| concurrency keys | 0.2.0 | with the fix, in the debug build |
+| --- | --- | --- |
+| none | 0.10 s | 0.16 s |
+| 100 | 0.08 s | 0.19 s |
+| 1 | 0.09 s | 6.0 s |
 
 ## Test
 

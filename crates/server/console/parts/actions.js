@@ -49,6 +49,7 @@ export function jobButtons(job) {
 
 /** A job that has been retried is on no list, so it cannot be dismissed. @param {Job} job */
 export function retriedJobButtons(job) {
-  const effect = " has been retried already. If its last retry has failed, been lost or been cancelled, that is retried.";
+  const effect =
+    " has been retried already. If its last retry has failed, been lost or been cancelled, that is retried.";
   return job.state === "failed" || job.state === "lost" ? [button("retry", job, effect)] : [];
 }

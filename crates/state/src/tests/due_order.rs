@@ -146,9 +146,9 @@ fn an_outage_while_a_delayed_jobs_page_is_late_lets_no_run_at_ahead() {
 
 #[test]
 fn a_job_that_is_held_while_the_clock_drifts_stays_between_the_run_ats_around_it() {
-    for (steps, wall_ms_per_step) in [(300, 97), (6000, 97), (6000, 104)] {
+    for (version, steps, wall_ms_per_step) in [(5, 300, 97), (6, 300, 97), (6, 6000, 97), (6, 6000, 104)] {
         let mut log = Log::new();
-        log.state.raise_version(ClusterVersion::SIXTH);
+        log.state.head.versions.current = ClusterVersion(version);
         let shard = log.shard("s");
         let spec = JobSpec { concurrency: sharing("key", 1), ..job_in("q") };
         log.enqueue("holder", spec.clone());
@@ -166,7 +166,9 @@ fn a_job_that_is_held_while_the_clock_drifts_stays_between_the_run_ats_around_it
 
         log.acknowledge(shard, 1);
         let worker = log.worker("w", &["q"], 1);
-        for (dispatch, key) in (1..).zip(["holder", "first", "second", "third"]) {
+        // Version 5 must go on getting it wrong, as release 0.2.0 does.
+        let [one, other] = if version == 5 { ["second", "first"] } else { ["first", "second"] };
+        for (dispatch, key) in (1..).zip(["holder", one, other, "third"]) {
             assert_eq!(log.started(), [key]);
             log.end(worker, dispatch, success());
         }
