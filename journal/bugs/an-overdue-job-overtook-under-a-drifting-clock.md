@@ -13,6 +13,7 @@ Each millisecond or two that the wall clock loses counts as a step. Only 256 wer
 ## Fix
 
 From version 6 on, 4,096 are kept, and the oldest is never dropped. To make room, the two neighbours that differ least for their age are merged, so a date only blurs, and only after that many steps.
+My first try let the oldest step be merged too. With no neighbour before it to show its blur, it swallowed every later one, which the test's 6,000 steps caught.
 Keeping just the steps that some timer needs was suggested. The timers on the shelf are not in memory, and that set has no bound.
 
 ## Cost

@@ -52,16 +52,16 @@ impl ClockSteps {
     }
 
     /// Joins two stretches of time where that blurs least, for their age. What earlier merges have blurred shows only
-    /// in the distance to the stretches on either side.
+    /// in the distance to the stretches on either side, so the first and the last are left alone.
     #[cold]
     fn merge_least_step(&mut self) {
         let steps = self.0.make_contiguous();
         let blur = |&at: &usize| {
-            let leads = steps[at.saturating_sub(2)..=at + 1].iter().map(|step| step.lead_micros);
+            let leads = steps[at - 2..=at + 1].iter().map(|step| step.lead_micros);
             let (least, most) = leads.fold((i64::MAX, i64::MIN), |(least, most), it| (least.min(it), most.max(it)));
             most.abs_diff(least).saturating_mul(REMEMBERED as u64) / (REMEMBERED - at) as u64
         };
-        let at = (1..REMEMBERED - 1).min_by_key(blur).expect("there are many");
+        let at = (2..REMEMBERED - 1).min_by_key(blur).expect("there are many");
         steps[at - 1].lead_micros = steps[at - 1].lead_micros.min(steps[at].lead_micros);
         self.0.remove(at);
     }
