@@ -99,6 +99,13 @@ def promises(_lanes: int) -> list[Job]:
     return [Job("promises", command, alone=True)]
 
 
+def upgrades(_lanes: int) -> list[Job]:
+    return [
+        Job("upgrade-from-release", ["scripts/rolling-upgrade", "--from-release", "--small"]),
+        Job("upgrade", ["scripts/rolling-upgrade", "--small"]),
+    ]
+
+
 def single(name: str, *command: str) -> Callable[[int], list[Job]]:
     return lambda _lanes: [Job(name, list(command))]
 
@@ -117,7 +124,7 @@ STAGES = {
     "install": Stage("installing the SDKs from git", single("install", "bash", "-ec", INSTALL)),
     "e2e": Stage("end-to-end tests of the gavel binary", in_parts("e2e", "e2e")),
     "lab": Stage("fault workloads on real clusters", in_parts("lab", "cluster")),
-    "upgrade": Stage("a rolling upgrade under load", single("upgrade", "scripts/rolling-upgrade", "--small")),
+    "upgrade": Stage("rolling upgrades under load, from the last release and to the next", upgrades),
     "regressions": Stage("reproductions of bugs", single("regressions", "regressions/run")),
     "promises": Stage("one scenario of the outside check", promises),
     "example": Stage("the programs in examples/", single("example", "env", f"GAVEL={GAVEL}", "sh", "-ec", EXAMPLES)),
@@ -138,6 +145,8 @@ def preparations(stages: list[str]) -> list[Job]:
         jobs.append(Job("build", ["cargo", "build", "--workspace", "--locked", "--bins", "--tests"]))
     if {"fixtures", "upgrade"} & set(stages):
         jobs.append(Job("build-next-release", ["python3", "fixtures/next_release.py"]))
+    if "upgrade" in stages:
+        jobs.append(Job("build-last-release", ["fixtures/build-release"]))
     if "lint" in stages:
         # A folder of its own, since cargo locks one for as long as it builds there.
         clippy = ["cargo", "clippy", "--workspace", "--all-targets", "--locked", f"--target-dir={TARGET / 'clippy'}"]

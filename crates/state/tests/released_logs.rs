@@ -1,0 +1,40 @@
+//! Until the cluster version is raised, this build shares a cluster with 0.2.0, and must apply each entry as that does.
+//!
+//! `fixtures/README.md` says where the logs and their digests come from.
+
+use std::{fs, path::Path, process::Command};
+
+use gavel_state::{Applied, Image, State};
+use gavel_types::{BootId, Entry};
+
+const LOGS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures/format-5/logs.tar.xz");
+
+/// Covers the state after each entry, all that is stored beside it, and the length of the last snapshot.
+fn digest_of_replay(log: &[u8]) -> String {
+    let (image, mut rest) = postcard::take_from_bytes::<Image>(log).unwrap();
+    let (mut state, mut hasher) = (State::restore(image), blake3::Hasher::new());
+    while !rest.is_empty() {
+        let (entry, mut applied): (Entry, _);
+        ((entry, rest), applied) = (postcard::take_from_bytes(rest).unwrap(), Applied::default());
+        state.apply(&entry, BootId(0), &mut applied);
+        let (image, finished) = (state.image(), &applied.finished);
+        let stored = (Vec::from_iter(finished.records()), finished.pages(), finished.dropped());
+        hasher = postcard::to_io(&(image.digest(), image.horizon(), stored), hasher).unwrap();
+    }
+    format!("{:.16} {}", hasher.finalize().to_hex(), postcard::to_stdvec(&state.image()).unwrap().len())
+}
+
+#[test]
+fn logs_of_cluster_version_5_are_applied_as_their_release_applied_them() {
+    let folder = tempfile::tempdir().unwrap();
+    assert!(Command::new("tar").args(["-xf", LOGS, "-C"]).arg(folder.path()).status().unwrap().success());
+    let expected = fs::read_to_string(folder.path().join("digests")).unwrap();
+    let replay = |line: &str| {
+        let name = line.split(' ').next().unwrap();
+        format!("{name} {}\n", digest_of_replay(&fs::read(folder.path().join(name)).unwrap()))
+    };
+    let found = String::from_iter(expected.lines().map(replay));
+    fs::write(Path::new(env!("CARGO_TARGET_TMPDIR")).join("digests"), &found).unwrap();
+    let differences = Vec::from_iter(expected.lines().zip(found.lines()).filter(|(expected, found)| expected != found));
+    assert!(differences.is_empty() && !found.is_empty(), "{differences:#?}");
+}
