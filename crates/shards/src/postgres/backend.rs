@@ -11,7 +11,7 @@ use std::sync::{
 
 use tokio::time::timeout;
 use tokio_postgres::{
-    Client, Row, SimpleQueryMessage,
+    Client, Row, SimpleQueryMessage, SimpleQueryRow,
     types::{ToSql, Type},
 };
 use tokio_util::task::AbortOnDropHandle;
@@ -23,6 +23,9 @@ use super::{
 
 /// What `gavel.is_backend` raises.
 pub const OTHER_BACKEND: &str = "GV001";
+
+/// On the role's own path, a function that another role has planted can fit a call better than PostgreSQL's does.
+pub const SAFE_PATH: &str = "search_path = pg_catalog, pg_temp";
 
 pub type Attempt<T> = Result<T, tokio_postgres::Error>;
 
@@ -62,8 +65,9 @@ impl Backend {
         let mark = format!("{:016x}", fastrand::u64(..));
         // In this order, so that the earlier mark is read before it is replaced.
         let introduce = format!(
-            "SELECT coalesce(current_setting('gavel.backend', true), ''), pg_backend_pid(),
-                extract(epoch FROM pg_postmaster_start_time())::text, set_config('gavel.backend', '{mark}', false)"
+            "SELECT coalesce(pg_catalog.current_setting('gavel.backend', true), ''), pg_catalog.pg_backend_pid(),
+                extract(epoch FROM pg_catalog.pg_postmaster_start_time())::pg_catalog.text,
+                pg_catalog.set_config('gavel.backend', '{mark}', false)"
         );
         let answer = timeout(silence_timeout(&settings.server), client.query_typed_one(&introduce, &[])).await;
         let row = answer.map_err(|_| Error::Silent(address.to_string()))??;
@@ -87,8 +91,7 @@ impl Backend {
     pub async fn check_for_pooler(&self, settings: &Settings) -> Result<(), Error> {
         let other = Self::connect(&self.address, settings).await?;
         for backend in [self, self, &other] {
-            let mark = backend.query_unchecked("SELECT current_setting('gavel.backend', true)", &[]).await?;
-            if mark[0].get::<_, Option<&str>>(0) != Some(&backend.mark) {
+            if backend.value("SELECT current_setting('gavel.backend', true)").await?.as_ref() != Some(&backend.mark) {
                 return Err(Error::Pooler);
             }
         }
@@ -110,6 +113,12 @@ impl Backend {
         self.query_unchecked(&format!("SELECT * FROM ({query}) checked WHERE {}", self.condition()), parameters).await
     }
 
+    /// The first column of a query's last row. It is run on the [`SAFE_PATH`], and leaves the session alone.
+    pub async fn value(&self, query: &str) -> Attempt<Option<String>> {
+        let answer = self.execute_unchecked(&format!("SET LOCAL {SAFE_PATH}; {query}")).await?;
+        Ok(last_row(&answer).and_then(|row| row.get(0)).map(String::from))
+    }
+
     /// For what holds its own check, means the same on any backend, or can share a transaction with nothing.
     pub async fn execute_unchecked(&self, statements: &str) -> Attempt<Vec<SimpleQueryMessage>> {
         self.in_flight.count(self.client.simple_query(statements)).await
@@ -119,4 +128,11 @@ impl Backend {
     pub async fn query_unchecked(&self, query: &str, parameters: &[(&(dyn ToSql + Sync), Type)]) -> Attempt<Vec<Row>> {
         self.in_flight.count(self.client.query_typed(query, parameters)).await
     }
+}
+
+pub fn last_row(answer: &[SimpleQueryMessage]) -> Option<&SimpleQueryRow> {
+    answer.iter().rev().find_map(|message| match message {
+        SimpleQueryMessage::Row(row) => Some(row),
+        _ => None,
+    })
 }

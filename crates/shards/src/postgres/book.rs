@@ -56,6 +56,8 @@ pub struct Checkpoint {
     pub finished: Vec<u64>,
     pub votes_owed: Vec<PartVote>,
     pub acknowledgements_owed: Vec<u64>,
+    /// One of the votes is for a transaction that was prepared earlier, so that must be seen to be still there.
+    pub repeats_a_yes: bool,
 }
 
 struct Part {
@@ -63,6 +65,9 @@ struct Part {
     stage: Stage,
     /// What it holds or, before its vote, asks for.
     hold: Option<Hold>,
+    /// What a failed try asked for. It keeps its turn until its vote is saved: the next try commits by itself, and after
+    /// a crash this one would run again behind that.
+    failed_try: Option<Hold>,
     decision: Option<Decision>,
     /// How often its prepare has met a conflict, and when it is to stop trying.
     conflicts: u32,
@@ -79,6 +84,7 @@ impl Part {
             transaction,
             stage,
             hold,
+            failed_try: None,
             decision: None,
             conflicts: 0,
             give_up_at: None,
@@ -163,6 +169,11 @@ impl Book {
         Ok(())
     }
 
+    /// Has the next checkpoint delete a vote that the book was not given.
+    pub fn forget_vote(&mut self, part: u64) {
+        self.unsaved.finished.push(part);
+    }
+
     pub fn set_written_off(&mut self, written_off: Option<u64>) {
         self.written_off = written_off.unwrap_or(u64::MAX);
     }
@@ -237,7 +248,10 @@ impl Book {
 
     fn take_prepare(&mut self, number: u64, transaction: String, payload: &[u8]) {
         match self.parts.get(&number) {
-            Some(Part { stage: Stage::Voted(vote), .. }) => return self.owe_vote(number, vote.clone()),
+            Some(Part { stage: Stage::Voted(vote), .. }) => {
+                self.unsaved.repeats_a_yes |= self.prepared.contains(&number);
+                return self.owe_vote(number, vote.clone());
+            }
             Some(_) => return,
             None if self.done.contains(&number) => return,
             None => {}
@@ -357,7 +371,9 @@ impl Book {
 
         // A reservation locks nothing, and has saved its own vote.
         let is_reserved = vote.yes && self.mode == Mode::Reserve;
-        if let Some(asked) = asked.filter(|_| is_reserved || !vote.yes) {
+        if !vote.yes && self.mode == Mode::Reserve {
+            part.failed_try = asked;
+        } else if let Some(asked) = asked.filter(|_| is_reserved || !vote.yes) {
             self.release(number, &asked);
         }
         if !is_reserved {
@@ -392,7 +408,7 @@ impl Book {
     fn finish(&mut self, number: u64) {
         let part = self.parts.remove(&number).expect("a part finishes once");
         self.to_prepare.remove(&number);
-        if let Some(hold) = &part.hold {
+        if let Some(hold) = part.hold.as_ref().or(part.failed_try.as_ref()) {
             self.release(number, hold);
         }
         self.unsaved.finished.push(number);
@@ -418,6 +434,14 @@ impl Book {
 
     pub fn checkpoint(&mut self) -> Checkpoint {
         Checkpoint { done: self.done.clone(), position: self.position(), ..mem::take(&mut self.unsaved) }
+    }
+
+    pub fn note_saved(&mut self, checkpoint: &Checkpoint) {
+        for voted in &checkpoint.new_votes {
+            if let Some(asked) = self.parts.get_mut(&voted.part).and_then(|part| part.failed_try.take()) {
+                self.release(voted.part, &asked);
+            }
+        }
     }
 }
 

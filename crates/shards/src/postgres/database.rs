@@ -1,6 +1,6 @@
 //! The shard's own records, and the connection that writes them.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc, time::Instant};
 
 use gavel_sdk::{Vote, participant::Fence, proto::limits::DETAIL_BYTES, shard::Receipts};
 use postgres_protocol::escape::escape_literal;
@@ -10,7 +10,7 @@ use tokio_postgres::{Row, types::Type};
 
 use super::{
     Error, Mode, Settings,
-    backend::Backend,
+    backend::{Backend, SAFE_PATH},
     book::{Checkpoint, Hold, Voted},
     call::Call,
     runner::Runner,
@@ -18,8 +18,8 @@ use super::{
 
 /// The first half of this shard's advisory locks: "gave" in ASCII. `functions.sql` has it too.
 const LOCKS: i32 = 1_734_440_549;
-/// The last is that of the tables in `schema.sql`, to which the other is upgraded.
-const FORMATS: [i32; 2] = [3, 4];
+/// The last is that of the tables in `schema.sql`, to which the others are upgraded.
+const FORMATS: [i32; 3] = [3, 4, 5];
 /// The first with multiranges.
 const OLDEST_VERSION: i32 = 14;
 /// Whatever the role's settings, a checkpoint takes as long as it takes, and its warnings are seen.
@@ -37,12 +37,27 @@ pub struct Saved {
     pub position: u64,
     pub receipts: Receipts,
     pub votes: Vec<Voted>,
+    /// Yes votes that are not among `votes`, since their prepared transactions are missing.
+    pub missing: Vec<Voted>,
+    /// An adapter has seen a later copy of this database, and no cluster has accepted this one since.
+    pub is_behind: bool,
+}
+
+/// The parts that hold nothing any longer, although their yes votes are still saved.
+pub struct Ended {
+    /// By a commit, a confirm or a cancel.
+    pub settled: Vec<u64>,
+    rolled_back: BTreeSet<u64>,
+    /// No decision accounts for these. They were ended by hand, or left out of a dump.
+    pub missing: BTreeSet<u64>,
 }
 
 pub struct Database {
     backend: Arc<Backend>,
     /// Starts the names of this shard's prepared transactions, which all of a server's databases share.
     gid_prefix: String,
+    /// That of the tables, as they were found.
+    format: i32,
     pub most_prepared: usize,
 }
 
@@ -56,6 +71,7 @@ impl Database {
     /// Checks the server, and installs the shard's tables if they are missing.
     pub async fn open(backend: Arc<Backend>, settings: &Settings) -> Result<Self, Error> {
         backend.check_for_pooler(settings).await?;
+        backend.execute_unchecked(&format!("SET {SAFE_PATH}; {SESSION}")).await?;
         let facts = "SELECT current_setting('server_version_num')::int / 10000,
                 current_setting('max_prepared_transactions')::int, current_setting('fsync')::bool,
                 EXISTS (SELECT FROM pg_namespace WHERE nspname = $1),
@@ -67,31 +83,51 @@ impl Database {
             tracing::warn!("fsync is off in PostgreSQL, so a power cut can lose what this shard has voted for");
         }
 
-        backend.execute_unchecked(SESSION).await?;
         let is_missing = "NOT EXISTS (SELECT FROM pg_tables WHERE (schemaname, tablename) = ('gavel', 'shard'))";
         backend.execute_unchecked(&install(is_missing, include_str!("schema.sql"))).await?;
         let format = backend.query_unchecked("SELECT format FROM gavel.shard", &[]).await?;
-        if !format.first().is_some_and(|row| FORMATS.contains(&row.get(0))) {
+        let Some(format) = format.first().map(|row| row.get(0)).filter(|format| FORMATS.contains(format)) else {
             return Err(Error::Setup("the schema gavel was made by another version of this shard; run that".into()));
+        };
+        Ok(Self { gid_prefix: facts.get(4), format, most_prepared: most_prepared as usize, backend })
+    }
+
+    /// Fails if the database belongs to a cluster of another name.
+    pub async fn check_cluster(&self, reached: &str) -> Result<(), Error> {
+        match self.backend.value("SELECT cluster FROM gavel.shard").await? {
+            Some(own) if own != reached => {
+                Err(Error::Setup(format!("this is cluster {reached:?}, not {own:?}; check --endpoints and --url")))
+            }
+            _ => Ok(()),
         }
-        Ok(Self { gid_prefix: facts.get(4), most_prepared: most_prepared as usize, backend })
     }
 
     /// After this, no earlier connection of any adapter can change anything. Old tables are then upgraded.
-    pub async fn take_over(&self, name: &str, token: i64, from_another: bool) -> Result<(), Error> {
-        let take_over = format!("SELECT {DURABLY}, gavel.take_over({}, {token}, {from_another})", escape_literal(name));
-        self.backend.execute_unchecked(&take_over).await?;
-        let upgrade = install("(SELECT format = 3 FROM gavel.shard)", include_str!("from_format_3.sql"));
-        self.backend.execute_unchecked(&upgrade).await?;
+    pub async fn take_over(&self, name: &str, token: i64, from_another: bool, started: Instant) -> Result<(), Error> {
+        let name = escape_literal(name);
+        let take_over =
+            |more: &str| format!("SELECT {DURABLY}, gavel.take_over({name}, {token}, {from_another}{more})");
+        let steps = [include_str!("from_format_3.sql"), include_str!("from_format_4.sql")];
+        if let Some(first) = FORMATS[..steps.len()].iter().position(|&format| format == self.format) {
+            self.backend.execute_unchecked(&take_over("")).await?;
+            let is_unchanged = format!("(SELECT format = {} FROM gavel.shard)", self.format);
+            self.backend.execute_unchecked(&install(&is_unchanged, &steps[first..].concat())).await?;
+        }
+        let age = format!(", make_interval(secs => {})", started.elapsed().as_secs_f64());
+        self.backend.execute_unchecked(&take_over(&age)).await?;
         Ok(())
     }
 
     /// Puts this connection behind the fence, and reads what no other can now change.
     pub async fn load(&self, token: i64) -> Result<Saved, Error> {
         // Again, now that it can be checked which backend gets them.
-        self.backend.execute(SESSION).await?;
+        self.backend.execute(&format!("SET {SAFE_PATH}; {SESSION}")).await?;
+        // Before anything is read, so that no restore can fall between that and the first checkpoint unnoticed.
+        self.backend.execute("SELECT gavel.watch_row()").await?;
         enter(&self.backend, token).await?;
-        let head = &self.backend.query("SELECT cluster, epoch, position, receipts FROM gavel.shard", &[]).await?[0];
+        let head =
+            self.backend.query("SELECT cluster, epoch, position, receipts, is_behind FROM gavel.shard", &[]).await?;
+        let head = head.first().ok_or(Error::StartOver("the row of gavel.shard has gone"))?;
         let done = self.backend.query("SELECT lower(run), upper(run) FROM gavel.shard, unnest(done) run", &[]).await?;
         let votes = "SELECT part, yes, detail, payload, reserved, prepared, key, retryable, truncated FROM gavel.votes";
         let votes = self.backend.query(votes, &[]).await?;
@@ -99,12 +135,20 @@ impl Database {
             return Err(Error::Setup("the row of gavel.shard has been changed; restore it".into()));
         };
         let [session, serial, delivery, issued_at] = receipts.map(i64::cast_unsigned);
+        let ended = self.ended_parts().await?;
+        let mut votes: Vec<_> = votes.iter().map(read_vote).collect::<Result<_, _>>()?;
+        let missing = votes.extract_if(.., |voted| ended.missing.contains(&voted.part)).collect();
+        for voted in votes.iter_mut().filter(|voted| ended.rolled_back.contains(&voted.part)) {
+            (voted.vote, voted.hold) = (Vote::not_now("its prepared transaction has been rolled back"), None);
+        }
         Ok(Saved {
             fence: Fence::new(head.get(0), number(head, 1)),
             position: number(head, 2),
             receipts: Receipts { claim: (session, serial), delivery: (delivery, issued_at) },
             done: done.iter().map(|run| number(run, 0)..number(run, 1)).collect(),
-            votes: votes.iter().map(read_vote).collect::<Result<_, _>>()?,
+            votes,
+            missing,
+            is_behind: head.get(4),
         })
     }
 
@@ -134,18 +178,33 @@ impl Database {
         for row in self.backend.query(unvoted, &[(&self.gid_prefix, Type::TEXT)]).await? {
             self.backend.execute_unchecked(&format!("ROLLBACK PREPARED '{}'", row.get::<_, &str>(0))).await?;
         }
+        // A restored cluster may give such a part's number to another.
+        self.backend
+            .execute("DELETE FROM gavel.settled s WHERE NOT EXISTS (SELECT FROM gavel.votes WHERE part = s.part)")
+            .await?;
         Ok(())
     }
 
-    /// The parts whose decisions are known to have been carried out, although their votes are still here.
-    pub async fn ended_parts(&self) -> Result<Vec<u64>, Error> {
-        let ended = "SELECT part FROM gavel.settled UNION ALL SELECT part FROM gavel.votes
-            WHERE CASE WHEN xmin = written THEN pg_xact_status(prepared::text::xid8) <> 'in progress' END";
-        Ok(self.backend.query(ended, &[]).await?.iter().map(|row| number(row, 0)).collect())
+    pub async fn ended_parts(&self) -> Result<Ended, Error> {
+        let rows = self.backend.query("SELECT * FROM gavel.ended_parts()", &[]).await?;
+        let parts = |ending: &'static str| {
+            rows.iter().filter(move |row| row.get::<_, &str>(1) == ending).map(|row| number(row, 0))
+        };
+        Ok(Ended {
+            settled: parts("settled").collect(),
+            rolled_back: parts("rolled back").collect(),
+            missing: parts("missing").collect(),
+        })
     }
 
     /// The write-ahead log is one sequence, so this also makes durable all that the runners have done until now.
-    pub async fn save(&self, fence: &Fence, receipts: Receipts, checkpoint: &Checkpoint) -> Result<(), Error> {
+    pub async fn save(
+        &self,
+        fence: &Fence,
+        receipts: Receipts,
+        checkpoint: &Checkpoint,
+        is_behind: bool,
+    ) -> Result<(), Error> {
         let Checkpoint { done, position, new_votes, finished, .. } = checkpoint;
         let done = Vec::from_iter(done.iter().map(|run| format!("[{},{})", run.start, run.end))).join(",");
         let parts = Vec::from_iter(new_votes.iter().map(|new| new.part as i64));
@@ -162,7 +221,7 @@ impl Database {
         self.backend
             .query(
                 &format!(
-                    "SELECT {DURABLY}, gavel.checkpoint($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14)"
+                    "SELECT {DURABLY}, gavel.checkpoint($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14, $15)"
                 ),
                 &[
                     (&fence.cluster(), Type::TEXT),
@@ -179,6 +238,7 @@ impl Database {
                     (&retryables, Type::BOOL_ARRAY),
                     (&truncations, Type::BOOL_ARRAY),
                     (&receipts, Type::INT8_ARRAY),
+(&is_behind, Type::BOOL),
                 ],
             )
             .await?;
@@ -220,7 +280,7 @@ pub fn install_if(condition: &str, sql: &str) -> String {
 
 /// Two transactions, so that the check sees whatever takeover the lock had to wait for.
 async fn enter(backend: &Backend, token: i64) -> Result<(), Error> {
-    backend.execute(&format!("SELECT pg_advisory_lock_shared({LOCKS}, 1)")).await?;
+    backend.execute(&format!("SELECT pg_catalog.pg_advisory_lock_shared({LOCKS}, 1)")).await?;
     Ok(backend.execute(&format!("SELECT gavel.check_holder({token})")).await?)
 }
 

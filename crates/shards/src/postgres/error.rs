@@ -9,6 +9,8 @@ use super::backend::OTHER_BACKEND;
 
 /// What `gavel.outbox_enter` raises until a relay has found the restored cluster.
 const REPLACED_LINEAGE: &str = "GV002";
+/// What a function raises when a row that it relies on has been restored or deleted.
+const CHANGED_ROW: &str = "GV003";
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -25,6 +27,20 @@ pub enum Error {
          --accept-data-loss"
     )]
     Lost(String),
+    #[error(
+        "quarantined: the database lacks what it prepared for transaction {0:?}. Was a prepared transaction ended by \
+         hand, or left out of a dump? Point --url at the database that has it, or correct the rows, and start once \
+         with --accept-data-loss"
+    )]
+    Missing(String),
+    #[error(
+        "quarantined: the shard has answered from a later copy of this database, which the restored cluster cannot \
+         know; point --url at the current one, or accept the loss with --accept-data-loss"
+    )]
+    Behind,
+    /// The next tenure deals with it, from what the database then holds.
+    #[error("{0}")]
+    StartOver(&'static str),
     #[error(
         "quarantined: the database lacks delivery {0}, which the shard has answered, so it is not the copy that the \
          cluster last heard from; point --url at the current one, or accept the loss with --accept-data-loss"
@@ -53,7 +69,7 @@ impl Error {
     /// Whether connecting again might help.
     pub(super) fn may_pass(&self) -> bool {
         let Self::Postgres(error) = self else {
-            return matches!(self, Self::Silent(_) | Self::Superseded { .. } | Self::Scattered(_));
+            return matches!(self, Self::Silent(_) | Self::Superseded { .. } | Self::Scattered(_) | Self::StartOver(_));
         };
         let Some(refusal) = error.as_db_error() else {
             return error.is_closed() || error.source().is_some_and(|cause| cause.is::<std::io::Error>());
@@ -61,15 +77,15 @@ impl Error {
         // By class: the connection, a read-only server, a deadlock, resources, a lock, a shutdown, the system.
         ["08", "25", "40", "53", "55", "57", "58"].iter().any(|class| refusal.code().code().starts_with(class))
             || refusal.parsed_severity() == Some(Severity::Panic)
-            || is_other_backend(error)
+            || must_start_over(error)
             || refusal.code().code() == REPLACED_LINEAGE
     }
 }
 
-/// Whether a statement reached a backend that is not its connection's, and so did nothing.
-pub fn is_other_backend(error: &tokio_postgres::Error) -> bool {
-    // The second is a prepared statement that is missing.
-    error.code().is_some_and(|code| [OTHER_BACKEND, "26000"].contains(&code.code()))
+/// Whether a statement did nothing, because its backend or the rows that it relies on are not those that it knew.
+pub fn must_start_over(error: &tokio_postgres::Error) -> bool {
+    // The last is a prepared statement that is missing.
+    error.code().is_some_and(|code| [OTHER_BACKEND, CHANGED_ROW, "26000"].contains(&code.code()))
 }
 
 /// The server's own words and advice, or else what went wrong on the way to it.

@@ -3,7 +3,8 @@
 //! Parts run on many connections and finish in any order. Nothing is answered until a *checkpoint*, one synchronous
 //! write that follows the work, has recorded the set of deliveries that are done. The size of that set is the shard's
 //! position. So a copy of the database that lacks anything which was answered has a lower position or, if it went its own
-//! way, an earlier claim in its receipts. The cluster quarantines it.
+//! way, an earlier claim in its receipts. The cluster quarantines it. A checkpoint succeeds only over the row that the
+//! last one wrote, so a database that goes back under open connections is judged like any other.
 //!
 //! `call` reads payloads. `book` decides what runs next and what is owed, with `turns` for declared keys; neither does
 //! I/O. `database` holds the shard's own tables and its fence, which the SQL files define, and `runner` is a connection
@@ -28,13 +29,14 @@ mod suspects;
 mod tenure;
 mod trouble;
 mod turns;
+mod url;
 mod verifier;
 mod watchdog;
 
 use std::{convert::Infallible, str::FromStr, sync::Arc, time::Duration};
 
 use gavel_sdk::{Connection, shard::Feed};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use address::Address;
 use backend::Backend;
@@ -48,6 +50,8 @@ use trouble::Trouble;
 use watchdog::Watchdog;
 
 const RECONNECT_AFTER: Duration = Duration::from_millis(200);
+/// How long a start waits to learn the cluster's name, so that an adapter with the wrong endpoints displaces no other.
+const WELCOME_WITHIN: Duration = Duration::from_secs(2);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(3);
 
 /// How a part holds what it needs between its vote and its decision.
@@ -114,12 +118,14 @@ async fn keep_serving(connection: &Connection, settings: Settings, trouble: Trou
         settings,
         token: fastrand::i64(..),
         is_holder: false,
+        started: Instant::now(),
         feed: None,
         position: 0,
         claim: (0, 0),
         left: None,
         suspects: Suspects::default(),
     };
+    _ = timeout(WELCOME_WITHIN, connection.ready()).await;
     let mut quiet_until = Instant::now();
     loop {
         let Err(error) = adapter.hold_database().await;
@@ -143,10 +149,11 @@ struct Adapter<'a> {
     settings: Settings,
     /// Names this process in the database.
     token: i64,
-    /// Only a process that has never held the database may take it from another.
+    /// Only a process that has never held the database may take it from another, which must have started earlier.
     is_holder: bool,
+    started: Instant,
     feed: Option<Feed>,
-    /// The latest that this process has seen in the database.
+    /// The latest that this process has seen in the database. They go back only once a cluster has accepted that.
     position: u64,
     claim: (u64, u64),
     /// The address that last had to be left, which is tried last.
@@ -170,26 +177,31 @@ impl Adapter<'_> {
         let watchdog = Watchdog::new(backend, &self.settings).await;
         let take_over = async {
             let database = Database::open(backend.clone(), &self.settings).await?;
-            database.take_over(&self.settings.name, self.token, !self.is_holder).await?;
+            if let Some(reached) = self.connection.cluster() {
+                database.check_cluster(reached).await?;
+            }
+            database.take_over(&self.settings.name, self.token, !self.is_holder, self.started.into()).await?;
             self.is_holder = true;
             let saved = database.load(self.token).await?;
             let runners = database.runners(&self.settings, self.token).await?;
             Ok((database, saved, runners))
         };
-        let (database, saved, runners) = watchdog.guard(take_over).await?;
+        let (database, mut saved, runners) = watchdog.guard(take_over).await?;
 
         // The cluster checks that nothing is missing only for a new session, so a database that has gone back, or is
         // another copy, must ask for one.
         let is_current = saved.position >= self.position && saved.receipts.claim >= self.claim;
-        let feed = match self.feed.take().filter(|_| is_current) {
+        saved.is_behind |= !is_current;
+        let feed = match self.feed.take().filter(|_| !saved.is_behind && saved.missing.is_empty()) {
             Some(feed) => feed.rewind(self.connection),
             None => Feed::new(self.connection, &self.settings.name, saved.fence.clone()),
         };
         let feed = self.feed.insert(feed.with_receipts(saved.receipts));
         let mut tenure = Tenure::new(&self.settings, database, runners, saved, &mut self.suspects);
         let ended = watchdog.guard(tenure.run(feed, &self.trouble)).await;
-        self.position = tenure.position;
-        self.claim = tenure.claim;
+        if is_current || tenure.is_serving {
+            (self.position, self.claim) = (tenure.position, tenure.claim);
+        }
         self.settings.accept_data_loss &= !tenure.is_serving;
         ended
     }

@@ -2,19 +2,21 @@
 //!
 //! Each transaction is sent as one string. The server then skips the rest of it after an error, so that success means
 //! that its last statement succeeded; and an adapter that pauses can never leave a transaction half sent.
+//!
+//! The user's functions need the role's own `search_path`, so every name that is sent from here must be qualified.
 
 use std::{collections::HashMap, time::Duration};
 
 use gavel_sdk::{Vote, proto::limits::DETAIL_BYTES};
 use postgres_protocol::escape::escape_literal;
-use tokio_postgres::{SimpleQueryMessage, error::SqlState, types::Type};
+use tokio_postgres::{error::SqlState, types::Type};
 
 use super::{
     Error, Mode, Settings,
-    backend::{Attempt, Backend},
+    backend::{Attempt, Backend, last_row},
     book::{Conflict, Hold, Task},
     call::Call,
-    error::{explain, is_other_backend},
+    error::{explain, must_start_over},
 };
 
 const MOST_STATEMENTS: usize = 256;
@@ -70,33 +72,37 @@ impl Action {
     }
 
     /// Joins a call to the record of it. `$1` is the part, `$2` its payload, and `$3` its transaction's key in hex.
-    /// `call` ends in a WHERE clause.
+    /// A try has its payload in hex as `$4`, since the database's encoding may alter text. `call` ends in a WHERE clause.
     fn statement(self, call: &str) -> String {
         match self {
-            Self::Prepare => format!("SELECT result, pg_current_xact_id() FROM ({call}) call"),
+            Self::Prepare => format!("SELECT result, pg_catalog.pg_current_xact_id() FROM ({call}) call"),
             Self::Try => format!(
                 "WITH call AS MATERIALIZED ({call}), record AS (
                     INSERT INTO gavel.votes (part, yes, detail, truncated, payload, reserved, key)
-                    SELECT $1, true, substr(detail, 1, {DETAIL_BYTES}), length(detail) > {DETAIL_BYTES},
-                        convert_to($2, 'UTF8'), true, decode($3, 'hex')
-                    FROM call, convert_to(coalesce(result, ''), 'UTF8') detail
+                    SELECT $1, true, pg_catalog.substr(detail, 1, {DETAIL_BYTES}),
+                        pg_catalog.length(detail) OPERATOR(pg_catalog.>) {DETAIL_BYTES},
+                        pg_catalog.decode($4, 'hex'), true, pg_catalog.decode($3, 'hex')
+                    FROM call, pg_catalog.convert_to(coalesce(result, ''), 'UTF8') detail
                 ) SELECT result FROM call"
             ),
             Self::Confirm | Self::Cancel => format!(
-                "WITH record AS (INSERT INTO gavel.settled VALUES ($1) ON CONFLICT DO NOTHING RETURNING part)
-                {call} AND EXISTS (SELECT FROM record)"
+                "WITH record AS (
+                    INSERT INTO gavel.settled VALUES (gavel.reserved_part($1)) ON CONFLICT DO NOTHING RETURNING part
+                ) {call} AND EXISTS (SELECT FROM record)"
             ),
         }
     }
 }
 
 /// A prepared statement. Its text has the types that the function had when it was looked up.
-#[derive(Clone)]
 struct Statement {
     number: usize,
-    /// An SQL condition: the name still means that function, and no other.
-    is_current: String,
+    /// What `gavel.call_query` gave.
+    query: String,
 }
+
+/// What a statement does, with which function, and the names of its arguments.
+type Signature = (Action, String, Vec<String>);
 
 /// A transaction that calls one function.
 struct Script<'a> {
@@ -114,8 +120,7 @@ pub struct Runner {
     backend: Box<Backend>,
     schema: String,
     gid_prefix: String,
-    /// This connection's, by function and the names of its arguments.
-    statements: HashMap<(Action, String, Vec<String>), Statement>,
+    statements: HashMap<Signature, Statement>,
 }
 
 impl Runner {
@@ -183,7 +188,7 @@ impl Runner {
 
     /// Returns what to say of an error. If the connection still answers, the work was undone, unless it was cancelled.
     async fn recover(&mut self, error: tokio_postgres::Error) -> Result<String, Error> {
-        if is_other_backend(&error) {
+        if must_start_over(&error) {
             return Err(error.into());
         }
         // A failure of another class may mean that the function has changed since it was looked up.
@@ -207,7 +212,7 @@ impl Runner {
             Err(error) if error.code() == Some(&SqlState::UNDEFINED_OBJECT) => {}
             ended => _ = ended?,
         }
-        let saved = "SELECT detail, truncated FROM gavel.votes WHERE part = $1";
+        let saved = "SELECT detail, truncated FROM gavel.votes WHERE part OPERATOR(pg_catalog.=) $1";
         let saved = self.backend.query(saved, &[(&(part as i64), Type::INT8)]).await?;
         Ok(saved.first().map(|row| Vote { truncated: row.get(1), ..Vote::yes(row.get::<_, Vec<u8>>(0)) }))
     }
@@ -217,14 +222,15 @@ impl Runner {
         match mode {
             Mode::Prepared => {
                 // Only the role that prepares a transaction may end it, and the function may have taken another.
+                // Its triggers run under that one, as they would at a plain commit.
                 let end =
-                    format!("RESET ROLE; {RUN_DEFERRED_TRIGGERS} PREPARE TRANSACTION '{}{part}'", self.gid_prefix);
+                    format!("{RUN_DEFERRED_TRIGGERS} RESET ROLE; PREPARE TRANSACTION '{}{part}'", self.gid_prefix);
                 self.transact(Script { action: Action::Prepare, part, key, call, settings, end: &end }).await
             }
             Mode::Reserve => {
                 // Nothing may be reserved that could not be settled.
-                self.statement(Action::Confirm, call).await?;
-                self.statement(Action::Cancel, call).await?;
+                self.with_statement(Action::Confirm, call, None).await?;
+                self.with_statement(Action::Cancel, call, None).await?;
                 let end = format!("{RUN_DEFERRED_TRIGGERS} COMMIT");
                 self.transact(Script { action: Action::Try, part, key, call, settings, end: &end }).await
             }
@@ -246,6 +252,7 @@ impl Runner {
             let end = format!("{RUN_DEFERRED_TRIGGERS} COMMIT");
             return self.transact(Script { action, part, key, call, settings, end: &end }).await.map(|_| true);
         }
+        self.backend.execute(&format!("SELECT gavel.record_decision({part}, {commit})")).await?;
         let verb = if commit { "COMMIT" } else { "ROLLBACK" };
         match self.backend.execute_unchecked(&format!("{verb} PREPARED '{}{part}'", self.gid_prefix)).await {
             // It has ended already, and only the server's memory of its id tells which way.
@@ -258,42 +265,54 @@ impl Runner {
         }
     }
 
-    /// If it fails because the function has been replaced, it is run again with the new one.
     async fn transact(&mut self, script: Script<'_>) -> Attempt<Answer> {
-        let Statement { number, is_current } = self.statement(script.action, script.call).await?;
-        let error = match self.execute(number, &script).await {
+        self.with_statement(script.action, script.call, Some(&script)).await
+    }
+
+    /// Makes sure that there is a statement for the call, and runs the script, if any. If either fails because the
+    /// function has been replaced, both are done again with the new one.
+    async fn with_statement(&mut self, action: Action, call: &Call, script: Option<&Script<'_>>) -> Attempt<Answer> {
+        let signature = (action, format!("{}{}", call.function, action.suffix()), call.args.keys().cloned().collect());
+        loop {
+            let (number, query) = match self.statements.get(&signature) {
+                Some(Statement { number, query }) => (Ok(*number), query.clone()),
+                None => {
+                    let query = self.look_up(&signature).await?;
+                    (self.add_statement(&signature, &query).await, query)
+                }
+            };
+            let ended = match (number, script) {
+                (Ok(number), Some(script)) => self.execute(number, script).await,
+                (number, _) => number.map(|_| Answer::default()),
+            };
             // By class: the statement's own check, a call that no longer parses, a function dropped while it ran.
-            Err(error) if is_of_class(&error, &["22", "42", "XX"]) => error,
-            ended => return ended,
-        };
-        self.backend.execute_unchecked("ROLLBACK").await?;
-        if self.backend.query(&format!("SELECT ({is_current}) IS TRUE"), &[]).await?[0].get(0) {
-            return Err(error);
+            if !ended.as_ref().is_err_and(|error| is_of_class(error, &["22", "42", "XX"])) {
+                return ended;
+            }
+            self.backend.execute_unchecked("ROLLBACK").await?;
+            if self.look_up(&signature).await? == query {
+                return ended;
+            }
+            self.forget_statements().await?;
         }
-        self.forget_statements().await?;
-        let Statement { number, .. } = self.statement(script.action, script.call).await?;
-        self.execute(number, &script).await
     }
 
     async fn execute(&self, statement: usize, script: &Script<'_>) -> Attempt<Answer> {
-        let Script { part, key, call, settings, end, .. } = script;
+        let Script { action, part, key, call, settings, end } = script;
         let payload = escape_literal(&call.json);
         let trace = match call.traceparent.as_str() {
             "" => String::new(),
             traceparent => format!(" SET LOCAL gavel.traceparent = {};", escape_literal(traceparent)),
         };
         // As hex, since the database's encoding may lack its characters.
-        let key = String::from_iter(key.bytes().map(|byte| format!("{byte:02x}")));
+        let key = hex(key);
+        let exact_payload = if *action == Action::Try { hex(&call.json) } else { String::new() };
         let name = self.statement_name(statement);
-        let sql = format!("BEGIN;{settings}{trace} EXECUTE {name}({part}, {payload}, '{key}'); {end}");
+        let sql =
+            format!("BEGIN;{settings}{trace} EXECUTE {name}({part}, {payload}, '{key}', '{exact_payload}'); {end}");
         let answer = self.backend.execute_unchecked(&sql).await?;
-        let column = |index: usize| {
-            answer.iter().find_map(|message| match message {
-                // A function can make the server send what is not UTF-8.
-                SimpleQueryMessage::Row(row) => row.try_get(index).unwrap_or_default(),
-                _ => None,
-            })
-        };
+        // A function can make the server send what is not UTF-8.
+        let column = |index: usize| last_row(&answer)?.try_get(index).unwrap_or_default();
         Ok((column(0).unwrap_or_default().into(), column(1).and_then(|id| id.parse().ok())))
     }
 
@@ -302,39 +321,33 @@ impl Runner {
         format!("call_{}_{number}", self.backend.mark)
     }
 
-    async fn statement(&mut self, action: Action, call: &Call) -> Attempt<Statement> {
-        let key = (action, format!("{}{}", call.function, action.suffix()), Vec::from_iter(call.args.keys().cloned()));
-        if let Some(statement) = self.statements.get(&key) {
-            return Ok(statement.clone());
-        }
+    async fn look_up(&self, (_, function, args): &Signature) -> Attempt<String> {
+        let parameters = [(&self.schema as _, Type::TEXT), (function as _, Type::TEXT), (args as _, Type::TEXT_ARRAY)];
+        Ok(self.backend.query("SELECT gavel.call_query($1, $2, $3)", &parameters).await?[0].get(0))
+    }
+
+    /// Returns its number.
+    async fn add_statement(&mut self, signature: &Signature, query: &str) -> Attempt<usize> {
         if self.statements.len() >= MOST_STATEMENTS {
             self.forget_statements().await?;
         }
-        let (number, (_, function, args)) = (self.statements.len(), &key);
-        // A function's types cannot change without its id. The id is read first, so it is never the newer of the two.
-        let look_up =
-            "SELECT format('to_regproc(%L)::oid = %L', name, to_regproc(name)::oid), gavel.call_query($1, $2, $3)
-            FROM format('%I.%I', $1::text, $2::text::name) name";
-        let found = self
-            .backend
-            .query(look_up, &[(&self.schema, Type::TEXT), (function, Type::TEXT), (args, Type::TEXT_ARRAY)])
-            .await?;
-        let (is_current, query): (String, &str) = (found[0].get(0), found[0].get(1));
-        // Or the server would cast the old types to the new, silently. Plain SQL can only raise an error by a bad cast.
-        let check =
-            format!("(CASE WHEN {is_current} THEN 'true' ELSE 'the function is replaced or overloaded' END)::bool");
-        let note_key = "set_config('gavel.key_in_hex', $3, true) IS NOT NULL";
-        let text = action.statement(&format!("{query} WHERE {} AND {check} AND {note_key}", self.backend.condition()));
-        self.backend.execute(&format!("PREPARE {}(bigint, text, text) AS {text}", self.statement_name(number))).await?;
-        let statement = Statement { number, is_current };
-        self.statements.insert(key, statement.clone());
-        Ok(statement)
+        let (number, (action, ..)) = (self.statements.len(), signature);
+        let note_key = "pg_catalog.set_config('gavel.key_in_hex', $3, true) IS NOT NULL";
+        let text = action.statement(&format!("{query} AND {} AND {note_key}", self.backend.condition()));
+        let types = "bigint, pg_catalog.text, pg_catalog.text, pg_catalog.text";
+        self.backend.execute(&format!("PREPARE {}({types}) AS {text}", self.statement_name(number))).await?;
+        self.statements.insert(signature.clone(), Statement { number, query: query.into() });
+        Ok(number)
     }
 
     async fn forget_statements(&mut self) -> Attempt<()> {
         self.statements.clear();
         self.backend.execute("DEALLOCATE ALL").await
     }
+}
+
+fn hex(text: &str) -> String {
+    text.bytes().flat_map(|byte| [byte >> 4, byte & 15]).filter_map(|half| char::from_digit(half.into(), 16)).collect()
 }
 
 /// In milliseconds, rounded up, so that only zero becomes PostgreSQL's "no limit".

@@ -3,7 +3,7 @@ CREATE SCHEMA IF NOT EXISTS gavel;
 
 -- One row, and no index: while an old snapshot is open, an index would lead through every earlier version of it.
 CREATE TABLE gavel.shard (
-    format   integer NOT NULL DEFAULT 4,
+    format   integer NOT NULL DEFAULT 5,
     name     text,
     -- The one adapter process that may act.
     holder   bigint,
@@ -14,7 +14,11 @@ CREATE TABLE gavel.shard (
     done     int8multirange NOT NULL DEFAULT '{}',
     position bigint NOT NULL DEFAULT 0,
     -- The session and serial of the latest claim, and the number and time of the highest delivery.
-    receipts bigint[] NOT NULL DEFAULT '{0,0,0,0}'
+    receipts bigint[] NOT NULL DEFAULT '{0,0,0,0}',
+    -- An adapter has seen a later copy of this database, and no cluster has accepted this one since.
+    is_behind boolean NOT NULL DEFAULT false,
+    -- When the holder's process started, by this server's clock.
+    holder_started timestamptz
 );
 ALTER TABLE gavel.shard REPLICA IDENTITY FULL;
 INSERT INTO gavel.shard DEFAULT VALUES;
@@ -36,5 +40,11 @@ CREATE TABLE gavel.votes (
     truncated boolean
 );
 
--- A row commits together with a confirm or a cancel, and stays until a checkpoint covers it.
-CREATE TABLE gavel.settled (part bigint PRIMARY KEY);
+-- Decisions that no checkpoint covers yet. A row commits together with a confirm or a cancel, or just before a prepared
+-- transaction is ended.
+CREATE TABLE gavel.settled (
+    part    bigint PRIMARY KEY,
+    -- For a prepared transaction: which way it is to end, and the id of the transaction that wrote this row.
+    commits boolean,
+    written xid
+);

@@ -1,15 +1,20 @@
 //! Where the database is, and how the connection to it is protected.
 
-use std::{fmt, str::FromStr, sync::Arc};
+use std::{env, fmt, str::FromStr, sync::Arc};
 
-use percent_encoding::percent_decode_str;
 use rustls::{ClientConfig, crypto::aws_lc_rs};
-use tokio_postgres::{Config, config::SslMode};
+use tokio_postgres::{
+    Config,
+    config::{Host, SslMode},
+};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
-use super::verifier::{Roots, Verifier};
+use super::{
+    url::{MALFORMED, Parameters, unsupported},
+    verifier::{Roots, Verifier},
+};
 
-/// Parsed from a connection URL, in which `sslmode` and `sslrootcert` mean what they do to `psql`.
+/// Parsed from a connection URL, which means what it does to `psql`.
 #[derive(Clone)]
 pub struct Server {
     pub config: Config,
@@ -27,30 +32,35 @@ impl FromStr for Server {
     type Err = String;
 
     fn from_str(url: &str) -> Result<Self, String> {
-        // The driver knows neither the modes that verify nor `sslrootcert`, so these two are taken out for it.
-        let (place, query) = url.rsplit_once('?').filter(|_| url.contains("://")).unwrap_or((url, ""));
-        let (mut mode, mut root_file, mut others) = (None, None, Vec::new());
-        for parameter in query.split_terminator('&') {
-            match parameter.split_once('=') {
-                Some(("sslmode", value)) => mode = Some(value),
-                Some(("sslrootcert", value)) => root_file = Some(percent_decode_str(value).decode_utf8_lossy()),
-                // The adapter always looks for a server that takes writes, speaks UTF-8, and uses no GSSAPI.
-                Some(
-                    ("target_session_attrs", "primary") | ("client_encoding", _) | ("gssencmode", "disable" | "prefer"),
-                ) => {}
-                Some(("target_session_attrs", "read-only" | "standby")) => {
-                    return Err("target_session_attrs must allow a server that takes writes".into());
-                }
-                Some(("keepalives_count", count)) => others.push(format!("keepalives_retries={count}")),
-                // The driver would take a list for one name.
-                Some(("host", list)) => {
-                    others.push(format!("host={}", list.replace("%2C", ",").replace(',', "&host=")));
-                }
-                _ => others.push(parameter.into()),
-            }
+        Self::parse(url, |name| env::var(name).ok())
+    }
+}
+
+impl Server {
+    fn parse(url: &str, variable: impl Fn(&str) -> Option<String>) -> Result<Self, String> {
+        let Some(url) = url.strip_prefix("postgres://").or(url.strip_prefix("postgresql://")) else {
+            // Keywords and values, as in `host=db port=5433`.
+            return Self::new(url.parse().map_err(|_| MALFORMED)?, None, None);
+        };
+        let mut parameters = Parameters::parse(url, variable)?;
+        // The adapter always looks for a server that takes writes, speaks UTF-8, and uses no GSSAPI.
+        if parameters.take("target_session_attrs").is_some_and(|it| !["any", "read-write", "primary"].contains(&&*it)) {
+            return Err("target_session_attrs must allow a server that takes writes".into());
         }
-        let rest = if others.is_empty() { place.into() } else { format!("{place}?{}", others.join("&")) };
-        let mut config: Config = rest.parse().map_err(|_| complaint(&others))?;
+        parameters.take("client_encoding");
+        if parameters.take("gssencmode").is_some_and(|it| !["disable", "prefer"].contains(&&*it)) {
+            return Err(unsupported("gssencmode"));
+        }
+        if let Some(count) = parameters.take("keepalives_count") {
+            parameters.set("keepalives_retries", count.into());
+        }
+        // The driver knows neither the modes that verify nor `sslrootcert`.
+        let (mode, root_file) = (parameters.take("sslmode"), parameters.take("sslrootcert"));
+        Self::new(parameters.into_config()?, mode.as_deref(), root_file)
+    }
+
+    fn new(mut config: Config, mode: Option<&str>, root_file: Option<String>) -> Result<Self, String> {
+        check_lists(&config)?;
         config.ssl_mode(match mode {
             // Unlike `psql`, which would let anybody in between avoid the check by offering no TLS.
             None if root_file.is_some() => SslMode::Require,
@@ -78,14 +88,16 @@ impl FromStr for Server {
     }
 }
 
-/// Names the setting that the driver does not take, if that is what is wrong.
-fn complaint(parameters: &[String]) -> String {
-    let refused = parameters.iter().find(|parameter| format!("postgres://?{parameter}").parse::<Config>().is_err());
-    let name = refused.and_then(|parameter| parameter.split_once('=')).map(|(name, _)| name);
-    // Anything else may be the tail of a password.
-    match name.filter(|name| name.bytes().all(|byte| byte.is_ascii_lowercase() || byte == b'_')) {
-        Some(name) => format!("the setting {name} is not supported, or not with that value; take it out"),
-        None => "it must look like postgres://user:password@host/database".into(),
+fn check_lists(config: &Config) -> Result<(), &'static str> {
+    let (hosts, ips, ports) = (config.get_hosts().len(), config.get_hostaddrs().len(), config.get_ports().len());
+    if ports > 1 && ports != hosts.max(ips) {
+        Err("it must have one port, or one for each host")
+    } else if hosts > 0 && ips > 0 && hosts != ips {
+        Err("it must have one hostaddr for each host")
+    } else if ips == 0 && config.get_hosts().contains(&Host::Tcp(String::new())) {
+        Err("one of its hosts is empty; give a name, or a socket's folder")
+    } else {
+        Ok(())
     }
 }
 
@@ -97,6 +109,28 @@ mod tests {
     fn hosts_may_be_listed_in_the_query() {
         let hosts = |url: &str| url.parse::<Server>().unwrap().config.get_hosts().to_vec();
         assert_eq!(hosts("postgres:///shop?host=a,b%2C/run/c"), hosts("postgres://a,b,%2Frun%2Fc/shop"));
+    }
+
+    #[test]
+    fn a_url_leads_where_it_leads_psql() {
+        let environment = |name: &str| (name == "PGPORT").then(|| "7".into());
+        for (url, meaning) in [
+            ("me@a/shop?port=1", "user=me dbname=shop host=a port=1"),
+            ("a:1,b:2?port=3&port=4", "host=a,b port=4"),
+            ("a:1?host=b", "host=b port=1"),
+            ("?host=a&host=b", "host=b port=7"),
+            (":1/?host=/run/a", "host=/run/a port=1"),
+            ("a,[::1]:2", "host=a,::1 port=5432,2"),
+            ("a/shop?port=&dbname=", "host=a"),
+            ("a/shop?user=me@b", "host=a port=7 dbname=shop user=me@b"),
+            ("me:p?w%40@a?options=x?y", "user=me password=p?w@ host=a port=7 options=x?y"),
+        ] {
+            let server = Server::parse(&format!("postgres://{url}"), environment).unwrap();
+            assert_eq!(server.config, meaning.parse().unwrap(), "{url}");
+        }
+        for url in ["a?port=1,2", "a:1,b:2?host=c", "a,b?hostaddr=127.0.0.1", "a,/shop", "[::1", "a?port"] {
+            assert!(Server::parse(&format!("postgres://{url}"), environment).is_err(), "{url}");
+        }
     }
 
     #[test]

@@ -12,6 +12,7 @@ use std::{
 
 use gavel_sdk::{
     Vote,
+    participant::Stopped,
     proto::{ShardReport, inventory::Held},
     shard::{Arrival, Feed, Receipts},
 };
@@ -22,7 +23,7 @@ use tokio::{
 
 use super::{
     Error, Health, Settings,
-    book::{Book, Checkpoint, Task},
+    book::{Book, Checkpoint, Task, Voted},
     database::{Database, Saved},
     lanes::{Lane, Lanes},
     locks::Blockage,
@@ -37,6 +38,9 @@ const SETTLE_AGAIN_AFTER_CONFLICT: Duration = Duration::from_millis(10);
 /// How long acknowledgements wait to share a checkpoint with the vote of a prepare that is running. On a contended row,
 /// each commit starts the next prepare, whose vote would otherwise wait behind the commit's own checkpoint.
 const AWAIT_VOTE_FOR: Duration = Duration::from_millis(2);
+/// How long an inventory waits while no decision gets done, as for one that keeps failing or a function that waits for a
+/// held part's lock. The next tenure then lists what the database holds.
+const INVENTORY_WAITS_FOR: Duration = Duration::from_secs(3);
 /// How often slow parts are looked for. A part is slow once it has been there for this many looks.
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 const LOOKS_UNTIL_SLOW: usize = 4;
@@ -68,6 +72,9 @@ pub struct Tenure<'a> {
     pub is_serving: bool,
     is_open: bool,
     accept_data_loss: bool,
+    /// These two are as in [`Saved`], until a cluster has accepted the database.
+    missing: Vec<Voted>,
+    is_behind: bool,
     health: Option<Health>,
     database: Arc<Database>,
     book: Book,
@@ -85,7 +92,7 @@ pub struct Tenure<'a> {
     awaits_vote_until: Option<Instant>,
     must_save: bool,
     must_claim: bool,
-    owes_inventory: bool,
+    owes_inventory_since: Option<Instant>,
 }
 
 impl<'a> Tenure<'a> {
@@ -102,6 +109,8 @@ impl<'a> Tenure<'a> {
             is_serving: false,
             is_open: false,
             accept_data_loss: settings.accept_data_loss,
+            missing: saved.missing,
+            is_behind: saved.is_behind,
             health: settings.health.clone(),
             database: Arc::new(database),
             book: Book::new(settings.mode, settings.accept_data_loss, saved.done, saved.votes),
@@ -114,9 +123,9 @@ impl<'a> Tenure<'a> {
             running: JoinSet::new(),
             is_saving: false,
             awaits_vote_until: None,
-            must_save: false,
+            must_save: saved.is_behind,
             must_claim: false,
-            owes_inventory: false,
+            owes_inventory_since: None,
         }
     }
 
@@ -126,7 +135,7 @@ impl<'a> Tenure<'a> {
         loop {
             let epoch = feed.fence().epoch();
             tokio::select! {
-                arrival = feed.next() => self.take(arrival?, feed).await?,
+                arrival = feed.next() => self.take(arrival.map_err(|why| self.explain(why))?, feed).await?,
                 Some(finished) = self.running.join_next() => self.finish(finished??, feed)?,
                 _ = looks.tick() => self.explain_slow_parts(trouble),
                 Some(()) = async { sleep_until(self.awaits_vote_until?.into()).await; Some(()) } => {}
@@ -137,7 +146,40 @@ impl<'a> Tenure<'a> {
             }
             self.start_tasks();
             self.start_checkpoint(feed);
+            if !self.is_saving && self.owes_inventory_since.is_some_and(|since| since.elapsed() > INVENTORY_WAITS_FOR) {
+                return Err(Error::StartOver("a function keeps the shard from reporting to the restored cluster"));
+            }
         }
+    }
+
+    fn explain(&self, stopped: Stopped) -> Error {
+        match (stopped, self.missing.first()) {
+            (Stopped::Quarantined(_), Some(voted)) if !self.accept_data_loss => {
+                Error::Missing(voted.transaction.clone())
+            }
+            (stopped, _) => stopped.into(),
+        }
+    }
+
+    /// Stops at a loss that the cluster cannot see, unless a person has accepted it.
+    fn judge_losses(&mut self, is_cluster_restored: bool) -> Result<(), Error> {
+        // Any other cluster knows what it was told, and has just found that here.
+        if self.is_behind && is_cluster_restored {
+            if !self.accept_data_loss {
+                return Err(Error::Behind);
+            }
+            tracing::warn!("carrying on without what a later copy of the database had answered");
+        }
+        self.is_behind = false;
+        for Voted { part, transaction, hold, .. } in mem::take(&mut self.missing) {
+            if !self.accept_data_loss {
+                return Err(Error::Missing(transaction));
+            }
+            let payload = hold.as_ref().map(|hold| &hold.call.json);
+            tracing::error!(transaction, payload, "carrying on without a prepared transaction; check its rows");
+            self.book.forget_vote(part);
+        }
+        Ok(())
     }
 
     fn explain_slow_parts(&mut self, trouble: &Trouble) {
@@ -158,6 +200,7 @@ impl<'a> Tenure<'a> {
         match arrival {
             Arrival::MustClaim => self.must_claim = true,
             Arrival::Opened { position, wants_inventory } => {
+                self.judge_losses(wants_inventory)?;
                 self.book.open(position)?;
                 self.book.set_written_off(feed.written_off());
                 // Not sooner, so that a database which is quarantined stays as it was found.
@@ -165,9 +208,9 @@ impl<'a> Tenure<'a> {
                     self.database.roll_back_unvoted().await?;
                 }
                 if wants_inventory {
-                    self.book.wind_down(&self.database.ended_parts().await?);
+                    self.book.wind_down(&self.database.ended_parts().await?.settled);
                 }
-                (self.must_save, self.owes_inventory) = (true, wants_inventory);
+                (self.must_save, self.owes_inventory_since) = (true, wants_inventory.then(Instant::now));
             }
             Arrival::Deliveries(deliveries) => {
                 // A shard that meets the abort of a missed vote with silence is taken to be gone.
@@ -231,18 +274,22 @@ impl<'a> Tenure<'a> {
         if self.is_saving {
             return;
         }
-        let inventory = self.owes_inventory.then(|| self.book.take_inventory()).flatten();
+        let inventory = self.owes_inventory_since.and_then(|_| self.book.take_inventory());
         let is_urgent = self.must_save || self.must_claim || self.book.owes_votes() || inventory.is_some();
         if !is_urgent && (!self.book.has_unsaved() || self.awaits_vote()) {
             return;
         }
         self.awaits_vote_until = None;
-        self.owes_inventory &= inventory.is_none();
+        self.owes_inventory_since.take_if(|_| inventory.is_some());
         (self.is_saving, self.must_save) = (true, false);
         let (database, fence, receipts) = (self.database.clone(), feed.fence().clone(), feed.receipts());
         let (saved, then_claim, was_open) = (self.book.checkpoint(), mem::take(&mut self.must_claim), self.is_open);
+        let is_behind = self.is_behind;
         self.running.spawn(async move {
-            database.save(&fence, receipts, &saved).await?;
+            database.save(&fence, receipts, &saved, is_behind).await?;
+            if (saved.repeats_a_yes || inventory.is_some()) && !database.ended_parts().await?.missing.is_empty() {
+                return Err(Error::StartOver("a prepared transaction has gone"));
+            }
             Ok(Finished::Checkpoint { saved, receipts, inventory, then_claim, was_open })
         });
     }
@@ -278,6 +325,7 @@ impl<'a> Tenure<'a> {
             Finished::PrepareBackoff(part) => self.book.try_again(part),
             Finished::Checkpoint { saved, receipts, inventory, then_claim, was_open } => {
                 feed.note_saved(receipts);
+                self.book.note_saved(&saved);
                 self.claim = receipts.claim;
                 (self.is_saving, self.position) = (false, saved.position);
                 if was_open && let Some(health) = &self.health {
@@ -295,7 +343,9 @@ impl<'a> Tenure<'a> {
                     tracing::info!("serving from position {}", self.position);
                 }
                 if then_claim && !self.must_claim {
-                    feed.claim(self.position, self.accept_data_loss);
+                    // The position counts the missing votes. Claiming none has the cluster quarantine the shard, and
+                    // so commit nothing more on the strength of them.
+                    feed.claim(if self.missing.is_empty() { self.position } else { 0 }, self.accept_data_loss);
                 }
             }
         }
@@ -305,7 +355,10 @@ impl<'a> Tenure<'a> {
     fn note(&mut self, outcome: Outcome) -> Result<(), Error> {
         match outcome {
             Outcome::Voted { part, vote, prepared_xid } => self.book.voted(part, vote, prepared_xid),
-            Outcome::Settled { part, as_decided } => self.book.settled(part, as_decided)?,
+            Outcome::Settled { part, as_decided } => {
+                self.owes_inventory_since = self.owes_inventory_since.map(|_| Instant::now());
+                self.book.settled(part, as_decided)?;
+            }
             Outcome::Conflicted { part, conflict, reason } => {
                 self.book.note_error(part, reason.clone());
                 if let Some(backoff) = self.book.conflicted(part, conflict, reason, Instant::now()) {

@@ -7,7 +7,6 @@
 use std::{pin::pin, time::Duration};
 
 use tokio::time::{sleep, timeout};
-use tokio_postgres::types::Type;
 
 use super::{
     Error, Health, Settings,
@@ -89,8 +88,8 @@ impl<'a> Watchdog<'a> {
 
 /// In hex, if the server will say.
 async fn timeline(backend: &Backend, settings: &Settings) -> Option<String> {
-    let query = backend.query_unchecked("SELECT left(pg_walfile_name(pg_current_wal_lsn()), 8)", &[]);
-    timeout(silence_timeout(&settings.server), query).await.ok()?.ok()?.first()?.get(0)
+    let query = backend.value("SELECT left(pg_walfile_name(pg_current_wal_lsn()), 8)");
+    timeout(silence_timeout(&settings.server), query).await.ok()?.ok()?
 }
 
 /// What the backend is waiting for, as a new connection sees it. `None` if it is not working on any request of ours.
@@ -99,7 +98,10 @@ async fn activity(backend: &Backend, settings: &Settings) -> Result<Option<Strin
     if witness.server_started != backend.server_started {
         return Ok(None);
     }
-    let query = "SELECT coalesce(wait_event_type || ' ' || wait_event, 'it is busy') FROM pg_stat_activity
-        WHERE pid = $1 AND NOT (state = 'idle' AND state_change < now() - interval '1 s')";
-    Ok(witness.query_unchecked(query, &[(&backend.pid, Type::INT4)]).await?.first().map(|row| row.get(0)))
+    let query = format!(
+        "SELECT coalesce(wait_event_type || ' ' || wait_event, 'it is busy') FROM pg_stat_activity
+        WHERE pid = {} AND NOT (state = 'idle' AND state_change < now() - interval '1 s')",
+        backend.pid
+    );
+    Ok(witness.value(&query).await?)
 }

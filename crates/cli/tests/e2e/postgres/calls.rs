@@ -269,3 +269,72 @@ async fn a_result_that_is_cut_says_so_and_one_that_just_fits_does_not() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_migration_that_commits_during_a_first_call_cuts_no_value_and_aborts_nothing() {
+    let cluster = Cluster::start(SMALL_CLUSTER).await;
+    let bank = Bank::create(&cluster, "bank", 0, SETTINGS).await;
+    let migrator = bank.server.connect("postgres").await.unwrap();
+    let define = |kind| {
+        format!("DROP FUNCTION IF EXISTS api.book; CREATE FUNCTION api.book(at {kind}) RETURNS text RETURN at::text")
+    };
+    for (isolation, step) in
+        [("repeatable read", "call_query"), ("read committed", "call_query"), ("read committed", "PREPARE call")]
+    {
+        bank.reload("default_transaction_isolation", isolation).await;
+        let _adapter = bank.adapter(&cluster, "--connections 2 --lock-timeout 0").await;
+        // Every step calls this first, so it can hold one until the migration has committed.
+        bank.execute(&format!(
+            "CREATE OR REPLACE FUNCTION gavel.is_backend(mark text) RETURNS boolean LANGUAGE plpgsql STABLE AS $$ BEGIN
+                IF current_query() LIKE '%{step}%' THEN PERFORM FROM public.entries; END IF;
+                RETURN true;
+            END $$; {}",
+            define("date")
+        ))
+        .await;
+        migrator.batch_execute(&format!("BEGIN; LOCK entries; {}", define("timestamp"))).await.unwrap();
+        let book = || alone(&gavel_sdk::new_key(), json!({"function": "book", "args": {"at": "2027-03-01 17:45"}}));
+        let during = book();
+        cluster.client().submit_transaction(during.clone(), TransactionWait::Saved).await.unwrap();
+        bank.until_blocked().await;
+        migrator.batch_execute("COMMIT").await.unwrap();
+        for spec in [during, book()] {
+            let vote = apply(&cluster, spec).await.parts[0].vote.clone().unwrap();
+            assert_eq!(vote.detail, r#""2027-03-01 17:45:00""#, "{isolation}, {step}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_try_does_not_follow_a_failed_one_of_its_key_until_that_is_saved() {
+    let cluster = Cluster::start(SMALL_CLUSTER).await;
+    let bank = Bank::create(&cluster, "bank", 0, "").await;
+    // It then runs one try at a time, and the oldest that it may.
+    let _adapter = bank.adapter(&cluster, "--mode reserve --connections 2").await;
+    let blocker = bank.server.connect("postgres").await.unwrap();
+    blocker.batch_execute("BEGIN; SELECT FROM gavel.shard FOR UPDATE").await.unwrap();
+    for (key, payload) in [("fails", add(0, -101)), ("follows", add(0, -1)), ("unrelated", add(1, -1))] {
+        cluster.client().submit_transaction(alone(key, payload), TransactionWait::Saved).await.unwrap();
+    }
+    until("the last has run", async || bank.count("accounts WHERE id = 1 AND held = 1").await == 1).await;
+    assert_eq!(bank.count("entries").await, 1);
+    blocker.batch_execute("ROLLBACK").await.unwrap();
+    cluster.commit(alone("follows", add(0, -1))).await;
+}
+
+#[tokio::test]
+async fn a_try_saves_its_payload_exactly_whatever_the_encoding() {
+    let cluster = Cluster::start(SMALL_CLUSTER).await;
+    let bank = Bank::create(&cluster, "bank", 0, "").await;
+    bank.recreate_in("EUC_JP").await;
+    let _adapter = bank.adapter(&cluster, "--mode reserve").await;
+    cluster.kill("shard-0").await;
+    // It comes back from that encoding as U+FFE4.
+    let payload = json!({"function": "add", "args": {"account": 0, "amount": 1, "tag": "\u{a6}"}});
+    begin_undecided(&cluster, "t", payload.clone()).await;
+    bank.until_voted(1).await;
+    assert_eq!(
+        bank.rows("SELECT payload FROM gavel.votes").await[0].get::<_, &[u8]>(0),
+        payload.to_string().as_bytes()
+    );
+}

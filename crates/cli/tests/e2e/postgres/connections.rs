@@ -128,3 +128,14 @@ async fn a_slow_server_is_waited_for() {
     cluster.commit(alone("slow", add(0, 1))).await;
     assert!(!adapter.output().contains("still trying"), "{}", adapter.output());
 }
+
+#[tokio::test]
+async fn a_port_in_the_query_takes_the_place_of_the_hosts() {
+    let cluster = Cluster::start(SMALL_CLUSTER).await;
+    let (meant, other) =
+        (Bank::create(&cluster, "bank", 0, SETTINGS).await, Bank::create(&cluster, "bank", 1, SETTINGS).await);
+    let url = format!("{}?port={}", other.server.url("postgres"), meant.server.port);
+    let _adapter = meant.serve(&cluster, meant.command_at(&cluster, &url, "")).await;
+    cluster.commit(alone("t", add(0, 1))).await;
+    assert_eq!([meant.balance(0).await, other.balance(0).await], [101, 100]);
+}

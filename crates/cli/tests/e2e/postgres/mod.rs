@@ -10,12 +10,15 @@ mod faults;
 mod guide;
 mod health;
 mod hostile;
+mod losses;
 mod outbox;
 mod recovery;
 mod restores;
+mod roles;
 mod tls;
 mod traces;
 mod transfers;
+mod upgrades;
 
 use std::process::Command;
 
@@ -104,6 +107,17 @@ impl Bank {
         until("the votes are saved", async || self.count("gavel.votes").await == parts).await;
     }
 
+    async fn until_blocked(&self) {
+        until("a lock is awaited", async || self.count("pg_locks WHERE NOT granted").await > 0).await;
+    }
+
+    async fn recreate_in(&self, encoding: &str) {
+        let admin = self.server.connect("template1").await.unwrap();
+        admin.batch_execute("DROP DATABASE postgres WITH (FORCE)").await.unwrap();
+        admin.batch_execute(&format!("CREATE DATABASE postgres ENCODING {encoding} TEMPLATE template0")).await.unwrap();
+        self.execute(include_str!("bank.sql")).await;
+    }
+
     async fn assert_holds_nothing(&self) {
         for leftovers in ["pg_prepared_xacts", "gavel.votes", "gavel.settled", "accounts WHERE held <> 0"] {
             assert_eq!(self.count(leftovers).await, 0, "{leftovers} on {}", self.name);
@@ -132,4 +146,9 @@ async fn apply(cluster: &Cluster, spec: TransactionSpec) -> Transaction {
     let outcome = cluster.client().submit_transaction(spec, TransactionWait::Applied).await.unwrap();
     assert!(outcome.applied, "{outcome:?}");
     outcome
+}
+
+async fn until_bank_has_voted(cluster: &Cluster, key: &str) {
+    let client = cluster.client();
+    until("the vote is in the log", async || client.get_transaction(key).await.unwrap().parts[1].vote.is_some()).await;
 }

@@ -213,11 +213,12 @@ async fn a_prepared_transaction_that_a_dump_left_out_is_not_taken_for_another_wi
     run(copy).await.exits(0);
     assert_eq!(moved.count("gavel.votes WHERE pg_xact_status(prepared::text::xid8) = 'committed'").await, 1);
 
-    let mut adapter = moved.adapter(&cluster, "").await;
+    run(moved.command(&cluster, "")).await.complains(1, &["\"left-out\"", "left out of a dump"]);
     cluster.restart("shard-0");
-    assert_eq!(adapter.exit().await.code(), Some(1));
-    assert_mentions(&adapter.output(), &["\"left-out\"", "left out of a dump"]);
-    assert!(!cluster.client().get_transaction("left-out").await.unwrap().applied);
+    let status = async || cluster.client().get_transaction("left-out").await.unwrap();
+    until("the other shard has voted", async || status().await.parts[0].vote.is_some()).await;
+    let status = status().await;
+    assert!(!status.applied && status.state() != gavel_sdk::TransactionState::Committed, "{status:?}");
 }
 
 #[tokio::test]
@@ -300,7 +301,23 @@ async fn assert_written_off(cluster: &Cluster, spec: gavel_sdk::TransactionSpec)
     assert!(outcome.applied && outcome.reason().is_some_and(|why| why.contains("cannot be trusted")), "{outcome:?}");
 }
 
-async fn until_bank_has_voted(cluster: &Cluster, key: &str) {
-    let client = cluster.client();
-    until("the vote is in the log", async || client.get_transaction(key).await.unwrap().parts[1].vote.is_some()).await;
+#[tokio::test]
+async fn an_adapter_that_reaches_another_cluster_displaces_nobody() {
+    let cluster = Cluster::start(SMALL_CLUSTER).await;
+    let bank = Bank::create(&cluster, "bank", 0, SETTINGS).await;
+    drop(bank.adapter(&cluster, "").await);
+    bank.execute("UPDATE gavel.shard SET cluster = 'other', holder = 7").await;
+    run(bank.command(&cluster, "")).await.complains(1, &["not \"other\""]);
+    assert_eq!(bank.count("gavel.shard WHERE holder = 7").await, 1);
+}
+
+#[tokio::test]
+async fn the_abort_of_a_part_whose_vote_was_never_saved_settles_no_later_one() {
+    let cluster = Cluster::start(SMALL_CLUSTER).await;
+    let bank = Bank::create(&cluster, "bank", 0, SETTINGS).await;
+    drop(bank.adapter(&cluster, "").await);
+    bank.execute("INSERT INTO gavel.settled VALUES (1)").await;
+    let _adapter = bank.adapter(&cluster, "--mode reserve").await;
+    cluster.commit(alone("first", add(0, 1))).await;
+    assert_eq!(bank.balance(0).await, 101);
 }

@@ -159,3 +159,22 @@ async fn a_decision_that_no_checkpoint_covered_is_not_listed_as_held() {
         bank.assert_holds_nothing().await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_confirm_that_keeps_failing_is_listed_and_stops_no_other_part() {
+    let mut cluster = Cluster::start("--replicas 3 --shards 0 --workers 0").await;
+    let (bank, backup) = (Bank::create(&cluster, "bank", 0, "").await, cluster.site.arg("backup"));
+    let adapter = bank.adapter(&cluster, "--mode reserve").await;
+    bank.execute("ALTER TABLE accounts ADD CONSTRAINT ceiling CHECK (balance < 200)").await;
+    cluster.client().transact(alone("large", add(0, 500))).await.unwrap();
+    until("it complains", async || adapter.output().contains("ceiling")).await;
+    cluster.cli(&format!("cluster backup {backup}")).await.exits(0);
+    kill_replicas(&cluster).await;
+    restore(&mut cluster, &backup).await;
+
+    until_all_have_reported(&cluster).await;
+    cluster.commit(alone("unrelated", add(1, 1))).await;
+    bank.execute("ALTER TABLE accounts DROP CONSTRAINT ceiling").await;
+    until_finished(&cluster).await;
+    assert_eq!(bank.balance(0).await, 600);
+}

@@ -4,14 +4,15 @@
 //! the cluster forget a key. So each send is first recorded in the row, with the lineage that it goes to, and no other
 //! lineage may take it. Rows that went to an earlier lineage, and that the current one does not know, are *in doubt*.
 //!
-//! `table` runs the steps that `relay.sql` defines, and `send` asks the cluster.
+//! `table` runs the steps that `relay.sql` defines, `send` hands rows to the cluster, and `check` looks for them there.
 
+mod check;
 mod send;
 mod table;
 
 use std::{convert::Infallible, mem, time::Duration};
 
-use gavel_sdk::{Call, Client, Code, Connection, JobWait};
+use gavel_sdk::{Client, Code, Connection};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
@@ -22,7 +23,12 @@ use send::{Fate, Report};
 use table::{Destination, Lane, Table};
 
 /// The SQL that installs the outbox.
-pub const SCHEMA: &str = concat!(include_str!("schema.sql"), include_str!("relay.sql"));
+pub const SCHEMA: &str = concat!(
+    include_str!("schema.sql"),
+    include_str!("functions.sql"),
+    "REVOKE ALL ON FUNCTION gavel.enqueue FROM PUBLIC;\n\n",
+    include_str!("relay.sql")
+);
 
 const CALL_DEADLINE: Duration = Duration::from_secs(10);
 /// After a round in which the cluster took nothing.
@@ -135,7 +141,7 @@ impl Relay {
         if cluster.is_empty() || lineage == 0 {
             return Err(Error::Setup("the cluster does not give its lineage; upgrade it".into()));
         }
-        Ok(Some(Destination { cluster, lineage }))
+        Ok(Some(Destination { cluster, identity: connection.identity(), is_drill: connection.is_drill(), lineage }))
     }
 
     /// Sends one batch. Returns how long to wait before the next.
@@ -151,9 +157,9 @@ impl Relay {
 
         // A retry needs a claim of its own, and would keep the other rows waiting.
         let client = self.client.clone().retry_for(Duration::ZERO).only_in_lineage(to.lineage);
-        let reports = send::send(&client, rows).await;
+        let mut reports = send::send(&client, rows).await;
         // A token of the wrong role must not get every row refused.
-        if reports.iter().any(|report| report.fate == Fate::Refused) {
+        if reports.iter().any(|report| report.fate == Fate::Refused || report.is_key_expired()) {
             match send::check_role(&client).await {
                 Err(problem) if problem.code() == Code::Forbidden => {
                     return Err(Error::Setup(format!("it needs a client's token: {problem}")));
@@ -162,23 +168,28 @@ impl Relay {
                 Ok(()) => {}
             }
         }
+        // A cluster that has been restored since the claim gives that answer for any key. The next claim deals with it.
+        if self.client.connection().lineage() != to.lineage {
+            reports.retain(|report| !report.is_key_expired());
+        }
         table.record(to, &reports).await?;
 
         reports.iter().for_each(|report| self.note(report));
         let has_left_lane = |report: &Report| match report.fate {
             Fate::Relayed | Fate::Refused | Fate::InDoubt => true,
             Fate::Deferred => lane == Lane::Fresh,
-            Fate::Unsent => false,
+            Fate::Unsent | Fate::Unknown => false,
         };
         Ok(if reports.iter().any(has_left_lane) { Duration::ZERO } else { RESEND_AFTER })
     }
 
     fn note(&mut self, Report { key, fate, error, .. }: &Report) {
+        let error = error.as_ref().map(ToString::to_string);
         match fate {
             Fate::Relayed => self.relayed += 1,
             Fate::Refused => tracing::error!(key, error, "a row was refused for good"),
-            Fate::InDoubt => tracing::error!(key, "a row that was being sent before the restore is in doubt"),
-            Fate::Deferred | Fate::Unsent => error.iter().for_each(|error| self.complain(error)),
+            Fate::InDoubt => tracing::error!(key, error, "a row that may have been sent before is in doubt"),
+            Fate::Deferred | Fate::Unsent | Fate::Unknown => error.iter().for_each(|error| self.complain(error)),
         }
     }
 
@@ -190,34 +201,28 @@ impl Relay {
         Ok(has_more_deferred || has_more_to_check || has_more_to_delete)
     }
 
-    /// After a restore, asks the cluster for some rows that were relayed before it. Unlike the backup's time, that
-    /// depends on no clock. Returns whether it got further.
+    /// After a restore, looks for some rows that were relayed before it. Returns whether it got further.
     async fn check_next(&mut self, table: &Table, to: &Destination) -> Result<bool, Error> {
         let rows = table.unchecked(to).await?;
         if mem::replace(&mut self.is_checking, !rows.is_empty()) && rows.is_empty() {
             tracing::info!("checked every relayed row against the restored cluster");
         }
-        let Some(last) = rows.last() else { return Ok(false) };
-        let mut reads = self.client.batch();
-        reads.extend(rows.iter().map(|row| (row.key.as_str(), Call::GetJob(row.key.clone(), JobWait::Saved))));
-
-        let mut missing = Vec::new();
-        while let Some((key, found)) = reads.next().await {
-            let Err(error) = found else { continue };
-            match error.code() {
-                // The last is for a queue that the token no longer covers, so the row cannot be shown to be safe.
-                Code::NotFound | Code::KeyExpired | Code::Forbidden => missing.push(key),
-                _ => {
-                    self.complain(&error.problem.to_string());
-                    return Ok(false);
-                }
+        let Some(oldest) = rows.first() else { return Ok(false) };
+        let missing = match check::find_missing(&self.client, &rows).await {
+            Ok(missing) => missing,
+            Err(problem) => {
+                self.complain(&problem.to_string());
+                return Ok(false);
             }
-        }
+        };
         if self.client.connection().lineage() != to.lineage || send::check_role(&self.client).await.is_err() {
             return Ok(false);
         }
 
-        table.note_checked(to, last, &missing).await?;
+        if !table.note_checked(to, oldest, &missing).await? {
+            self.complain("the check waits for a transaction that has locked a row");
+            return Ok(false);
+        }
         if !missing.is_empty() {
             tracing::error!(
                 rows = missing.len(),

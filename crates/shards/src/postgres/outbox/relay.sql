@@ -1,36 +1,57 @@
 -- The relay's steps. Each is one transaction, which calls outbox_enter first, and leaves nothing in the session.
+-- A relay names a row by the bytes of its key, in hex, since in some encodings text does not survive a trip through UTF-8.
 
--- Has relays take turns, and notices a restore of the cluster.
-CREATE FUNCTION gavel.outbox_enter(its_cluster text, its_lineage numeric) RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION gavel.outbox_key(key_hex text) RETURNS text LANGUAGE sql STABLE AS $$
+    SELECT convert_from(decode(key_hex, 'hex'), getdatabaseencoding())
+$$;
+
+-- Has relays take turns, and notices a restore of the cluster, or rows that were loaded from a dump.
+CREATE OR REPLACE FUNCTION gavel.outbox_enter(its_cluster text, its_identity numeric, its_lineage numeric, is_drill boolean)
+RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     head gavel.outbox_relay;
     advice text := 'check --endpoints. To move for good, run UPDATE gavel.outbox_relay SET cluster = NULL';
 BEGIN
     PERFORM pg_advisory_xact_lock(1734440549, 2);
-    SELECT * INTO STRICT head FROM gavel.outbox_relay;
-    IF head.cluster <> its_cluster THEN
+    SELECT * INTO head FROM gavel.outbox_relay;
+    IF NOT FOUND THEN
+        RAISE 'gavel.outbox_relay has been emptied' USING ERRCODE = 'GV003';
+    ELSIF head.cluster <> its_cluster THEN
         RAISE USING MESSAGE = 'this outbox belongs to the cluster ' || head.cluster || ', not ' || its_cluster, HINT = advice;
+    -- A drill is never the cluster that an outbox was relayed to before it knew identities.
+    ELSIF head.cluster = its_cluster AND coalesce(head.identity <> its_identity, is_drill) THEN
+        RAISE USING MESSAGE = 'this outbox belongs to another cluster named ' || its_cluster || ', and this is a new one or a drill',
+            HINT = advice;
     ELSIF head.cluster IS NULL OR head.lineage < its_lineage THEN
         UPDATE gavel.outbox_relay SET cluster = its_cluster, lineage = its_lineage, generation = generation + 1,
-            unchecked_at = 'infinity', unchecked_id = 0;
+            unchecked_at = 'infinity', unchecked_id = 0,
+            identity = coalesce(its_identity, CASE WHEN head.cluster IS NOT NULL THEN head.identity END);
     ELSIF head.lineage > its_lineage THEN
         RAISE USING MESSAGE = 'the relay has reached a cluster that a restore has replaced', HINT = advice, ERRCODE = 'GV002';
+    ELSIF head.identity IS NULL AND its_identity IS NOT NULL THEN
+        UPDATE gavel.outbox_relay SET identity = its_identity;
+    END IF;
+
+    IF EXISTS (SELECT FROM gavel.outbox WHERE state = 'relayed' AND settled_at < head.made_at) THEN
+        UPDATE gavel.outbox_relay SET generation = greatest(generation, (SELECT max(generation) FROM gavel.outbox)) + 1,
+            unchecked_at = 'infinity', unchecked_id = 0, made_at = NULL;
     END IF;
 END $$;
 
--- The oldest rows that are not deferred: at least one, if there is any.
-CREATE FUNCTION gavel.outbox_oldest_fresh(most_rows integer, most_bytes integer) RETURNS text[] LANGUAGE plpgsql AS $$
+-- The oldest rows after an id that are not deferred: at least one, if there is any.
+CREATE OR REPLACE FUNCTION gavel.outbox_oldest_fresh(after_id bigint, most_rows integer, most_bytes integer)
+RETURNS text[] LANGUAGE plpgsql AS $$
 BEGIN
     RETURN ARRAY(
         SELECT key FROM (
             SELECT key, payload_bytes, sum(payload_bytes) OVER (ORDER BY id) AS total FROM gavel.outbox
-            WHERE state = 'waiting' AND NOT is_deferred ORDER BY id LIMIT most_rows
+            WHERE state = 'waiting' AND NOT is_deferred AND id > after_id ORDER BY id LIMIT most_rows
         ) oldest WHERE total <= greatest(most_bytes, payload_bytes));
 END $$;
 
 -- The oldest deferred rows of up to 16 queues, in equal shares, so that one which stays full holds up no other.
 -- It passes over rows that wait for another queue's, or they could fill their own queue's share.
-CREATE FUNCTION gavel.outbox_oldest_deferred(most_rows integer, most_bytes integer) RETURNS text[] LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION gavel.outbox_oldest_deferred(most_rows integer, most_bytes integer) RETURNS text[] LANGUAGE plpgsql AS $$
 DECLARE
     queues text[] := ARRAY(
         WITH RECURSIVE found(name) AS (
@@ -49,15 +70,37 @@ BEGIN
         ) oldest WHERE total <= greatest(most_bytes / greatest(cardinality(queues), 1), payload_bytes));
 END $$;
 
--- Records that some rows are about to be sent, and gives their keys. Null means that there is nothing to do.
--- It gives no payloads, since a relay that paused while it was being sent those would keep the others waiting.
-CREATE FUNCTION gavel.outbox_claim(relay bigint, of_deferred boolean, most_rows integer, most_bytes integer)
+CREATE OR REPLACE FUNCTION gavel.outbox_read(keys text[]) RETURNS json LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN (
+        SELECT coalesce(json_agg(chosen ORDER BY settled_at, id), '[]') FROM (
+            SELECT id, key, encode(convert_to(key, getdatabaseencoding()), 'hex') AS key_hex, settled_at, sends, queue, payload,
+                priority, concurrency_key, concurrency_limit, max_attempts, at_most_once, traceparent,
+                CASE WHEN run_at > 'epoch' THEN ceil(extract(epoch FROM run_at) * 1000) END AS run_at_ms,
+                ceil(extract(epoch FROM timeout) * 1000) AS timeout_ms, ceil(extract(epoch FROM backoff) * 1000) AS backoff_ms,
+                generation <> (SELECT generation FROM gavel.outbox_relay) AS was_sent_elsewhere
+            FROM gavel.outbox WHERE key = ANY (keys)
+        ) chosen);
+END $$;
+
+-- Locks the rows that are free, and gives their keys. An open transaction may be deleting the others, and no step may
+-- wait for that.
+CREATE OR REPLACE FUNCTION gavel.outbox_lock(keys text[]) RETURNS text[] LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN ARRAY(SELECT key FROM gavel.outbox WHERE key = ANY (keys) FOR NO KEY UPDATE SKIP LOCKED);
+END $$;
+
+-- Records that some rows are about to be sent, and gives them, oldest first. Null means that there is nothing to do.
+CREATE OR REPLACE FUNCTION gavel.outbox_claim(relay bigint, of_deferred boolean, most_rows integer, most_bytes integer)
 RETURNS json LANGUAGE plpgsql AS $$
 DECLARE
     head gavel.outbox_relay;
     lease_age numeric;
     keys text[];
+    after_id bigint := 0;
+    page text[];
     locked text[];
+    locked_lines text[];
     blocked text[];
 BEGIN
     SELECT * INTO STRICT head FROM gavel.outbox_relay;
@@ -66,19 +109,23 @@ BEGIN
     IF head.holder <> relay AND lease_age < 2 THEN
         RETURN NULL;
     END IF;
-    keys := CASE WHEN of_deferred THEN gavel.outbox_oldest_deferred(most_rows, most_bytes)
-        ELSE gavel.outbox_oldest_fresh(most_rows, most_bytes) END;
-    -- An open transaction may be deleting some. They wait for its end, as do those behind them in their concurrency keys.
-    locked := ARRAY(
-        WITH free AS (SELECT key FROM gavel.outbox WHERE key = ANY (keys) FOR NO KEY UPDATE SKIP LOCKED)
-        SELECT unnest(keys) EXCEPT SELECT key FROM free);
-    IF cardinality(locked) > 0 THEN
+    LOOP
+        page := CASE WHEN of_deferred THEN gavel.outbox_oldest_deferred(most_rows, most_bytes)
+            ELSE gavel.outbox_oldest_fresh(after_id, most_rows, most_bytes) END;
+        keys := gavel.outbox_lock(page);
+        EXIT WHEN cardinality(keys) = cardinality(page);
+        -- Rows that are locked wait, as do those behind them in their concurrency keys.
+        locked := ARRAY(SELECT unnest(page) EXCEPT SELECT unnest(keys));
         keys := ARRAY(
             SELECT key FROM (
-                SELECT key, bool_or(key IN (SELECT unnest(locked))) OVER line AS waits FROM gavel.outbox WHERE key = ANY (keys)
+                SELECT key, bool_or(key IN (SELECT unnest(locked)) OR concurrency_key IN (SELECT unnest(locked_lines))) OVER line AS waits
+                FROM gavel.outbox WHERE key = ANY (page)
                 WINDOW line AS (PARTITION BY concurrency_key, CASE WHEN concurrency_key IS NULL THEN id END ORDER BY id)
-            ) chosen WHERE NOT waits);
-    END IF;
+            ) chosen WHERE waits IS NOT TRUE);
+        EXIT WHEN cardinality(keys) > 0 OR of_deferred;
+        SELECT coalesce(max(id), after_id), locked_lines || array_agg(DISTINCT concurrency_key) INTO after_id, locked_lines
+        FROM gavel.outbox WHERE key = ANY (page);
+    END LOOP;
     IF cardinality(keys) = 0 THEN
         -- Only a commit that hangs shows that an idle primary's synchronous standby has been promoted.
         UPDATE gavel.outbox_relay SET holder = NULL, held_at = clock_timestamp() WHERE lease_age IS NULL OR lease_age > 2;
@@ -103,66 +150,62 @@ BEGIN
 
     UPDATE gavel.outbox SET sends = sends + 1, generation = CASE sends WHEN 0 THEN head.generation ELSE generation END
     WHERE key = ANY (keys);
-    RETURN to_json(keys);
-END $$;
-
-CREATE FUNCTION gavel.outbox_read(keys json) RETURNS json LANGUAGE plpgsql AS $$
-BEGIN
-    RETURN (
-        WITH claimed AS MATERIALIZED (
-            SELECT id, key, state, sends, queue, payload, priority, concurrency_key, concurrency_limit, max_attempts,
-                at_most_once, traceparent,
-                CASE WHEN run_at > 'epoch' THEN ceil(extract(epoch FROM run_at) * 1000) END AS run_at_ms,
-                ceil(extract(epoch FROM timeout) * 1000) AS timeout_ms, ceil(extract(epoch FROM backoff) * 1000) AS backoff_ms,
-                generation <> (SELECT generation FROM gavel.outbox_relay) AS was_sent_elsewhere
-            FROM gavel.outbox WHERE key = ANY (ARRAY(SELECT json_array_elements_text(keys)))
-        ) SELECT coalesce(json_agg(claimed), '[]') FROM claimed WHERE state = 'waiting' AND sends > 0);
+    RETURN gavel.outbox_read(keys);
 END $$;
 
 -- Records what became of one send of each row. Another relay may have settled the row meanwhile.
-CREATE FUNCTION gavel.outbox_record(reports json) RETURNS json LANGUAGE plpgsql AS $$
+-- A row that is locked goes on counting its send, and is sent again if it stays.
+CREATE OR REPLACE FUNCTION gavel.outbox_record(reports json) RETURNS json LANGUAGE plpgsql AS $$
+DECLARE
+    keys text[] := ARRAY(SELECT gavel.outbox_key(key_hex) FROM json_to_recordset(reports) report(key_hex text));
+    locked text[] := ARRAY(SELECT unnest(keys) EXCEPT SELECT unnest(gavel.outbox_lock(keys)));
 BEGIN
     UPDATE gavel.outbox o SET
-        state = CASE WHEN fate IN ('deferred', 'unsent') THEN state ELSE fate END,
-        settled_at = CASE WHEN fate NOT IN ('deferred', 'unsent') THEN now() END,
-        is_deferred = fate = 'deferred' OR (fate = 'unsent' AND is_deferred),
-        sends = CASE fate WHEN 'relayed' THEN sends ELSE greatest(sends - 1, 0) END,
+        state = CASE WHEN fate IN ('deferred', 'unsent', 'unknown') THEN state ELSE fate END,
+        settled_at = CASE WHEN fate NOT IN ('deferred', 'unsent', 'unknown') THEN now() END,
+        is_deferred = fate = 'deferred' OR (fate IN ('unsent', 'unknown') AND is_deferred),
+        sends = CASE WHEN fate IN ('relayed', 'unknown') THEN sends ELSE greatest(sends - 1, 0) END,
         generation = CASE fate WHEN 'relayed' THEN (SELECT generation FROM gavel.outbox_relay) ELSE generation END,
         error = report.error
-    FROM json_to_recordset(reports) report(id bigint, key text, fate text, error text)
-    WHERE (o.key, o.id) = (report.key, report.id) AND CASE fate WHEN 'relayed' THEN state <> fate ELSE state = 'waiting' END;
+    FROM json_to_recordset(reports) report(id bigint, key_hex text, fate text, error text)
+    WHERE (o.key, o.id) = (gavel.outbox_key(key_hex), report.id) AND o.key <> ALL (locked)
+        AND CASE fate WHEN 'relayed' THEN state <> fate ELSE state = 'waiting' END;
     RETURN NULL;
 END $$;
 
--- The newest rows that went to an earlier generation, and have not been looked for in this one.
-CREATE FUNCTION gavel.outbox_unchecked(most_rows integer) RETURNS json LANGUAGE plpgsql AS $$
+-- The newest rows that went to an earlier generation, and have not been looked for in this one. The oldest comes first.
+CREATE OR REPLACE FUNCTION gavel.outbox_unchecked(most_rows integer, most_bytes integer) RETURNS json LANGUAGE plpgsql AS $$
 DECLARE
     head gavel.outbox_relay;
-    page json;
+    keys text[];
 BEGIN
     SELECT * INTO STRICT head FROM gavel.outbox_relay;
-    SELECT json_agg(newest ORDER BY settled_at DESC, id DESC) INTO page FROM (
-        SELECT key, settled_at, id FROM gavel.outbox
-        WHERE state = 'relayed' AND (settled_at, id) < (head.unchecked_at, head.unchecked_id) AND generation <> head.generation
-            AND head.unchecked_at IS NOT NULL
-        ORDER BY settled_at DESC, id DESC LIMIT most_rows
-    ) newest;
-    UPDATE gavel.outbox_relay SET unchecked_at = NULL WHERE page IS NULL AND unchecked_at IS NOT NULL;
-    RETURN coalesce(page, '[]');
+    keys := ARRAY(
+        SELECT key FROM (
+            SELECT key, payload_bytes, sum(payload_bytes) OVER (ORDER BY settled_at DESC, id DESC) AS total FROM gavel.outbox
+            WHERE state = 'relayed' AND (settled_at, id) < (head.unchecked_at, head.unchecked_id)
+                AND generation <> head.generation AND head.unchecked_at IS NOT NULL
+            ORDER BY settled_at DESC, id DESC LIMIT most_rows
+        ) newest WHERE total <= greatest(most_bytes, payload_bytes));
+    UPDATE gavel.outbox_relay SET unchecked_at = NULL WHERE cardinality(keys) = 0 AND unchecked_at IS NOT NULL;
+    RETURN gavel.outbox_read(keys);
 END $$;
 
-CREATE FUNCTION gavel.outbox_checked(last_at timestamptz, last_id bigint, missing json) RETURNS json LANGUAGE plpgsql AS $$
+-- Gives whether the check has moved on. It does not pass a missing row that is locked.
+CREATE OR REPLACE FUNCTION gavel.outbox_checked(last_at timestamptz, last_id bigint, missing json) RETURNS json LANGUAGE plpgsql AS $$
+DECLARE
+    keys text[] := gavel.outbox_lock(ARRAY(SELECT gavel.outbox_key(json_array_elements_text(missing))));
+    is_whole boolean := cardinality(keys) = json_array_length(missing);
 BEGIN
     UPDATE gavel.outbox SET state = 'in_doubt', error = 'it was relayed, and the restored cluster has no record of it'
-    WHERE key = ANY (ARRAY(SELECT json_array_elements_text(missing)))
-        AND CASE state WHEN 'relayed' THEN generation <> (SELECT generation FROM gavel.outbox_relay) END;
+    WHERE key = ANY (keys) AND CASE state WHEN 'relayed' THEN generation <> (SELECT generation FROM gavel.outbox_relay) END;
     UPDATE gavel.outbox_relay SET unchecked_at = last_at, unchecked_id = last_id
-    WHERE (last_at, last_id) < (unchecked_at, unchecked_id);
-    RETURN NULL;
+    WHERE is_whole AND (last_at, last_id) < (unchecked_at, unchecked_id);
+    RETURN to_json(is_whole);
 END $$;
 
 -- Deletes old relayed rows, unless they may yet prove to be in doubt. Gives their number.
-CREATE FUNCTION gavel.outbox_prune(keep interval, most_rows integer) RETURNS json LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION gavel.outbox_prune(keep interval, most_rows integer) RETURNS json LANGUAGE plpgsql AS $$
 DECLARE
     keys text[] := ARRAY(
         SELECT key FROM gavel.outbox
@@ -174,7 +217,7 @@ BEGIN
 END $$;
 
 -- Each count stops at most_rows, so that a backlog does not slow its own relaying.
-CREATE FUNCTION gavel.outbox_counts(most_rows integer) RETURNS json LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION gavel.outbox_counts(most_rows integer) RETURNS json LANGUAGE plpgsql AS $$
 BEGIN
     RETURN (
         SELECT json_build_object(
@@ -182,7 +225,7 @@ BEGIN
             'oldest_wait', coalesce(extract(epoch FROM clock_timestamp() - min(created_at)), 0),
             'refused', (SELECT count(*) FROM (SELECT FROM gavel.outbox WHERE state = 'refused' LIMIT most_rows) found),
             'in_doubt', (SELECT count(*) FROM (SELECT FROM gavel.outbox WHERE state = 'in_doubt' LIMIT most_rows) found),
-            'is_checking', (SELECT unchecked_at IS NOT NULL FROM gavel.outbox_relay))
+            'is_checking', EXISTS (SELECT FROM gavel.outbox_relay WHERE unchecked_at IS NOT NULL))
         FROM (
             (SELECT created_at FROM gavel.outbox WHERE state = 'waiting' AND NOT is_deferred ORDER BY id LIMIT most_rows)
             UNION ALL (SELECT created_at FROM gavel.outbox WHERE is_deferred ORDER BY queue, id LIMIT most_rows)

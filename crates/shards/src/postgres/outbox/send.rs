@@ -3,7 +3,7 @@
 use std::collections::{HashMap, VecDeque};
 
 use gavel_sdk::{Client, Code, Problem, TransactionSpec, TransactionState};
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 use tokio::task::JoinSet;
 
 use super::table::Row;
@@ -11,7 +11,7 @@ use super::table::Row;
 /// The cluster admits a batch whole, so a large one would let a full queue take the room that is kept for others.
 const BATCH_BYTES: usize = 128 << 10;
 /// No cluster has this lineage, so a submission under it can find its job, and never make one.
-const NO_LINEAGE: u64 = u64::MAX;
+pub const NO_LINEAGE: u64 = u64::MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -24,21 +24,35 @@ pub enum Fate {
     Deferred,
     /// This send had no effect, through no fault of the row's.
     Unsent,
+    /// This send may have taken effect, so the row goes on counting it.
+    Unknown,
 }
 
-/// A send whose outcome is unknown has no report, so its row goes on counting it.
 #[derive(Serialize)]
 pub struct Report {
     id: i64,
+    key_hex: String,
+    #[serde(skip)]
     pub key: String,
     pub fate: Fate,
-    pub error: Option<String>,
+    #[serde(serialize_with = "as_ascii")]
+    pub error: Option<Problem>,
 }
 
 impl Report {
-    fn new(row: Row, fate: Fate, problem: Option<&Problem>) -> Self {
-        Self { id: row.id, key: row.key, fate, error: problem.map(Problem::to_string) }
+    fn new(row: Row, fate: Fate, error: Option<Problem>) -> Self {
+        Self { id: row.id, key_hex: row.key_hex, key: row.key, fate, error }
     }
+
+    pub fn is_key_expired(&self) -> bool {
+        self.error.as_ref().is_some_and(|problem| problem.code() == Code::KeyExpired && !problem.ends_at_reopen)
+    }
+}
+
+/// The database's encoding may lack any other character.
+fn as_ascii<S: Serializer>(problem: &Option<Problem>, output: S) -> Result<S::Ok, S::Error> {
+    let escape = |c: char| if c.is_ascii() { c.to_string() } else { c.escape_unicode().to_string() };
+    problem.as_ref().map(|problem| String::from_iter(problem.to_string().chars().map(escape))).serialize(output)
 }
 
 /// Tries them in atomic batches, which keep their order. One row can get a batch refused, and then each goes alone.
@@ -57,8 +71,10 @@ pub async fn send(client: &Client, mut rows: Vec<Row>) -> Vec<Report> {
                 reports.extend(rows.drain(..count).map(|row| Report::new(row, Fate::Relayed, None)));
             }
             Err(error) if !error.is_outcome_unknown() => break,
-            Ok(_) | Err(_) => {
+            unknown => {
+                let problem = unknown.err().map(|error| error.problem);
                 reports.extend(rows.drain(count..).map(|row| Report::new(row, Fate::Unsent, None)));
+                reports.extend(rows.into_iter().map(|row| Report::new(row, Fate::Unknown, problem.clone())));
                 return reports;
             }
         }
@@ -83,11 +99,9 @@ async fn send_in_order(client: Client, mut line: VecDeque<Row>) -> Vec<Report> {
     while let Some(row) = line.pop_front() {
         let client = if row.was_sent_elsewhere { &client.clone().only_in_lineage(NO_LINEAGE) } else { &client };
         let problem = client.enqueue(row.job()).await.err().map(|error| error.problem);
-        let Some(fate) = problem.as_ref().map_or(Some(Fate::Relayed), |problem| fate_after(problem, &row)) else {
-            break;
-        };
-        reports.push(Report::new(row, fate, problem.as_ref()));
-        if matches!(fate, Fate::Deferred | Fate::Unsent) {
+        let fate = problem.as_ref().map_or(Fate::Relayed, |problem| fate_after(problem, &row));
+        reports.push(Report::new(row, fate, problem));
+        if matches!(fate, Fate::Deferred | Fate::Unsent | Fate::Unknown) {
             break;
         }
     }
@@ -95,17 +109,16 @@ async fn send_in_order(client: Client, mut line: VecDeque<Row>) -> Vec<Report> {
     reports
 }
 
-fn fate_after(problem: &Problem, row: &Row) -> Option<Fate> {
-    Some(match problem.code() {
+fn fate_after(problem: &Problem, row: &Row) -> Fate {
+    match problem.code() {
         Code::KeyExpired if problem.ends_at_reopen => Fate::Unsent,
-        Code::KeyExpired if row.was_sent_elsewhere => Fate::InDoubt,
-        // No row's key can expire, so the cluster has been restored since the claim.
-        Code::KeyExpired => return None,
-        Code::Invalid | Code::TooLarge | Code::KeyReused | Code::Forbidden => Fate::Refused,
+        // An earlier send may have made a job that the cluster has lost or forgotten since.
+        Code::KeyExpired if row.was_sent_elsewhere || row.sends > 1 => Fate::InDoubt,
+        Code::Invalid | Code::KeyExpired | Code::TooLarge | Code::KeyReused | Code::Forbidden => Fate::Refused,
         Code::Overloaded | Code::Conflict => Fate::Deferred,
         Code::NoQuorum | Code::Recovering | Code::ShardUnavailable | Code::Unauthenticated => Fate::Unsent,
-        _ => return None,
-    })
+        _ => Fate::Unknown,
+    }
 }
 
 /// Fails unless the token may submit something. An empty transaction is invalid, but its sender's role is judged first.

@@ -8,17 +8,23 @@ use postgres_protocol::escape::escape_literal;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::value::RawValue;
 use tokio::time::timeout;
-use tokio_postgres::{Client, SimpleQueryMessage, error::SqlState};
+use tokio_postgres::{Client, error::SqlState};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{SCHEMA, send::Report};
 use crate::postgres::{
     Error, Server,
     address::Address,
+    backend::{SAFE_PATH, last_row},
     database::{DURABLY, install_if},
 };
 
-const FORMAT: i32 = 1;
+const FORMAT: i32 = 2;
+const FROM_FORMAT_1: &str =
+    concat!(include_str!("from_format_1.sql"), include_str!("functions.sql"), include_str!("relay.sql"));
+/// A dump of the schema alone lacks the row, as does a table that was truncated. The first step then begins a generation.
+const REPLACE_MISSING_ROW: &str = "INSERT INTO gavel.outbox_relay (generation)
+    SELECT (SELECT coalesce(max(generation), 0) FROM gavel.outbox) WHERE NOT EXISTS (SELECT FROM gavel.outbox_relay)";
 /// The most rows that one step checks or deletes.
 const PAGE_ROWS: usize = 2 * limits::BATCH_JOBS;
 const MOST_COUNTED: usize = 100_000;
@@ -26,7 +32,6 @@ const MOST_COUNTED: usize = 100_000;
 const LONGEST_KEEP: Duration = Duration::from_secs(1000 * 365 * 86_400);
 /// Whatever the role's own settings. A queue's statistics are always out of date, so only its indexes may be used.
 const TRANSACTION: &str = "SET TRANSACTION ISOLATION LEVEL READ COMMITTED; SET LOCAL lock_timeout = 0;
-    SET LOCAL search_path = pg_catalog, pg_temp;
     SET LOCAL client_min_messages = warning; SET LOCAL jit = off; SET LOCAL plan_cache_mode = force_generic_plan;
     SET LOCAL enable_seqscan = off; SET LOCAL enable_bitmapscan = off; SET LOCAL enable_sort = off;
     SET LOCAL enable_hashjoin = off; SET LOCAL enable_mergejoin = off; SET LOCAL max_parallel_workers_per_gather = 0";
@@ -34,6 +39,9 @@ const TRANSACTION: &str = "SET TRANSACTION ISOLATION LEVEL READ COMMITTED; SET L
 /// The cluster that a step's answers come from.
 pub struct Destination {
     pub cluster: String,
+    /// 0 if the cluster does not state it.
+    pub identity: u64,
+    pub is_drill: bool,
     pub lineage: u64,
 }
 
@@ -48,9 +56,14 @@ pub enum Lane {
 pub struct Row {
     pub id: i64,
     pub key: String,
+    /// Names the row to the database.
+    pub key_hex: String,
+    /// How many may have taken effect, with the one that it has been claimed for.
+    pub sends: u32,
     pub concurrency_key: Option<String>,
     /// A cluster that has since been lost may have taken it.
     pub was_sent_elsewhere: bool,
+    settled_at: Option<String>,
     queue: String,
     payload: Box<RawValue>,
     priority: i32,
@@ -86,13 +99,6 @@ impl Row {
 }
 
 #[derive(Deserialize)]
-pub struct Relayed {
-    pub key: String,
-    settled_at: String,
-    id: i64,
-}
-
-#[derive(Deserialize)]
 pub struct Counts {
     pub waiting: f64,
     /// In seconds.
@@ -115,13 +121,13 @@ impl Table {
         Ok(Self { client, _connection: connection, address, step_timeout })
     }
 
-    /// Installs the outbox if it is missing.
+    /// Installs the outbox if it is missing, and upgrades an older one.
     pub async fn install(&self) -> Result<(), Error> {
         let is_missing = "NOT EXISTS (SELECT FROM pg_tables WHERE (schemaname, tablename) = ('gavel', 'outbox_relay'))";
         let install = install_if(is_missing, SCHEMA);
-        if self.transact::<Option<i32>>(&format!("{install}; SELECT format FROM gavel.outbox_relay")).await?
-            != Some(FORMAT)
-        {
+        let upgrade = install_if("(SELECT format = 1 FROM gavel.outbox_relay)", FROM_FORMAT_1);
+        let prepare = format!("{install}; {REPLACE_MISSING_ROW}; {upgrade}");
+        if self.transact::<i32>(&prepare, "SELECT format FROM gavel.outbox_relay").await? != FORMAT {
             return Err(Error::Setup("gavel.outbox was made by another version of the relay; run that".into()));
         }
         Ok(())
@@ -133,61 +139,64 @@ impl Table {
     /// So no job is made of a commit that a crash could still undo, whatever `synchronous_commit` its transaction had.
     pub async fn claim(&self, to: &Destination, relay: i64, lane: Lane) -> Result<Option<Vec<Row>>, Error> {
         let (rows, bytes) = (limits::BATCH_JOBS, limits::PAYLOAD_BYTES);
-        let claim = format!("gavel.outbox_claim({relay}, {}, {rows}, {bytes}), {DURABLY}", lane == Lane::Deferred);
-        let Some(keys) = self.step::<Option<Vec<String>>>(to, &claim).await? else { return Ok(None) };
-        let mut rows: Vec<Row> = self.transact(&format!("SELECT gavel.outbox_read({})", json_literal(&keys))).await?;
-        rows.sort_unstable_by_key(|row| row.id);
-        Ok(Some(rows))
+        let claim = format!("gavel.outbox_claim({relay}, {}, {rows}, {bytes})", lane == Lane::Deferred);
+        self.transact(&format!("{}, {DURABLY}", enter(to)), &claim).await
     }
 
     /// It need not wait for the disk: if it is lost, the rows are sent again under the same keys.
     pub async fn record(&self, to: &Destination, reports: &[Report]) -> Result<(), Error> {
-        let reports = json_literal(&reports);
-        self.step(to, &format!("gavel.outbox_record({reports}), set_config('synchronous_commit', 'off', true)")).await
+        let prepare = format!("{}; SET LOCAL synchronous_commit = off", enter(to));
+        self.transact(&prepare, &format!("gavel.outbox_record({})", json_literal(&reports))).await
     }
 
-    /// The next rows to look for after a restore, newest first.
-    pub async fn unchecked(&self, to: &Destination) -> Result<Vec<Relayed>, Error> {
-        self.step(to, &format!("gavel.outbox_unchecked({PAGE_ROWS})")).await
+    /// The next rows to look for after a restore. Pages go from new to old, and each begins with its oldest.
+    pub async fn unchecked(&self, to: &Destination) -> Result<Vec<Row>, Error> {
+        self.transact(&enter(to), &format!("gavel.outbox_unchecked({PAGE_ROWS}, {})", limits::PAYLOAD_BYTES)).await
     }
 
-    pub async fn note_checked(&self, to: &Destination, last: &Relayed, missing: &[&str]) -> Result<(), Error> {
-        let (at, missing) = (escape_literal(&last.settled_at), json_literal(&missing));
-        self.step(to, &format!("gavel.outbox_checked({at}, {}, {missing})", last.id)).await
+    /// Returns whether the page is done with.
+    pub async fn note_checked(&self, to: &Destination, oldest: &Row, missing: &[&Row]) -> Result<bool, Error> {
+        let at = escape_literal(oldest.settled_at.as_deref().expect("it was found by that"));
+        let missing = json_literal(&Vec::from_iter(missing.iter().map(|row| &row.key_hex)));
+        self.transact(&enter(to), &format!("gavel.outbox_checked({at}, {}, {missing})", oldest.id)).await
     }
 
     /// Returns whether there may be more to delete.
     pub async fn prune(&self, to: &Destination, keep: Duration) -> Result<bool, Error> {
         let prune =
             format!("gavel.outbox_prune(make_interval(secs => {}), {PAGE_ROWS})", keep.min(LONGEST_KEEP).as_secs_f64());
-        Ok(self.step::<usize>(to, &prune).await? == PAGE_ROWS)
+        Ok(self.transact::<usize>(&enter(to), &prune).await? == PAGE_ROWS)
     }
 
     pub async fn counts(&self) -> Result<Counts, Error> {
-        self.transact(&format!("SELECT gavel.outbox_counts({MOST_COUNTED})")).await
+        self.transact("", &format!("gavel.outbox_counts({MOST_COUNTED})")).await
     }
 
-    async fn step<T: DeserializeOwned>(&self, to: &Destination, columns: &str) -> Result<T, Error> {
-        let cluster = escape_literal(&to.cluster);
-        self.transact(&format!("SELECT gavel.outbox_enter({cluster}, {}); SELECT {columns}", to.lineage)).await
-    }
-
-    /// Gives the JSON in the first column of the last row.
-    async fn transact<T: DeserializeOwned>(&self, statements: &str) -> Result<T, Error> {
+    /// Runs some statements, and then an expression whose value is JSON.
+    ///
+    /// The value is set aside, and sent only after the commit. Otherwise a relay that paused with a full socket would
+    /// keep the transaction open, and every other relay waiting.
+    async fn transact<T: DeserializeOwned>(&self, statements: &str, expression: &str) -> Result<T, Error> {
         // The server gives up too, or abandoned steps would pile up behind a lock.
-        let sql =
-            format!("{TRANSACTION}; SET LOCAL statement_timeout = {}; {statements}", self.step_timeout.as_millis());
+        let sql = format!(
+            "BEGIN; {TRANSACTION}; SET LOCAL {SAFE_PATH}; SET LOCAL statement_timeout = {}; {statements};
+            SELECT set_config('gavel.answer', coalesce(({expression})::text, 'null'), false) IS NULL; COMMIT;
+            SELECT pg_catalog.current_setting('gavel.answer'); RESET gavel.answer",
+            self.step_timeout.as_millis()
+        );
         let answer = timeout(self.step_timeout, self.client.simple_query(&sql)).await.ok();
         let in_time =
             answer.filter(|answer| !answer.as_ref().is_err_and(|it| it.code() == Some(&SqlState::QUERY_CANCELED)));
         let messages = in_time.ok_or_else(|| Error::Silent(self.address.to_string()))??;
-        let last = messages.iter().rev().find_map(|message| match message {
-            SimpleQueryMessage::Row(row) => Some(row.try_get(0)),
-            _ => None,
-        });
+        let last = last_row(&messages).map(|row| row.try_get(0));
         serde_json::from_str(last.transpose()?.flatten().unwrap_or("null"))
             .map_err(|why| Error::Setup(format!("the outbox has been changed by hand; undo that: {why}")))
     }
+}
+
+/// The statement that begins a step.
+fn enter(Destination { cluster, identity, is_drill, lineage }: &Destination) -> String {
+    format!("SELECT gavel.outbox_enter({}, nullif({identity}, 0), {lineage}, {is_drill})", escape_literal(cluster))
 }
 
 fn json_literal(value: &impl Serialize) -> String {

@@ -1,6 +1,7 @@
 //! Enqueueing from SQL, and `gavel outbox relay`.
 
 mod faults;
+mod installs;
 mod neighbours;
 mod restores;
 mod rows;

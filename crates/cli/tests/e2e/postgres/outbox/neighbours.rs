@@ -1,5 +1,9 @@
 //! Other rows, transactions and objects in the same database.
 
+use std::{fs, os::unix::fs::PermissionsExt};
+
+use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
+
 use super::*;
 
 #[tokio::test]
@@ -56,4 +60,72 @@ async fn the_relay_calls_no_function_of_the_applications() {
     .await;
     bank.until_waiting(0, &mut bank.relay(&cluster, "")).await;
     assert_eq!(job_keys(&cluster).await, ["a"]);
+}
+
+#[tokio::test]
+async fn an_open_delete_of_more_rows_than_a_claim_holds_up_no_others() {
+    let cluster = Cluster::start(IDLE_CLUSTER).await;
+    let bank = Bank::with_outbox(&cluster).await;
+    bank.execute(
+        "SELECT gavel.enqueue('unwanted', '1', concurrency_key => 'c' || n) FROM generate_series(1, 2500) n;
+        SELECT gavel.enqueue('q', '1', 'behind', concurrency_key => 'c1'), gavel.enqueue('q', '1', 'free')",
+    )
+    .await;
+    let open = bank.server.connect("postgres").await.unwrap();
+    open.batch_execute("BEGIN; DELETE FROM gavel.outbox WHERE queue = 'unwanted'").await.unwrap();
+    let mut relay = bank.relay(&cluster, "");
+    bank.until_waiting(2501, &mut relay).await;
+    open.batch_execute("COMMIT").await.unwrap();
+    bank.until_waiting(0, &mut relay).await;
+    assert_eq!(job_keys(&cluster).await, ["free", "behind"]);
+}
+
+impl Bank {
+    /// Starts a relay, and pauses it before its first claim has been answered.
+    async fn relay_paused_in_a_claim(&self, cluster: &Cluster, url: &str) -> Process {
+        self.execute(
+            "CREATE FUNCTION wait() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM FROM public.entries; RETURN NULL; END';
+            CREATE TRIGGER wait AFTER UPDATE OF sends ON gavel.outbox EXECUTE FUNCTION wait()",
+        )
+        .await;
+        let gate = self.server.connect("postgres").await.unwrap();
+        gate.batch_execute("BEGIN; LOCK entries").await.unwrap();
+        let relay = relay_at(cluster, url, "");
+        self.until_blocked().await;
+        relay.signal(SIGSTOP);
+        gate.batch_execute("COMMIT").await.unwrap();
+        relay
+    }
+}
+
+#[tokio::test]
+async fn an_open_delete_of_a_row_that_is_being_sent_holds_up_no_other() {
+    let cluster = Cluster::start(IDLE_CLUSTER).await;
+    let bank = Bank::with_outbox(&cluster).await;
+    bank.execute("SELECT gavel.enqueue('q', '1', 'unwanted')").await;
+    // No step times out while the test waits.
+    let url = format!("{}?connect_timeout=150", bank.server.url("postgres"));
+    let mut relay = bank.relay_paused_in_a_claim(&cluster, &url).await;
+    let open = bank.server.connect("postgres").await.unwrap();
+    open.batch_execute("BEGIN; DELETE FROM gavel.outbox").await.unwrap();
+    relay.signal(SIGCONT);
+    bank.execute("SELECT gavel.enqueue('q', '1', 'free')").await;
+    bank.until_waiting(1, &mut relay).await;
+    open.batch_execute("ROLLBACK").await.unwrap();
+    bank.until_waiting(0, &mut relay).await;
+    assert_eq!(job_keys(&cluster).await, ["unwanted", "free"]);
+}
+
+#[tokio::test]
+async fn a_relay_that_pauses_with_a_full_socket_holds_up_no_other() {
+    let cluster = Cluster::start(IDLE_CLUSTER).await;
+    let sockets = tempfile::tempdir().unwrap();
+    fs::set_permissions(&sockets, fs::Permissions::from_mode(0o777)).unwrap();
+    let sockets = sockets.path().display();
+    let bank = Bank::create(&cluster, "bank", 0, &format!("unix_socket_directories = '{sockets}'")).await;
+    bank.execute(&run(gavel(["outbox", "schema"])).await.exits(0).stdout).await;
+    bank.execute("SELECT gavel.enqueue('q', '1', repeat('x', 250) || n) FROM generate_series(1, 1000) n").await;
+    let url = format!("postgres:///postgres?user=postgres&host={sockets}&port={}", bank.server.port);
+    let _paused = bank.relay_paused_in_a_claim(&cluster, &url).await;
+    bank.until_waiting(0, &mut bank.relay(&cluster, "")).await;
 }

@@ -1,7 +1,7 @@
 //! The cluster is lost, while the database lives on.
 
 use super::{super::restores::kill_replicas, *};
-use crate::disaster::restore_closed;
+use crate::disaster::{restore, restore_closed};
 
 impl Bank {
     /// Has a relay send a new row, and fail before it can mark that.
@@ -80,4 +80,59 @@ async fn an_outbox_keeps_to_its_cluster_until_a_person_moves_it() {
     bank.execute("UPDATE gavel.outbox_relay SET lineage = lineage + 1").await;
     until("it refuses the old one", async || relay.output().contains("a restore has replaced")).await;
     assert_eq!(job_keys(&cluster).await, ["a"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_row_is_in_doubt_although_another_job_has_taken_its_key() {
+    let mut cluster = Cluster::start("--replicas 3 --shards 0 --workers 0").await;
+    let (bank, backup) = (Bank::with_outbox(&cluster).await, cluster.site.arg("backup"));
+    cluster.cli(&format!("cluster backup {backup}")).await.exits(0);
+    bank.execute("SELECT gavel.enqueue('q', '1', key) FROM unnest(ARRAY['taken', 'redone']) key").await;
+    bank.until_waiting(0, &mut bank.relay(&cluster, "")).await;
+    kill_replicas(&cluster).await;
+    restore(&mut cluster, &backup).await;
+    for (key, payload) in [("taken", "2"), ("redone", "1")] {
+        cluster.client().enqueue(gavel_sdk::JobSpec::new("q", payload).key(key)).await.unwrap();
+    }
+
+    // Nor does a transaction that has the row hide it, or hold up another.
+    let open = bank.server.connect("postgres").await.unwrap();
+    open.batch_execute("BEGIN; DELETE FROM gavel.outbox WHERE key = 'taken'").await.unwrap();
+    let mut relay = bank.relay(&cluster, "");
+    until("the check has met it", async || relay.output().contains("has locked a row")).await;
+    bank.execute("SELECT gavel.enqueue('q', '1', 'new')").await;
+    bank.until_waiting(0, &mut relay).await;
+    open.batch_execute("ROLLBACK").await.unwrap();
+    until("the check is over", async || relay.output().contains("checked every relayed row")).await;
+    assert_eq!(bank.keys("in_doubt").await, ["taken"]);
+}
+
+#[tokio::test]
+async fn an_outbox_refuses_a_new_cluster_of_the_same_name() {
+    let site = Site::claim();
+    let bank = Bank { name: "bank", server: Server::create(site.first_port + 60, "").await.unwrap() };
+    bank.execute(&run(gavel(["outbox", "schema"])).await.exits(0).stdout).await;
+    let start = |line: String, log: &str| Process::start(gavel(line.split_whitespace()), site.path(log));
+    for life in ["first", "second"] {
+        let (place, address) = (format!("--data {} --name a --cluster shop", site.arg(life)), site.address(0));
+        run(gavel(format!("cluster init {place} --alone").split_whitespace())).await.exits(0);
+        let _replica = start(
+            format!(
+                "server {place} --listen {address} --peers a={} --witness {}.witness",
+                site.address(1),
+                site.arg(life)
+            ),
+            "replica.log",
+        );
+        bank.execute(&format!("SELECT gavel.enqueue('q', '1', '{life}')")).await;
+        let mut relay =
+            start(format!("outbox relay --url {} --endpoints {address}", bank.server.url("postgres")), "relay.log");
+        if life == "first" {
+            bank.until_waiting(0, &mut relay).await;
+        } else {
+            assert_eq!(relay.exit().await.code(), Some(1));
+            assert_mentions(&relay.output(), &["another cluster named shop", "SET cluster = NULL"]);
+        }
+    }
+    assert_eq!(bank.keys("waiting").await, ["second"]);
 }

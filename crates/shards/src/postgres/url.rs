@@ -1,0 +1,88 @@
+//! Reads a connection URL as libpq does. The driver's own reading can lead to another server: it adds a `host` or a
+//! `port` in the query to those before it, where libpq replaces them, and takes any `@` for the end of a password.
+
+use std::collections::BTreeMap;
+
+use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, percent_encode};
+use tokio_postgres::Config;
+
+pub const MALFORMED: &str = "it must look like postgres://user:password@host/database";
+/// The settings that choose the database, and the variables that give them if the URL does not.
+const VARIABLES: [(&str, &str); 5] =
+    [("host", "PGHOST"), ("hostaddr", "PGHOSTADDR"), ("port", "PGPORT"), ("dbname", "PGDATABASE"), ("user", "PGUSER")];
+
+/// By libpq's names for them. A value is decoded, and need not be UTF-8.
+#[derive(Default)]
+pub struct Parameters(BTreeMap<String, Vec<u8>>);
+
+impl Parameters {
+    /// Takes what follows the URL's `://`, and a way to read the environment.
+    pub fn parse(url: &str, variable: impl Fn(&str) -> Option<String>) -> Result<Self, String> {
+        let (login, rest) = url.split_once('@').filter(|(login, _)| !login.contains('/')).unwrap_or(("", url));
+        let (user, password) = split(login, ':');
+        let (place, query) = split(rest, '?');
+        let (authority, database) = split(place, '/');
+        let (hosts, ports): (Vec<_>, Vec<_>) =
+            authority.split(',').map(host_and_port).collect::<Option<_>>().ok_or(MALFORMED)?;
+        let (hosts, ports) = (hosts.join(","), ports.join(","));
+
+        let mut parameters = Self::default();
+        let given = [("user", user), ("password", password), ("host", &hosts), ("port", &ports), ("dbname", database)];
+        for (name, value) in given.into_iter().filter(|(_, value)| !value.is_empty()) {
+            parameters.set(name, percent_decode_str(value).collect());
+        }
+        for parameter in query.split_terminator('&') {
+            let (name, value) = parameter.split_once('=').ok_or(MALFORMED)?;
+            parameters.set(&percent_decode_str(name).decode_utf8_lossy(), percent_decode_str(value).collect());
+        }
+        for (name, value) in VARIABLES.into_iter().filter_map(|(name, source)| Some((name, variable(source)?))) {
+            parameters.0.entry(name.into()).or_insert(value.into());
+        }
+        // An empty value asks for the default.
+        parameters.0.retain(|_, value| !value.is_empty());
+        Ok(parameters)
+    }
+
+    pub fn set(&mut self, name: &str, value: Vec<u8>) {
+        self.0.insert(name.into(), value);
+    }
+
+    pub fn take(&mut self, name: &str) -> Option<String> {
+        self.0.remove(name).map(|value| String::from_utf8_lossy(&value).into())
+    }
+
+    /// An error names the setting that the driver does not take.
+    pub fn into_config(self) -> Result<Config, String> {
+        let mut query = Vec::new();
+        for (name, value) in &self.0 {
+            // Anything else may be the tail of a password.
+            if !name.bytes().all(|byte| byte.is_ascii_lowercase() || byte == b'_') {
+                return Err(MALFORMED.into());
+            }
+            // The driver would take a list of hosts for one name.
+            for value in value.split(|&byte| name == "host" && byte == b',') {
+                let parameter = format!("{name}={}", percent_encode(value, NON_ALPHANUMERIC));
+                read(&parameter).map_err(|_| unsupported(name))?;
+                query.push(parameter);
+            }
+        }
+        read(&query.join("&"))
+    }
+}
+
+pub fn unsupported(name: &str) -> String {
+    format!("the setting {name} is not supported, or not with that value; take it out")
+}
+
+fn read(query: &str) -> Result<Config, String> {
+    format!("postgres://?{query}").parse().map_err(|_| MALFORMED.into())
+}
+
+fn split(text: &str, separator: char) -> (&str, &str) {
+    text.split_once(separator).unwrap_or((text, ""))
+}
+
+fn host_and_port(text: &str) -> Option<(&str, &str)> {
+    let Some(bracketed) = text.strip_prefix('[') else { return Some(split(text, ':')) };
+    bracketed.split_once("]:").or_else(|| Some((bracketed.strip_suffix(']')?, "")))
+}
