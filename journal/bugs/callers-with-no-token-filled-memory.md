@@ -30,6 +30,15 @@ While strangers have sent over 64 MiB, one that uploads a large body is cut off,
 `crates/cli/tests/e2e/security/strangers.rs`. All three fail on 0.2.0. With 300 connections of 1,000 calls each, a node grew by 4,479 MiB for probes and 4,250 MiB for gRPC's health checks, and now grows by 40 to 62 MiB.
 The first case now takes the replica from 72 to 158 MiB.
 
+A replica's peak in MiB, from about 70, in one run each with 4,000 connections that have no token:
+
+| each sends | 0.2.0 | now |
+| --- | --: | --: |
+| 60 KB of an HTTP/1 header | 551 | 174 |
+| unfinished HTTP/2 headers | 396 | 164 |
+| a request for `/openapi.json`, and reads nothing | 183 | 195 |
+| 60 KB of a TLS handshake | 326 | 341 |
+
 ## What remains
 
-TLS's own buffers, and the kernel's, are bounded only by the 8,192 connections. They were not measured.
+A TLS handshake is bounded only by the library's 64 KiB, the 10 s and the 8,192 connections. A lower cap on the socket was rejected, since a sound caller's first record may be read with the handshake's end.

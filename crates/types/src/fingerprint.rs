@@ -106,6 +106,20 @@ impl Keyed<TransactionSpec> {
         self.spec.jobs[position].key == derived_job_key(&self.key, position)
     }
 
+    /// Whether it would have this fingerprint with its key in lower or in upper case.
+    ///
+    /// Those differ only for a key such as `UUID.job-0`, whose case does not count, though that of its jobs' keys does.
+    pub fn has_fingerprint_in_another_case(&self, fingerprint: Fingerprint) -> bool {
+        let keys = [Spelling::Lower, Spelling::Upper].map(|spelling| spelling.of(&self.key));
+        keys.iter().filter(|key| **key != self.key.as_str()).any(|key| {
+            let mut spec = self.spec.clone();
+            for position in (0..spec.jobs.len()).filter(|&position| self.has_derived_job_key(position)) {
+                spec.jobs[position].key = derived_job_key(key, position);
+            }
+            spec.fingerprint().matches(fingerprint)
+        })
+    }
+
     /// Whether format 4, which hashed keys as they were written, gave it this fingerprint in some letter case.
     /// `completed_job` is the key in its `completes`.
     pub fn had_fingerprint_in_format4(&self, fingerprint: Fingerprint, completed_job: Option<&str>) -> bool {

@@ -111,3 +111,25 @@ async fn a_path_that_may_mean_two_keys_is_refused_and_the_query_says_which() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_transaction_named_after_a_job_is_a_repeat_in_either_case() {
+    let cluster = Cluster::start("--replicas 1 --shards 0 --workers 0").await;
+    let put = async |uuid: &str, payload: u32| {
+        let body = json!({"jobs": [{"queue": "q", "payload": payload}]});
+        cluster.http("replica-1").put(&format!("/v1/transactions/{uuid}.job-0"), body).await
+    };
+    let uuid = "919108f7-52d1-4320-9bac-f847db4148a8";
+    let first = put(uuid, 1).await.with_status(200);
+    let repeat = put(&uuid.to_uppercase(), 1).await.with_status(200);
+    assert!(repeat["duplicate"] == true && repeat["jobs"] == first["jobs"], "{repeat}");
+    put(&uuid.to_uppercase(), 2).await.with_status(422);
+}
+
+#[tokio::test]
+async fn a_list_that_has_no_filter_refuses_one() {
+    let cluster = Cluster::start("--replicas 1 --shards 0 --workers 0").await;
+    for list in ["workers", "queues", "shards", "epochs", "cluster", "jobs/a/history"] {
+        cluster.http("replica-1").get(&format!("/v1/{list}?queue=q")).await.is_problem(400, "invalid", &["queue"]);
+    }
+}

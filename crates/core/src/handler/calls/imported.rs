@@ -120,13 +120,14 @@ impl Handler {
         self.start(ticket);
     }
 
-    /// Has a transaction count as the one on record if format 4 would have given it that fingerprint.
+    /// Has a transaction count as the one on record if format 4, or another letter case, would have given it that fingerprint.
     pub(super) fn match_imported(&mut self, ticket: Ticket, on_record: Fingerprint) {
         let pending = &mut self.calls.table[ticket];
         if let Action::Begin(transaction) = &pending.call.action
             && !transaction.fingerprint.matches(on_record)
-            && self.view.has_imported_keys()
-            && transaction.had_fingerprint_in_format4(on_record, pending.call.completed_job.as_deref())
+            && (transaction.has_fingerprint_in_another_case(on_record)
+                || (self.view.has_imported_keys()
+                    && transaction.had_fingerprint_in_format4(on_record, pending.call.completed_job.as_deref())))
         {
             pending.fingerprint = Some(on_record);
         }

@@ -8,24 +8,33 @@ use gavel_proto::{Code, GetActivityRequest, ListTransactionsRequest};
 use serde::Deserialize;
 use serde_json::json;
 
-use super::{Answer, Failure, Key, Params, Who, extract::KeyInQuery, ok};
+use super::{
+    Answer, Failure, Key, Params, Who,
+    extract::{KeyInQuery, NoFields},
+    ok,
+};
 use crate::api::{
     failure::invalid,
     monitor::{Monitor, metrics},
 };
 
 type Api = State<Arc<Monitor>>;
+/// A filter that was ignored would pass for one that everything matches.
+type NoQuery = Params<NoFields>;
 
 pub(super) fn router() -> Router<Arc<Monitor>> {
-    let history = |kind| get(move |api, caller, query, key| get_history(kind, api, caller, query, key));
+    let history = |kind| get(move |api, caller, query, key, _: NoQuery| get_history(kind, api, caller, query, key));
     Router::new()
         .route("/v1/status", get(async |State(api): Api| ok(api.status().await?)))
-        .route("/v1/cluster", get(async |State(api): Api| ok(api.cluster().await?)))
+        .route("/v1/cluster", get(async |State(api): Api, _: NoQuery| ok(api.cluster().await?)))
         .route("/v1/activity", get(get_activity))
-        .route("/v1/epochs", get(async |State(api): Api| ok(api.epochs().await?)))
+        .route("/v1/epochs", get(async |State(api): Api, _: NoQuery| ok(api.epochs().await?)))
         .route("/v1/queues", get(list_queues))
-        .route("/v1/shards", get(async |State(api): Api| ok(json!({ "shards": api.shards().await? }))))
-        .route("/v1/workers", get(async |State(api): Api, Extension(caller): Who| ok(api.workers(&caller).await?)))
+        .route("/v1/shards", get(async |State(api): Api, _: NoQuery| ok(json!({ "shards": api.shards().await? }))))
+        .route(
+            "/v1/workers",
+            get(async |State(api): Api, Extension(caller): Who, _: NoQuery| ok(api.workers(&caller).await?)),
+        )
         .route("/v1/transactions", get(list_transactions))
         .route("/v1/transactions/{key}/history", history(Kind::Transaction))
         .route("/v1/jobs/{key}/history", history(Kind::Job))
@@ -58,7 +67,7 @@ async fn get_history(
     ok(api.history(&caller, kind, key).await?)
 }
 
-async fn list_queues(State(api): Api, Extension(caller): Who) -> Answer {
+async fn list_queues(State(api): Api, Extension(caller): Who, _: NoQuery) -> Answer {
     ok(json!({ "queues": api.queues(&caller).await? }))
 }
 
