@@ -18,6 +18,9 @@ The gateway hashed the exact text of a submission's own key, and consulted its n
 - A gateway reports its notes of earlier lineages to each restored replica (`ReportLostKeys`), again on every new link. The replica holds every call to them, so they cover other gateways, streams and histories.
   Gateways have no connections to each other, and embedded ones would have been left out, so they do not exchange notes themselves.
 
+The first version assumed that a replica's lineage changes once. It rises again with the restored cluster's first epoch, so a report that crossed that was refused, and never repeated: the test failed in one run of two.
+A replica now takes a report for an earlier lineage too, and a gateway reports again at each change.
+
 [An earlier reading](x2-what-a-restore-cannot-know.md) said that a caller with no token can crowd the notes out. By this reading it cannot in a secured cluster: the guard refuses it before the gateway sees the call.
 
 ## Cost

@@ -403,6 +403,14 @@ async fn a_key_that_a_surviving_gateway_took_is_new_nowhere_in_any_spelling_or_p
         http.get("/v1/jobs/order").await.with_status(404);
         http.put(&format!("/v1/transactions/{node}"), with_job(node)).await.with_status(200);
     }
+
+    // A replica's lineage may have risen since it named it to the gateway.
+    let mut replica =
+        gavel_sdk::Options::new(cluster.endpoints()).grpc(&cluster.http("replica-1").0, PATIENCE).unwrap();
+    for (lineage, is_taken) in [(2, true), (u64::MAX, false)] {
+        let report = gavel_sdk::proto::ReportLostKeysRequest { lineage, ..Default::default() };
+        assert_eq!(replica.report_lost_keys(report).await.is_ok(), is_taken);
+    }
 }
 
 #[tokio::test]

@@ -44,8 +44,9 @@ impl LostKeys {
 impl Service {
     pub(super) async fn take_lost_keys(&self, report: ReportLostKeysRequest) -> Result<()> {
         let lineage = self.inspect_state(State::lineage).await?.0;
-        if lineage == FIRST_LINEAGE || lineage != report.lineage {
-            return Err(Problem::new(Code::Invalid, "lineage must be this replica's own, and come from a restore"));
+        // A restored cluster's lineage rises once more, with its first epoch, and this report may have crossed that.
+        if lineage == FIRST_LINEAGE || lineage < report.lineage {
+            return Err(Problem::new(Code::Invalid, "this replica has not been restored to that lineage"));
         }
         self.lost_keys.add(&report.digests)
     }

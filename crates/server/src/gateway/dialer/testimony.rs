@@ -14,12 +14,12 @@ const KEYS_PER_CALL: usize = 1 << 14;
 impl Dialer {
     /// Lasts as long as one link, whose replica's lineage it follows. A replica that restarts is thus told again.
     pub(super) async fn testify(&self, address: &str, mut lineages: watch::Receiver<u64>) -> Infallible {
-        let mut told = 0;
+        let mut told = (0, 0);
         loop {
             let _ = timeout(LOOK_EVERY, lineages.changed()).await;
             let lineage = *lineages.borrow();
             let writes = self.gateway.recent_keys().map_or(0, |keys| keys.writes_before(lineage));
-            if writes <= told {
+            if writes == 0 || told == (lineage, writes) {
                 continue;
             }
             if let Err(why) = self.report_keys(address, lineage).await {
@@ -28,7 +28,7 @@ impl Dialer {
                     continue;
                 }
             }
-            told = writes;
+            told = (lineage, writes);
         }
     }
 
