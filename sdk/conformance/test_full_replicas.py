@@ -51,8 +51,11 @@ def test_a_caller_is_told_to_try_later_and_a_worker_waits_for_room(
     until("both have been let in", is_served)
 
 
-def test_a_shard_that_has_joined_before_is_let_in(sdk: Sdk, cluster: Cluster, control: gavel.Client, name: str) -> None:
+def test_a_shard_that_has_joined_before_is_let_in(
+    sdk: Sdk, cluster: Cluster, control: gavel.Client, proxy: Proxy, name: str
+) -> None:
     first = sdk.shard()
+    proxy.until_stream_with("session_opened")
     assert control.transact(gavel.Part(name, {"add": 1}), wait="applied").applied
     first.kill()
     with filled(cluster):
