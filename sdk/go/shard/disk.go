@@ -19,7 +19,7 @@ var bucket = []byte("gavel")
 // A Disk is a [Backend] in one bbolt file, which it locks while it is open.
 type Disk struct{ db *bbolt.DB }
 
-// OpenDisk opens the file, and creates it if need be.
+// OpenDisk opens the file, and creates it if need be. It reads all the data, and fails if that is damaged.
 func OpenDisk(path string) (*Disk, error) {
 	db, err := bbolt.Open(path, 0o600, &bbolt.Options{Timeout: time.Second})
 	if errors.Is(err, bolterrors.ErrTimeout) {
@@ -29,8 +29,11 @@ func OpenDisk(path string) (*Disk, error) {
 	}
 	// This also syncs whatever a killed process had written and not yet synced, before any answer can rest on it.
 	err = db.Update(func(tx *bbolt.Tx) error {
-		_, err := tx.CreateBucketIfNotExists(bucket)
-		return err
+		data, err := tx.CreateBucketIfNotExists(bucket)
+		if err != nil {
+			return err
+		}
+		return verify(data)
 	})
 	if err = errors.Join(err, syncDirectory(filepath.Dir(path))); err != nil {
 		return nil, errors.Join(fmt.Errorf("gavel: opening %s: %w", path, err), db.Close())
@@ -76,8 +79,10 @@ func (d *Disk) Scan(prefix string, visit func(key string, value []byte) error) e
 func (d *Disk) Write(changes map[string][]byte) error {
 	return d.db.Update(func(tx *bbolt.Tx) (err error) {
 		data := tx.Bucket(bucket)
+		sum, _ := savedChecksum(tx)
 		// bbolt is much faster with keys in order.
 		for _, key := range slices.Sorted(maps.Keys(changes)) {
+			sum += entryChecksum([]byte(key), changes[key]) - entryChecksum([]byte(key), data.Get([]byte(key)))
 			if value := changes[key]; value == nil {
 				err = data.Delete([]byte(key))
 			} else {
@@ -87,6 +92,6 @@ func (d *Disk) Write(changes map[string][]byte) error {
 				return err
 			}
 		}
-		return nil
+		return saveChecksum(tx, sum)
 	})
 }

@@ -1,0 +1,66 @@
+package shard
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"hash/crc64"
+
+	"go.etcd.io/bbolt"
+)
+
+// bbolt has no checksums on data. So a bucket of its own holds the sum of every entry's CRC, which each write adjusts.
+// A checksum beside each value would not do: a damaged key is simply not found.
+var (
+	checksumBucket = []byte("gavel-checksum")
+	sumKey         = []byte("sum")
+	// The bbolt transaction that saved the sum. If another has followed, an older SDK has had the file.
+	savedByKey = []byte("saved-by")
+
+	crcTable   = crc64.MakeTable(crc64.ECMA)
+	errDamaged = errors.New("its data does not match its checksum; put back a sound copy, or move it away and set AcceptDataLoss")
+)
+
+// entryChecksum is zero for a nil value, which is an absent entry.
+func entryChecksum(key, value []byte) uint64 {
+	if value == nil {
+		return 0
+	}
+	return crc64.Update(crc64.Update(uint64(len(key)), crcTable, key), crcTable, value)
+}
+
+// savedChecksum takes a writable transaction. It reports whether the sum is that of the transaction before.
+func savedChecksum(tx *bbolt.Tx) (sum uint64, isCurrent bool) {
+	saved := tx.Bucket(checksumBucket)
+	if saved == nil || len(saved.Get(sumKey)) != 8 {
+		return 0, false
+	}
+	return binary.BigEndian.Uint64(saved.Get(sumKey)), bytes.Equal(saved.Get(savedByKey), bigEndian(uint64(tx.ID()-1)))
+}
+
+func saveChecksum(tx *bbolt.Tx, sum uint64) error {
+	saved, err := tx.CreateBucketIfNotExists(checksumBucket)
+	if err != nil {
+		return err
+	}
+	return errors.Join(saved.Put(sumKey, bigEndian(sum)), saved.Put(savedByKey, bigEndian(uint64(tx.ID()))))
+}
+
+// verify reads all the data. A file that an older SDK wrote last is taken as it is.
+func verify(data *bbolt.Bucket) error {
+	var sum uint64
+	err := data.ForEach(func(key, _ []byte) error {
+		// By key, since a damaged branch page can hide an entry that a scan still finds.
+		sum += entryChecksum(key, data.Get(key))
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if saved, isCurrent := savedChecksum(data.Tx()); isCurrent && saved != sum {
+		return errDamaged
+	}
+	return saveChecksum(data.Tx(), sum)
+}
+
+func bigEndian(number uint64) []byte { return binary.BigEndian.AppendUint64(nil, number) }
