@@ -201,7 +201,7 @@ impl Relay {
         Ok(has_more_deferred || has_more_to_check || has_more_to_delete)
     }
 
-    /// After a restore, looks for some rows that were relayed before it. Returns whether it got further.
+    /// After a restore, looks for some rows that were sent before it. Returns whether it got further.
     async fn check_next(&mut self, table: &Table, to: &Destination) -> Result<bool, Error> {
         let rows = table.unchecked(to).await?;
         if mem::replace(&mut self.is_checking, !rows.is_empty()) && rows.is_empty() {
@@ -219,6 +219,14 @@ impl Relay {
             return Ok(false);
         }
 
+        if oldest.is_waiting() {
+            let report = |row| Report::after_check(row, missing.iter().any(|missing| missing.id == row.id));
+            let reports = Vec::from_iter(rows.iter().map(report));
+            table.record(to, &reports).await?;
+            reports.iter().for_each(|report| self.note(report));
+            // Any that were locked come again.
+            return Ok(false);
+        }
         if !table.note_checked(to, oldest, &missing).await? {
             self.complain("the check waits for a transaction that has locked a row");
             return Ok(false);

@@ -174,6 +174,7 @@ BEGIN
 END $$;
 
 -- The newest rows that went to an earlier generation, and have not been looked for in this one. The oldest comes first.
+-- After the relayed rows come those that were being sent, which no claim may reach while the cluster is closed.
 CREATE OR REPLACE FUNCTION gavel.outbox_unchecked(most_rows integer, most_bytes integer) RETURNS json LANGUAGE plpgsql AS $$
 DECLARE
     head gavel.outbox_relay;
@@ -187,6 +188,15 @@ BEGIN
                 AND generation <> head.generation AND head.unchecked_at IS NOT NULL
             ORDER BY settled_at DESC, id DESC LIMIT most_rows
         ) newest WHERE total <= greatest(most_bytes, payload_bytes));
+    IF cardinality(keys) = 0 AND head.unchecked_at IS NOT NULL THEN
+        keys := ARRAY(
+            SELECT key FROM (
+                SELECT key, payload_bytes, sum(payload_bytes) OVER (ROWS UNBOUNDED PRECEDING) AS total FROM (
+                    SELECT * FROM gavel.outbox WHERE state = 'waiting' AND NOT is_deferred
+                    UNION ALL SELECT * FROM gavel.outbox WHERE is_deferred
+                ) waiting WHERE sends > 0 AND generation <> head.generation LIMIT most_rows
+            ) sent WHERE total <= greatest(most_bytes, payload_bytes));
+    END IF;
     UPDATE gavel.outbox_relay SET unchecked_at = NULL WHERE cardinality(keys) = 0 AND unchecked_at IS NOT NULL;
     RETURN gavel.outbox_read(keys);
 END $$;

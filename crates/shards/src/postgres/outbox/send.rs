@@ -44,6 +44,14 @@ impl Report {
         Self { id: row.id, key_hex: row.key_hex, key: row.key, fate, error }
     }
 
+    /// For a row that was being sent before a restore, and has been looked for since.
+    pub fn after_check(row: &Row, is_missing: bool) -> Self {
+        let error = is_missing
+            .then(|| Problem::new(Code::NotFound, "it was being sent, and the restored cluster has no record of it"));
+        let fate = if is_missing { Fate::InDoubt } else { Fate::Relayed };
+        Self { id: row.id, key_hex: row.key_hex.clone(), key: row.key.clone(), fate, error }
+    }
+
     pub fn is_key_expired(&self) -> bool {
         self.error.as_ref().is_some_and(|problem| problem.code() == Code::KeyExpired && !problem.ends_at_reopen)
     }

@@ -81,6 +81,10 @@ impl Row {
         self.payload.get().len()
     }
 
+    pub fn is_waiting(&self) -> bool {
+        self.settled_at.is_none()
+    }
+
     pub fn job(&self) -> JobSpec {
         JobSpec {
             key: self.key.clone(),
