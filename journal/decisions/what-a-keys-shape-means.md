@@ -5,6 +5,8 @@ And one UUID in two letter cases ran twice.
 
 ## Times that cannot be true
 
+Taking every key that is dated ahead [proved wrong](../bugs/a-key-from-a-fast-clock-runs-again.md), and was undone.
+
 | option | |
 | --- | --- |
 | a timed key says that it is one | Sound, but every stored key and released SDK says nothing. |

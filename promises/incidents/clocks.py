@@ -109,7 +109,7 @@ async def _resend(cluster, load, works):
 
 
 async def clients_with_wrong_clocks(cluster, load):
-    """Their keys are from after the backup, and are sent again after the restore. Those over 10 s ahead are covered only until `reopen`."""
+    """Their keys are from after the backup, and are sent again after the restore."""
     await cluster.found(3)
     await load.start()
     async with load.at_rest():
@@ -120,7 +120,7 @@ async def clients_with_wrong_clocks(cluster, load):
         await restore_rightly(
             cluster, load, lambda: asyncio.gather(*(_resend(cluster, load, each) for each in batches))
         )
-        for works in batches[2:]:
+        for works in batches:
             await _resend(cluster, load, works)
 
 

@@ -102,7 +102,7 @@ async def keys_in_either_letter_case(cluster, load):
 
 
 async def keys_that_only_look_timed(cluster, load):
-    """Hashes, and keys from years ago, next year and a moment ahead.
+    """Hashes, and keys from years ago and years ahead.
 
     Each is repeated until long after its time and retention.
     """
@@ -111,8 +111,9 @@ async def keys_that_only_look_timed(cluster, load):
     load.uses_timed_keys = False
     await load.start()
     worker = await load.worker("go", "forms")
-    ahead_s = [-20 * YEAR_S, 12, 15, 20, YEAR_S]
-    # Each is dated as it is sent, since one that is no longer over 10 s ahead by then is rightly forgotten.
+    ahead_s = [-20 * YEAR_S, 3 * YEAR_S]
+    for work in _both_kinds(load, [form(time.time() + s, rng) for form in (timed_key, ulid) for s in (600, YEAR_S)]):
+        site.trial("forms", f"the early key {work.key}", (await load.try_at(cluster.door, work))["code"], "conflict")
     dated = (form(time.time() + s, rng) for form in (timed_key, ulid) for s in ahead_s)
     works = []
     for key in chain(hashed_keys(site.options.seed, 5), dated):

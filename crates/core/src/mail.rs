@@ -162,6 +162,8 @@ pub enum Question {
         action: Action,
         other_job_ids: Vec<(usize, KeyId)>,
         scope: Option<std::sync::Arc<crate::QueueScope>>,
+        /// Set if the keys are to be [screened](crate::state::State::screen_keys).
+        origin: Option<crate::state::KeyOrigin>,
         /// The state has all that was acknowledged before the call came.
         has_caught_up: bool,
     },

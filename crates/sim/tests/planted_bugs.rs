@@ -439,9 +439,9 @@ const BUGS: &[Bug] = &[
     },
     Bug {
         name: "a closed cluster that refuses to complete an attempt",
-        file: "state/src/transactions/begin.rs",
-        sound: "if completes_attempt { KeyOrigin::New }",
-        broken: "if completes_attempt && !PLANTED { KeyOrigin::New }",
+        file: "state/src/keys/provenance.rs",
+        sound: "if self.has_token(self.key) {",
+        broken: "if self.has_token(self.key) && !PLANTED {",
         caught_by: RESTORES,
     },
     Bug {
@@ -473,10 +473,10 @@ const BUGS: &[Bug] = &[
         caught_by: RESTORES,
     },
     Bug {
-        name: "keys from fast clocks that are refused",
+        name: "hashes that are refused as dated ahead",
         file: "state/src/keys.rs",
-        sound: "} else if self.is_reserved(id) {",
-        broken: "} else if self.is_reserved(id) || (PLANTED && id.time() > Some(self.wall() + self.settings().key_lead)) {",
+        sound: "&& lead <= LONGEST_LEAD)",
+        broken: "&& (lead <= LONGEST_LEAD || PLANTED))",
         caught_by: RESTORES,
     },
     Bug {

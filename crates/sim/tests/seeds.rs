@@ -182,8 +182,7 @@ fn known_issue_a_bare_majority_is_slow_behind_a_gateway_that_has_just_started() 
 }
 
 #[test]
-#[should_panic(expected = "a new key must be accepted")]
-fn known_issue_a_new_cluster_with_fast_clocks_refuses_keys_early() {
+fn a_new_cluster_with_fast_clocks_refuses_no_key_early() {
     run_seed(7900000591).unwrap();
 }
 

@@ -239,6 +239,7 @@ impl State {
             match self.jobs.rows[slot].phase {
                 Phase::Ready | Phase::Blocked(..) if may_rerun => {}
                 Phase::Running(Attempt { pin: None, .. }) if may_rerun => self.set_phase(slot, Phase::Ready),
+                Phase::Held { transaction, .. } if self.is_in_doubt(transaction) => {}
                 _ => self.lose_job(slot),
             }
         }

@@ -4,15 +4,22 @@
 //! If the key may be one of them, or the entry is too old for them to cover, the handler is asked to look again.
 //!
 //! A key that is on no record may have been used all the same: it may have expired, or have been lost in a restore.
-//! A key that is dated ahead is kept for good, so its time never shows that it is absent, even once that time has come.
+//! A key that is dated ahead is refused or else kept for good, so its time never shows that it is absent, even once that has come.
 
+mod provenance;
 mod recent;
 
-use gavel_types::{Code, Index, KeyId, Kind, LogTime, Refusal, Spelling, UnixMillis, names_a_group};
+use std::time::Duration;
 
+use gavel_types::{ClusterVersion, Code, Index, KeyId, Kind, LogTime, Refusal, Spelling, UnixMillis, names_a_group};
+
+pub(super) use provenance::Provenance;
 pub(super) use recent::{KeyRows, OldKeyRows, RecentKeys};
 
 use super::{Head, KeyOrigin, State, Verdict, encoding::Text};
+
+/// A key that is dated further ahead than this is taken for a hash that only looks timed.
+const LONGEST_LEAD: Duration = Duration::from_secs(2 * 365 * 86_400);
 
 /// Why a key cannot be used for new work.
 pub(super) enum NotFree {
@@ -50,8 +57,31 @@ impl State {
             let detail = format!("job key {key:?} is held by a transaction that is not decided yet; try again shortly");
             Err(NotFree::Refused(Refusal::new(Code::Conflict, detail)))
         } else {
-            self.check_past(id, key, origin).map_err(NotFree::Refused)
+            self.check_past(id, key, origin).map_err(NotFree::Refused)?;
+            if self.versions().current < ClusterVersion::SIXTH {
+                return Ok(());
+            }
+            self.check_lead(id, key, origin).map_err(NotFree::Refused)
         }
+    }
+
+    /// How far ahead a key is dated, if a cut-off after a restore might not cover it.
+    #[inline]
+    pub(super) fn lead_of(&self, id: KeyId) -> Option<Duration> {
+        Some(id.time()?.since(self.wall())).filter(|&lead| self.head.settings.key_lead < lead && lead <= LONGEST_LEAD)
+    }
+
+    /// Once its time has come, a restored cluster could not tell such a key from a new one. One that was made for the
+    /// call is taken, since its maker keeps it to this lineage.
+    #[inline]
+    fn check_lead(&self, id: KeyId, key: Text, origin: KeyOrigin) -> Result<(), Refusal> {
+        let Some(lead) = self.lead_of(id).filter(|_| origin != KeyOrigin::New) else { return Ok(()) };
+        let detail = format!(
+            "key {key:?} is dated {} s ahead of the cluster's time, and could run again after a restore; set the clock \
+             that made it or, if that is right, the replicas' clocks. If it is a hash, give it a prefix",
+            lead.as_secs()
+        );
+        Err(Refusal::new(Code::Conflict, detail))
     }
 
     /// Whether an undecided transaction will enqueue a job with this id, or release it.
@@ -105,7 +135,11 @@ impl State {
     pub(super) fn note_accepted(&mut self, id: KeyId) {
         if let Some(made) = self.credible_time(id, self.wall()) {
             self.head.retention.fix_timed_from(self.timed_from());
-            self.head.retention.confirm(made.min(self.head.wall), self.head.settings.key_retention);
+            self.head.retention.confirm(
+                made.min(self.head.wall),
+                self.head.settings.key_retention,
+                self.head.versions.current,
+            );
         }
     }
 
@@ -118,7 +152,7 @@ impl State {
         if age >= period && self.horizon() == UnixMillis(0) {
             let horizon = self.head.retention.oldest_key();
             self.head.retention.fix_timed_from(self.timed_from().min(horizon.saturating_sub(age)));
-            self.head.retention.confirm(horizon + period, period);
+            self.head.retention.confirm(horizon + period, period, self.head.versions.current);
         }
     }
 

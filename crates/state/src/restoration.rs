@@ -14,7 +14,8 @@ mod reopening;
 use std::{sync::Arc, time::Duration};
 
 use gavel_types::{
-    Epoch, KeyId, Kind, Lineage, LogTime, Member, Record, ReplicaId, Roster, SessionId, Token, UnixMillis,
+    ClusterVersion, Epoch, KeyId, Kind, Lineage, LogTime, Member, Record, ReplicaId, Roster, SessionId, Token,
+    UnixMillis,
 };
 use rpds::{RedBlackTreeMapSync, RedBlackTreeSetSync};
 use serde::{Deserialize, Serialize};
@@ -204,6 +205,9 @@ impl Image {
         }));
 
         state.doubt_open_transactions();
+        if state.versions().current >= ClusterVersion::SIXTH {
+            state.hold_jobs_for_doubts();
+        }
         state.lose_open_jobs(plan.rerun_jobs);
         state.workers = Default::default();
         state.takes.keep_only_endings();
@@ -297,11 +301,13 @@ impl State {
         let started = self.resumed_wall(restoration);
         let numbered_from = restoration.numbered_from.max(started.0 + lead);
         self.head.counters.token = self.head.counters.token.max(Token(numbered_from * 1000));
+        let is_fifth = self.versions().current < ClusterVersion::SIXTH;
+        let believed_within = if is_fifth { Restoration::CLOCK_TOLERANCE } else { Duration::ZERO };
         let restoration = self.restoration_mut();
         (restoration.numbered_from, restoration.lost_lead) = (numbered_from, None);
         // A start long after the restore looks just like a restore under a slow clock.
         if !restoration.is_time_checked {
-            restoration.lost_by = restoration.time.max(started.saturating_sub(Restoration::CLOCK_TOLERANCE));
+            restoration.lost_by = restoration.time.max(started.saturating_sub(believed_within));
             if let Some(point) = restoration.points.last_mut() {
                 point.lost_by = restoration.lost_by;
             }

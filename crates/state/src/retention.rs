@@ -15,13 +15,15 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use gavel_types::{LogTime, UnixMillis};
+use gavel_types::{ClusterVersion, LogTime, UnixMillis};
 use serde::{Deserialize, Serialize};
 
 /// Finishes are tracked in this many intervals of a retention period. A key may be kept for one interval too long.
 const INTERVALS: u32 = 1024;
 /// To catch up with the leader's clock, the horizon may gain one part in this many on log time.
 const CATCH_UP_DIVISOR: u32 = 8;
+/// A horizon that is further behind than this at the first timed key began under clocks that had not been set.
+const LONGEST_CATCH_UP: Duration = Duration::from_secs(86_400);
 /// Allows for what a backup cannot show of the lost cluster: slower clocks, a longer retention, or a later horizon.
 const LOST_CLUSTERS_SLACK: Duration = Duration::from_secs(7 * 86_400);
 
@@ -101,9 +103,12 @@ impl Retention {
     }
 
     /// It is at least this late, by both a client's clock and the cluster's.
-    pub(super) fn confirm(&mut self, agreed: UnixMillis, period: Duration) {
+    pub(super) fn confirm(&mut self, agreed: UnixMillis, period: Duration, version: ClusterVersion) {
         if self.agreed.is_none() {
-            self.horizon = self.horizon.max(Some(since_1970(agreed).saturating_sub(period)));
+            // Both clocks may be fast, so the horizon skips only times that no key is refused for.
+            let unused = self.timed_from.filter(|from| from.since(self.oldest_key()) > LONGEST_CATCH_UP);
+            let skips_to = if version < ClusterVersion::SIXTH { Some(agreed.saturating_sub(period)) } else { unused };
+            self.horizon = self.horizon.max(skips_to.map(since_1970));
         }
         self.agreed = self.agreed.max(Some(since_1970(agreed)));
     }

@@ -169,7 +169,7 @@ fn since_reopening(cut_off_ms: u64) -> String {
         "REOPENED, with a cut-off of {}:\n\
          - An unknown UUIDv7 or ULID that is dated before the cut-off is refused as expired.\n\
          - The cut-off does not cover a key with no time in it, or one that is kept like those: a key that was dated \
-           ahead, or from before the cluster began, as a hash may be. ANY SUCH KEY FROM AFTER THE BACKUP RUNS AGAIN if \
+           ahead by years or by an SDK's fast clock, or from before the cluster began, as a hash may be. ANY SUCH KEY FROM AFTER THE BACKUP RUNS AGAIN if \
            it is resent.\n\
          - Delayed jobs from the backup start when they are due, EVEN IF THEY WERE CANCELLED after it: later \
            cancellations were lost.",

@@ -544,3 +544,28 @@ async fn empty_replicas_do_not_pass_the_lost_clusters_lineage_to_each_other() {
     cluster.restart("replica-1");
     cluster.until_serving("replica-3").await;
 }
+
+#[tokio::test]
+async fn a_backup_with_one_clock_loses_its_delayed_jobs_unless_its_time_is_trusted() {
+    let mut cluster = Cluster::start("--replicas 3 --shards 0 --workers 0").await;
+    cluster.cli("job submit next-week --queue q --delay 7d").await.exits(0);
+    cluster.client().enqueue(job("later")).await.unwrap();
+    cluster.until_converged().await;
+    cluster.kill("replica-2").await;
+    cluster.kill("replica-3").await;
+    let held_after = async |cluster: &Cluster, name: &str, flags: &str| {
+        let path = cluster.site.arg(name);
+        cluster.cli(&format!("cluster backup {path} --replica replica-1")).await.exits(0);
+        let place = format!("--data {path}.data --witness {path}.witness --name a --peers a=127.0.0.1:1");
+        let restore = format!("cluster restore {path} --drill {place} --now {} --json {flags}", now());
+        cluster.cli(&restore).await.exits(0).json()["held_jobs"].clone()
+    };
+    assert_eq!(held_after(&cluster, "running", "").await, 1);
+
+    // It no longer knows how long ago its last entry was.
+    cluster.kill("replica-1").await;
+    cluster.restart("replica-1");
+    cluster.until_status("replica-1", "has read its log", |status| status.open_jobs > 0).await;
+    assert_eq!(held_after(&cluster, "restarted", "").await, 0);
+    assert_eq!(held_after(&cluster, "trusted", "--trust-backup-time").await, 1);
+}

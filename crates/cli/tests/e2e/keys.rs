@@ -183,7 +183,11 @@ async fn an_unknown_key_from_before_the_retention_period_is_not_run_unless_it_is
         cluster.cli(&format!("job submit {key}")).await.complains(5, &["key_expired"]);
     }
     let hour = Duration::from_secs(3600);
-    for key in [uuid_made_at(then - hour), ulid_made_at(then - hour), uuid_made_at(then + hour)] {
+    cluster
+        .cli(&format!("job submit {}", uuid_made_at(then + hour)))
+        .await
+        .complains(6, &["conflict", "set the clock"]);
+    for key in [uuid_made_at(then - hour), ulid_made_at(then - hour), uuid_made_at(then + 3 * 365 * 24 * hour)] {
         for (key, duplicate) in [(key.to_uppercase(), false), (key.to_lowercase(), true)] {
             assert_eq!(cluster.cli(&format!("job submit {key} --json")).await.exits(0).json()["duplicate"], duplicate);
             cluster.cli(&format!("job history {key}")).await.exits(0);

@@ -5,7 +5,7 @@ use crate::{
     Code, Index, KeyId, QueueScope, Refusal, StreamId,
     handler::{Action, held_by_a_transaction},
     mail::{ImportedJob, Outcome, Question, Unfinished},
-    state::{State, Whereabouts},
+    state::{KeyOrigin, State, Whereabouts},
 };
 
 pub(super) fn answer(question: Question, state: &State, as_of: Index) -> Outcome {
@@ -20,12 +20,14 @@ pub(super) fn answer(question: Question, state: &State, as_of: Index) -> Outcome
             may_have_moved: ids.into_iter().any(|id| state.locate(id, None, through) != Whereabouts::Absent),
         },
         Question::Screen { id, .. } if state.open(id).is_some() => Outcome::Open,
-        Question::Screen { action, other_job_ids, scope, has_caught_up, .. } => {
+        Question::Screen { action, other_job_ids, scope, origin, has_caught_up, .. } => {
             let imported_job = find_imported_job(&other_job_ids, state);
             let is_allowed = scope.map_or(Ok(()), |scope| check_completed_queue(&action, &scope, state));
             if is_allowed.is_err() && !has_caught_up {
                 return Outcome::MayBeBehind;
             }
+            let is_allowed =
+                is_allowed.and_then(|()| origin.map_or(Ok(()), |origin| screen_keys(&action, origin, state)));
             Outcome::Screened { refusal: is_allowed.and_then(|()| action.admit(state)).err(), imported_job, as_of }
         }
     }
@@ -53,6 +55,17 @@ fn explain_absence(Unfinished { watch, key, origin, is_imported, .. }: &Unfinish
         Err(refusal) => refusal,
         Ok(()) if *is_imported && (is_submission || !state.is_reserved(watch.id)) => held_by_a_transaction(),
         Ok(()) => Refusal::new(Code::NotFound, format!("nothing has been saved under key {key:?} so far")),
+    }
+}
+
+fn screen_keys(action: &Action, origin: KeyOrigin, state: &State) -> Result<(), Refusal> {
+    match action {
+        Action::Begin(it) => {
+            let token = it.spec.completes.as_ref().map(|completion| completion.token);
+            state.screen_keys((it.id, &it.key), origin, token, &it.spec.jobs)
+        }
+        Action::Enqueue(job) | Action::Retry(job, _) => state.screen_keys((job.id, &job.key), origin, None, &[]),
+        Action::Read | Action::Cancel | Action::Resolve(_) => Ok(()),
     }
 }
 

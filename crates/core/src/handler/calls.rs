@@ -233,7 +233,11 @@ impl Handler {
         }
         // Applying a submission checks only the ids that are in it.
         let has_other_ids = *is_imported || !imported::other_job_ids(call.action.jobs(), &self.view).is_empty();
-        if self.calls.screen.takes(*bytes, self.now) || has_other_ids || call.queue_check.is_some() {
+        if self.calls.screen.takes(*bytes, self.now)
+            || has_other_ids
+            || call.queue_check.is_some()
+            || screen::has_keys_to_screen(call, &self.view)
+        {
             self.screen(ticket);
         } else {
             self.check(ticket, Index(0));
@@ -250,7 +254,12 @@ impl Handler {
         let scope = queue_check.as_ref().map(|check| check.scope.clone());
         let other_job_ids = imported::other_job_ids(action.jobs(), &self.view);
         let has_caught_up = self.calls.table[ticket].has_caught_up;
-        self.ask(ticket, Question::Screen { id: *id, action: action.clone(), other_job_ids, scope, has_caught_up });
+        let call = &self.calls.table[ticket].call;
+        let origin = screen::has_keys_to_screen(call, &self.view).then(|| call.key_origin(&self.view));
+        self.ask(
+            ticket,
+            Question::Screen { id: *id, action: action.clone(), other_job_ids, scope, origin, has_caught_up },
+        );
     }
 
     fn check(&mut self, ticket: Ticket, as_of: Index) {

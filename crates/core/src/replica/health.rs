@@ -111,6 +111,13 @@ impl Replica {
         }
     }
 
+    /// The time of the last entry, carried forward by the monotonic clock. It is unknown for entries that may have been
+    /// committed long before they were applied, as after a restart without a majority.
+    pub fn time_by_log(&self) -> Option<crate::UnixMillis> {
+        let since_last_entry = self.now.monotonic.saturating_sub(self.log_time.1);
+        self.health.fresh_at.map(|_| self.view.wall + since_last_entry)
+    }
+
     pub(super) fn is_behind(&self) -> bool {
         let Some(leader) = self.consensus.leader().filter(|&leader| leader != self.id) else { return false };
         self.reports.get(&leader).is_none_or(|report| report.time.since(self.view.time) > CATCHING_UP_LAG)

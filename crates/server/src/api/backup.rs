@@ -66,7 +66,8 @@ impl Service {
         let detail = "this replica is giving a backup already; wait, or ask another";
         let busy = |_| wire::problem(Refusal::new(gavel_core::Code::Overloaded, detail));
         let turn = self.backups.clone().try_acquire_owned().map_err(busy)?;
-        let asked_at = self.inspect(Replica::cluster_time).await?;
+        let (by_clocks, by_log) =
+            self.inspect(|replica: &Replica| (replica.cluster_time(), replica.time_by_log())).await?;
         let is_complete = match self.catch_up().await {
             Err(problem) if !even_if_behind => return Err(problem),
             caught_up => caught_up.is_ok(),
@@ -78,8 +79,11 @@ impl Service {
         let (spans, keys) = self.read_keys(move |_| Ok((keys.spans_after(base)?, keys))).await?;
         let spans = spans.ok_or_else(|| Problem::new(Code::Invalid, NOT_A_BASE))?;
 
-        let time_by_caller =
-            now_ms.map(|now| UnixMillis(now.saturating_add(image.wall().0).saturating_sub(asked_at.0)));
+        // Without a majority, this replica's clock may not be the one that the last entry went by.
+        let asked_at = if is_complete { Some(by_clocks) } else { by_log };
+        let time_by_caller = now_ms
+            .zip(asked_at)
+            .map(|(now, asked_at)| UnixMillis(now.saturating_add(image.wall().0).saturating_sub(asked_at.0)));
         let label =
             Label { cluster: self.sender.cluster.clone(), is_complete, horizon: image.horizon(), time_by_caller };
         let snapshot = Snapshot { term: image.position().epoch, image };

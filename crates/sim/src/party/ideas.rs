@@ -52,7 +52,12 @@ fn one_order(env: &mut Env) -> Order {
 }
 
 pub(super) fn completing(completion: Completion, env: &mut Env) -> Order {
-    draw_transaction(&new_origin(env), Some(completion), env)
+    let mut origin = new_origin(env);
+    // A restored cluster takes at once only a key that has the attempt's token in it.
+    if env.profile.restores > 0 && origin.key.starts_with("key-") {
+        origin.key = format!("{}-{}", origin.key, completion.token);
+    }
+    draw_transaction(&origin, Some(completion), env)
 }
 
 /// Half of all keys carry their time. Some of those are nearly too old to be accepted, and so finish older than that.

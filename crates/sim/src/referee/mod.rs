@@ -234,7 +234,8 @@ impl Referee {
                 self.check_not_found(key);
             }
             Code::Conflict => {
-                assert!(sent.order.may_conflict(), "nothing holds {key}, and it must be taken whatever its time");
+                let may_conflict = sent.order.may_conflict() || self.may_be_dated_ahead(sent);
+                assert!(may_conflict, "nothing holds {key}, and it is not dated ahead, so it must be taken");
                 self.count("refusals");
             }
             Code::KeyExpired => self.check_key_expired(sent, now),

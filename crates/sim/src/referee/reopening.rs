@@ -34,6 +34,8 @@ pub(crate) struct ReopeningReferee {
     right_times: BTreeSet<(LogTime, UnixMillis)>,
     /// A wrong clock has had a say in when the held jobs are due, which is among the limits of a restore.
     has_misjudged_time: bool,
+    /// For each moment, the least that any batch applied since then has allowed a key's time to be. Both rise.
+    latest_keys: Vec<(Duration, UnixMillis)>,
 }
 
 impl ReopeningReferee {
@@ -80,6 +82,9 @@ impl Referee {
 
     pub(super) fn check_reopening(&mut self, AppliedBatch { position, batch, .. }: &AppliedBatch, now: Duration) {
         let (model, reopening) = (&self.log.model, &mut self.reopening);
+        let latest_key = batch.wall + model.settings().key_lead;
+        while reopening.latest_keys.pop_if(|&mut (_, earlier)| earlier >= latest_key).is_some() {}
+        reopening.latest_keys.push((now, latest_key));
         if batch.wall == true_wall(self.retention.appended_at(*position)) {
             reopening.right_times.insert((batch.time, batch.wall));
         } else if model.restoration().is_some() {
@@ -102,9 +107,20 @@ impl Referee {
         self.count("clusters reopened");
     }
 
+    /// Whether the request's key has been too far ahead of the cluster's time since it was sent, and is no hash.
+    pub(super) fn may_be_dated_ahead(&self, sent: &Sent) -> bool {
+        let latest_keys = &self.reopening.latest_keys;
+        // At version 5 a handler judges it, by a state that may be older than the request.
+        let since = latest_keys.partition_point(|&(at, _)| at + ms(1000) < sent.at).saturating_sub(1);
+        let is_ahead = |made| latest_keys[since].1 < made && made < true_wall(sent.at) + ms(731 * 86_400_000);
+        sent.order.key_id().time().is_some_and(is_ahead)
+    }
+
     /// Whether a restore is a reason to refuse this request's key, which was not saved when it was sent.
     pub(super) fn may_refuse_for_restore(&self, sent: &Sent) -> bool {
-        if sent.completes_attempt && self.completes_current_attempt(&sent.order) {
+        let has_token = matches!(&sent.order, Order::Transaction(spec, _)
+            if spec.completes.as_ref().is_some_and(|it| sent.order.key().contains(&it.token.to_string())));
+        if has_token && sent.completes_attempt && self.completes_current_attempt(&sent.order) {
             return false;
         } else if let Some(lineage) = self.lineage_of_new_key(&sent.order) {
             return lineage != self.log.model.lineage();

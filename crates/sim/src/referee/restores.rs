@@ -222,6 +222,9 @@ impl Referee {
             assert!(record.is_none_or(is_lost), "{key} was open in the backup, and must be lost");
             assert!(!(is_delayed && self.reopening.knows_the_time()), "{key} is not due yet, and must go on waiting");
             self.count("jobs lost by restores");
+        } else if model.awaits_verdict(id) {
+            assert!(in_backup.attempts > 0, "{key} had not started in the backup, so no doubt can complete it");
+            self.count("jobs held for verdicts");
         } else if model.is_held(id) || matches!(awaited, Some(Awaited::Reopening(_))) {
             assert_eq!(in_backup.state, JobState::Waiting, "{key} was running in the backup, and must be lost");
             let has_started = self.restores.started_jobs.get(key).is_some_and(|&attempt| attempt > in_backup.attempts);

@@ -1,4 +1,6 @@
 //! Holds a transaction's jobs until every shard has applied its commit, so that a handler finds the transaction's rows.
+//!
+//! A transaction that is in doubt has no jobs yet, and holds instead the one that it would complete.
 
 use bytes::Bytes;
 use gavel_types::{JobState, KeyId, LogTime, Name, Trace};
@@ -10,7 +12,7 @@ use crate::{
     State,
     budget::Budget,
     collections::{KeyIndex, Lane, Lanes, Rank, Slot},
-    encoding::{JobView, Section},
+    encoding::{CompletionView, JobView, Section},
 };
 
 /// The end of a transaction's hold. It is due work, since an acknowledgement of two bytes can release 64 jobs.
@@ -76,6 +78,32 @@ impl State {
         let job = encoded.open();
         let trace = trace.cloned().map(Box::new);
         self.insert_job(&job, source.slice_ref(encoded.bytes), Some(transaction), |row| row.inherited_trace = trace);
+    }
+
+    pub(crate) fn hold_for_verdict(&mut self, completion: &CompletionView, transaction: KeyId) {
+        let job = self.jobs.running(completion).map(|job| job.header.id);
+        if let Some(slot) = job.and_then(|job| self.jobs.rows.find(job)) {
+            self.set_phase(slot, Phase::Held { transaction, until: self.time() });
+        }
+    }
+
+    /// Whether a transaction that is in doubt would complete this job.
+    pub fn awaits_verdict(&self, job: KeyId) -> bool {
+        let phase = self.jobs.rows.get(job).map(|job| &job.phase);
+        matches!(phase, Some(&Phase::Held { transaction, .. }) if self.is_in_doubt(transaction))
+    }
+
+    /// There is a `result` if the doubt commits. If not, the lost cluster may have run the job again.
+    pub(crate) fn end_by_verdict(&mut self, transaction: KeyId, result: Option<&[u8]>) {
+        let Some(slot) = self.jobs.first_held_by(transaction) else { return };
+        if let Some(result) = result {
+            self.pass_key_to(transaction, slot);
+            let result = self.results.copy(result);
+            self.finish_job(slot, JobState::Succeeded(result), None);
+        } else {
+            self.restoration_mut().lost_jobs += 1;
+            self.lose_job(slot);
+        }
     }
 
     /// Every shard has applied the transaction.

@@ -1,6 +1,6 @@
 //! Wrong wall clocks: a client's, a lone replica's, and that of a machine that restores a backup.
 
-use gavel_types::Member;
+use gavel_types::{ClusterVersion, Member};
 
 use super::{restores::plan, *};
 
@@ -9,6 +9,7 @@ const LEAD: Duration = Duration::from_secs(10);
 
 fn with_usual_lead() -> Log {
     let mut log = Log::new();
+    log.raise_to(ClusterVersion::SIXTH);
     log.configure(|settings| settings.key_lead = LEAD);
     log
 }
@@ -56,9 +57,11 @@ fn a_restore_goes_by_the_new_replicas_clocks_and_not_by_the_restoring_machines()
 
 #[test]
 fn a_wrong_clock_at_a_clusters_start_leaves_no_trace_once_it_is_set() {
-    for first_clock in [START.0 + MONTH, START.0 - MONTH] {
+    let at_each_version = |clock| [(clock, ClusterVersion::FIRST), (clock, ClusterVersion::SIXTH)];
+    for (first_clock, version) in [START.0 + MONTH, START.0 - MONTH].into_iter().flat_map(at_each_version) {
         let mut log = Log::at(UnixMillis(first_clock));
         assert_eq!(submit(&mut log, START.0 - 1), Verdict::Accepted);
+        log.raise_to(version);
         assert_eq!(log.state.horizon(), UnixMillis(0), "storage must be given no horizon that may yet fall");
 
         log.wall = START;
@@ -181,8 +184,8 @@ fn a_lone_restored_replica_with_a_slow_clock_takes_no_key_again() {
     assert_eq!(refused(submit(&mut log, START.0 + 60_000)), Code::KeyExpired);
 }
 
-#[test]
-fn a_key_from_a_lost_cluster_whose_time_was_fast_is_refused_for_as_long_as_it_is_closed() {
+/// Forty minutes after the restore of a cluster that was an hour fast, and took a key that was too.
+fn restored_after_fast_clocks() -> Log {
     let mut log = with_usual_lead();
     let (backup, right_clock) = (log.backup(), plan(&log));
     log.wall.0 += 3_600_000;
@@ -190,16 +193,94 @@ fn a_key_from_a_lost_cluster_whose_time_was_fast_is_refused_for_as_long_as_it_is
 
     log.restore_from(backup, right_clock);
     assert_eq!(refused(submit(&mut log, START.0 + 3_600_000)), Code::Closed);
-    log.wait(seconds(3000));
+    log.wait(seconds(2400));
     assert_eq!(refused(submit(&mut log, START.0 + 3_600_000)), Code::Closed);
+    log
 }
 
 #[test]
-fn keys_are_taken_whichever_clocks_are_wrong() {
+fn a_key_from_a_lost_cluster_whose_time_was_fast_is_refused_until_its_time_comes() {
+    let mut log = restored_after_fast_clocks();
+    log.reopen();
+    assert_eq!(refused(submit(&mut log, START.0 + 3_600_000)), Code::Conflict);
+}
+
+/// The lost cluster can have taken a key from any future, and to refuse them all is to refuse every key for good.
+#[test]
+#[should_panic(expected = "the key must not run again")]
+fn known_issue_a_key_from_a_lost_cluster_whose_time_was_fast_runs_again_when_its_time_comes() {
+    let mut log = restored_after_fast_clocks();
+    log.reopen();
+    log.wait(seconds(600));
+    assert_ne!(submit(&mut log, START.0 + 3_600_000), Verdict::Accepted, "the key must not run again");
+}
+
+#[test]
+fn a_key_that_is_dated_ahead_is_refused_at_first_use_unless_it_can_only_be_a_hash() {
+    for (lead, is_taken) in [(10_000, true), (10_001, false), (24 * MONTH, false), (25 * MONTH, true)] {
+        let key = key_made_at(UnixMillis(START.0 + lead));
+        let spec = TransactionSpec { jobs: vec![keyed(&key, job_in("q"))], ..across(&[]) };
+        let own = (KeyId::new(Kind::Transaction, "t"), "t");
+        let screened = with_usual_lead().state.screen_keys(own, KeyOrigin::Unknown, None, &spec.jobs);
+        assert_eq!(screened.is_ok(), is_taken, "{lead}");
+        for verdict in [with_usual_lead().enqueue(&key, job_in("q")), with_usual_lead().begin("t", spec)] {
+            assert_eq!(verdict, screened.clone().map_or_else(Verdict::Refused, |()| Verdict::Accepted));
+        }
+    }
+}
+
+#[test]
+fn a_key_that_version_5_took_ahead_of_its_time_is_still_a_duplicate() {
+    let mut log = Log::new();
+    assert_eq!(submit(&mut log, START.0 + MONTH), Verdict::Accepted);
+    log.raise_to(ClusterVersion::SIXTH);
+    assert_eq!(submit(&mut log, START.0 + MONTH), Verdict::Duplicate);
+}
+
+fn submit_own_key(log: &mut Log, made: u64) -> Verdict {
+    let key = key_made_at(UnixMillis(made));
+    let spec = TransactionSpec { jobs: vec![keyed(&format!("{key}.job-0"), job_in("q"))], ..across(&[]) };
+    let check = KeyCheck { origin: KeyOrigin::New, ..log.check(&spec.jobs) };
+    log.run(Command::Begin(Keyed::new(Kind::Transaction, key.as_str().into(), spec), check))
+}
+
+#[test]
+fn keys_that_are_made_for_the_call_are_taken_whichever_clocks_are_wrong() {
     for error in [-60_000, -20_000, 20_000, 60_000, MONTH as i64] {
         let mut log = with_usual_lead();
         submit(&mut log, START.0);
-        assert_eq!(submit(&mut log, START.0.strict_add_signed(error)), Verdict::Accepted, "{error}");
+        assert_eq!(submit_own_key(&mut log, START.0.strict_add_signed(error)), Verdict::Accepted, "{error}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the key must not run again")]
+fn known_issue_an_sdks_key_from_a_fast_clock_runs_again_if_another_client_resends_it() {
+    let mut log = with_usual_lead();
+    let backup = log.backup();
+    assert_eq!(submit_own_key(&mut log, START.0 + 3_600_000), Verdict::Accepted);
+    log.restore_from(backup, plan(&log));
+    log.wait(seconds(12));
+    log.reopen();
+    log.wait(seconds(3000));
+    let again = log.begin(&key_made_at(START + seconds(3600)), across(&[]));
+    assert_ne!(again, Verdict::Accepted, "the key must not run again");
+}
+
+#[test]
+fn a_first_timed_key_in_a_moment_of_fast_clocks_gets_no_right_key_refused() {
+    for error in [RETENTION / 2, 2 * RETENTION, 5 * RETENTION] {
+        let mut log = with_usual_lead();
+        log.wait(2 * RETENTION);
+        log.wall = log.wall + error;
+        let fast_clock = log.wall.0;
+        assert_eq!(submit(&mut log, fast_clock), Verdict::Accepted);
+        log.wall = log.wall.saturating_sub(error);
+        for _ in 0..20 {
+            let nearly_expired = log.wall.saturating_sub(RETENTION) + seconds(1);
+            assert_eq!(submit(&mut log, nearly_expired.0), Verdict::Accepted, "{error:?}");
+            log.wait(RETENTION / 3);
+        }
     }
 }
 
@@ -233,6 +314,18 @@ fn a_job_that_may_have_run_is_lost_if_either_of_a_backups_clocks_was_fast() {
         log.restore(RestorePlan { now, backup_time_by_caller, is_time_checked: true, ..plan(&log) });
         assert!(matches!(log.job("job"), Some(JobState::Lost(_))), "a job that may have run must be lost");
     }
+}
+
+#[test]
+fn a_job_that_may_have_run_is_lost_if_the_restoring_machine_was_slightly_slow() {
+    let mut log = with_usual_lead();
+    log.enqueue("job", JobSpec { delay: seconds(20), retries: Retries::AtMostOnce, ..job_in("q") });
+    log.restore(RestorePlan { now: START + seconds(10), ..plan(&log) });
+    log.wall = START + seconds(30);
+    log.wait(seconds(12));
+    log.reopen();
+    log.finish_due_work();
+    assert!(matches!(log.job("job"), Some(JobState::Lost(_))), "a job that may have run must be lost");
 }
 
 /// Restores a backup that is a moment old, and has a job for next week.

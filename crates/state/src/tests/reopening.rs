@@ -94,7 +94,7 @@ fn a_key_that_was_sent_to_another_lineage_is_refused_for_good() {
 }
 
 #[test]
-fn a_transaction_that_completes_a_current_attempt_is_always_taken() {
+fn version_5_takes_every_transaction_in_its_log_that_completes_a_current_attempt() {
     for origin in [KeyOrigin::Unknown, KeyOrigin::OtherLineage] {
         let mut log = restored();
         log.worker("w", &["q"], 1);
@@ -103,6 +103,65 @@ fn a_transaction_that_completes_a_current_attempt_is_always_taken() {
         let finish = |token| TransactionSpec { completes: completing("job", token), ..with_job("ship") };
         refused(begin(&mut log, "finish", finish(Token(1)), origin));
         assert_eq!(begin(&mut log, "finish", finish(token), origin), Verdict::Accepted);
+    }
+}
+
+#[test]
+fn completing_an_attempt_shows_only_the_keys_that_have_its_token_to_be_new() {
+    for (key, job, origin, refusal) in [
+        ("charge", "ship-TOKEN", KeyOrigin::Unknown, Some(Code::Closed)),
+        ("charge", "ship-TOKEN", KeyOrigin::OtherLineage, Some(Code::KeyExpired)),
+        ("charge", "ship", KeyOrigin::New, Some(Code::Closed)),
+        ("charge-TOKEN", "ship", KeyOrigin::Unknown, Some(Code::Closed)),
+        ("charge-TOKEN", "ship-TOKEN", KeyOrigin::Unknown, None),
+        ("charge", "charge.job-0", KeyOrigin::New, None),
+    ] {
+        let mut log = restored();
+        log.raise_to(gavel_types::ClusterVersion::SIXTH);
+        log.worker("w", &["q"], 1);
+        submit(&mut log, "job", KeyOrigin::New);
+        let token = log.dispatched()[0].token;
+        let [key, job] = [key, job].map(|key| key.replace("TOKEN", &token.to_string()));
+        let finish = TransactionSpec { completes: completing("job", token), ..with_job(&job) };
+        let screened =
+            log.state.screen_keys((KeyId::new(Kind::Transaction, &key), &key), origin, Some(token), &finish.jobs);
+        assert_eq!(screened.as_ref().err().map(|it| it.code), refusal, "{key} {job}");
+        assert_eq!(
+            begin(&mut log, &key, finish, origin),
+            screened.map_or_else(Verdict::Refused, |()| Verdict::Accepted)
+        );
+    }
+}
+
+#[test]
+fn a_job_that_a_doubt_would_complete_keeps_its_concurrency_key_and_ends_by_the_verdict() {
+    for commit in [true, false] {
+        let mut log = Log::new();
+        log.raise_to(gavel_types::ClusterVersion::SIXTH);
+        log.shard("a");
+        log.worker("w", &["q"], 2);
+        for key in ["first", "second"] {
+            log.enqueue(key, JobSpec { concurrency: sharing("k", 1), ..job_in("q") });
+        }
+        let token = log.state.head.counters.token;
+        log.begin("finish", TransactionSpec { completes: completing("first", token), ..across(&["a"]) });
+        for _ in 0..2 {
+            log.restore(RestorePlan { rerun_jobs: true, ..plan(&log) });
+        }
+        log.worker("w", &["q"], 2);
+        let shard = report(&mut log, "a", 1, &[(1, "finish", true)]);
+        assert!(matches!(log.job("first"), Some(JobState::Held(_))), "it must not be there to retry");
+
+        settle(&mut log, "finish", commit);
+        log.finish_due_work();
+        if commit {
+            assert!(matches!(log.job("first"), Some(JobState::Succeeded(_))));
+            assert_eq!(log.job("second"), Some(JobState::Waiting));
+            log.acknowledge(shard, 1);
+        } else {
+            assert!(matches!(log.job("first"), Some(JobState::Lost(_))));
+        }
+        assert_eq!(log.job("second"), Some(JobState::Running));
     }
 }
 

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use gavel_types::{
-    AbortCause, Code, Decision, Few, Names, Refusal, Status, TransactionStatus, Vote, derived_job_key, first_repeat,
+    AbortCause, ClusterVersion, Code, Decision, Few, Names, Refusal, Status, TransactionStatus, Vote, first_repeat,
 };
 use smallvec::SmallVec;
 
@@ -12,7 +12,7 @@ use crate::{
     encoding::{Contents, Header, Terms, TransactionBody, TransactionView},
     jobs::{Pinning, submission_bytes},
     key_bytes,
-    keys::{NotFree, check_form},
+    keys::{NotFree, Provenance, check_form},
     queue_names::check_queue_of_job,
 };
 
@@ -82,15 +82,18 @@ impl State {
 
     /// Its own key is checked first: a retry must find its transaction, whatever else has changed since.
     fn check_keys(&self, header: &Header, terms: &Terms, check: KeyCheck) -> Result<(), Verdict> {
-        // Only this lineage has had the attempt's token, so no other can have taken the request.
-        let completes_attempt = self.completes_attempt(terms);
-        let origin = if completes_attempt { KeyOrigin::New } else { check.origin };
-        let key = header.key;
+        let (key, completes_attempt) = (header.key, self.completes_attempt(terms));
+        // Version 5 takes every key of such a transaction for new, even one that its caller chose.
+        let are_all_new = completes_attempt && self.versions().current < ClusterVersion::SIXTH;
+        let is_restored = self.restoration().is_some();
+        let token = terms.completes.as_ref().filter(|_| completes_attempt && is_restored).map(|it| it.token);
+        let provenance = Provenance { key, origin: check.origin, token };
+        let origin = if are_all_new { KeyOrigin::New } else { provenance.of_own_key() };
         self.check_free(header.id, key, check.through, origin)?;
         check_form(key)?;
 
-        // An origin matters only after a restore, and deriving a key takes an allocation.
-        let passes_on_origin = origin == KeyOrigin::New && self.restoration().is_some();
+        // Deriving a key takes an allocation.
+        let origin_matters = is_restored || self.lead_of(header.id).is_some();
         // Two open jobs with one id would break an invariant, so this does not rest on the handler's check.
         let repeat = first_repeat(terms.jobs.iter().map(|job| job.id()));
         for (position, job) in terms.jobs.iter().enumerate() {
@@ -98,9 +101,11 @@ impl State {
             let (id, job_key) = (job.header.id, job.header.key);
             let is_repeat = repeat == Some(position);
             let known = if is_repeat || check.taken_job == Some(position) { Err(NotFree::OnRecord) } else { Ok(()) };
-            let is_new =
-                passes_on_origin && (completes_attempt || derived_job_key(key.as_str(), position) == job_key.as_str());
-            let origin = if is_new { KeyOrigin::New } else { KeyOrigin::Unknown };
+            let origin = match (are_all_new, origin_matters) {
+                (true, _) => KeyOrigin::New,
+                (false, true) => provenance.of_job(position, job_key),
+                (false, false) => KeyOrigin::Unknown,
+            };
             let is_free = known.and_then(|()| self.check_free(id, job_key, check.through, origin));
             is_free.and_then(|()| check_form(job_key)).map_err(|why| match why {
                 NotFree::OnRecord => Verdict::Refused(Refusal::job_key_taken(job_key.as_str())),

@@ -191,6 +191,21 @@ impl State {
         }
     }
 
+    /// Keeps open each job that a doubt would complete, since a retry of it would apply a commit's parts again.
+    pub(crate) fn hold_jobs_for_doubts(&mut self) {
+        for slot in self.transactions.rows.slots_by_age() {
+            let Transaction { id, phase: Phase::InDoubt(body), .. } = &self.transactions.rows[slot] else { continue };
+            let (id, body) = (*id, body.clone());
+            if let Some(completion) = body.terms().and_then(|terms| terms.completes) {
+                self.hold_for_verdict(&completion, id);
+            }
+        }
+    }
+
+    pub(crate) fn is_in_doubt(&self, transaction: KeyId) -> bool {
+        self.transactions.rows.get(transaction).is_some_and(|row| matches!(row.phase, Phase::InDoubt(_)))
+    }
+
     /// Takes in what a shard's inventory shows of a part that the backup had open. Returns how many steps that took.
     pub(crate) fn weigh_part(&mut self, at: PartRef, finding: Finding) -> usize {
         let transaction = &self.transactions.rows[at.slot];
@@ -368,6 +383,9 @@ impl State {
             unreachable!("a doubt is settled once");
         };
 
+        if let Some(completion) = body.terms().and_then(|terms| terms.completes) {
+            self.end_by_verdict(self.transactions.rows[slot].id, commit.then_some(completion.result));
+        }
         if commit {
             for job in body.jobs() {
                 self.add_lost_job(job, &body.0, self.transactions.rows[slot].saved);
