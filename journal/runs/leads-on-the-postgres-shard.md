@@ -8,6 +8,7 @@ The load was 24 clients sending two-shard transactions, about a third of which a
 | 45 faults: adapters, the server and the replica killed, and statements cancelled | held, so no sound part was taken for missing | 3,629 and 4,081 |
 | a synchronous failover under load | held | 1,417 and 1,430 |
 | a cluster's restore under load, with doubts settled from the rows | held | 1,076 and 989 |
+| an upgrade from a running 0.1.0 adapter under load | held | 1,811 and 1,860 |
 | an upgrade from a running 0.2.0 adapter under load | held | 847 and 919 |
 | an upgrade from a running 0.2.0 relay, and then `pg_restore --clean` under the new one | 12,000 rows made 12,000 jobs, and none was left waiting. The relay lost a deadlock to the restore, and went on. The restore could as well have lost it | |
 | a paused relay with default keys, or on a real network | not run. No answer is now [sent under the lock](../bugs/a-paused-relay-or-an-open-delete-stopped-the-outbox.md), whatever its size | |
