@@ -19,3 +19,7 @@ That verdict is the safe one. The runbook lacks the step that prevents it.
 ## Control
 
 If the witnesses are deleted before that start, as by a reboot, the cluster serves within a second or two, and has the transaction.
+
+## Fix
+
+The runbook has that step, and the case follows it. The witness must go on objecting to any disk that lacks its mark, since work that was acknowledged on the old disks really is given up.

@@ -19,3 +19,7 @@ Neither `doubt_open_transactions` nor `apply_verdict` (`crates/state/src/transac
 ## Control
 
 With a backup from just after the decision, `second` waits until both shards have applied the transaction.
+
+## Fix
+
+The job now [waits for the verdict](a-settled-commit-leaves-its-job-lost.md), with its key.
