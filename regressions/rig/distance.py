@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import multiprocessing
+from asyncio import StreamReader, StreamWriter
+from multiprocessing.synchronize import Event
 
 from .cluster import PEER_PORT
 from .processes import shell
@@ -10,7 +12,7 @@ from .processes import shell
 PROXY_PORT, PROXY_IP = 7502, "127.0.0.9"
 
 
-def move_away(ip, round_trip_ms):
+def move_away(ip: str, round_trip_ms: int) -> None:
     """Call it once, while the replica at this address is down. Only the links between replicas are delayed."""
     is_listening = multiprocessing.Event()
     multiprocessing.Process(target=_run, args=[round_trip_ms / 2000, is_listening], daemon=True).start()
@@ -20,8 +22,8 @@ def move_away(ip, round_trip_ms):
     shell("nft -f -", f"table ip distance {{\nchain output {{\ntype nat hook output priority 0\n{rules}}}\n}}\n")
 
 
-def _run(delay_s, is_listening):
-    async def relay(reader, writer):
+def _run(delay_s: float, is_listening: Event) -> None:
+    async def relay(reader: StreamReader, writer: StreamWriter) -> None:
         ip = writer.get_extra_info("sockname")[0]
         try:
             answers, onward = await asyncio.open_connection(ip, PEER_PORT, local_addr=(PROXY_IP, 0))
@@ -30,7 +32,7 @@ def _run(delay_s, is_listening):
         else:
             await asyncio.gather(_copy(reader, onward, delay_s), _copy(answers, writer, delay_s))
 
-    async def serve():
+    async def serve() -> None:
         server = await asyncio.start_server(relay, "0.0.0.0", PROXY_PORT)
         is_listening.set()
         await server.serve_forever()
@@ -38,8 +40,8 @@ def _run(delay_s, is_listening):
     asyncio.run(serve())
 
 
-async def _copy(reader, writer, delay_s):
-    def deliver(data):
+async def _copy(reader: StreamReader, writer: StreamWriter, delay_s: float) -> None:
+    def deliver(data: bytes) -> None:
         if not writer.is_closing():
             writer.write(data)
 

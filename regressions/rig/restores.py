@@ -1,16 +1,18 @@
 """What the cases about restores share: backups, a worker's calls over HTTP, and jobs in large numbers."""
 
 import uuid
+from typing import Any
 
 from .checks import need, until
+from .cluster import Cluster, Node
 from .processes import gavel
 
 
-def back_up(cluster, path="backup"):
+def back_up(cluster: Cluster, path: str = "backup") -> None:
     gavel("cluster", "backup", path, *cluster.reach())
 
 
-def take(node, queue="default", wait_ms=1000):
+def take(node: Node, queue: str = "default", wait_ms: int = 1000) -> dict[str, Any] | None:
     """An attempt, or None if no job came."""
     body = {"worker": "worker-http", "request": uuid.uuid4().hex, "lease_ms": 60_000}
     status, attempt = node.call("POST", f"/v1/queues/{queue}/take?wait_ms={wait_ms}", body)
@@ -18,7 +20,7 @@ def take(node, queue="default", wait_ms=1000):
     return attempt if status == 200 else None
 
 
-def run_all(node, queue="default"):
+def run_all(node: Node, queue: str = "default") -> list[str]:
     """Completes a queue's jobs one by one until no more come, and returns their keys."""
     keys = []
     while attempt := take(node, queue, 2000):
@@ -28,13 +30,13 @@ def run_all(node, queue="default"):
     return keys
 
 
-def save_in_order(node, name, jobs):
+def save_in_order(node: Node, name: str, jobs: list[dict[str, Any]]) -> None:
     for first in range(0, len(jobs), 100):
         request = "PUT", f"/v1/transactions/{name}-{first}?wait=applied", {"jobs": jobs[first : first + 100]}
         until("a batch to be saved", lambda request=request: node.call(*request)[0] == 200)
 
 
-def listed(node, state, queue="default"):
+def listed(node: Node, state: str, queue: str = "default") -> list[str]:
     """The keys of a queue's jobs in that state."""
     keys, page = [], ""
     while True:

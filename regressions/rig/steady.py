@@ -6,12 +6,14 @@ import itertools
 import multiprocessing
 import time
 import uuid
+from collections.abc import Iterator
 
 from .checks import now
+from .cluster import Node
 
 
 @contextlib.contextmanager
-def steady_jobs(node, per_second):
+def steady_jobs(node: Node, per_second: int) -> Iterator[None]:
     """Submits small jobs there, from a process of its own, until the block ends."""
     process = multiprocessing.Process(target=lambda: asyncio.run(_submit(node, per_second)), daemon=True)
     process.start()
@@ -21,7 +23,7 @@ def steady_jobs(node, per_second):
         process.kill()
 
 
-async def _submit(node, per_second):
+async def _submit(node: Node, per_second: int) -> None:
     stream, prefix, began = await node.stream(), uuid.uuid4().hex[:8], now()
     for number in itertools.count(2):
         if stream.ended:
@@ -31,6 +33,6 @@ async def _submit(node, per_second):
         _sleep_until(began + number / per_second)
 
 
-def _sleep_until(moment):
+def _sleep_until(moment: float) -> None:
     """The event loop's timers are too coarse."""
     time.sleep(max(0, moment - now()))

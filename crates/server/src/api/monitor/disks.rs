@@ -5,9 +5,9 @@
 use std::collections::VecDeque;
 
 use gavel_core::Room;
-use gavel_proto::{Condition, ReplicaView};
+use gavel_proto::ReplicaView;
 
-use super::words::Quorum;
+use super::words::{self, Quorum};
 use crate::{disk::Allowance, meters::system::Space};
 
 /// The reserve is at least one part in this many of a disk. An alert fires at twice that.
@@ -34,7 +34,7 @@ fn spare_bytes(Space { free_bytes, size_bytes }: Space, snapshot_bytes: u64) -> 
 
 /// What the best majority has to spare. A minority may fill up and stop, as any may fail.
 fn spare_in_majority(replicas: &[ReplicaView], snapshot_bytes: u64) -> u64 {
-    let counts = |it: &&ReplicaView| it.votes && !matches!(it.condition(), Condition::Silent | Condition::Recovering);
+    let counts = |it: &&ReplicaView| it.votes && words::counts(it);
     let spare = |replica: &ReplicaView| match replica.disk_free_bytes.zip(replica.disk_size_bytes) {
         Some((free_bytes, size_bytes)) => spare_bytes(Space { free_bytes, size_bytes }, snapshot_bytes),
         None => u64::MAX,
@@ -70,6 +70,8 @@ impl Accounts {
 
 #[cfg(test)]
 mod tests {
+    use gavel_proto::Condition;
+
     use super::*;
 
     /// In GiB, of 1,000. With none, the replica has stopped.

@@ -36,7 +36,7 @@ pub(super) struct Quorum {
 }
 
 /// Whether it could save a write now: it is in touch and near the others, and its disk is vouched for and working.
-fn counts(replica: &ReplicaView) -> bool {
+pub(super) fn counts(replica: &ReplicaView) -> bool {
     match replica.condition() {
         Condition::Silent | Condition::Recovering => false,
         Condition::Refusing if replica.lag_ms >= Some(FAR_BEHIND_MS) => false,
