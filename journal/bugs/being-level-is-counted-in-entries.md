@@ -1,6 +1,6 @@
 # Being level is counted in entries
 
-Open. Found in c84d6e52 by a model testing the core, by reading, and then shown on the release binary.
+Found in c84d6e52 by a model testing the core, by reading, and then shown on the release binary.
 
 **How it shows.** With no fault, under 2,000 evenly spaced jobs a second, which make 1,000 entries a second:
 
@@ -18,5 +18,7 @@ A follower that keeps up trails by the rate of entries times its extra round tri
 Allow for the follower's distance and sync time, in time and not in entries.
 
 **Elsewhere,** by reading: `is_keeping_up` uses the same test, so a removal waits without end if the majority that it leaves needs such a follower.
+
+**The fix.** A follower is compared with the commit of one round trip and two of its syncs ago, or 2 s at most.
 
 Tests: `newcomer_never_votes_under_load`, `distant_preferred_zone_never_leads`.

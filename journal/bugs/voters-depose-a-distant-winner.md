@@ -1,6 +1,6 @@
 # Voters depose the distant replica that they have just elected
 
-Open. Found in c84d6e52 by a model testing the core, on the release binary, when another case's control failed.
+Found in c84d6e52 by a model testing the core, on the release binary, when another case's control failed.
 
 **How it shows.** Five idle replicas are in zones of 2, 2 and 1. The last is first in `--leader-zones`, and far from the others. There is no fault.
 
@@ -16,5 +16,7 @@ Open. Found in c84d6e52 by a model testing the core, on the release binary, when
 The winner's first entry takes one round trip to the winner. The first of four timers usually ends sooner, and the four are a majority. Wait for the distance of the candidate that got the vote.
 
 **The wait does not double,** because a failure is counted only if the transfer times out (`election.rs:275`) or a known leader's term ends (`note_end_of_term`). Here the transfer has ended, and nobody learns that the winner led.
+
+**The fix.** A voter waits two more round trips to the candidate that got its vote. The wait between tries is unchanged.
 
 Test: `voters_depose_a_distant_winner`.

@@ -201,7 +201,9 @@ impl Consensus {
             self.timers.campaigns = 0;
             self.past.has_had_leader = true;
         }
-        self.timers.wait_for_election(self.now);
+        // The winner's first entry comes a round trip after the vote, however near a majority is.
+        let to_winner = self.distance_to(ReplicaId(self.node.raft.vote)).min(LONGEST_DISTANCE);
+        self.timers.wait_for_election(self.now + 2 * to_winner);
         self.timers.pulse_now();
     }
 
@@ -288,8 +290,9 @@ impl Consensus {
 
     /// Nothing is appended meanwhile, so it is tried only for a moment.
     pub fn hand_over(&mut self, successor: ReplicaId) {
-        self.timers.handover_until =
-            self.now + (2 * ELECTION_TIMEOUT).max(3 * self.distance_to(successor).min(LONGEST_DISTANCE));
+        self.timers.handover_until = self.now
+            + (2 * ELECTION_TIMEOUT).max(3 * self.distance_to(successor).min(LONGEST_DISTANCE))
+            + self.cost_of_a_change();
         self.note_transfer();
         self.node.transfer_leader(successor.0);
     }

@@ -141,6 +141,8 @@ pub struct Consensus {
     resumed_at: Duration,
     cache_bytes: usize,
     committed_lately: flow::Recent,
+    /// The commit index at each recent pulse, oldest first.
+    recent_commits: VecDeque<(Duration, Index)>,
 
     actions: Vec<Action>,
     unwritten: VecDeque<Unwritten>,
@@ -220,6 +222,7 @@ impl Consensus {
             resumed_at: Duration::ZERO,
             cache_bytes: settings.log_cache_bytes,
             committed_lately: Default::default(),
+            recent_commits: VecDeque::new(),
             actions: Vec::new(),
             unwritten: VecDeque::new(),
             last_write: WriteNumber(0),

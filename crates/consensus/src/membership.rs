@@ -25,6 +25,8 @@ use super::{Consensus, Member, RaftBody, RaftMessage, Roster};
 
 /// A newcomer that is within this many entries of the leader holds nobody up.
 const NEARLY_LEVEL: u64 = 64;
+/// The most that a follower's distance and disk excuse.
+const LONGEST_TRAIL: Duration = Duration::from_secs(2);
 /// A follower that acknowledges nothing for this long, beyond its usual syncs, is not relied on in a change.
 const ACKNOWLEDGE_WITHIN: Duration = Duration::from_millis(500);
 
@@ -165,11 +167,16 @@ impl Consensus {
         is_alive && self.is_confirmed(id) && self.is_nearly_level(id) && !self.has_hung_disk(id)
     }
 
+    /// One that keeps up still trails by its round trip, the sync in hand and the next.
     fn is_nearly_level(&self, id: ReplicaId) -> bool {
-        self.matched(id).0 + NEARLY_LEVEL >= self.commit().0
+        let since = self.now.saturating_sub(self.distance_to(id) + 2 * self.disk_of(id).sync_time);
+        let commit_then = self.recent_commits.iter().find(|&&(at, _)| at >= since).map(|&(_, commit)| commit);
+        self.matched(id).0 + NEARLY_LEVEL >= commit_then.unwrap_or(self.commit()).0
     }
 
     pub(super) fn note_level_followers(&mut self) {
+        while self.recent_commits.pop_front_if(|(at, _)| *at + LONGEST_TRAIL < self.now).is_some() {}
+        self.recent_commits.push_back((self.now, self.commit()));
         for id in Vec::from_iter(self.followers().filter(|&id| self.matched(id) == self.last().index)) {
             self.peers.entry(id).and_modify(|peer| peer.kept_up_at = self.now);
         }
