@@ -4,6 +4,7 @@
 //!
 //! - A call is refused only if no copy of it can still take effect. See [`Call::honest`].
 //! - Replies are passed on unchanged and in order. Those for a participant are discarded once its link is no longer home.
+//! - A call is released only if its answer has not been taken, since the replica then takes back any job that was in it.
 //! - The gateway never claims a session, and never repeats a participant's message. It tells the participant to claim.
 
 use std::{collections::hash_map::Entry, mem, sync::Arc};
@@ -164,7 +165,14 @@ impl Gateway {
             self.counters.unreadable_replies += 1;
             return;
         };
-        if let Some(call) = self.take_forwarded(from, id) {
+        if reply.has_more
+            && let Some(Forwarded { link, call }) = self.forwarded.get(&id)
+        {
+            // The replica asks whether a take's caller is still there. If it is not, a release says so.
+            if *link == from && self.streams.live(call.stream).is_some() {
+                self.tell_replica(from, id, link_request::Body::More(More {}));
+            }
+        } else if let Some(call) = self.take_forwarded(from, id) {
             self.take_answer(from, call, body, reply.is_interrupted);
         } else if let Some(&participant) = self.participants.get(&id).filter(|_| self.home.link == Some(from)) {
             if let Some(opened) = body.session_opened()

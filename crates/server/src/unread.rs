@@ -83,7 +83,7 @@ fn content_bytes(reply: &Reply) -> usize {
             dispatches.sum::<usize>() + (work.settled.len() + work.revoked.len()) * size_of::<Sequence>()
         }
         Reply::Taken(_, attempt) => attempt.as_ref().map_or(0, |(dispatch, _)| dispatch.payload.len()),
-        Reply::Obeyed | Reply::Refused(_) | Reply::Dismissed(_) | Reply::Reported { .. } => 0,
+        Reply::Obeyed | Reply::Vouch | Reply::Refused(_) | Reply::Dismissed(_) | Reply::Reported { .. } => 0,
     }
 }
 

@@ -5,19 +5,30 @@
 use gavel_types::{ClusterVersion, Tag, Tagged};
 use serde::{Serialize, de::DeserializeOwned};
 
-use super::{State, schedules::EditRows};
+use super::{
+    State,
+    schedules::EditRows,
+    takes::{OfferRows, Offers},
+    workers::Drains,
+};
 
 const SCHEDULE_EDITS: Tag<EditRows> = Tag::new(ClusterVersion::SIXTH, 20);
+const OFFERS: Tag<OfferRows> = Tag::new(ClusterVersion::SIXTH, 21);
+const DRAINS: Tag<Drains> = Tag::new(ClusterVersion::SIXTH, 22);
 
 impl State {
     pub(super) fn all_additions(&self) -> Tagged {
         let edits = Some(self.head.schedules.edit_rows()).filter(|rows| !rows.is_empty());
-        self.head.additions.clone().with(&SCHEDULE_EDITS, edits)
+        let offers = Some(self.takes.offers.rows.clone()).filter(|rows| !rows.is_empty());
+        let drains = Some(self.workers.drains.clone()).filter(|rows| !rows.is_empty());
+        self.head.additions.clone().with(&SCHEDULE_EDITS, edits).with(&OFFERS, offers).with(&DRAINS, drains)
     }
 
     pub(super) fn restore_additions(&mut self) {
         let edits = self.take_addition(&SCHEDULE_EDITS);
         self.head.schedules.restore_edits(edits);
+        self.takes.offers = Offers::restore(self.take_addition(&OFFERS));
+        self.workers.drains = self.take_addition(&DRAINS);
     }
 
     fn take_addition<T: Default + Serialize + DeserializeOwned>(&mut self, tag: &Tag<T>) -> T {

@@ -123,6 +123,7 @@ impl State {
                 Verdict::Done
             }
             Command::Take(take) => self.take(*take),
+            Command::Claim(take, offer) => self.claim(*take, offer),
             Command::ReportAttempt(report) => self.report_attempt(*report),
             Command::Withdraw(take, unsent) => {
                 self.withdraw(take, unsent);

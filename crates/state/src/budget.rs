@@ -52,6 +52,7 @@ impl State {
             Self::review_idle_pollers,
             Self::end_doubted_waits,
             // After all that ends attempts, so that every dispatch of an entry still stands when the entry's effects are read.
+            Self::start_claimed_offers,
             Self::assign_jobs,
             // After that, so that a take which does not wait can have a job.
             Self::end_overdue_waits,

@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use super::{
-    AttemptReport, BulkId, Page, Parcel, QueueChange, RemovalMark, ScheduleChange, ShelvedJob, Take, TakeId, Tick,
-    Trouble, parcel::ParcelView,
+    AttemptReport, BulkId, OfferId, Page, Parcel, QueueChange, RemovalMark, ScheduleChange, ShelvedJob, Take, TakeId,
+    Tick, Trouble, parcel::ParcelView,
 };
 
 /// Tells a batch from the entries that consensus writes for itself, and from format 4's, which start with `B`.
@@ -100,7 +100,7 @@ pub type Command = CommandOf<Keyed<TransactionSpec>, Keyed<JobSpec>>;
 /// Encodes the same as a [`Command`], and lets the handler keep its submission without copying it.
 pub type Outgoing<'a> = CommandOf<&'a Keyed<TransactionSpec>, &'a Keyed<JobSpec>>;
 
-/// What a handler asks of the state. Repeating any command is harmless.
+/// What a handler asks of the state. Repeating any command is harmless, but for a `Withdraw`, which undoes one claim.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum CommandOf<T, J> {
     Begin(T, KeyCheck),
@@ -134,6 +134,8 @@ pub enum CommandOf<T, J> {
     ReportAttempt(Box<AttemptReport>),
     /// A cancellation, `Retry` or `Resolve` that counts towards a bulk change if it takes effect.
     InBulk(BulkId, Box<Self>),
+    /// A take whose caller was still there after it had this offer, or else its attempt. From cluster version 6 on.
+    Claim(Box<Take>, Option<OfferId>),
 }
 
 impl<T: Borrow<Keyed<TransactionSpec>>, J> CommandOf<T, J> {

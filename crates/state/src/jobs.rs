@@ -28,7 +28,7 @@ pub(super) use holds::Release;
 pub use row::EncodedJob;
 use row::{Attempt, Phase};
 pub(super) use row::{Job, submission_bytes};
-pub(super) use setbacks::{Circumstances, Setbacks};
+pub(super) use setbacks::{ALONE_THROUGHOUT, Circumstances, Setbacks};
 use shelf::{Shelf, ShelfRows};
 pub(super) use timers::Due;
 
@@ -114,7 +114,11 @@ impl State {
 
     fn status_of(&self, job: &Job, queue: &Name) -> JobStatus {
         let state = match job.phase {
-            Phase::Delayed { .. } | Phase::Scheduled { .. } | Phase::Blocked(..) | Phase::Ready => JobState::Waiting,
+            Phase::Delayed { .. }
+            | Phase::Scheduled { .. }
+            | Phase::Blocked(..)
+            | Phase::Ready
+            | Phase::Offered { .. } => JobState::Waiting,
             Phase::Running(_) => JobState::Running,
             Phase::Held { transaction, .. } => JobState::Held(self.shards_awaited_by(transaction)),
         };
@@ -152,6 +156,7 @@ impl State {
                 None if job.company_limit().is_some() => Awaited::QuietWorker,
                 None => Awaited::FreeSlot,
             },
+            Phase::Offered { .. } => Awaited::FreeSlot,
             Phase::Running(attempt) => Awaited::Attempt(self.worker_name(attempt.worker).cloned(), attempt.token),
         }
     }
@@ -238,7 +243,9 @@ impl State {
             let may_rerun = point.may_rerun(&self.jobs.rows[slot]);
             match self.jobs.rows[slot].phase {
                 Phase::Ready | Phase::Blocked(..) if may_rerun => {}
-                Phase::Running(Attempt { pin: None, .. }) if may_rerun => self.set_phase(slot, Phase::Ready),
+                Phase::Offered { .. } | Phase::Running(Attempt { pin: None, .. }) if may_rerun => {
+                    self.set_phase(slot, Phase::Ready)
+                }
                 Phase::Held { transaction, .. } if self.is_in_doubt(transaction) => {}
                 _ => self.lose_job(slot),
             }
@@ -270,9 +277,13 @@ impl State {
                     self.workers.pools_mut().check_queue_later(job.queue, &mut self.queues);
                 }
             }
+            Phase::Offered { worker, .. } => {
+                self.queues.count_in(job.queue, NotReady::Offered);
+                self.workers.occupy(*worker, None, slot, job);
+            }
             Phase::Running(attempt) => {
                 self.queues.count_in(job.queue, NotReady::Running);
-                self.workers.occupy(attempt.worker, attempt.dispatch, slot, job.company_limit());
+                self.workers.occupy(attempt.worker, Some(attempt.dispatch), slot, job);
                 if let Some(deadline) = attempt.deadline {
                     lanes.put(deadlines, Rank::by_time(deadline.at, job.serial), slot);
                 }
@@ -315,11 +326,15 @@ impl State {
         }
         match &job.phase {
             Phase::Ready => self.queues.remove_ready(lanes, job, slot),
+            Phase::Offered { worker, .. } => {
+                self.queues.count_out(job.queue, NotReady::Offered);
+                self.workers.vacate(*worker, None, job);
+            }
             Phase::Running(attempt) => {
                 if self.queues.count_out(job.queue, NotReady::Running) {
                     self.workers.pools_mut().check_queue_later(job.queue, &mut self.queues);
                 }
-                self.workers.vacate(attempt.worker, attempt.dispatch, job.company_limit());
+                self.workers.vacate(attempt.worker, Some(attempt.dispatch), job);
                 if attempt.deadline.is_some() {
                     lanes.remove(deadlines, slot);
                 }
@@ -391,6 +406,10 @@ impl State {
         let Some(slot) = self.jobs.rows.find(id) else { return Verdict::NotOpen };
         match self.jobs.rows[slot].phase {
             Phase::Running(_) => self.end_attempt(slot, Ending::Cancelled),
+            Phase::Offered { offer, .. } => {
+                self.end_offer(offer);
+                self.finish_as_cancelled(slot);
+            }
             _ => self.finish_as_cancelled(slot),
         }
         Verdict::Done

@@ -89,7 +89,7 @@ pub use restoration::{Restoration, RestorePlan};
 pub use schedules::{Schedule, ScheduleChange, Tick, TickKind};
 pub use shards::{Hindrance, Removal, RemovalMark, ShardSummary, Trouble, UnappliedPart};
 pub use survey::*;
-pub use takes::{AttemptReport, AttemptState, AttemptStatus, Take, TakeId, TakeProgress};
+pub use takes::{AttemptReport, AttemptState, AttemptStatus, OfferId, Take, TakeId, TakeProgress};
 pub use transactions::{Doubt, Evidence};
 pub use upgrade::{Upgrade, convert_record};
 pub use version::{ProposedVersion, Versions};

@@ -85,7 +85,7 @@ impl Round {
     fn note_run(&mut self, worker: &WorkerEntry) {
         let length = match self.run {
             Some((same, left)) if same == worker.session() => left,
-            _ => (worker.running() / 2).clamp(1, MOST_IN_A_ROW).min(worker.free_slots()),
+            _ => (worker.used_slots() / 2).clamp(1, MOST_IN_A_ROW).min(worker.free_slots()),
         };
         self.run = (length > 1).then_some((worker.session(), length - 1));
     }
@@ -129,6 +129,9 @@ impl State {
         let mut round = Round { pool, keeps_a_slot: false, drained: None, run: None, jobs_offered: 0, workers_seen: 0 };
         let is_done = self.serve_queues(&mut turns, &[Class::Suspect], &mut round, budget)
             && self.serve_queues(&mut turns, &Class::ORDINARY, &mut round, budget);
+        if let Some(session) = round.drained {
+            self.drain_other_queues(session);
+        }
 
         let pools = self.workers.pools_mut();
         if pools.has_free_slot(pool) && turns.queues.iter().any(|&queue| self.queues.has_ready_job(queue)) {
@@ -162,7 +165,7 @@ impl State {
                 continue;
             };
             round.note_run(worker);
-            self.start_attempt(job, worker.session());
+            self.place_job(job, worker.session());
             self.workers.prefetch_least_busy(round.pool);
             match place(self, position) {
                 Some(later) => *first = later,
@@ -216,10 +219,14 @@ impl State {
                             least.map(|(_, it)| self.workers.entry(it)).filter(|it| it.has_free_slot_in(round.pool));
                         least.map_or(doubt, |(least, _)| least)
                     });
-            if is_fit && entry.has_room_for(job, self.time()) {
+            if !is_fit {
+                continue;
+            }
+            let company = self.company(entry, &mut round.workers_seen);
+            if company.has_room_for(job, self.time()) {
                 return Some(entry);
             }
-            if is_fit && is_suspect && entry.has_room_among_suspects(job) {
+            if is_suspect && company.has_room_among_suspects(job) {
                 to_drain.get_or_insert(session);
             }
         }
@@ -257,6 +264,7 @@ impl State {
         let is_lost = matches!(ending, Ending::WorkerLost | Ending::WorkerLostAmong(_));
         let doubt = entry.filter(|_| is_lost).map(|entry| self.doubt(job, entry)).filter(|doubt| doubt.is_unproven);
         Circumstances {
+            version: self.versions().current,
             worker,
             newest_session: entry.and_then(WorkerEntry::left_after).unwrap_or(self.head.counters.session),
             is_lost_newcomer: doubt

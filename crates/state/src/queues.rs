@@ -75,6 +75,8 @@ pub(super) enum NotReady {
     Running,
     /// It waits for its concurrency key.
     Blocked,
+    /// It counts against the queue's limits, and is shown as ready.
+    Offered,
 }
 
 /// A queue's place in line for a free slot: the one with the fewest jobs running goes first, or slow jobs would soon
@@ -88,7 +90,7 @@ struct Queue {
     /// The jobs in memory that wait, by [`LaneKind`].
     lanes: [Lane; LaneKind::ALL.len()],
     /// The jobs in memory, by [`NotReady`].
-    not_ready: [usize; 3],
+    not_ready: [usize; 4],
     shelved: Option<Box<lanes::Shelved>>,
     limiter: Option<Box<Limiter>>,
     /// Its entries in [`Queues::timers`].
@@ -357,7 +359,7 @@ impl Queues {
     pub(super) fn count_in(&mut self, id: QueueId, kind: NotReady) {
         let queue = self.record_mut(id);
         queue.not_ready[kind as usize] += 1;
-        if matches!(kind, NotReady::Running) && queue.limiter.is_some() {
+        if matches!(kind, NotReady::Running | NotReady::Offered) && queue.limiter.is_some() {
             self.review_limits(id);
         }
     }
@@ -367,7 +369,7 @@ impl Queues {
     pub(super) fn count_out(&mut self, id: QueueId, kind: NotReady) -> bool {
         let queue = self.record_mut(id);
         queue.not_ready[kind as usize] -= 1;
-        matches!(kind, NotReady::Running) && queue.limiter.is_some() && self.review_limits(id)
+        matches!(kind, NotReady::Running | NotReady::Offered) && queue.limiter.is_some() && self.review_limits(id)
     }
 
     /// Returns whether the job is so near the front that a worker with a free slot may have had none to take.
@@ -432,9 +434,9 @@ impl State {
 
     pub fn count_queues(&self) -> QueueCounts {
         let summarise = |(id, queue): (usize, &Queue)| {
-            let [delayed, running, blocked] = queue.not_ready;
+            let [delayed, running, blocked, offered] = queue.not_ready;
             let mut summary = QueueSummary {
-                ready: self.queues.readiness[id].jobs as usize,
+                ready: self.queues.readiness[id].jobs as usize + offered,
                 delayed,
                 running,
                 blocked,

@@ -4,15 +4,14 @@
 //! Each attempt has a lease of its own, because a worker that was restarted under its name has forgotten its jobs.
 //!
 //! ```text
-//! Take --> waiting --a job, in the same entry--> given --> ended, and remembered (`endings`)
-//!             |                                    ^
-//!             +--a job, in a later entry--> offered +-- Take again
+//! take --> waiting --a job--> offered (`offers`) --claim--> running --> ended, and remembered (`endings`)
 //! ```
 //!
-//! The caller of a take that has waited may have gone, and so may its replica. So it is told of a job only after a
-//! second [`Take`] has claimed the offer. An offer that nobody claims has provably not run, and costs the job nothing.
+//! A take's caller may have gone by the time that there is a job, or before the take itself is applied. So a job starts
+//! only at a *claim*, which a handler logs once the gateway has seen, after the offer, that the caller is still there.
 
 mod endings;
+mod offers;
 mod pollers;
 mod reports;
 
@@ -21,10 +20,14 @@ use std::{
     time::Duration,
 };
 
-use gavel_types::{Code, Epoch, Index, KeyId, Kind, LogTime, Name, Refusal, Sequence, SessionId, Token};
+use gavel_types::{
+    ClusterVersion, Code, Epoch, Index, KeyId, Kind, LogTime, Name, Refusal, Sequence, SessionId, Token,
+};
 use serde::{Deserialize, Serialize};
 
 use endings::{EndingRows, Endings, Outcome};
+pub use offers::OfferId;
+pub(crate) use offers::{OfferRows, Offers};
 use pollers::{PollerKey, PollerRows, Pollers};
 pub use reports::{AttemptReport, AttemptState, AttemptStatus};
 
@@ -61,8 +64,8 @@ pub enum TakeProgress {
     Waiting,
     /// It has no job, and no longer waits for one.
     Empty,
-    /// It has or had an attempt, of which this copy's caller may be told only after another [`Take`].
-    Unclaimed,
+    /// It has this offer, or else has or had an attempt. This copy's caller may be told only after a claim.
+    Unclaimed(Option<OfferId>),
     /// With the length of its lease.
     Given(Box<Dispatch>, Duration),
 }
@@ -88,7 +91,7 @@ struct Taken {
     token: Token,
 }
 
-/// An attempt that has been offered or given to a take.
+/// An attempt that a take has.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Held {
     taken: Taken,
@@ -100,7 +103,7 @@ struct Held {
     lease: Duration,
     /// As for a worker's session.
     missed_at: Option<Duration>,
-    /// How many copies of the take may have been told of it. With none, it is an offer.
+    /// How many copies of the take may have been told of it. With none, it has provably not run.
     claims: u32,
 }
 
@@ -122,6 +125,7 @@ pub(crate) struct Takes {
     waits_by_deadline: BTreeSet<(LogTime, SessionId)>,
     /// The waits up to this one may have lost their replicas, and are being ended. Any whose caller is there asks again.
     doubted_through: SessionId,
+    pub(crate) offers: Offers,
     held: BTreeMap<Token, Held>,
     held_by_take: BTreeMap<TakeId, Token>,
     held_by_lease: BTreeMap<SessionId, Token>,
@@ -214,37 +218,61 @@ impl Takes {
         self.held.get(self.held_by_lease.get(&lease_id)?)
     }
 
-    pub(crate) fn lease_ids(&self) -> impl ExactSizeIterator<Item = SessionId> {
-        self.held_by_lease.keys().copied()
+    pub(crate) fn lease_ids(&self) -> impl Iterator<Item = SessionId> {
+        self.held_by_lease.keys().chain(self.offers.rows.keys()).copied()
+    }
+
+    pub(crate) fn lease_count(&self) -> usize {
+        self.held_by_lease.len() + self.offers.rows.len()
     }
 
     /// An offer has the `usual` lease, however long a one its take asked for.
     pub(crate) fn lease(&self, lease_id: SessionId, usual: Duration) -> Option<Duration> {
-        self.leased(lease_id).map(|held| if held.claims == 0 { usual } else { held.lease })
+        let of_attempt = self.leased(lease_id).map(|held| if held.claims == 0 { usual } else { held.lease });
+        of_attempt.or_else(|| self.offers.rows.contains_key(&lease_id).then_some(usual))
     }
 
     pub(crate) fn leaseholder(&self, lease_id: SessionId) -> Option<&Name> {
-        self.leased(lease_id).map(|held| &held.taken.poller.worker)
+        let of_offer = || self.offers.rows.get(&lease_id).map(|offer| &offer.wait.poller.worker);
+        self.leased(lease_id).map(|held| &held.taken.poller.worker).or_else(of_offer)
     }
 
     pub(crate) fn missed_at(&self, lease_id: SessionId) -> Option<Duration> {
-        self.leased(lease_id)?.missed_at
+        self.leased(lease_id).map_or_else(|| self.offers.rows.get(&lease_id)?.missed_at, |held| held.missed_at)
     }
 
     pub(crate) fn miss(&mut self, lease_id: SessionId, due: Duration) {
         if let Some(held) = self.held_by_lease.get(&lease_id).and_then(|token| self.held.get_mut(token)) {
             held.missed_at.get_or_insert(due);
+        } else if let Some(offer) = self.offers.rows.get_mut(&lease_id) {
+            offer.missed_at.get_or_insert(due);
         }
+    }
+
+    /// One for each queue that the worker polls.
+    pub(crate) fn sessions_of(&self, worker: &Name) -> impl Iterator<Item = SessionId> {
+        self.pollers.sessions_of(worker)
     }
 }
 
 impl State {
     pub(crate) fn take(&mut self, take: Take) -> Verdict {
+        if self.versions().current < ClusterVersion::SIXTH {
+            // That version has no other way to claim.
+            return self.claim(take, None);
+        }
         let copy = self.next_session();
-        self.claim_or_wait(take, copy).map_or_else(Verdict::Refused, |()| Verdict::Taking(copy))
+        let outcome = self.check_take(&take).and_then(|()| self.wait_unless_served(take, copy));
+        outcome.map_or_else(Verdict::Refused, |()| Verdict::Taking(copy))
     }
 
-    fn claim_or_wait(&mut self, take: Take, copy: SessionId) -> Result<(), Refusal> {
+    /// One whose offer has ended is a mere take.
+    pub(crate) fn claim(&mut self, take: Take, offer: Option<OfferId>) -> Verdict {
+        let copy = self.next_session();
+        self.claim_or_wait(take, offer, copy).map_or_else(Verdict::Refused, |()| Verdict::Taking(copy))
+    }
+
+    fn check_take(&self, take: &Take) -> Result<(), Refusal> {
         if take.epoch > self.epoch() {
             let detail = format!(
                 "this worker has seen epoch {}, and these replicas are in epoch {}; check the address, since a restore \
@@ -255,19 +283,38 @@ impl State {
             return Err(Refusal::new(Code::Recovering, detail));
         }
         self.takes.endings.check_unused(take.id)?;
+        self.takes.held_by_take.get(&take.id).map_or(Ok(()), |&token| self.check_unpinned(token))
+    }
+
+    fn claim_or_wait(&mut self, take: Take, offer: Option<OfferId>, copy: SessionId) -> Result<(), Refusal> {
+        self.check_take(&take)?;
         if let Some(&token) = self.takes.held_by_take.get(&take.id) {
-            self.check_unpinned(token)?;
             let held = self.takes.set_lease(token, Some(copy));
             held.claims = held.claims.saturating_add(1);
+            let session = held.session;
+            self.hear_poller(session);
+        } else if let Some(id) = offer.filter(|id| self.takes.offers.by_take.get(&take.id) == Some(id)) {
+            // In a retired session, the attempt would be judged by the company of those that were lost before it began.
+            if self.takes.pollers.is_retired(self.takes.offers.rows[&id].session) {
+                self.end_offer(id);
+            } else {
+                self.takes.offers.claimed.insert(id, copy);
+                self.hear_poller(self.takes.offers.rows[&id].session);
+            }
+        }
+        self.wait_unless_served(take, copy)
+    }
+
+    fn wait_unless_served(&mut self, take: Take, copy: SessionId) -> Result<(), Refusal> {
+        if self.takes.held_by_take.contains_key(&take.id) || self.takes.offers.by_take.contains_key(&take.id) {
             return Ok(());
         }
-
         let poller = PollerKey { worker: take.worker, queue: take.queue };
         let mut until = self.time() + take.wait;
         if let Some(&earlier) = self.takes.waits_by_take.get(&take.id) {
             // The copy that would wait longer asks again.
             until = until.min(self.takes.remove_wait(earlier).until);
-        } else if self.takes.waits.len() + self.takes.held.len() >= limits::OPEN_TAKES {
+        } else if self.takes.waits.len() + self.takes.offers.rows.len() + self.takes.held.len() >= limits::OPEN_TAKES {
             return Err(Refusal::overloaded("too many takes are waiting for jobs or running them"));
         }
         self.open_poller(&poller)?;
@@ -280,14 +327,17 @@ impl State {
 
     /// `copy` is from a [`Verdict::Taking`] of the latest entry.
     pub fn take_progress(&self, take: TakeId, copy: Option<SessionId>) -> TakeProgress {
+        if let Some(&offer) = self.takes.offers.by_take.get(&take) {
+            return TakeProgress::Unclaimed(Some(offer));
+        }
         match self.takes.held_by_take.get(&take).map(|token| &self.takes.held[token]) {
             Some(held) if copy.is_some() && held.lease_id == copy => {
                 TakeProgress::Given(Box::new(self.dispatch(held.session, held.dispatch)), held.lease)
             }
-            Some(_) => TakeProgress::Unclaimed,
+            Some(_) => TakeProgress::Unclaimed(None),
             None if self.takes.waits_by_take.contains_key(&take) => TakeProgress::Waiting,
             // Its attempt ended later in the same entry. Another copy will be told how.
-            None if self.takes.endings.check_unused(take).is_err() => TakeProgress::Unclaimed,
+            None if self.takes.endings.check_unused(take).is_err() => TakeProgress::Unclaimed(None),
             None => TakeProgress::Empty,
         }
     }
@@ -296,13 +346,18 @@ impl State {
     pub(crate) fn withdraw(&mut self, take: TakeId, unsent: Option<Token>) {
         if let Some(&number) = self.takes.waits_by_take.get(&take) {
             self.stop_waiting(number);
+        } else if let Some(&offer) = self.takes.offers.by_take.get(&take) {
+            if !self.takes.offers.claimed.contains_key(&offer) {
+                self.end_offer(offer);
+            }
         } else if let Some(&token) = self.takes.held_by_take.get(&take) {
             let held = self.takes.held.get_mut(&token).expect("the indexes list only attempts that are held");
-            if unsent == Some(token) && held.claims == 1 {
-                held.claims = 0;
+            // Cluster version 5 takes back only a sole claim.
+            if unsent == Some(token) && (held.claims == 1 || self.head.versions.current >= ClusterVersion::SIXTH) {
+                held.claims = held.claims.saturating_sub(1);
             }
             if held.claims == 0 {
-                self.return_offer(token);
+                self.return_untold(token);
             }
         }
     }
@@ -339,18 +394,13 @@ impl State {
         }
     }
 
-    /// Follows the start of any attempt. If its worker polls, it goes to the take that has waited longest.
-    #[cold]
-    pub(crate) fn give_to_take(&mut self, session: SessionId, dispatch: Sequence) {
-        let Some(number) = self.takes.pollers.first_wait_of(session) else { return };
-        let Wait { take, poller, lease, asked_in, .. } = self.stop_waiting(number);
+    /// Follows the start of an attempt for the take that had this wait.
+    fn hold(&mut self, wait: Wait, session: SessionId, dispatch: Sequence, lease_id: SessionId, claims: u32) {
+        let Wait { take, poller, lease, .. } = wait;
         let Dispatch { job, first_job, attempt, token, .. } = self.dispatch(session, dispatch);
         let keys = [&job, first_job.as_deref().unwrap_or(&job)].map(|key| KeyId::new(Kind::Job, key));
         let taken = Taken { take, poller, keys, attempt, token };
-
-        let is_claimed = asked_in == self.applied();
-        let lease_id = Some(if is_claimed { number } else { self.next_session() });
-        let claims = is_claimed.into();
+        let lease_id = Some(lease_id);
         self.takes.add_held(Held { taken, session, dispatch, lease_id, lease, missed_at: None, claims });
     }
 
@@ -359,19 +409,23 @@ impl State {
         self.workers.job_of(session, dispatch).expect("a poller's session outlasts its attempts")
     }
 
-    fn return_offer(&mut self, token: Token) {
+    fn return_untold(&mut self, token: Token) {
         self.takes.set_lease(token, None);
         let why = "the worker that had asked for a job was no longer there";
         self.end_attempt(self.job_held_under(token), Ending::NotStarted(why.into()));
     }
 
-    /// Does nothing unless this is the name of a take's lease.
+    /// Does nothing unless this is the name of an offer, or of a take's lease.
     pub(crate) fn expire_take(&mut self, lease_id: SessionId) {
+        if self.takes.offers.rows.contains_key(&lease_id) {
+            self.doubt_waits();
+            return self.end_offer(lease_id);
+        }
         let Some(&token) = self.takes.held_by_lease.get(&lease_id) else { return };
         let Held { taken, session, claims, .. } = self.takes.set_lease(token, None).clone();
         if claims == 0 {
             self.doubt_waits();
-            return self.return_offer(token);
+            return self.return_untold(token);
         }
         let company = self.retire_worker(&taken.poller, session);
         self.end_attempt(self.job_held_under(token), Ending::lost_among(company));
@@ -381,9 +435,14 @@ impl State {
     #[cold]
     pub(crate) fn end_taken_attempt(&mut self, token: Token, job: KeyId, slot: Slot, ending: Ending) {
         let Held { taken, session, claims, .. } = self.takes.remove_held(token);
-        self.end_attempt(slot, ending.clone());
+        let has_not_run = claims == 0 && matches!(ending, Ending::NotStarted(_) | Ending::TimedOut);
+        if has_not_run && self.versions().current >= ClusterVersion::SIXTH {
+            self.take_attempt_back(slot);
+        } else {
+            self.end_attempt(slot, ending.clone());
+        }
         self.review_session(&taken.poller, session);
-        // Nobody knows of an offer, so its take may still have another attempt.
+        // If nobody knows of it, its take may still have another attempt.
         if claims > 0 {
             let outcome = Outcome::of(&ending, self.open(job).is_some());
             self.takes.endings.add(taken, outcome, self.head.outages.served(self.head.time));

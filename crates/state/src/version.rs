@@ -89,5 +89,6 @@ impl State {
     pub(super) fn raise_version(&mut self, version: ClusterVersion) {
         assert!(version >= self.head.versions.current, "the cluster version never falls");
         self.head.versions = Versions { current: version, proposed: None };
+        self.time_busy_pollers();
     }
 }

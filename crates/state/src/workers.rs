@@ -10,11 +10,12 @@ use gavel_types::{ClientKeyedMap, Code, HashMap, LogTime, Name, Names, Refusal, 
 use serde::{Deserialize, Serialize};
 
 use health::Health;
+pub(super) use isolation::Drains;
 
 use super::{
     Dismissal, Dispatch, Effect, Ending, OpenWorker, Participant, State, Verdict, WorkerReview,
     budget::Budget,
-    collections::{Places, SequenceMap, Slot},
+    collections::{Places, Row, SequenceMap, Slot},
     jobs::Job,
     limits,
     pools::{Load, PoolId, Pools, Standing},
@@ -72,8 +73,10 @@ pub(super) struct WorkerEntry {
     /// Its number in its pool.
     seat: usize,
     running: SequenceMap<Option<Slot>>,
-    /// The suspects among them, by how many jobs each may run among.
-    suspects: BTreeSet<(u32, Sequence)>,
+    /// How many jobs have been offered to it, if it polls.
+    offers: usize,
+    /// The serials of the suspects among both, by how many jobs each may run among.
+    suspects: BTreeSet<(u32, u64)>,
 }
 
 #[derive(Debug, Default)]
@@ -85,6 +88,7 @@ pub(super) struct Workers {
     by_name: ClientKeyedMap<Name, SessionId>,
     ended: BTreeSet<SessionId>,
     pools: Pools,
+    pub(super) drains: Drains,
 }
 
 impl Worker {
@@ -115,6 +119,15 @@ impl Worker {
         self.slots > 0 || (self.life == Life::Polling && self.left_after.is_none())
     }
 
+    /// What the placing of its next jobs goes by.
+    fn note_given(&mut self, job: &Job, queue: &Name, now: LogTime) {
+        self.health.note_start(queue, now);
+        self.last_start = now;
+        if job.company_limit().is_some() {
+            self.last_suspect_start = now;
+        }
+    }
+
     fn leave(&mut self, newest_session: SessionId) {
         self.slots = 0;
         self.left_after.get_or_insert(newest_session);
@@ -143,17 +156,26 @@ impl WorkerEntry {
         self.worker.left_after
     }
 
-    pub(super) fn running(&self) -> usize {
+    pub(super) fn attempts(&self) -> usize {
         self.running.len()
     }
 
+    pub(super) fn used_slots(&self) -> usize {
+        self.attempts() + self.offers
+    }
+
+    /// Whether its stream has closed while it ran several jobs, so that it may have been killed by any of them.
+    pub(super) fn may_be_lost_in_company(&self) -> bool {
+        self.worker.life != Life::Polling && self.worker.left_after.is_some() && self.attempts() > 1
+    }
+
     pub(super) fn free_slots(&self) -> usize {
-        (self.worker.slots as usize).saturating_sub(self.running())
+        (self.worker.slots as usize).saturating_sub(self.used_slots())
     }
 
     fn load(&self, place: usize) -> Option<Load> {
         (self.free_slots() > 0)
-            .then(|| Load::new(self.running(), self.worker.latest_token, self.session(), self.seat, place))
+            .then(|| Load::new(self.used_slots(), self.worker.latest_token, self.session(), self.seat, place))
     }
 }
 
@@ -185,6 +207,7 @@ impl Workers {
             worker,
             seat,
             running: SequenceMap::default(),
+            offers: 0,
             suspects: BTreeSet::new(),
         });
         self.places.insert(session, place);
@@ -273,29 +296,40 @@ impl Workers {
         now: LogTime,
     ) -> Sequence {
         let worker = &mut self.entries[self.places[&session]].worker;
-        worker.health.note_start(queue, now);
-        worker.last_start = now;
-        if job.company_limit().is_some() {
-            worker.last_suspect_start = now;
-        }
+        worker.note_given(job, queue, now);
         worker.latest_token = token;
         worker.issued = worker.issued.next();
         self.pools.check_pool_if_stalled(worker.pool);
         worker.issued
     }
 
-    pub(super) fn occupy(&mut self, session: SessionId, dispatch: Sequence, job: Slot, company_limit: Option<u32>) {
+    pub(super) fn note_offer(&mut self, session: SessionId, job: &Job, queue: &Name, now: LogTime) {
+        let worker = &mut self.entries[self.places[&session]].worker;
+        worker.note_given(job, queue, now);
+        if job.company_limit().is_some() {
+            self.drains.remove(&worker.pool);
+        }
+    }
+
+    /// An offer has no `dispatch`.
+    pub(super) fn occupy(&mut self, session: SessionId, dispatch: Option<Sequence>, slot: Slot, job: &Job) {
         self.change(session, |entry| {
-            entry.running.update(dispatch, |cell| *cell = Some(job));
-            entry.suspects.extend(company_limit.map(|limit| (limit, dispatch)));
+            match dispatch {
+                Some(dispatch) => entry.running.update(dispatch, |cell| *cell = Some(slot)),
+                None => entry.offers += 1,
+            }
+            entry.suspects.extend(job.company_limit().map(|limit| (limit, job.serial())));
         });
     }
 
-    pub(super) fn vacate(&mut self, session: SessionId, dispatch: Sequence, company_limit: Option<u32>) {
+    pub(super) fn vacate(&mut self, session: SessionId, dispatch: Option<Sequence>, job: &Job) {
         self.change(session, |entry| {
-            entry.running.update(dispatch, |cell| *cell = None);
-            if let Some(limit) = company_limit {
-                entry.suspects.remove(&(limit, dispatch));
+            match dispatch {
+                Some(dispatch) => entry.running.update(dispatch, |cell| *cell = None),
+                None => entry.offers -= 1,
+            }
+            if let Some(limit) = job.company_limit() {
+                entry.suspects.remove(&(limit, job.serial()));
             }
         });
     }
@@ -499,7 +533,7 @@ impl State {
     }
 
     pub(crate) fn lease_count(&self) -> usize {
-        self.workers.by_name.len() + self.takes.lease_ids().len()
+        self.workers.by_name.len() + self.takes.lease_count()
     }
 
     /// The worker that has one of those leases.

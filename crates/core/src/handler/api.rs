@@ -24,7 +24,7 @@ pub enum Request {
     From(CallerId),
     /// Nobody is waiting for the call with this id any more, or the participant has gone.
     Release,
-    /// The participant may be sent its next page of work.
+    /// The participant may be sent its next page of work, or the take's caller is still there.
     More,
     Departure(Departure),
     Call(Call),
@@ -309,6 +309,8 @@ pub enum Reply {
         has_more: bool,
     },
     Assignments(Assignments),
+    /// Asks whether a take's caller is still there. The gateway answers with `More` or `Release`.
+    Vouch,
     /// Answers a take, with its attempt and the length of the lease, unless there was no job.
     Taken(Epoch, Option<(Box<Dispatch>, Duration)>),
     Reported {

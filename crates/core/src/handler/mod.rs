@@ -231,7 +231,10 @@ impl Handler {
             }
             match (request, &self.service) {
                 (Request::From(next), _) => caller = next,
-                (Request::Hello(gateway), _) => self.greet(gateway),
+                (Request::Hello(gateway), _) => {
+                    self.worker_calls.gateway_vouches = gateway.build.newest >= crate::ClusterVersion::SIXTH;
+                    self.greet(gateway);
+                }
                 (Request::Ping(report), _) => self.take_ping(id, report),
                 (Request::Release, _) => self.release(id),
                 (Request::Call(_) | Request::Order(_) | Request::WorkerCall(_), Service::Closed(why)) => {
@@ -247,7 +250,7 @@ impl Handler {
                 (Request::Inventory(inventory), _) => self.take_inventory(from, inventory),
                 (Request::WorkerReport(report), _) => self.take_worker_report(from, report),
                 (Request::Departure(departure), _) => self.take_departure(from, departure),
-                (Request::More, _) => self.to_applier.push(HandlerToApplier::More(id)),
+                (Request::More, _) => self.take_more(id),
                 (Request::Order(order), _) => {
                     if let Err(why) = self.view.versions().require(order.version()) {
                         self.frames.send(id, Reply::Refused(why));
@@ -260,6 +263,12 @@ impl Handler {
             self.limit_waiting_reports();
         }
         self.limit_waiting_takes();
+    }
+
+    fn take_more(&mut self, id: u64) {
+        if !self.note_vouched(id) {
+            self.to_applier.push(HandlerToApplier::More(id));
+        }
     }
 
     /// Forgets the call or the participant with this id.

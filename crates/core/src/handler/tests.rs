@@ -2,6 +2,7 @@
 
 mod imported;
 mod shelf;
+mod takes;
 mod threads;
 
 use std::collections::BTreeMap;
@@ -526,6 +527,7 @@ fn takes_that_wait_get_no_read_refused_and_the_oldest_make_way() {
         let read = fixture.call(Kind::Job, "unserved", Action::Read, Milestone::Saved);
         fixture.settle();
         assert!(matches!(fixture.answer_to(read), Some(Reply::Status { .. })), "{:?}", fixture.answer_to(read));
+        fixture.replies.retain(|(_, reply)| !matches!(reply, Reply::Vouch));
         assert!(matches!(fixture.answer_to(takes[0]), Some(Reply::Refused(why)) if why.code == Code::Overloaded));
         assert!(fixture.answer_to(takes[29]).is_none());
     }

@@ -8,6 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use foldhash::HashMap;
+pub use gavel_proto::limits::{dropped_result, fit_result};
 use gavel_proto::{Code, Problem, Transaction, TransactionState, limits, worker_report::ending::Outcome};
 
 use super::Attempt;
@@ -60,20 +61,6 @@ impl<E: Into<Box<dyn Error>>> From<E> for Failure {
     fn from(error: E) -> Self {
         Self { message: error.into().to_string(), kind: Kind::Error }
     }
-}
-
-/// What stands in for a result that cannot be kept. The job's work is done, so it succeeds all the same.
-/// It is not JSON, so that nothing decodes it as the result.
-pub fn dropped_result(why: &str) -> Bytes {
-    format!("gavel: result dropped: {why}").into()
-}
-
-/// The result, or if that is too large, its [`dropped_result`].
-pub fn fit_result(result: Bytes) -> Bytes {
-    if result.len() <= limits::RESULT_BYTES {
-        return result;
-    }
-    dropped_result(&format!("it has {} bytes, and the limit is {}", result.len(), limits::RESULT_BYTES))
 }
 
 /// Whether a transaction that would complete a job, and met this problem, would do so on every attempt.

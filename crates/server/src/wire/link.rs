@@ -104,7 +104,9 @@ impl Sender {
             is_interrupted: matches!(reply, Reply::Status { is_interrupted: true, .. }),
             has_more: matches!(
                 reply,
-                Reply::Deliveries { has_more: true, .. } | Reply::Assignments(Assignments { has_more: true, .. })
+                Reply::Vouch
+                    | Reply::Deliveries { has_more: true, .. }
+                    | Reply::Assignments(Assignments { has_more: true, .. })
             ),
             reply: self.encode(id, reply, buffer),
         }

@@ -64,6 +64,7 @@ impl Sender {
                 };
                 out.built(7, &opened);
             }
+            Reply::Vouch => out.message(15, |_| {}),
             Reply::Taken(epoch, attempt) => out.message(15, |out| {
                 out.number(1, epoch.0);
                 if let Some((dispatch, lease)) = attempt {

@@ -3,13 +3,15 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use gavel_types::{AttemptError, Completion, JobSpec, JobState, KeyId, Keyed, Kind, Names, QueueScope, SessionId};
+use gavel_types::{
+    AttemptError, Completion, JobSpec, JobState, KeyId, Keyed, Kind, Names, QueueScope, Sequence, SessionId,
+};
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use super::{Attempt, Jobs, Phase, Setbacks, setbacks::Fate};
 use crate::{
-    BulkId, Effect, Ending, ROW_BYTES, State,
+    BulkId, Effect, Ending, OfferId, ROW_BYTES, State,
     collections::Slot,
     encoding::{CompletionView, JobView},
 };
@@ -117,7 +119,24 @@ impl State {
         });
     }
 
-    pub(crate) fn start_attempt(&mut self, slot: Slot, worker: SessionId) {
+    /// Keeps a ready job, one of the worker's slots, and room under the queue's limits, for an offer.
+    pub(crate) fn reserve_job(&mut self, slot: Slot, worker: SessionId, offer: OfferId) {
+        self.set_phase(slot, Phase::Offered { worker, offer });
+        let job = &self.jobs.rows[slot];
+        self.workers.note_offer(worker, job, self.queues.name(job.queue), self.head.time);
+        self.queues.review_rate(job.queue, self.head.time);
+    }
+
+    /// Gives all those back.
+    pub(crate) fn release_job(&mut self, slot: Slot) {
+        assert!(matches!(self.jobs.rows[slot].phase, Phase::Offered { .. }), "only an offer changes an offered job");
+        self.set_phase(slot, Phase::Ready);
+        let queue = self.jobs.rows[slot].queue;
+        self.queues.review_rate(queue, self.head.time);
+        self.check_queue_later(queue);
+    }
+
+    pub(crate) fn start_attempt(&mut self, slot: Slot, worker: SessionId) -> Sequence {
         let token = self.head.counters.token.next();
         self.head.counters.token = token;
         let job = &mut self.jobs.rows[slot];
@@ -137,9 +156,16 @@ impl State {
         if let Some(key) = job.concurrency_id().filter(|_| job.attempts == 1) {
             self.note_key_started(key);
         }
-        if self.takes.any_waits() {
-            self.give_to_take(worker, dispatch);
-        }
+        dispatch
+    }
+
+    /// Ends an attempt of which no worker was told. It has used up its number, and nothing else.
+    pub(crate) fn take_attempt_back(&mut self, slot: Slot) {
+        let attempt = self.jobs.rows[slot].attempt().expect("only a running job has an attempt to end");
+        self.out.effects.push(Effect::Settle(attempt.worker, attempt.dispatch));
+        let mut setbacks = self.jobs.rows[slot].setbacks.clone().unwrap_or_default();
+        setbacks.uncharged = setbacks.uncharged.saturating_add(1);
+        self.retry_later(slot, Duration::ZERO, setbacks, None);
     }
 
     pub(crate) fn end_attempt(&mut self, slot: Slot, ending: Ending) {

@@ -142,7 +142,14 @@ impl Job {
         if self.attempts > 0 {
             return Some((id, KeyUse::Started));
         }
-        Some((id, if matches!(self.phase, Phase::Ready) { KeyUse::Unstarted } else { KeyUse::Waiting }))
+        Some((
+            id,
+            if matches!(self.phase, Phase::Ready | Phase::Offered { .. }) {
+                KeyUse::Unstarted
+            } else {
+                KeyUse::Waiting
+            },
+        ))
     }
 
     /// The key in whose line it is.

@@ -121,7 +121,7 @@ impl Job {
             Phase::Delayed { until } => (Strand::Log, until.0),
             Phase::Scheduled { at } => (Strand::Wall, at.0),
             Phase::Held { until, .. } => self.future_run_at().map_or((Strand::Log, until.0), |at| (Strand::Wall, at.0)),
-            Phase::Ready | Phase::Running(_) => unreachable!("it holds its key"),
+            Phase::Ready | Phase::Offered { .. } | Phase::Running(_) => unreachable!("it holds its key"),
         };
         Place::new(line, strand, time, self.serial)
     }

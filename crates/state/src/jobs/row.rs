@@ -16,7 +16,7 @@ use super::{
     line::{FellDue, Place},
 };
 use crate::{
-    Dispatch, Open, ROW_BYTES, Saved,
+    Dispatch, OfferId, Open, ROW_BYTES, Saved,
     collections::{Rank, Row},
     deadline::Deadline,
     encoding::{JobView, READABLE, Section},
@@ -82,6 +82,11 @@ pub(super) enum Phase {
     },
     /// It is due, and waits for its concurrency key.
     Blocked(Place, FellDue),
+    /// It is ready, and is kept for a take that has yet to claim it.
+    Offered {
+        worker: SessionId,
+        offer: OfferId,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

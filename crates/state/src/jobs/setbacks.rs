@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use gavel_types::{AttemptError, LogTime, Retries, SessionId};
+use gavel_types::{AttemptError, ClusterVersion, LogTime, Retries, SessionId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -22,6 +22,8 @@ const LONGEST_NOT_STARTED_BACKOFF: Duration = Duration::from_secs(2);
 /// Each loss divides a suspect's company by this. To run alone at once, the jobs of a worker with 1,000 slots that was
 /// killed twice would take 1,000 times as long.
 const COMPANY_DIVISOR: u32 = 8;
+/// The company limit of a suspect that was to run alone, and was lost among others because its isolation had ended.
+pub(crate) const ALONE_THROUGHOUT: u32 = 0;
 const WORKERS_REMEMBERED: usize = 4;
 /// As many as a job has attempts by default.
 const ERRORS_REMEMBERED: usize = 10;
@@ -30,7 +32,7 @@ const ERRORS_REMEMBERED: usize = 10;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Setbacks {
     /// How many did not count against its limit.
-    uncharged: u32,
+    pub(super) uncharged: u32,
     /// How many ended with the loss of their worker.
     pub(crate) losses: u32,
     /// For a suspect, the most jobs that its worker may run, itself included.
@@ -48,6 +50,7 @@ pub(crate) struct Setbacks {
 /// What is known of the worker on which an attempt has ended.
 #[derive(Clone, Copy)]
 pub(crate) struct Circumstances {
+    pub(crate) version: ClusterVersion,
     pub(crate) worker: SessionId,
     /// The newest session when that worker was last known to be alive.
     pub(crate) newest_session: SessionId,
@@ -89,7 +92,13 @@ impl Setbacks {
     }
 
     /// Returns whether the job is to blame for the loss of a worker that had so many jobs.
-    fn weigh_loss(&mut self, jobs: u32) -> bool {
+    fn weigh_loss(&mut self, jobs: u32, version: ClusterVersion) -> bool {
+        // Cluster version 5 goes by the company that the job was meant to have.
+        let has_outlasted_isolation = self.company_limit == Some(1) && jobs > 1 && version >= ClusterVersion::SIXTH;
+        if has_outlasted_isolation || self.company_limit == Some(ALONE_THROUGHOUT) {
+            self.company_limit = Some(ALONE_THROUGHOUT);
+            return jobs == 1;
+        }
         let company = self.company_limit.map_or(jobs, |limit| limit.min(jobs));
         if self.losses > 1 {
             self.company_limit = Some((company / COMPANY_DIVISOR).max(1));
@@ -132,7 +141,7 @@ impl Job {
 
     /// What follows an attempt that has neither succeeded nor been cancelled.
     pub(super) fn fate(&self, ending: &Ending, circumstances: Circumstances) -> Fate {
-        let Circumstances { worker, newest_session, is_lost_newcomer } = circumstances;
+        let Circumstances { version, worker, newest_session, is_lost_newcomer } = circumstances;
         let mut setbacks = self.setbacks.clone().unwrap_or_default();
         let (is_charged, wait) = match (ending, self.view().retries) {
             (Ending::Succeeded(_) | Ending::Cancelled, _) => unreachable!("such an ending is no setback"),
@@ -156,7 +165,7 @@ impl Job {
             (Ending::WorkerLost | Ending::WorkerLostAmong(_), Retries::UpTo { backoff, .. }) => {
                 let jobs = if let Ending::WorkerLostAmong(jobs) = ending { *jobs } else { 1 };
                 setbacks.losses = setbacks.losses.saturating_add(1);
-                let is_to_blame = !is_lost_newcomer && setbacks.weigh_loss(jobs);
+                let is_to_blame = !is_lost_newcomer && setbacks.weigh_loss(jobs, version);
                 setbacks.newest_session.get_or_insert(newest_session);
                 // Nearly every first loss is a machine's, and its jobs have waited out a lease already.
                 let doublings = setbacks.losses.checked_sub(2);

@@ -4,9 +4,9 @@
 
 use std::time::Duration;
 
-use gavel_types::{LogTime, UnixMillis};
+use gavel_types::{ClusterVersion, LogTime, UnixMillis};
 
-use super::Phase;
+use super::{Attempt, Phase};
 use crate::{
     Ending, State,
     budget::Budget,
@@ -16,6 +16,8 @@ use crate::{
 
 /// How long after an election or a stall an attempt has at least, to report a result that could not be heard meanwhile.
 const GRACE: Duration = Duration::from_secs(2);
+/// How often an overdue attempt is looked at while its worker has no stream.
+const AWAIT_WORKER: Duration = Duration::from_millis(250);
 
 /// The time for which a job waits.
 #[derive(Clone, Copy, PartialEq)]
@@ -95,12 +97,16 @@ impl State {
         {
             budget.spend(1);
             let job = &self.jobs.rows[slot];
-            let Some(deadline) = job.attempt().and_then(|attempt| attempt.deadline) else {
+            let Some(&Attempt { deadline: Some(deadline), worker, .. }) = job.attempt() else {
                 self.end_wait(slot);
                 continue;
             };
             let grace = job.timeout.unwrap_or_default().min(GRACE);
-            let later = self.head.outages.put_back(deadline, grace);
+            // If a neighbour has killed its worker, a timeout would charge the job for that. The lease will tell.
+            let awaits_worker = self.versions().current >= ClusterVersion::SIXTH
+                && self.workers.entry_if_kept(worker).is_some_and(|entry| entry.may_be_lost_in_company());
+            let next_look = awaits_worker.then(|| self.head.outages.deadline(self.time() + AWAIT_WORKER));
+            let later = self.head.outages.put_back(deadline, grace).or(next_look);
             // A pinned attempt outlives its deadline, which must not fire again.
             self.change_attempt(slot, |attempt| attempt.deadline = later);
             if later.is_none() {

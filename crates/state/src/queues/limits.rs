@@ -1,7 +1,8 @@
 //! An operator's limits on a queue: a pause, how many of its jobs run at once, and how often they start.
 //!
 //! They count attempts as the log starts them, so they hold through a failover. The rate is kept by the generic cell rate
-//! algorithm (ITU-T I.371): each start takes the next of evenly spaced *slots* in the log's time.
+//! algorithm (ITU-T I.371): each start takes the next of evenly spaced *slots* in the log's time. An offer takes none, but
+//! keeps one free for its claim.
 
 use std::{ops::RangeInclusive, time::Duration};
 
@@ -62,16 +63,12 @@ impl Limiter {
         self.limits.max_per_s.map(|rate| Duration::from_nanos((1e9 / rate).ceil() as u64))
     }
 
-    fn take_slot(&mut self, now: LogTime) {
-        let Some(interval) = self.interval() else { return };
-        let now = now.since(LogTime(0));
+    /// The slot that a start would take now, after so many others.
+    fn next_slot(&self, others: usize, now: LogTime) -> Option<Duration> {
+        let (interval, now) = (self.interval()?, now.since(LogTime(0)));
         let next = self.last_slot.map(|last| last + interval).filter(|&next| next + BURST >= now);
         let whole_slots_kept = (BURST.as_nanos() / interval.as_nanos()) as u32;
-        self.last_slot = Some(next.unwrap_or(now.saturating_sub(interval * whole_slots_kept)));
-    }
-
-    fn next_slot(&self) -> Option<LogTime> {
-        Some(LogTime((self.last_slot? + self.interval()?).as_nanos().div_ceil(1000) as u64))
+        Some(next.unwrap_or(now.saturating_sub(interval * whole_slots_kept)) + interval * others as u32)
     }
 
     fn holds_back(&self, running: usize) -> bool {
@@ -94,7 +91,7 @@ impl Queues {
     /// Follows a change to a queue that has limits. Returns whether they have ceased to hold it back.
     pub(super) fn review_limits(&mut self, id: QueueId) -> bool {
         let queue = self.record(id);
-        let running = queue.not_ready[NotReady::Running as usize];
+        let running = queue.not_ready[NotReady::Running as usize] + queue.not_ready[NotReady::Offered as usize];
         let is_held_back = queue.limiter.as_ref().is_some_and(|limiter| limiter.holds_back(running));
         std::mem::replace(&mut self.readiness[id.index()].is_held_back, is_held_back) && !is_held_back
     }
@@ -118,14 +115,22 @@ impl Queues {
     fn change_limiter(&mut self, id: QueueId, now: LogTime, change: impl FnOnce(&mut Limiter)) {
         let mut limiter = self.record(id).limiter.as_deref().cloned().unwrap_or_default();
         change(&mut limiter);
-        limiter.throttled_until = limiter.next_slot().filter(|&slot| slot > now);
+        let free = limiter.next_slot(self.record(id).not_ready[NotReady::Offered as usize], now);
+        limiter.throttled_until = free.map(|it| LogTime(it.as_nanos().div_ceil(1000) as u64)).filter(|&it| it > now);
         self.set_limiter(id, Some(limiter).filter(|limiter| limiter.limits != QueueLimits::default()));
     }
 
     #[cold]
     pub(super) fn take_slot(&mut self, id: QueueId, now: LogTime) {
         if self.limits(id).max_per_s.is_some() {
-            self.change_limiter(id, now, |limiter| limiter.take_slot(now));
+            self.change_limiter(id, now, |limiter| limiter.last_slot = limiter.next_slot(0, now));
+        }
+    }
+
+    /// Follows the making or the end of an offer.
+    pub(crate) fn review_rate(&mut self, id: QueueId, now: LogTime) {
+        if self.limits(id).max_per_s.is_some() {
+            self.change_limiter(id, now, |_| {});
         }
     }
 

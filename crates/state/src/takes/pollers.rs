@@ -10,13 +10,18 @@ use std::{
     time::Duration,
 };
 
-use gavel_types::{Code, Name, Refusal, SessionId};
+use gavel_types::{ClusterVersion, Code, Name, Refusal, SessionId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Dismissal, State, budget::Budget, limits};
 
 /// How long a poller that has left keeps its health, and counts as serving its queue. It may poll only now and then.
 const KEPT_AFTER_LEAVING: Duration = Duration::from_secs(60);
+/// How long one that has jobs may make no call before it counts as having left. Their leases, which may last for hours,
+/// would keep a retry waiting for a dead worker, and the cluster's would send it to a broken one between two heartbeats.
+const SILENCE_WHILE_BUSY: Duration = Duration::from_secs(15);
+/// How many pollers are searched for one that can make way for a newcomer.
+const POLLERS_SEARCHED: usize = 64;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct PollerKey {
@@ -30,7 +35,7 @@ struct Poller {
     /// The numbers of its takes that wait.
     #[serde(skip)]
     waits: BTreeSet<SessionId>,
-    /// Set while it has no take: by the time served, when it counts as having left or, once it does, is forgotten.
+    /// Set while no take of its waits: by the time served, when it counts as having left or, once it does, is forgotten.
     idle_until: Option<Duration>,
 }
 
@@ -93,8 +98,11 @@ impl Pollers {
         Some(*waits.first().expect("a poller has a free slot only for a take that waits"))
     }
 
-    /// One for each queue that the worker polls.
-    fn sessions_of(&self, worker: &Name) -> impl Iterator<Item = SessionId> {
+    pub(super) fn is_retired(&self, session: SessionId) -> bool {
+        self.rows.retired.contains_key(&session)
+    }
+
+    pub(super) fn sessions_of(&self, worker: &Name) -> impl Iterator<Item = SessionId> {
         let from = self.rows.current.range(PollerKey { worker: worker.clone(), queue: Name::default() }..);
         from.take_while(move |(key, _)| key.worker == *worker).map(|(_, poller)| poller.session)
     }
@@ -114,7 +122,8 @@ impl State {
         }
         if pollers.rows.current.len() + pollers.rows.retired.len() >= limits::POLLERS {
             let full = || Refusal::overloaded("too many workers are polling");
-            let &(_, idlest) = pollers.idle.first().ok_or_else(full)?;
+            let mut idle = pollers.idle.iter().take(POLLERS_SEARCHED).chain(pollers.idle.last());
+            let &(_, idlest) = idle.find(|&&(_, it)| self.workers.entry(it).used_slots() == 0).ok_or_else(full)?;
             self.forget_poller(idlest);
         }
         self.add_poller(key.clone(), BTreeSet::new());
@@ -134,18 +143,40 @@ impl State {
     /// Follows a change to the poller's waits or attempts.
     pub(super) fn review_poller(&mut self, key: &PollerKey) {
         let Poller { session, ref waits, .. } = self.takes.pollers.rows.current[key];
-        let is_idle = waits.is_empty() && self.workers.entry(session).running() == 0;
+        let is_busy = self.workers.entry(session).used_slots() > 0;
+        // In cluster version 5, one that is busy never leaves.
+        let may_leave = waits.is_empty() && (!is_busy || self.versions().current >= ClusterVersion::SIXTH);
         self.workers.set_free_slots(session, waits.len());
         // Between two takes a sound worker must still count, or a retry would go back to a broken one.
-        let leaves_at = self.head.outages.served(self.head.time) + self.head.settings.worker_lease;
-        self.takes.pollers.set_idle_until(key, is_idle.then_some(leaves_at));
+        let silence = self.head.settings.worker_lease.max(if is_busy { SILENCE_WHILE_BUSY } else { Duration::ZERO });
+        let leaves_at = self.head.outages.served(self.head.time) + silence;
+        self.takes.pollers.set_idle_until(key, may_leave.then_some(leaves_at));
     }
 
-    /// Follows the end of one of the session's attempts, or its retirement.
+    /// Follows a call about one of the session's jobs.
+    pub(super) fn hear_poller(&mut self, session: SessionId) {
+        if self.versions().current >= ClusterVersion::SIXTH
+            && let Some(key) = self.takes.pollers.by_session.get(&session).cloned()
+        {
+            self.review_poller(&key);
+        }
+    }
+
+    /// Follows a raise of the cluster version, before which busy pollers' silence was not timed.
+    pub(crate) fn time_busy_pollers(&mut self) {
+        let untimed = self.takes.pollers.rows.current.values().filter(|poller| poller.idle_until.is_none());
+        Vec::from_iter(untimed.map(|poller| poller.session)).into_iter().for_each(|it| self.hear_poller(it));
+    }
+
+    /// Follows the end of one of the session's offers or attempts, or its retirement.
     pub(super) fn review_session(&mut self, key: &PollerKey, session: SessionId) {
-        if !self.takes.pollers.rows.retired.contains_key(&session) {
-            self.review_poller(key);
-        } else if self.workers.entry(session).running() == 0 {
+        let entry = self.workers.entry(session);
+        if !self.takes.pollers.is_retired(session) {
+            // Only a call of its own brings back one that has left.
+            if entry.left_after().is_none() {
+                self.review_poller(key);
+            }
+        } else if entry.used_slots() == 0 {
             self.takes.pollers.rows.retired.remove(&session);
             self.end_worker(session, Dismissal::Expired(session));
         }
@@ -158,7 +189,7 @@ impl State {
         }
         self.head.annals.tally.workers_lost += 1;
         let sessions = Vec::from_iter(self.takes.pollers.sessions_of(&key.worker));
-        let company = sessions.iter().map(|&session| self.workers.entry(session).running() as u32).sum();
+        let company = sessions.iter().map(|&session| self.workers.entry(session).attempts() as u32).sum();
         sessions.iter().for_each(|&session| self.note_worker_left(session));
         for session in sessions {
             self.retire_session(session, company);
@@ -189,7 +220,8 @@ impl State {
             && until <= self.head.outages.served(self.head.time)
         {
             budget.spend(1);
-            if self.workers.entry(session).left_after().is_some() {
+            let entry = self.workers.entry(session);
+            if entry.left_after().is_some() && entry.used_slots() == 0 {
                 self.forget_poller(session);
             } else {
                 self.note_worker_left(session);

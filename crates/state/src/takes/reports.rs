@@ -52,7 +52,7 @@ impl AttemptReport {
 
 impl State {
     pub(crate) fn report_attempt(&mut self, report: AttemptReport) -> Verdict {
-        // The token of an offer can only have been guessed.
+        // The token of an attempt with no claim can only have been guessed.
         let is_given = self.takes.held.get(&report.token).is_some_and(|held| held.claims > 0);
         let status = if is_given { self.report_running(report) } else { self.report_ended(&report) };
         status.map_or_else(Verdict::Refused, Verdict::Reported)
@@ -60,13 +60,14 @@ impl State {
 
     fn report_running(&mut self, report: AttemptReport) -> Result<AttemptStatus, Refusal> {
         let held = &self.takes.held[&report.token];
-        let attempt = held.taken.attempt;
+        let (attempt, session) = (held.taken.attempt, held.session);
         report.check_sender(&held.taken)?;
         // Only a transaction keeps an attempt beyond its lease.
         if report.ending.is_some() || held.lease_id.is_none() {
             self.check_unpinned(report.token)?;
         }
 
+        self.hear_poller(session);
         let Some(ending) = report.ending.clone() else {
             let lease_id = self.next_session();
             self.takes.set_lease(report.token, Some(lease_id));

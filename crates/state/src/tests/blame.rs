@@ -31,6 +31,7 @@ struct Fleet {
 impl Fleet {
     fn new(workers: &[(&'static [&'static str], u32)], jobs: usize, spec: &JobSpec) -> Self {
         let mut log = Log::new();
+        log.raise_to(ClusterVersion::NEWEST);
         log.keeps_restoring = false;
         let start = |(n, &(queues, slots))| (log.worker(&format!("w{n}"), queues, slots), queues, slots);
         let workers = workers.iter().enumerate().map(start).collect();
@@ -278,6 +279,45 @@ fn a_suspect_keeps_a_workers_slots_empty_for_a_minute_at_most() {
         assert_eq!(log.started(), [""; 0]);
         log.wait(seconds(3));
         assert_eq!(log.started(), [expected]);
+    }
+}
+
+#[test]
+fn a_suspect_that_outlasts_its_isolation_is_not_charged_and_is_then_alone_throughout() {
+    let mut log = Log::new();
+    log.raise_to(ClusterVersion::NEWEST);
+    log.enqueue("slow", with_attempts(1));
+    for round in ["first", "second", "third", "fourth"] {
+        assert_eq!(log.job("slow"), Some(JobState::Waiting), "it has never been lost alone");
+        let worker = log.worker(round, &["q"], 8);
+        log.enqueue(round, job_in("q"));
+        log.wait(seconds(600));
+        assert_eq!(log.state.dispatches(worker).1.len(), if round == "fourth" { 1 } else { 2 });
+        log.direct(Directive::ExpireWorker(worker));
+        log.cancel(round);
+        log.wait(seconds(1));
+    }
+    assert!(matches!(log.job("slow"), Some(JobState::Failed(_))));
+}
+
+#[test]
+fn a_timeout_that_falls_between_a_crash_and_the_end_of_the_lease_charges_no_job() {
+    for comes_back in [false, true] {
+        let mut log = Log::new();
+        log.raise_to(ClusterVersion::NEWEST);
+        let worker = log.worker("w", &["q"], 2);
+        log.enqueue("timed", JobSpec { timeout: Some(seconds(1)), ..with_attempts(1) });
+        log.enqueue("untimed", with_attempts(1));
+        log.run(Command::DetachWorker(worker, 1));
+        log.wait(seconds(2));
+        if comes_back {
+            granted(log.run(open_worker(claim("w", 1, 2, Intent::Resume(worker)), &["q"], 2)));
+            log.wait(TICK);
+            assert!(matches!(log.job("timed"), Some(JobState::Failed(_))));
+        } else {
+            log.direct(Directive::ExpireWorker(worker));
+            assert_eq!([log.job("timed"), log.job("untimed")], [Some(JobState::Waiting), Some(JobState::Waiting)]);
+        }
     }
 }
 

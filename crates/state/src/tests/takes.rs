@@ -1,6 +1,14 @@
 //! Workers that have no stream.
 
+mod offers;
+
 use super::*;
+
+fn newest_log() -> Log {
+    let mut log = Log::new();
+    log.raise_to(ClusterVersion::NEWEST);
+    log
+}
 
 fn id_of(worker: &str, request: &str) -> TakeId {
     TakeId::new("q", worker, request)
@@ -24,9 +32,16 @@ fn with_attempts(attempts: u32) -> JobSpec {
 }
 
 impl Log {
+    /// Claims whatever it is offered.
     fn ask(&mut self, take: Take) -> Result<TakeProgress, Code> {
-        let id = take.id;
-        match self.run(Command::Take(Box::new(take))) {
+        match self.log_copy(take.id, Command::Take(Box::new(take.clone())))? {
+            TakeProgress::Unclaimed(offer) => self.log_copy(take.id, Command::Claim(Box::new(take), offer)),
+            progress => Ok(progress),
+        }
+    }
+
+    fn log_copy(&mut self, id: TakeId, copy: Command) -> Result<TakeProgress, Code> {
+        match self.run(copy) {
             Verdict::Taking(copy) => Ok(self.state.take_progress(id, Some(copy))),
             refusal => Err(refused(refusal)),
         }
@@ -58,7 +73,7 @@ impl Log {
 
 #[test]
 fn a_request_has_one_attempt_and_an_attempt_has_one_ending() {
-    let mut log = Log::new();
+    let mut log = newest_log();
     log.enqueue_many("job", 2, |_| job_in("q"));
     let first = log.take("w", "r").unwrap();
     log.elect();
@@ -73,7 +88,7 @@ fn a_request_has_one_attempt_and_an_attempt_has_one_ending() {
 
 #[test]
 fn a_worker_that_has_seen_a_newer_epoch_is_given_nothing() {
-    let mut log = Log::new();
+    let mut log = newest_log();
     log.enqueue("job", job_in("q"));
     assert_eq!(log.ask(Take { epoch: Epoch(2), ..take("w", "r", seconds(1)) }), Err(Code::Recovering));
     assert_eq!(log.job("job"), Some(JobState::Waiting));
@@ -81,7 +96,7 @@ fn a_worker_that_has_seen_a_newer_epoch_is_given_nothing() {
 
 #[test]
 fn an_expiry_that_a_heartbeat_has_overtaken_changes_nothing() {
-    let mut log = Log::new();
+    let mut log = newest_log();
     log.enqueue("job", at_most_once());
     let attempt = log.take("w", "r").unwrap();
     let expiry = Directive::ExpireWorker(log.state.lease_ids().next().unwrap());
@@ -95,7 +110,7 @@ fn an_expiry_that_a_heartbeat_has_overtaken_changes_nothing() {
 }
 
 #[test]
-fn a_job_that_is_offered_to_callers_who_have_gone_is_not_lost_and_waits_for_only_one_of_them() {
+fn in_version_5_a_job_that_is_offered_to_callers_who_have_gone_is_not_lost_and_waits_for_only_one_of_them() {
     let mut log = Log::new();
     (0..20).for_each(|number| log.long_poll(&format!("gone-{number}"), "r"));
     log.enqueue("job", at_most_once());
@@ -107,7 +122,7 @@ fn a_job_that_is_offered_to_callers_who_have_gone_is_not_lost_and_waits_for_only
 #[test]
 fn an_attempt_goes_back_only_if_no_other_copy_may_have_been_told_of_it() {
     for (copies, state) in [(1, JobState::Waiting), (2, JobState::Running)] {
-        let mut log = Log::new();
+        let mut log = newest_log();
         log.enqueue("job", at_most_once());
         let tokens = Vec::from_iter((0..copies).map(|_| log.take("w", "r").unwrap().token));
         log.run(Command::Withdraw(id_of("w", "r"), Some(tokens[0])));
@@ -116,19 +131,19 @@ fn an_attempt_goes_back_only_if_no_other_copy_may_have_been_told_of_it() {
 }
 
 #[test]
-fn of_two_copies_in_one_entry_only_the_one_that_is_counted_is_told() {
+fn in_version_5_of_two_copies_in_one_entry_only_the_one_that_is_counted_is_told() {
     let mut log = Log::new();
     log.enqueue("job", at_most_once());
     let (id, copy) = (id_of("w", "r"), Command::Take(Box::new(take("w", "r", seconds(1)))));
     let verdicts = log.entry(Vec::new(), &[copy.clone(), Command::Withdraw(id, None), copy]);
     let [Verdict::Taking(first), _, Verdict::Taking(second)] = verdicts[..] else { panic!("{verdicts:?}") };
-    assert_eq!(log.state.take_progress(id, Some(first)), TakeProgress::Unclaimed);
+    assert_eq!(log.state.take_progress(id, Some(first)), TakeProgress::Unclaimed(None));
     assert!(matches!(log.state.take_progress(id, Some(second)), TakeProgress::Given(..)));
 }
 
 #[test]
 fn a_retry_waits_for_a_sound_worker_that_is_between_two_takes() {
-    let mut log = Log::new();
+    let mut log = newest_log();
     assert_eq!(log.take("sound", "1"), None);
     log.enqueue("job", with_attempts(2));
     let first = log.take("broken", "1").unwrap();
@@ -139,7 +154,7 @@ fn a_retry_waits_for_a_sound_worker_that_is_between_two_takes() {
 
 #[test]
 fn a_worker_that_dies_at_every_job_and_keeps_its_name_does_not_use_up_a_job() {
-    let mut log = Log::new();
+    let mut log = newest_log();
     let sound = log.worker("sound", &["q"], 1);
     log.enqueue("long", job_in("q"));
     log.enqueue("job", with_attempts(2));
@@ -155,7 +170,7 @@ fn a_worker_that_dies_at_every_job_and_keeps_its_name_does_not_use_up_a_job() {
 
 #[test]
 fn jobs_whose_leases_lapse_one_after_another_were_lost_together_whatever_their_queues() {
-    let mut log = Log::new();
+    let mut log = newest_log();
     log.enqueue("a", with_attempts(1));
     log.enqueue("b", JobSpec { queue: "other".into(), ..with_attempts(1) });
     log.take("w", "1").unwrap();
@@ -170,7 +185,7 @@ fn jobs_whose_leases_lapse_one_after_another_were_lost_together_whatever_their_q
 
 #[test]
 fn a_transaction_holds_an_attempt_back_and_its_commit_is_the_workers_own_ending() {
-    let mut log = Log::new();
+    let mut log = newest_log();
     let shard = log.shard("a");
     log.enqueue("job", job_in("q"));
     let attempt = log.take("w", "r").unwrap();
@@ -187,7 +202,7 @@ fn a_transaction_holds_an_attempt_back_and_its_commit_is_the_workers_own_ending(
 
 #[test]
 fn a_worker_that_stops_polling_serves_its_queue_for_a_minute_and_never_takes_a_streams_name() {
-    let mut log = Log::new();
+    let mut log = newest_log();
     let stream = log.worker("w", &["other"], 1);
     log.long_poll("w", "r");
     for (span, workers) in [(31, 2), (50, 2), (20, 1)] {

@@ -11,7 +11,7 @@ impl Workers {
     /// Also shows that the worker is there.
     pub(crate) fn set_free_slots(&mut self, session: SessionId, free: usize) {
         self.change(session, |entry| {
-            entry.worker.slots = (entry.running() + free) as u32;
+            entry.worker.slots = (entry.used_slots() + free) as u32;
             entry.worker.left_after = None;
         });
     }
