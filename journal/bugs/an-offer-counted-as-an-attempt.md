@@ -11,7 +11,7 @@ With three such takes, a worker that had never had a job was *failing*, and idle
 
 An offer was a running attempt with no claims, and only the module for takes knew the difference. So it had a timeout, and went back as the worker's failure to start.
 
-The leads were real too. It answered `wait=started`, used up a start of `max_per_s`, counted as company for a lost worker, and let the next job of its concurrency key go first.
+By reading, the leads were real too. It answered `wait=started`, used up a start of `max_per_s`, counted as company for a lost worker, and let the next job of its concurrency key go first.
 
 ## Fix
 

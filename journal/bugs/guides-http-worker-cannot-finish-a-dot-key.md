@@ -8,6 +8,8 @@ Found in 0.2.0 by a model testing the guides.
 
 **Cause.** A key can be given only as a segment of the path. The script (`docs/http-workers.md:23`) escapes it with jq's `@uri`, which leaves dots alone, and curl then resolves them.
 
+**Fix.** Routes also take the key in the query, and the worker gives it there.
+
 **Control.** A job with the key `...` succeeds.
 
 **Test.** `guides_http_worker_cannot_finish_a_dot_key`.
