@@ -5,7 +5,7 @@ from collections import namedtuple
 from pathlib import Path
 
 Field = namedtuple("Field", "name number type repeated optional")
-ZEROES = {"string": "", "bytes": b"", "bool": False, "uint32": 0, "uint64": 0, "int32": 0}
+ZEROES = {"string": "", "bytes": b"", "bool": False, "uint32": 0, "uint64": 0, "int32": 0, "fixed64": 0}
 STATEMENT = re.compile(r"(message|enum|oneof|service) (\w+) \{|\}|(?:(repeated|optional) )?(?:(\w+) )?(\w+) = (\d+);")
 FIELDS, ENUMS = {}, {}
 
@@ -62,6 +62,9 @@ def encode(message, values):
         for value in given if field.repeated else [given]:
             if field.type in ENUMS:
                 value = next(number for number, word in ENUMS[field.type].items() if word == value)
+            if field.type == "fixed64":
+                out += _varint(field.number << 3 | 1) + value.to_bytes(8, "little")
+                continue
             if isinstance(value, int):
                 out += _varint(field.number << 3) + _varint(int(value))
                 continue
@@ -94,7 +97,10 @@ def decode(message, data):
             out[field.name] = ZEROES[field.type]
     while at < len(data):
         tag, at = _read_varint(data, at)
-        raw, at = _read_varint(data, at)
+        if tag & 7 == 1:
+            raw, at = int.from_bytes(data[at : at + 8], "little"), at + 8
+        else:
+            raw, at = _read_varint(data, at)
         if tag & 7 == 2:
             raw, at = data[at : at + raw], at + raw
         if field := fields.get(tag >> 3):
