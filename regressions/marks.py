@@ -9,6 +9,7 @@ MARKS = ROOT / "regressions/expected-failures"
 KNOWN_ISSUES = ROOT / "docs/known-issues"
 # Pages that state limits, which are not bugs, and keep a marked test for each.
 LIMITS = [ROOT / "docs" / name for name in ("limits.md", "guarantees.md", "keys.md", "security.md", "simulator.md")]
+NO_TEST = "No test shows"
 FULL_SIZE = "full-size/"
 RUST_TEST = re.compile(r"((?:#\[.*\]\s*)*)(?:async )?fn (known_issue_\w+)")
 
@@ -34,8 +35,8 @@ def disagreements():
     bugs = sorted(page for page in KNOWN_ISSUES.glob("*.md") if page.name != "README.md")
     listed = {name: page.relative_to(ROOT) for page in bugs + LIMITS for name in tests_named_in(page)}
     for page in bugs:
-        if not tests_named_in(page):
-            yield f"{page.relative_to(ROOT)} names no test"
+        if not tests_named_in(page) and NO_TEST not in page.read_text():
+            yield f"{page.relative_to(ROOT)} names no test, and does not say {NO_TEST!r}"
     for name, pattern in marks.items():
         if not pattern:
             yield f"the mark of {name} has no pattern"

@@ -25,7 +25,7 @@ class Node:
     def __init__(self, cluster, name, ip):
         self.cluster, self.name, self.ip, self.address = cluster, name, ip, f"{ip}:{API_PORT}"
         self.data, self.witness = cluster.folder / name, cluster.folder / f"{name}.witness"
-        self.arguments, self.options, self.process = [], {}, None
+        self.arguments, self.options, self.process, self.tls_name = [], {}, None, TLS_NAME
 
     def start(self):
         identity = ["--name", self.name, "--cluster", self.cluster.id, "--listen", self.address]
@@ -66,7 +66,7 @@ class Node:
             headers = {}
             if self.cluster.is_secure:
                 plain = socket.create_connection((self.ip, API_PORT), timeout)
-                connection.sock = self.cluster.tls("http/1.1").wrap_socket(plain, server_hostname=TLS_NAME)
+                connection.sock = self.cluster.tls("http/1.1").wrap_socket(plain, server_hostname=self.tls_name)
                 headers["authorization"] = f"Bearer {self.cluster.token('admin').read_text().strip()}"
             connection.request(method, path, None if body is None else json.dumps(body).encode(), headers)
             response = connection.getresponse()

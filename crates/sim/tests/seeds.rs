@@ -176,12 +176,6 @@ fn seeds_that_once_failed() {
 }
 
 #[test]
-#[should_panic(expected = "open transactions must finish within 5 s")]
-fn known_issue_a_bare_majority_is_slow_behind_a_gateway_that_has_just_started() {
-    run_seed(2900001382).and(run_seed(2900002461)).unwrap();
-}
-
-#[test]
 fn a_new_cluster_with_fast_clocks_refuses_no_key_early() {
     run_seed(7900000591).unwrap();
 }

@@ -140,3 +140,19 @@ fn a_damaged_mark_is_refused() {
         assert!(Mark::from_bytes(&bytes[..bit / 8]).is_err());
     }
 }
+
+/// A replica scrubs its timed keys first, so it then never reaches those that are kept for good.
+#[test]
+#[should_panic(expected = "a round of the scrub must end")]
+fn known_issue_the_scrub_never_ends_while_pages_come_faster_than_it_reads() {
+    let ends_a_round = |records_per_step| {
+        let mut replica = Replica::new(&Log::random(&mut Rng::with_seed(0), TINY, 10_100, false), SMALL);
+        replica.apply(100).unwrap();
+        (0..200).any(|_| {
+            replica.apply(records_per_step).unwrap();
+            replica.maintainer.scrub().unwrap()
+        })
+    };
+    assert!(ends_a_round(0), "an idle archive is the control");
+    assert!(ends_a_round(50), "a round of the scrub must end");
+}

@@ -139,3 +139,37 @@ async fn a_stuck_call_does_not_hold_up_others_retries() {
     let answer = brief.await.unwrap();
     assert!(began.elapsed() < Duration::from_secs(5), "{answer:?} after {:?}", began.elapsed());
 }
+
+#[tokio::test]
+#[should_panic(expected = "the SDK must not wait for the program's log")]
+#[expect(clippy::await_holding_lock, reason = "that is the stall")]
+async fn known_issue_the_rust_sdk_waits_whenever_the_programs_log_does() {
+    /// Whoever holds it stalls the log, as a full pipe would.
+    static LOG: std::sync::Mutex<()> = std::sync::Mutex::new(());
+    let mut cluster = Cluster::start("--replicas 1 --shards 0 --workers 0").await;
+    let log_here = || {
+        let writer = || LOG.lock().map(|_| std::io::sink()).unwrap_or_default();
+        let subscriber = tracing_subscriber::fmt().with_env_filter("gavel_sdk=debug").with_writer(writer).finish();
+        std::mem::forget(tracing::subscriber::set_default(subscriber));
+    };
+    let mut program = tokio::runtime::Builder::new_multi_thread();
+    // A runtime cannot be dropped within another.
+    let program =
+        Box::leak(Box::new(program.worker_threads(2).on_thread_start(log_here).enable_all().build().unwrap()));
+    let client = {
+        let _within = program.enter();
+        cluster.client()
+    };
+    client.enqueue(job("first")).await.unwrap();
+
+    for is_stalled in [false, true] {
+        let stall = is_stalled.then(|| LOG.lock());
+        cluster.kill("replica-1").await;
+        cluster.restart("replica-1");
+        cluster.client().enqueue(job("is-back")).await.unwrap();
+        let answer = client.clone().deadline(Duration::from_secs(8)).enqueue(job("later")).await;
+        drop(stall);
+        assert!(is_stalled || answer.is_ok(), "a log that flows is the control");
+        assert!(answer.is_ok(), "the SDK must not wait for the program's log");
+    }
+}

@@ -166,3 +166,16 @@ async fn it_asks_for_a_token_and_for_a_better_one_before_it_changes_anything() {
     page.sees(".item", &["Cancelled"]).await;
     assert_eq!(page.evaluate("localStorage.length + document.cookie.length").await, 0);
 }
+
+#[tokio::test]
+#[should_panic(expected = "it must not blame the replica")]
+async fn known_issue_the_console_blames_a_sound_replica_for_a_dead_gateway() {
+    let cluster = Cluster::start("--replicas 1 --gateways 1 --shards 0 --workers 0").await;
+    let by_name = cluster.http("gateway-1").0.replace("127.0.0.1", "localhost");
+    let mut page = Browser::open(&cluster.site.path("browser"), &by_name).await;
+    page.sees("#banner", &["Taking writes"]).await;
+    cluster.kill("gateway-1").await;
+    page.sees("#banner h1", &["is not answering"]).await;
+    let headline = page.evaluate("document.querySelector('#banner h1').innerText").await;
+    assert_ne!(headline, "replica-1 is not answering", "it must not blame the replica");
+}

@@ -272,6 +272,17 @@ async fn a_process_outside_the_group_ends_with_a_worker_and_a_supervisor_that_ar
     assert!(is_running(bystander));
 }
 
+/// Returns the process that the program started.
+async fn kill_with_its_supervisor(cluster: &Cluster, doomed: &Process) -> i32 {
+    let (escaped, supervisor) = (grandchild(cluster, 1).await, Pid::from_raw(grandchild(cluster, 0).await));
+    kill(supervisor, SIGSTOP).unwrap();
+    doomed.signal(SIGSTOP);
+    cluster.until_status("replica-1", "has given up on the worker", |status| status.workers == 0).await;
+    kill(supervisor, SIGKILL).unwrap();
+    doomed.signal(SIGKILL);
+    escaped
+}
+
 /// Nothing can end every process, so this is the limit that docs/guarantees.md states.
 #[tokio::test]
 async fn a_process_that_outlives_its_attempt_cannot_complete_the_job_or_change_a_shard() {
@@ -283,12 +294,7 @@ async fn a_process_that_outlives_its_attempt_cannot_complete_the_job_or_change_a
     let doomed =
         worker(&cluster, &format!("echo $PPID > grandchild-0; {unmarked} sh -c '{late}' >late.log 2>&1 & wait"));
     cluster.client().enqueue(job("j")).await.unwrap();
-    let (escaped, supervisor) = (grandchild(&cluster, 1).await, Pid::from_raw(grandchild(&cluster, 0).await));
-    kill(supervisor, SIGSTOP).unwrap();
-    doomed.signal(SIGSTOP);
-    cluster.until_status("replica-1", "has given up on the worker", |status| status.workers == 0).await;
-    kill(supervisor, SIGKILL).unwrap();
-    doomed.signal(SIGKILL);
+    let escaped = kill_with_its_supervisor(&cluster, &doomed).await;
 
     let _heir = worker(&cluster, "echo $$ > grandchild-3; until [ -e grandchild-2 ]; do sleep 0.05; done; echo heir");
     grandchild(&cluster, 3).await;
@@ -421,4 +427,18 @@ async fn a_worker_for_which_there_is_no_room_stops_and_says_why() {
     }
     cluster.until_status("replica-1", "has every worker", |status| status.workers == 128).await;
     cluster.cli("worker --echo").await.complains(1, &["131072 queues", "stop some workers"]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "it has outlived its attempt")]
+async fn known_issue_a_process_with_no_group_or_mark_outlives_a_worker_and_a_supervisor() {
+    let cluster = Cluster::start(NO_WORKERS).await;
+    let doomed = worker(&cluster, &ESCAPES.replace("setsid", "env -i prlimit --locks=100 setsid"));
+    cluster.client().enqueue(job("j")).await.unwrap();
+    let escaped = kill_with_its_supervisor(&cluster, &doomed).await;
+
+    let _heir = worker(&cluster, "sleep 1");
+    cluster.cli("job get j --wait finished").await.exits(0);
+    let has_outlived = is_running(escaped) && kill(Pid::from_raw(escaped), SIGKILL).is_ok();
+    assert!(!has_outlived, "it has outlived its attempt");
 }

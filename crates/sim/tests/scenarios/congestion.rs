@@ -499,3 +499,35 @@ fn a_backlog_is_gone_in_time_from_a_cluster_that_has_little_room() {
     world.finish();
     assert!(taken_at < ms(60_000), "the backlog must be gone in the time that a seed allows");
 }
+
+/// Whether an open transaction finishes within 5 s. Its shards share their only gateway, which is short of packets,
+/// with an idle crowd.
+fn finishes_behind_a_crowd(restarts: bool, seed: u64) -> bool {
+    let mut world = World::calm_with_gateways(3, 1, HomePolicy::Leader, seed);
+    let (leader, gateway) = (world.leader().expect("the world is calm"), 3);
+    [SHARD, SHARD + 1].into_iter().for_each(|shard| world.attach(shard, gateway));
+    (0..2000).for_each(|_| _ = world.add_client(gateway));
+    world.run(ms(1000));
+    world.all([SHARD, SHARD + 1].map(|shard| PauseParty(shard, ms(600))));
+    world.send(gateway, Order::transaction("x"));
+    world.run(ms(500));
+    let is_finished = |world: &World| world.replica(leader).expect("it runs").state().open_transactions() == 0;
+    assert!(!is_finished(&world), "the transaction must still be open");
+
+    world.inject(Crash((leader + 1) % 3, Loss::Nothing));
+    if restarts {
+        world.inject(Crash(gateway, Loss::Nothing));
+        world.run(ms(1000));
+        world.inject(Start(gateway));
+    }
+    world.inject(SlowDown(gateway, Slowness::Packets(2000)));
+    world.run_until(ms(5000), is_finished)
+}
+
+/// Shards wait their turn with the crowd, and are unlucky in about one seed of four.
+#[test]
+#[should_panic(expected = "open transactions must finish within 5 s")]
+fn known_issue_a_bare_majority_is_slow_behind_a_gateway_that_has_just_started() {
+    assert!(finishes_behind_a_crowd(false, 0), "a gateway that keeps running is the control");
+    assert!((0..100).all(|seed| finishes_behind_a_crowd(true, seed)), "open transactions must finish within 5 s");
+}

@@ -339,3 +339,19 @@ fn a_report_of_the_lost_clusters_deliveries_shows_no_new_fence() {
     assert_eq!(review.fence, Epoch(0));
     assert_eq!(review.reported, Some(log.wall));
 }
+
+#[test]
+#[should_panic(expected = "a decision must never change")]
+fn known_issue_a_commit_from_after_the_backup_can_be_settled_as_aborted() {
+    let mut log = Log::new();
+    let shard = log.shard("a");
+    log.begin("t", across(&["a"]));
+    let backup = log.backup();
+    log.vote(shard, 1, true);
+    assert_eq!(log.transaction("t").decision, Some(Decision::Commit));
+
+    log.restore_from(backup, plan(&log));
+    report(&mut log, "a", 1, &[(1, "t", true)]);
+    assert_eq!(settle(&mut log, "t", false), Verdict::Done);
+    assert_eq!(log.transaction("t").decision, Some(Decision::Commit), "a decision must never change");
+}

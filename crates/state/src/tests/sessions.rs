@@ -175,3 +175,14 @@ fn a_goodbye_ends_the_session_and_frees_its_name() {
     assert_eq!(log.effects, [Effect::Dismiss(worker, Dismissal::Expired(worker))]);
     assert_eq!(log.state.worker_count(), 0);
 }
+
+/// A token is checked only against the queues that the claim lists.
+#[test]
+#[should_panic(expected = "it must get no job from a queue that it did not list")]
+fn known_issue_a_worker_that_resumes_with_fewer_queues_keeps_the_old_ones() {
+    let mut log = Log::new();
+    let session = log.worker("w", &["invoices", "payroll"], 1);
+    log.run(open_worker(claim("w", 1, 2, Intent::Resume(session)), &["invoices"], 1));
+    log.enqueue("salary", job_in("payroll"));
+    assert_eq!(log.job("salary"), Some(JobState::Waiting), "it must get no job from a queue that it did not list");
+}

@@ -6,6 +6,17 @@ use gavel_trust::{Authority, REPLICA_FILE};
 
 use super::*;
 
+async fn install_certificate(bank: &Bank, authority: &mut Authority, host: &str) {
+    authority.issue_certificate("bank", &[host.into()], Duration::from_secs(86_400)).unwrap();
+    let pem = std::fs::read_to_string(authority.folder_of("bank").join(REPLICA_FILE)).unwrap();
+    bank.execute(&format!(
+        "COPY (SELECT string_to_table('{pem}', E'\\n')) TO PROGRAM 'umask 077; tee server.key >server.crt'"
+    ))
+    .await;
+    bank.execute("ALTER SYSTEM SET ssl = on").await;
+    bank.execute("SELECT pg_reload_conf()").await;
+}
+
 #[tokio::test]
 async fn sslmode_says_how_far_the_server_is_checked() {
     let cluster = Cluster::start(&format!("--secure {SMALL_CLUSTER}")).await;
@@ -27,16 +38,7 @@ async fn sslmode_says_how_far_the_server_is_checked() {
     // A certificate for some other host than the one in the URL, and then for that.
     let mut authority = Authority::create(&cluster.site.path("database"), "database").unwrap();
     let (right_ca, wrong_ca) = (authority.ca_file(), cluster.site.path("dev/authority/ca.pem"));
-    let mut install = async |host: &str| {
-        authority.issue_certificate("bank", &[host.into()], Duration::from_secs(86_400)).unwrap();
-        let pem = std::fs::read_to_string(authority.folder_of("bank").join(REPLICA_FILE)).unwrap();
-        bank.execute(&format!(
-            "COPY (SELECT string_to_table('{pem}', E'\\n')) TO PROGRAM 'umask 077; tee server.key >server.crt'"
-        ))
-        .await;
-        bank.execute("ALTER SYSTEM SET ssl = on").await;
-        bank.execute("SELECT pg_reload_conf()").await;
-    };
+    let mut install = async |host: &str| install_certificate(&bank, &mut authority, host).await;
     let verifying = |mode: &str, ca: &std::path::Path| start(&format!("sslmode={mode}&sslrootcert={}", ca.display()));
     install("db.example").await;
     until_said(&verifying("verify-ca", &wrong_ca), "UnknownIssuer").await;
@@ -90,4 +92,18 @@ async fn certificates_that_psql_takes_are_taken_and_still_checked() {
         let adapter = Process::start(bank.command_at(&cluster, &url, ""), cluster.site.path(&gavel_sdk::new_key()));
         until(&format!("{certificate}: {expected}"), async || adapter.output().contains(expected)).await;
     }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the server's certificate must be checked")]
+async fn known_issue_by_default_a_certificate_that_nobody_vouches_for_is_taken() {
+    let cluster = Cluster::start(SMALL_CLUSTER).await;
+    let bank = Bank::create(&cluster, "bank", 0, SETTINGS).await;
+    let mut stranger = Authority::create(&cluster.site.path("stranger"), "stranger").unwrap();
+    install_certificate(&bank, &mut stranger, "db.example").await;
+    let line = format!("shard postgres --name bank --schema api --url {}", bank.server.url("postgres"));
+    let adapter = Process::start(cluster.command(line.split(' ')), cluster.site.path("adapter.log"));
+    let has_said = |words: &str| adapter.output().contains(words);
+    until("it serves or objects", async || ["serving from", "certificate", "sslmode"].into_iter().any(has_said)).await;
+    assert!(!has_said("serving from"), "the server's certificate must be checked");
 }
