@@ -142,7 +142,6 @@ async fn a_stuck_call_does_not_hold_up_others_retries() {
 
 #[tokio::test]
 #[should_panic(expected = "the SDK must not wait for the program's log")]
-#[expect(clippy::await_holding_lock, reason = "that is the stall")]
 async fn known_issue_the_rust_sdk_waits_whenever_the_programs_log_does() {
     /// Whoever holds it stalls the log, as a full pipe would.
     static LOG: std::sync::Mutex<()> = std::sync::Mutex::new(());
