@@ -3,7 +3,7 @@
 //! It is their median, as in fault-tolerant clock synchronisation (Lamport and Melliar-Smith, 1985). Leaders stamp it
 //! on entries. It decides which keys expire, and when, and no timeout or lease depends on it.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{cell::Cell, collections::BTreeMap, time::Duration};
 
 use crate::{Now, ReplicaId, UnixMillis};
 
@@ -11,13 +11,15 @@ use crate::{Now, ReplicaId, UnixMillis};
 /// periods is believed. They pass only while this process runs: after a pause, every heartbeat that waits is late.
 const PERIOD: Duration = Duration::from_millis(250);
 
-/// Readings are no finer than this, so this machine's clock, which is steadier, stands in for a median that is so close.
+/// Readings are no finer than this. So that the time does not flutter, it follows the median only once it is so far off.
 const RESOLUTION_MS: u64 = 5;
 /// A right clock is never further behind a time that the log has carried.
 const BEHIND_LOG_MS: u64 = 100;
 
 #[derive(Default)]
 pub(crate) struct Clocks {
+    /// How many milliseconds are added to this machine's clock.
+    correction: Cell<i64>,
     /// A silent peer's last reading still counts, since a clock that was right stays about right.
     peers: BTreeMap<ReplicaId, Reading>,
 }
@@ -74,7 +76,13 @@ impl Clocks {
             TieBreak::NotBefore(past) if past.0.saturating_sub(earlier.0) <= BEHIND_LOG_MS => earlier,
             TieBreak::NearerTo(_) | TieBreak::NotBefore(_) | TieBreak::Later => later,
         };
-        if median.0.abs_diff(now.wall.0) <= RESOLUTION_MS { now.wall } else { median }
+        let corrected = now.wall.0.wrapping_add_signed(self.correction.get());
+        if median.0.abs_diff(corrected) <= RESOLUTION_MS {
+            return UnixMillis(corrected);
+        }
+        let time = if median.0.abs_diff(now.wall.0) <= RESOLUTION_MS / 2 { now.wall } else { median };
+        self.correction.set(time.0.wrapping_sub(now.wall.0).cast_signed());
+        time
     }
 }
 
@@ -112,6 +120,19 @@ mod tests {
         for wrong in [NOON - 900, NOON - 10, NOON + 10, NOON + 900] {
             assert_eq!(cluster_time(wrong, &[NOON, NOON], wrong), NOON);
         }
+    }
+
+    #[test]
+    fn readings_that_waver_at_the_resolution_do_not_put_the_time_back() {
+        let mut clocks = Clocks::default();
+        let leads = Vec::from_iter((0..20).map(|period| {
+            for peer in [1, 2].map(ReplicaId) {
+                let wall = UnixMillis(NOON + RESOLUTION_MS + u64::from(period % 4 == 1));
+                clocks.hear(peer, wall, at(0, NOON), PERIOD * period);
+            }
+            clocks.cluster_time(at(0, NOON), TieBreak::Later).0 - NOON
+        }));
+        assert!(leads.is_sorted(), "{leads:?}");
     }
 
     /// The time by two clocks, after an outage that began at noon.

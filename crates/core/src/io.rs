@@ -41,6 +41,8 @@ pub enum Input {
     /// The disk no longer holds the entries up to this one.
     Trimmed(Index),
     SnapshotSaved(Index),
+    /// The disk had no room for it.
+    SnapshotSkipped,
     /// The data directory's version mark: as it was found at the start, and then in answer to [`Output::MarkVersion`].
     VersionMarked(ClusterVersion),
     /// Answers [`Output::FetchSnapshot`]. The snapshot, and the keys that it leaves out, are on this replica's disk.

@@ -195,6 +195,8 @@ pub enum ReplicaToApplier {
     Install(Box<Image>),
     /// With the replica's term.
     TakeSnapshot(Epoch),
+    /// Schedules' ticks are new work, and wait meanwhile.
+    DisksFull(bool),
     Serve(Service),
     /// Only the parcels below this number may still be applied.
     Close(Closing, u64),

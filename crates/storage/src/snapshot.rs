@@ -4,9 +4,11 @@ use std::{fs::File, io::Read};
 
 use gavel_core::Snapshot;
 
-use crate::{Disk, FORMAT, Folder, Marks, Result, damaged, disk, frame, undecodable};
+use crate::{Disk, Error, FORMAT, Folder, Marks, Result, damaged, disk, frame, undecodable};
 
 pub(crate) const NAME: &str = "snapshot";
+/// Left for the log, which goes on while a large snapshot is written.
+const LOG_ROOM_BYTES: usize = 8 << 20;
 const BAD_CHECKSUM: &str = "the snapshot fails its checksum, or is another directory's";
 
 /// For another replica, or a backup.
@@ -31,7 +33,17 @@ pub fn decode_marks(bytes: &[u8]) -> Result<Marks> {
 
 /// Replaces the snapshot. The pages that the marks cover must be durable first.
 pub(crate) fn save(disk: &impl Disk, snapshot: &Snapshot, marks: &Marks) -> Result<()> {
-    Ok(disk::replace(disk, NAME, &encode_with(disk.seal().seed, snapshot, marks))?)
+    let bytes = encode_with(disk.seal().seed, snapshot, marks);
+    let needed = bytes.len() + bytes.len().min(LOG_ROOM_BYTES);
+    if disk.free_bytes().is_some_and(|free| free < needed as u64) {
+        return Err(Error::NoRoom);
+    }
+    Ok(disk::replace(disk, NAME, &bytes)?)
+}
+
+/// The room that a data directory's snapshot takes.
+pub fn bytes_in(data: &std::path::Path) -> u64 {
+    crate::bytes_under(&data.join(NAME))
 }
 
 /// A snapshot of format 4 has no marks.

@@ -93,6 +93,7 @@ pub struct Applier {
     /// The last entry during which any job may have been on the shelf.
     shelf_used_at: Index,
     ticker: Option<ticker::Ticker>,
+    are_disks_full: bool,
     to_replica: Mail<ApplierToReplica>,
 
     pub(crate) unstored_keys: usize,
@@ -123,6 +124,7 @@ impl Applier {
             read_ahead: None,
             shelf_used_at: state.applied(),
             ticker: None,
+            are_disks_full: false,
             to_replica: Mail::default(),
             unstored_keys: 0,
             unstored_bytes: 0,
@@ -184,6 +186,7 @@ impl Applier {
                 self.state = State::restore(*image);
                 self.shelf_used_at = self.state.applied();
             }
+            ReplicaToApplier::DisksFull(are_full) => self.are_disks_full = are_full,
             ReplicaToApplier::TakeSnapshot(term) => {
                 self.snapshot = Some(Box::new(Snapshot { term, image: self.state.image() }))
             }

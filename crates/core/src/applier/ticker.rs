@@ -42,6 +42,10 @@ pub(crate) struct Ticker {
 impl Applier {
     pub(super) fn propose_ticks(&mut self, now: Duration) {
         let Some(ticker) = &mut self.ticker else { return };
+        if self.are_disks_full {
+            ticker.due_at = None;
+            return;
+        }
         let ticks = ticker.take_due(&self.state, now);
         if !ticks.is_empty() {
             self.to_replica.push(ApplierToReplica::Directives(ticker.epoch, ticks));

@@ -6,7 +6,7 @@ use super::{Replica, reports::in_touch, throttle::Throttle};
 use crate::{
     Index,
     mail::{ApplierToReplica, Progress, ReplicaToApplier},
-    state::{Directive, Image},
+    state::Image,
 };
 
 /// The applier is given this much at a time. The rest waits in consensus, which takes no more of the log beyond a limit.
@@ -80,11 +80,7 @@ impl Replica {
             ApplierToReplica::Detach(grant) => self.intake.outbox.detach(grant),
             ApplierToReplica::Directives(epoch, directives) => {
                 if let Some(sequencer) = self.sequencer.as_mut().filter(|it| it.epoch() == epoch) {
-                    for directive in directives {
-                        let is_tick = matches!(directive, Directive::Tick(_));
-                        if is_tick { &mut sequencer.ticks } else { &mut sequencer.lease_directives }
-                            .push_back(directive);
-                    }
+                    sequencer.lease_directives.extend(directives);
                 }
             }
             ApplierToReplica::Unshelve(epoch, page) => {

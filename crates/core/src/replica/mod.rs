@@ -199,10 +199,15 @@ impl Replica {
             Input::LogRead(entries) => self.consensus.log_read(entries),
             Input::Trimmed(base) => self.consensus.trimmed(base),
             Input::SnapshotSaved(index) => self.snapshot_saved(index),
+            Input::SnapshotSkipped => self.snapshots.saving = None,
             Input::SnapshotFetched(from, snapshot) => self.snapshot_fetched(from, snapshot),
             Input::VersionMarked(version) => self.versions.note_mark(version),
             Input::Announce(contents) => self.announce(&contents),
-            Input::Room(room) => self.snapshots.room = room,
+            Input::Room(room) => {
+                if std::mem::replace(&mut self.snapshots.room, room).are_disks_full != room.are_disks_full {
+                    self.intake.to_applier.push(ReplicaToApplier::DisksFull(room.are_disks_full));
+                }
+            }
             Input::TrustDisk(assurance) => {
                 if !self.awaits_second_clock() && self.consensus.trust(assurance) {
                     tracing::warn!(?assurance, "an operator has vouched for this replica's disk");
@@ -329,9 +334,6 @@ impl Replica {
         if let Some(mut sequencer) = self.sequencer.take() {
             let now = Now { wall: self.cluster_time(), ..self.now };
             let is_majority_serving = self.is_majority_serving();
-            if !self.snapshots.room.are_disks_full {
-                sequencer.lease_directives.append(&mut sequencer.ticks);
-            }
             while sequencer.propose(&mut self.consensus, &self.view, now, is_majority_serving) {}
             for news in sequencer.lease_news.drain(..) {
                 // A heartbeat may call for an entry, which clears its worker's mark. The rest can wait for one.

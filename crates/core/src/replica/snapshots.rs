@@ -39,7 +39,7 @@ pub(super) struct Snapshots {
     taken_at: Duration,
     skipped_turns: usize,
     /// While a snapshot is being saved, what they will be told of that.
-    saving: Option<u64>,
+    pub(super) saving: Option<u64>,
     trim_due: bool,
     /// The peers that a snapshot is being fetched from.
     sources: Vec<ReplicaId>,

@@ -186,7 +186,14 @@ impl KeyKeeper {
             let index = snapshot.image.position().index;
             if let Some(keys) = keys.filter(|_| index > saved) {
                 mark.keep_at_least(snapshot.image.version())?;
-                METERS.snapshot_saves.time(|| self.store.save(&self.folder, &snapshot, keys))?;
+                match METERS.snapshot_saves.time(|| self.store.save(&self.folder, &snapshot, keys)) {
+                    Err(error @ gavel_storage::Error::NoRoom) if fetched_from.is_none() => {
+                        tracing::error!("{error}, so nothing can be deleted; make room");
+                        core.send(Input::SnapshotSkipped);
+                        continue;
+                    }
+                    outcome => outcome?,
+                }
                 saved = index;
             }
             let Some(from) = fetched_from else {

@@ -27,9 +27,10 @@ pub(super) struct Accounts {
     were_full: bool,
 }
 
-/// The room beyond the reserve.
+/// How much must be written before less than the reserve is free.
 fn spare_bytes(Space { free_bytes, size_bytes }: Space, snapshot_bytes: u64) -> u64 {
-    free_bytes.saturating_sub((size_bytes / RESERVE_DIVISOR).min(LARGEST_PART).max(LOG_RESERVE + 2 * snapshot_bytes))
+    (free_bytes + 1)
+        .saturating_sub((size_bytes / RESERVE_DIVISOR).min(LARGEST_PART).max(LOG_RESERVE + 2 * snapshot_bytes))
 }
 
 /// What the best majority has to spare. A minority may fill up and stop, as any may fail.
@@ -57,7 +58,7 @@ impl Accounts {
             self.logged.pop_front();
         }
         self.logged.push_back(allowance.logged_bytes());
-        allowance.grant_until(self.logged[0] + spare_in_majority(replicas, snapshot_bytes) / COPIES);
+        allowance.grant_until(self.logged[0] + spare_in_majority(replicas, snapshot_bytes).div_ceil(COPIES));
         let are_disks_full = allowance.is_spent();
         if std::mem::replace(&mut self.were_full, are_disks_full) != are_disks_full {
             tracing::warn!(are_disks_full, "the room on the replicas' disks has changed whether new work is taken");
@@ -79,7 +80,7 @@ mod tests {
         ReplicaView {
             votes: true,
             condition: if free == 0 { Condition::Silent.into() } else { 0 },
-            disk_free_bytes: Some((free << 30) + (1 << 20)),
+            disk_free_bytes: Some(free << 30),
             disk_size_bytes: Some(1000 << 30),
             ..ReplicaView::default()
         }

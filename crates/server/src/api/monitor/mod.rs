@@ -64,6 +64,7 @@ struct Memory {
     shards: Arc<listings::Shards>,
     shard_warnings: words::ShardWarnings,
     space: Option<Space>,
+    snapshot_bytes: u64,
     disks: disks::Accounts,
     /// Failed ones and lost ones.
     listed_jobs: [usize; 2],
@@ -169,8 +170,10 @@ impl Monitor {
         let watch_disk = async {
             loop {
                 let data = self.data.clone();
-                let space = tokio::task::spawn_blocking(move || system::space(&data)).await;
-                self.memory().space = space.ok().flatten();
+                let look = move || (system::space(&data), gavel_storage::snapshot::bytes_in(&data));
+                let (space, snapshot_bytes) = tokio::task::spawn_blocking(look).await.unwrap_or_default();
+                self.memory().space = space;
+                self.memory().snapshot_bytes = snapshot_bytes;
                 sleep(GLANCE_EVERY).await;
             }
         };
@@ -190,7 +193,8 @@ impl Monitor {
         let heard = self.bulletins(&glance);
         self.service.core.send(Input::Announce(heard[0].bulletin.encode_to_vec().into()));
         let replicas = self.memory().roster.update(&glance, &heard);
-        let (space, snapshot_bytes) = (self.memory().space, glance.backlog_bytes.iter().sum::<usize>() as u64);
+        let space = self.memory().space;
+        let snapshot_bytes = self.memory().snapshot_bytes.max(glance.backlog_bytes.iter().sum::<usize>() as u64);
         let room = self.memory().disks.review(self.service.keys.allowance(), space, &replicas, snapshot_bytes);
         self.service.core.send(Input::Room(room));
         let peers = heard[1..].iter().filter(|peer| peer.is_in_touch);

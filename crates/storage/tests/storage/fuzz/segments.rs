@@ -115,6 +115,9 @@ proptest! {
             mutate(place.get_mut(&mut bodies), &mutations);
             *bytes = first_segment(&bodies);
         });
-        prop_assert!(matches!(history.recover(snapshot), Ok(_) | Err(Error::Damaged(_) | Error::Unusable(_))));
+        match history.recover(snapshot) {
+            Err(Error::Unusable(why)) => prop_assert!(why.contains("cannot decode"), "{why}"),
+            outcome => prop_assert!(matches!(outcome, Ok(_) | Err(Error::Damaged(_)))),
+        }
     }
 }
