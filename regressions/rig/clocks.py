@@ -5,7 +5,7 @@ from pathlib import Path
 from .checks import need
 
 
-def wrong_clock(ahead_s):
+def wrong_clock(ahead_s: float) -> dict[str, str]:
     """The environment of a process whose wall clock is wrong by so much. Its monotonic clock stays right."""
     library = need(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None), "libfaketime is not installed")
     return {
