@@ -30,10 +30,20 @@ def tests_named_in(page):
     return {name for line in lines for name in re.findall(r"`([^`]+)`", line)}
 
 
+def faults_of_the_readme(bugs):
+    section = (ROOT / "README.md").read_text().partition("\n## Known issues\n")[2]
+    linked, pages = set(re.findall(r"\]\(docs/known-issues/([^)#]+)", section)), {page.name for page in bugs}
+    for name in sorted(pages - linked):
+        yield f"README.md's known issues do not link to docs/known-issues/{name}"
+    for name in sorted(linked - pages):
+        yield f"README.md links to docs/known-issues/{name}, which is no known issue"
+
+
 def disagreements():
     marks, rust = read(), rust_tests()
     bugs = sorted(page for page in KNOWN_ISSUES.glob("*.md") if page.name != "README.md")
     listed = {name: page.relative_to(ROOT) for page in bugs + LIMITS for name in tests_named_in(page)}
+    yield from faults_of_the_readme(bugs)
     for page in bugs:
         if not tests_named_in(page) and NO_TEST not in page.read_text():
             yield f"{page.relative_to(ROOT)} names no test, and does not say {NO_TEST!r}"
