@@ -18,3 +18,10 @@ Every submission gets "the cluster has been restored, and waits for its other re
 ## Control
 
 Once the third replica has been started, a job is saved, and the status is true.
+
+## Fix
+
+A replica's status has `refuses_new_work`, and its bulletin carries that to the others. The cluster takes writes if some replica serves and has no such refusal. Otherwise the summary quotes it, on the command line and in the console.
+Full disks had the same mistake, which a model testing as a user found, and have the same fix: `status_says_taking_writes_with_full_disks`.
+
+`unavailable` and `/readyz` were left alone. Balancers, gateways and commands go by them, and such a replica must still get reads, workers' results, and the removal that ends the wait.

@@ -11,7 +11,7 @@ CORES, SECONDS = 1, 20
 REFUSED = 2
 
 
-def refusals(at_once):
+def refusals(at_once, through_leader=True):
     with Cluster(5, slow_disks=True) as cluster:
         leader = cluster.leader()
         dead, *leavers = cluster.without(leader)
@@ -21,7 +21,8 @@ def refusals(at_once):
         time.sleep(2)
 
         def remove(node):
-            return gavel("cluster", "remove", node.name, "--timeout", "5s", *cluster.reach([leader]), check=False)
+            reach = cluster.reach([leader if through_leader else node])
+            return gavel("cluster", "remove", node.name, "--timeout", "5s", *reach, check=False)
 
         answers = in_parallel(remove, leavers, threads=at_once)
         for done in answers:

@@ -19,6 +19,10 @@ use super::{
 };
 
 impl State {
+    /// Why all new work is refused while [`Self::is_regrowing`].
+    pub const REGROWING: &str =
+        "the cluster has been restored, and waits for its other replicas; start them on empty directories";
+
     pub fn admit_job(&self, job: &JobSpec) -> Result<(), Refusal> {
         self.admit_to_queue(job.queue.as_str().into())
     }
@@ -49,8 +53,7 @@ impl State {
     }
 
     pub(super) fn check_restored(&self) -> Result<(), Refusal> {
-        let detail = "the cluster has been restored, and waits for its other replicas; start them on empty directories";
-        if self.is_regrowing() { Err(Refusal::new(Code::Recovering, detail)) } else { Ok(()) }
+        if self.is_regrowing() { Err(Refusal::new(Code::Recovering, Self::REGROWING)) } else { Ok(()) }
     }
 
     /// The last quarter is guaranteed.

@@ -190,6 +190,11 @@ pub enum Order {
     WithToken(Name, Box<Order>),
     /// A bulk change has been through all its jobs, so a slower copy of it is to change no more.
     EndBulk(BulkId),
+    /// A `Remove` that counts only if, after every removal before it, it leaves a majority without the `absent`.
+    RemoveIfSpare {
+        id: ReplicaId,
+        absent: Vec<ReplicaId>,
+    },
 }
 
 /// A handler's word on what its disk held, which spares every replica from reading its own while it applies.

@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use gavel_types::{Code, Entry, Index, LogTime, MOST_MEMBERS, Member, Name, Refusal, ReplicaId, Roster};
+use gavel_types::{
+    ClusterVersion, Code, Entry, Index, LogTime, MOST_MEMBERS, Member, Name, Refusal, ReplicaId, Roster,
+};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -115,7 +117,10 @@ impl State {
             Order::Reopen(operators_time) => return self.reopen(operators_time),
             Order::Add { newcomer, replaces } => self.wish_to_add(newcomer, replaces),
             Order::Remove(id) => self.wish_to_remove(id),
-            Order::Schedule(change) => return self.change_schedule(*change).into(),
+            Order::RemoveIfSpare { id, absent } => {
+                self.check_removal(id, &absent).and_then(|()| self.wish_to_remove(id))
+            }
+            Order::Schedule(change) => return self.change_schedule(*change, None).into(),
             Order::Abort(transaction, by) => self.abort_for_operator(transaction, by),
             Order::RemoveShard(name, mark, by) => return self.remove_shard(name, mark, by).into(),
             Order::NoteTrouble(shard, trouble) => return self.note_trouble(&shard, *trouble).into(),
@@ -127,6 +132,12 @@ impl State {
     }
 
     fn take_order_once(&mut self, digest: u64, order: Order) -> Verdict {
+        // Schedules keep their own record, which has the deletions that found nothing too.
+        if self.versions().current >= ClusterVersion::SIXTH
+            && let Order::Schedule(change) = order
+        {
+            return self.change_schedule(*change, Some(digest)).into();
+        }
         if self.head.orders.obeyed.contains(&digest) {
             return Verdict::Done;
         }
@@ -175,8 +186,38 @@ impl State {
         self.check_growth(*id, replaces)
     }
 
+    /// Refuses to replace one voter with another, which would only shrink the group. A repeated order passes, since
+    /// the old replica is leaving from the moment that its replacement votes.
+    pub fn check_replacement(&self, newcomer: &Member, replaces: Option<ReplicaId>) -> Result<(), String> {
+        if self.group().will_stay(newcomer.id) && replaces.is_some_and(|old| self.group().will_stay(old)) {
+            return Err(format!(
+                "{} votes already, so it can take no other's place; name a new replica, or shrink the group with \
+                 `gavel cluster remove`",
+                newcomer.name
+            ));
+        }
+        Ok(())
+    }
+
+    /// Refuses a removal that would have to wait for `absent` replicas to come back.
+    pub fn check_removal(&self, id: ReplicaId, absent: &[ReplicaId]) -> Result<(), String> {
+        let group = self.group();
+        let left = Vec::from_iter(group.members().filter(|member| member.id != id && group.will_stay(member.id)));
+        let down = Vec::from_iter(left.iter().filter(|it| absent.contains(&it.id)).map(|it| it.name.as_str()));
+        if down.is_empty() || 2 * down.len() < left.len() || !group.will_stay(id) {
+            return Ok(());
+        }
+        let (left, down) = (left.len(), down.join(" and "));
+        Err(format!(
+            "without {down}, the {left} replicas that would be left have no majority; bring back or remove those first"
+        ))
+    }
+
     fn wish_to_add(&mut self, newcomer: Member, replaces: Option<ReplicaId>) -> Result<(), String> {
         self.check_addition(&newcomer, replaces)?;
+        if self.versions().current >= ClusterVersion::SIXTH {
+            self.check_replacement(&newcomer, replaces)?;
+        }
         if self.settled_roster().has_voter(newcomer.id) {
             return replaces.map_or(Ok(()), |old| self.wish_to_remove(old));
         }

@@ -78,7 +78,7 @@ pub struct ScheduleChange {
     pub name: Name,
     pub spec: Option<ScheduleSpec>,
     pub by: Option<Actor>,
-    /// The same in all copies of one request.
+    /// The same in all copies of one request that come with one token.
     pub request_id: Option<u64>,
 }
 
@@ -152,9 +152,11 @@ impl Schedule {
 }
 
 impl State {
-    pub(super) fn change_schedule(&mut self, change: ScheduleChange) -> Result<(), Refusal> {
+    /// `digest` is a second id, which all copies share from cluster version 6 on. Earlier ones have only the first.
+    pub(super) fn change_schedule(&mut self, change: ScheduleChange, digest: Option<u64>) -> Result<(), Refusal> {
         let ScheduleChange { name, spec, by, request_id } = change;
-        if let Some(&(_, took_effect)) = self.head.schedules.request_ids.iter().find(|(id, _)| Some(*id) == request_id)
+        let ids = [request_id, digest];
+        if let Some(&(_, took_effect)) = self.head.schedules.request_ids.iter().find(|(id, _)| ids.contains(&Some(*id)))
         {
             return if took_effect { Ok(()) } else { Err(no_such_schedule(&name)) };
         }
@@ -166,8 +168,15 @@ impl State {
             None => self.delete_schedule(&name, act),
         };
         // A deletion that finds nothing is over too, and its caller may go on to put the schedule.
-        if let Some(id) = request_id.filter(|_| outcome.is_ok() || is_deletion) {
-            remember(&mut self.head.schedules.request_ids, (id, outcome.is_ok()));
+        if outcome.is_ok() || is_deletion {
+            let ids_each = if self.head.versions.current >= ClusterVersion::SIXTH { ids.len() } else { 1 };
+            for id in ids.into_iter().flatten() {
+                remember(
+                    &mut self.head.schedules.request_ids,
+                    (id, outcome.is_ok()),
+                    ids_each * limits::SCHEDULE_CHANGES,
+                );
+            }
         }
         outcome.map(|()| self.out.effects.push(Effect::ScheduleChanged(Box::new(name))))
     }
@@ -213,7 +222,8 @@ impl State {
     fn delete_schedule(&mut self, name: &Name, act: Act) -> Result<(), Refusal> {
         let done = self.schedule(name)?.done.clone();
         self.head.schedules.by_name.remove_mut(name);
-        remember(&mut self.head.schedules.deleted, Deleted { name: name.clone(), act, done });
+        let deleted = Deleted { name: name.clone(), act, done };
+        remember(&mut self.head.schedules.deleted, deleted, limits::SCHEDULE_CHANGES);
         Ok(())
     }
 
@@ -296,8 +306,8 @@ fn no_such_schedule(name: &str) -> Refusal {
     Refusal::new(Code::NotFound, format!("there is no schedule {name:?}; see `gavel schedule list`"))
 }
 
-fn remember<T>(latest: &mut VecDeque<T>, item: T) {
-    if latest.len() == limits::SCHEDULE_CHANGES {
+fn remember<T>(latest: &mut VecDeque<T>, item: T, most: usize) {
+    if latest.len() >= most {
         latest.pop_front();
     }
     latest.push_back(item);

@@ -64,10 +64,11 @@ pub async fn run(common: &Common) -> anyhow::Result<Exit> {
 /// For a token that may read each replica's own status, and no more.
 fn bare_view(status: &Status) -> ClusterView {
     let &Status { open_transactions, open_jobs, shards, workers, .. } = status;
+    let refusal = status.refuses_new_work.as_ref().map(|why| format!("No new work is taken: {}. ", why.detail));
     ClusterView {
         cluster: status.cluster.clone(),
         cluster_version: status.cluster_version,
-        summary: "A viewer's token would show more.".into(),
+        summary: refusal.unwrap_or_default() + "A viewer's token would show more.",
         replicas: status.replicas.iter().map(|name| ReplicaView { name: name.clone(), ..Default::default() }).collect(),
         gateways: status.gateways.clone(),
         open_transactions,

@@ -27,6 +27,10 @@ pub struct Sighting {
 
 impl Sighting {
     pub fn takes_writes(&self) -> bool {
+        self.serves() && self.status.as_ref().is_some_and(|status| status.refuses_new_work.is_none())
+    }
+
+    fn serves(&self) -> bool {
         self.status.as_ref().is_some_and(|status| status.unavailable.is_none())
     }
 
@@ -44,7 +48,7 @@ impl Sighting {
     }
 
     fn leads(&self) -> bool {
-        self.takes_writes() && self.of_replica().is_some_and(|status| status.role() == Role::Leader)
+        self.serves() && self.of_replica().is_some_and(|status| status.role() == Role::Leader)
     }
 }
 
@@ -109,10 +113,8 @@ pub async fn best_replica(endpoints: &Endpoints, retry_for: Duration) -> Result<
     loop {
         let asked = Instant::now();
         let sightings = survey_within(ANSWER_WITHIN.max(retry_for / 2), endpoints, Sighting::leads).await?;
-        if let Some(best) = sightings
-            .iter()
-            .filter(|seen| seen.takes_writes())
-            .max_by_key(|seen| (seen.leads(), seen.of_replica().is_some()))
+        if let Some(best) =
+            sightings.iter().filter(|seen| seen.serves()).max_by_key(|seen| (seen.leads(), seen.of_replica().is_some()))
         {
             return Ok(best.clone());
         }
@@ -124,7 +126,7 @@ pub async fn best_replica(endpoints: &Endpoints, retry_for: Duration) -> Result<
     }
 }
 
-/// Why none of these takes writes.
+/// Why none of these serves.
 pub fn trouble(sightings: &[Sighting]) -> Problem {
     let unavailable = sightings.iter().find_map(|seen| seen.status.as_ref()?.unavailable.clone());
     unavailable.or_else(|| sightings.iter().find_map(|seen| seen.denial.clone())).unwrap_or_else(|| {

@@ -108,7 +108,7 @@ async fn a_change_that_would_lose_the_majority_is_refused_and_a_stuck_one_can_be
     tokio::time::sleep(Duration::from_millis(1500)).await;
     cluster.cli("cluster remove replica-2").await.complains(2, &["replica-3", "no majority"]);
     let disguised = format!("cluster replace replica-2 replica-1={} --timeout 5s", cluster.site.address(5));
-    cluster.cli(&disguised).await.complains(2, &["replica-3", "no majority"]);
+    cluster.cli(&disguised).await.complains(2, &["replica-1 votes already"]);
     cluster.cli("cluster remove replica-3").await.exits(0);
     cluster.cli("cluster remove replica-2").await.exits(0);
     cluster.cli("cluster remove replica-1").await.complains(2, &["no replica that votes would be left"]);

@@ -111,19 +111,8 @@ impl Replica {
         Err(Refusal::new(Code::Recovering, detail))
     }
 
-    /// Refuses a removal that would have to wait for replicas to come back.
-    pub fn check_removal(&self, id: ReplicaId) -> Result<(), Refusal> {
-        let goes = |other| other == id || self.view.group().is_leaving(other);
-        let left: Vec<_> = self.roster().members.iter().filter(|member| member.votes && !goes(member.id)).collect();
-        let is_down = |member: &&&Member| !self.consensus.is_present(member.id);
-        let down: Vec<_> = left.iter().filter(is_down).map(|member| member.name.as_str()).collect();
-        if down.is_empty() || 2 * down.len() < left.len() || !self.roster().has_voter(id) {
-            return Ok(());
-        }
-        let (left, down) = (left.len(), down.join(" and "));
-        let detail = format!(
-            "without {down}, the {left} replicas that would be left have no majority; bring back or remove those first"
-        );
-        Err(Refusal::new(Code::Invalid, detail))
+    /// The voters that a removal must not count on.
+    pub fn absent_voters(&self) -> Vec<ReplicaId> {
+        self.roster().voters().filter(|&id| !self.consensus.is_present(id)).collect()
     }
 }

@@ -1,7 +1,7 @@
 //! Operators' changes to the group.
 
 use gavel_core::{
-    Replica, ReplicaId,
+    ClusterVersion, Replica, ReplicaId,
     consensus::Member,
     state::{Order, State},
 };
@@ -23,13 +23,7 @@ impl Service {
             Peer::new(&add.name, &add.peer_address).map_err(|why| Problem::new(Code::Invalid, why))?;
         let replaces = (!add.replaces.is_empty()).then(|| id_of(&add.replaces));
         let newcomer = member(&name, &address);
-        // If the newcomer votes already, this is only a removal.
-        let removal = move |replica: &Replica| {
-            let old = replaces.filter(|_| replica.roster().has_voter(newcomer.id));
-            old.map_or(Ok(()), |old| replica.check_removal(old))
-        };
         self.check_ready().await?;
-        self.inspect(removal).await?.map_err(wire::problem)?;
         self.check_newcomer(newcomer.clone(), replaces).await?;
         self.order(caller, Order::Add { newcomer, replaces }).await?;
         self.status().await
@@ -39,7 +33,8 @@ impl Service {
     async fn check_newcomer(&self, newcomer: Member, replaces: Option<ReplicaId>) -> Result<()> {
         let asked = newcomer.clone();
         let is_known = move |state: &State| {
-            state.check_addition(&asked, replaces).map(|()| state.members().any(|member| member.id == asked.id))
+            state.check_addition(&asked, replaces)?;
+            state.check_replacement(&asked, replaces).map(|()| state.members().any(|member| member.id == asked.id))
         };
         let mut verdict = self.inspect_state(is_known.clone()).await?;
         if verdict.is_err() {
@@ -68,8 +63,19 @@ impl Service {
     pub(super) async fn remove_replica(&self, caller: &Caller, name: &str) -> Result<proto::Status> {
         let id = id_of(name);
         self.check_ready().await?;
-        self.inspect(move |replica| replica.check_removal(id)).await?.map_err(wire::problem)?;
-        self.order(caller, Order::Remove(id)).await?;
+        // Cluster version 5 does not check again as it applies the order, so each must see the one before it.
+        let _turn = self.removals.acquire().await;
+        self.catch_up().await?;
+        let absent = self.inspect(Replica::absent_voters).await?;
+        let prepare = move |state: &State| {
+            if state.versions().current >= ClusterVersion::SIXTH {
+                Ok(Order::RemoveIfSpare { id, absent })
+            } else {
+                state.check_removal(id, &absent).map(|()| Order::Remove(id))
+            }
+        };
+        let order = self.inspect_state(prepare).await?.map_err(|why| Problem::new(Code::Invalid, why))?;
+        self.order(caller, order).await?;
         self.status().await
     }
 

@@ -1,7 +1,7 @@
 //! Puts, reads, lists and deletes cron schedules. Every answer reflects all that was acknowledged before its request.
 
 use gavel_core::{
-    Name, ScheduleSpec, digest,
+    ClusterVersion, Name, ScheduleSpec, digest,
     state::{Act, Order, Schedule, ScheduleChange, State},
 };
 use gavel_proto as proto;
@@ -26,10 +26,20 @@ fn describe(found: Result<(Schedule, bool)>) -> Result<proto::Schedule> {
 
 /// What the copies of one request are known by, which every release must work out alike. The change is hashed too, so
 /// that an id which a caller uses for two changes hides neither.
-fn digest_of(request_id: &[u8], caller: &Caller, name: &Name, spec: Option<ScheduleSpec>) -> Option<u64> {
-    let change = ScheduleChange { name: name.clone(), spec, by: caller.actor(), request_id: None };
-    let hasher = postcard::to_io(&(request_id, change), blake3::Hasher::new()).expect("it always encodes");
-    (!request_id.is_empty()).then(|| u64::from_le_bytes(digest(&hasher)))
+#[derive(Clone, Copy)]
+struct Digests {
+    /// Cluster version 5 has only this one.
+    with_token: u64,
+    without_token: u64,
+}
+
+fn digest_of(request_id: &[u8], caller: &Caller, name: &Name, spec: Option<ScheduleSpec>) -> Option<Digests> {
+    let hash = |by| {
+        let change = ScheduleChange { name: name.clone(), spec: spec.clone(), by, request_id: None };
+        let hasher = postcard::to_io(&(request_id, change), blake3::Hasher::new()).expect("it always encodes");
+        u64::from_le_bytes(digest(&hasher))
+    };
+    (!request_id.is_empty()).then(|| Digests { with_token: hash(caller.actor()), without_token: hash(None) })
 }
 
 impl Service {
@@ -66,11 +76,19 @@ impl Service {
         caller: &Caller,
         name: Name,
         spec: Option<ScheduleSpec>,
-        request_id: Option<u64>,
+        copies: Option<Digests>,
     ) -> Result<()> {
-        let change = ScheduleChange { name: name.clone(), spec, by: caller.actor(), request_id };
+        let request_id = copies.map(|digests| digests.with_token);
+        let change = Box::new(ScheduleChange { name: name.clone(), spec, by: caller.actor(), request_id });
         let deed = if change.spec.is_some() { "put" } else { "deleted" };
-        self.order(caller, Order::Schedule(Box::new(change))).await?;
+        let version = self.inspect_state(State::versions).await?.current;
+        let order = match copies {
+            Some(digests) if version >= ClusterVersion::SIXTH => {
+                Order::Once(digests.without_token, Box::new(Order::Schedule(change)))
+            }
+            _ => Order::Schedule(change),
+        };
+        self.order(caller, order).await?;
         tracing::info!(%name, by = caller.actor().as_deref(), "{deed} a schedule");
         Ok(())
     }

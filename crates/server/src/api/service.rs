@@ -14,7 +14,13 @@ use tokio::sync::Semaphore;
 use super::{
     access::Caller, dead_letters::OldRetrySearch, link_places::LinkPlaces, lost_keys::LostKeys, monitor::gateways,
 };
-use crate::{disk::KeyKeeper, group::Group, handle::Handle, machine::random, wire};
+use crate::{
+    disk::{DISKS_FULL, KeyKeeper},
+    group::Group,
+    handle::Handle,
+    machine::random,
+    wire,
+};
 
 const DEFAULT_PAGE: u32 = 100;
 const LARGEST_PAGE: u32 = 1000;
@@ -40,6 +46,8 @@ pub(super) struct Service {
     pub(super) histories: Semaphore,
     pub(super) searches: Semaphore,
     pub(super) bulk_changes: Semaphore,
+    /// Of replicas.
+    pub(super) removals: Semaphore,
     /// For holding a catalog of the open jobs.
     pub(super) catalogs: Semaphore,
     pub(super) old_retry_search: OldRetrySearch,
@@ -74,6 +82,7 @@ impl Service {
             histories,
             searches,
             bulk_changes: Semaphore::new(BULK_CHANGES_AT_ONCE),
+            removals: Semaphore::new(1),
             catalogs: Semaphore::new(1),
             old_retry_search: OldRetrySearch::default(),
             links: LinkPlaces::default(),
@@ -237,8 +246,13 @@ impl Service {
     }
 
     pub(super) async fn status(&self) -> Result<proto::Status> {
-        let group = self.group.clone();
-        self.inspect(move |replica| describe(replica, &group)).await
+        self.inspect(self.describer()).await
+    }
+
+    /// What reads the status off the replica, on its thread.
+    pub(super) fn describer(&self) -> impl FnOnce(&Replica) -> proto::Status + use<> {
+        let (group, are_disks_full) = (self.group.clone(), self.keys.allowance().is_spent());
+        move |replica| describe(replica, &group, are_disks_full)
     }
 
     pub(super) async fn audit(&self) -> Result<proto::AuditResponse> {
@@ -252,7 +266,7 @@ impl Service {
     }
 }
 
-pub(super) fn describe(replica: &Replica, group: &Group) -> proto::Status {
+fn describe(replica: &Replica, group: &Group, are_disks_full: bool) -> proto::Status {
     let (status, view) = (replica.status(), replica.view());
     let role = match status.role {
         Role::Leader => proto::Role::Leader,
@@ -261,6 +275,8 @@ pub(super) fn describe(replica: &Replica, group: &Group) -> proto::Status {
         Role::Recovering => proto::Role::Recovering,
     };
     let members = members(replica);
+    let full = are_disks_full.then(|| Problem::new(Code::Overloaded, DISKS_FULL));
+    let regrowing = view.is_regrowing.then(|| Problem::new(Code::Recovering, State::REGROWING));
     proto::Status {
         cluster: group.cluster.clone(),
         name: group.own.name.to_string(),
@@ -274,6 +290,7 @@ pub(super) fn describe(replica: &Replica, group: &Group) -> proto::Status {
         newest_cluster_version: gavel_core::ClusterVersion::NEWEST.0,
         leader: status.leader.map(|leader| group.name(leader).into()).unwrap_or_default(),
         unavailable: replica.refusal().map(wire::problem),
+        refuses_new_work: full.or(regrowing),
         replicas: members.iter().map(|member| member.name.clone()).collect(),
         members,
         first_index: status.base.next().0,

@@ -45,13 +45,14 @@ impl Service {
         let first_listed = first_of_page(&remove)?;
         self.catch_up().await?;
         let shard = name.clone();
-        let look = move |state: &State| (state.shard_removal(&shard).cloned(), state.removal_mark(&shard));
+        let look = move |state: &State| state.shard_removal(&shard).is_none().then(|| state.removal_mark(&shard));
         let mark = match self.inspect_state(look).await? {
-            (Some(removal), _) => {
+            None => {
+                let removal = self.finished_removal(&name).await?;
                 let earlier = ShardRemoval { name: remove.name, total: removal.written_off, ..Default::default() };
                 return Ok(as_removed(earlier, removal));
             }
-            (None, mark) => mark.map_err(wire::problem)?,
+            Some(mark) => mark.map_err(wire::problem)?,
         };
 
         let listing = list(&name, &self.unapplied_parts(&name).await?, first_listed);
@@ -66,6 +67,18 @@ impl Service {
         tracing::warn!(%name, by = caller.actor().as_deref(), written_off = listing.total, "removed a shard for good");
         let removal = self.inspect_after_order(move |state| state.shard_removal(&name).cloned()).await?;
         Ok(as_removed(listing, removal.expect("a removal is never undone")))
+    }
+
+    /// Waits until a removed shard's last part has been written off, since its count rises until then.
+    async fn finished_removal(&self, shard: &Name) -> Result<Removal> {
+        loop {
+            let shard = shard.clone();
+            if let Some(removal) = self.inspect_state(move |state| state.finished_removal(&shard).cloned()).await? {
+                return Ok(removal);
+            }
+            // The writing off moves on with each entry, and this fails if none can be saved.
+            self.catch_up().await?;
+        }
     }
 
     async fn unapplied_parts(&self, shard: &Name) -> Result<Vec<UnappliedPart>> {

@@ -27,8 +27,8 @@ const SMALL_BYTES: usize = 1 << 10;
 /// request can name a large record.
 const SHARE_BYTES: usize = 32 << 20;
 const OVER_SHARE: &str = "this token has asked for too many large records at once";
-const DISKS_FULL: &str = "the replicas' disks are nearly full, so new work is refused while old work finishes. Make \
-                          room under --data";
+pub(crate) const DISKS_FULL: &str =
+    "the replicas' disks are nearly full, so new work is refused while old work finishes. Make room under --data";
 const POISONED: &str = "nothing panics under this lock";
 
 /// Takes the answers that could not be given at once. It must not block.

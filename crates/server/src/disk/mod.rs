@@ -7,4 +7,5 @@ mod look_ups;
 
 pub(crate) use allowance::Allowance;
 pub(crate) use keys::KeyKeeper;
+pub(crate) use look_ups::DISKS_FULL;
 pub(crate) use look_ups::{Answers, Later};

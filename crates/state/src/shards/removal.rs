@@ -63,6 +63,11 @@ impl State {
         self.head.removed_shards.by_name.get(name)
     }
 
+    /// A shard's removal, once it has no part left to write off.
+    pub fn finished_removal(&self, name: &str) -> Option<&Removal> {
+        self.shard_removal(name).filter(|_| self.unapplied_parts(name, Sequence(0)).next().is_none())
+    }
+
     pub(crate) fn check_not_removed(&self, name: &str) -> Result<(), Refusal> {
         let Some(Removal { act, .. }) = self.shard_removal(name) else { return Ok(()) };
         let detail = format!("shard {name:?} was removed {act}, and its name is refused for good; use another");

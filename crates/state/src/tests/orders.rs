@@ -80,6 +80,30 @@ fn a_replacement_can_be_ordered_again_at_every_stage() {
 }
 
 #[test]
+fn a_voter_replaces_nobody_but_the_one_that_it_was_added_for() {
+    let mut log = with_voters(3);
+    log.raise_to(gavel_types::ClusterVersion::SIXTH);
+    add(&mut log, voter(4), Some(3));
+    put_in_roster(&mut log, voter(4));
+    assert_eq!(add(&mut log, voter(4), Some(3)), Verdict::Done);
+    assert_eq!(refused(add(&mut log, voter(4), Some(2))), Code::Invalid);
+    take_from_roster(&mut log, 3);
+    assert_eq!(add(&mut log, voter(4), Some(3)), Verdict::Done);
+    assert_eq!(wishes(&log), []);
+}
+
+#[test]
+fn a_removal_counts_those_that_were_logged_before_it() {
+    let mut log = with_voters(5);
+    log.raise_to(gavel_types::ClusterVersion::SIXTH);
+    let mut remove =
+        |id| log.run(Command::Order(Order::RemoveIfSpare { id: ReplicaId(id), absent: vec![ReplicaId(5)] }));
+    assert_eq!([remove(1), remove(2)], [Verdict::Done, Verdict::Done]);
+    assert_eq!(refused(remove(3)), Code::Invalid);
+    assert_eq!([remove(2), remove(5), remove(3)], [Verdict::Done, Verdict::Done, Verdict::Done]);
+}
+
+#[test]
 fn a_name_is_never_used_again() {
     let mut log = with_voters(3);
     remove(&mut log, 3);

@@ -21,6 +21,8 @@ pub(super) struct Bulletin {
     /// Those whose home it is.
     #[prost(message, repeated, tag = "4")]
     pub(super) gateways: Vec<GatewayView>,
+    #[prost(message, optional, tag = "5")]
+    pub(super) refuses_new_work: Option<Problem>,
 }
 
 /// Since the replica started, so that a lost bulletin loses nothing.
@@ -84,7 +86,13 @@ impl Bulletin {
             job_saved: METERS.requests(Operation::JobSaved).counts(),
         };
         let gateways = status.gateways.iter().filter(|gateway| gateway.home.is_some()).cloned().collect();
-        Self { replica, sessions: attached.iter().map(|session| session.0).collect(), counts, gateways }
+        Self {
+            replica,
+            sessions: attached.iter().map(|session| session.0).collect(),
+            counts,
+            gateways,
+            refuses_new_work: status.refuses_new_work.clone(),
+        }
     }
 }
 

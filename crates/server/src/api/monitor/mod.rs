@@ -28,7 +28,7 @@ use gavel_proto as proto;
 use prost::Message;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
-use super::service::{Result, Service, describe, stopped};
+use super::service::{Result, Service, stopped};
 use crate::{
     gateway::GatewayHandle,
     meters::system::{self, Space},
@@ -139,9 +139,9 @@ impl Monitor {
             (state.tally(), backlog_bytes, shelf, applier.attached(), applier.unstored_keys())
         };
         let (status, load, peers, bulletins) = {
-            let group = self.service.group.clone();
+            let describe = self.service.describer();
             let look = move |replica: &Replica| {
-                (describe(replica, &group), replica.load(), replica.peer_timings(), replica.bulletins())
+                (describe(replica), replica.load(), replica.peer_timings(), replica.bulletins())
             };
             self.service.inspect(look).await?
         };
@@ -231,14 +231,19 @@ impl Monitor {
         let gateways = self.all_gateways(&status.gateways);
         let mut memory = self.memory();
         let replicas = memory.roster.update(&glance, &heard);
-        let takes_writes = heard.iter().any(|replica| replica.is_serving);
+        let refusals = || heard.iter().filter(|it| it.is_serving).map(|it| it.bulletin.refuses_new_work.as_ref());
+        let takes_writes = refusals().any(|refusal| refusal.is_none());
+        let summary = match refusals().flatten().next() {
+            Some(why) if !takes_writes => format!("No new work is taken: {}.", why.detail),
+            _ => words::summary(&status.name, &replicas, takes_writes),
+        };
         Ok(proto::ClusterView {
             cluster: status.cluster.clone(),
             seen_by: status.name.clone(),
             seen_at_ms: now_ms(),
             cluster_version: status.cluster_version,
             takes_writes,
-            summary: words::summary(&status.name, &replicas, takes_writes),
+            summary,
             warnings: words::replica_warnings(&replicas)
                 .chain(status.closed.then(|| words::CLOSED.into()))
                 .chain(zones::warning(&replicas))
