@@ -231,3 +231,31 @@ fn an_ending_that_has_been_forgotten_is_not_passed_off_as_superseded() {
     }
     assert_eq!(log.report(&first, Some(success())), Err(Code::KeyExpired));
 }
+
+#[test]
+#[should_panic(expected = "a job was charged for a crash that it shared")]
+fn known_issue_a_timeout_before_a_dead_http_workers_lease_ends_charges_the_job() {
+    let state_after_a_crash = |timeout| {
+        let mut log = newest_log();
+        log.enqueue("sound", JobSpec { timeout: Some(timeout), ..with_attempts(1) });
+        log.enqueue("poison", with_attempts(1));
+        assert!(log.take("w", "1").and(log.take("w", "2")).is_some());
+        log.wait(seconds(2));
+        log.let_leases_lapse();
+        log.job("sound").unwrap()
+    };
+    assert_eq!(state_after_a_crash(seconds(60)), JobState::Waiting);
+    assert_eq!(state_after_a_crash(seconds(1)), JobState::Waiting, "a job was charged for a crash that it shared");
+}
+
+#[test]
+#[should_panic(expected = "one worker's waits got another's take refused")]
+fn known_issue_one_worker_can_hold_every_place_for_takes() {
+    let mut log = newest_log();
+    log.keeps_restoring = false;
+    log.enqueue("job", job_in("q"));
+    let idle = |n: usize| Take { queue: "idle".into(), ..take("greedy", &n.to_string(), seconds(300)) };
+    log.entry(Vec::new(), &Vec::from_iter((0..limits::OPEN_TAKES).map(|n| Command::Take(Box::new(idle(n))))));
+    let progress = log.ask(take("sound", "r", seconds(30)));
+    assert_ne!(progress, Err(Code::Overloaded), "one worker's waits got another's take refused");
+}

@@ -147,3 +147,27 @@ async fn a_database_that_went_back_with_the_cluster_stays_quarantined_until_the_
     cluster.commit(alone("after", add(0, 10))).await;
     assert_eq!(bank.balance(0).await, 110);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a database that lacks a commit is served")]
+async fn known_issue_a_database_that_went_back_with_the_cluster_and_the_adapter_is_served() {
+    let mut cluster = Cluster::start(RESTORABLE_CLUSTER).await;
+    let (mut bank, backup) = (Bank::create(&cluster, "bank", 0, SETTINGS).await, cluster.site.arg("backup"));
+    let adapter = bank.adapter(&cluster, "").await;
+    cluster.cli(&format!("cluster backup {backup}")).await.exits(0);
+    cluster.commit(alone("kept", add(0, 10))).await;
+    bank.back_up().await;
+    cluster.commit(alone("forgotten", add(0, 1))).await;
+    drop(adapter);
+    kill_replicas(&cluster).await;
+    bank.restore().await;
+    restore(&mut cluster, &backup).await;
+    assert_eq!(bank.balance(0).await, 110);
+
+    let mut adapter = Process::start(bank.command(&cluster, ""), cluster.site.path("second-adapter.log"));
+    until("it serves or stops", async || adapter.has_exited() || adapter.output().contains("serving from")).await;
+    if !adapter.has_exited() {
+        cluster.commit(alone("after", add(0, 100))).await;
+    }
+    assert_eq!(bank.balance(0).await, 110, "a database that lacks a commit is served");
+}

@@ -129,3 +129,31 @@ async fn a_relay_that_pauses_with_a_full_socket_holds_up_no_other() {
     let _paused = bank.relay_paused_in_a_claim(&cluster, &url).await;
     bank.until_waiting(0, &mut bank.relay(&cluster, "")).await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "an open DELETE held up another row")]
+async fn known_issue_an_open_delete_of_deferred_rows_holds_up_others_of_their_queue() {
+    let cluster = Cluster::start(IDLE_CLUSTER).await;
+    let bank = Bank::with_outbox(&cluster).await;
+    // As a relay leaves them while their queue is full.
+    let defer = "UPDATE gavel.outbox SET is_deferred = true";
+    bank.execute(&format!(
+        "SELECT gavel.enqueue('q', '1') FROM generate_series(1, 2500); SELECT gavel.enqueue('q', '1', 'free'); {defer}"
+    ))
+    .await;
+    let open = bank.server.connect("postgres").await.unwrap();
+    open.batch_execute("BEGIN; DELETE FROM gavel.outbox WHERE key <> 'free'").await.unwrap();
+    let mut relay = bank.relay(&cluster, "");
+    let is_relayed =
+        async |key| bank.count(&format!("gavel.outbox WHERE key = '{key}' AND state = 'relayed'")).await == 1;
+    // Each of these shows that the relay has been through the deferred rows once more.
+    for key in ["first", "second", "third"] {
+        bank.execute(&format!("SELECT gavel.enqueue('other', '1', '{key}'); {defer} WHERE key = '{key}'")).await;
+        until("another queue's deferred row is relayed", async || is_relayed(key).await).await;
+    }
+    let was_relayed = is_relayed("free").await;
+    open.batch_execute("COMMIT").await.unwrap();
+    bank.until_waiting(0, &mut relay).await;
+    assert!(is_relayed("free").await);
+    assert!(was_relayed, "an open DELETE held up another row");
+}
