@@ -370,6 +370,7 @@ proptest! {
         moments in vec(moment(), 0..40),
         rerun_jobs: bool,
         commit: bool,
+        is_raised: bool,
     ) {
         let (mut log, mut told) = play(moments);
         let mut last_attempts = running(&log);
@@ -377,6 +378,9 @@ proptest! {
             let job = log.state.jobs.rows().get(KeyId::new(Kind::Job, &dispatch.job)).unwrap();
             !matches!(job.view().retries, Retries::UpTo { attempts, .. } if job.charged_attempts() < attempts)
         });
+        if is_raised {
+            log.raise_to(ClusterVersion::NEWEST);
+        }
         log.keeps_restoring = true;
         log.restore(RestorePlan { rerun_jobs, ..restores::plan(&log) });
         for (id, name) in SHARDS.into_iter().enumerate() {
@@ -396,7 +400,10 @@ proptest! {
         prop_assert_eq!((state.open_jobs(), state.job_bytes(), state.next_timer()), (0, 0, None));
         prop_assert_eq!(log.disk.len() as u64, state.operations(), "all that was accepted has one record");
         for (_, dispatch) in last_attempts {
-            prop_assert!(matches!(log.job(&dispatch.job), Some(JobState::Lost(_))));
+            // From version 6 on, a doubt that is settled as committed completes its job.
+            let job = log.job(&dispatch.job);
+            let is_completed = is_raised && commit && job == Some(JobState::Succeeded("by transaction".into()));
+            prop_assert!(is_completed || matches!(job, Some(JobState::Lost(_))), "{job:?}");
         }
         for (key, step) in told.decisions {
             prop_assert_eq!(log.transaction(&key).decision == Some(Decision::Commit), step == Step::Commit);

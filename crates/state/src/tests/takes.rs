@@ -130,6 +130,17 @@ fn an_attempt_goes_back_only_if_no_other_copy_may_have_been_told_of_it() {
     }
 }
 
+/// None of the released logs shows this rule.
+#[test]
+fn in_version_5_an_attempt_that_two_copies_claimed_never_goes_back() {
+    let mut log = Log::new();
+    log.enqueue("job", at_most_once());
+    for token in [(); 2].map(|()| log.take("w", "r").unwrap().token) {
+        log.run(Command::Withdraw(id_of("w", "r"), Some(token)));
+    }
+    assert_eq!(log.job("job"), Some(JobState::Running));
+}
+
 #[test]
 fn in_version_5_of_two_copies_in_one_entry_only_the_one_that_is_counted_is_told() {
     let mut log = Log::new();
