@@ -29,7 +29,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         match feed.next().await? {
             Arrival::MustClaim => feed.claim(0, false),
             Arrival::Opened { .. } => {}
-            Arrival::Deliveries(deliveries) => println!("work of epoch {}.", deliveries.epoch),
+            Arrival::Deliveries(deliveries) => println!("{deliveries:?}"),
         }
     }
 }
@@ -55,8 +55,8 @@ def test():
     until("the shard", lambda: cluster.has_shard("own"))
 
     def survives_work(key):
-        epoch = until("it to be saved", lambda: node.transact(key, {"own": 1}, wait="saved")[1].get("epoch"))
-        until("the work", lambda: shard.poll() is not None or f"work of epoch {epoch}." in log.read_text())
+        until("it to be saved", lambda: node.transact(key, {"own": 1}, wait="saved")[0] in (200, 202))
+        until("the work", lambda: shard.poll() is not None or f'"{key}"' in log.read_text())
         return shard.poll() is None
 
     need(survives_work("control"), "the shard stopped with no election")
