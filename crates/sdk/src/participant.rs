@@ -111,6 +111,10 @@ pub(crate) fn unique_number() -> u64 {
     high ^ low
 }
 
+/// A number this far above a shard's own session is no successor's. The cluster has a shard without receipts repeat
+/// one after each election, to show that it has read all that came before.
+const ALIAS_DISTANCE: u64 = 1 << 52;
+
 /// One process's claim on a shard's or worker's name.
 ///
 /// Taking a name from an earlier process needs two steps: learn its session, then ask to replace exactly that one.
@@ -159,7 +163,8 @@ impl Claimant {
 
     /// Returns whether the participant must claim again. A worker then gives up any session that it has.
     pub fn refused(&mut self, refused: SessionRefused) -> Result<bool, Stopped> {
-        let names_successor = self.last_session.is_some_and(|own| refused.session > own);
+        let names_successor =
+            self.last_session.is_some_and(|own| refused.session > own && refused.session - own < ALIAS_DISTANCE);
         self.claim.intent = match (refused.reason(), self.claim.intent) {
             (Reason::Quarantined, _) => return Err(Stopped::Quarantined(refused.detail)),
             (Reason::Replaced | Reason::Unspecified, _) => return Err(Stopped::Replaced(self.claim.name.clone())),
@@ -174,5 +179,25 @@ impl Claimant {
             (Reason::Held, Some(Intent::Resume(_))) => return Ok(false),
         };
         Ok(true)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_alias_is_repeated_but_a_successor_is_left_alone() {
+        let refusal = |reason: Reason, session| SessionRefused { reason: reason.into(), session, ..Default::default() };
+        let mut claimant = Claimant::new("a", 1);
+        claimant.opened(&SessionOpened { session: 7, ..Default::default() });
+        assert!(claimant.refused(refusal(Reason::Expired, 7)).unwrap());
+        assert!(claimant.refused(refusal(Reason::Held, 7 + ALIAS_DISTANCE)).unwrap());
+        assert_eq!(claimant.claim().intent, Some(Intent::Replace(7 + ALIAS_DISTANCE)));
+
+        let after_a_restore = 1_800_000_000_000_000;
+        for successor in [8, after_a_restore] {
+            assert!(matches!(claimant.refused(refusal(Reason::Held, successor)), Err(Stopped::Replaced(_))));
+        }
     }
 }

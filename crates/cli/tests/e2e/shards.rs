@@ -2,7 +2,11 @@
 
 use std::time::Duration;
 
-use gavel_sdk::{Code, TransactionState, TransactionWait};
+use gavel_sdk::{
+    Code, TransactionState, TransactionWait,
+    participant::{Fence, Stopped},
+    shard::{Arrival, Feed},
+};
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP, SIGTERM};
 use serde_json::json;
 use tokio::net::TcpStream;
@@ -135,4 +139,32 @@ async fn a_shard_can_join_later_with_stock_of_its_own_and_move_off_a_silent_repl
     let outcome = cluster.client().submit_transaction(movement("t", &[(0, -15)]), TransactionWait::Applied).await;
     assert_eq!(outcome.unwrap().state(), TransactionState::Committed);
     assert_eq!(Http(format!("http://{http}")).get("/stock/sku").await.json, json!({"count": 25, "reserved": 0}));
+}
+
+/// Claims whenever it is asked to, until something `is_awaited`.
+async fn follow(feed: &mut Feed, is_awaited: impl Fn(&Arrival) -> bool) -> Result<(), Stopped> {
+    loop {
+        match tokio::time::timeout(PATIENCE, feed.next()).await.expect("something arrives")? {
+            arrival if is_awaited(&arrival) => return Ok(()),
+            Arrival::MustClaim => feed.claim(0, false),
+            _ => {}
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_shard_without_receipts_outlives_elections() {
+    let cluster = Cluster::start("--replicas 3 --shards 0 --workers 0").await;
+    let mut feed = Feed::new(&cluster.connect(), "shard-0", Fence::default());
+    follow(&mut feed, |arrival| matches!(arrival, Arrival::Opened { .. })).await.unwrap();
+    let mut gets_work = async |key: &str| {
+        cluster.client().submit_transaction(movement(key, &[(0, 1)]), TransactionWait::Saved).await.unwrap();
+        follow(&mut feed, |arrival| format!("{arrival:?}").contains(&format!("{key:?}"))).await.expect(key);
+    };
+    gets_work("before").await;
+    for key in ["after-one", "after-two"] {
+        let (_, followers) = cluster.roles().await;
+        cluster.cli(&format!("cluster lead {}", followers[0])).await.exits(0);
+        gets_work(key).await;
+    }
 }

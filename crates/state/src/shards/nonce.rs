@@ -11,6 +11,9 @@ use gavel_types::{ClusterVersion, SessionId};
 
 use crate::{Claim, Dismissal, Intent, OpenShard, ShardId, State, session::Holder};
 
+/// An alias is at least this far above its session, so that no library takes it for a successor's. See docs/protocol.md.
+const ALIAS_DISTANCE: u64 = 1 << 52;
+
 #[derive(Clone, Copy)]
 pub(super) struct Nonce {
     /// Stands for the holder's session.
@@ -51,7 +54,7 @@ impl State {
         // Two histories can open the same epoch, but not in the same millisecond.
         let opened_at = self.reigns().last().map_or(0, |reign| reign.from.0);
         let holder = shard.holder.session;
-        Some(Nonce { alias: SessionId(holder.0.wrapping_add(opened_at)), holder })
+        Some(Nonce { alias: SessionId(holder.0.wrapping_add(ALIAS_DISTANCE).wrapping_add(opened_at)), holder })
     }
 
     /// Whether the shard's reports may be about another history's deliveries. Its grant will ask for them again.
