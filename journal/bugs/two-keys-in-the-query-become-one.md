@@ -8,6 +8,8 @@ Found at f0f12b34 by a model testing the fixes to the SDKs and the command line.
 
 **Cause.** `Key` (`crates/server/src/api/http/extract.rs:30`) reads the query with a form decoder, which replaces bad bytes where the path's decoder fails. It also reads `+` as a space, unlike the path, and the protocol's page does not say so. `new_key` goes through the same decoder.
 
+**Fix.** `Params`, through which every query is read, refuses one that is not UTF-8 once it is decoded. `+` stays a space, since libraries that build queries write it so, and the protocol's page now says that.
+
 **Control.** The same two keys in UTF-8 make two jobs.
 
-**Test.** `two_keys_in_the_query_become_one`.
+**Tests.** `two_keys_in_the_query_become_one` and `a_query_that_is_not_utf8_is_refused`.

@@ -133,3 +133,22 @@ async fn a_queue_whose_name_has_stray_spaces_is_refused() {
     }
     http.put("/v1/jobs/j", r#"{"queue": "é mail ü", "payload": 1}"#).await.with_status(200);
 }
+
+#[tokio::test]
+async fn a_query_that_is_not_utf8_is_refused() {
+    let cluster = Cluster::start("--replicas 1 --shards 0 --workers 0").await;
+    let http = cluster.http("replica-1");
+    for (method, path) in [
+        ("PUT", "/v1/jobs/-?key="),
+        ("PUT", "/v1/transactions/-?wait=saved&key="),
+        ("GET", "/v1/jobs/-/history?key="),
+        ("POST", "/v1/jobs/k/retry?new_key="),
+        ("GET", "/v1/jobs?state=waiting&prefix="),
+        ("GET", "/v1/jobs?state=waiting&queue="),
+    ] {
+        let answer = http.send(method.parse().unwrap(), &format!("{path}m%FCller"), "").await;
+        answer.is_problem(400, "invalid", &["query", "UTF-8"]);
+    }
+    let saved = http.put("/v1/jobs/-?key=%EF%BF%BD%2B+%25FC", json!({"queue": "q", "payload": 1})).await;
+    assert_eq!(saved.with_status(200)["key"], "\u{fffd}+ %FC");
+}

@@ -8,6 +8,7 @@ use axum::{
 };
 use bytes::BytesMut;
 use gavel_proto::{Code, Problem, limits};
+use percent_encoding::percent_decode_str;
 use serde::{Deserialize, de::DeserializeOwned};
 
 use crate::api::{
@@ -51,6 +52,9 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequestParts<S> for Params<T> {
     type Rejection = Failure;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Failure> {
+        // The decoder of forms replaces bad bytes, which would make one key of two.
+        let text = percent_decode_str(parts.uri.query().unwrap_or_default()).decode_utf8();
+        text.map_err(|_| invalid("the query must be percent-encoded UTF-8".into()))?;
         Query::try_from_uri(&parts.uri).map(|Query(params)| Self(params)).map_err(|why| invalid(why.body_text()))
     }
 }
