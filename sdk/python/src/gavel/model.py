@@ -3,7 +3,7 @@
 import json
 import os
 import time
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from dataclasses import KW_ONLY, dataclass
 from datetime import datetime, timedelta
 from typing import Any, Literal
@@ -82,8 +82,10 @@ class TransactionSpec:
 
     def __post_init__(self) -> None:
         # A generator can be read once, and a spec may be sent any number of times.
-        object.__setattr__(self, "parts", tuple(self.parts))
-        object.__setattr__(self, "jobs", tuple(self.jobs))
+        # A collection stays the caller's, who may yet add to it.
+        for name, items in (("parts", self.parts), ("jobs", self.jobs)):
+            if not isinstance(items, Collection):
+                object.__setattr__(self, name, tuple(items))
 
 
 @dataclass(frozen=True)
