@@ -8,6 +8,8 @@ Found at f0f12b34 by a model testing the fixes to the SDKs and the command line.
 
 **Cause.** `resembles_option` (`crates/cli/src/arguments.rs:90`) takes it for `--help` with a hyphen missing, and passes it on for clap to refuse. Clap reads its `-h` first.
 
+**Fix.** A word that begins with `-h` is never taken for an option with a hyphen missing, so `-help` is a key, as the page says.
+
 **Control.** The key `-hold` is saved.
 
 **Test.** `key_spelled_help_is_not_saved`.

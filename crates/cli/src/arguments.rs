@@ -87,5 +87,7 @@ fn resembles_option(command: &Command, word: &OsStr) -> bool {
     let text = word.to_string_lossy();
     let name = text.split('=').next().unwrap_or_default();
     let is_lower_case = name.starts_with("--") && name.chars().all(|it| matches!(it, 'a'..='z' | '-' | '_'));
-    is_lower_case || find_option(command, word).or(find_option(command, format!("-{text}").as_ref())).is_some()
+    // Clap would not refuse one that begins with `-h`, but print the help.
+    let lacks_a_hyphen = !text.starts_with("-h") && find_option(command, format!("-{text}").as_ref()).is_some();
+    is_lower_case || lacks_a_hyphen || find_option(command, word).is_some()
 }

@@ -13,7 +13,7 @@ const ADD_ONE: &str = r#"{"add":1,"item":"sku"}"#;
 #[tokio::test]
 async fn a_key_may_begin_with_a_hyphen() {
     let cluster = Cluster::start(SMALL).await;
-    for key in ["-hK3x9_Qw", "-Zt7", "-hh", "-V", "-1", "--K3x9_Qw"] {
+    for key in ["-hK3x9_Qw", "-Zt7", "-hh", "-help", "-help=1", "-V", "-1", "--K3x9_Qw"] {
         let submit = format!("job submit {key} --queue idle --concurrency-key {key} --json");
         assert_eq!(cluster.cli(&submit).await.exits(0).json()["key"], key);
         assert_eq!(cluster.cli(&format!("job get --json {key}")).await.exits(0).json()["state"], "waiting");
