@@ -6,7 +6,9 @@ Found at f0f12b34 by a model testing the fixes to the SDKs and the command line.
 
 **Promise.** `OpenDisk` "reads all the data, and fails if that is damaged", and the known issue that remains covers only damage while the shard runs.
 
-**Cause.** `verify` (`sdk/go/shard/checksum.go:50`) sums the entries, which are intact. The list has no checksum, and the next writes, beginning with that of `OpenDisk`, take pages from it. bbolt's `Tx.Check` looks for this, and would have to run before any write. That was not tried.
+**Cause.** `verify` (`sdk/go/shard/checksum.go:50`) sums the entries, which are intact. The list has no checksum, and the next writes, beginning with that of `OpenDisk`, take pages from it.
+
+**Fix.** `OpenDisk` runs `Tx.Check` before its first write, and refuses the file at any complaint. That costs a second pass over the pages at each start.
 
 **Control.** After a restart with no damage, second sales are refused.
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash/crc64"
 
 	"go.etcd.io/bbolt"
@@ -18,7 +19,7 @@ var (
 	savedByKey = []byte("saved-by")
 
 	crcTable   = crc64.MakeTable(crc64.ECMA)
-	errDamaged = errors.New("its data does not match its checksum; put back a sound copy, or move it away and set AcceptDataLoss")
+	errDamaged = errors.New("it is damaged; put back a sound copy, or move it away and set AcceptDataLoss")
 )
 
 // entryChecksum is zero for a nil value, which is an absent entry.
@@ -46,6 +47,17 @@ func saveChecksum(tx *bbolt.Tx, sum uint64) error {
 	return errors.Join(saved.Put(sumKey, bigEndian(sum)), saved.Put(savedByKey, bigEndian(uint64(tx.ID()))))
 }
 
+// verifyPages must precede any write: a damaged list of free pages would have that overwrite a page in use.
+func verifyPages(tx *bbolt.Tx) (first error) {
+	// The check uses the transaction until its channel is closed.
+	for err := range tx.Check() {
+		if first == nil {
+			first = fmt.Errorf("%w (%w)", errDamaged, err)
+		}
+	}
+	return first
+}
+
 // verify reads all the data. A file that an older SDK wrote last is taken as it is.
 func verify(data *bbolt.Bucket) error {
 	var sum uint64
@@ -58,7 +70,7 @@ func verify(data *bbolt.Bucket) error {
 		return err
 	}
 	if saved, isCurrent := savedChecksum(data.Tx()); isCurrent && saved != sum {
-		return errDamaged
+		return fmt.Errorf("%w (its data does not match its checksum)", errDamaged)
 	}
 	return saveChecksum(data.Tx(), sum)
 }

@@ -29,6 +29,9 @@ func OpenDisk(path string) (*Disk, error) {
 	}
 	// This also syncs whatever a killed process had written and not yet synced, before any answer can rest on it.
 	err = db.Update(func(tx *bbolt.Tx) error {
+		if err := verifyPages(tx); err != nil {
+			return err
+		}
 		data, err := tx.CreateBucketIfNotExists(bucket)
 		if err != nil {
 			return err
