@@ -215,3 +215,13 @@ fn an_abort_is_retryable_unless_something_rules_the_work_out() {
         assert_eq!(status.is_retryable(), expected, "{status:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "a vote for other work must not commit")]
+fn known_issue_before_version_6_an_outdated_shard_takes_a_lost_delivery_after_it_has_claimed() {
+    let (mut log, a) = gone_back();
+    assert!(log.state.versions().current < gavel_types::ClusterVersion::SIXTH);
+    log.run(open_shard(claim("a", 1, 2, Intent::Resume(a.session)), 0));
+    log.vote(a, 1, true);
+    assert_ne!(log.transaction("new").decision, Some(Decision::Commit), "a vote for other work must not commit");
+}
