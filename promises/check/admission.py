@@ -13,6 +13,11 @@ Expect = Callable[..., None]
 OTHER_STREAMS_EACH = 16
 
 
+def cause_of_refusal(code: str, detail: str) -> str:
+    """The code, but `stream_limit` for the one `overloaded` that may turn a newcomer away. Shedding may not."""
+    return "stream_limit" if code == "overloaded" and "--max-embedded-streams" in detail else code
+
+
 def entries(history: History, code: str) -> list[Event]:
     return [entry for entry in history.events["entry"] if entry["code"] == code]
 
@@ -47,7 +52,7 @@ def packets_were_short_at_the_limit(history: History, expect: Expect) -> None:
 
 def only_a_newcomer_is_turned_away(history: History, expect: Expect) -> None:
     for entry in history.events["entry"]:
-        expect(entry["code"] in ("ok", "overloaded") and not entry["was_let_in"], "wrongly refused", entry)
+        expect(entry["code"] in ("ok", "stream_limit") and not entry["was_let_in"], "wrongly refused", entry)
 
 
 def the_limit_is_kept_and_the_rest_hear_within_2_s(history: History, expect: Expect) -> None:
@@ -56,5 +61,5 @@ def the_limit_is_kept_and_the_rest_hear_within_2_s(history: History, expect: Exp
         room = MOST_EMBEDDED_STREAMS - len(entries(history, "ok"))
         expect(room >= 0, "let in beyond the limit", -room)
         expect(room <= OTHER_STREAMS_EACH * history.run["machines"], "refused with room for so many", room)
-    for entry in entries(history, "overloaded"):
+    for entry in entries(history, "stream_limit"):
         expect(entry["at"] - entry["began"] <= REFUSE_S, "refused late", entry)

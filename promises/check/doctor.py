@@ -440,7 +440,7 @@ def only_the_crowd_waits(h):
 @forges(admission.only_a_newcomer_is_turned_away)
 def a_stream_that_moves_is_refused(h):
     return (
-        [(entry, {"again": True, "code": "overloaded", "was_let_in": True})] for entry in admission.entries(h, "ok")
+        [(entry, {"again": True, "code": "stream_limit", "was_let_in": True})] for entry in admission.entries(h, "ok")
     )
 
 
@@ -451,7 +451,7 @@ def a_newcomer_is_refused_with_another_code(h):
 
 @forges(admission.the_limit_is_kept_and_the_rest_hear_within_2_s)
 def a_refusal_is_slow(h):
-    prompt = (entry for entry in admission.entries(h, "overloaded") if entry["at"] - entry["began"] <= timing.REFUSE_S)
+    prompt = (entry for entry in admission.entries(h, "stream_limit") if entry["at"] - entry["began"] <= timing.REFUSE_S)
     return ([(entry, {"at": entry["began"] + 2.1})] for entry in prompt)
 
 

@@ -3,6 +3,7 @@
 import asyncio
 import time
 
+from ..check.admission import cause_of_refusal
 from ..check.timing import REFUSE_S
 from ..plan import CROWD, MOST_EMBEDDED_STREAMS
 from .rig import failovers
@@ -29,9 +30,9 @@ async def sdks_meet_the_limit(cluster: Cluster, load: Load) -> None:
         await asyncio.sleep(load.rng.uniform(0, 2))
         began = time.time()
         answer = await client.ask({"do": "get_job", "key": known.key, "client": connection, "deadline_ms": 10_000})
-        code, seconds = answer.get("code", "ok"), time.time() - began
-        found = "late" if code == "overloaded" and seconds > REFUSE_S else code
-        site.trial("newcomers", f"the answer on {client.sdk}, after {seconds:.2f} s", found, "ok", "overloaded")
+        code, seconds = cause_of_refusal(answer.get("code", "ok"), answer.get("message", "")), time.time() - began
+        found = "late" if code == "stream_limit" and seconds > REFUSE_S else code
+        site.trial("newcomers", f"the answer on {client.sdk}, after {seconds:.2f} s", found, "ok", "stream_limit")
         return code == "ok"
 
     places = [(clients[n % len(clients)], n + 1) for n in range(CROWD)]

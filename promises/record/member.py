@@ -11,6 +11,7 @@ import time
 from collections import defaultdict
 from functools import partial
 
+from ..check.admission import cause_of_refusal
 from ..plan import LIMITED_CROWD
 from ..wire.exchange import GREETING, Exchange
 
@@ -165,11 +166,11 @@ class Member:
 
     def _on_refusal(self, endpoint, was_let_in, problem):
         """A newcomer stops for good once all have refused it, or one for all. One may let it in while another has no room."""
-        code = problem["code"]
-        raced_its_welcome = code == "overloaded" and self.is_let_in and not was_let_in
+        code = cause_of_refusal(problem["code"], problem["detail"])
+        raced_its_welcome = code == "stream_limit" and self.is_let_in and not was_let_in
         if self.meets_limit and self.running and not raced_its_welcome:
             self.refused_by.add(endpoint)
-            if self.is_let_in or code != "overloaded":
+            if self.is_let_in or code != "stream_limit":
                 self._note_entry(code)
             elif problem["holds_everywhere"] or len(self.refused_by) == len(self.round):
                 self._note_entry(code)

@@ -78,7 +78,8 @@ def describe(
         case gavel.Transaction():
             return dataclasses.asdict(outcome) | {"votes": None, "reason": outcome.reason or ""}
     kinds = {"refused": gavel.Refused, "unknown": gavel.OutcomeUnknown, "other": gavel.Error}
-    return {"key": outcome.key, "code": outcome.code, "kind": next(k for k in kinds if isinstance(outcome, kinds[k]))}
+    kind = next(k for k in kinds if isinstance(outcome, kinds[k]))
+    return {"key": outcome.key, "code": outcome.code, "kind": kind, "message": str(outcome)}
 
 
 BATCHES: dict[str, tuple[str, Callable[[Json], object]]] = {

@@ -227,7 +227,7 @@ func failure(err error) object {
 		kind = "unknown"
 	}
 	failed, _ := errors.AsType[*gavel.Error](err)
-	return object{"key": failed.Key, "code": failed.Code, "kind": kind}
+	return object{"key": failed.Key, "code": failed.Code, "kind": kind, "message": err.Error()}
 }
 
 func exists(file string) error {

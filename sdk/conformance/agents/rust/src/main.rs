@@ -173,7 +173,7 @@ fn describe(result: Result<Answer, Error>) -> Value {
                 Code::KeyExpired | Code::NotFound => "other",
                 _ => "refused",
             };
-            json!({"key": error.key, "code": error.code().name(), "kind": kind})
+            json!({"key": error.key, "code": error.code().name(), "kind": kind, "message": error.to_string()})
         }
     }
 }
