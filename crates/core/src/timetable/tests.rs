@@ -394,13 +394,18 @@ fn a_tick_that_was_skipped_in_a_leap_still_runs_at_its_real_time() {
 
 #[test]
 fn a_schedule_that_was_made_under_a_fast_clock_makes_up_for_a_later_outage() {
-    let mut cluster = Cluster::with(spec("@yearly", MissedTicks::Skip));
-    cluster.set_clock("2030-09-01T00:30:00Z");
-    cluster.change("s", Some(spec(HOURLY, MissedTicks::All)), None);
-    cluster.set_clock("2030-06-01T12:31:00Z");
-    cluster.run(HOUR);
-    cluster.outage(2 * HOUR);
-    assert_eq!(cluster.take_hours(), ["01T13", "01T14", "01T15"], "the outage must be made up for");
+    for is_new in [false, true] {
+        let mut cluster = Cluster::with(spec("@yearly", MissedTicks::Skip));
+        cluster.set_clock("2030-09-01T00:30:00Z");
+        if is_new {
+            cluster.change("s", None, None);
+        }
+        cluster.change("s", Some(spec(HOURLY, MissedTicks::All)), None);
+        cluster.set_clock("2030-06-01T12:31:00Z");
+        cluster.run(HOUR);
+        cluster.outage(2 * HOUR);
+        assert_eq!(cluster.take_hours(), ["01T13", "01T14", "01T15"], "the outage must be made up for");
+    }
 }
 
 #[test]
