@@ -1,6 +1,6 @@
 # A slash in a password gets a URL refused
 
-Found by a model testing the fixes to the PostgreSQL adapter and the outbox. It came with 0e54aa6d: the case passes on 0.2.0.
+Found by a model testing the fixes to the PostgreSQL adapter and the outbox. It came with 0e54aa6d: a relay of 0.2.0 starts with such a URL.
 
 **How it shows.** The relay exits with `the setting port is not supported, or not with that value; take it out`, although its URL has no port. The adapter shares that code.
 
