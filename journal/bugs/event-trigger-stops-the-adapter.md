@@ -10,4 +10,8 @@ Found by a model testing the fixes to the PostgreSQL adapter and the outbox. It 
 
 **Control.** It serves if the trigger names the schema.
 
+**Fix.** The adapter's and the relay's DDL runs with those schemas of the role's own path in which only the role, its members and superusers may create, or own a function, an operator or a type. The takeover and the upgrade are one transaction. The role's whole path was rejected, since the trigger would then run a planted overload with the adapter's rights.
+
+**Cost.** A trigger that relies on a schema in which lesser roles may create, as `public` is by default in PostgreSQL 14, still needs a path of its own.
+
 **Test.** `event_trigger_stops_the_adapter`.

@@ -10,4 +10,6 @@ Found by a model testing the fixes to the PostgreSQL adapter and the outbox. It 
 
 **Control.** With no relay until the load is over, the next row is relayed.
 
+**Fix.** The row is replaced only if the table has its primary key. Otherwise the relay changes nothing, and exits with an error that says to let the load finish.
+
 **Test.** `relay_spoils_a_dump_that_is_being_loaded`.

@@ -10,4 +10,6 @@ Found by a model testing the fixes to the PostgreSQL adapter and the outbox. It 
 
 **Control.** With `%2F` the row is relayed.
 
+**Fix.** A URL means what it does to `psql`, so it is still refused, but the error says to write the slash as `%2F`. If only digits, or nothing, come before the slash, the URL is a valid one for another host, and is read so.
+
 **Test.** `slash_in_a_password_is_refused`.

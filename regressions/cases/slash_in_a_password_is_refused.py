@@ -1,7 +1,9 @@
-"""A database's URL has a slash in its password, as one in base64 often has. Release 0.2.0 took that.
+"""A database's URL has a slash in its password, as one in base64 often has. To psql, that ends the host and port.
 
-The relay must still work. The control writes the slash as %2F.
+The error must name the cause, and not show the password. The control writes the slash as %2F.
 """
+
+from pathlib import Path
 
 from ..rig import Cluster, expect, gavel, need, spawn, within
 from ..rig.databases import sql, start_postgres
@@ -25,5 +27,9 @@ def relays(database, password):
 
 def test():
     start_postgres()
-    need(relays("control", "ab%2Fcd"), "the control's row was not relayed")
-    expect(relays("shop", "ab/cd"), "a URL that 0.2.0 took is refused")
+    need(relays("control", "sesame%2Fcumin"), "the control's row was not relayed")
+    need(not relays("shop", "sesame/cumin"), "a URL that psql refuses was taken")
+    error = Path("relay-shop.log").read_text()
+    print(error)
+    expect("slash" in error and "%2F" in error, "the error does not name the cause")
+    expect("sesame" not in error and "cumin" not in error, "the error shows the password")

@@ -29,6 +29,21 @@ const SESSION: &str = "SET statement_timeout = 0; SET lock_timeout = 0; SET clie
 /// the session, since a reload changes the setting.
 pub const DURABLY: &str = "set_config('synchronous_commit',
     CASE current_setting('synchronous_commit') WHEN 'remote_apply' THEN 'remote_apply' ELSE 'on' END, true)";
+/// A `search_path` of those schemas in `own_path` where no lesser role can plant anything, or has planted code.
+const TRUSTED_PATH: &str = "
+    SELECT concat_ws(', ', 'pg_catalog', string_agg(quote_ident(nspname), ', ' ORDER BY place), 'pg_temp')
+    FROM unnest(own_path) WITH ORDINALITY AS listed(nspname, place) JOIN pg_namespace n USING (nspname)
+    WHERE NOT EXISTS (
+        SELECT FROM (
+            SELECT nspowner UNION SELECT grantee FROM aclexplode(nspacl) WHERE privilege_type = 'CREATE'
+            UNION SELECT proowner FROM pg_proc WHERE pronamespace = n.oid
+            UNION SELECT oprowner FROM pg_operator WHERE oprnamespace = n.oid
+            UNION SELECT typowner FROM pg_type WHERE typnamespace = n.oid
+        ) AS writers(writer) JOIN pg_database ON datname = current_database()
+        WHERE NOT CASE writer
+            WHEN 0 THEN false -- PUBLIC
+            WHEN 'pg_database_owner'::regrole THEN pg_has_role(datdba, current_user, 'MEMBER')
+            ELSE pg_has_role(writer, current_user, 'MEMBER') END)";
 
 /// What the last checkpoint left.
 pub struct Saved {
@@ -109,9 +124,10 @@ impl Database {
             |more: &str| format!("SELECT {DURABLY}, gavel.take_over({name}, {token}, {from_another}{more})");
         let steps = [include_str!("from_format_3.sql"), include_str!("from_format_4.sql")];
         if let Some(first) = FORMATS[..steps.len()].iter().position(|&format| format == self.format) {
-            self.backend.execute_unchecked(&take_over("")).await?;
             let is_unchanged = format!("(SELECT format = {} FROM gavel.shard)", self.format);
-            self.backend.execute_unchecked(&install(&is_unchanged, &steps[first..].concat())).await?;
+            let upgrade = install(&is_unchanged, &steps[first..].concat());
+            // One transaction, so that the old adapter carries on if the upgrade fails.
+            self.backend.execute_unchecked(&format!("{}; {upgrade}", take_over(""))).await?;
         }
         let age = format!(", make_interval(secs => {})", started.elapsed().as_secs_f64());
         self.backend.execute_unchecked(&take_over(&age)).await?;
@@ -267,13 +283,21 @@ fn install(condition: &str, tables: &str) -> String {
     install_if(condition, &[tables, include_str!("functions.sql")].concat())
 }
 
-/// One statement, so that a process which pauses here holds no lock.
+/// One statement, so that a process which pauses here holds no lock. The user's event triggers inherit the path, so
+/// they get as much of the role's own as is safe.
 pub fn install_if(condition: &str, sql: &str) -> String {
     let sql = escape_literal(sql);
     format!(
-        "DO $install$ BEGIN
+        "DO $install$ DECLARE own_path name[]; BEGIN
             PERFORM pg_advisory_xact_lock({LOCKS}, 0);
-            IF {condition} THEN EXECUTE {sql}; END IF;
+            IF {condition} THEN
+                SET LOCAL search_path TO DEFAULT;
+                own_path := pg_catalog.current_schemas(false);
+                SET LOCAL {SAFE_PATH};
+                PERFORM set_config('search_path', ({TRUSTED_PATH}), true);
+                EXECUTE {sql};
+                SET LOCAL {SAFE_PATH};
+            END IF;
         END $install$"
     )
 }

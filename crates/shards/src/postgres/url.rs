@@ -7,6 +7,7 @@ use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, percent_encode};
 use tokio_postgres::Config;
 
 pub const MALFORMED: &str = "it must look like postgres://user:password@host/database";
+const SLASH_IN_LOGIN: &str = "a slash in the user or the password must be written as %2F";
 /// The settings that choose the database, and the variables that give them if the URL does not.
 const VARIABLES: [(&str, &str); 5] =
     [("host", "PGHOST"), ("hostaddr", "PGHOSTADDR"), ("port", "PGPORT"), ("dbname", "PGDATABASE"), ("user", "PGUSER")];
@@ -34,6 +35,11 @@ impl Parameters {
         for parameter in query.split_terminator('&') {
             let (name, value) = parameter.split_once('=').ok_or(MALFORMED)?;
             parameters.set(&percent_decode_str(name).decode_utf8_lossy(), percent_decode_str(value).collect());
+        }
+        // What comes before such a slash has been taken for a host and a port.
+        let is_bad = |ports: &Vec<u8>| !ports.iter().all(|&byte| byte.is_ascii_digit() || byte == b',');
+        if login.is_empty() && database.contains('@') && parameters.0.get("port").is_some_and(is_bad) {
+            return Err(SLASH_IN_LOGIN.into());
         }
         for (name, value) in VARIABLES.into_iter().filter_map(|(name, source)| Some((name, variable(source)?))) {
             parameters.0.entry(name.into()).or_insert(value.into());

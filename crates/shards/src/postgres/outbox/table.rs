@@ -23,8 +23,10 @@ const FORMAT: i32 = 2;
 const FROM_FORMAT_1: &str =
     concat!(include_str!("from_format_1.sql"), include_str!("functions.sql"), include_str!("relay.sql"));
 /// A dump of the schema alone lacks the row, as does a table that was truncated. The first step then begins a generation.
+/// A dump that is still being loaded will bring its own row, and only then the primary key.
 const REPLACE_MISSING_ROW: &str = "INSERT INTO gavel.outbox_relay (generation)
-    SELECT (SELECT coalesce(max(generation), 0) FROM gavel.outbox) WHERE NOT EXISTS (SELECT FROM gavel.outbox_relay)";
+    SELECT (SELECT coalesce(max(generation), 0) FROM gavel.outbox) WHERE NOT EXISTS (SELECT FROM gavel.outbox_relay)
+        AND EXISTS (SELECT FROM pg_index WHERE indrelid = 'gavel.outbox_relay'::regclass AND indisprimary)";
 /// The most rows that one step checks or deletes.
 const PAGE_ROWS: usize = 2 * limits::BATCH_JOBS;
 const MOST_COUNTED: usize = 100_000;
@@ -131,10 +133,11 @@ impl Table {
         let install = install_if(is_missing, SCHEMA);
         let upgrade = install_if("(SELECT format = 1 FROM gavel.outbox_relay)", FROM_FORMAT_1);
         let prepare = format!("{install}; {REPLACE_MISSING_ROW}; {upgrade}");
-        if self.transact::<i32>(&prepare, "SELECT format FROM gavel.outbox_relay").await? != FORMAT {
-            return Err(Error::Setup("gavel.outbox was made by another version of the relay; run that".into()));
+        match self.transact(&prepare, "SELECT format FROM gavel.outbox_relay").await? {
+            Some(FORMAT) => Ok(()),
+            Some(_) => Err(Error::Setup("gavel.outbox was made by another version of the relay; run that".into())),
+            None => Err(Error::Setup("the outbox is only partly loaded from a dump; let the load finish".into())),
         }
-        Ok(())
     }
 
     /// The next rows to send, oldest first, or `None` if the lane has nothing for this relay.
