@@ -6,7 +6,7 @@ A model tested the release binary at c84d6e52 with PostgreSQL 15, on three cores
 
 - [A relay that meets a database before its dump is loaded hides lost jobs](../bugs/relay-installs-over-a-database-being-restored.md)
 - [A Go shard does not notice damage to its file](../bugs/go-shard-serves-damaged-data.md)
-- [A second `@-` gives an empty payload](../bugs/second-payload-from-standard-input-is-empty.md)
+- [A second `@-` gives an empty payload](../bugs/standard-input-named-twice.md)
 - [The outbox can finish its check with a lost row unlisted](../bugs/outbox-list-of-doubts-is-not-whole.md)
 - [A PostgreSQL shard with no timeouts can stay silent after a restore](../bugs/lock-wait-keeps-a-shard-silent-after-a-restore.md)
 - [An adapter that never reached its database displaces its replacement](../bugs/cut-off-adapter-displaces-its-replacement.md)

@@ -23,6 +23,8 @@ async fn a_connection_moves_with_its_tasks_and_its_socket_and_needs_nothing_of_t
     let mut socket = Socket::new(listener.accept().await.unwrap().0);
     loops.spawner(7).spawn(async move {
         while socket.get().unwrap().read_u8().await.is_ok() {
+            // A task moves only between polls, and on a busy machine nothing else here need end one.
+            tokio::task::yield_now().await;
             let childs = spawn(async { current() }).await.unwrap();
             socket.get().unwrap().write_all(&[current(), childs].map(|it| it.unwrap() as u8)).await.unwrap();
         }
