@@ -114,19 +114,26 @@ Measurements and checks, as they came.
 - [The release's runs on one machine](runs/benchmarks-release.md)
 - [Every run on one machine: `11416dc`, and the baseline `a1ec60c`](runs/benchmarks.md)
 - [Checks after the shelf, the job controls and the new election](runs/checks-after-the-shelf.md)
+- [The clients and connectors of 0.2.0 under faults](runs/clients-and-connectors-of-0-2-0.md)
 - [What the fixes of 8 January 2027 cost](runs/cost-of-closing-the-wrong-answers.md)
+- [What the first fixes after 0.2.0 cost](runs/cost-of-the-first-fixes-after-0-2-0.md)
 - [What the fixes cost, and how they did at full size](runs/cost-of-the-fixes.md)
 - [Runs for the event loops](runs/event-loops.md)
 - [Failover and capacity against 0.1.0](runs/failover-and-capacity-against-0-1-0.md)
 - [Failover, millisecond by millisecond](runs/failover-timelines.md)
 - [The figures of 0.2.0](runs/figures-of-0-2-0.md)
 - [Five replicas on separate machines](runs/five-replicas-on-separate-machines.md)
+- [Trying the fixes to PostgreSQL, backups and identity](runs/fixes-to-postgres-backups-and-identity.md)
+- [Testing the fixes to the SDKs, the command line and keys at the edge](runs/fixes-to-the-sdks-and-the-edge.md)
 - [Fresh seeds after the changes to old disks, restores, shards and jobs](runs/fresh-seeds-after-format-4.md)
 - [The simulator and its planted bugs after the redesign](runs/fresh-seeds-after-the-redesign.md)
 - [20,000 fresh seeds before 0.2.0](runs/fresh-seeds-of-0-2-0.md)
 - [Fresh seeds over the old-disk families](runs/fresh-seeds.md)
 - [What the lab found when it first ran gateways](runs/gateways-in-the-lab.md)
 - [The lab: what it found, and what it got wrong](runs/lab-findings.md)
+- [Leads in the SDKs and the command line](runs/leads-in-the-sdks.md)
+- [Leads on the PostgreSQL shard and the outbox](runs/leads-on-the-postgres-shard.md)
+- [Marking the open bugs](runs/marking-the-open-bugs.md)
 - [Merging the fixes for wrong answers](runs/merging-the-fixes.md)
 - [The tests, after the redesign was merged](runs/merging-the-redesign.md)
 - [Mutating consensus before 0.2.0](runs/mutating-consensus-before-0-2-0.md)
@@ -146,9 +153,13 @@ Measurements and checks, as they came.
 - [Every run of the promise check](runs/promise-check-runs.md)
 - [The promises, checked by someone who did not write the code](runs/promise-check.md)
 - [The full load on separate machines](runs/real-machines.md)
+- [Restores, runbooks and a secured cluster, on 0.2.0](runs/restores-and-runbooks-of-0-2-0.md)
 - [What the simulator found once its tests were restored](runs/simulating-congestion.md)
 - [What the simulator found](runs/simulator.md)
 - [Faults that leave a machine slow, and what they cost today](runs/slow-faults.md)
+- [Testing the core of 0.2.0](runs/testing-the-core-of-0-2-0.md)
+- [Testing the first fixes after 0.2.0](runs/testing-the-first-fixes-after-0-2-0.md)
+- [Tests without their fixes](runs/tests-without-their-fixes.md)
 - [The log's path, change by change](runs/the-logs-path.md)
 - [The redesign against 0.1.0](runs/the-redesign-against-0-1-0.md)
 - [The redesign, merged](runs/the-redesign-merged.md)
@@ -175,6 +186,7 @@ Reviews of the code, and of tests that were changed.
 - [Review of the succession, the server's threads, zones, and the rules for crowds](reviews/elections-threads-and-zones.md)
 - [Holes in the archive, ripening pages and the order of due jobs](reviews/holes-in-the-archive-and-ripening-pages.md)
 - [Review of workers over HTTP](reviews/http-workers.md)
+- [Leads on bulk changes and resent calls](reviews/leads-on-bulk-changes-and-resent-calls.md)
 - [Review of the fixes for old disks, and of the upgrade from format 4](reviews/old-disks-and-the-upgrade.md)
 - [Review of the outbox](reviews/outbox.md)
 - [Checking the promises from outside](reviews/release-check.md)
@@ -194,6 +206,7 @@ Reviews of the code, and of tests that were changed.
 - [Review of the state's rewrite, of two fixes, and of the SDKs' batches](reviews/state-and-batches.md)
 - [The tests that went with the old key store](reviews/tests-removed-with-the-key-store.md)
 - [Review of the archive](reviews/the-archive.md)
+- [Checks of the first fixes after 0.2.0](reviews/the-first-fixes-after-0-2-0.md)
 - [The shelf, and order by key](reviews/the-shelf-and-order-by-key.md)
 - [The trimmed hot path, and the tests that changed with it](reviews/the-trimmed-hot-path.md)
 - [Review: the three threads, and the log](reviews/three-threads-and-the-log.md)
@@ -204,31 +217,75 @@ Reviews of the code, and of tests that were changed.
 Each with its cause, fix and test. The open ones are the [known issues](../docs/known-issues).
 
 - [A backlog of refused calls outlasts a seed](bugs/a-backlog-outlasts-a-seed.md)
+- [A backup to a pipe wrote nothing](bugs/a-backup-to-a-pipe-writes-nothing.md)
+- [A backup with one clock ran a delayed job again](bugs/a-backup-with-one-clock-reruns-a-job.md)
+- [On a terminal, a bulk command began only after its count](bugs/a-bulk-command-began-after-its-count.md)
+- [A bulk retry put small jobs before large ones](bugs/a-bulk-retry-put-small-jobs-before-large.md)
+- [A bulk retry retried its own retries](bugs/a-bulk-retry-retried-its-own-retries.md)
 - [The lab's burst left only when all of it had been made](bugs/a-burst-left-only-when-it-was-whole.md)
+- [A burst, or a cancellation, ran through the disks' reserve](bugs/a-burst-ran-through-the-reserve.md)
 - [A healthy PostgreSQL shard passed for gone](bugs/a-busy-shard-passed-for-gone.md)
 - [A caller that alone could reach a gateway heard no news of it](bugs/a-caller-that-alone-can-reach-a-gateway.md)
 - [A Python worker started jobs that had been cancelled seconds before](bugs/a-cancelled-python-job-starts.md)
+- [A chain broke when a retry with a timed key expired](bugs/a-chain-broke-when-a-timed-retry-expired.md)
+- [A take that was over was given a job, which was lost](bugs/a-closed-take-was-given-a-job.md)
 - [A command waited for a stalled replica until its timeout](bugs/a-command-stays-with-a-stalled-replica.md)
+- [A copy of a schedule's put was new to the next release](bugs/a-copy-of-a-put-was-new-to-the-next-release.md)
 - [A crowd passed the limit on embedded streams](bugs/a-crowd-passed-the-limit.md)
 - [A gateway that was cut off passed for congested](bugs/a-cut-passes-for-congestion.md)
+- [A database that went back together with the cluster was served](bugs/a-database-that-went-back-with-the-cluster.md)
 - [A dead run's claim unseated a sound replica](bugs/a-dead-claim-unseats-a-sound-replica.md)
+- [A deferred trigger ran as the adapter's role](bugs/a-deferred-trigger-ran-as-the-adapter.md)
+- [A job that was "dismissed" still ran](bugs/a-dismissed-job-still-ran.md)
 - [A slow download held up a Python worker's heartbeats](bugs/a-download-held-up-heartbeats.md)
 - [A due job was overtaken within its concurrency key](bugs/a-due-job-was-overtaken.md)
+- [A dump that was restored under a running adapter went unnoticed](bugs/a-dump-restored-under-the-adapter.md)
+- [In reserve mode, a failed try ran again behind a later one](bugs/a-failed-try-ran-again-out-of-turn.md)
+- [A failing confirm kept a shard from all work after a restore](bugs/a-failing-confirm-kept-a-shard-from-reporting.md)
+- [A first timed key under fast clocks got right keys refused](bugs/a-first-timed-key-moves-the-horizon.md)
 - [A worker's flood of reports stopped its replica from serving](bugs/a-flood-of-reports.md)
 - [Sorting the admission queue made a flood take more memory](bugs/a-flood-took-more-memory.md)
 - [A transaction named the shard that had taken a forgotten one's place](bugs/a-forgotten-shards-name.md)
+- [A reverted machine was not held to its last vote or acknowledgement](bugs/a-forgotten-vote-went-unnoticed.md)
 - [A forked child that left its Python handler went on as the worker](bugs/a-forked-child-goes-on-as-the-worker.md)
+- [A full cluster stayed shut after its keys had expired](bugs/a-full-cluster-stayed-shut.md)
 - [A long greeting in pieces was never taken](bugs/a-greeting-in-pieces.md)
+- [A hand-over does not allow for slow disks](bugs/a-hand-over-ignores-slow-disks.md)
+- [A job that 0.1.0 had retried by name ran again](bugs/a-job-that-0-1-0-retried-by-name-ran-again.md)
+- [A job was charged for its neighbour's crash](bugs/a-job-was-charged-for-its-neighbours-crash.md)
+- [A key from a fast clock ran again after a restore](bugs/a-key-from-a-fast-clock-runs-again.md)
+- [A key that began with `-h` made a job succeed without its work](bugs/a-key-that-begins-with-a-hyphen.md)
+- [A large result over HTTP ran a finished job again](bugs/a-large-result-over-http-ran-the-job-again.md)
+- [A lasting witness stopped a restored cluster](bugs/a-lasting-witness-stops-a-restore.md)
+- [A leader that received no full packets kept leading](bugs/a-leader-that-received-no-full-packets.md)
 - [A directory that was left made up a majority](bugs/a-left-directory-made-up-a-majority.md)
+- [A worker with a limited token was forbidden its own attempt](bugs/a-limited-worker-was-forbidden-its-own-attempt.md)
 - [After a restore, one shard's list got every transaction refused for good](bugs/a-list-fills-the-backlog.md)
+- [A live gateway moved to a drill](bugs/a-live-gateway-moves-to-a-drill.md)
+- [A token file that was briefly empty failed sound jobs for good](bugs/a-local-fault-failed-jobs-for-good.md)
 - [A thin leader's long message stopped all writes](bugs/a-long-message-stopped-all-writes.md)
 - [A mark broke the log's replay after damage](bugs/a-mark-broke-replay-after-damage.md)
+- [A function's migration cut values, or aborted a sound transaction](bugs/a-migration-during-a-first-call.md)
 - [A new leader dropped the heartbeats that came before it had applied its opening entry](bugs/a-new-leader-dropped-heartbeats.md)
 - [A newcomer's queue stopped all writes](bugs/a-newcomers-queue-stopped-writes.md)
+- [A paused relay, or an open DELETE, stopped the outbox](bugs/a-paused-relay-or-an-open-delete-stopped-the-outbox.md)
+- [A Python spec that was made with a generator committed without its parts](bugs/a-python-spec-lost-its-parts.md)
+- [A Python worker failed or lost jobs that it should have handed back](bugs/a-python-worker-did-not-hand-back.md)
 - [A Python worker whose queues were an enum did not start](bugs/a-python-workers-own-types.md)
+- [A transaction named after a job was refused when repeated in another case](bugs/a-repeat-in-another-case-was-refused.md)
+- [A repeated shard removal gives a running count as its total](bugs/a-repeated-shard-removal-gives-a-running-count.md)
+- [A replacement by a voter shrinks the group](bugs/a-replacement-by-a-voter-shrinks-the-group.md)
+- [A schedule's put that is resent with a new token counts as new](bugs/a-resent-put-with-a-new-token-counts-as-new.md)
+- [A restarted replica obeyed a revoked token](bugs/a-restarted-replica-obeyed-a-revoked-token.md)
+- [A restore missed replicas that were running at its own addresses](bugs/a-restore-misses-running-replicas.md)
 - [A restored replica with `--trust-disk` chose its first epoch by its own clock](bugs/a-restored-disk-was-trusted.md)
+- [A retry waited for a dead HTTP worker](bugs/a-retry-waited-for-a-dead-http-worker.md)
+- [A retry's UUID was refused in the other letter case](bugs/a-retrys-uuid-in-the-other-case-was-refused.md)
+- [A saved key read as `not_found`, in two ways](bugs/a-saved-key-read-as-not-found.md)
+- [A doubt that was settled as committed left its job lost](bugs/a-settled-commit-leaves-its-job-lost.md)
 - [A short lease ran out before a failed gateway was left](bugs/a-short-lease-and-a-silent-gateway.md)
 - [A silent stream hid the only gateway that served](bugs/a-silent-stream-hides-its-gateway.md)
+- [A restoring machine that was slightly slow ran a delayed job again](bugs/a-slightly-slow-restoring-machine-reruns-a-job.md)
 - [A snapshot that was ahead of the simulator's keys](bugs/a-snapshot-ahead-of-the-simulators-keys.md)
 - [The wide fleet collapsed on a full machine](bugs/a-starved-gateway-kept-to-one-loop.md)
 - [A starved replica sat on its workers' heartbeats](bugs/a-starved-replica-sat-on-heartbeats.md)
@@ -236,18 +293,48 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [A test killed a restored cluster's newcomer before it had its vote](bugs/a-test-killed-a-newcomer-before-its-vote.md)
 - [A test read one replica's view after waiting for another's](bugs/a-test-waits-for-the-wrong-view.md)
 - [A trusted disk was taken for stale](bugs/a-trusted-disk-under-a-slow-clock.md)
+- [A database's URL led to another server than it does for psql](bugs/a-url-led-to-another-server.md)
+- [A wait outlived its link, and panicked the replica](bugs/a-wait-outlived-its-link.md)
+- [A worker that woke stopped its successor for good](bugs/a-worker-that-woke-stopped-its-successor.md)
 - [A worker's programs were refused at the limit on streams](bugs/a-workers-programs-were-refused-at-the-limit.md)
+- [A prepared transaction that was missing still counted as a yes, or as applied](bugs/a-yes-for-a-missing-prepared-transaction.md)
+- [An adapter with the wrong endpoints ended the sound one](bugs/an-adapter-for-another-cluster-ended-the-sound-one.md)
 - [A replica that was behind refused a sound `add`](bugs/an-add-refused-by-a-replica-that-is-behind.md)
+- [Editing a schedule dropped the ticks that were due](bugs/an-edit-dropped-due-ticks.md)
 - [An election beside a hung disk took 3 s](bugs/an-election-beside-a-hung-disk.md)
 - [An election brought back a shard that was gone](bugs/an-election-brought-back-a-gone-shard.md)
 - [An election changed how long a lease waits for a replica](bugs/an-election-changed-the-wait-for-a-replica.md)
+- [A row with an expired key waited for ever, with no error](bugs/an-expired-key-waited-in-the-outbox.md)
+- [An offer that nobody claimed counted as an attempt](bugs/an-offer-counted-as-an-attempt.md)
+- [The outbox failed on a schema dump, on pasted names and in one driver](bugs/an-outbox-from-a-schema-dump.md)
+- [An outdated shard could commit the wrong payload from its queue](bugs/an-outdated-shard-claimed-before-its-queue-was-empty.md)
+- [An overdue job overtook others under a drifting clock](bugs/an-overdue-job-overtook-under-a-drifting-clock.md)
+- [A snapshot that did not decode passed for damage](bugs/an-undecodable-snapshot-passed-for-damage.md)
 - [An unseated replica hid its log from a roll call](bugs/an-unseated-replica-hid-its-log.md)
 - [Overlapping attempts starved each other](bugs/attempts-starve-each-other.md)
 - [Replicas that were cut off from a living leader were slow to replace it](bugs/backoff-beside-a-living-leader.md)
+- [Being level is counted in entries](bugs/being-level-is-counted-in-entries.md)
+- [Bytes after a take's body hid that its caller had gone](bugs/bytes-after-a-take-hid-a-hang-up.md)
+- [Callers with no token filled a node's memory](bugs/callers-with-no-token-filled-memory.md)
 - [Three wrong answers: a cancellation, a lease and a clock](bugs/cancellation-leases-and-clocks.md)
+- [Cancelling the running jobs emptied the queue](bugs/cancelling-the-running-jobs-emptied-the-queue.md)
+- [Broken chains of backups passed until the restore](bugs/chains-pass-until-the-restore.md)
 - [Every change before the first release](bugs/changes-before-the-first-release.md)
+- [A leader whose clock is about 5 ms off makes the cluster's time flutter](bugs/close-clock-makes-the-time-flutter.md)
+- [Completing an attempt let a chosen key run again](bugs/completing-an-attempt-reruns-a-chosen-key.md)
+- [Copies of a bulk call drew their own cut-offs](bugs/copies-of-a-bulk-call-drew-their-own-cut-offs.md)
+- [Going back to the current disks, as the runbook says, leaves every replica recovering](bugs/current-disks-are-taken-for-old-ones.md)
+- [An adapter that never reached its database displaces its replacement](bugs/cut-off-adapter-displaces-its-replacement.md)
 - [The new search filled gateways' networks during an outage](bugs/dials-fill-an-outage.md)
+- [A transaction in doubt does not hold the concurrency key of the job that it completes](bugs/doubt-gives-up-its-concurrency-key.md)
+- [Replicas that were started early refused the restored cluster](bugs/early-replicas-refuse-a-restored-cluster.md)
+- [An event trigger can stop the PostgreSQL adapter](bugs/event-trigger-stops-the-adapter.md)
+- [`invalid` and `too_large` were given for causes that pass](bugs/final-refusals-for-causes-that-pass.md)
+- [After full disks, a tick that was to be skipped runs late](bugs/full-disks-run-a-tick-that-was-to-be-skipped.md)
 - [Gateways took turns to try a slow follower](bugs/gateways-take-turns-at-a-slow-follower.md)
+- [A Go shard does not notice damage to its file](bugs/go-shard-serves-damaged-data.md)
+- [A Go shard does not notice damage to its file's list of free pages](bugs/go-shard-starts-with-a-damaged-free-list.md)
+- [The guide's HTTP worker cannot finish a job whose key is `.` or `..`](bugs/guides-http-worker-cannot-finish-a-dot-key.md)
 - [H1: a follower with a hung disk counted as present](bugs/h1-a-hung-disk-counted-as-present.md)
 - [H10: a gateway that lost its large packets held calls for good](bugs/h10-a-gateway-that-loses-large-packets.md)
 - [H11: a gateway forgot the majority's addresses](bugs/h11-forgotten-replicas.md)
@@ -278,6 +365,8 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [H8: one wrong clock spoiled a new cluster](bugs/h8-one-wrong-clock.md)
 - [H9: a fast clock spoiled a backup, or a restore](bugs/h9-restores-and-fast-clocks.md)
 - [After a restore, shards' lists of parts had no bound](bugs/inventories-without-bound.md)
+- [Joined backups restored only the first](bugs/joined-backups-restore-only-the-first.md)
+- [The key `-help` prints the help, and exits with 0](bugs/key-spelled-help-is-not-saved.md)
 - [L1: a moved replica voted on the directory that it had left](bugs/l1-a-directory-that-was-left.md)
 - [L2: a disk from a smaller group served alone](bugs/l2-a-disk-from-a-smaller-group.md)
 - [L3: damage in the log was taken for a torn end](bugs/l3-damage-taken-for-a-torn-end.md)
@@ -288,9 +377,17 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [L8: the last replica set aside the only copy](bugs/l8-the-only-copy-set-aside.md)
 - [The simulator's lease checker counted heartbeats from a stream that the worker had left](bugs/lease-checker-counted-stale-heartbeats.md)
 - [Healthy workers lost their leases while their homes could not reach the leader](bugs/leases-ended-behind-a-wedged-home.md)
+- [Lists that have no filter ignored one](bugs/lists-ignored-a-filter.md)
 - [A viewer's lists and histories took memory and the disk without bound](bugs/lists-without-bounds.md)
+- [A PostgreSQL shard with no timeouts can stay silent after a restore](bugs/lock-wait-keeps-a-shard-silent-after-a-restore.md)
+- [After `--rerun-jobs`, lost jobs on the shelf are neither listed nor counted](bugs/lost-jobs-on-the-shelf-are-in-no-list.md)
+- [In a closed cluster, a new job overtakes an overdue one with its concurrency key](bugs/new-job-overtakes-a-held-job.md)
+- [After a restore, notes of keys knew one spelling, one place and one gateway](bugs/notes-of-keys-knew-one-spelling.md)
 - [After a restore, one token could use up the room for lists](bugs/one-token-takes-the-room-for-lists.md)
+- [One wrong clock won](bugs/one-wrong-clock-won.md)
 - [Why `orphan-suffix` stopped making its 12,000 orphans](bugs/orphans-at-full-size.md)
+- [The outbox can finish its check with a lost row unlisted](bugs/outbox-list-of-doubts-is-not-whole.md)
+- [Commands exited with 0 when their output could not be written](bugs/output-that-could-not-be-written.md)
 - [P1: links that were made through a full queue carried nothing](bugs/p1-links-in-a-full-queue.md)
 - [P1: a crowd collapsed gateways that were short of packets](bugs/p1-the-crowd.md)
 - [P1: attempts at what is left of the crowd](bugs/p1-what-did-not-help.md)
@@ -312,10 +409,17 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [P8: a leader that was starved, or slow from its election, stayed for 30 s](bugs/p8-a-slow-leader-that-stayed.md)
 - [P9: gateways kept returning to a slow follower](bugs/p9-returning-to-a-slow-follower.md)
 - [Padded reads got other tokens' reads shed](bugs/padded-reads.md)
+- [Python added a millisecond, so the same job got `key_reused`](bugs/python-added-a-millisecond.md)
+- [A Python `TransactionSpec` ignores what is added to its lists later](bugs/python-spec-drops-jobs-added-to-its-list.md)
 - [A viewer's flood of reads got writes and cancellations shed](bugs/reads-get-writes-shed.md)
 - [A viewer's reads of a large record held up every write](bugs/reads-hold-up-writes.md)
+- [A relay that meets a database before its dump is loaded hides lost jobs](bugs/relay-installs-over-a-database-being-restored.md)
+- [A relay spoils a dump that is being loaded](bugs/relay-spoils-a-dump-that-is-being-loaded.md)
+- [Removals are checked outside the log](bugs/removals-are-checked-outside-the-log.md)
 - [Repeating the key of a large record held up every write](bugs/repeated-keys-hold-up-writes.md)
+- [A restore shuffles the lost jobs of a concurrency key if some were on the shelf](bugs/restore-shuffles-a-keys-lost-jobs.md)
 - [Results that waited for transactions took memory past `--backlog-mib`](bugs/results-pass-the-backlog.md)
+- [A Rust shard without receipts stops after an election](bugs/rust-shard-without-receipts-stops-at-an-election.md)
 - [S1: workers' claims exhausted every replica's memory](bugs/s1-workers-claims-exhaust-memory.md)
 - [S10: with very many queues, each read of `/metrics` cost an election](bugs/s10-many-queues-stall-a-scrape.md)
 - [S11: shards' names were unbounded, and kept for good](bugs/s11-shards-for-ever.md)
@@ -328,7 +432,15 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [S7: a viewer kept every shard and worker from attaching](bugs/s7-a-viewer-locks-out-participants.md)
 - [S8: unread answers piled up](bugs/s8-unread-answers.md)
 - [S9: calls that only waited got all other work refused](bugs/s9-waits-refuse-all-work.md)
+- [Some set times ticked twice, or never, when the clocks changed](bugs/set-times-and-daylight-saving.md)
+- [A shard or worker that has seen a higher epoch than its cluster's ignores all work, and nothing says so](bugs/shard-with-a-higher-fence-hangs-in-silence.md)
+- [Cancel, retry, dismiss and abort ignored `dry_run`](bugs/single-changes-ignored-dry-run.md)
+- [A slash in a password gets a URL refused](bugs/slash-in-a-password-is-refused.md)
 - [A stranger's slow handshakes shut out new connections](bugs/slow-handshakes-shut-the-door.md)
+- [A snapshot that is meant to free room can stop every replica](bugs/snapshot-for-room-stops-every-replica.md)
+- [A second `@-` got an empty payload](bugs/standard-input-named-twice.md)
+- [The status says that a restored cluster takes writes while it still waits for a replica](bugs/status-says-a-regrowing-cluster-takes-writes.md)
+- [Suspected: stock did not add up in two collapsed runs](bugs/stock-did-not-add-up-in-collapsed-runs.md)
 - [T1: the promise check excused broken promises](bugs/t1-a-verdict-that-excused-a-gap.md)
 - [T2: fault tests that had been eased](bugs/t2-eased-tests.md)
 - [T3: a failed run's logs could be lost](bugs/t3-a-failed-run-lost-its-logs.md)
@@ -339,18 +451,27 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [T4: fixes with no test, and modules that were never mutated](bugs/t4-fixes-with-no-test.md)
 - [T5: the simulator's checker took `key_expired` for "had no effect"](bugs/t5-key-expired-taken-for-no-effect.md)
 - [T6: dependencies had never been checked against advisories](bugs/t6-advisories.md)
+- [One worker's takes shut other callers out](bugs/takes-shut-other-callers-out.md)
 - [A gateway gave a frame 10 s, however steadily it came](bugs/ten-seconds-for-a-frame.md)
+- [Text that EUC_JP alters stalled the outbox and stopped the shard](bugs/text-that-euc-jp-alters.md)
+- [The adapter ran a function that another role had planted](bugs/the-adapter-ran-a-planted-function.md)
 - [The promise check could take a shard's current disk for its old one](bugs/the-check-swaps-in-a-current-disk.md)
 - [The promise check's own faults came late, or were made milder](bugs/the-checks-faults-come-late.md)
 - [The end of an outage moved streams](bugs/the-end-of-an-outage-moves-streams.md)
+- [The outbox missed rows whose jobs were lost](bugs/the-outbox-missed-lost-rows.md)
+- [The simulator's referee counted a superseded heartbeat](bugs/the-referee-counted-a-superseded-heartbeat.md)
+- ["It can lose 2 more", with two hung disks](bugs/the-status-counted-hung-disks.md)
 - [Three workloads miss their own limits at full size](bugs/three-workloads-miss-their-limits.md)
+- [Ticks from after a restored cluster's start are lost if it was down before the reopening](bugs/ticks-after-a-restore-are-lost.md)
 - [A second restore under a slow clock reused fencing tokens](bugs/tokens-after-a-second-restore.md)
 - [`orphan-suffix` made too few orphans at full size](bugs/too-few-orphans-at-full-size.md)
+- [Keys in a query that are not UTF-8 can become one key](bugs/two-keys-in-the-query-become-one.md)
 - [Two restores shared a lineage](bugs/two-restores-shared-a-lineage.md)
 - [Two restores with the same `--epoch-above` got the same epoch and tokens](bugs/two-restores-with-one-epoch.md)
 - [Two lab runs that began together shared their witnesses](bugs/two-runs-with-one-name.md)
 - [An error came after 2 s when a link fell silent late in a replica's hold](bugs/two-waits-add-up.md)
 - [Any token could hold many times the memory that was counted](bugs/uncounted-memory.md)
+- [Voters depose the distant replica that they have just elected](bugs/voters-depose-a-distant-winner.md)
 - [W1: a cancellation that was answered `not_found` ended a later job](bugs/w1-late-cancellation.md)
 - [W10: `gavel worker` failed jobs unrun when it was short of open files](bugs/w10-short-of-open-files.md)
 - [W11: jobs went to a worker whose connection had closed](bugs/w11-jobs-for-a-closed-worker.md)
