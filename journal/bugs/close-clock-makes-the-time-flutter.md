@@ -11,4 +11,4 @@ Of 1,000 jobs saved in turn, up to 200 were dated before the previous one. With 
 
 Test: `close_clock_makes_the_time_flutter`.
 
-**The fix.** The time is the machine's own clock plus a correction, which changes only when that is over 5 ms from the median. `readings_that_waver_at_the_resolution_do_not_put_the_time_back` holds it to that too.
+**The fix.** The time is the machine's own clock plus a correction, which changes only when that is over 9 ms from the median, and is dropped once the clock itself is within 5 ms. My first version had one threshold, so a few milliseconds of correction outlived a mended clock for good, which seed 7000000644 found. `readings_that_waver_at_the_resolution_do_not_put_the_time_back` holds it to that too.

@@ -6,7 +6,7 @@
 
 **Cause.** A leader used its own clock while that was within 1 s of the median. Between two clocks, the one nearer to the log's last time won, and that time stands still in an outage.
 
-**Fix.** The leader's clock stands in for the median only within 5 ms. Until a run has applied a fresh entry, the log's time is only known to be past: the earlier clock wins, unless it has not reached even that. With no single median, both replicas warn.
+**Fix.** The leader's clock stands in for the median only within 9 ms. Until a run has applied a fresh entry, the log's time is only known to be past: the earlier clock wins, unless it has not reached even that. With no single median, both replicas warn.
 
 **Cost.** A peer's clock is read as of its last heartbeat, so between distant replicas the cluster's time is late by up to a one-way trip.
 

@@ -36,3 +36,7 @@ Each needs a second look: is it the price of a fix, or can the promise be kept?
 - A 17th edit of a schedule is refused while a tick waits.
 - Slots can be kept for a suspect for over a minute.
 - By reading, a stale disk needs a majority of the whole group, where guarantees.md says one of the others. They differ in a group of even size.
+
+## Fixes that nobody else has tried to break
+
+Those to HTTP takes, blame and schedules (c1b6f3c3, 4cced3b2, 432d0a1e), to keys across a restore (455b1434), to hand-overs (e781afc9) and to operators' answers (96a0b32f). Nor the fixes to the regressions that were found in the others.

@@ -11,8 +11,10 @@ use crate::{Now, ReplicaId, UnixMillis};
 /// periods is believed. They pass only while this process runs: after a pause, every heartbeat that waits is late.
 const PERIOD: Duration = Duration::from_millis(250);
 
-/// Readings are no finer than this. So that the time does not flutter, it follows the median only once it is so far off.
+/// Readings are no finer than this, so a clock that is so close to the median is taken to be right.
 const RESOLUTION_MS: u64 = 5;
+/// The time moves to the median only once it is further off than this, so that it does not flutter.
+const LARGEST_ERROR_MS: u64 = 9;
 /// A right clock is never further behind a time that the log has carried.
 const BEHIND_LOG_MS: u64 = 100;
 
@@ -76,13 +78,13 @@ impl Clocks {
             TieBreak::NotBefore(past) if past.0.saturating_sub(earlier.0) <= BEHIND_LOG_MS => earlier,
             TieBreak::NearerTo(_) | TieBreak::NotBefore(_) | TieBreak::Later => later,
         };
-        let corrected = now.wall.0.wrapping_add_signed(self.correction.get());
-        if median.0.abs_diff(corrected) <= RESOLUTION_MS {
-            return UnixMillis(corrected);
+        let error = median.0.wrapping_sub(now.wall.0).cast_signed();
+        if error.unsigned_abs() <= RESOLUTION_MS {
+            self.correction.set(0);
+        } else if error.abs_diff(self.correction.get()) > LARGEST_ERROR_MS {
+            self.correction.set(error);
         }
-        let time = if median.0.abs_diff(now.wall.0) <= RESOLUTION_MS / 2 { now.wall } else { median };
-        self.correction.set(time.0.wrapping_sub(now.wall.0).cast_signed());
-        time
+        UnixMillis(now.wall.0.wrapping_add_signed(self.correction.get()))
     }
 }
 
@@ -124,10 +126,14 @@ mod tests {
 
     #[test]
     fn readings_that_waver_at_the_resolution_do_not_put_the_time_back() {
+        [RESOLUTION_MS, LARGEST_ERROR_MS].into_iter().for_each(waver_at);
+    }
+
+    fn waver_at(error: u64) {
         let mut clocks = Clocks::default();
         let leads = Vec::from_iter((0..20).map(|period| {
             for peer in [1, 2].map(ReplicaId) {
-                let wall = UnixMillis(NOON + RESOLUTION_MS + u64::from(period % 4 == 1));
+                let wall = UnixMillis(NOON + error + u64::from(period % 4 == 1));
                 clocks.hear(peer, wall, at(0, NOON), PERIOD * period);
             }
             clocks.cluster_time(at(0, NOON), TieBreak::Later).0 - NOON
