@@ -1,6 +1,6 @@
 """A follower's oldest file of the log, which a snapshot covers, answers reads with EIO. That must cost only that log.
 
-The control is a flipped bit in the same place on the other follower.
+The same in its snapshot or its newest log must cost only a rebuild. The control is a flipped bit on the other follower.
 """
 
 from pathlib import Path
@@ -39,6 +39,17 @@ def oldest_segment(node):
     return segments[0]
 
 
+def start_with_bad_sector(node, path):
+    bad = path.stat()
+    shell(f"cc -shared -fPIC -DDEVICE={bad.st_dev} -DINODE={bad.st_ino} -o bad_sector.so -x c -", BAD_SECTOR)
+    node.options["LD_PRELOAD"] = str(Path("bad_sector.so").resolve())
+    node.start()
+    until("the replica to serve or exit", lambda: not node.is_running() or node.is_ready())
+    need(node.is_running() or "Input/output error" in node.log(), "it exited for another reason")
+    expect(node.is_running(), "the replica exits with an input/output error")
+    expect(node.job("job-1199")["state"] == "succeeded", "it has lost a job")
+
+
 def test():
     cluster = Cluster(3, "--snapshot-every-mib", 8)
     leader = cluster.leader()
@@ -48,10 +59,8 @@ def test():
     control.start()
     cluster.await_ready([control])
 
-    bad = oldest_segment(follower).stat()
-    shell(f"cc -shared -fPIC -DDEVICE={bad.st_dev} -DINODE={bad.st_ino} -o bad_sector.so -x c -", BAD_SECTOR)
-    follower.options["LD_PRELOAD"] = str(Path("bad_sector.so").resolve())
-    follower.start()
-    until("the replica to serve or exit", lambda: not follower.is_running() or follower.is_ready())
-    need(follower.is_running() or "Input/output error" in follower.log(), "it exited for another reason")
-    expect(follower.is_running(), "the replica exits with an input/output error")
+    start_with_bad_sector(follower, oldest_segment(follower))
+    expect(not any(follower.data.glob("damaged/*/keys")), "old log cost a rebuild")
+    for pattern in ("snapshot", "log/*.log"):
+        follower.kill()
+        start_with_bad_sector(follower, max(follower.data.glob(pattern)))

@@ -103,6 +103,7 @@ pub use codec::{Codec, Raw};
 pub use disk::{Disk, DiskFile, Folder};
 pub use maintainer::Maintainer;
 pub use mark::{Layout, Mark};
+pub use reclaim::free_all_but;
 pub use sparse::FoundBlock;
 pub use writer::Writer;
 
@@ -187,6 +188,11 @@ pub fn has_segments(disk: &dyn Disk, mark: &Mark) -> Result<bool> {
     let mut segments = mark.pages.start / size..mark.pages.end.div_ceil(size);
     let is_needed = |segment| !mark.first_run(segment * size..(segment + 1) * size, 1).is_empty();
     Ok(segments.all(|segment| !is_needed(segment) || names.contains(&pages::segment_name(segment))))
+}
+
+/// Deletes the pages that came after `mark`, as [`open`] would. It needs no room.
+pub fn cut_back(disk: Arc<dyn Disk>, mark: &Mark) -> Result<()> {
+    pages::Pages::open(disk, mark).map(drop)
 }
 
 /// Opens the archive as it was at `mark`, and deletes whatever came later. No other handle may be using the directory.

@@ -56,6 +56,16 @@ pub fn segment_name(segment: u64) -> String {
     format!("{segment:012}{SUFFIX}")
 }
 
+/// Each segment file, and the pages that it has room for.
+pub fn segments(disk: &dyn Disk, layout: Layout) -> io::Result<Vec<(String, Range<u64>)>> {
+    let size = layout.segment_pages;
+    let parse = |name: String| {
+        let first = name.strip_suffix(SUFFIX)?.parse::<u64>().ok()?.checked_mul(size)?;
+        Some((name, first..first.checked_add(size)?))
+    };
+    Ok(disk.list()?.into_iter().filter_map(parse).collect())
+}
+
 pub struct Pages {
     pub disk: Arc<dyn Disk>,
     pub layout: Layout,
@@ -89,14 +99,8 @@ impl Pages {
         Ok(pages)
     }
 
-    /// Each segment file, and the pages that it has room for.
     pub fn segments(&self) -> io::Result<Vec<(String, Range<u64>)>> {
-        let size = self.layout.segment_pages;
-        let parse = |name: String| {
-            let first = name.strip_suffix(SUFFIX)?.parse::<u64>().ok()?.checked_mul(size)?;
-            Some((name, first..first.checked_add(size)?))
-        };
-        Ok(self.disk.list()?.into_iter().filter_map(parse).collect())
+        segments(&*self.disk, self.layout)
     }
 
     fn seed(&self, page: u64) -> u64 {

@@ -2,7 +2,28 @@
 
 use std::{ops::Range, sync::Arc};
 
-use crate::{Mark, held::Held};
+use crate::{Disk, Layout, Mark, Result, held::Held, pages::segments};
+
+/// Gives back the room of every page but the `kept` ones, which are in order. Those pages then read as damaged.
+///
+/// Every file stays, so the archive can still be opened at a mark that has them.
+pub fn free_all_but(disk: &dyn Disk, layout: Layout, kept: &[Range<u64>]) -> Result<()> {
+    for (name, segment) in segments(disk, layout)? {
+        let offset = |page: u64| (page - segment.start) * layout.page_bytes as u64;
+        let runs = kept[kept.partition_point(|run| run.end <= segment.start)..].iter();
+        let mut next = segment.start;
+        for run in runs.take_while(|run| run.start < segment.end) {
+            if next < run.start {
+                disk.create(&name)?.punch_hole(offset(next), offset(run.start) - offset(next))?;
+            }
+            next = run.end;
+        }
+        if next < segment.end {
+            disk.create(&name)?.truncate(offset(next))?;
+        }
+    }
+    Ok(())
+}
 
 /// What one saved mark needs. Whatever else is before its end may be deleted, unless an earlier mark is held.
 pub(crate) struct Needed {

@@ -9,7 +9,7 @@
 //! log/            segments
 //! snapshot        open work as of one entry
 //! keys/           finished keys
-//! damaged/        what was set aside each time damage or a torn write was found; safe to delete
+//! damaged/        what was set aside each time damage or a torn write was found; see [`aside`]
 //! ```
 
 use std::{
@@ -26,23 +26,27 @@ use gavel_core::{ClusterVersion, Snapshot, UnixMillis, consensus::Generations};
 
 use crate::{
     Disk, Error, Folder, KeyFolder, KeySizes, KeyStore, Marks, Owner, Recovered, Result, Seal, Start, VersionMark,
-    Witness, WitnessFile, WitnessPlace, damaged, disk, frame, generations,
+    Witness, WitnessFile, WitnessPlace, aside, damaged,
+    disk::{self, unless_absent},
+    frame, generations,
     identity::{self, with_checksum},
     keys::format4,
     log::{self, Limits},
-    place, recover, snapshot,
+    place,
+    recovery::{read_log, resume},
+    snapshot,
     version_mark::Marked,
+    witness::NoWitness,
 };
 
 const FOUNDERS: &str = "founders";
 const NOT_ALONE: &str = "not-alone";
 const INDISPENSABLE: &str = "indispensable";
-const LOG: &str = "log";
-const KEYS: &str = "keys";
-const SET_ASIDE: &str = "damaged";
+pub(crate) const LOG: &str = "log";
+pub(crate) const KEYS: &str = "keys";
 /// Left by a replica that found damage while running, for its next start.
-const DAMAGE_NOTE: &str = "damage-found";
-/// The room that an upgrade needs besides its snapshots and keys: for a new segment, and the keys that the old log finishes.
+pub(crate) const DAMAGE_NOTE: &str = "damage-found";
+/// The room that an upgrade needs besides its copies of the data: for new segments, and the index.
 const UPGRADE_BYTES: u64 = 64 << 20;
 
 /// A directory that this process has to itself for as long as the value lives.
@@ -121,19 +125,35 @@ impl DataDirectory {
     /// it is, and replaced in the ordinary course.
     fn leave_format4(&self) -> Result<()> {
         let snapshot_bytes = fs::metadata(self.path.join(snapshot::NAME)).map_or(0, |file| file.len());
-        let needed = 2 * (snapshot_bytes + bytes_under(&self.path.join(KEYS))) + UPGRADE_BYTES;
-        if let Some(free) = self.root().free_bytes().filter(|&free| free < needed) {
-            return Err(Error::Unusable(format!(
-                "upgrading it from format 4 needs {} MiB free on its disk, which has {}. Nothing has been changed; make \
-                 room, or start the version of gavel that wrote it",
-                needed.div_ceil(1 << 20),
-                free >> 20
-            )));
-        }
+        let keys = self.path.join(KEYS);
+        // What is damaged will be set aside, and not converted.
+        let unless_damaged = |bytes| if let Err(Error::Damaged(_)) = bytes { Ok(0) } else { bytes };
+        // A job in the log can be in a snapshot, and then be staged and imported as a record, before any is deleted.
+        let besides_keys = UPGRADE_BYTES + 2 * snapshot_bytes + 3 * unless_damaged(self.log_bytes_after_snapshot())?;
+        self.check_room_for_upgrade(besides_keys + 2 * bytes_under(&keys))?;
+        self.check_room_for_upgrade(besides_keys + 2 * unless_damaged(format4::uncompressed_bytes(&keys))?)?;
         tracing::info!("upgrading the data directory from format 4; earlier versions of gavel will refuse it");
         disk::replace(&self.root(), identity::NAME, self.owner.identity(&self.seal, ClusterVersion::FIRST).as_bytes())?;
         self.is_format4.set(false);
         Ok(())
+    }
+
+    fn log_bytes_after_snapshot(&self) -> Result<u64> {
+        if !self.has_log() {
+            return Ok(0);
+        }
+        let replay = read_log(&self.log(), &NoWitness, snapshot::load(&self.root())?.0.as_ref())?;
+        Ok(replay.and_then(|replay| replay.entries).iter().flatten().map(|entry| entry.bytes() as u64).sum())
+    }
+
+    fn check_room_for_upgrade(&self, needed: u64) -> Result<()> {
+        let Some(free) = self.root().free_bytes().filter(|&free| free < needed) else { return Ok(()) };
+        Err(Error::Unusable(format!(
+            "upgrading it from format 4 needs {} MiB free on its disk, which has {}. Nothing has been changed; make \
+             room, or start the version of gavel that wrote it",
+            needed.div_ceil(1 << 20),
+            free >> 20
+        )))
     }
 
     /// Ties the directory to a group until its log has a roster. Under another list, majorities need not overlap.
@@ -280,17 +300,34 @@ impl DataDirectory {
             return Err(Error::Unusable(why.into()));
         }
         let start = Start { trust_disk, wall, place: Some(place::of(&self.log().path)?), generations };
-        let recovered = recover(self.log(), witness, limits, snapshot.as_ref(), &start)?;
-        self.set_cuts_aside()?;
+        let replay = read_log(&self.log(), &witness, snapshot.as_ref())?;
+        if let Some(replay) = replay.as_ref().filter(|_| is_indispensable(&self.root())) {
+            replay.files_at_stake().iter().try_for_each(|name| self.check_readable(name))?;
+        }
         // This deletes the keys after the snapshot, so it waits until the log has proved able to finish them again.
+        self.free_leftovers(marks.as_ref())?;
+        let recovered = resume(replay, self.log(), witness, limits, snapshot.as_ref(), &start)?;
+        self.set_cuts_aside()?;
         let keys = self.open_keys(snapshot.as_ref(), marks.as_ref())?;
         Ok(Opened { recovered, snapshot, keys, generations: start.generations.newest })
+    }
+
+    /// A read error may pass, so the only copy of a log is not cut for one.
+    fn check_readable(&self, segment: &str) -> Result<()> {
+        let read = fs::read(self.log().path.join(segment));
+        read.map(drop).or_else(|error| damaged(format!("{LOG}/{segment} cannot be read: {error}")))
+    }
+
+    /// Deletes what the last run had written towards its next snapshot, which may be what has filled the disk.
+    fn free_leftovers(&self, marks: Option<&Marks>) -> Result<()> {
+        unless_absent(self.root().remove(&disk::draft_of(snapshot::NAME)))?;
+        if self.path.join(KEYS).exists() { self.key_folder().cut_back(marks) } else { Ok(()) }
     }
 
     /// Moves whatever recovery cut from the log to where a person will look for it.
     fn set_cuts_aside(&self) -> Result<()> {
         for (name, _) in self.log().list()?.iter().filter(|(name, _)| log::is_cut(name)) {
-            let aside = self.create_place_aside()?;
+            let aside = aside::create_place(&self.root())?;
             fs::rename(self.log().path.join(name), aside.join(name))?;
             Folder::new(aside.clone()).sync()?;
             tracing::warn!(file = %aside.join(name).display(), "kept what was cut from the log");
@@ -298,25 +335,20 @@ impl DataDirectory {
         Ok(())
     }
 
-    fn create_place_aside(&self) -> Result<PathBuf> {
-        let mut places = (1..).map(|nth: u32| self.path.join(SET_ASIDE).join(nth.to_string()));
-        let aside = places.find(|place| !place.exists()).expect("the numbers do not run out");
-        fs::create_dir_all(&aside)?;
-        Folder::new(self.path.join(SET_ASIDE)).sync()?;
-        self.root().sync()?;
-        Ok(aside)
-    }
-
     /// Makes the next start treat the directory as damaged.
     pub fn note_damage(&self, what: &str) -> Result<()> {
-        Ok(disk::replace(&self.root(), DAMAGE_NOTE, what.as_bytes())?)
+        match disk::replace(&self.root(), DAMAGE_NOTE, what.as_bytes()) {
+            // An empty file takes no room.
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+                Ok(disk::replace(&self.root(), DAMAGE_NOTE, &[])?)
+            }
+            noted => Ok(noted?),
+        }
     }
 
     /// Empties the directory. The log goes first, and without it the replica knows that it is stale.
     pub fn set_aside(&self) -> Result<()> {
-        let unless_absent =
-            |done: io::Result<()>| done.or_else(|e| if e.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(e) });
-        let aside = self.create_place_aside()?;
+        let aside = aside::create_place(&self.root())?;
         for name in [LOG, snapshot::NAME, generations::NAME, KEYS, DAMAGE_NOTE] {
             unless_absent(fs::rename(self.path.join(name), aside.join(name)))?;
             self.root().sync()?;

@@ -23,7 +23,7 @@ pub trait Disk {
 
     /// Each file's name and size.
     fn list(&self) -> io::Result<Vec<(String, u64)>>;
-    /// Reads up to `limit` bytes from the start of a file.
+    /// Reads up to `limit` bytes from the start of a file. A bad sector comes back garbled, and so fails its checksum.
     fn read(&self, name: &str, limit: u64) -> io::Result<Vec<u8>>;
     /// Opens a file for writing, and creates it if need be. What it holds stays until overwritten.
     fn open(&self, name: &str) -> io::Result<Self::File>;
@@ -91,10 +91,17 @@ impl Disk for Folder {
     }
 
     fn read(&self, name: &str, limit: u64) -> io::Result<Vec<u8>> {
-        let file = File::open(self.path.join(name))?;
-        let mut bytes = Vec::with_capacity(file.metadata()?.len().min(limit) as usize);
-        file.take(limit).read_to_end(&mut bytes)?;
-        Ok(bytes)
+        let path = self.path.join(name);
+        let file = File::open(&path)?;
+        let length = file.metadata()?.len().min(limit) as usize;
+        let mut bytes = Vec::with_capacity(length);
+        match (&file).take(limit).read_to_end(&mut bytes) {
+            Err(error) if is_bad_sector(&error) => {
+                tracing::error!(file = %path.display(), %error, "part of a file cannot be read; check the disk");
+                read_around_bad_sectors(&file, length)
+            }
+            read => read.map(|_| bytes),
+        }
     }
 
     fn open(&self, name: &str) -> io::Result<File> {
@@ -139,6 +146,22 @@ impl Disk for Folder {
     }
 }
 
+fn is_bad_sector(error: &io::Error) -> bool {
+    Errno::from_io_error(error) == Some(Errno::IO)
+}
+
+fn read_around_bad_sectors(file: &File, length: usize) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; length];
+    for (offset, block) in (0..).step_by(Folder::BLOCK_BYTES).zip(bytes.chunks_mut(Folder::BLOCK_BYTES)) {
+        match file.read_exact_at(block, offset) {
+            // Zeros would pass for the clean end of a segment.
+            Err(error) if is_bad_sector(&error) => block.fill(0xff),
+            read => read?,
+        }
+    }
+    Ok(bytes)
+}
+
 /// A file system that has no direct I/O, such as an older tmpfs, takes the same reads and writes through its cache.
 fn bypass_cache(file: File) -> io::Result<File> {
     match rustix::fs::fcntl_setfl(&file, OFlags::DIRECT) {
@@ -165,7 +188,7 @@ impl DiskFile for File {
 pub(crate) fn replace(disk: &impl Disk, name: &str, bytes: &[u8]) -> io::Result<()> {
     // Syncing as it goes keeps a large file from holding up the log's syncs behind one huge flush.
     const SYNC_EVERY: usize = 4 << 20;
-    let draft = format!("{name}.new");
+    let draft = draft_of(name);
     let mut file = disk.open(&draft)?;
     file.truncate(0)?;
     for (offset, chunk) in (0..).step_by(SYNC_EVERY).zip(bytes.chunks(SYNC_EVERY)) {
@@ -174,6 +197,14 @@ pub(crate) fn replace(disk: &impl Disk, name: &str, bytes: &[u8]) -> io::Result<
     }
     disk.rename(&draft, name)?;
     disk.sync()
+}
+
+pub(crate) fn draft_of(name: &str) -> String {
+    format!("{name}.new")
+}
+
+pub(crate) fn unless_absent(done: io::Result<()>) -> io::Result<()> {
+    done.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }
 
 /// Reads a whole file, if it exists.

@@ -5,6 +5,7 @@
 //! [`DataDirectory`] is all of that on a real file system, with the finished keys beside it.
 
 mod aligned;
+pub mod aside;
 pub mod backup;
 mod directory;
 mod disk;

@@ -74,10 +74,32 @@ pub fn recover<D: Disk, W: Witness>(
     snapshot: Option<&Snapshot>,
     start: &Start,
 ) -> Result<Recovered<D, W>> {
+    let replay = read_log(&disk, &witness, snapshot)?;
+    resume(replay, disk, witness, limits, snapshot, start)
+}
+
+/// The first half of [`recover`], which changes nothing.
+pub(crate) fn read_log(
+    disk: &impl Disk,
+    witness: &impl Witness,
+    snapshot: Option<&Snapshot>,
+) -> Result<Option<Replay>> {
+    Replay::run(disk, snapshot.map(|snapshot| snapshot.image.position()).unwrap_or_default(), witness.recall())
+}
+
+/// The second.
+pub(crate) fn resume<D: Disk, W: Witness>(
+    replay: Option<Replay>,
+    disk: D,
+    witness: W,
+    limits: Limits,
+    snapshot: Option<&Snapshot>,
+    start: &Start,
+) -> Result<Recovered<D, W>> {
     let (snapshot_term, position) =
         snapshot.map(|snapshot| (snapshot.term, snapshot.image.position())).unwrap_or_default();
     let mut may_lack_last_write = false;
-    let (mut log, mut hard, entries) = match Replay::run(&disk, position, witness.recall())? {
+    let (mut log, mut hard, entries) = match replay {
         Some(mut replay) => {
             may_lack_last_write = replay.is_in_doubt() && replay.testimony != Testimony::Reached(Standing::Confirmed);
             // A restored disk is merely new too, and must hear the others' clocks before it chooses its first epoch.

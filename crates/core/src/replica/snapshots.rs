@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use super::{Replica, reports::in_touch};
 use crate::{
-    Code, Index, LogTime, Need, Output, Refusal, ReplicaId, Room, Settings, Snapshot, consensus::Roster,
+    Code, Index, LogTime, Need, Output, Refusal, ReplicaId, Room, Settings, Snapshot,
+    consensus::{Roster, Standing},
     mail::ReplicaToApplier,
 };
 
@@ -92,6 +93,16 @@ impl Snapshots {
 }
 
 impl Replica {
+    /// Whether the others follow a leader, and are a majority without this replica.
+    pub fn is_spare(&self) -> bool {
+        self.consensus.is_spare()
+    }
+
+    /// Whether its disk holds all that the group relies on it for.
+    pub fn is_rebuilt(&self) -> bool {
+        self.consensus.durable_standing() == Standing::Confirmed && self.intake.is_open()
+    }
+
     pub(super) fn tend_snapshots(&mut self, out: &mut impl FnMut(Output)) {
         let snapshots = &mut self.snapshots;
         // With a large backlog, snapshots come less often, so that they never write much more than the log does.
@@ -169,6 +180,8 @@ impl Replica {
         self.snapshots.sources.retain(|&source| source != from);
         self.snapshots.fetch_at = self.uptime + FETCH_AGAIN_AFTER;
         self.snapshots.shortcut_at = self.uptime + SHORTCUT_AGAIN_AFTER;
+        // The fetch may have ended for want of the room that old log takes.
+        self.snapshots.trim_due |= self.snapshots.room.is_in_reserve;
         let Some(Snapshot { term, image }) = snapshot.map(|snapshot| *snapshot) else { return };
         if !self.consensus.install(image.outline(), term) {
             return;

@@ -71,6 +71,8 @@ impl KeyKeeper {
             keeper.save_snapshots(queued_saves, saved, &version_mark, core)
         });
         keeper.spawn("archive-index", core, |keeper, _| keeper.tidy());
+        let (root, watched) = (keeper.folder.clone(), core.clone());
+        spawn("set-aside", move || super::room::watch_set_aside(&root, &watched));
         for _ in 0..READERS {
             keeper.spawn("archive-read", core, |keeper, _| keeper.reads.serve());
         }

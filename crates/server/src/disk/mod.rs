@@ -4,8 +4,10 @@ mod allowance;
 mod keys;
 pub(crate) mod log;
 mod look_ups;
+mod room;
 
 pub(crate) use allowance::Allowance;
 pub(crate) use keys::KeyKeeper;
 pub(crate) use look_ups::DISKS_FULL;
 pub(crate) use look_ups::{Answers, Later};
+pub(crate) use room::FetchRoom;

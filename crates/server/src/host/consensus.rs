@@ -111,8 +111,7 @@ impl Host {
             }
         }
         if self.replica.has_forked() {
-            let what = "it is from before the group grew, and may have served as a group of one since";
-            return Err(Error::Damaged(what.into()));
+            return Err(Error::Damaged(gavel_storage::aside::FORKED.into()));
         }
         self.replica.drain(&mut |output| self.outputs.perform(output));
         if self.replica.was_set_back() {
@@ -160,7 +159,7 @@ impl Outputs {
             }
             Output::ReadLog { from, through } => self.log.send(log::Task::Read { from, through }),
             Output::Trim { snapshot, wanted_after } => self.log.send(log::Task::Trim { snapshot, wanted_after }),
-            Output::FetchSnapshot { from, .. } => self.peers.fetch_snapshot(from),
+            Output::FetchSnapshot { from, need } => self.peers.fetch_snapshot(from, need),
         }
     }
 }

@@ -20,7 +20,7 @@ use std::{
 };
 
 use anyhow::Context;
-use gavel_core::{Envelope, Input, Message, ReplicaId, consensus::Member};
+use gavel_core::{Envelope, Input, Message, Need, ReplicaId, consensus::Member};
 use tokio::sync::Semaphore;
 
 use crate::{
@@ -104,12 +104,12 @@ impl Peers {
         }
     }
 
-    pub(crate) fn fetch_snapshot(&self, from: ReplicaId) {
+    pub(crate) fn fetch_snapshot(&self, from: ReplicaId, need: Need) {
         let shared = self.shared.clone();
         spawn("snapshot-fetch", move || {
             let Shared { group, core, keys, .. } = &*shared;
             let link = Link::dial(group, from, Purpose::Transfer);
-            match link.and_then(|link| transfer::receive(link, keys, core)) {
+            match link.and_then(|link| transfer::receive(link, need, keys, core)) {
                 Ok((snapshot, received)) => keys.adopt(snapshot, received, from),
                 Err(error) => {
                     tracing::warn!(from = %group.name(from), %error, "could not fetch a snapshot");

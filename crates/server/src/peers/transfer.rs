@@ -9,12 +9,15 @@ use std::{
 };
 
 use bytes::Bytes;
-use gavel_core::Snapshot;
+use gavel_core::{Need, Snapshot};
 use gavel_storage::{Error, Marks, Pinned, Span, snapshot};
 use serde::{Deserialize, Serialize};
 
 use super::link::Link;
-use crate::{disk::KeyKeeper, handle::Handle};
+use crate::{
+    disk::{FetchRoom, KeyKeeper},
+    handle::Handle,
+};
 
 const CHUNK_BYTES: usize = 1 << 20;
 /// Syncing as it goes keeps a long copy from holding up the log's syncs behind one huge flush.
@@ -124,11 +127,17 @@ fn refused(reply: &Reply) -> io::Error {
 }
 
 /// Stores the pages as they come. If the link breaks, the next attempt goes on from there.
-pub(super) fn receive(mut link: Link, keys: &KeyKeeper, core: &Handle) -> io::Result<(Box<Snapshot>, Pinned)> {
-    let (mut incoming, mut key_bytes) = (None, 0);
+pub(super) fn receive(
+    mut link: Link,
+    need: Need,
+    keys: &KeyKeeper,
+    core: &Handle,
+) -> io::Result<(Box<Snapshot>, Pinned)> {
+    let (mut incoming, mut key_bytes, mut room) = (None, 0, FetchRoom::new(keys, core, need));
     loop {
         let marks = postcard::from_bytes(&ask_for_chunks(&mut link, &Request::Marks)?).map_err(io::Error::other)?;
-        let bytes = receive_pages(&mut link, incoming.insert(checked(keys.store.expect(marks), core)?), core)?;
+        let incoming = incoming.insert(checked(keys.store.expect(marks), core)?);
+        let bytes = receive_pages(&mut link, incoming, &mut room, core)?;
         key_bytes += bytes;
         if bytes < LAST_ROUND_BYTES {
             break;
@@ -137,14 +146,16 @@ pub(super) fn receive(mut link: Link, keys: &KeyKeeper, core: &Handle) -> io::Re
 
     let encoded = ask_for_chunks(&mut link, &Request::Snapshot)?;
     let last = checked(keys.store.expect(snapshot::decode_marks(&encoded).map_err(io::Error::other)?), core)?;
-    key_bytes += receive_pages(&mut link, &last, core)?;
+    key_bytes += receive_pages(&mut link, &last, &mut room, core)?;
+    room.make(encoded.len() as u64, &last)?;
     tracing::info!(key_bytes, snapshot_bytes = encoded.len(), "fetched a snapshot");
     let (_, snapshot) = snapshot::decode(&encoded).map_err(io::Error::other)?;
     Ok((Box::new(snapshot), last))
 }
 
 /// Returns how many bytes were missing.
-fn receive_pages(link: &mut Link, incoming: &Pinned, core: &Handle) -> io::Result<usize> {
+fn receive_pages(link: &mut Link, incoming: &Pinned, room: &mut FetchRoom, core: &Handle) -> io::Result<usize> {
+    room.check_worth(incoming)?;
     let (mut received, mut synced) = (0, 0);
     for spans in incoming.missing().chunks(SPANS_AT_ONCE) {
         spans.iter().try_for_each(|span| link.send(&Request::Pages(span.clone())))?;
@@ -153,7 +164,12 @@ fn receive_pages(link: &mut Link, incoming: &Pinned, core: &Handle) -> io::Resul
                 Reply::Bytes(bytes) => bytes,
                 other => return Err(refused(&other)),
             };
-            checked(incoming.receive(&piece, &bytes), core)?;
+            room.make(bytes.len() as u64, incoming)?;
+            match incoming.receive(&piece, &bytes) {
+                // Some file systems can only estimate their room.
+                Err(Error::Io(error)) if error.kind() == io::ErrorKind::StorageFull => return Err(error),
+                stored => checked(stored, core)?,
+            }
             received += bytes.len();
             if received >= synced + SYNC_EVERY_BYTES {
                 checked(incoming.sync(piece.part), core)?;
@@ -218,7 +234,7 @@ mod tests {
             sending.receive::<Request>().unwrap();
             pieces[..10].iter().try_for_each(|it| sending.send(&Reply::Bytes(source.store.pages(it).unwrap().into())))
         });
-        assert!(receive(receiving, &keys, &core).is_err(), "the link ends early");
+        assert!(receive(receiving, Need::LogIsGone, &keys, &core).is_err(), "the link ends early");
         assert_eq!(incoming.missing()[0].pages.start, unsent);
     }
 }

@@ -1,13 +1,13 @@
 //! Copying pages between replicas and backups, and repairing them.
 
-use std::{ops::Range, sync::Arc};
+use std::{ops::Range, path::PathBuf, sync::Arc};
 
 use gavel_archive::Hold;
 use gavel_core::Record;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    CATCHING_UP, KeyStore, POISONED,
+    CATCHING_UP, KeyFolder, KeyStore, POISONED,
     codec::Item,
     set::{Marks, Part, Set, SetId},
 };
@@ -102,6 +102,11 @@ impl Pinned {
         };
         let all = Part::ALL.into_iter().flat_map(|part| self.spans(part, 0));
         all.map(missing).filter(|span| !span.pages.is_empty()).collect()
+    }
+
+    pub fn missing_bytes(&self) -> u64 {
+        let bytes = |it: &Span| (it.pages.end - it.pages.start) * self.marks.of(it.part).layout().page_bytes as u64;
+        self.missing().iter().map(bytes).sum()
     }
 
     /// Stores some missing pages. They count for later marks too, until the process ends.
@@ -199,6 +204,29 @@ impl KeyStore {
             return Err(Error::Unusable("those keys are older than this replica's, or are another cluster's".into()));
         }
         Ok(Pinned::new(self.open_set(marks.set)?, marks))
+    }
+
+    /// Frees the pages that a peer's saved marks have let go of, before this store has got that far.
+    ///
+    /// Applying the log reads no page, so this replica can still reach those marks by either way. Until it has, even
+    /// after a restart, such a page reads as damaged and never as empty.
+    pub fn free_obsolete(&self, incoming: &Pinned) -> Result<()> {
+        Part::ALL.into_iter().try_for_each(|part| {
+            let mark = incoming.marks.of(part);
+            let kept = Vec::from_iter(mark.runs(0).chain(std::iter::once(mark.pages().end..u64::MAX)));
+            Ok(gavel_archive::free_all_but(&incoming.set.id.disk(part, &self.0.folder), mark.layout(), &kept)?)
+        })
+    }
+
+    /// In an earlier folder of this store's, frees all the pages but those that have yet to be received.
+    pub(crate) fn free_replaced(&self, path: PathBuf, incoming: &Pinned) -> Result<()> {
+        let earlier = KeyFolder { disk: Arc::new(gavel_archive::Folder(path)), ..self.0.folder.clone() };
+        let missing = incoming.missing();
+        Part::ALL.into_iter().try_for_each(|part| {
+            let kept = Vec::from_iter(missing.iter().filter(|span| span.part == part).map(|span| span.pages.clone()));
+            let layout = incoming.marks.of(part).layout();
+            Ok(gavel_archive::free_all_but(&incoming.set.id.disk(part, &earlier), layout, &kept)?)
+        })
     }
 
     /// The bytes of one of a span's [pieces](Span::pieces). [`Error::Unusable`] means that they never will be held.

@@ -2,7 +2,7 @@
 
 use std::{fs, path::Path};
 
-use fjall::Database;
+use fjall::{Database, Keyspace};
 use gavel_core::{Index, KeyId, Record, state::convert_record};
 
 use super::{KeyStore, set::PREFIX};
@@ -33,12 +33,27 @@ pub(crate) fn is_in(path: &Path) -> bool {
     path.join(TREES).exists()
 }
 
-/// Stages every key that finished by `snapshot`, in the order of ids. The log will finish any later ones again.
-pub(crate) fn stage(path: &Path, snapshot: Index, into: &KeyStore) -> Result<()> {
+fn open(path: &Path) -> Result<(Database, Keyspace)> {
     gavel_tables::prepare(path, |_| unreachable!("the folder exists"))?;
     let database = Database::builder(path).max_cached_files(Some(OPEN_FILES)).worker_threads_unchecked(0).open()?;
     let records = database.keyspace("records", gavel_tables::options)?;
     gavel_tables::check_tables(&records)?;
+    Ok((database, records))
+}
+
+/// The database compresses its records, and an archive does not.
+pub(crate) fn uncompressed_bytes(path: &Path) -> Result<u64> {
+    if !is_in(path) {
+        return Ok(0);
+    }
+    let (_database, records) = open(path)?;
+    let sizes = records.iter().map(|entry| entry.into_inner().map(|(key, value)| (key.len() + value.len()) as u64));
+    Ok(sizes.sum::<fjall::Result<u64>>()?)
+}
+
+/// Stages every key that finished by `snapshot`, in the order of ids. The log will finish any later ones again.
+pub(crate) fn stage(path: &Path, snapshot: Index, into: &KeyStore) -> Result<()> {
+    let (_database, records) = open(path)?;
     let through = records.get(COMPLETE_THROUGH)?.and_then(|bytes| bytes.first_chunk().copied());
     if through.map_or(0, u64::from_be_bytes) < snapshot.0 {
         return damaged("the key store is older than the snapshot");

@@ -74,6 +74,17 @@ impl KeyFolder {
         }
     }
 
+    /// Deletes all that came after the marks, and any other set. It needs no room.
+    pub(crate) fn cut_back(&self, marks: Option<&Marks>) -> Result<()> {
+        self.remove_sets_but(marks.map(|marks| marks.set))?;
+        marks.map_or(Ok(()), |marks| marks.cut_back(self))
+    }
+
+    fn remove_sets_but(&self, kept: Option<SetId>) -> Result<()> {
+        let kept = kept.map(|set| set.prefix(self));
+        self.remove_files(|name| name.starts_with(set::PREFIX) && kept.as_ref().is_none_or(|it| !name.starts_with(it)))
+    }
+
     fn remove_files(&self, is_unwanted: impl Fn(&str) -> bool) -> Result<()> {
         Ok(self.disk.list()?.iter().filter(|name| is_unwanted(name)).try_for_each(|name| self.disk.remove(name))?)
     }
@@ -105,8 +116,7 @@ impl KeyStore {
         let empty = Marks::empty(SetId { secret: Secret(random), is_provisional: true }, &folder);
         let marks = saved.map_or(&empty, |(_, marks)| marks);
         folder.check(marks)?;
-        let prefix = marks.set.prefix(&folder);
-        folder.remove_files(|name| name.starts_with(set::PREFIX) && !name.starts_with(&prefix))?;
+        folder.remove_sets_but(Some(marks.set))?;
         let set = Arc::new(Set::open(marks, &folder)?);
         set.warm_up()?;
 

@@ -74,7 +74,7 @@ impl SetId {
         format!("{PREFIX}{:012x}-", self.derive("gavel archive names", folder.seal.seed) >> 16)
     }
 
-    fn disk(self, part: Part, folder: &KeyFolder) -> Prefixed {
+    pub(super) fn disk(self, part: Part, folder: &KeyFolder) -> impl Disk + use<> {
         Prefixed { disk: folder.disk.clone(), prefix: format!("{}{}-", self.prefix(folder), part.name()) }
     }
 }
@@ -108,6 +108,11 @@ impl Marks {
     /// Equal on two replicas only if they have finished the same keys, and stored the same bytes.
     pub fn digest(&self) -> String {
         blake3::hash(self.parts.each_ref().map(|mark| mark.digest().to_le_bytes()).as_flattened()).to_string()
+    }
+
+    pub(super) fn cut_back(&self, folder: &KeyFolder) -> Result<()> {
+        let cut = |part| gavel_archive::cut_back(Arc::new(self.set.disk(part, folder)), self.of(part));
+        Part::ALL.into_iter().try_for_each(cut).map_err(of_own_files)
     }
 
     pub(super) fn has_files(&self, folder: &KeyFolder) -> Result<bool> {
@@ -160,6 +165,14 @@ impl From<gavel_archive::Error> for Error {
     }
 }
 
+/// A directory's own pages that belong to another history are damage.
+fn of_own_files(error: gavel_archive::Error) -> Error {
+    match error {
+        gavel_archive::Error::Diverged { .. } => Error::Damaged(error.to_string()),
+        error => error.into(),
+    }
+}
+
 /// An id's first seven bytes are its time, or else more hash than is promised.
 pub(super) fn key_of(id: KeyId) -> Key {
     Key { digest: *id.0.last_chunk().expect("an id is longer than a digest"), time: id.time().map(|time| time.0) }
@@ -185,10 +198,7 @@ impl Set {
             Ok(Member { archive, writer: writer.into(), maintainer: maintainer.into(), synced_bytes })
         };
         let members = Part::ALL.into_iter().map(open).collect::<gavel_archive::Result<_>>();
-        let members = members.map_err(|error| match error {
-            gavel_archive::Error::Diverged { .. } => Error::Damaged(error.to_string()),
-            error => error.into(),
-        })?;
+        let members = members.map_err(of_own_files)?;
         Ok(Self { id: marks.set, members, damage: Mutex::default(), unresolved: Mutex::default() })
     }
 

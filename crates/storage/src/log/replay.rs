@@ -1,6 +1,6 @@
 //! Reads the log after a restart, from the snapshot on.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, io::ErrorKind};
 
 use gavel_core::{
     Position,
@@ -12,7 +12,7 @@ use super::{
     persisted::{Beyond, Ending, Persisted},
     segment::{self, Preamble, Segment, Summary},
 };
-use crate::{Disk, DiskFile, Result, Witness, damaged, disk, frame, undecodable};
+use crate::{Disk, DiskFile, Error, Result, Witness, damaged, disk, frame, undecodable};
 
 /// Ends the name of a file with bytes that were cut from the log, which are kept for a person.
 const CUT: &str = ".cut";
@@ -156,6 +156,13 @@ impl Replay {
         Persisted::read(newest.number, &self.tail).is_some_and(|record| record.leaves_doubt(self.tail.len()))
     }
 
+    /// The files that [`Replay::resume`] would cut or remove, although they may hold acknowledged writes.
+    pub(crate) fn files_at_stake(&self) -> Vec<String> {
+        let newest = self.segments.back().expect("a replay has a segment").number;
+        let numbers = self.strays.iter().copied().filter(|&stray| stray > newest).chain([newest]);
+        numbers.filter(|_| self.ending == Ending::Damaged || self.is_in_doubt()).map(segment::name).collect()
+    }
+
     /// Removes the oldest segments, if they are too many. It writes nothing, so it works on a full disk.
     pub(crate) fn trim(&mut self, disk: &impl Disk, limits: Limits) -> Result<()> {
         let snapshot = self.snapshot.index;
@@ -178,13 +185,18 @@ impl Replay {
                 tracing::error!(segment, at, "the log is damaged, and has lost writes that were synced")
             }
         }
-        keep(&disk, &segment, at, &self.rest)?;
         for stray in self.strays {
             let name = segment::name(stray);
             if stray > newest.number && self.ending == Ending::Damaged {
                 keep(&disk, &name, 0, &disk.read(&name, u64::MAX)?)?;
             }
             disk.remove(&name)?;
+        }
+        // A full disk tears the last write, and then has no room for a copy of it.
+        let is_worthless = self.ending == Ending::Torn && beyond == Beyond::Unacknowledged;
+        match keep(&disk, &segment, at, &self.rest) {
+            Err(Error::Io(error)) if error.kind() == ErrorKind::StorageFull && is_worthless => {}
+            kept => kept?,
         }
 
         let mut file = disk.open(&segment)?;
@@ -206,7 +218,8 @@ impl Replay {
 /// Saves what is about to be cut from a segment, from byte `at` on.
 fn keep(disk: &impl Disk, segment: &str, at: u64, bytes: &[u8]) -> Result<()> {
     if bytes.iter().any(|&byte| byte != 0) {
-        disk::replace(disk, &format!("{segment}.from-{at}{CUT}"), bytes)?;
+        let name = format!("{segment}.from-{at}{CUT}");
+        disk::replace(disk, &name, bytes).inspect_err(|_| _ = disk.remove(&disk::draft_of(&name)))?;
     }
     Ok(())
 }

@@ -3,7 +3,7 @@
 use std::{fs, path::Path};
 
 use gavel_core::{UnixMillis, consensus::Standing};
-use gavel_storage::{DataDirectory, Error, Result, WitnessPlace};
+use gavel_storage::{DataDirectory, Error, Part, Result, Span, WitnessPlace, aside};
 
 use crate::{
     machine::{Machine, edit, owner, rot_last_byte},
@@ -230,4 +230,62 @@ fn what_an_interrupted_restore_leaves_is_never_used() {
     let witness = WitnessPlace { path: machine.data().with_extension("witness"), is_lasting: false };
     let opened = directory.open(&witness, limits, false, UnixMillis(0));
     assert!(matches!(opened, Err(Error::Damaged(what)) if what.contains("restore")));
+}
+
+/// A witness that is `/dev/full` stands in for a disk with no room: the start fails as it writes the log.
+#[test]
+fn a_start_frees_a_partial_copy_before_it_writes() {
+    let machine = Machine::used();
+    machine.save_snapshot(2);
+    let keys = machine.open().unwrap().keys;
+    let before = gavel_storage::bytes_under(&machine.data().join("keys"));
+    let large = |nth: u32| samples::record(&format!("{nth:0200}"));
+    keys.append((0..200).map(large), Some(samples::ARCHIVE_FORMAT)).unwrap();
+    let page_bytes = || {
+        let files = fs::read_dir(machine.data().join("keys")).unwrap().map(|file| file.unwrap().path());
+        files.filter(|it| it.extension().unwrap() == "pages").map(|it| it.metadata().unwrap().len()).sum::<u64>()
+    };
+    assert!(page_bytes() > before);
+    fs::write(machine.data().join("snapshot.new"), [0xff; 4096]).unwrap();
+
+    machine.reboot();
+    std::os::unix::fs::symlink("/dev/full", machine.witness()).unwrap();
+    assert!(matches!(machine.open(), Err(Error::Io(error)) if error.kind() == std::io::ErrorKind::StorageFull));
+    assert!(page_bytes() <= before && !machine.data().join("snapshot.new").exists());
+}
+
+#[test]
+fn what_a_lone_replica_may_have_decided_is_never_freed() {
+    let machine = Machine::used();
+    for what in [aside::FORKED, "a record is unreadable"] {
+        machine.acknowledge(1..=3);
+        machine.lock().unwrap().note_damage(what).unwrap();
+        machine.lock().unwrap().set_aside().unwrap();
+    }
+    let root = machine.lock().unwrap().root();
+    aside::free_logs(&root).and_then(|()| aside::free_all(&root)).unwrap();
+    assert_eq!(["1/log", "2"].map(|it| machine.data().join("damaged").join(it).exists()), [true, false]);
+}
+
+#[test]
+fn a_page_that_was_set_aside_is_freed_only_once_a_good_copy_has_come() {
+    let [machine, peer] = [(); 2].map(|()| {
+        let machine = Machine::used();
+        let keys = machine.open().unwrap().keys;
+        keys.append((0..50).map(|nth| samples::record(&nth.to_string())), Some(samples::ARCHIVE_FORMAT)).unwrap();
+        keys.save_first(&machine.lock().unwrap().root(), &samples::snapshot(2)).unwrap();
+        machine
+    });
+    machine.lock().unwrap().set_aside().unwrap();
+    let mut files = fs::read_dir(machine.data().join("damaged/1/keys")).unwrap().map(|file| file.unwrap().path());
+    let old = files.find(|path| path.to_str().unwrap().ends_with("kept-000000000000.pages")).unwrap();
+    let mut expected = fs::read(&old).unwrap();
+
+    let (keys, source) = (machine.open().unwrap().keys, peer.open().unwrap().keys);
+    let incoming = keys.expect(source.pin_saved().unwrap().marks).unwrap();
+    let piece = Span { pages: 0..3, ..incoming.span(Part::Kept) };
+    incoming.receive(&piece, &source.pages(&piece).unwrap()).unwrap();
+    aside::free_replaced(&machine.lock().unwrap().root(), &keys, &incoming).unwrap();
+    expected[..3 * 128].fill(0);
+    assert!(fs::read(&old).unwrap() == expected);
 }
