@@ -20,3 +20,12 @@ A page's row does not say whether any of its jobs has no attempt to spare.
 ## Control
 
 With the same jobs all in memory, 1,000 are listed and counted.
+
+## Fix
+
+`gavel cluster restore` now reads every page, and gives each lost job its record before the cluster starts (`crates/state/src/jobs/shelf/losses.rs`). It marks their rows as gone, as a cancellation does, and drops the pages that are left empty.
+A restore is outside the log, and what it leaves is a state that version 5 could have reached, so this needs no gate.
+
+The other way was to have the restored cluster read each page through its log. That would have needed version 6, and would have shelved every surviving job a second time.
+
+Tests: the case above, and `jobs_that_cannot_be_rerun_have_their_records_although_no_worker_reaches_their_pages`. Half of the simulator's restores still read no page, since clusters that 0.2.0 restored are in that state.

@@ -19,3 +19,14 @@ A held job needs its due time as its place, and must block its line once that ha
 ## Control
 
 A second key's later job is saved just after `reopen`. That key's jobs run in order.
+
+## Fix
+
+From cluster version 6, the first job of a line does not take its key while a closed cluster holds one that fell due before it (`waits_for_reopening`). Held jobs in memory have a second index, by their due times, which is rebuilt from the rows.
+Those on the shelf had their times already. Their pages are not read for this, since no sweep can shelve a held job again.
+
+A new phase with the time in it would have needed no second index. But jobs that were held under version 5 would have had to be converted at the raise, in one entry.
+
+It costs such a job a wait until the reopening. Cancelling the held job ends that wait.
+
+Tests: the case above, and `crates/state/src/tests/restored_order.rs`.

@@ -21,3 +21,14 @@ The bulk retry has a disorder of its own, since it sends its requests together. 
 ## Control
 
 With the same jobs all in memory, the list is in order.
+
+## Fix
+
+The restore itself now loses the jobs on the shelf, [together with those in memory](lost-jobs-on-the-shelf-are-in-no-list.md). It reads the pages once to learn each job's place, sorts the places, and reads the pages again to write the records.
+The order is that of saving, except that one key's jobs swap places so as to stand as in its line. That was wrong in memory too, wherever delays had changed a key's order.
+
+Sorting by key first would have been simpler. But a bulk retry sends no two jobs of one key together, so it would then have gone one job at a time. In the order of saving, the pages that are needed together are those of one sweep, and fit a small cache.
+
+The bulk retry's own disorder had been mended already (`independent_retries`).
+
+Tests: the case above, and `crates/state/src/tests/restored_order.rs`.

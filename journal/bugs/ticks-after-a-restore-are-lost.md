@@ -22,3 +22,13 @@ It also adds 2 s for clocks, which the guide does not mention. The error is on t
 ## Control
 
 A cluster that is restored at the same time, and is never down, loses no tick from over 4 s after its start.
+
+## Fix
+
+From cluster version 6, a cluster that was restored with `--now` dates its start at its first batch (`note_restored_start`), and no earlier than the restore. The reopening can only move that date back, as it must if the replicas' clocks were fast.
+Lost ticks, and the jobs of a doubt that is settled as committed, now count among the restore's lost jobs.
+
+Without `--now`, the date still waits for the reopening, and no fix is possible. Take a restore at 12:30 that two hours' outage follows, and a restore at 14:30 under clocks that are two hours slow, and are set during a restart.
+Their logs are the same, and in the second the lost cluster has run the ticks of 13:00 and 14:00. Leaving out each leap at an election, which was the first plan, would run those twice.
+
+Tests: the case above, `an_outage_before_the_reopening_loses_no_tick_and_the_lost_ones_are_counted`, and `slow_clocks_that_are_set_during_a_restart_before_the_reopening_repeat_no_tick`.

@@ -15,7 +15,7 @@ use anyhow::{Context, ensure};
 use gavel_core::{
     Epoch, Snapshot, UnixMillis,
     consensus::Member,
-    state::{Restoration, RestorePlan},
+    state::{Finished, Restoration, RestorePlan},
 };
 use gavel_storage::{
     DataDirectory, Owner,
@@ -204,9 +204,12 @@ impl Restore {
             epoch_above,
         };
         let image = if self.drill { image.for_drill(machine::random()) } else { image };
-        let (snapshot, lost) = image.restore_from_backup(plan);
-        let lost_jobs = lost.len() as u64;
-        keys.append(lost, snapshot.image.archive_format())?;
+        let mut lost_jobs = 0;
+        let store = |losses: Finished| {
+            lost_jobs += losses.ids().count() as u64;
+            keys.store_losses(&losses)
+        };
+        let snapshot = image.restore_from_backup(plan, |number| keys.page(number), store)?;
         if witness.exists() {
             fs::remove_file(&witness).with_context(|| format!("cannot delete the witness {}", witness.display()))?;
         }

@@ -1,8 +1,11 @@
 //! Takes backups, loses the whole cluster, and restores it, as `gavel cluster backup` and `restore` do.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, time::Duration};
 
-use gavel_core::{KeyId, Record, Snapshot, UnixMillis, state::RestorePlan};
+use gavel_core::{
+    KeyId, Record, Snapshot, UnixMillis,
+    state::{Finished, RestorePlan},
+};
 use gavel_storage::{
     Span,
     backup::{self, Header, Label, Writer},
@@ -182,15 +185,23 @@ impl World {
             epoch_above: None,
         };
         tracing::info!(?plan, "restoring");
-        let (snapshot, lost_jobs) = image.clone().restore_from_backup(plan.clone());
+        // Release 0.2.0's restore read none, and the states that it left must carry on.
+        let reads_pages = self.env.random.bool();
+        let read = |number| Ok(reads_pages.then(|| self.env.referee.log.shelf.page(number)));
+        let mut losses = Vec::new();
+        let store = |batch| {
+            losses.push(batch);
+            Ok::<_, Infallible>(())
+        };
+        let Ok(snapshot) = image.clone().restore_from_backup(plan.clone(), read, store);
 
         let mut finished = backup.expected.clone();
-        finished.extend(lost_jobs.iter().cloned());
+        finished.extend(losses.iter().flat_map(Finished::records));
         self.env.referee.note_restore(image, &plan, &snapshot, finished, self.env.now);
         self.operator = Operator::default();
         self.drop_lost_requests();
 
-        self.machines[first] = Machine::restored(first, &backup.files, &snapshot, lost_jobs, &mut self.env);
+        self.machines[first] = Machine::restored(first, &backup.files, &snapshot, &losses, &mut self.env);
         self.machines[first].lists_only_itself = self.env.random.bool();
         self.machines[first].wall_error_ms = -(right_clock - machines_clock).cast_signed();
         self.restored_first = Some(first);

@@ -50,6 +50,7 @@ impl State {
         }
         self.out.steps += self.decision_budget.spent();
 
+        self.note_restored_start();
         self.skip_lost_tokens();
         self.do_due_work();
         self.send_challenges();

@@ -14,7 +14,7 @@ mod timers;
 
 use bytes::Bytes;
 use gavel_types::{
-    HashMap, JobSpec, JobState, JobStatus, KeyId, Keyed, LogTime, Name, PageNumber, Status, Token, Wait,
+    ClusterVersion, HashMap, JobSpec, JobState, JobStatus, KeyId, Keyed, LogTime, Name, PageNumber, Status, Token, Wait,
 };
 use smol_str::SmolStr;
 
@@ -223,34 +223,24 @@ impl State {
     pub(super) fn add_lost_job<'a>(&mut self, encoded: Section<'a, JobView<'a>>, source: &Bytes, saved: Saved) {
         let job = encoded.open();
         let slot = self.insert_job(&job, source.slice_ref(encoded.bytes), None, |row| row.saved = saved);
-        self.lose_job(slot);
+        self.lose_new_job(slot);
     }
 
-    pub(super) fn lose_job(&mut self, slot: Slot) {
+    fn lose_job(&mut self, slot: Slot) {
         let error = SmolStr::new_static("the cluster was restored from a backup, and this may have run since");
         let submission = self.jobs.rows[slot].for_the_record();
         self.finish_job(slot, JobState::Lost(submission), Some(error));
     }
 
-    /// After a restore, any job may have run, unless its delay has yet to end.
-    pub(super) fn lose_open_jobs(&mut self, rerun: bool) {
-        let point = self.add_restore_point(rerun);
-        self.refile_pages(&point);
-        // All are held before any is lost, since a loss lets the next job of its key go.
-        let mut others = self.jobs.rows.slots_by_age();
-        others.retain(|&slot| !self.hold_if_not_due(slot, &point, point.may_rerun(&self.jobs.rows[slot])));
-        for slot in others {
-            let may_rerun = point.may_rerun(&self.jobs.rows[slot]);
-            match self.jobs.rows[slot].phase {
-                Phase::Ready | Phase::Blocked(..) if may_rerun => {}
-                Phase::Offered { .. } | Phase::Running(Attempt { pin: None, .. }) if may_rerun => {
-                    self.set_phase(slot, Phase::Ready)
-                }
-                Phase::Held { transaction, .. } if self.is_in_doubt(transaction) => {}
-                _ => self.lose_job(slot),
-            }
-        }
-        self.advance_all_lines();
+    /// Likewise, and counts it among [those that the restore has lost](Self::jobs_lost_by_restore).
+    pub(super) fn lose_by_restore(&mut self, slot: Slot) {
+        self.restoration_mut().lost_jobs += 1;
+        self.lose_job(slot);
+    }
+
+    /// For a job that the backup did not have yet. Cluster version 5 counts none of those.
+    pub(super) fn lose_new_job(&mut self, slot: Slot) {
+        if self.versions().current >= ClusterVersion::SIXTH { self.lose_by_restore(slot) } else { self.lose_job(slot) }
     }
 
     pub(super) fn restore_jobs(&mut self, table: Table<Job>, keys: ConcurrencyRows, shelf: ShelfRows) {
@@ -261,6 +251,7 @@ impl State {
             let job = &mut self.jobs.rows[slot];
             job.queue = self.queues.open(job.view().queue, self.head.counters.token);
             self.enter_phase(slot);
+            self.enter_line_as_held(slot);
         }
         self.restore_shelf(shelf);
     }
@@ -380,7 +371,7 @@ impl State {
         self.leave_phase(slot);
         self.head.annals.tally.count_job(&state);
         let job = &self.jobs.rows[slot];
-        let Job { serial, id, fingerprint, queue, saved, started, .. } = *job;
+        let Job { id, fingerprint, queue, saved, started, .. } = *job;
         let key_use = job.key_use();
         let mut status = job.status(state, self.queues.name(queue), error);
         if status.state.dead_letter().is_some() {
@@ -388,8 +379,8 @@ impl State {
             status.errors = job.errors();
         }
 
+        self.stop_holding(slot);
         self.jobs.rows.remove(slot);
-        self.stop_holding(serial);
         self.queues.close_if_empty(queue);
         self.finish(id, fingerprint, Status::Job(status), saved, started);
         if let Some((key, key_use)) = key_use {

@@ -14,7 +14,7 @@ mod reopening;
 use std::{sync::Arc, time::Duration};
 
 use gavel_types::{
-    ClusterVersion, Epoch, KeyId, Kind, Lineage, LogTime, Member, Record, ReplicaId, Roster, SessionId, Token,
+    ClusterVersion, Epoch, KeyId, Kind, Lineage, LogTime, Member, PageNumber, ReplicaId, Roster, SessionId, Token,
     UnixMillis,
 };
 use rpds::{RedBlackTreeMapSync, RedBlackTreeSetSync};
@@ -24,7 +24,7 @@ pub(crate) use points::RestorePoint;
 pub(crate) use reopening::NEVER;
 
 use super::{Head, Image, State, Wish};
-use crate::Snapshot;
+use crate::{Finished, Page, Snapshot};
 
 /// How far to skip past an epoch that an operator names. Its cluster's tokens began at a thousand times its first
 /// epoch, and would take nine years to get this far at 15,000 a second.
@@ -73,7 +73,7 @@ pub struct Restoration {
     /// Set by reopening. Format 4 had it under its other name, and set it at the first timed key.
     #[serde(alias = "resumed_wall")]
     cut_off: Option<UnixMillis>,
-    /// When the restored cluster started, by the time that reopening has checked.
+    /// When the restored cluster started, by a time that the restore or the reopening has checked.
     #[serde(default)]
     started: Option<UnixMillis>,
     /// The delayed jobs that wait for the reopening, by their places in the order of arrival.
@@ -174,8 +174,16 @@ impl Image {
         self.head.retention.agreed()
     }
 
-    /// Returns the new cluster's first snapshot, and the records to be stored with it.
-    pub fn restore_from_backup(self, plan: RestorePlan) -> (Snapshot, Vec<(KeyId, Record)>) {
+    /// Returns the new cluster's first snapshot.
+    ///
+    /// `read` gives a page of the backup's shelf. If it has none, that page's jobs are judged when it comes back.
+    /// `store` takes the lost jobs' records in order, a batch at a time, and the pages that those have left empty.
+    pub fn restore_from_backup<E>(
+        self,
+        plan: RestorePlan,
+        read: impl FnMut(PageNumber) -> Result<Option<Page>, E>,
+        store: impl FnMut(Finished) -> Result<(), E>,
+    ) -> Result<Snapshot, E> {
         assert!(self.format4.is_none(), "a backup is converted as it is read");
         let mut state = State::restore(self);
         state.keep_identity();
@@ -208,7 +216,8 @@ impl Image {
         if state.versions().current >= ClusterVersion::SIXTH {
             state.hold_jobs_for_doubts();
         }
-        state.lose_open_jobs(plan.rerun_jobs);
+        state.out.finished.format = state.archive_format();
+        state.lose_open_jobs(plan.rerun_jobs, read, store)?;
         state.workers = Default::default();
         state.takes.keep_only_endings();
         state.shards.await_inventories();
@@ -224,10 +233,8 @@ impl Image {
         state.head.versions.proposed = None;
         state.head.admitted = Default::default();
 
-        let records: Vec<_> = state.out.finished.take().records().collect();
-        state.restoration_mut().lost_jobs = records.len() as u64;
         // Rebuilding it forgets the queues that only the lost workers kept, as each replica will.
-        (Snapshot { term, image: State::restore(state.image()).image() }, records)
+        Ok(Snapshot { term, image: State::restore(state.image()).image() })
     }
 }
 
@@ -255,6 +262,16 @@ impl State {
     /// When the first replica started. The log's time never runs faster than real time, so this is no earlier than the truth.
     fn resumed_wall(&self, restoration: &Restoration) -> UnixMillis {
         self.wall().saturating_sub(self.time().since(restoration.resumed))
+    }
+
+    /// Dates the start at once, since the log's time stands still in an outage. Without the operator's time that must
+    /// wait for the reopening, because an outage looks just like slow clocks that were set during a restart.
+    pub(super) fn note_restored_start(&mut self) {
+        if let Some(restoration @ Restoration { is_time_checked: true, started: None, .. }) = self.restoration()
+            && self.versions().current >= ClusterVersion::SIXTH
+        {
+            self.restoration_mut().started = Some(self.resumed_wall(restoration).max(restoration.time));
+        }
     }
 
     /// The lost cluster may have made jobs for schedules' ticks up to this instant. Until the reopening has checked

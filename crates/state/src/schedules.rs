@@ -272,7 +272,7 @@ impl State {
         let (id, spec) = (KeyId::new(Kind::Job, &key), schedule.spec.job.clone());
         let slot = self.add_job(&Keyed { key, id, fingerprint: schedule.fingerprint, spec, trace: None });
         if may_have_run {
-            self.lose_job(slot);
+            self.lose_new_job(slot);
         }
         schedule.done.add(done_from..=instant);
         schedule.since = schedule.since.min(instant);

@@ -151,7 +151,7 @@ fn what_is_lost(backup_time_ms: u64, lost_jobs: u64) -> String {
         "LOST: all that the cluster was told after {}. Shards and workers may have acted on it.\n\
          - Jobs submitted since then, alone or in a transaction, will not run.\n\
          - Cancellations and revocations since then are undone.\n\
-         - {lost_jobs} jobs that were open may have run, and have ended as lost: see `gavel job list --state lost`.",
+         - {lost_jobs} jobs may have run since then, and have ended as lost: see `gavel job list --state lost`.",
         moment(backup_time_ms)
     )
 }
@@ -182,9 +182,7 @@ fn describe_restore(contents: &Contents) -> String {
     let shelved = match shelved_jobs {
         0 => String::new(),
         _ => {
-            format!(
-                "\n- {shelved_jobs} jobs wait on disk. Those that may have been due are judged as they are read back."
-            )
+            format!("\n- {shelved_jobs} jobs wait on disk.")
         }
     };
     format!(

@@ -152,18 +152,19 @@ impl Cluster {
         self.settle();
     }
 
-    fn restore(&mut self, backup: Image, now: UnixMillis) {
+    fn restore(&mut self, backup: Image, now: UnixMillis, is_time_checked: bool) {
         let first = Member { id: ReplicaId(1), name: "a".into(), address: "a:1".into(), votes: true };
-        let (snapshot, _) = backup.restore_from_backup(RestorePlan {
+        let plan = RestorePlan {
             now,
             backup_time_by_caller: None,
-            is_time_checked: false,
+            is_time_checked,
             first,
             others: Vec::new(),
             horizon: UnixMillis(0),
             rerun_jobs: false,
             epoch_above: None,
-        });
+        };
+        let snapshot = backup.restore_from_backup(plan, |_| Ok::<_, ()>(None), |_| Ok(())).unwrap();
         self.state = State::restore(snapshot.image);
         self.time = self.state.time();
         self.made.clear();
@@ -411,7 +412,7 @@ fn a_schedule_that_was_made_under_a_fast_clock_makes_up_for_a_later_outage() {
 #[test]
 fn a_clock_that_visits_the_time_before_a_restore_makes_no_flood_of_lost_jobs() {
     let mut cluster = Cluster::with(spec("@yearly", MissedTicks::Skip));
-    cluster.restore(cluster.state.image(), cluster.state.wall());
+    cluster.restore(cluster.state.image(), cluster.state.wall(), false);
     cluster.run(MINUTE);
     cluster.reopen();
     cluster.set_clock("2030-05-01T00:30:00Z");
@@ -437,7 +438,7 @@ fn ticks_between_a_backup_and_its_restore_are_lost_whatever_the_restoring_machin
         cluster.run(HOUR);
         let backup = cluster.state.image();
         cluster.run(2 * HOUR);
-        cluster.restore(backup, time(machines_clock));
+        cluster.restore(backup, time(machines_clock), false);
         cluster.run(2 * HOUR);
         assert_eq!(cluster.state.open_jobs(), 0, "it may have been deleted since the backup");
 
@@ -448,6 +449,39 @@ fn ticks_between_a_backup_and_its_restore_are_lost_whatever_the_restoring_machin
             |record: &Record| matches!(&record.status, Status::Job(job) if matches!(job.state, JobState::Lost(_)));
         assert_eq!(cluster.finished.iter().filter(|(_, record)| is_lost(record)).count(), 2);
     }
+}
+
+#[test]
+fn an_outage_before_the_reopening_loses_no_tick_and_the_lost_ones_are_counted() {
+    let mut cluster = Cluster::with(spec(HOURLY, MissedTicks::All));
+    let backup = cluster.state.image();
+    cluster.run(2 * HOUR);
+    cluster.restore(backup, cluster.wall, true);
+    cluster.run(HOUR);
+    cluster.wall = cluster.wall + 2 * HOUR;
+    cluster.elect();
+
+    cluster.reopen();
+    cluster.run(MINUTE);
+    assert_eq!(cluster.take_hours(), ["01T13 lost", "01T14 lost", "01T15", "01T16", "01T17"]);
+    assert_eq!(cluster.state.jobs_lost_by_restore(), 2);
+}
+
+/// Its log is just that of a restore at 12:30 which an outage follows.
+#[test]
+fn slow_clocks_that_are_set_during_a_restart_before_the_reopening_repeat_no_tick() {
+    let mut cluster = Cluster::with(spec(HOURLY, MissedTicks::All));
+    let (backup, slow) = (cluster.state.image(), cluster.wall);
+    cluster.run(2 * HOUR);
+    cluster.wall = slow;
+    cluster.restore(backup, slow, false);
+    cluster.run(HOUR);
+    cluster.wall = cluster.wall + 2 * HOUR;
+    cluster.elect();
+
+    cluster.reopen();
+    cluster.run(MINUTE);
+    assert_eq!(cluster.take_hours(), ["01T13 lost", "01T14 lost", "01T15"]);
 }
 
 #[test]

@@ -182,7 +182,8 @@ impl Cluster {
             epoch_above: None,
             is_time_checked: false,
         };
-        let (snapshot, _) = postcard::from_bytes::<Image>(image).unwrap().restore_from_backup(plan);
+        let image: Image = postcard::from_bytes(image).unwrap();
+        let snapshot = image.restore_from_backup(plan, |_| Ok::<_, ()>(None), |_| Ok(())).unwrap();
         assert!(snapshot.term > self.state.epoch(), "an epoch is used again");
         (self.state, self.records) = (State::restore(snapshot.image), records.clone());
         self.time = self.state.time();

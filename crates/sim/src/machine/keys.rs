@@ -3,7 +3,11 @@
 use std::sync::Arc;
 
 use gavel_archive::{Layout, Settings};
-use gavel_core::{KeyId, LookUp, Record, Snapshot, handler::Input, state::Image};
+use gavel_core::{
+    LookUp, Snapshot,
+    handler::Input,
+    state::{Finished, Image},
+};
 use gavel_storage::{Disk, Error, KeyFolder, KeySizes, KeyStore, Marks, Part, Result, backup};
 
 use super::Storage;
@@ -29,7 +33,7 @@ impl Storage {
         &mut self,
         backups: &[Vec<u8>],
         snapshot: &Snapshot,
-        lost_jobs: Vec<(KeyId, Record)>,
+        losses: &[Finished],
         random: &mut fastrand::Rng,
     ) -> Result<()> {
         self.open_keys(None, random)?;
@@ -39,7 +43,7 @@ impl Storage {
             backup::read(&file[..], Some(backup::Destination { store: &store, newest: Some(&header.marks) }))?;
         }
         store.adopt(store.expect(header.marks)?, &snapshot.image)?;
-        store.append(lost_jobs, snapshot.image.archive_format())?;
+        losses.iter().try_for_each(|batch| store.store_losses(batch))?;
         store.save_first(&self.root, snapshot)
     }
 

@@ -9,9 +9,9 @@ mod threads;
 use std::time::Duration;
 
 use gavel_core::{
-    BootId, ClusterVersion, Input, KeyId, Now, Position, Record, Replica, ReplicaId, Secret, Settings, Snapshot,
-    UnixMillis,
+    BootId, ClusterVersion, Input, Now, Position, Replica, ReplicaId, Secret, Settings, Snapshot, UnixMillis,
     consensus::{Assurance, Generation, Identity, Place, Roster, Standing},
+    state::Finished,
 };
 use gavel_storage::{Error, Result, Start, generations, recover, snapshot};
 
@@ -117,11 +117,11 @@ impl Machine {
         index: usize,
         backups: &[Vec<u8>],
         snapshot: &Snapshot,
-        lost_jobs: Vec<(KeyId, Record)>,
+        losses: &[Finished],
         env: &mut Env,
     ) -> Self {
         let mut machine = Self::new(index, true);
-        machine.storage.restore(backups, snapshot, lost_jobs, &mut env.random).expect("a backup must be restorable");
+        machine.storage.restore(backups, snapshot, losses, &mut env.random).expect("a backup must be restorable");
         machine.keep_first_disk();
         machine
     }

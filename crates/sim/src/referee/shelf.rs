@@ -28,6 +28,10 @@ impl ShelfReferee {
         }
     }
 
+    pub(crate) fn page(&self, number: PageNumber) -> Page {
+        self.pages[&number].clone()
+    }
+
     pub(crate) fn check_page(&self, page: &Page) {
         assert!(self.pages.get(&page.number) == Some(page), "page {} must be read as it was shelved", page.number);
     }

@@ -4,7 +4,7 @@
 //! that is due becomes ready once fewer than its limit *hold* the key, and holds it from then until it is final. Only one job
 //! of a key is ever ready without having started, so neither priorities nor queues can change their order.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use gavel_types::{KeyId, Kind};
@@ -51,6 +51,8 @@ pub(crate) struct ConcurrencyKeys {
     unapplied: RedBlackTreeMapSync<KeyId, KeyId>,
     /// The jobs in memory that wait in some line.
     pub(super) in_line: BTreeMap<Place, Slot>,
+    /// Those among them that a restore holds, again, by when they are due.
+    pub(super) held_in_line: BTreeSet<Place>,
 }
 
 /// What a job is to its key.
@@ -71,12 +73,12 @@ impl ConcurrencyRows {
 
 impl ConcurrencyKeys {
     pub(crate) fn rows(&self) -> ConcurrencyRows {
-        let Self { keys, lines_begun, unapplied, in_line: _ } = self;
+        let Self { keys, lines_begun, unapplied, in_line: _, held_in_line: _ } = self;
         ConcurrencyRows { keys: keys.table().clone(), lines_begun: *lines_begun, unapplied: unapplied.clone() }
     }
 
     pub(super) fn restore(ConcurrencyRows { keys, lines_begun, unapplied }: ConcurrencyRows) -> Self {
-        Self { keys: Rows::restore(keys), lines_begun, unapplied, in_line: BTreeMap::new() }
+        Self { keys: Rows::restore(keys), lines_begun, unapplied, ..Self::default() }
     }
 
     /// Counts a new job, and returns its key's line. That must [advance](State::advance_line) once the job has its row.
@@ -187,6 +189,9 @@ impl State {
         let First { member, location, is_urgent } = self.first_in_line(key.line)?;
         // Otherwise its timer comes here again, in its turn among its queue's.
         let is_awaited = member.fell_due.is_some() || is_urgent;
+        if is_awaited && self.waits_for_reopening(member) {
+            return None;
+        }
         let has_room = key.holders < member.limit;
         match location {
             Location::Memory(slot) => {

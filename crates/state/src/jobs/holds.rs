@@ -101,8 +101,7 @@ impl State {
             let result = self.results.copy(result);
             self.finish_job(slot, JobState::Succeeded(result), None);
         } else {
-            self.restoration_mut().lost_jobs += 1;
-            self.lose_job(slot);
+            self.lose_by_restore(slot);
         }
     }
 

@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use gavel_types::{LogTime, PageNumber, UnixMillis};
+use gavel_types::{ClusterVersion, LogTime, PageNumber, UnixMillis};
 use serde::{Deserialize, Serialize};
 
 use super::{Due, Job, Phase};
@@ -167,6 +167,40 @@ impl State {
             in_memory.map(|(&place, &slot)| (self.jobs.rows[slot].as_member(place), Location::Memory(slot)));
         let (member, location) = shelved.into_iter().chain(in_memory).min_by_key(|(member, _)| member.place)?;
         Some(First { member, location, is_urgent: false })
+    }
+
+    fn place_as_held(&self, slot: Slot) -> Option<Place> {
+        let job = &self.jobs.rows[slot];
+        let due = self.due_after_reopening(job.serial)?;
+        Some(Place::new(self.jobs.concurrency.line_of(job.awaited_key()?), Strand::Restored, due.0, job.serial))
+    }
+
+    /// Does nothing unless a restore holds the job, and it has yet to take its key.
+    pub(crate) fn enter_line_as_held(&mut self, slot: Slot) {
+        let place = self.place_as_held(slot);
+        self.jobs.concurrency.held_in_line.extend(place);
+    }
+
+    pub(crate) fn leave_line_as_held(&mut self, slot: Slot) {
+        if let Some(place) = self.place_as_held(slot) {
+            self.jobs.concurrency.held_in_line.remove(&place);
+        }
+    }
+
+    /// Whether a closed cluster holds a job that fell due before this one, which is otherwise the first of its line.
+    pub(super) fn waits_for_reopening(&mut self, first: Member) -> bool {
+        // Cluster version 5 lets it overtake.
+        if !self.is_closed() || self.versions().current < ClusterVersion::SIXTH {
+            return false;
+        }
+        let (line, due) = (first.place.line, first.fell_due.unwrap_or_else(|| self.fell_due(first.place)).wall);
+        let ahead = Place::new(line, Strand::Restored, 0, 0)..Place::new(line, Strand::Restored, due.0, u64::MAX);
+        if self.jobs.concurrency.held_in_line.range(ahead.clone()).next().is_some() {
+            return true;
+        }
+        let Some((_, page)) = self.jobs.shelf.first_among(ahead) else { return false };
+        self.jobs.shelf.want_for_line(page, false);
+        true
     }
 
     pub(super) fn first_in_line(&self, line: u64) -> Option<First> {

@@ -4,6 +4,7 @@
 //! keeps a [`PageRow`] for each. When a page nears the front of its lane, the leader reads it (`read_ahead`) and puts it
 //! in the log. So applying reads no disk, and every replica has the same jobs in memory.
 
+mod losses;
 mod page;
 mod read_ahead;
 mod restores;

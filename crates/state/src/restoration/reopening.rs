@@ -24,7 +24,7 @@ pub(crate) const NEVER: LogTime = LogTime(u64::MAX);
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct HeldJob {
     pub(super) id: KeyId,
-    pub(super) times: DueTimes,
+    pub(crate) times: DueTimes,
     /// When its backup was restored, as far as was known when it was held.
     pub(super) restored: UnixMillis,
     /// The operator has allowed it to run although it may have run already.
@@ -60,7 +60,7 @@ impl State {
     }
 
     /// When a job is due, if it is held. Its phase does not say.
-    fn due_after_reopening(&self, serial: u64) -> Option<UnixMillis> {
+    pub(crate) fn due_after_reopening(&self, serial: u64) -> Option<UnixMillis> {
         self.restoration()?.held.get(&serial).map(HeldJob::due)
     }
 
@@ -71,9 +71,18 @@ impl State {
         Some(if self.is_closed() { Awaited::Reopening(due) } else { Awaited::Time(due) })
     }
 
-    /// For a job that ends, as a held one does when it is cancelled.
-    pub(crate) fn stop_holding(&mut self, serial: u64) {
+    fn hold_until_reopening(&mut self, slot: Slot, held: HeldJob) {
+        let serial = self.jobs.rows()[slot].serial();
+        self.restoration_mut().held.insert_mut(serial, held);
+        self.delay_until(slot, NEVER);
+        self.enter_line_as_held(slot);
+    }
+
+    /// Does nothing unless the job is held.
+    pub(crate) fn stop_holding(&mut self, slot: Slot) {
+        let serial = self.jobs.rows()[slot].serial();
         if self.due_after_reopening(serial).is_some() {
+            self.leave_line_as_held(slot);
             self.restoration_mut().held.remove_mut(&serial);
         }
     }
@@ -88,10 +97,9 @@ impl State {
         let held = earlier.map_or(fresh, |&earlier| HeldJob { may_rerun, ..earlier });
         let is_held = point.keeps(held.times.soonest, may_rerun);
         if is_held {
-            self.restoration_mut().held.insert_mut(serial, held);
-            self.delay_until(slot, NEVER);
+            self.hold_until_reopening(slot, held);
         } else {
-            self.restoration_mut().held.remove_mut(&serial);
+            self.stop_holding(slot);
             self.make_due_at(slot, held.due());
         }
         is_held
@@ -100,9 +108,7 @@ impl State {
     /// Holds a job that has come back from the shelf or, if the cluster has been reopened, gives it its timer.
     pub(crate) fn resume_hold(&mut self, slot: Slot, held: HeldJob) {
         if self.is_closed() {
-            let serial = self.jobs.rows()[slot].serial();
-            self.restoration_mut().held.insert_mut(serial, held);
-            self.delay_until(slot, NEVER);
+            self.hold_until_reopening(slot, held);
         } else {
             self.make_due_at(slot, held.due());
         }
@@ -124,7 +130,8 @@ impl State {
             point.resumed_wall.get_or_insert(resumed_wall);
         }
         self.queues.set_checked_origin(self.jobs.lanes(), self.checked_origin());
-        self.restoration_mut().started = cut_off.map(|now| now.saturating_sub(running_for));
+        let started = &mut self.restoration_mut().started;
+        *started = cut_off.map(|now| now.saturating_sub(running_for)).into_iter().chain(*started).min();
         Verdict::Done
     }
 
@@ -159,19 +166,17 @@ impl State {
     pub(crate) fn release_held_jobs(&mut self, budget: &mut Budget) {
         while budget.has_room() && self.has_jobs_to_release() {
             budget.spend(2);
-            let restoration = self.restoration_mut();
-            let (&serial, &HeldJob { id, times, restored, may_rerun }) =
-                restoration.held.first().expect("there is one");
-            restoration.held.remove_mut(&serial);
+            let restoration = self.restoration().expect("it holds a job");
+            let (_, &HeldJob { id, times, restored, may_rerun }) = restoration.held.first().expect("there is one");
             let may_have_run = times.soonest <= restoration.lost_by;
             let due = times.given(restoration.points.last().map_or(restored, |point| point.restored().max(restored)));
 
             let slot = self.jobs.rows().find(id).expect("a held job is open");
             let key = self.jobs.rows()[slot].awaited_key();
+            self.stop_holding(slot);
             self.make_due_at(slot, due);
             if may_have_run && !may_rerun {
-                self.restoration_mut().lost_jobs += 1;
-                self.lose_job(slot);
+                self.lose_by_restore(slot);
             }
             key.into_iter().for_each(|key| self.advance_line(key));
         }

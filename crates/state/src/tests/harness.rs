@@ -6,6 +6,7 @@ use super::*;
 pub(super) const START: UnixMillis = UnixMillis(1_893_456_000_000);
 pub(super) const RETENTION: Duration = Duration::from_secs(3600);
 pub(super) const VOTE_TIMEOUT: Duration = Duration::from_secs(30);
+pub(super) const VERSIONS: [ClusterVersion; 2] = [ClusterVersion::FIRST, ClusterVersion::NEWEST];
 const HANDLER: BootId = BootId(1);
 
 /// Feeds entries to a state, and checks at each one that a state restored from its image does just the same.
@@ -23,6 +24,10 @@ pub(super) struct Log {
     pub(super) wall: UnixMillis,
     /// Whether the twin is restored afresh before each entry, or carries on from the last time it was.
     pub(super) keeps_restoring: bool,
+    /// Release 0.2.0's did not, and the states that they left must carry on.
+    pub(super) restores_read_pages: bool,
+    /// The order of the records since the latest restore began.
+    pub(super) finished: Vec<KeyId>,
     twin: State,
     time: LogTime,
 }
@@ -37,6 +42,12 @@ impl Log {
         Self::at(START)
     }
 
+    pub(super) fn at_version(version: ClusterVersion) -> Self {
+        let mut log = Self::new();
+        log.raise_to(version);
+        log
+    }
+
     pub(super) fn at(wall: UnixMillis) -> Self {
         let mut log = Self {
             state: State::default(),
@@ -48,6 +59,8 @@ impl Log {
             first_shelved: BTreeMap::new(),
             wall,
             keeps_restoring: true,
+            restores_read_pages: true,
+            finished: Vec::new(),
             twin: State::default(),
             time: LogTime(0),
         };
@@ -87,6 +100,7 @@ impl Log {
         assert_eq!((&ours.effects, &ours.finished, &ours.verdicts), (&twins.effects, &twins.finished, &twins.verdicts));
         assert_eq!(outside_view(&self.state), outside_view(&self.twin));
 
+        self.finished.extend(ours.finished.ids());
         for (id, record) in ours.finished.records() {
             assert_eq!(self.disk.insert(id, record), None, "a key finished twice");
         }
@@ -208,9 +222,16 @@ impl Log {
 
     pub(super) fn restore_from(&mut self, backup: Backup, plan: RestorePlan) {
         self.wall = plan.now;
-        let (Snapshot { term, image }, lost) = backup.image.restore_from_backup(plan);
         self.disk = backup.disk;
-        self.disk.extend(lost);
+        self.finished.clear();
+        let read =
+            |number: PageNumber| Ok::<_, ()>(self.restores_read_pages.then(|| self.pages[number.0 as usize].clone()));
+        let store = |losses: Finished| {
+            self.finished.extend(losses.ids());
+            losses.records().for_each(|(id, record)| assert_eq!(self.disk.insert(id, record), None));
+            Ok(())
+        };
+        let Snapshot { term, image } = backup.image.restore_from_backup(plan, read, store).unwrap();
         self.pages.truncate(image.live_pages().end().0 as usize);
         self.state = State::restore(image);
         self.time = self.state.time();

@@ -29,6 +29,7 @@ mod properties;
 mod recoveries;
 mod reopening;
 mod resolutions;
+mod restored_order;
 mod restored_shelf;
 mod restores;
 mod sessions;

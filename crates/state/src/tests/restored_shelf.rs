@@ -102,8 +102,14 @@ impl Story {
 
 proptest! {
     #[test]
-    fn no_job_is_early_stuck_or_lost_without_cause(moves in vec(any_move(), 0..100), page_jobs in 1..5usize) {
-        let mut log = Log::new();
+    fn no_job_is_early_stuck_or_lost_without_cause(
+        moves in vec(any_move(), 0..100),
+        page_jobs in 1..5usize,
+        version in select(&VERSIONS),
+        reads_pages: bool,
+    ) {
+        let mut log = Log::at_version(version);
+        log.restores_read_pages = reads_pages;
         log.configure(|settings| *settings = with_shelf(0, page_jobs));
         let mut story = Story { worker: log.worker("w", &QUEUES, 3), log, jobs: Vec::new() };
         moves.into_iter().chain([Move::Reopen]).for_each(|step| story.play(step));

@@ -248,7 +248,8 @@ fn a_running_job_is_rerun_as_its_next_attempt() {
 fn a_restore_under_a_slow_clock_still_raises_the_epoch() {
     let mut log = Log::new();
     log.restore(plan(&log));
-    let (snapshot, _) = log.state.image().restore_from_backup(RestorePlan { now: START, ..plan(&log) });
+    let plan = RestorePlan { now: START, ..plan(&log) };
+    let snapshot = log.state.image().restore_from_backup(plan, |_| Ok::<_, ()>(None), |_| Ok(())).unwrap();
     assert!(snapshot.term > log.state.epoch());
 }
 

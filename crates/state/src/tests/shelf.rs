@@ -11,7 +11,7 @@ fn shelving() -> Log {
     log
 }
 
-fn backlog(count: usize, spec: impl Fn(usize) -> JobSpec) -> Log {
+pub(super) fn backlog(count: usize, spec: impl Fn(usize) -> JobSpec) -> Log {
     let mut log = shelving();
     log.enqueue_many("job", count, spec);
     log.wait(Duration::ZERO);
@@ -26,7 +26,7 @@ fn locate(log: &Log, key: &str) -> Whereabouts {
 }
 
 /// Reads pages until none is wanted. Returns what the latest entry and those have started.
-fn settle(log: &mut Log) -> Vec<Key> {
+pub(super) fn settle(log: &mut Log) -> Vec<Key> {
     let mut started = log.started();
     while log.take_due_step() {
         started.extend(log.started());
@@ -34,7 +34,7 @@ fn settle(log: &mut Log) -> Vec<Key> {
     started
 }
 
-fn names(numbers: impl IntoIterator<Item = usize>) -> Vec<Key> {
+pub(super) fn names(numbers: impl IntoIterator<Item = usize>) -> Vec<Key> {
     numbers.into_iter().map(|number| format!("job-{number}").into()).collect()
 }
 
@@ -156,6 +156,7 @@ fn a_restore_loses_ready_jobs_on_the_shelf_without_reading_them() {
     let mut log =
         backlog(200, |number| JobSpec { concurrency: sharing("key", 1).filter(|_| number % 2 == 0), ..job_in("q") });
     let shelved = log.state.shelved_jobs();
+    log.restores_read_pages = false;
     log.restore(restores::plan(&log));
     assert_eq!((log.state.open_jobs(), locate(&log, "job-150")), (shelved, Whereabouts::Doomed));
     assert_eq!(log.state.jobs_lost_by_restore(), 200);
@@ -178,6 +179,7 @@ fn a_restore_that_reruns_jobs_keeps_their_order_but_not_those_that_run_at_most_o
         0 => job_in("q"),
         _ => JobSpec { retries: Retries::AtMostOnce, ..job_in("q") },
     });
+    log.restores_read_pages = false;
     log.restore(RestorePlan { rerun_jobs: true, ..restores::plan(&log) });
     assert_eq!(["job-150", "job-151"].map(|key| locate(&log, key)), [Whereabouts::Shelved, Whereabouts::Doomed]);
     log.worker("w", &["q"], 500);
@@ -416,6 +418,7 @@ fn a_restore_loses_jobs_that_a_fast_clock_made_ready_on_the_shelf() {
     }
     assert_eq!(log.state.count_queues().by_name()["q"].ready, 300, "so any may run after the backup");
 
+    log.restores_read_pages = false;
     log.restore(restores::plan(&log));
     assert_eq!(locate(&log, "job-200"), Whereabouts::Doomed);
     log.reopen();

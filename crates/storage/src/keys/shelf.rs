@@ -28,6 +28,12 @@ impl Set {
 }
 
 impl KeyStore {
+    /// Takes the records of jobs that a restore has lost, and forgets the pages that those have left empty.
+    pub fn store_losses(&self, losses: &Finished) -> Result<()> {
+        self.append(losses.records(), losses.format())?;
+        self.current().update_shelf(losses)
+    }
+
     /// A page of the shelf, unless it has come back or is yet to be stored.
     pub fn page(&self, number: PageNumber) -> Result<Option<Page>> {
         let set = self.current();

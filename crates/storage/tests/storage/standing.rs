@@ -288,7 +288,7 @@ fn restore_to(machine: &Machine, backup: Image) {
         epoch_above: None,
         is_time_checked: false,
     };
-    let (snapshot, _) = backup.restore_from_backup(plan);
+    let snapshot = backup.restore_from_backup(plan, |_| Ok::<_, ()>(None), |_| Ok(())).unwrap();
     let directory = machine.lock().unwrap();
     directory.format_from(&snapshot, &directory.create_keys().unwrap()).unwrap();
 }

@@ -102,6 +102,9 @@ impl State {
     /// No sweep can shelve a job that has started, so a queue with many slots could run its shelf into memory until every
     /// other queue was refused. Past half of the memory, one that runs jobs and holds more than its fronts must wait.
     fn has_room_for(&self, page: &PageRow, coming_bytes: usize) -> bool {
+        if page.lane == LaneKind::Restored && self.is_closed() {
+            return self.has_room_to_hold_jobs();
+        }
         if self.jobs.bytes + self.queues.reserved_bytes() + coming_bytes <= self.head.settings.backlog_bytes / 2 {
             return true;
         }
@@ -109,6 +112,11 @@ impl State {
         let shelved = self.queues.shelved(queue).expect("it has this page");
         let fronts = LaneKind::ALL.into_iter().filter(|&kind| !shelved.lane(kind).pages.is_empty()).count();
         self.queues.running(queue) == 0 || self.queues.bytes(queue) <= (fronts + 1) * self.front_bytes()
+    }
+
+    /// No sweep can shelve the jobs that a restore holds until the reopening has released them.
+    fn has_room_to_hold_jobs(&self) -> bool {
+        self.jobs.bytes <= 2 * self.hot_bytes() || self.restoration().is_none_or(|it| it.held_jobs() == 0)
     }
 
     fn check_shelved_timers(&mut self) {
@@ -131,10 +139,8 @@ impl State {
     fn may_read(&self, kind: LaneKind, rank: Rank) -> bool {
         match kind {
             LaneKind::Ready(_) => true,
-            // Its other jobs may be kept, and no sweep can shelve those until the reopening has released them.
-            LaneKind::Lost => {
-                self.jobs.bytes <= 2 * self.hot_bytes() || self.restoration().is_none_or(|it| it.held_jobs() == 0)
-            }
+            // Its other jobs may be kept.
+            LaneKind::Lost => self.has_room_to_hold_jobs(),
             LaneKind::Timers(Clock::Log) => rank.due() <= self.time() + TIMER_LEAD,
             LaneKind::Restored if self.is_closed() => false,
             LaneKind::Restored => rank.wall() <= self.wall().max(self.wall_since_reopening()) + TIMER_LEAD,

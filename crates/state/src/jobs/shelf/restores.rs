@@ -1,4 +1,7 @@
-//! What a restore from a backup does to the shelf. It reads no page: each job learns its fate when it comes back.
+//! What becomes of a backup's pages. A delayed job on one is held, or given its timer, when it comes back.
+//!
+//! It may also prove to be lost then, if it was due before the restored cluster started. The restore itself loses the
+//! rest (`losses`), but release 0.2.0's left them all to be found here.
 
 use gavel_types::PageNumber;
 
@@ -65,8 +68,7 @@ impl State {
             }
         }
         for slot in lost {
-            self.restoration_mut().lost_jobs += 1;
-            self.lose_job(slot);
+            self.lose_by_restore(slot);
         }
     }
 }
