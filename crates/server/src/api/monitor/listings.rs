@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use foldhash::HashMap;
 use gavel_core::{
     Decision, Name, UnixMillis,
-    state::{OpenTransaction, QueueCounts, Reign, ShardReview, State, WorkerReview},
+    state::{OpenTransaction, QueueSummary, Reign, ShardReview, State, WorkerReview},
 };
 use gavel_proto::{self as proto, TransactionState, list_queues_response::Queue, list_shards_response::Shard};
 use tokio::{
@@ -56,10 +56,29 @@ impl Surveys {
 }
 
 struct Queues {
-    counts: QueueCounts,
+    summaries: BTreeMap<Name, QueueSummary>,
     /// Since when each one's oldest ready job has been due.
     oldest: BTreeMap<Name, UnixMillis>,
     as_of: UnixMillis,
+}
+
+impl Queues {
+    fn describe(&self, name: &str, queue: &QueueSummary) -> Queue {
+        Queue {
+            name: name.into(),
+            ready: queue.ready as u64,
+            delayed: queue.delayed as u64,
+            running: queue.running as u64,
+            workers: queue.workers as u64,
+            blocked: queue.blocked as u64,
+            paused: queue.limits.paused,
+            max_running: queue.limits.max_running,
+            max_per_s: queue.limits.max_per_s,
+            oldest_wait_ms: self.oldest.get(name).map_or(0, |since| self.as_of.0.saturating_sub(since.0)),
+            failed_attempts: queue.failures.attempts,
+            failed_jobs: queue.failures.jobs,
+        }
+    }
 }
 
 #[derive(Default)]
@@ -67,6 +86,15 @@ pub(super) struct Shards {
     pub(super) reviews: Vec<ShardReview>,
     pub(super) oldest_open_ms: Option<u64>,
     pub(super) as_of: UnixMillis,
+}
+
+impl Shards {
+    fn of(state: &State) -> Self {
+        let as_of = state.wall();
+        let oldest = state.open_transactions_by_age(None, UnixMillis(u64::MAX)).next();
+        let oldest_open_ms = oldest.map(|oldest| as_of.0.saturating_sub(oldest.saved.at.0));
+        Self { reviews: state.review_shards(), oldest_open_ms, as_of }
+    }
 }
 
 /// Puts shard-9 before shard-10.
@@ -95,53 +123,41 @@ pub(super) fn attachments(heard: &[Heard]) -> HashMap<u64, Name> {
 }
 
 impl Monitor {
+    async fn look_at_queues(&self) -> Result<Queues> {
+        let _turn = self.service.catalogs.acquire().await.expect("it is never closed");
+        let look = |state: &State| (state.count_queues(), state.job_catalog(), state.wall());
+        let (counts, catalog, as_of) = self.service.inspect_state(look).await?;
+        self.service
+            .read_disk(move || Queues { oldest: catalog.oldest_ready(), summaries: counts.by_name(), as_of })
+            .await
+    }
+
     pub(in crate::api) async fn queues(&self, caller: &Caller) -> Result<Vec<Queue>> {
-        let look = async {
-            let _turn = self.service.catalogs.acquire().await.expect("it is never closed");
-            let look = |state: &State| (state.count_queues(), state.job_catalog(), state.wall());
-            let (counts, catalog, as_of) = self.service.inspect_state(look).await?;
-            Ok(Queues { counts, oldest: self.service.read_disk(|| catalog.oldest_ready()).await?, as_of })
+        let (queues, _turn) = self.listings.queues.keep((), self.look_at_queues()).await?;
+        let build = || {
+            let visible = queues.summaries.iter().filter(|(name, _)| caller.may_use_queue(name));
+            visible.map(|(name, queue)| queues.describe(name, queue)).collect()
         };
-        let Queues { counts, oldest, as_of } = &*self.listings.queues.take((), look).await?;
-        let queues = || {
-            counts.by_name().into_iter().filter(|(name, _)| caller.may_use_queue(name)).map(|(name, queue)| Queue {
-                name: name.to_string(),
-                ready: queue.ready as u64,
-                delayed: queue.delayed as u64,
-                running: queue.running as u64,
-                workers: queue.workers as u64,
-                blocked: queue.blocked as u64,
-                paused: queue.limits.paused,
-                max_running: queue.limits.max_running,
-                max_per_s: queue.limits.max_per_s,
-                oldest_wait_ms: oldest.get(&name).map_or(0, |since| as_of.0.saturating_sub(since.0)),
-                failed_attempts: queue.failures.attempts,
-                failed_jobs: queue.failures.jobs,
-            })
-        };
-        Ok(self.listings.in_turn(|| queues().collect()).await)
+        Ok(self.listings.in_turn(build).await)
     }
 
     /// Unlike a listing, it shows every change that was acknowledged before the call.
     pub(in crate::api) async fn queue(&self, caller: &Caller, name: String) -> Result<Queue> {
-        caller.check_queue(&crate::wire::queue_name(&name)?)?;
+        let name = crate::wire::queue_name(&name)?;
+        caller.check_queue(&name)?;
         self.service.catch_up().await?;
-        let listed = self.queues(caller).await?.into_iter().find(|queue| queue.name == name);
-        Ok(listed.unwrap_or(Queue { name, ..Queue::default() }))
+        let queues = self.listings.queues.take((), self.look_at_queues()).await?;
+        Ok(queues.describe(&name, queues.summaries.get(&name).unwrap_or(&QueueSummary::default())))
     }
 
     pub(super) async fn survey_shards(&self) -> Result<Arc<Shards>> {
-        let look = |state: &State| {
-            let as_of = state.wall();
-            let oldest = state.open_transactions_by_age(None, UnixMillis(u64::MAX)).next();
-            let oldest_open_ms = oldest.map(|oldest| as_of.0.saturating_sub(oldest.saved.at.0));
-            Shards { reviews: state.review_shards(), oldest_open_ms, as_of }
-        };
-        self.listings.shards.take_from_state(&self.service, (), look).await
+        self.listings.shards.take_from_state(&self.service, (), Shards::of).await
     }
 
     pub(in crate::api) async fn shards(&self) -> Result<Vec<Shard>> {
-        let (surveyed, glance) = tokio::try_join!(self.survey_shards(), self.glance())?;
+        let asked = Instant::now();
+        let (surveyed, _turn) = self.listings.shards.keep((), self.service.inspect_state(Shards::of)).await?;
+        let glance = self.glance.take_since(asked, (), self.look_at_core()).await?;
         let shard = |shard: &ShardReview, attachments: &HashMap<u64, Name>| Shard {
             name: shard.summary.name.to_string(),
             backlog: shard.summary.parts as u64,
@@ -163,12 +179,15 @@ impl Monitor {
     }
 
     pub(super) async fn survey_workers(&self) -> Result<Arc<Vec<WorkerReview>>> {
-        self.listings.workers.take_from_state(&self.service, (), |state| state.review_workers()).await
+        self.listings.workers.take_from_state(&self.service, (), State::review_workers).await
     }
 
     /// A caller that is limited to some queues sees those that serve no other, since a last error may be any job's.
     pub(in crate::api) async fn workers(&self, caller: &Caller) -> Result<proto::ListWorkersResponse> {
-        let (reviews, glance) = tokio::try_join!(self.survey_workers(), self.glance())?;
+        let asked = Instant::now();
+        let (reviews, _turn) =
+            self.listings.workers.keep((), self.service.inspect_state(State::review_workers)).await?;
+        let glance = self.glance.take_since(asked, (), self.look_at_core()).await?;
         let worker = |worker: &WorkerReview, attachments: &HashMap<u64, Name>| proto::WorkerView {
             name: worker.name.to_string(),
             queues: name_queues(&worker.queues, LISTED_QUEUE_BYTES / reviews.len()),

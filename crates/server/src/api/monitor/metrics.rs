@@ -57,14 +57,10 @@ struct Scrape {
 impl Monitor {
     pub(in crate::api) async fn metrics(&self) -> Result<String> {
         let (core_inputs, data) = (self.service.core.waiting(), self.data.clone());
-        let usage = self.service.read_disk(move || (system::usage(), system::data_bytes(&data)));
-        let (glance, shards, queues, workers, (usage, data_bytes)) = tokio::try_join!(
-            self.glance(),
-            self.survey_shards(),
-            self.queues(&Caller::UNRESTRICTED),
-            self.survey_workers(),
-            usage
-        )?;
+        // These two may wait for long, so nothing large is held meanwhile.
+        let (usage, data_bytes) = self.service.read_disk(move || (system::usage(), system::data_bytes(&data))).await?;
+        let queues = deepest(self.queues(&Caller::UNRESTRICTED).await?);
+        let (glance, shards, workers) = tokio::try_join!(self.glance(), self.survey_shards(), self.survey_workers())?;
         let heard = self.bulletins(&glance);
         let attached = attachments(&heard);
         let gateway = self.gateway.with(|gateway| gateway.stats());
@@ -72,7 +68,7 @@ impl Monitor {
         let scrape = Scrape {
             replicas: memory.roster.update(&glance, &heard),
             detached_shards: shards.reviews.iter().filter(|shard| !attached.contains_key(&shard.session.0)).count(),
-            queues: deepest(queues),
+            queues,
             listed_jobs: memory.listed_jobs,
             failing_workers: workers.iter().filter(|worker| !worker.failing_queues.is_empty()).count(),
             space: memory.space,
@@ -115,6 +111,7 @@ fn deepest(mut queues: Vec<Queue>) -> Vec<Queue> {
             ..sum
         });
         queues.push(rest);
+        queues.shrink_to_fit();
     }
     queues
 }

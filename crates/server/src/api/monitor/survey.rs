@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use gavel_core::state::State;
 use tokio::{
-    sync::Mutex,
+    sync::{Mutex, MutexGuard},
     time::{Instant, sleep_until},
 };
 
@@ -16,6 +16,8 @@ const GAP: Duration = Duration::from_millis(100);
 pub(super) struct Survey<T, Query = ()> {
     latest: Mutex<Option<(Query, Instant, Arc<T>)>>,
     gap: Duration,
+    /// Held by whoever keeps an answer while it waits for something else.
+    keeper: Mutex<()>,
 }
 
 impl<T> Survey<T> {
@@ -27,7 +29,7 @@ impl<T> Survey<T> {
 
 impl<T, Query> Default for Survey<T, Query> {
     fn default() -> Self {
-        Self { latest: Mutex::default(), gap: GAP }
+        Self { latest: Mutex::default(), gap: GAP, keeper: Mutex::default() }
     }
 }
 
@@ -43,7 +45,27 @@ impl<T: Send + 'static, Query: PartialEq> Survey<T, Query> {
 
     /// The answer is from a look that began after this call did, so it is never stale.
     pub(super) async fn take(&self, query: Query, look: impl Future<Output = Result<T>>) -> Result<Arc<T>> {
+        self.take_since(Instant::now(), query, look).await
+    }
+
+    /// Likewise, for a caller that must then wait. Such callers go one at a time, or each would keep an answer of its own.
+    pub(super) async fn keep(
+        &self,
+        query: Query,
+        look: impl Future<Output = Result<T>>,
+    ) -> Result<(Arc<T>, MutexGuard<'_, ()>)> {
         let asked = Instant::now();
+        let turn = self.keeper.lock().await;
+        Ok((self.take_since(asked, query, look).await?, turn))
+    }
+
+    /// The answer is from a look that began at `asked`, or later.
+    pub(super) async fn take_since(
+        &self,
+        asked: Instant,
+        query: Query,
+        look: impl Future<Output = Result<T>>,
+    ) -> Result<Arc<T>> {
         let mut latest = self.latest.lock().await;
         match &*latest {
             Some((answered, began, answer)) if *answered == query && *began >= asked => return Ok(answer.clone()),
@@ -54,5 +76,26 @@ impl<T: Send + 'static, Query: PartialEq> Survey<T, Query> {
         let answer = Arc::new(look.await?);
         *latest = Some((query, began, answer.clone()));
         Ok(answer)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::{task::JoinSet, time::sleep};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn callers_that_come_faster_than_they_are_served_do_not_keep_an_answer_each() {
+        let (survey, answers, mut callers) = (Arc::new(Survey::without_gap()), Arc::new(()), JoinSet::new());
+        for _ in 0..20 {
+            let (survey, answers) = (survey.clone(), Arc::downgrade(&answers));
+            callers.spawn(async move {
+                let _kept = survey.keep((), async { Ok(answers.upgrade()) }).await;
+                std::future::pending::<()>().await;
+            });
+            sleep(Duration::from_millis(1)).await;
+        }
+        assert_eq!(Arc::strong_count(&answers), 2);
     }
 }
