@@ -15,8 +15,8 @@ use crate::{
     consensus::Entry,
     handler::{Action, Departure, GatewayId, GatewayReport, Reply},
     state::{
-        AttemptStatus, Directive, Grant, Image, KeyOrigin, Page, Parcel, ShelvedJob, TakeId, TakeProgress, View,
-        leases::Hearing,
+        AttemptStatus, Directive, Grant, Image, KeyOrigin, Page, Parcel, PoolId, ShelvedJob, TakeId, TakeProgress,
+        View, leases::Hearing,
     },
 };
 
@@ -105,8 +105,10 @@ pub enum Waiter {
     Call(Watch),
     /// A submission that is to be screened again once this barrier has been applied.
     CatchUp(Ticket),
-    /// A participant's id on its link, and the number through which a worker needs no dispatch again.
-    Claim(u64, Sequence),
+    /// With the participant's id on its link.
+    ShardClaim(u64),
+    /// Likewise, with the number through which it needs no dispatch again, and the queues that it lists.
+    WorkerClaim(u64, Sequence, PoolId),
     Inventory(u64),
     Order(u64),
     /// With the id of the take, unless it is a report.
@@ -139,8 +141,8 @@ pub enum HandlerToApplier {
     HangUp(u64, Grant),
     /// It may be sent its next page of work.
     More(u64),
-    /// It claims to be this worker, and to have this session.
-    Resume(u64, Name, SessionId),
+    /// It claims to be this worker, and to have this session, with these queues.
+    Resume(u64, Name, SessionId, PoolId),
     /// It counts only if its token may speak for the worker.
     CheckDeparture(u64, CallerId, Departure),
     /// The gateway has pinged since it was sent so many bytes of work.
@@ -272,6 +274,8 @@ pub enum ApplierToHandler {
     Reply(u64, Reply),
     /// A worker's claim to this session is its own.
     Resuming(u64, SessionId),
+    /// A worker has been told that this session is over, and the log has yet to be.
+    EndSession(SessionId),
     /// A worker must claim again.
     RepeatEndings(u64),
     /// A departure has been checked, and has a grant if it counts.

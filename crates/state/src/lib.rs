@@ -83,6 +83,7 @@ pub use jobs::{
 };
 pub use orders::{Group, Wish, revocations_in};
 pub use parcel::{Parcel, ParcelWriter};
+pub use pools::PoolId;
 pub use queue_names::check_queue_name;
 pub use queues::{Failures, QueueChange, QueueCounts, QueueLimits, QueueSummary};
 pub use restoration::{Restoration, RestorePlan};

@@ -26,10 +26,10 @@ const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A hash of a pool's queues, which puts pools in the same order on every replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(super) struct PoolId(u128);
+pub struct PoolId(u128);
 
 impl PoolId {
-    pub(super) fn of(queues: &[Name]) -> Self {
+    pub fn of(queues: &[Name]) -> Self {
         let encoded = postcard::to_stdvec(queues).expect("names always encode");
         Self(u128::from_le_bytes(*blake3::hash(&encoded).as_bytes().first_chunk().expect("a hash has 32 bytes")))
     }

@@ -6,7 +6,9 @@ mod polling;
 
 use std::{collections::BTreeSet, time::Duration};
 
-use gavel_types::{ClientKeyedMap, Code, HashMap, LogTime, Name, Names, Refusal, Sequence, SessionId, Token};
+use gavel_types::{
+    ClientKeyedMap, ClusterVersion, Code, HashMap, LogTime, Name, Names, Refusal, Sequence, SessionId, Token,
+};
 use serde::{Deserialize, Serialize};
 
 use health::Health;
@@ -387,6 +389,14 @@ impl State {
         let current = self.worker_session(&claim.name).and_then(|session| self.workers.holder(session));
         let holder = match judge(current, &claim) {
             Err(verdict) => return verdict,
+            // Its token has been checked only against the queues that the claim lists.
+            Ok(Ruling::Resume(Holder { session, .. }))
+                if self.versions().current >= ClusterVersion::SIXTH
+                    && self.has_other_queues(session, PoolId::of(&queues)) =>
+            {
+                self.end_worker(session, Dismissal::Expired(session));
+                return Verdict::Dismissed(Dismissal::Expired(session));
+            }
             Ok(Ruling::Resume(holder)) => {
                 self.workers.change(holder.session, |entry| {
                     entry.worker.holder = holder;
@@ -482,6 +492,11 @@ impl State {
 
     pub fn worker_session(&self, name: &str) -> Option<SessionId> {
         self.workers.by_name.get(name).copied()
+    }
+
+    /// Whether this is a worker's open session, whose queues are not those of `pool`.
+    pub fn has_other_queues(&self, session: SessionId, pool: PoolId) -> bool {
+        self.workers.open(session).is_some_and(|entry| entry.worker.pool != pool)
     }
 
     pub fn worker_name(&self, session: SessionId) -> Option<&Name> {

@@ -225,7 +225,7 @@ impl Applier {
             HandlerToApplier::Unwatch(ticket, id) => _ = self.watchers.remove(id, stream, ticket),
             HandlerToApplier::HangUp(id, grant) => self.take_hang_up(at(id), grant),
             HandlerToApplier::More(id) => self.participants.allow_more(at(id)),
-            HandlerToApplier::Resume(id, name, session) => self.check_resumption(at(id), &name, session),
+            HandlerToApplier::Resume(id, name, session, pool) => self.check_resumption(at(id), &name, session, pool),
             HandlerToApplier::CheckDeparture(id, caller, departure) => self.check_departure(at(id), caller, &departure),
             HandlerToApplier::WorkRead(bytes) => self.links.note_work_read(stream, bytes),
             HandlerToApplier::CopiesSent(bytes) => self.links.note_copies_sent(stream, bytes),
@@ -363,8 +363,11 @@ impl Applier {
                 (Waiter::CatchUp(ticket), _) => {
                     self.links.tell(stream, ApplierToHandler::Call(ticket, Outcome::CheckAgain))
                 }
-                (Waiter::Claim(id, received), verdict) => {
-                    self.take_claim_verdict(Address { stream, id }, received, verdict)
+                (Waiter::ShardClaim(id), verdict) => {
+                    self.take_claim_verdict(Address { stream, id }, crate::Sequence(0), verdict)
+                }
+                (Waiter::WorkerClaim(id, received, pool), verdict) => {
+                    self.take_worker_claim_verdict(Address { stream, id }, received, pool, verdict)
                 }
                 (Waiter::Inventory(id), Verdict::Refused(why)) => {
                     self.links.reply(Address { stream, id }, Reply::Refused(why))

@@ -18,7 +18,7 @@ use crate::{
     CallerId, HashMap, HashSet, Sequence, SessionId, StreamId,
     handler::{Departure, Reply},
     mail::{ApplierToHandler, ApplierToReplica},
-    state::{DeliveryKind, Effect, Grant, Participant, ShardId, Verdict},
+    state::{DeliveryKind, Dismissal, Effect, Grant, Participant, PoolId, ShardId, Verdict},
     tuning::DECISION_DELAY,
 };
 
@@ -160,8 +160,8 @@ impl Applier {
     }
 
     /// A worker shows life while its claim is still in the log. Unchecked, any worker could keep a dead one's lease going.
-    pub(super) fn check_resumption(&mut self, from: Address, name: &str, session: SessionId) {
-        if self.state.worker_session(name) == Some(session) {
+    pub(super) fn check_resumption(&mut self, from: Address, name: &str, session: SessionId, pool: PoolId) {
+        if self.state.worker_session(name) == Some(session) && !self.state.has_other_queues(session, pool) {
             self.to_replica.push_quietly(ApplierToReplica::Alive(session));
             self.links.tell(from.stream, ApplierToHandler::Resuming(from.id, session));
         }
@@ -171,6 +171,23 @@ impl Applier {
         let worker = self.state.worker_name(departure.session);
         let counts = departure.on_behalf_of.as_ref().zip(worker).is_some_and(|(names, worker)| names.include(worker));
         self.links.tell(from.stream, ApplierToHandler::Departed(from.id, caller, counts.then(|| departure.grant())));
+    }
+
+    pub(super) fn take_worker_claim_verdict(
+        &mut self,
+        from: Address,
+        received: Sequence,
+        pool: PoolId,
+        verdict: Verdict,
+    ) {
+        match verdict {
+            // Cluster version 5 resumes a session with its first queues, which the present token may not cover.
+            Verdict::Opened(grant) if self.state.has_other_queues(grant.session, pool) => {
+                self.links.tell(from.stream, ApplierToHandler::EndSession(grant.session));
+                self.links.reply(from, Reply::Dismissed(Dismissal::Expired(grant.session)));
+            }
+            verdict => self.take_claim_verdict(from, received, verdict),
+        }
     }
 
     pub(super) fn take_claim_verdict(&mut self, from: Address, received: Sequence, verdict: Verdict) {

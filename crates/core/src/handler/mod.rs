@@ -305,6 +305,7 @@ impl Handler {
             ApplierToHandler::WorkHeldUp => self.frames.is_work_held_up = true,
             ApplierToHandler::Reply(id, reply) => self.frames.send(id, reply),
             ApplierToHandler::Resuming(id, session) => self.participants.note_resuming(id, session),
+            ApplierToHandler::EndSession(session) => self.end_session(session),
             ApplierToHandler::RepeatEndings(id) => {
                 self.cut_off(id, "there was no room to keep a job's result, and it is needed now")
             }

@@ -16,7 +16,8 @@ use crate::{
     CallerId, ClientKeyedMap, Code, Refusal, Sequence, SessionId,
     mail::{HandlerToApplier, HandlerToReplica, Waiter},
     state::{
-        Grant, Intent, Inventory, OpenShard, OpenWorker, Outgoing, ParcelWriter, Participant, ShardReport, WorkerReport,
+        Grant, Intent, Inventory, OpenShard, OpenWorker, Outgoing, ParcelWriter, Participant, PoolId, ShardReport,
+        WorkerReport,
     },
 };
 
@@ -71,18 +72,25 @@ impl Participants {
 impl Handler {
     pub(super) fn take_shard_claim(&mut self, from: Reporter, open: OpenShard) {
         self.participants.claimants.entry(from.id).or_default();
-        self.report(from, &Outgoing::OpenShard(open), FollowUp::Verdict(Waiter::Claim(from.id, Sequence(0))));
+        self.report(from, &Outgoing::OpenShard(open), FollowUp::Verdict(Waiter::ShardClaim(from.id)));
     }
 
     pub(super) fn take_worker_claim(&mut self, from: Reporter, open: OpenWorker, mut received: Sequence) {
+        let pool = PoolId::of(&open.queues);
         if let Intent::Resume(session) = open.claim.intent {
-            self.to_applier.push(HandlerToApplier::Resume(from.id, open.claim.name.clone(), session));
+            self.to_applier.push(HandlerToApplier::Resume(from.id, open.claim.name.clone(), session, pool));
         } else {
             // Numbers begin again with each session.
             received = Sequence(0);
         }
         self.participants.claimants.entry(from.id).or_default();
-        self.report(from, &Outgoing::OpenWorker(open), FollowUp::Verdict(Waiter::Claim(from.id, received)));
+        self.report(from, &Outgoing::OpenWorker(open), FollowUp::Verdict(Waiter::WorkerClaim(from.id, received, pool)));
+    }
+
+    /// It does not wait its turn, since a participant that is cut off loses what does.
+    pub(super) fn end_session(&mut self, session: SessionId) {
+        let goodbye = Outgoing::WorkerReport(session, WorkerReport { endings: Default::default(), goodbye: true });
+        self.proposals.push_report(|draft| draft.push(&goodbye), FollowUp::Nothing);
     }
 
     /// A report from a shard that is not attached is dropped: attaching repeats every question without an answer.

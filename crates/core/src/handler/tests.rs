@@ -1,5 +1,6 @@
 //! Handlers and an applier over a log that commits only when the test says.
 
+mod claims;
 mod imported;
 mod shelf;
 mod takes;

@@ -178,11 +178,17 @@ fn a_goodbye_ends_the_session_and_frees_its_name() {
 
 /// A token is checked only against the queues that the claim lists.
 #[test]
-#[should_panic(expected = "it must get no job from a queue that it did not list")]
-fn known_issue_a_worker_that_resumes_with_fewer_queues_keeps_the_old_ones() {
-    let mut log = Log::new();
-    let session = log.worker("w", &["invoices", "payroll"], 1);
-    log.run(open_worker(claim("w", 1, 2, Intent::Resume(session)), &["invoices"], 1));
-    log.enqueue("salary", job_in("payroll"));
-    assert_eq!(log.job("salary"), Some(JobState::Waiting), "it must get no job from a queue that it did not list");
+fn a_worker_that_claims_its_session_with_other_queues_must_start_a_new_one() {
+    for names_its_session in [true, false] {
+        let mut log = Log::new();
+        log.raise_to(gavel_types::ClusterVersion::NEWEST);
+        let session = log.worker("w", &["invoices", "payroll"], 0);
+        log.enqueue("salary", job_in("payroll"));
+        let intent = if names_its_session { Intent::Resume(session) } else { Intent::StartIfFree };
+        let verdict = log.run(open_worker(claim("w", 1, 2, intent), &["invoices"], 1));
+        assert_eq!(verdict, Verdict::Dismissed(Dismissal::Expired(session)));
+        let verdict = log.run(open_worker(claim("w", 1, 3, Intent::StartIfFree), &["invoices"], 1));
+        assert!(matches!(verdict, Verdict::Opened(grant) if grant.session != session));
+        assert_eq!(log.job("salary"), Some(JobState::Waiting), "it must get no job from a queue that it did not list");
+    }
 }
