@@ -9,6 +9,8 @@ CORES, SECONDS = 1, 1
 
 def test():
     cluster = Cluster(1, is_secure=True)
+    revoke = ["token", "revoke", "0123456789abcdef", *cluster.reach()]
+    expect("could not be checked" in gavel(*revoke).stderr, "with no authority, an id passes for one that was checked")
     Path("gavel-authority").symlink_to(cluster.authority)
-    done = gavel("token", "revoke", "0123456789abcdef", *cluster.reach(), check=False)
-    expect(done.returncode or done.stderr, "revoking an id that no token has exits with 0, and gives no warning")
+    done = gavel(*revoke, check=False)
+    expect(done.returncode == 4, f"revoking an id that no token has exits with {done.returncode}")

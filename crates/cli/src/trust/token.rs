@@ -5,14 +5,18 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use gavel_trust::token::{Claims, Role};
+use gavel_sdk::{Code, Problem};
+use gavel_trust::{
+    Authority,
+    token::{Claims, Role},
+};
 use serde_json::{Value, json};
 
 use super::Folder;
 use crate::{
     client::Common,
     exit::Exit,
-    output::{Format, table},
+    output::{Format, table, warn},
 };
 
 #[derive(clap::Subcommand)]
@@ -48,8 +52,10 @@ pub enum Command {
     },
     /// Have every replica refuse a token for good, and end its streams. It takes an admin's token
     Revoke {
-        /// From `gavel token list`
+        /// From `gavel token list`. It is checked against the authority, if that is here
         id: String,
+        #[command(flatten)]
+        folder: Folder,
         #[command(flatten)]
         common: Common,
     },
@@ -78,15 +84,37 @@ impl Command {
                     )
                 });
             }
-            Self::Revoke { id, common } => return common.conclude(revoke(&id, &common).await),
+            Self::Revoke { id, folder, common } => return common.conclude(revoke(&id, &folder, &common).await),
         }
         Ok(Exit::Success)
     }
 }
 
-async fn revoke(id: &str, common: &Common) -> anyhow::Result<Exit> {
-    common.order(async |admin| admin.revoke_token(id).await).await?;
-    common.format.print(&json!({"revoked": id}), |_| format!("token {id} is revoked"));
+/// Only the authority knows which tokens exist. The id is revoked whatever it says, since it may be an old copy.
+async fn revoke(id: &str, folder: &Folder, common: &Common) -> anyhow::Result<Exit> {
+    let cluster = common.order(async |admin| {
+        let status = admin.status().await?;
+        admin.revoke_token(id).await.map(|()| status.cluster)
+    });
+    let cluster = cluster.await?;
+    let authority = Authority::exists(&folder.authority).then(|| folder.open());
+    let authority =
+        authority.and_then(|opened| opened.inspect_err(|error| warn(format_args!("warning: {error:#}"))).ok());
+    let Some(authority) = authority.filter(|authority| authority.cluster() == cluster) else {
+        warn(format_args!(
+            "warning: the id could not be checked; pass this cluster's --authority, or see that the token is refused"
+        ));
+        common.format.print(&json!({"revoked": id}), |_| format!("token {id} is revoked, if there is one"));
+        return Ok(Exit::Success);
+    };
+    let Claims { role, name, .. } = authority.tokens().iter().find(|claims| claims.id == id).ok_or_else(|| {
+        let detail = format!(
+            "the authority has made no token with the id {id}, so revoking that stops none of its tokens; copy the id \
+             from `gavel token list`"
+        );
+        Problem::new(Code::NotFound, detail)
+    })?;
+    common.format.print(&json!({"revoked": id}), |_| format!("token {id} is revoked: the {role} {name:?}"));
     Ok(Exit::Success)
 }
 

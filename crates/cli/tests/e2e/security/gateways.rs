@@ -58,7 +58,7 @@ async fn a_gateways_certificate_is_refused_on_the_peer_port_even_under_a_replica
 #[tokio::test]
 async fn each_caller_is_judged_by_its_own_token_and_a_revoked_ones_stream_ends() {
     let cluster = Cluster::start("--secure --replicas 1 --gateways 1 --shards 1 --workers 1").await;
-    let token = cluster.authority().sign_token(Role::Client, "shop", None).unwrap();
+    let token = cluster.authority().issue_token(Role::Client, "shop", &[], None).unwrap();
     let connection = cluster.connect_at("gateway-1", &token.text);
     Client::new(connection.clone()).transact(movement("t", &[(0, 1)])).await.unwrap();
 
