@@ -16,6 +16,10 @@ use jiff::{
 
 use crate::UnixMillis;
 
+/// A zone has about one a year, and every kind of calendar year comes round within 40. So an expression that has matched
+/// in this many in a row, and nowhere else, never will.
+const MOST_GAPS: usize = 100;
+
 pub(super) struct Expression {
     cron: Cron,
     zone: TimeZone,
@@ -47,6 +51,8 @@ impl Expression {
             let next = |local: &DateTime| self.cron.find_next_occurrence(local, false).ok();
             let locals = iter::successors(next(&self.zone.to_datetime(time)), next);
             locals.map_while(|local| self.instant_of(local)).find(|&tick| tick > time)?
+        } else if self.has_no_local_time_after(time) {
+            return None;
         } else {
             self.cron.find_next_occurrence(&time.to_zoned_datetime(self.zone.clone()), false).ok()?.timestamp()
         })
@@ -61,6 +67,18 @@ impl Expression {
         } else {
             self.cron.find_previous_occurrence(&time.to_zoned_datetime(self.zone.clone()), true).ok()?.timestamp()
         })
+    }
+
+    /// Whether the clocks skip whatever it matches. The library would try each second of each gap, up to the year 5000.
+    fn has_no_local_time_after(&self, time: Timestamp) -> bool {
+        let next = self.cron.find_next_occurrence(&self.zone.to_datetime(time), false).ok();
+        let first_from = |time| self.cron.find_next_occurrence(&self.zone.to_datetime(time), true).ok();
+        let locals = iter::successors(next, |&skipped| first_from(self.instant_of(skipped)?));
+        locals.take(MOST_GAPS).all(|local| self.is_skipped(local))
+    }
+
+    fn is_skipped(&self, local: DateTime) -> bool {
+        matches!(self.zone.to_ambiguous_timestamp(local).offset(), AmbiguousOffset::Gap { .. })
     }
 
     /// No local time after this has been reached, even if the clocks have just gone back.
