@@ -30,6 +30,8 @@ pub(super) const SCHEDULE_CHANGES: usize = 4096;
 pub(super) const EARLIER_EXPRESSIONS: usize = 16;
 /// The takes that wait for a job, or hold one.
 pub(super) const OPEN_TAKES: usize = 1 << 16;
+/// From cluster version 6, each poller may have this many even beyond that, so that no other can keep it from its jobs.
+pub(super) const ASSURED_TAKES: usize = 8;
 /// The sessions of workers that poll. They leave the rest to workers that have streams.
 pub(super) const POLLERS: usize = WORKER_SESSIONS / 2;
 /// The queues that are polled under one name.

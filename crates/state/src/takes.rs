@@ -31,7 +31,7 @@ pub(crate) use offers::{OfferRows, Offers};
 use pollers::{PollerKey, PollerRows, Pollers};
 pub use reports::{AttemptReport, AttemptState, AttemptStatus};
 
-use crate::{Dispatch, Effect, Ending, State, Verdict, budget::Budget, collections::Slot, limits};
+use crate::{Dispatch, Effect, Ending, State, Verdict, budget::Budget, collections::Slot};
 
 /// A digest of a take's queue, its worker and its `request`, which all its copies share.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -314,7 +314,7 @@ impl State {
         if let Some(&earlier) = self.takes.waits_by_take.get(&take.id) {
             // The copy that would wait longer asks again.
             until = until.min(self.takes.remove_wait(earlier).until);
-        } else if self.takes.waits.len() + self.takes.offers.rows.len() + self.takes.held.len() >= limits::OPEN_TAKES {
+        } else if !self.has_room_for_take(&poller) {
             return Err(Refusal::overloaded("too many takes are waiting for jobs or running them"));
         }
         self.open_poller(&poller)?;

@@ -109,6 +109,14 @@ impl Pollers {
 }
 
 impl State {
+    pub(super) fn has_room_for_take(&self, key: &PollerKey) -> bool {
+        let takes = &self.takes;
+        let count = |poller: &Poller| poller.waits.len() + self.workers.entry(poller.session).used_slots();
+        takes.waits.len() + takes.offers.rows.len() + takes.held.len() < limits::OPEN_TAKES
+            || (self.versions().current >= ClusterVersion::SIXTH
+                && takes.pollers.rows.current.get(key).map_or(0, count) < limits::ASSURED_TAKES)
+    }
+
     /// Makes the poller, unless it exists. It must be reviewed next.
     pub(super) fn open_poller(&mut self, key: &PollerKey) -> Result<(), Refusal> {
         let pollers = &self.takes.pollers;

@@ -260,13 +260,14 @@ fn known_issue_a_timeout_before_a_dead_http_workers_lease_ends_charges_the_job()
 }
 
 #[test]
-#[should_panic(expected = "one worker's waits got another's take refused")]
-fn known_issue_one_worker_can_hold_every_place_for_takes() {
+fn a_worker_that_holds_every_place_for_takes_is_refused_and_each_other_still_has_some() {
     let mut log = newest_log();
     log.keeps_restoring = false;
     log.enqueue("job", job_in("q"));
     let idle = |n: usize| Take { queue: "idle".into(), ..take("greedy", &n.to_string(), seconds(300)) };
     log.entry(Vec::new(), &Vec::from_iter((0..limits::OPEN_TAKES).map(|n| Command::Take(Box::new(idle(n))))));
-    let progress = log.ask(take("sound", "r", seconds(30)));
-    assert_ne!(progress, Err(Code::Overloaded), "one worker's waits got another's take refused");
+    assert_eq!(log.ask(idle(limits::OPEN_TAKES)), Err(Code::Overloaded));
+    let mut is_taken = |n: &usize| log.ask(take("sound", &n.to_string(), seconds(30))).is_ok();
+    assert_eq!((0..100).take_while(&mut is_taken).count(), limits::ASSURED_TAKES);
+    assert_eq!(log.job("job"), Some(JobState::Running));
 }
