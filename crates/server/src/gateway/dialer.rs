@@ -15,7 +15,7 @@ use gavel_gateway::{LinkId, tuning::LINK_TIMEOUT};
 use gavel_proto::{Code, Directory, Problem, limits};
 use gavel_sdk::{Credentials, Options};
 use tokio::{net::TcpStream, runtime, sync::watch, time::sleep};
-use tonic::transport::Channel;
+use tonic::{metadata::AsciiMetadataValue, service::Interceptor, transport::Channel};
 
 use self::allegiance::Allegiance;
 use super::{GatewayHandle, Link};
@@ -27,6 +27,8 @@ const RECONNECT_AFTER: Duration = Duration::from_millis(100);
 const AFTER_REFUSAL: Duration = Duration::from_secs(2);
 /// The same for one that the latest list leaves out, and that may have been removed.
 const WHEN_UNLISTED: Duration = Duration::from_secs(1);
+/// How often the token's file is read.
+const CHECK_TOKEN_EVERY: Duration = Duration::from_millis(250);
 /// Room for the largest group and all of its replacements.
 const ADDRESSES_REMEMBERED: usize = 32;
 /// The longest that a live replica may take over a proxied request.
@@ -54,9 +56,15 @@ struct Addresses {
     dialed: BTreeSet<String>,
     /// The link that is up to each replica, by the replica's name.
     linked: BTreeMap<String, Linked>,
+    /// The links that were opened with an earlier token. Each serves on until another reaches its replica.
+    outdated: BTreeSet<LinkId>,
 }
 
 impl Addresses {
+    fn is_succeeded(&self, link: LinkId) -> bool {
+        self.outdated.contains(&link) && self.linked.values().all(|linked| linked.link != link)
+    }
+
     fn take_list(&mut self, list: &[String], is_whole: bool) {
         self.listed = list.to_vec();
         self.remembered.retain(|address| !is_whole && !list.contains(address));
@@ -129,16 +137,25 @@ impl Dialer {
     async fn keep_linked(self: Arc<Self>, address: String) {
         let mut last_complaint = None;
         loop {
-            let link = self.gateway.open_link();
-            let lineage = watch::Sender::new(0);
-            let Err(problem) = tokio::select! {
-                ended = self.relay(&link, &address, &lineage) => ended,
-                never = self.testify(&address, lineage.subscribe()) => Ok(never),
-                timed_out = self.time_out(link.id) => Err(timed_out),
+            let (token, link) = (self.token(), self.gateway.open_link());
+            let id = link.id;
+            let ended = self.runtime.spawn(self.clone().run_link(link, address.clone()));
+            let token_is_replaced = async {
+                while self.token() == token {
+                    sleep(CHECK_TOKEN_EVERY).await;
+                }
             };
-            link.close();
-            if self.forget(link.id, &address) {
+            let problem = tokio::select! {
+                Ok(problem) = ended => problem,
+                () = token_is_replaced => {
+                    self.addresses().outdated.insert(id);
+                    continue;
+                }
+            };
+            if self.forget_if_unwanted(&address) {
                 return;
+            } else if self.token() != token {
+                continue;
             }
 
             let is_refusal = !problem.code().is_retryable();
@@ -156,10 +173,28 @@ impl Dialer {
         }
     }
 
-    /// Notes the end of a link. Returns whether its address is no longer wanted.
-    fn forget(&self, link: LinkId, address: &String) -> bool {
+    /// What a link would be opened with now.
+    fn token(&self) -> Option<AsciiMetadataValue> {
+        self.options.credentials.clone().call(tonic::Request::new(())).ok()?.metadata_mut().remove("authorization")
+    }
+
+    /// Returns why it ended.
+    async fn run_link(self: Arc<Self>, link: Arc<Link>, address: String) -> Problem {
+        let lineage = watch::Sender::new(0);
+        let Err(problem) = tokio::select! {
+            ended = self.relay(&link, &address, &lineage) => ended,
+            never = self.testify(&address, lineage.subscribe()) => Ok(never),
+            timed_out = self.time_out(link.id) => Err(timed_out),
+        };
+        link.close();
         let mut addresses = self.addresses();
-        addresses.linked.retain(|_, linked| linked.link != link);
+        addresses.linked.retain(|_, linked| linked.link != link.id);
+        addresses.outdated.remove(&link.id);
+        problem
+    }
+
+    fn forget_if_unwanted(&self, address: &String) -> bool {
+        let mut addresses = self.addresses();
         let is_wanted = self.options.endpoints.contains(address) || addresses.remembered.contains(address);
         !is_wanted && addresses.dialed.remove(address)
     }
@@ -167,6 +202,9 @@ impl Dialer {
     /// TCP's own retries back off for minutes, and a new connection notices a healed network much sooner.
     async fn time_out(&self, link: LinkId) -> Problem {
         while !self.gateway.with(|gateway| gateway.has_timed_out(link)) {
+            if self.addresses().is_succeeded(link) {
+                return Problem::new(Code::Conflict, "a link with a newer token has taken its place");
+            }
             sleep(LINK_TIMEOUT / 4).await;
         }
         Problem::new(Code::NoQuorum, "it has fallen silent")
@@ -210,6 +248,9 @@ impl Dialer {
         {
             let mut addresses = self.addresses();
             let channel = self.options.channel(address, PROXIED_REQUEST_TIMEOUT)?;
+            if addresses.linked.get(&directory.replica).is_some_and(|first| addresses.outdated.contains(&first.link)) {
+                addresses.linked.remove(&directory.replica);
+            }
             let first = addresses.linked.entry(directory.replica.clone()).or_insert(Linked { link, channel });
             if first.link != link {
                 return Err(Problem::new(Code::Conflict, "another address leads to the same replica"));
