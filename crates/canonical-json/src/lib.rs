@@ -25,6 +25,23 @@ pub fn canonical(value: &RawValue) -> Result<String> {
     Ok(writer.output)
 }
 
+/// Whether `value` nests more than [`MAX_DEPTH`] levels deep.
+pub fn is_too_deep(value: &RawValue) -> bool {
+    let (mut bytes, mut depth, mut is_in_string) = (value.get().bytes(), 0, false);
+    while depth <= MAX_DEPTH
+        && let Some(byte) = bytes.next()
+    {
+        match byte {
+            b'\\' => _ = bytes.next(),
+            b'"' => is_in_string = !is_in_string,
+            b'{' | b'[' if !is_in_string => depth += 1,
+            b'}' | b']' if !is_in_string => depth -= 1,
+            _ => {}
+        }
+    }
+    depth > MAX_DEPTH
+}
+
 /// Moves text from `input` to `output`. A `RawValue` is known to be well formed, so the syntax is not checked again.
 struct Writer<'a> {
     input: &'a str,
@@ -169,6 +186,9 @@ mod tests {
         let nested = |depth| "[".repeat(depth) + &"]".repeat(depth);
         assert!(of(&nested(MAX_DEPTH)).is_ok());
         assert!(of(&nested(MAX_DEPTH + 1)).is_err());
+        let is_deep = |text| is_too_deep(&RawValue::from_string(text).unwrap());
+        assert!(is_deep(nested(MAX_DEPTH + 1)) && !is_deep(nested(MAX_DEPTH)));
+        assert!(!is_deep(format!(r#"["\"{}",{}0]"#, "[".repeat(100), "[],".repeat(100))));
         assert!(of(&nested(500_000)).is_err());
     }
 }

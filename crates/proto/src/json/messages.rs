@@ -216,10 +216,13 @@ object!(Event, |event| { kind, text, at_ms, epoch, job });
 
 /// Writes a user's bytes as the member `name`: as they are if they are JSON, and as null if there are none. Anything
 /// else is a string, and a second member, `NAME_encoding`, says whether that is the `text` itself or its `base64`.
+/// JSON that nests too deeply is text too, or the whole answer would be more than most parsers can read.
 fn opaque<M: SerializeMap>(map: &mut M, name: &str, bytes: &[u8]) -> Result<(), M::Error> {
     let (written, encoding) = match str::from_utf8(bytes) {
         Ok("") => (map.serialize_entry(name, &()), None),
-        Ok(text) if serde_json::from_str::<&RawValue>(text).is_ok() => {
+        Ok(text)
+            if serde_json::from_str::<&RawValue>(text).is_ok_and(|json| !gavel_canonical_json::is_too_deep(json)) =>
+        {
             // In JSON, a line can break only between two tokens.
             let line = RawValue::from_string(text.replace(['\n', '\r'], "")).expect("only white space has gone");
             (map.serialize_entry(name, &line), None)
