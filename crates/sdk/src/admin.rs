@@ -13,6 +13,9 @@ use tonic::Streaming;
 
 use crate::{Credentials, Grpc, Options};
 
+/// The most that a node holds for one connection. The lists of queues and workers have no pages.
+const ANSWER_BYTES: usize = 64 << 20;
+
 /// Talks to one replica, and does not retry.
 #[derive(Clone, Debug)]
 pub struct Admin(Grpc);
@@ -36,12 +39,12 @@ impl Admin {
     /// The same, for a cluster that may be secured.
     pub fn with_credentials(address: &str, timeout: Duration, credentials: &Credentials) -> Result<Self, Problem> {
         let options = Options { credentials: credentials.clone(), ..Options::new([address]) };
-        Ok(Self(options.grpc(address, timeout)?))
+        Self::with_options(address, timeout, &options)
     }
 
     /// The same, with the credentials and the local address of `options`.
     pub fn with_options(address: &str, timeout: Duration, options: &Options) -> Result<Self, Problem> {
-        options.grpc(address, timeout).map(Self)
+        Ok(Self(options.grpc(address, timeout)?.max_decoding_message_size(ANSWER_BYTES)))
     }
 
     /// Has every replica refuse the token with this id, for good, and end its streams.

@@ -27,6 +27,8 @@ const CALLS_AT_ONCE: usize = 64;
 const CALL_BYTES: usize = 2 * REQUEST_BYTES;
 /// A gRPC message begins with a flag for compression, and its length.
 const GRPC_PREFIX_BYTES: usize = 5;
+/// Callers accept frames of twice [`limits::FRAME_BYTES`], and other replies may share this one's.
+const ANSWER_BYTES: usize = 2 * limits::FRAME_BYTES - (1 << 20);
 
 /// Those of one stream. Dropping it ends them.
 pub(super) struct UnaryCalls {
@@ -107,7 +109,7 @@ fn as_grpc(call: UnaryCall, caller: &Caller) -> Result<axum::extract::Request> {
 async fn serve(routes: Router, request: axum::extract::Request) -> Result<Bytes> {
     let Ok(response) = routes.oneshot(request).await;
     let (head, body) = response.into_parts();
-    let body = Limited::new(body, limits::FRAME_BYTES).collect().await.map_err(|_| {
+    let body = Limited::new(body, ANSWER_BYTES).collect().await.map_err(|_| {
         Problem::new(Code::TooLarge, "the answer is too large for a stream; ask over HTTP, or with the command")
     })?;
     match Status::from_header_map(body.trailers().unwrap_or(&head.headers)) {
