@@ -42,3 +42,10 @@ In a trial build, the simulator's streams were given tokens, and the six scenari
 | one of two | 4,709 |
 
 By reading: an address holds at most two tokens, and the bound on addresses is as it was. One token cannot pass for two, since its text is signed and has one spelling. A cluster that is not secured ignores any that it is shown.
+
+## Later: each of a few tokens looks for itself
+
+Two tokens' word is needed only where the tokens are too many to look for themselves. So it now holds for others only at a gateway with 32 tokens or more. With fewer, each token has a scout of its own for each address, which costs no more dials than 31 lone callers make.
+Test: `two_tokens_that_lie_together_do_not_slow_the_search_of_a_few_others`. The test of two tokens' word now begins with 32 other tokens.
+
+Among 32 or more, two liars still pass for honest. Letting reports only ever hasten a search would have each of 1,500 callers with a token each try every address in each 1.5 s, which is the flood that sharing prevents.

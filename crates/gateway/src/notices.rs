@@ -182,7 +182,8 @@ impl Gateway {
             is_congested: self.congestion.is_congested(),
             streams: self.streams.sharing_search.len(),
         };
-        let has_new_terms = self.shared_search.review(conditions, self.now);
+        let searchers = self.streams.sharing_search.iter().map(|&id| self.streams.searcher(id));
+        let has_new_terms = self.shared_search.review(conditions, searchers, self.now);
         let is_home_silent = self.is_home_silent();
         let state = (
             [is_serving, self.home_follows(), is_home_silent, self.is_settling()],
@@ -517,11 +518,21 @@ mod tests {
         assert!(is_told_to_try(&mut fixture, honest[0], "a"), "one token must not slow another's search");
     }
 
+    #[test]
+    fn two_tokens_that_lie_together_do_not_slow_the_search_of_a_few_others() {
+        lie_beside(28);
+    }
+
     /// P3. They look like two honest callers, whose word a crowd with a token each must be able to take.
     #[test]
     #[should_panic(expected = "two tokens must not slow another's search")]
-    fn known_issue_two_tokens_that_lie_together_slow_the_others_search() {
+    fn known_issue_two_tokens_that_lie_together_slow_the_search_of_a_crowd_of_tokens() {
+        lie_beside(29);
+    }
+
+    fn lie_beside(other_tokens: usize) {
         let (mut fixture, honest) = cut_off_with(1);
+        (0..other_tokens).for_each(|number| _ = fixture.connect_with(Some(&number.to_string())));
         let liars = Vec::from_iter(["one", "two"].repeat(160).into_iter().map(|it| fixture.connect_with(Some(it))));
         fixture.wait(2 * MOVE_AFTER);
         assert!(is_told_to_try(&mut fixture, honest[0], "a"), "a crowd that reports nothing is the control");
@@ -545,6 +556,7 @@ mod tests {
     #[test]
     fn one_tokens_word_holds_for_its_own_streams_and_that_of_two_for_all() {
         let (mut fixture, _) = cut_off_with(0);
+        (0..crate::shared_search::CROWD).for_each(|number| _ = fixture.connect_with(Some(&number.to_string())));
         let crowd = [(); 40].map(|()| fixture.connect_with(Some("crowd")));
         let [scout, third] = ["scout", "third"].map(|token| fixture.connect_with(Some(token)));
         fixture.wait(2 * MOVE_AFTER);

@@ -9,7 +9,7 @@ use std::time::Duration;
 use crate::watch::{Searcher, Watch};
 
 /// Fewer streams than this look for themselves.
-const CROWD: usize = 32;
+pub(crate) const CROWD: usize = 32;
 /// Between them, the streams make an attempt this often.
 const ATTEMPT_EVERY: Duration = Duration::from_millis(25);
 /// Each still looks this often, in case it can reach what no other can.
@@ -58,7 +58,12 @@ impl SharedSearch {
     }
 
     /// Returns whether the terms have changed. Every stream must then be told, so they follow their number only loosely.
-    pub(crate) fn review(&mut self, conditions: Conditions, now: Duration) -> bool {
+    pub(crate) fn review<'a>(
+        &mut self,
+        conditions: Conditions,
+        searchers: impl Iterator<Item = Searcher<'a>>,
+        now: Duration,
+    ) -> bool {
         let Conditions { is_serving, is_provisional, is_congested, streams } = conditions;
         let before = self.terms(self.watch.version());
         self.hurry_at = self.hurry_at.filter(|&at| !is_serving && now < at + HURRY_FOR);
@@ -75,7 +80,7 @@ impl SharedSearch {
             self.watch.pause(now);
         } else {
             // With no crowd too, or one that kept coming and going could put the review off for ever.
-            self.watch.review(now);
+            self.watch.review(searchers, now);
         }
         self.terms(self.watch.version()) != before
     }

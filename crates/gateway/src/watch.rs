@@ -3,13 +3,14 @@
 //! A crowd can speak only for what it can reach. Each stream is told these addresses, and tries any other for itself.
 //! That fills no gateway's network, since a gateway that greets many streams is soon watched again.
 //!
-//! A report may be a lie. So one token's word holds only for its own streams, and two tokens' for everybody.
+//! A report may be a lie. So a token's word holds only for its own streams, unless the tokens are themselves a crowd,
+//! which would fill the network if each looked for itself. Two tokens' word then holds for everybody.
 
 use std::{collections::BTreeMap, hash::BuildHasher, sync::Arc, time::Duration};
 
 use gavel_proto::Watched;
 
-use crate::StreamId;
+use crate::{StreamId, shared_search::CROWD};
 
 /// How long a crowd has to reach the addresses, before its streams are told which it has not.
 const FIRST_REVIEW_AFTER: Duration = Duration::from_millis(750);
@@ -37,7 +38,7 @@ struct Witness {
 }
 
 struct Post {
-    /// One or two.
+    /// Fewer than a crowd, and two at most while the tokens are one.
     witnesses: Vec<Witness>,
     unlisted_bytes: usize,
 }
@@ -46,19 +47,21 @@ struct Post {
 #[derive(PartialEq)]
 struct Announcement {
     address: String,
-    /// The token that alone has reported it. In a cluster that is not secured, all streams count as one token's.
-    only_for: Option<Arc<str>>,
+    /// The tokens that it holds for, if not all. In a cluster that is not secured, all streams count as one token's.
+    only_for: Option<Vec<Option<Arc<str>>>>,
     scouts: Vec<StreamId>,
 }
 
 impl Announcement {
-    fn new(address: &str, Post { witnesses, .. }: &Post) -> Self {
-        let only_for = if let [only] = &witnesses[..] { only.token.clone() } else { None };
+    fn new(address: &str, Post { witnesses, .. }: &Post, has_many_tokens: bool) -> Self {
+        let is_for_all = has_many_tokens && witnesses.len() > 1;
+        let only_for = (!is_for_all).then(|| witnesses.iter().map(|it| it.token.clone()).collect());
         Self { address: address.into(), only_for, scouts: witnesses.iter().filter_map(|it| it.scout).collect() }
     }
 
     fn holds_for(&self, Searcher { stream, token }: Searcher) -> bool {
-        !self.scouts.contains(&stream) && (self.only_for.is_none() || self.only_for.as_ref() == token)
+        let is_for_token = self.only_for.as_ref().is_none_or(|tokens| tokens.iter().any(|it| it.as_ref() == token));
+        is_for_token && !self.scouts.contains(&stream)
     }
 }
 
@@ -68,6 +71,8 @@ pub(crate) struct Watch {
     /// While this is absent, streams leave every address to the crowd.
     announced: Option<Vec<Announcement>>,
     changes: u64,
+    /// As of the last review.
+    has_many_tokens: bool,
     review_at: Duration,
 }
 
@@ -82,20 +87,27 @@ impl Watch {
         let (token, until) = (by.token.cloned(), now + WATCHED_FOR);
         if let Some(witness) = witnesses.iter_mut().find(|witness| witness.token == token) {
             witness.until = until;
-        } else if let [first, second] = &mut witnesses[..] {
-            let older = if first.until <= second.until { first } else { second };
-            (older.token, older.until) = (token, until);
+        } else if witnesses.len() >= if self.has_many_tokens { 2 } else { CROWD - 1 } {
+            let oldest = witnesses.iter_mut().min_by_key(|witness| witness.until).expect("there are some");
+            (oldest.token, oldest.until) = (token, until);
         } else {
             witnesses.push(Witness { token, until, scout: self.announced.as_ref().map(|_| by.stream) });
         }
     }
 
-    pub(crate) fn review(&mut self, now: Duration) {
+    pub(crate) fn review<'a>(&mut self, mut searchers: impl Iterator<Item = Searcher<'a>>, now: Duration) {
         if now >= self.review_at {
+            let mut tokens = foldhash::HashSet::default();
+            self.has_many_tokens = searchers.any(|it| tokens.insert(it.token) && tokens.len() == CROWD);
             self.review_at = now + REVIEW_EVERY;
             self.posts.values_mut().for_each(|post| post.witnesses.retain(|witness| now < witness.until));
             self.posts.retain(|_, post| !post.witnesses.is_empty());
-            self.announce(Some(self.posts.iter().map(|(address, post)| Announcement::new(address, post)).collect()));
+            self.announce(Some(
+                self.posts
+                    .iter()
+                    .map(|(address, post)| Announcement::new(address, post, self.has_many_tokens))
+                    .collect(),
+            ));
         }
     }
 
@@ -145,7 +157,7 @@ mod tests {
         let stream = |id| Searcher { stream: StreamId(id), token: None };
         (0..10_000).for_each(|number| watch.note_reached(format!("{number:100}"), false, stream(1), Duration::ZERO));
         watch.note_reached("listed".repeat(40), true, stream(2), Duration::ZERO);
-        watch.review(Duration::ZERO);
+        watch.review([stream(1)].into_iter(), Duration::ZERO);
         let Watched { addresses } = watch.watched_for(stream(3)).unwrap();
         assert!(addresses.len() < 20 && addresses.contains(&"listed".repeat(40)));
     }
