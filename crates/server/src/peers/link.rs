@@ -9,6 +9,7 @@ use std::{
     io::{self, Read},
     net::{IpAddr, Ipv4Addr, SocketAddr, TcpStream, ToSocketAddrs},
     ops::RangeInclusive,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -74,11 +75,13 @@ pub(super) struct Link {
     pub(super) pipe: Pipe,
     incoming: Vec<u8>,
     outgoing: Vec<u8>,
+    /// Whoever has asked for a transfer. It is sent no more once it has left the group.
+    reader: Option<(ReplicaId, Arc<Group>)>,
 }
 
 impl Link {
     pub(super) fn new(pipe: Pipe) -> Self {
-        Self { pipe, incoming: vec![0; FIRST_ROOM_BYTES], outgoing: Vec::new() }
+        Self { pipe, incoming: vec![0; FIRST_ROOM_BYTES], outgoing: Vec::new(), reader: None }
     }
 
     /// Fails with [`io::ErrorKind::InvalidInput`] if the two replicas are not set up to work together.
@@ -147,7 +150,7 @@ impl Link {
     /// `on_outdated` is told if a member says that the cluster's version is beyond this build's.
     pub(super) fn answer(
         socket: TcpStream,
-        group: &Group,
+        group: &Arc<Group>,
         on_outdated: impl FnOnce(ClusterVersion),
     ) -> io::Result<(Self, ReplicaId, Purpose)> {
         let mut link = Self::new(Pipe::answer(socket, group.trust.as_ref())?);
@@ -168,7 +171,9 @@ impl Link {
         link.socket().set_write_timeout(Some(TRANSFER_STALL))?;
         let (_, Greeting { name, address, purpose, .. }) = greeting.map_err(io::Error::other)?;
         group.note_stranger(group::member(&name, &address));
-        Ok((link, group::id_of(&name), purpose))
+        let id = group::id_of(&name);
+        link.reader = matches!(purpose, Purpose::Transfer).then(|| (id, group.clone()));
+        Ok((link, id, purpose))
     }
 
     pub(super) fn socket(&self) -> &TcpStream {
@@ -184,6 +189,9 @@ impl Link {
     }
 
     pub(super) fn flush(&mut self) -> io::Result<()> {
+        if self.reader.as_ref().is_some_and(|(reader, group)| !group.has_member(*reader)) {
+            return Err(io::Error::other("it has left the group"));
+        }
         self.pipe.write_all(&self.outgoing)?;
         self.outgoing.clear();
         Ok(())
@@ -275,6 +283,8 @@ impl Greeting {
             Err(format!("it is in cluster {:?}, not {:?}; check --cluster and --peers", group.cluster, self.cluster))
         } else if self.to != group.own.id || self.name == group.own.name {
             Err(format!("that address is {}'s; check --peers", group.own.name))
+        } else if matches!(self.purpose, Purpose::Transfer) && !group.has_member(group::id_of(&self.name)) {
+            Err(format!("it gives its data only to members of its group, and does not know {} as one", self.name))
         } else if self.lineage.is_some_and(|theirs| !group.admits(theirs)) {
             Err("it was founded with other names in --peers, or only one of the two is from a restored backup; \
                  a replica that joins a running cluster needs an empty directory, and no `gavel cluster init`. \

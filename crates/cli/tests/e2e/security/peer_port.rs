@@ -4,6 +4,7 @@
 
 use std::{io, path::Path, sync::Arc};
 
+use gavel_storage::frame;
 use gavel_trust::{CA_FILE, Files, Identity};
 use rustls::{
     ClientConfig, RootCertStore,
@@ -197,4 +198,39 @@ async fn a_newcomer_with_a_new_certificate_copies_a_snapshot() {
     cluster.cli(&format!("cluster replace replica-3 {peer}")).await.exits(0);
     let newcomer = gavel_sdk::Admin::with_credentials(&listen, PATIENCE, &cluster.credentials()).unwrap();
     assert!(newcomer.status().await.unwrap().snapshot_index > 10);
+}
+
+#[tokio::test]
+async fn a_removed_replicas_key_fetches_nothing_even_on_a_link_that_it_already_had() {
+    const FOR_A_TRANSFER: u8 = 1;
+    const SEND_YOUR_MARKS: u8 = 0;
+    let cluster = Cluster::start(THREE).await;
+    let version = cluster.until_serving("replica-1").await.cluster_version;
+    let (id, to) = (cluster.authority().cluster().to_owned(), blake3::hash(b"replica-1"));
+    let to = u64::from_le_bytes(*to.as_bytes().first_chunk().unwrap());
+    // No replica can be overheard asking for this.
+    let (mut greeting, mut request) = (Vec::new(), Vec::new());
+    frame::append(&mut greeting, 0, &(0..=u32::MAX));
+    frame::append(
+        &mut greeting,
+        0,
+        &(id, None::<u64>, "replica-3", peer_address(&cluster, "replica-3"), to, FOR_A_TRANSFER, version, version),
+    );
+    frame::append(&mut request, 0, &SEND_YOUR_MARKS);
+    let connect = async || dial(&cluster, "replica-1", own(&cluster, "replica-3").dialling).await;
+    let is_answered = async |link: &mut TlsStream<TcpStream>, bytes: &[u8]| {
+        link.write_all(bytes).await.is_ok() && link.read(&mut [0; 4096]).await.is_ok_and(|bytes| bytes > 0)
+    };
+
+    let mut link = until_some("a member is answered", async || {
+        let mut link = connect().await;
+        (is_answered(&mut link, &greeting).await && is_answered(&mut link, &request).await).then_some(link)
+    })
+    .await;
+    let (removal, ()) = tokio::join!(
+        cluster.cli("cluster remove replica-3"),
+        until("its link is closed", async || !is_answered(&mut link, &request).await)
+    );
+    removal.exits(0);
+    until("it is refused", async || turned_away(connect().await, &greeting).await.contains("only to members")).await;
 }
