@@ -15,6 +15,6 @@ The sum names the transaction that saved it, so a file that an older SDK wrote l
 
 **Cost.** A start reads all the data, and each write first reads the entry that it replaces. Neither was measured.
 
-**What is left.** Damage while the shard runs is [noticed only at its next start](../../docs/known-issues/running-go-shard-serves-damaged-data.md). Closing that needs a store that checks each page as it reads it, which has not been tried.
+Damage while the shard runs [was closed later](running-go-shard-served-damaged-data.md).
 
 **Tests.** `go_shard_serves_damaged_data`, and `sdk/go/shard/checksum_test.go`.

@@ -19,7 +19,7 @@ var (
 	savedByKey = []byte("saved-by")
 
 	crcTable   = crc64.MakeTable(crc64.ECMA)
-	errDamaged = errors.New("it is damaged; put back a sound copy, or move it away and set AcceptDataLoss")
+	errDamaged = errors.New("the shard's file is damaged; put back a sound copy, or move it away and set AcceptDataLoss")
 )
 
 // entryChecksum is zero for a nil value, which is an absent entry.
@@ -58,21 +58,22 @@ func verifyPages(tx *bbolt.Tx) (first error) {
 	return first
 }
 
-// verify reads all the data. A file that an older SDK wrote last is taken as it is.
-func verify(data *bbolt.Bucket) error {
-	var sum uint64
+// verify reads all the data, and returns its spans. A file that an older SDK wrote last is taken as it is.
+func verify(data *bbolt.Bucket) ([]span, error) {
+	cut := newCutter("", "")
 	err := data.ForEach(func(key, _ []byte) error {
 		// By key, since a damaged branch page can hide an entry that a scan still finds.
-		sum += entryChecksum(key, data.Get(key))
+		cut.add(entry{key, data.Get(key)}, spanBytes)
 		return nil
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
+	sum := sumOf(cut.spans)
 	if saved, isCurrent := savedChecksum(data.Tx()); isCurrent && saved != sum {
-		return fmt.Errorf("%w (its data does not match its checksum)", errDamaged)
+		return nil, fmt.Errorf("%w (its data does not match its checksum)", errDamaged)
 	}
-	return saveChecksum(data.Tx(), sum)
+	return cut.spans, saveChecksum(data.Tx(), sum)
 }
 
 func bigEndian(number uint64) []byte { return binary.BigEndian.AppendUint64(nil, number) }

@@ -8,6 +8,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sort"
+	"strings"
+	"sync"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -17,7 +20,27 @@ import (
 var bucket = []byte("gavel")
 
 // A Disk is a [Backend] in one bbolt file, which it locks while it is open.
-type Disk struct{ db *bbolt.DB }
+// Every read is checked against checksums in memory, and fails if the file has been damaged.
+type Disk struct {
+	db *bbolt.DB
+
+	// Held through a write, in which the file is ahead of the index for a moment.
+	writing sync.Mutex
+	sum     uint64
+
+	// Never held during I/O. For readers, a write happens when it changes these.
+	mutex sync.Mutex
+	index index
+	scans map[*scan]struct{}
+}
+
+// A scan holds no transaction while its visitor runs, since a write that grows the file would wait for that, and every
+// read behind the write. Writes leave it what they replace, so that it still sees the data of one moment.
+type scan struct {
+	prefix, next string
+	// In order. A key that was absent has a nil value.
+	replaced []entry
+}
 
 // OpenDisk opens the file, and creates it if need be. It reads all the data, and fails if that is damaged.
 func OpenDisk(path string) (*Disk, error) {
@@ -27,6 +50,7 @@ func OpenDisk(path string) (*Disk, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("gavel: opening %s: %w", path, err)
 	}
+	d := &Disk{db: db, scans: map[*scan]struct{}{}}
 	// This also syncs whatever a killed process had written and not yet synced, before any answer can rest on it.
 	err = db.Update(func(tx *bbolt.Tx) error {
 		if err := verifyPages(tx); err != nil {
@@ -36,12 +60,14 @@ func OpenDisk(path string) (*Disk, error) {
 		if err != nil {
 			return err
 		}
-		return verify(data)
+		spans, err := verify(data)
+		d.index, d.sum = newIndex(spans), sumOf(spans)
+		return err
 	})
 	if err = errors.Join(err, syncDirectory(filepath.Dir(path))); err != nil {
 		return nil, errors.Join(fmt.Errorf("gavel: opening %s: %w", path, err), db.Close())
 	}
-	return &Disk{db}, nil
+	return d, nil
 }
 
 // syncDirectory makes a new file survive a power cut, which bbolt leaves to its caller.
@@ -56,45 +82,174 @@ func syncDirectory(path string) error {
 // Close releases the file.
 func (d *Disk) Close() error { return d.db.Close() }
 
-// Get implements [Backend].
-func (d *Disk) Get(key string) (value []byte, err error) {
-	err = d.db.View(func(tx *bbolt.Tx) error {
-		value = bytes.Clone(tx.Bucket(bucket).Get([]byte(key)))
-		return nil
-	})
-	return value, err
+// read returns the span that a key is in, and its entries.
+func (d *Disk) read(key string) (s span, entries []entry, err error) {
+	try := func() error {
+		d.mutex.Lock()
+		s = d.index.spanOf(key)
+		d.mutex.Unlock()
+		return d.db.View(func(tx *bbolt.Tx) (err error) {
+			entries, err = s.read(tx.Bucket(bucket))
+			return err
+		})
+	}
+	if err = try(); errors.Is(err, errDamaged) {
+		// Or a write has just changed it.
+		d.writing.Lock()
+		defer d.writing.Unlock()
+		err = try()
+	}
+	return s, entries, err
 }
 
-// Scan implements [Backend], in the order of the keys. The visitor must not use the disk, and can hold up writes.
+// Get implements [Backend].
+func (d *Disk) Get(key string) ([]byte, error) {
+	_, entries, err := d.read(key)
+	return bytes.Clone(valueOf(entries, key)), err
+}
+
+// Scan implements [Backend], in the order of the keys. It sees the data as it was when it began.
+// The visitor may use the disk, and holds up no write.
 func (d *Disk) Scan(prefix string, visit func(key string, value []byte) error) error {
-	return d.db.View(func(tx *bbolt.Tx) error {
-		start, cursor := []byte(prefix), tx.Bucket(bucket).Cursor()
-		for key, value := cursor.Seek(start); key != nil && bytes.HasPrefix(key, start); key, value = cursor.Next() {
-			if err := visit(string(key), bytes.Clone(value)); err != nil {
-				return err
+	progress := &scan{prefix: prefix, next: prefix}
+	d.mutex.Lock()
+	d.scans[progress] = struct{}{}
+	d.mutex.Unlock()
+	defer func() {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		delete(d.scans, progress)
+	}()
+	for {
+		from := progress.next
+		s, entries, err := d.read(from)
+		if err != nil {
+			return err
+		}
+		var replaced []entry
+		d.mutex.Lock()
+		replaced, progress.replaced = cutAfter(s, progress.replaced)
+		progress.next = s.end
+		d.mutex.Unlock()
+		for _, e := range merge(entries, replaced) {
+			if key := string(e.key); e.value != nil && key >= from && strings.HasPrefix(key, prefix) {
+				if err := visit(key, bytes.Clone(e.value)); err != nil {
+					return err
+				}
 			}
 		}
-		return nil
-	})
+		if s.end == "" || !strings.HasPrefix(s.end, prefix) {
+			return nil
+		}
+	}
 }
 
 // Write implements [Backend].
 func (d *Disk) Write(changes map[string][]byte) error {
-	return d.db.Update(func(tx *bbolt.Tx) (err error) {
-		data := tx.Bucket(bucket)
-		sum, _ := savedChecksum(tx)
-		// bbolt is much faster with keys in order.
-		for _, key := range slices.Sorted(maps.Keys(changes)) {
-			sum += entryChecksum([]byte(key), changes[key]) - entryChecksum([]byte(key), data.Get([]byte(key)))
-			if value := changes[key]; value == nil {
-				err = data.Delete([]byte(key))
-			} else {
-				err = data.Put([]byte(key), value)
-			}
-			if err != nil {
+	sorted := make([]entry, 0, len(changes))
+	for _, key := range slices.Sorted(maps.Keys(changes)) {
+		sorted = append(sorted, entry{[]byte(key), changes[key]})
+	}
+	d.writing.Lock()
+	defer d.writing.Unlock()
+	w := write{sum: d.sum}
+	err := d.db.Update(func(tx *bbolt.Tx) error {
+		for within, rest := sorted, sorted; len(rest) > 0; {
+			s := d.index.spanOf(string(rest[0].key))
+			within, rest = cutAfter(s, rest)
+			if err := w.change(tx.Bucket(bucket), s, within); err != nil {
 				return err
 			}
 		}
-		return saveChecksum(tx, sum)
+		return saveChecksum(tx, w.sum)
 	})
+	if err != nil {
+		return err
+	}
+	d.sum = w.sum
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, changed := range w.spans {
+		d.index = d.index.replace(changed.start, changed.successors)
+	}
+	for progress := range d.scans {
+		progress.keep(w.replaced)
+	}
+	return nil
+}
+
+// A write gathers what readers must be told once it is durable, in the order of the keys.
+type write struct {
+	sum      uint64
+	spans    []changedSpan
+	replaced []entry
+}
+
+type changedSpan struct {
+	start      string
+	successors []span
+}
+
+func (w *write) change(data *bbolt.Bucket, s span, changes []entry) error {
+	before, err := s.read(data)
+	if err != nil {
+		return err
+	}
+	for _, change := range changes {
+		w.replaced = append(w.replaced, entry{change.key, valueOf(before, string(change.key))})
+		if change.value == nil {
+			err = data.Delete(change.key)
+		} else {
+			err = data.Put(change.key, change.value)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	successors := s.holding(slices.DeleteFunc(merge(before, changes), func(e entry) bool { return e.value == nil }))
+	w.spans = append(w.spans, changedSpan{s.start, successors})
+	w.sum += sumOf(successors) - s.sum
+	return nil
+}
+
+// keep remembers the oldest value of each key that it has yet to reach.
+func (s *scan) keep(replaced []entry) {
+	var ahead []entry
+	for _, e := range replaced {
+		if key := string(e.key); key >= s.next && strings.HasPrefix(key, s.prefix) {
+			ahead = append(ahead, entry{e.key, bytes.Clone(e.value)})
+		}
+	}
+	s.replaced = merge(ahead, s.replaced)
+}
+
+// The rest works on entries that are in the order of their keys.
+
+func valueOf(entries []entry, key string) []byte {
+	place := sort.Search(len(entries), func(i int) bool { return string(entries[i].key) >= key })
+	if place < len(entries) && string(entries[place].key) == key {
+		return entries[place].value
+	}
+	return nil
+}
+
+func cutAfter(s span, entries []entry) (within, after []entry) {
+	count := sort.Search(len(entries), func(i int) bool { return s.isBefore(string(entries[i].key)) })
+	return entries[:count], entries[count:]
+}
+
+// merge takes a key that is in both from the second.
+func merge(under, over []entry) []entry {
+	if len(under) == 0 {
+		return over
+	}
+	merged := make([]entry, 0, len(under)+len(over))
+	for _, e := range under {
+		place, isInBoth := slices.BinarySearchFunc(over, e.key, func(e entry, key []byte) int { return bytes.Compare(e.key, key) })
+		merged, over = append(merged, over[:place]...), over[place:]
+		if !isInBoth {
+			merged = append(merged, e)
+		}
+	}
+	return append(merged, over...)
 }
