@@ -190,6 +190,27 @@ async fn a_process_in_the_background_that_runs_a_pipeline_for_a_while_fails_no_j
 }
 
 #[tokio::test]
+async fn a_process_that_only_looks_like_a_filter_fails_no_job_and_a_doubtful_result_is_not_passed_off() {
+    let cluster = Cluster::start(NO_WORKERS).await;
+    let command = cluster.command(["worker", "--slots", "5", "--", "bash", "-c", r#"eval "$(cat)"; echo done"#]);
+    let _worker = Process::start(command, cluster.site.path("worker.log"));
+    let bash = async |script: &'static str| run_once(&cluster, JobSpec::new("default", script)).await;
+    let (closed, inherited, substituting, swallowed, halved) = tokio::join!(
+        bash("sleep 600 <&- & :"),
+        bash("seq 2 | while read -r _; do sleep 600 & done"),
+        bash("(while :; do x=$(sleep 3); echo tick; done) & :"),
+        bash("exec > >(read -r all; sleep 600; echo $all)"),
+        bash("echo half; exec > >(sleep 600; cat)"),
+    );
+    for job in [closed, inherited, substituting] {
+        assert!(job.state() == JobState::Succeeded && job.result.starts_with(b"done\n"), "{job:?}");
+    }
+    for job in [swallowed, halved] {
+        assert!(job.state() == JobState::Succeeded && job.result.starts_with(b"gavel: result dropped"), "{job:?}");
+    }
+}
+
+#[tokio::test]
 async fn a_process_that_leaves_the_group_or_the_session_ends_with_its_attempt() {
     let cluster = Cluster::start(NO_WORKERS).await;
     let escapes = "sleeper='echo $$ > grandchild-$0; exec sleep 100'; read -r first

@@ -4,10 +4,7 @@
 
 use std::{
     fs, io,
-    os::unix::{
-        fs::{FileTypeExt, MetadataExt},
-        process::ExitStatusExt,
-    },
+    os::unix::process::ExitStatusExt,
     path::Path,
     process::{Command, ExitStatus},
     time::Duration,
@@ -19,7 +16,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use super::guards::Guards;
+use super::{filters, guards::Guards};
 
 /// A process that has become another user's, or is stuck in the kernel, may never die.
 pub const KILL_WITHIN: Duration = Duration::from_secs(5);
@@ -95,8 +92,14 @@ impl Family {
     /// Once the program has exited, kills what it left in the background, but not what may have its output in hand.
     /// `input` is the inode of the payload's pipe.
     pub fn kill_all_but_filters(&self, input: u64) {
-        let has_filter = |&root: &Pid| descend(vec![root], |_| {}).into_iter().any(|pid| is_filter(pid, input));
+        let tree = |root| descend(vec![root], |_| {});
+        let has_filter = |&root: &Pid| tree(root).into_iter().any(|pid| filters::may_be_one(pid, &tree(pid), input));
         kill_trees(children(getpid()).into_iter().filter(|root| !has_filter(root)).collect());
+    }
+
+    /// Whether anything that the program has left shows that it has work in hand.
+    pub fn has_busy_filter(&self, input: u64) -> bool {
+        descend(children(getpid()), |_| {}).into_iter().any(|pid| filters::is_busy(pid, input))
     }
 }
 
@@ -127,27 +130,4 @@ fn children(pid: Pid) -> Vec<Pid> {
 pub fn children_of_thread(thread: &Path) -> io::Result<Vec<Pid>> {
     let listed = fs::read_to_string(thread.join("children"))?;
     Ok(listed.split_whitespace().filter_map(|child| Pid::from_raw(child.parse().ok()?)).collect())
-}
-
-/// Whether it may have been given output to pass on. To take a filter for something else would cut a result short, so
-/// only this is none: its input is the payload or `/dev/null`, and it reads from no other pipe but its own.
-fn is_filter(pid: Pid, input: u64) -> bool {
-    let Ok(files) = fs::read_dir(format!("/proc/{pid}/fd")) else { return true };
-    let files = Vec::from_iter(files.flatten());
-    let has_plain_input = fs::read_link(format!("/proc/{pid}/fd/0"))
-        .is_ok_and(|stdin| stdin == Path::new("/dev/null") || stdin == Path::new(&format!("pipe:[{input}]")));
-    if !has_plain_input {
-        // A zombie has no files.
-        return !files.is_empty();
-    }
-    let (mut read, mut written) = (Vec::new(), vec![input]);
-    for file in files {
-        if let (Ok(link), Ok(target)) = (file.metadata(), fs::metadata(file.path()))
-            && target.file_type().is_fifo()
-        {
-            // The link's permissions say how the file was opened.
-            if link.permissions().readonly() { &mut read } else { &mut written }.push(target.ino());
-        }
-    }
-    read.iter().any(|pipe| !written.contains(pipe))
 }

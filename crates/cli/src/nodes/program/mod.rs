@@ -2,10 +2,11 @@
 //!
 //! Each attempt has a `supervisor`: a process that starts the program, and ends it even if the worker has been killed.
 //! This file is the worker's side of that, with its `pool` of them and the `messages` between the two. `family` is how a
-//! supervisor finds all that the program has started, and `output` how it collects what they print. `orphans` and
-//! `guards` are for a supervisor that is killed.
+//! supervisor finds all that the program has started, and `output` how it collects what they print, some of it
+//! through `filters`. `orphans` and `guards` are for a supervisor that is killed.
 
 mod family;
+mod filters;
 mod guards;
 mod messages;
 mod orphans;
