@@ -15,6 +15,6 @@ Found by a model checking [the fix for damage at the start](go-shard-serves-dama
 **Fix.** The start already reads everything, and now cuts the keys into *spans* of about 4 KiB, whose sums stay in memory. A read copies its whole span and compares the sum, which vouches for an absent key too. A write checks each span before it changes it, so it never gives damage a fresh sum.
 A reader takes no lock across I/O. If its sum differs, it tries once more with writes held off, and only then calls it damage. The file's format is unchanged.
 
-**Cost.** A key and 40 bytes of memory for each span. `BenchmarkDiskReadsAndWrites100Keys`, with no sync, took BENCH.
+**Cost.** A key and 40 bytes of memory for each span. `BenchmarkDiskReadsAndWrites100Keys`, with no sync, took 1.6 ms before and 4.7 ms after, in one run each on a busy machine: about 30 µs more for each key that is read and written.
 
 **Tests.** `running_go_shard_serves_damaged_data`, and `sdk/go/shard/disk_test.go`.

@@ -1,6 +1,6 @@
 # A shard or worker that has seen a higher epoch than its cluster's ignores all work, and nothing says so
 
-A model testing the operator's tools found this in 0.2.0, on real processes. `regressions/run shard_with_a_higher_fence_hangs_in_silence` shows it.
+A model testing the operator's tools found this in 0.2.0, on real processes. `regressions/run shard_with_a_higher_fence_hangs_in_silence` showed it.
 
 ## How it shows
 
@@ -19,3 +19,13 @@ A shard that had no work meanwhile is listed as attached and not quarantined, wi
 ## Control
 
 With fewer elections on the old disks than on the current ones, the shard votes.
+
+## Fix
+
+A participant remembers what its fence was when it made its latest claim. That claim goes through the log after all that it had heard, so a grant in a lower epoch proves that the cluster has gone back. It then stops as quarantined, names both epochs, and points to the runbook. All three SDKs and the PostgreSQL adapter do so.
+
+Comparing with the fence as it is when the grant arrives would be wrong: a stream that was given up can raise it meanwhile, in a sound cluster. Lowering the fence would break the promise that it exists for. Having the claim carry the fence, so that the cluster moves past it, would let any worker set the epoch.
+
+**Cost.** A person must restart the worker, or raise the epoch for the shard. A fence that passes the cluster's epoch only after the claim was made is noticed at the next claim.
+
+**Tests.** `shard_with_a_higher_fence_hangs_in_silence`, and `sdk/conformance/test_going_back.py`.

@@ -67,6 +67,34 @@ def test_at_the_deadline_only_the_calls_that_were_sent_are_in_doubt(sdk: Sdk, pr
     assert [sent.job.key for sent in proxy.sent("submit_job")] == [result["key"] for result in answer["results"][:5]]
 
 
+def test_a_batch_that_waits_for_its_jobs_keeps_to_the_window(sdk: Sdk, proxy: Proxy, name: str) -> None:
+    client = sdk.client()
+    client.call("get_job", key=name)
+    proxy.on_request = lambda stream, request: request.HasField("hello")
+    answer = client.call("batch", each="enqueue", calls=jobs(name, 7, "x" * 900_000), wait="finished", deadline_ms=3000)
+    assert [result["kind"] for result in answer["results"]] == ["unknown"] * 5 + ["refused"] * 2
+
+    keys = [{"key": f"{name}-{number}"} for number in range(WINDOW + 500)]
+    client.call("batch", each="get_job", calls=keys, wait="finished", deadline_ms=2000)
+    assert len({sent.key for sent in proxy.sent("get_job")} - {name}) <= WINDOW
+
+
+def test_a_job_that_was_saved_has_its_state_although_its_wait_brings_none(sdk: Sdk, proxy: Proxy, name: str) -> None:
+    proxy.on_request = lambda _, request: types.JOB_WAIT_FINISHED not in (request.submit_job.wait, request.get_job.wait)
+    answer = sdk.client().call("batch", each="enqueue", calls=jobs(name, 3), wait="finished", deadline_ms=5000)
+    assert fates(answer) == ["waiting"] * 3
+
+
+def test_a_batch_that_waits_still_says_which_jobs_are_duplicates(sdk: Sdk, control: gavel.Client, name: str) -> None:
+    client, calls = sdk.client(), jobs(name, 2, {"text": "done"})
+    control.enqueue(name, {"text": "done"}, key=f"{name}-0")
+    number = client.send("batch", each="enqueue", calls=calls, wait="finished")
+    until("both are saved", lambda: control.get_queue(name).ready == 2)
+    sdk.worker()
+    results = client.answer(number)["results"]
+    assert [(result["state"], result["duplicate"]) for result in results] == [("succeeded", True), ("succeeded", False)]
+
+
 def test_each_call_has_its_own_retries_and_doubt(sdk: Sdk, proxy: Proxy, name: str) -> None:
     scripts = [[], ["overloaded", "outcome_unknown"], ["no_quorum", "invalid"], ["outcome_unknown", "invalid"]]
     remaining = {f"{name}-{number}": script for number, script in enumerate(scripts)}

@@ -1,6 +1,7 @@
 """A Python worker that stops hands its jobs back, however its program ends and however busy it is."""
 
 import signal
+import time
 
 import pytest
 
@@ -74,6 +75,27 @@ def test_a_second_signal_hands_back_the_jobs_of_such_a_worker(
         assert worker.stdout and worker.stdout.readline() == "began\n"
         worker.terminate()
         until("it asks for no more jobs", lambda: cluster.slots_of(name) == 0)
+        time.sleep(0.1)  # Any sooner, it would count as an echo of the first.
         worker.terminate()
         assert worker.wait(PATIENCE) == -signal.SIGKILL
     until("the job is handed back", lambda: control.get_job(key).state == "waiting")
+
+
+def test_a_signal_that_comes_twice_at_once_lets_jobs_finish(cluster: Cluster, control: gavel.Client, name: str) -> None:
+    source = f"""
+import asyncio, signal, gavel
+worker = gavel.Worker()
+@worker.handler({name!r})
+async def work(attempt):
+    both = [signal.SIGTERM, signal.SIGINT]
+    signal.pthread_sigmask(signal.SIG_BLOCK, both)
+    for number in both:
+        signal.raise_signal(number)
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, both)
+    await asyncio.sleep(1)
+worker.run()
+"""
+    key = control.enqueue(name, at_most_once=True).key
+    with running(source, cluster) as worker:
+        assert worker.wait(PATIENCE) == 0
+    assert control.get_job(key).state == "succeeded"

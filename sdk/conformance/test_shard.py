@@ -197,3 +197,19 @@ def test_a_second_loss_is_noticed_although_it_took_only_a_repeated_decision(
     repeating.kill()
     assert repeating.said("commit") == [key]
     assert sdk.shard(disk="second").exit() == "quarantined"
+
+
+def test_votes_do_not_wait_for_the_slow_prepares_behind_them(
+    sdk: Sdk, shard: Agent, control: gavel.Client, proxy: Proxy, name: str
+) -> None:
+    # The next process is sent them all in one message.
+    shard.kill()
+    key = control.transact(*[gavel.Part(name, {"sleep": 100})] * 5, wait="saved").key
+    sdk.shard()
+    assert control.get_transaction(key, wait="applied").committed
+    assert max(len(report.votes) for report in proxy.sent("shard_report")[:4]) == 1
+
+
+def test_a_key_too_long_for_its_commit_to_store_gets_a_no(shard: Agent, counter: Counter) -> None:
+    assert b"cannot store a key" in counter.add(1, mark="k" * 70_000, wait="decided").votes[0].detail
+    assert counter.read() == [0, 0]

@@ -346,3 +346,13 @@ def test_nothing_follows_a_goodbye_whose_answer_is_slow(sdk: Sdk, proxy: Proxy) 
     worker.process.terminate()
     assert worker.exit() == "shutdown"
     assert proxy.sent("worker_report")[-1].goodbye
+
+
+def test_a_refused_connection_fails_no_job_for_good(sdk: Sdk, control: gavel.Client, proxy: Proxy, name: str) -> None:
+    refusal = pb.Reply(problem={"code": "CODE_INVALID", "detail": "says the proxy"})
+    sdk.worker()
+    proxy.until_stream_with("session_opened")
+    proxy.on_reply = lambda stream, reply: [refusal if reply.HasField("welcome") else reply]
+    job = run(control, name, finish(name, 1))
+    # An SDK that finishes jobs on the worker's own stream meets no refusal.
+    assert job.state == "succeeded" or (job.attempts == 2 and "says the proxy" in job.error), job

@@ -38,12 +38,11 @@ type reader[T any] func(*pb.Reply) *T
 func newCall(key string, build func(waitMs *uint64) *pb.Request) *call {
 	sample := build(nil)
 	c := &call{key: key, build: build, isRead: sample.GetGetJob() != nil || sample.GetGetTransaction() != nil}
-	waitsForWorker := max(sample.GetGetJob().GetWait(), sample.GetSubmitJob().GetWait()) > pb.JobWait_JOB_WAIT_SAVED
 	if encoded, err := proto.Marshal(sample); err != nil {
 		c.problem = pb.Problemf(pb.Code_CODE_INVALID, "keys and names must be UTF-8: %v", err)
 	} else if len(encoded) > link.LargestRequest {
 		c.problem = pb.Problemf(pb.Code_CODE_TOO_LARGE, "a request's payloads may total %d bytes; send less", pb.PayloadBytes)
-	} else if !waitsForWorker {
+	} else {
 		c.places = int64(1 + len(encoded)/bytesPerPlace)
 	}
 	return c

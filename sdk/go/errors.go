@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"gavel.example/gavel.git/sdk/go/internal/link"
 )
 
 // A Code says why a call failed, spelled as in HTTP and on the command line. Test for one with [errors.Is].
@@ -53,6 +55,8 @@ type Error struct {
 	// RetryAfter is the least time that the cluster asked for before another try, or zero.
 	RetryAfter time.Duration
 	cause      error
+	// It is about the connection, and not about this call.
+	holdsEverywhere bool
 }
 
 func (e *Error) Error() string {
@@ -77,7 +81,7 @@ func (e *Error) Is(target error) bool {
 	switch e.Code {
 	case NoQuorum, Recovering, ShardUnavailable, Overloaded, Conflict,
 		KeyReused, Invalid, TooLarge, Unauthenticated, Forbidden:
-		return target == e.Code || target == ErrRefused
+		return target == e.Code || target == ErrRefused || (target == link.ErrRefused && e.holdsEverywhere)
 	}
 	return target == e.Code
 }

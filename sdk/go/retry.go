@@ -137,6 +137,7 @@ func holdsForEveryCopy(problem *pb.Problem, isRead bool) bool {
 // failure makes the error of a call whose last try met this problem.
 func failure(ctx context.Context, key string, last *pb.Problem, inDoubt bool) *Error {
 	err := &Error{Code: Code(last.Name()), Detail: last.Detail, Key: key, RetryAfter: retryAfter(last), cause: ctx.Err()}
+	err.holdsEverywhere = last.HoldsEverywhere
 	if inDoubt {
 		const format = "an earlier try went unanswered, and the last got %s: %s; try again with the same key"
 		err.Code, err.Detail = OutcomeUnknown, fmt.Sprintf(format, err.Code, err.Detail)

@@ -49,6 +49,9 @@
 //! `inject` into a `HashMap`, and submit its entry `"traceparent"`. At the other end, `extract` from a map with that one
 //! entry, and make the result the parent of your span.
 
+#[macro_use]
+mod logging;
+
 mod admin;
 mod client;
 mod connection;

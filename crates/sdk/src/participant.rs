@@ -126,6 +126,8 @@ pub(crate) struct Claimant {
     granted: u64,
     /// The last session that it was granted, even if that has expired.
     last_session: Option<u64>,
+    /// The fence's epoch when the latest claim was made.
+    claimed_in: u64,
 }
 
 impl Claimant {
@@ -135,11 +137,13 @@ impl Claimant {
             claim: Claim { name: name.into(), incarnation, intent: None, serial: 0 },
             granted: 0,
             last_session: None,
+            claimed_in: 0,
         }
     }
 
     /// The claim to send now.
-    pub fn claim(&mut self) -> Claim {
+    pub fn claim(&mut self, fence: &Fence) -> Claim {
+        self.claimed_in = fence.epoch;
         self.claim.serial += 1;
         self.claim.clone()
     }
@@ -153,6 +157,19 @@ impl Claimant {
     /// that claim, so work from an earlier stream would escape the check. The grant brings all that still stands.
     pub fn awaits_grant(&self) -> bool {
         self.granted < self.claim.serial
+    }
+
+    /// A claim goes through the log after all that the participant had heard, so only a cluster that has gone back can
+    /// grant it in a lower epoch. The fence would then drop all work, and nobody would be told.
+    pub fn check_epoch(&self, opened: &SessionOpened, fence: &Fence) -> Result<(), Stopped> {
+        let (seen, granted_in) = (self.claimed_in, opened.epoch);
+        if self.is_latest(opened) && fence.cluster() == Some(&opened.cluster) && granted_in < seen {
+            return Err(Stopped::Quarantined(format!(
+                "the cluster has gone back from epoch {seen} to {granted_in}; see \"A shard that is ahead of the \
+                 cluster\" in the operations guide"
+            )));
+        }
+        Ok(())
     }
 
     pub fn opened(&mut self, opened: &SessionOpened) {
@@ -193,7 +210,7 @@ mod tests {
         claimant.opened(&SessionOpened { session: 7, ..Default::default() });
         assert!(claimant.refused(refusal(Reason::Expired, 7)).unwrap());
         assert!(claimant.refused(refusal(Reason::Held, 7 + ALIAS_DISTANCE)).unwrap());
-        assert_eq!(claimant.claim().intent, Some(Intent::Replace(7 + ALIAS_DISTANCE)));
+        assert_eq!(claimant.claim(&Fence::default()).intent, Some(Intent::Replace(7 + ALIAS_DISTANCE)));
 
         let after_a_restore = 1_800_000_000_000_000;
         for successor in [8, after_a_restore] {

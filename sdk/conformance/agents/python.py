@@ -198,6 +198,8 @@ def work(style: str, name: str, queue: str) -> None:
         say(exit="replaced")
     except gavel.Refused:
         say(exit="refused")
+    except gavel.Error as error:
+        say(exit=error.code)
 
 
 if __name__ == "__main__":

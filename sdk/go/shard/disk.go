@@ -203,7 +203,7 @@ func (w *write) change(data *bbolt.Bucket, s span, changes []entry) error {
 			err = data.Put(change.key, change.value)
 		}
 		if err != nil {
-			return err
+			return fmt.Errorf("a key of %d bytes that starts with %.40q: %w", len(change.key), change.key, err)
 		}
 	}
 	successors := s.holding(slices.DeleteFunc(merge(before, changes), func(e entry) bool { return e.value == nil }))

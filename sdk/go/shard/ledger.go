@@ -37,6 +37,8 @@ type ledger struct {
 	shard   Shard
 	backend Backend
 	log     *slog.Logger
+	// Called after each delivery, when it is safe to save.
+	afterStep func() error
 
 	head, savedHead head
 	voted           map[uint64]voted
@@ -118,7 +120,7 @@ func votedKey(number uint64) string { return fmt.Sprint(votedPrefix, number) }
 func openLedger(name string, shard Shard, backend Backend, log *slog.Logger) (*ledger, error) {
 	log = logging.Impatient(log).With("shard", name)
 	l := &ledger{shard: shard, backend: backend, log: log, voted: map[uint64]voted{}, unsaved: map[string][]byte{}}
-	l.writtenOff = math.MaxUint64
+	l.writtenOff, l.afterStep = math.MaxUint64, func() error { return nil }
 	saved, err := backend.Get(headKey)
 	if err != nil {
 		return nil, err
@@ -168,6 +170,9 @@ func (l *ledger) receive(message *pb.Deliveries) (gap bool, err error) {
 		}
 		if err := l.take(delivery, message.Epoch); err != nil {
 			return false, fmt.Errorf("gavel: transaction %s: %w", delivery.TransactionKey, err)
+		}
+		if err := l.afterStep(); err != nil {
+			return false, err
 		}
 	}
 	return false, l.releaseBelow(message.Floor, message.Epoch)
@@ -228,7 +233,7 @@ func (l *ledger) prepare(part Part) error {
 	if err := cmp.Or(store.err, err); err != nil {
 		return err
 	}
-	if store.hasOverlongKey() {
+	if store.hasOverlongKey {
 		vote = No(fmt.Sprintf("the shard cannot store a key of over %d bytes", MaxKeyBytes))
 	}
 	record.Yes, record.Detail = vote.yes, []byte(vote.detail[:min(len(vote.detail), pb.DetailBytes)])

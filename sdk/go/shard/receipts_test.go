@@ -76,8 +76,8 @@ func TestReceiptsAndACutAreSavedWithTheVote(t *testing.T) {
 
 func TestNoWorkIsTakenWhileAClaimAwaitsItsGrant(t *testing.T) {
 	c := &clerk{ledger: opened(t, diary{}, 0), claimant: session.NewClaimant("s"), awaitsGrant: true}
-	c.claimant.Claim()
-	c.claimant.Claim()
+	c.claimant.Claim(c.ledger.head.Fence)
+	c.claimant.Claim(c.ledger.head.Fence)
 	work := &pb.Deliveries{Cluster: "c", Items: []*pb.Delivery{prepareOf(1, "k", "yes")}}
 	for position, serial := range []uint64{1, 2} {
 		granted := c.take(&pb.Reply{Body: &pb.Reply_SessionOpened{SessionOpened: &pb.SessionOpened{Cluster: "c", Serial: serial}}})

@@ -17,7 +17,11 @@ import (
 	"gavel.example/gavel.git/sdk/go/internal/session"
 )
 
-const eventsPerBatch = 256
+const (
+	eventsPerBatch = 256
+	// How long votes may wait for the rest of their batch. Behind slow steps, a burst would otherwise time out as a whole.
+	answerWithin = 50 * time.Millisecond
+)
 
 // A Shard is your logic. Calls come one at a time, in log order. An error stops the server, and nothing of that call is
 // saved. Only what goes through the [Store] is covered by the promise of exactly one effect.
@@ -118,6 +122,7 @@ func (s *Server) Run(ctx context.Context) error {
 	defer l.Close()
 	defer s.isConfirmed.Store(false)
 	c := &clerk{link: l, ledger: ledger, claimant: session.NewClaimant(s.Name), acceptDataLoss: s.AcceptDataLoss}
+	ledger.afterStep = c.reportIfDue
 	for {
 		select {
 		case event := <-l.Events():
@@ -161,10 +166,12 @@ type clerk struct {
 	// The cluster judges the shard's past by its latest claim, so work from an earlier stream would escape the check.
 	// None is taken until that claim is granted, which brings all that still stands.
 	awaitsGrant bool
+	reportAt    time.Time
 }
 
-// process acts on an event and on those that wait behind it, saves the result in one write, and only then answers.
+// process acts on an event and on those that wait behind it, saves the result, and only then answers.
 func (c *clerk) process(first *pb.Reply) error {
+	c.reportAt = time.Now().Add(answerWithin)
 	err := c.take(first)
 	for taken := 1; err == nil && taken < eventsPerBatch && len(c.link.Events()) > 0; taken++ {
 		err = c.take(<-c.link.Events())
@@ -172,12 +179,8 @@ func (c *clerk) process(first *pb.Reply) error {
 	if err != nil {
 		return err
 	}
-	reports, err := c.ledger.save()
-	if err != nil {
-		return fmt.Errorf("gavel: saving the shard's data: %w", err)
-	}
-	for _, report := range reports {
-		c.link.Send(&pb.Request{Body: &pb.Request_ShardReport{ShardReport: report}})
+	if err := c.report(); err != nil {
+		return err
 	}
 	if c.owesInventory {
 		c.owesInventory = false
@@ -188,13 +191,32 @@ func (c *clerk) process(first *pb.Reply) error {
 	if c.mustClaim {
 		c.mustClaim, c.awaitsGrant = false, true
 		c.link.Send(&pb.Request{Body: &pb.Request_OpenShard{OpenShard: &pb.OpenShard{
-			Claim:          c.claimant.Claim(),
+			Claim:          c.claimant.Claim(c.ledger.head.Fence),
 			Position:       c.ledger.head.Position,
 			Cluster:        c.ledger.head.Fence.Cluster,
 			AcceptDataLoss: c.acceptDataLoss,
 			Receipts:       c.ledger.head.Receipts.message(),
 		}}})
 	}
+	return nil
+}
+
+func (c *clerk) reportIfDue() error {
+	if time.Now().Before(c.reportAt) {
+		return nil
+	}
+	return c.report()
+}
+
+func (c *clerk) report() error {
+	reports, err := c.ledger.save()
+	if err != nil {
+		return fmt.Errorf("gavel: saving the shard's data: %w", err)
+	}
+	for _, report := range reports {
+		c.link.Send(&pb.Request{Body: &pb.Request_ShardReport{ShardReport: report}})
+	}
+	c.reportAt = time.Now().Add(answerWithin)
 	return nil
 }
 
@@ -206,7 +228,9 @@ func (c *clerk) take(event *pb.Reply) (err error) {
 	case *pb.Reply_Problem:
 		err = session.Error(body.Problem)
 	case *pb.Reply_SessionOpened:
-		c.claimant.Opened(body.SessionOpened)
+		if err := c.claimant.Opened(body.SessionOpened); err != nil {
+			return err
+		}
 		c.hasOpened = true
 		c.awaitsGrant = c.awaitsGrant && !c.claimant.IsLatest(body.SessionOpened)
 		c.owesInventory = body.SessionOpened.WantsInventory

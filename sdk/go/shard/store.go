@@ -5,7 +5,8 @@ import (
 	"cmp"
 )
 
-// MaxKeyBytes limits a key in a [Store]. A Prepare that writes a longer one is turned into a no.
+// MaxKeyBytes limits a key in a [Store]. A Prepare that reads or writes a longer one is turned into a no.
+// Commit and Abort cannot refuse, so Prepare should read any key of theirs that a payload could make too long.
 const MaxKeyBytes = 16 << 10
 
 // userPrefix sets a shard's own keys apart from the ledger's.
@@ -30,12 +31,14 @@ type Store struct {
 	unsaved map[string][]byte // by earlier calls
 	written map[string][]byte // by this one
 	err     error
+	// The call has read or written one.
+	hasOverlongKey bool
 }
 
 // Get returns a key's value, or nil if it has none.
 // If the backend fails, the server stops when the call returns, and nothing that the call did has any effect.
 func (s *Store) Get(key string) []byte {
-	key = userPrefix + key
+	key = s.stored(key)
 	if value, ok := s.written[key]; ok {
 		return bytes.Clone(value)
 	}
@@ -48,16 +51,12 @@ func (s *Store) Get(key string) []byte {
 }
 
 // Put sets a key to a copy of the value.
-func (s *Store) Put(key string, value []byte) { s.written[userPrefix+key] = append([]byte{}, value...) }
+func (s *Store) Put(key string, value []byte) { s.written[s.stored(key)] = append([]byte{}, value...) }
 
 // Delete removes a key, if it is there.
-func (s *Store) Delete(key string) { s.written[userPrefix+key] = nil }
+func (s *Store) Delete(key string) { s.written[s.stored(key)] = nil }
 
-func (s *Store) hasOverlongKey() bool {
-	for key := range s.written {
-		if len(key) > len(userPrefix)+MaxKeyBytes {
-			return true
-		}
-	}
-	return false
+func (s *Store) stored(key string) string {
+	s.hasOverlongKey = s.hasOverlongKey || len(key) > MaxKeyBytes
+	return userPrefix + key
 }

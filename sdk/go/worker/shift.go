@@ -168,10 +168,12 @@ func (s *shift) take(event *pb.Reply) error {
 		return session.Error(body.Problem)
 	case *pb.Reply_SessionOpened:
 		opened := body.SessionOpened
+		if err := s.claimant.Opened(opened); err != nil {
+			return err
+		}
 		if err := s.docket.open(opened); err != nil {
 			return err
 		}
-		s.claimant.Opened(opened)
 		s.isOpen = s.isOpen || s.claimant.IsLatest(opened)
 		s.heartbeat.Reset(time.Duration(max(opened.LeaseMs/heartbeatsPerLease, 1)) * time.Millisecond)
 		s.report(s.docket.unsettled()...)
@@ -197,7 +199,7 @@ func (s *shift) take(event *pb.Reply) error {
 func (s *shift) claim() {
 	s.isOpen = false
 	queues := slices.Sorted(maps.Keys(s.handlers))
-	open := &pb.OpenWorker{Claim: s.claimant.Claim(), Queues: queues, Slots: s.slots, Received: s.docket.received()}
+	open := &pb.OpenWorker{Claim: s.claimant.Claim(s.docket.fence), Queues: queues, Slots: s.slots, Received: s.docket.received()}
 	s.link.Send(&pb.Request{Body: &pb.Request_OpenWorker{OpenWorker: open}})
 }
 

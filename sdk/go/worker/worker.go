@@ -112,6 +112,8 @@ func (a *Attempt) Finish(ctx context.Context, result any, spec gavel.Transaction
 	spec.Traceparent = cmp.Or(spec.Traceparent, a.Traceparent)
 	outcome, err := a.client().Transact(ctx, spec)
 	switch {
+	case errors.Is(err, link.ErrRefused):
+		return err
 	case errors.Is(err, gavel.Invalid), errors.Is(err, gavel.TooLarge), errors.Is(err, gavel.KeyReused):
 		return Permanent(err)
 	case errors.Is(err, gavel.OutcomeUnknown):

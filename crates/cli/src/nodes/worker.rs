@@ -9,7 +9,7 @@ use gavel_sdk::{
 };
 use tokio::{
     sync::watch,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout, timeout_at},
 };
 
 use super::program::{Phase, Program};
@@ -25,6 +25,8 @@ The first SIGTERM or Ctrl-C lets running jobs finish. A second kills them, and h
 
 /// How long a worker that has been told not to wait still does, for its programs to die and the cluster to hear of it.
 const HAND_BACK_WITHIN: Duration = Duration::from_secs(3);
+/// Signals this close together are one: `timeout` sends its own to the process, and then to the process's group.
+const ECHO_WITHIN: Duration = Duration::from_millis(50);
 
 #[derive(clap::Args)]
 #[command(after_help = HELP)]
@@ -87,6 +89,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let stop = async {
         signals.next().await;
         phase.send_replace(Phase::Draining);
+        let echoes_end = Instant::now() + ECHO_WITHIN;
+        while timeout_at(echoes_end, signals.next()).await.is_ok() {}
         tracing::info!("finishing the running jobs; signal again to kill them and hand them back");
         is_forced = timeout(args.grace.unwrap_or(Duration::MAX), signals.next()).await.is_ok();
         phase.send_replace(Phase::HandingBack);

@@ -141,8 +141,7 @@ async fn a_stuck_call_does_not_hold_up_others_retries() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the SDK must not wait for the program's log")]
-async fn known_issue_the_rust_sdk_waits_whenever_the_programs_log_does() {
+async fn the_rust_sdk_carries_on_while_the_programs_log_waits() {
     /// Whoever holds it stalls the log, as a full pipe would.
     static LOG: std::sync::Mutex<()> = std::sync::Mutex::new(());
     let mut cluster = Cluster::start("--replicas 1 --shards 0 --workers 0").await;

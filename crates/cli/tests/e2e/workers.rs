@@ -211,6 +211,22 @@ async fn a_process_that_only_looks_like_a_filter_fails_no_job_and_a_doubtful_res
 }
 
 #[tokio::test]
+async fn a_signal_that_comes_twice_at_once_lets_jobs_finish() {
+    let cluster = Cluster::start(NO_WORKERS).await;
+    let mut worker = worker(&cluster, "echo $$ > grandchild-0; until [ -e go ]; do sleep 0.05; done; sleep 0.5");
+    cluster.client().enqueue(job("j")).await.unwrap();
+    grandchild(&cluster, 0).await;
+    // While it is stopped, so that they arrive together however busy the machine is.
+    for signal in [SIGSTOP, SIGTERM, nix::sys::signal::SIGINT, nix::sys::signal::SIGCONT] {
+        worker.signal(signal);
+    }
+    until("it winds down", async || worker.output().contains("finishing the running jobs")).await;
+    fs::write(cluster.site.path("go"), "").unwrap();
+    assert!(worker.exit().await.success(), "{}", worker.output());
+    assert_eq!(cluster.client().get_job("j").await.unwrap().state(), JobState::Succeeded);
+}
+
+#[tokio::test]
 async fn a_process_that_leaves_the_group_or_the_session_ends_with_its_attempt() {
     let cluster = Cluster::start(NO_WORKERS).await;
     let escapes = "sleeper='echo $$ > grandchild-$0; exec sleep 100'; read -r first

@@ -18,6 +18,7 @@ use tokio_stream::Stream;
 
 use super::{
     Answer, Call, CallRequest, Client, Error,
+    job_wait::Wait,
     retries::{Next, Retries, after},
 };
 use crate::{
@@ -31,6 +32,8 @@ const DEFAULT_WINDOW: usize = 4096;
 const BYTES_PER_PLACE: usize = 1024;
 /// Bounds the calls that hold no place too, so that a default batch stays within what a connection carries.
 const OPEN_CALLS_PER_PLACE: usize = 16;
+/// How many reads wait for workers at once, which is within what a replica lets wait. The rest take their turns.
+const READS_PER_PLACE: usize = 12;
 /// Among more calls than this, those that find the retry budget empty wait in line. If each kept asking for itself, a
 /// large backlog would take all of the process's time.
 const PARKING_FROM_CALLS: usize = 256;
@@ -68,6 +71,9 @@ pub struct Batch<T> {
     window: usize,
     places_taken: usize,
     queued: VecDeque<Queued<T>>,
+    /// How many of the `calls` are reads that wait for a worker, and those that have yet to be.
+    open_reads: usize,
+    queued_reads: BTreeMap<(Instant, u64), Queued<T>>,
     calls: Slab<Started<T>>,
     last_serial: u64,
     finished: VecDeque<(T, Result<reply::Body, Error>)>,
@@ -91,6 +97,7 @@ struct Queued<T> {
     tag: T,
     request: CallRequest,
     completes: Option<AttemptId>,
+    wait: Wait,
     places: usize,
     deadline: Instant,
 }
@@ -99,6 +106,7 @@ struct Started<T> {
     tag: T,
     request: CallRequest,
     completes: Option<AttemptId>,
+    wait: Wait,
     /// Those that it holds in the window.
     places: usize,
     serial: u64,
@@ -124,6 +132,8 @@ impl<T> Batch<T> {
             window: DEFAULT_WINDOW,
             places_taken: 0,
             queued: VecDeque::new(),
+            open_reads: 0,
+            queued_reads: BTreeMap::new(),
             calls: Slab::with_capacity(1),
             last_serial: 0,
             finished: VecDeque::new(),
@@ -140,8 +150,8 @@ impl<T> Batch<T> {
 
     /// How many calls may be unanswered before the rest queue. The default is 4,096.
     ///
-    /// A large call counts once for each KiB. One that waits for a worker, or has had to back off, does not count,
-    /// but no more than 16 times as many are open in all.
+    /// A large call counts once for each KiB. One that has had to back off does not count, but no more than 16 times as
+    /// many are open. A job that is saved and waits for a worker does not count either, and 12 times as many are watched.
     pub fn window(mut self, calls: usize) -> Self {
         self.window = calls.max(1);
         self
@@ -160,12 +170,21 @@ impl<T> Batch<T> {
 
     /// Whether another call would be sent at once. To bound memory, push from a long input only while this holds.
     pub fn has_room(&self) -> bool {
-        self.places_taken < self.window && self.calls.len() < self.window.saturating_mul(OPEN_CALLS_PER_PLACE)
+        self.has_room_beside(self.calls.len() + self.queued_reads.len())
+    }
+
+    fn has_room_beside(&self, open_calls: usize) -> bool {
+        self.places_taken < self.window && open_calls < self.window.saturating_mul(OPEN_CALLS_PER_PLACE)
+    }
+
+    /// Jobs that wait for workers keep no other from being saved.
+    fn may_start(&self) -> bool {
+        self.has_room_beside(self.calls.len() - self.open_reads)
     }
 
     /// How many results are still to come.
     pub fn len(&self) -> usize {
-        self.queued.len() + self.calls.len() + self.finished.len()
+        self.queued.len() + self.queued_reads.len() + self.calls.len() + self.finished.len()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -197,25 +216,40 @@ impl<T> Batch<T> {
         Poll::Ready(())
     }
 
-    fn push_at(&mut self, tag: T, call: Call, now: Instant) {
+    fn push_at(&mut self, tag: T, mut call: Call, now: Instant) {
+        let wait = Wait::split_from(&mut call);
+        self.push_call(tag, call, wait, now);
+    }
+
+    /// For a call that has the batch to itself, and so can do its waiting in its one request.
+    pub(super) fn push_alone(&mut self, tag: T, call: Call) {
+        self.push_call(tag, call, Wait::None, Instant::now());
+    }
+
+    pub(super) fn push_request(&mut self, tag: T, request: CallRequest) {
+        self.admit(tag, request, None, Wait::None, Instant::now());
+    }
+
+    fn push_call(&mut self, tag: T, call: Call, wait: Wait, now: Instant) {
         let completes = call.completes();
         match CallRequest::new(call) {
-            Ok(request) => self.push_request(tag, request, completes, now),
+            Ok(request) => self.admit(tag, request, completes, wait, now),
             Err(error) => self.report(tag, completes, Err(error)),
         }
     }
 
-    pub(super) fn push_request(&mut self, tag: T, request: CallRequest, completes: Option<AttemptId>, now: Instant) {
-        let places = if request.waits_for_a_worker { 0 } else { 1 + request.bytes() / BYTES_PER_PLACE };
+    fn admit(&mut self, tag: T, request: CallRequest, completes: Option<AttemptId>, wait: Wait, now: Instant) {
+        let places = 1 + request.bytes() / BYTES_PER_PLACE;
         let deadline = after(now, self.client.deadline);
         let call = Queued {
             tag,
             request,
             completes,
+            wait,
             places,
             deadline: self.until.map_or(deadline, |until| until.min(deadline)),
         };
-        if self.queued.is_empty() && self.has_room() {
+        if self.queued.is_empty() && self.may_start() {
             self.start(call, now);
         } else {
             self.queued.push_back(call);
@@ -223,7 +257,19 @@ impl<T> Batch<T> {
     }
 
     fn start_queued(&mut self, now: Instant) {
-        while self.has_room()
+        while let Some(first) = self.queued_reads.first_entry() {
+            if first.get().deadline <= now {
+                let Queued { tag, wait, .. } = first.remove();
+                self.report(tag, None, Ok(wait.conclude(Err(too_late())).expect("a read has a first answer")));
+            } else if self.open_reads < self.window.saturating_mul(READS_PER_PLACE) {
+                let read = first.remove();
+                self.open_reads += 1;
+                self.start(read, now);
+            } else {
+                break;
+            }
+        }
+        while self.may_start()
             && let Some(call) = self.queued.pop_front()
         {
             if now < call.deadline {
@@ -235,7 +281,7 @@ impl<T> Batch<T> {
         }
     }
 
-    fn start(&mut self, Queued { tag, request, completes, places, deadline }: Queued<T>, now: Instant) {
+    fn start(&mut self, Queued { tag, request, completes, wait, places, deadline }: Queued<T>, now: Instant) {
         self.places_taken += places;
         self.last_serial += 1;
         let retries = Retries::new(&self.client, now, deadline);
@@ -243,6 +289,7 @@ impl<T> Batch<T> {
             tag,
             request,
             completes,
+            wait,
             places,
             serial: self.last_serial,
             retries,
@@ -277,6 +324,7 @@ impl<T> Batch<T> {
 
     fn send(&mut self, slot: usize, now: Instant) {
         let Started { request, retries, .. } = &mut self.calls[slot];
+        retries.note_sent(now);
         request.set_wait_ms(retries.wait_ms(now));
         let deadline = retries.deadline;
         let caller = Caller { mailbox: self.mailbox.clone(), slot };
@@ -322,6 +370,9 @@ impl<T> Batch<T> {
         let was_sent = matches!(mem::replace(&mut call.stage, Stage::Unsent), Stage::Sent);
         if was_sent && problem.code() == Code::OutcomeUnknown {
             self.client.connection.abandon(&call.request);
+        }
+        if was_sent && (problem.code() == Code::OutcomeUnknown || call.request.waits_for_a_worker) {
+            call.retries.note_interruption(&self.client, now);
         }
         let next = call.retries.after_problem(&problem, &self.client, now);
         self.follow(slot, next, problem, now);
@@ -374,11 +425,10 @@ impl<T> Batch<T> {
 
     fn send_parked(&mut self, now: Instant) {
         while let Some(&(slot, serial)) = self.parked.front() {
-            if let Some(call) = self.calls.get_mut(slot).filter(|call| call.serial == serial) {
+            if self.calls.get(slot).is_some_and(|call| call.serial == serial) {
                 if !self.client.retry_budget.try_take(true) {
                     break;
                 }
-                call.retries.note_try(now);
                 self.begin_try(slot, now);
             }
             self.parked.pop_front();
@@ -387,13 +437,16 @@ impl<T> Batch<T> {
     }
 
     fn finish(&mut self, slot: usize, result: Result<reply::Body, Problem>) {
-        let call = self.calls.remove(slot);
-        self.places_taken -= call.places;
-        self.report(
-            call.tag,
-            call.completes,
-            result.map_err(|problem| Error { key: call.request.key().into(), problem }),
-        );
+        let Started { tag, request, completes, mut wait, places, serial, retries, .. } = self.calls.remove(slot);
+        self.places_taken -= places;
+        self.open_reads -= usize::from(wait.is_reading());
+        if let Some(read) = result.as_ref().ok().and_then(|answer| wait.read_after(answer)) {
+            let (request, deadline) = (CallRequest::new(read).expect("its key has been sent before"), retries.deadline);
+            self.queued_reads.insert((deadline, serial), Queued { tag, request, completes, wait, places: 0, deadline });
+            return;
+        }
+        let result = wait.conclude(result).map_err(|problem| Error { key: request.key().into(), problem });
+        self.report(tag, completes, result);
     }
 
     fn report(&mut self, tag: T, completes: Option<AttemptId>, result: Result<reply::Body, Error>) {
@@ -420,7 +473,8 @@ impl<T> Batch<T> {
 
     fn poll_timer(&mut self, cx: &mut Context<'_>) -> Poll<()> {
         let &Reverse((due, _)) = self.alarms.peek().expect("each call has an alarm");
-        let due = self.ask_at.map_or(due, |ask_at| ask_at.min(due));
+        let others = self.ask_at.into_iter().chain(self.queued_reads.keys().next().map(|&(deadline, _)| deadline));
+        let due = others.fold(due, Instant::min);
         let timer = self.timer.get_or_insert_with(|| Box::pin(sleep_until(due)));
         // A timer that fires early costs less than setting it again for each call.
         if due < timer.deadline() || (timer.is_elapsed() && due > timer.deadline()) {

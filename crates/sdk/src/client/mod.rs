@@ -2,6 +2,7 @@
 
 mod batch;
 mod call;
+mod job_wait;
 mod queues;
 mod request;
 mod retries;
@@ -157,7 +158,7 @@ impl Client {
         }
         let rest = self.clone().deadline(self.deadline.saturating_sub(began.elapsed()));
         let mut batch = rest.batch();
-        batch.push_request((), CallRequest::cancel_job(key)?, None, Instant::now());
+        batch.push_request((), CallRequest::cancel_job(key)?);
         only_result(&mut batch, Answer::into_job).await
     }
 
@@ -172,7 +173,7 @@ impl Client {
         let call =
             UnaryCall { method: method.into(), request: request.encode_to_vec().into(), idempotency_key: new_key() };
         let mut batch = self.batch();
-        batch.push_request((), CallRequest::unary(&call)?, None, Instant::now());
+        batch.push_request((), CallRequest::unary(&call)?);
 
         let reply = batch.next_reply().await.expect("each call has a result");
         let reply::Body::Unary(response) = reply.map_err(|error| about_subject(error.problem))? else {
@@ -184,7 +185,7 @@ impl Client {
 
     async fn call<T>(&self, call: Call, kind: fn(Answer) -> Option<T>) -> Result<T, Error> {
         let mut batch = self.batch();
-        batch.push((), call);
+        batch.push_alone((), call);
         only_result(&mut batch, kind).await
     }
 }

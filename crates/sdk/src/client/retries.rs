@@ -25,7 +25,7 @@ pub(super) struct Retries {
     pub(super) deadline: Instant,
     /// No try begins after this.
     pub(super) give_up_at: Instant,
-    tried_at: Instant,
+    sent_at: Instant,
     backoff: Duration,
     has_free_move: bool,
     /// It has been refused as `overloaded`, so a later try has taken a token from the budget.
@@ -39,7 +39,7 @@ impl Retries {
         Self {
             deadline,
             give_up_at: after(now, client.retry_for).min(deadline),
-            tried_at: now,
+            sent_at: now,
             backoff: FIRST_BACKOFF,
             has_free_move: true,
             was_overloaded: false,
@@ -57,10 +57,6 @@ impl Retries {
         self.doubt.note(problem);
         self.was_overloaded |= problem.code() == Code::Overloaded;
         let is_unknown = problem.code() == Code::OutcomeUnknown;
-        if is_unknown && now - self.tried_at > client.retry_for.saturating_mul(2) {
-            // That was a long and healthy wait, so the trouble has only now begun.
-            self.give_up_at = after(now, client.retry_for).min(self.deadline);
-        }
         if !problem.code().is_retryable() || problem.holds_everywhere || now >= self.give_up_at {
             return Next::Fail;
         }
@@ -69,7 +65,6 @@ impl Retries {
         let is_throttled = problem.code() == Code::Overloaded || problem.retry_after_ms > 0;
         if self.has_free_move && !is_throttled && (is_unknown || !client.connection.is_up()) {
             self.has_free_move = false;
-            self.tried_at = now;
             return Next::Send;
         }
         self.back_off(problem, now)
@@ -84,12 +79,18 @@ impl Retries {
         if problem.code() == Code::Overloaded && !client.retry_budget.try_take(self.backoff == LONGEST_BACKOFF) {
             return if may_park { Next::Park } else { self.back_off(problem, now) };
         }
-        self.note_try(now);
         Next::Send
     }
 
-    pub(super) fn note_try(&mut self, now: Instant) {
-        self.tried_at = now;
+    pub(super) fn note_sent(&mut self, now: Instant) {
+        self.sent_at = now;
+    }
+
+    /// A try that a gateway had taken has been cut short. Until now the cluster was neither refusing nor out of reach,
+    /// so that time does not count. After a long wait, earlier trouble does not either.
+    pub(super) fn note_interruption(&mut self, client: &Client, now: Instant) {
+        let put_off = self.give_up_at + now.saturating_duration_since(self.sent_at);
+        self.give_up_at = put_off.min(after(now, client.retry_for)).min(self.deadline);
     }
 
     fn back_off(&self, problem: &Problem, now: Instant) -> Next {

@@ -146,7 +146,7 @@ impl Driver {
     }
 
     fn lose_stream(&mut self, why: Problem) {
-        tracing::debug!(%why, "lost the stream");
+        log!(DEBUG, "lost the stream", why = why.to_string());
         self.planner.lose_stream(why);
         self.replies = None;
         self.leave(None, true, false);

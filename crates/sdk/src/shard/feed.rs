@@ -87,6 +87,7 @@ impl Feed {
                 Event::Connected => return Ok(Arrival::MustClaim),
                 Event::Refused(problem) | Event::Message(reply::Body::Problem(problem)) => return Err(problem.into()),
                 Event::Message(reply::Body::SessionOpened(opened)) => {
+                    self.claimant.check_epoch(&opened, &self.fence)?;
                     self.fence.open(&opened)?;
                     self.claimant.opened(&opened);
                     // What is done for an inventory would harm the work of any later cluster.
@@ -109,7 +110,7 @@ impl Feed {
                             deliveries.items.iter().for_each(|delivery| self.receipts.note_delivery(delivery));
                             return Ok(Arrival::Deliveries(deliveries));
                         }
-                        verdict => tracing::debug!(shard = self.name, ?verdict, "deliveries dropped"),
+                        verdict => log!(DEBUG, "deliveries dropped", shard = self.name, why = format!("{verdict:?}")),
                     }
                 }
                 Event::Epoch { cluster, epoch } => _ = self.fence.admit(&cluster, epoch),
@@ -120,7 +121,8 @@ impl Feed {
 
     /// Asks for a session. A new one is refused if `position` is behind one reported, or above the deliveries made.
     pub fn claim(&mut self, position: u64, accept_data_loss: bool) {
-        let (claim, cluster) = (Some(self.claimant.claim()), self.fence.cluster().unwrap_or_default().into());
+        let (claim, cluster) =
+            (Some(self.claimant.claim(&self.fence)), self.fence.cluster().unwrap_or_default().into());
         // A delivery that has arrived since the last save may be acted on, so the cluster must judge that too.
         let receipts = self.saved_receipts.map(|saved| Receipts { claim: saved.claim, ..self.receipts }.message());
         self.line.send(request::Body::OpenShard(OpenShard { claim, position, accept_data_loss, cluster, receipts }));

@@ -67,6 +67,15 @@ impl<S, B> Ledger<S, B> {
         self.head.fence.cluster()
     }
 
+    pub(super) fn fence(&self) -> &Fence {
+        &self.head.fence
+    }
+
+    /// The shard has stopped, and another copy of its data may be the current one from now on.
+    pub(super) fn withdraw_confirmation(&mut self) {
+        self.is_confirmed = false;
+    }
+
     pub fn shard(&self) -> &S {
         &self.shard
     }
@@ -156,7 +165,8 @@ impl<S: Shard, B: Backend> Ledger<S, B> {
 
     /// Reads one of the shard's own keys, as last saved.
     ///
-    /// It fails with [`io::ErrorKind::NotConnected`] until the cluster has accepted the disk, which may be an old one.
+    /// It fails with [`io::ErrorKind::NotConnected`] until the cluster has accepted the disk, which may be an old one,
+    /// and again once the shard has [`Stopped`].
     pub fn get(&self, key: impl AsRef<[u8]>) -> io::Result<Option<Bytes>> {
         self.check_confirmed()?;
         self.backend.get(&user_key(key.as_ref()))
@@ -187,7 +197,7 @@ impl<S: Shard, B: Backend> Ledger<S, B> {
         self.written_off = opened.written_off.unwrap_or(u64::MAX);
         self.is_confirmed = true;
         if self.accept_data_loss && opened.position > self.head.position {
-            tracing::warn!(lost = opened.position - self.head.position, "carrying on without forgotten deliveries");
+            log!(WARN, "carrying on without forgotten deliveries", lost = opened.position - self.head.position);
             self.head.position = opened.position;
         }
         Ok(())
@@ -202,9 +212,18 @@ impl<S: Shard, B: Backend> Ledger<S, B> {
     }
 
     /// Acts on a message. Nothing is durable, and nothing is answered, until [`Ledger::save`].
-    pub fn receive(&mut self, deliveries: Deliveries) -> io::Result<Result<(), Rejection>> {
-        let Deliveries { cluster, epoch, floor, items } = deliveries;
-        if let Err(rejection) = self.head.fence.admit(&cluster, epoch) {
+    pub fn receive(&mut self, mut deliveries: Deliveries) -> io::Result<Result<(), Rejection>> {
+        self.receive_until(&mut deliveries, &|| false)
+    }
+
+    /// If it stops because an answer `is_due`, the rest stays in the message. Otherwise nothing does.
+    pub(super) fn receive_until(
+        &mut self,
+        deliveries: &mut Deliveries,
+        is_due: &impl Fn() -> bool,
+    ) -> io::Result<Result<(), Rejection>> {
+        let (epoch, floor, items) = (deliveries.epoch, deliveries.floor, mem::take(&mut deliveries.items));
+        if let Err(rejection) = self.head.fence.admit(&deliveries.cluster, epoch) {
             self.fenced += u64::from(rejection == Rejection::Fenced);
             return Ok(Err(rejection));
         }
@@ -212,19 +231,21 @@ impl<S: Shard, B: Backend> Ledger<S, B> {
             let prepares = items.iter().filter(|item| matches!(item.step, Some(Step::Prepare(_)))).count();
             ledger.votes_owed.reserve(prepares);
             ledger.acknowledgements_owed.reserve(items.len() - prepares);
-            for delivery in items {
+            let mut items = items.into_iter();
+            while let Some(delivery) = items.next() {
                 if delivery.number > ledger.head.position + 1 {
                     return Ok(Err(Rejection::Gap));
                 }
                 ledger.take(delivery, epoch)?;
+                if items.len() > 0 && is_due() {
+                    deliveries.items = items.collect();
+                    return Ok(Ok(()));
+                }
             }
             // Only a shard that has accepted data loss can still hold a part that the cluster has finished with.
             while let Some(part @ &Voted { number, .. }) = ledger.voted.first().filter(|part| part.number < floor) {
                 ledger.note_loss(number, &part.transaction_key, "the decision that it acknowledged")?;
-                tracing::error!(
-                    key = part.transaction_key,
-                    "releasing a part whose decision was lost; check its outcome"
-                );
+                log!(ERROR, "releasing a part whose decision was lost; check its outcome", key = part.transaction_key);
                 ledger.decide(number, false, epoch, String::new())?;
             }
             Ok(Ok(()))
@@ -255,7 +276,7 @@ impl<S: Shard, B: Backend> Ledger<S, B> {
                 let lacks_yes = self.voted.get(part).map_or(is_new, |voted| !voted.yes);
                 if commit && lacks_yes {
                     self.note_loss(part, &transaction_key, "the yes that it voted")?;
-                    tracing::error!(key = transaction_key, "a committed part may be among the data lost; check it");
+                    log!(ERROR, "a committed part may be among the data lost; check it", key = transaction_key);
                 }
                 self.decide(part, commit, epoch, traceparent)?;
                 self.acknowledgements_owed.push(part);

@@ -1,6 +1,10 @@
 //! Carries messages between a connection and a ledger.
 
-use std::mem;
+use std::{
+    collections::VecDeque,
+    mem,
+    time::{Duration, Instant},
+};
 
 use gavel_proto::{Deliveries, reply, request};
 
@@ -12,6 +16,8 @@ use crate::{
 };
 
 const EVENTS_PER_BATCH: usize = 256;
+/// How long votes may wait for the rest of their batch. Behind slow steps, a burst would otherwise time out as a whole.
+const ANSWER_WITHIN: Duration = Duration::from_millis(50);
 
 /// Messages that have arrived for a shard and have not been acted on.
 #[derive(Debug)]
@@ -48,13 +54,20 @@ impl Session {
 
     /// Acts on messages, saves the result, and only then answers. Blocks on the disk.
     pub fn process<S: Shard, B: Backend>(&mut self, batch: Incoming, ledger: &mut Ledger<S, B>) -> Result<(), Stopped> {
-        self.act(batch, ledger)?;
-        self.answer(ledger)
+        let mut events = VecDeque::from(batch.0);
+        loop {
+            let due = Instant::now() + ANSWER_WITHIN;
+            self.clerk.act(&mut events, ledger, &|| Instant::now() >= due)?;
+            self.answer(ledger)?;
+            if events.is_empty() {
+                return Ok(());
+            }
+        }
     }
 
     /// The first half of [`Session::process`], which saves nothing and sends nothing.
     pub fn act<S: Shard, B: Backend>(&mut self, batch: Incoming, ledger: &mut Ledger<S, B>) -> Result<(), Stopped> {
-        self.clerk.act(batch.0, ledger)
+        self.clerk.act(&mut batch.0.into(), ledger, &|| false)
     }
 
     /// The second half, which saves all that has been acted on, and then answers.
@@ -83,41 +96,105 @@ impl Clerk {
         events: Vec<Event>,
         ledger: &mut Ledger<S, B>,
     ) -> Result<Vec<request::Body>, Stopped> {
-        self.act(events, ledger)?;
+        self.act(&mut events.into(), ledger, &|| false)?;
         self.answer(ledger)
     }
 
-    fn act<S: Shard, B: Backend>(&mut self, events: Vec<Event>, ledger: &mut Ledger<S, B>) -> Result<(), Stopped> {
-        let Self { claimant, must_claim, owes_inventory } = self;
-        for event in events {
-            match event {
-                Event::Connected => *must_claim = true,
-                Event::Refused(problem) | Event::Message(reply::Body::Problem(problem)) => return Err(problem.into()),
-                Event::Message(reply::Body::SessionOpened(opened)) => {
-                    ledger.open_session(&opened)?;
-                    claimant.opened(&opened);
-                    *owes_inventory = opened.wants_inventory;
-                    tracing::debug!(shard = ledger.name(), epoch = opened.epoch, "session open");
-                }
-                Event::Message(reply::Body::SessionRefused(refused)) => *must_claim |= claimant.refused(refused)?,
-                Event::Message(reply::Body::Deliveries(deliveries)) if !claimant.awaits_grant() => {
-                    *must_claim |= ledger.receive(deliveries)? == Err(Rejection::Gap);
-                }
-                Event::Message(reply::Body::Deliveries(Deliveries { cluster, epoch, .. }))
-                | Event::Epoch { cluster, epoch } => {
-                    _ = ledger.receive(Deliveries { cluster, epoch, ..Deliveries::default() })?
-                }
-                Event::Message(_) => {}
+    /// Takes events until there are no more, or an answer `is_due`.
+    fn act<S: Shard, B: Backend>(
+        &mut self,
+        events: &mut VecDeque<Event>,
+        ledger: &mut Ledger<S, B>,
+        is_due: &impl Fn() -> bool,
+    ) -> Result<(), Stopped> {
+        while let Some(event) = events.pop_front() {
+            if let Some(rest) = self.take(event, ledger, is_due).inspect_err(|_| ledger.withdraw_confirmation())? {
+                events.push_front(Event::Message(reply::Body::Deliveries(rest)));
+            }
+            if is_due() {
+                break;
             }
         }
         Ok(())
     }
 
+    /// Returns what there was no time for.
+    fn take<S: Shard, B: Backend>(
+        &mut self,
+        event: Event,
+        ledger: &mut Ledger<S, B>,
+        is_due: &impl Fn() -> bool,
+    ) -> Result<Option<Deliveries>, Stopped> {
+        let Self { claimant, must_claim, owes_inventory } = self;
+        match event {
+            Event::Connected => *must_claim = true,
+            Event::Refused(problem) | Event::Message(reply::Body::Problem(problem)) => return Err(problem.into()),
+            Event::Message(reply::Body::SessionOpened(opened)) => {
+                claimant.check_epoch(&opened, ledger.fence())?;
+                ledger.open_session(&opened)?;
+                claimant.opened(&opened);
+                *owes_inventory = opened.wants_inventory;
+                log!(DEBUG, "session open", shard = ledger.name(), epoch = opened.epoch);
+            }
+            Event::Message(reply::Body::SessionRefused(refused)) => *must_claim |= claimant.refused(refused)?,
+            Event::Message(reply::Body::Deliveries(mut deliveries)) if !claimant.awaits_grant() => {
+                *must_claim |= ledger.receive_until(&mut deliveries, is_due)? == Err(Rejection::Gap);
+                return Ok(Some(deliveries).filter(|rest| !rest.items.is_empty()));
+            }
+            Event::Message(reply::Body::Deliveries(Deliveries { cluster, epoch, .. }))
+            | Event::Epoch { cluster, epoch } => {
+                _ = ledger.receive(Deliveries { cluster, epoch, ..Deliveries::default() })?
+            }
+            Event::Message(_) => {}
+        }
+        Ok(None)
+    }
+
     fn answer<S: Shard, B: Backend>(&mut self, ledger: &mut Ledger<S, B>) -> Result<Vec<request::Body>, Stopped> {
-        let reports = ledger.save()?.into_iter().map(request::Body::ShardReport);
+        let reports = ledger.save().inspect_err(|_| ledger.withdraw_confirmation())?;
+        let reports = reports.into_iter().map(request::Body::ShardReport);
         let claim = mem::take(&mut self.must_claim)
-            .then(|| request::Body::OpenShard(ledger.open_request(self.claimant.claim())));
+            .then(|| request::Body::OpenShard(ledger.open_request(self.claimant.claim(ledger.fence()))));
         let inventory = if mem::take(&mut self.owes_inventory) { ledger.inventory() } else { Vec::new() };
         Ok(reports.chain(inventory.into_iter().map(request::Body::Inventory)).chain(claim).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io;
+
+    use gavel_proto::{SessionOpened, SessionRefused, Vote, session_refused::Reason};
+
+    use super::*;
+    use crate::shard::{Memory, Part, Store};
+
+    struct Idle;
+
+    impl Shard for Idle {
+        fn prepare(&mut self, _: &mut Store, _: &Part) -> io::Result<Vote> {
+            Ok(Vote::yes(""))
+        }
+
+        fn commit(&mut self, _: &mut Store, _: &Part) -> io::Result<()> {
+            Ok(())
+        }
+
+        fn abort(&mut self, _: &mut Store, _: &Part) -> io::Result<()> {
+            Ok(())
+        }
+    }
+
+    #[test]
+    fn a_shard_that_has_been_stopped_answers_no_reads() {
+        for reason in [Reason::Quarantined, Reason::Replaced] {
+            let (mut clerk, mut ledger) = (Clerk::new("a", 1), Ledger::open("a", Idle, Memory::default()).unwrap());
+            let opened = reply::Body::SessionOpened(SessionOpened::default());
+            clerk.process(vec![Event::Message(opened)], &mut ledger).unwrap();
+            ledger.get("key").unwrap();
+            let refused = reply::Body::SessionRefused(SessionRefused { reason: reason.into(), ..Default::default() });
+            clerk.process(vec![Event::Message(refused)], &mut ledger).unwrap_err();
+            assert_eq!(ledger.get("key").unwrap_err().kind(), io::ErrorKind::NotConnected);
+        }
     }
 }

@@ -1,11 +1,11 @@
 //! Where a shard keeps its data.
 
-use std::{collections::BTreeMap, io};
+use std::{cell::Cell, collections::BTreeMap, io};
 
 use bytes::Bytes;
 use smallvec::SmallVec;
 
-/// A prepare that writes a longer key is turned into a no.
+/// A prepare that reads or writes a longer key is turned into a no, since its commit could not store that.
 pub(super) const MAX_KEY_BYTES: usize = u16::MAX as usize;
 
 /// Changes to make together. `None` deletes the key.
@@ -68,15 +68,16 @@ pub struct Store<'a> {
     unsaved: &'a mut Writes,
     /// The key of each of this call's writes, and what `unsaved` held for it until then.
     replaced: SmallVec<[(Inline, Option<Option<Bytes>>); 2]>,
+    longest_read: Cell<usize>,
 }
 
 impl<'a> Store<'a> {
     pub(super) fn new(backend: &'a dyn Backend, unsaved: &'a mut Writes) -> Self {
-        Self { backend, unsaved, replaced: SmallVec::new() }
+        Self { backend, unsaved, replaced: SmallVec::new(), longest_read: Cell::new(0) }
     }
 
     pub(super) fn has_overlong_key(&self) -> bool {
-        self.replaced.iter().any(|(key, _)| key.len() > MAX_KEY_BYTES)
+        self.longest_read.get() > MAX_KEY_BYTES || self.replaced.iter().any(|(key, _)| key.len() > MAX_KEY_BYTES)
     }
 
     /// Takes back this call's writes.
@@ -91,6 +92,7 @@ impl<'a> Store<'a> {
 
     pub fn get(&self, key: impl AsRef<[u8]>) -> io::Result<Option<Bytes>> {
         let key = user_key(key.as_ref());
+        self.longest_read.update(|longest| longest.max(key.len()));
         match self.unsaved.get(&key[..]) {
             Some(written) => Ok(written.clone()),
             None => self.backend.get(&key),

@@ -16,5 +16,7 @@ const REPORT_WITHIN: Duration = Duration::from_secs(1);
 pub async fn report_trouble(connection: &Connection, report: ReportTroubleRequest) -> bool {
     let (client, report) = (Client::new(connection.clone()).deadline(REPORT_WITHIN), report.within_limits());
     let answer = client.unary::<ReportTroubleResponse>("ReportTrouble", &report.shard, &report).await;
-    answer.inspect_err(|error| tracing::debug!(%error, "the cluster could not be told of trouble")).is_ok()
+    answer
+        .inspect_err(|error| log!(DEBUG, "the cluster could not be told of trouble", error = error.to_string()))
+        .is_ok()
 }

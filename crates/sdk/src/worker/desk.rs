@@ -59,6 +59,7 @@ impl Desk {
             Event::Connected => orders.send.push(self.claim()),
             Event::Refused(problem) | Event::Message(reply::Body::Problem(problem)) => return Err(problem.into()),
             Event::Message(reply::Body::SessionOpened(opened)) => {
+                self.claimant.check_epoch(&opened, self.docket.fence())?;
                 orders.stop = self.docket.open_session(&opened)?;
                 orders.send = reports(self.docket.unsettled().collect());
                 self.claimant.opened(&opened);
@@ -74,7 +75,7 @@ impl Desk {
             Event::Message(reply::Body::Assignments(assignments)) => match self.docket.receive(assignments) {
                 Ok(accepted) => orders = accepted,
                 Err(Rejection::Gap) => orders.send.push(self.claim()),
-                Err(rejection) => tracing::debug!(?rejection, "a message was rejected"),
+                Err(rejection) => log!(DEBUG, "a message was rejected", why = format!("{rejection:?}")),
             },
             Event::Epoch { cluster, epoch } => {
                 _ = self.docket.receive(Assignments { cluster, epoch, ..Assignments::default() })
@@ -100,7 +101,7 @@ impl Desk {
     fn claim(&mut self) -> request::Body {
         self.is_open = false;
         request::Body::OpenWorker(OpenWorker {
-            claim: Some(self.claimant.claim()),
+            claim: Some(self.claimant.claim(self.docket.fence())),
             queues: self.queues.clone(),
             slots: self.slots,
             received: self.docket.received(),

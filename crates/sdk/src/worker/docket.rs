@@ -34,6 +34,10 @@ pub(super) struct Docket {
 }
 
 impl Docket {
+    pub(super) fn fence(&self) -> &Fence {
+        &self.fence
+    }
+
     /// Whether the cluster expects nothing more of this worker.
     pub(super) fn is_clear(&self) -> bool {
         self.held.is_empty() && self.announced.is_empty()

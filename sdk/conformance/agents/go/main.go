@@ -272,8 +272,8 @@ func work(ctx context.Context, attempt *worker.Attempt, o order) (string, error)
 type counter struct{}
 
 type change struct {
-	Add           int
-	Refuse, Needs string
+	Add, Sleep          int
+	Refuse, Needs, Mark string
 }
 
 // add adds the part's amount, times each factor, to the total and to what is held. It returns what they were.
@@ -290,6 +290,8 @@ func add(store *shard.Store, method string, part shard.Part, toTotal, toHeld int
 
 func (counter) Prepare(store *shard.Store, part shard.Part) (shard.Vote, error) {
 	c, before, err := add(store, "prepare", part, 0, 1)
+	time.Sleep(time.Duration(c.Sleep) * time.Millisecond)
+	store.Get(c.Mark)
 	if c.Refuse == "not now" {
 		return shard.NotNow(c.Refuse), err
 	}
@@ -301,6 +303,7 @@ func (counter) Prepare(store *shard.Store, part shard.Part) (shard.Vote, error) 
 
 func (counter) Commit(store *shard.Store, part shard.Part) error {
 	c, _, err := add(store, "commit", part, 1, -1)
+	store.Put(c.Mark, nil)
 	if c.Needs != "" {
 		return exists(c.Needs)
 	}

@@ -167,12 +167,9 @@ func (e *endpoints) generalRefusal() *pb.Problem {
 		return ofToken[0]
 	} else if others == 0 {
 		// One that is only full may have room later.
-		if place := slices.IndexFunc(refusals, (*pb.Problem).IsRetryable); place >= 0 {
-			full := proto.CloneOf(refusals[place])
-			full.HoldsEverywhere = true
-			return full
-		}
-		return refusals[0]
+		mildest := proto.CloneOf(refusals[max(slices.IndexFunc(refusals, (*pb.Problem).IsRetryable), 0)])
+		mildest.HoldsEverywhere = true
+		return mildest
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ package link
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 
@@ -18,6 +19,9 @@ const (
 	maxUnreadEvents = 256
 	maxCalls        = 1 << 17
 )
+
+// ErrRefused matches the error of a call that failed because its whole link was refused, and so through no fault of its own.
+var ErrRefused = errors.New("gavel: the connection was refused")
 
 // A Link carries the calls of a client, or the messages of one shard or worker.
 type Link struct {

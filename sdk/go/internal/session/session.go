@@ -45,6 +45,8 @@ type Claimant struct {
 	resume, replace *uint64
 	// The last session that it was granted, or zero.
 	lastSession uint64
+	// The fence when the latest claim was made.
+	claimedAt Fence
 }
 
 func NewClaimant(name string) *Claimant {
@@ -52,7 +54,8 @@ func NewClaimant(name string) *Claimant {
 }
 
 // Claim returns the claim to send now.
-func (c *Claimant) Claim() *pb.Claim {
+func (c *Claimant) Claim(fence Fence) *pb.Claim {
+	c.claimedAt = fence
 	c.serial++
 	claim := &pb.Claim{Name: c.name, Incarnation: c.incarnation, Serial: c.serial}
 	if c.resume != nil {
@@ -66,9 +69,16 @@ func (c *Claimant) Claim() *pb.Claim {
 // IsLatest reports whether it is the latest claim that has been granted.
 func (c *Claimant) IsLatest(opened *pb.SessionOpened) bool { return opened.Serial == c.serial }
 
-func (c *Claimant) Opened(opened *pb.SessionOpened) {
+// Opened fails if the cluster has gone back, since the fence would then drop all work and nobody would be told.
+// A claim goes through the log after all that the participant had heard, so no other can grant it in a lower epoch.
+func (c *Claimant) Opened(opened *pb.SessionOpened) error {
+	if c.IsLatest(opened) && opened.Cluster == c.claimedAt.Cluster && opened.Epoch < c.claimedAt.Epoch {
+		return fmt.Errorf(`%w: the cluster has gone back from epoch %d to %d; see "A shard that is ahead of the cluster" `+
+			"in the operations guide", gavel.ErrQuarantined, c.claimedAt.Epoch, opened.Epoch)
+	}
 	c.resume, c.replace = &opened.Session, nil
 	c.lastSession = opened.Session
+	return nil
 }
 
 // Refused reports whether the participant must claim again. An error means that it must stop.

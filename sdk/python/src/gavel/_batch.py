@@ -1,4 +1,8 @@
-"""Any number of independent calls, with one timer among them and no task. A lone call is a batch of one."""
+"""Any number of independent calls, with one timer among them and no task. A lone call is a batch of one.
+
+A call that waits for a worker has no answer for a long time, so no window could pace it. Among others, it therefore
+asks first for the job as saved, and then waits with a read. The first answer stands if the read brings none.
+"""
 
 import asyncio
 import time
@@ -11,19 +15,27 @@ from ._link import Link
 from ._retry import PROCESS_BUDGET, Retries, wait_ms
 from .errors import Error, OutcomeUnknown, Unavailable
 from .v1 import exchange_pb2 as pb
+from .v1 import types_pb2 as types
 
 _WINDOW = 4096
 """Enough calls to keep a cluster busy, and too few for a gateway to take one batch for an overload."""
+_MOST_WAITING_READS = 12 * _WINDOW
+"""That is within what a replica lets wait. The rest take their turns."""
+_UNFINISHED = (types.JOB_STATE_WAITING, types.JOB_STATE_RUNNING)
 
 
 class _Started:
     """A call that has left the queue."""
 
-    __slots__ = ("call", "index", "kept_lineage", "lineage", "places", "retries")
+    __slots__ = ("call", "first_answer", "index", "kept_lineage", "lineage", "places", "read", "retries")
 
-    def __init__(self, index: int, call: Call) -> None:
+    def __init__(self, index: int, call: Call, read: Call | None = None, first_answer: pb.Reply | None = None) -> None:
         self.index = index
         self.call = call
+        self.read = read
+        """The wait that follows it, if any."""
+        self.first_answer = first_answer
+        """If it is such a wait, the job as it was before."""
         self.places = call.places
         self.lineage = 0
         """That of its latest try."""
@@ -49,7 +61,10 @@ class Batch:
         self._queued = deque(calls)
         """The places in the batch of the calls that wait for room in the window."""
         self._unfinished = len(self._queued)
+        self._is_lone = len(calls) == 1
         self._places_taken = 0
+        self._queued_reads: deque[_Started] = deque()
+        self._open_reads = 0
         self._unsent: deque[_Started] = deque()
         """Those that are to be sent again, as soon as a gateway serves."""
         self._sent: dict[int, _Started] = {}
@@ -113,6 +128,10 @@ class Batch:
         for request_id, reply in responses:
             self._take_response(request_id, reply)
 
+        while self._queued_reads and self._open_reads < _MOST_WAITING_READS:
+            self._open_reads += 1
+            self._unsent.append(self._queued_reads.popleft())
+
         left = self._deadline - time.monotonic()
         if self._is_due or left <= 0:
             self._expire()
@@ -141,12 +160,14 @@ class Batch:
 
     def _start_next(self) -> _Started:
         index = self._queued.popleft()
-        started = _Started(index, self._calls.pop(index))
+        call = self._calls.pop(index)
+        call, read = call.split_wait() if call.waits_for_a_worker and not self._is_lone else (call, None)
+        started = _Started(index, call, read)
         self._places_taken += started.places
         return started
 
     def _send(self, started: _Started, may_wait_ms: int) -> Error | None:
-        key, body, encoded, _ = started.call
+        key, body, encoded, *_ = started.call
         if (request := self._link.call(encoded, self._on_response)) is None:
             return Unavailable("overloaded", "this client has too many calls in flight; send fewer")
         if body in CAN_WAIT:
@@ -164,6 +185,8 @@ class Batch:
             self._fail(started, _unknown("the deadline passed with no answer"))
         too_late = Unavailable("overloaded", "the deadline passed before this call's turn came; allow more time")
         refusal = self._link.problem() or too_late
+        while self._queued_reads:
+            self._unsent.append(self._queued_reads.popleft())
         while self._unsent or self._queued:
             self._fail(self._unsent.popleft() if self._unsent else self._start_next(), refusal)
 
@@ -198,6 +221,15 @@ class Batch:
 
     def _finish(self, started: _Started, result: pb.Reply | Error) -> None:
         self._places_taken -= started.places
+        if (first := started.first_answer) is not None:
+            self._open_reads -= 1
+            result = first if isinstance(result, Error) else result
+            result.job.duplicate = first.job.duplicate
+            if self._queued_reads:
+                self._wake()
+        elif started.read and isinstance(result, pb.Reply) and result.job.state in _UNFINISHED:
+            self._queued_reads.append(_Started(started.index, started.read, first_answer=result))
+            return
         self._results.append((started.index, result))
 
 

@@ -42,10 +42,20 @@ class Call(NamedTuple):
     """A `Request`, without what each try adds: its id, its lineage and how long it may wait."""
     places: int
     """How many it takes in its batch's window."""
+    waits_for_a_worker: bool = False
 
     @property
     def is_read(self) -> bool:
         return self.body in ("get_transaction", "get_job", "unary_read")
+
+    def split_wait(self) -> tuple["Call", "Call"]:
+        """For one that waits for a worker: the same with no wait, and a read that does the waiting."""
+        request = pb.Request.FromString(self.encoded)
+        asked = getattr(request, self.body)
+        read = pb.Request(get_job={"key": self.key, "wait": asked.wait})
+        asked.wait = _wire.job_wait("saved")
+        first = Call(self.key, self.body, request.SerializeToString(), self.places)
+        return first, Call(self.key, "get_job", read.SerializeToString(), 0)
 
     def job_keys(self) -> Iterator[str]:
         """The keys of the jobs that it would enqueue, if it is a transaction."""
@@ -98,4 +108,4 @@ def _encode(key: str, body: Body, request: pb.Request, *, waits_for_a_worker: bo
     encoded = request.SerializeToString()
     if len(encoded) > LARGEST_REQUEST:
         raise Invalid("too_large", f"a request's payloads may total {_wire.PAYLOAD_BYTES} bytes; send less", key)
-    return Call(key, body, encoded, 0 if waits_for_a_worker else 1 + len(encoded) // _BYTES_PER_PLACE)
+    return Call(key, body, encoded, 1 + len(encoded) // _BYTES_PER_PLACE, waits_for_a_worker)

@@ -61,7 +61,9 @@ class Retries:
         if self._is_in_doubt and (not holds_for_every_copy or (last._ends_at_reopen and not is_read)):
             detail = f"an earlier try went unanswered, and the last got {last}; try again with the same key"
             return OutcomeUnknown("outcome_unknown", detail, call.key)
-        return type(last)(last.code, last.detail, call.key, last.retry_after)
+        error = type(last)(last.code, last.detail, call.key, last.retry_after)
+        error._holds_everywhere = last._holds_everywhere
+        return error
 
 
 class _RetryBudget:

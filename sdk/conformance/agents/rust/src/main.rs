@@ -250,12 +250,15 @@ impl Counter {
 impl Shard for Counter {
     fn prepare(&mut self, store: &mut Store, part: &Part) -> io::Result<Vote> {
         let (payload, before) = Self::add(store, "prepare", part, 0, 1)?;
+        std::thread::sleep(Duration::from_millis(payload["sleep"].as_u64().unwrap_or(0)));
+        store.get(payload["mark"].as_str().unwrap_or_default())?;
         let refuse = |reason| if reason == "not now" { Vote::not_now(reason) } else { Vote::no(reason) };
         Ok(payload["refuse"].as_str().map_or(Vote::yes(before), refuse))
     }
 
     fn commit(&mut self, store: &mut Store, part: &Part) -> io::Result<()> {
         let (payload, _) = Self::add(store, "commit", part, 1, -1)?;
+        store.put(payload["mark"].as_str().unwrap_or_default(), "");
         match payload["needs"].as_str() {
             Some(file) => std::fs::metadata(file).map(drop),
             None => Ok(()),

@@ -112,7 +112,8 @@ class Endpoints:
             return of_token[0]
         is_unanimous = len(refusals) == len(counted)
         # One that is only full may have room later.
-        if is_unanimous and (full := copy.copy(next(filter(_wire.is_retryable, refusals), None))):
-            full._holds_everywhere = True
-            return full
-        return next((refusal for refusal in refusals if is_unanimous or refusal._holds_everywhere), None)
+        if is_unanimous and refusals:
+            mildest = copy.copy(next(filter(_wire.is_retryable, refusals), refusals[0]))
+            mildest._holds_everywhere = True
+            return mildest
+        return next((refusal for refusal in refusals if refusal._holds_everywhere), None)

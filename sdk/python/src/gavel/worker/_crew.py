@@ -145,6 +145,8 @@ class Crew:
                 traceparent=finish.traceparent or attempt.traceparent,
             )
         except (errors.Invalid, errors.KeyReused, TypeError, ValueError, AttributeError, RecursionError) as error:
+            if isinstance(error, errors.Error) and error._holds_everywhere:
+                raise  # The whole connection was refused, which is no fault of the job.
             raise PermanentFailure(f"the handler ran, but its Finish can never work: {error}") from error
         except errors.OutcomeUnknown as error:
             raise Undecided(str(error)) from error

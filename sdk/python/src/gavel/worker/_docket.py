@@ -3,7 +3,7 @@
 import secrets
 from collections.abc import Callable
 
-from ..errors import Replaced
+from ..errors import Error, Replaced
 from ..v1 import exchange_pb2 as pb
 from .attempt import Attempt
 
@@ -20,15 +20,29 @@ class Claimant:
     def __init__(self, name: str) -> None:
         self._claim = pb.Claim(name=name, incarnation=secrets.randbits(64))
         self._last_session: int | None = None
+        self._claimed_in = 0
+        """The fence when the latest claim was made."""
 
-    def claim(self) -> pb.Claim:
+    def claim(self, fence: int) -> pb.Claim:
         """The claim to send now."""
+        self._claimed_in = fence
         self._claim.serial += 1
         return self._claim
 
     def is_latest(self, opened: pb.SessionOpened) -> bool:
         """Whether it is the latest claim that has been granted."""
         return opened.serial == self._claim.serial
+
+    def check_epoch(self, opened: pb.SessionOpened) -> None:
+        """A claim goes through the log after all that the worker had heard, so only a cluster that has gone back can
+        grant it in a lower epoch. The fence would then drop all work, and nobody would be told.
+        """
+        if self.is_latest(opened) and opened.epoch < self._claimed_in:
+            raise Error(
+                "quarantined",
+                f"the cluster has gone back from epoch {self._claimed_in} to {opened.epoch}; "
+                'see "A shard that is ahead of the cluster" in the operations guide',
+            )
 
     def opened(self, session: int) -> None:
         self._claim.resume = self._last_session = session
@@ -63,7 +77,7 @@ class Docket:
 
     def __init__(self, start: Callable[[int, Attempt], None], stop: Callable[[Attempt], None]) -> None:
         self._start, self._stop = start, stop
-        self._fence = 0
+        self.fence = 0
         self._session: int | None = None
         self._position = 0
         """The number of the last dispatch accounted for."""
@@ -87,8 +101,8 @@ class Docket:
 
         The cluster needs no checking: a worker's fence lasts no longer than its link, which keeps to one cluster.
         """
-        self._fence = max(self._fence, epoch)
-        return epoch == self._fence
+        self.fence = max(self.fence, epoch)
+        return epoch == self.fence
 
     def open(self, opened: pb.SessionOpened) -> None:
         """Catches up with what happened while there was no stream."""

@@ -98,6 +98,11 @@ class Shift:
         self._changed.set()
 
     def _take_session(self, opened: pb.SessionOpened) -> None:
+        try:
+            self._claimant.check_epoch(opened)
+        except Error as error:
+            self.refused(error)
+            return
         self._docket.open(opened)
         self._claimant.opened(opened.session)
         self._is_open |= self._claimant.is_latest(opened)
@@ -116,7 +121,7 @@ class Shift:
         if not self._has_said_goodbye:
             self._is_open = False
             slots = 0 if self.is_winding_down or self._is_busy else self._slots
-            claim = pb.OpenWorker(claim=self._claimant.claim(), queues=self._queues, slots=slots)
+            claim = pb.OpenWorker(claim=self._claimant.claim(self._docket.fence), queues=self._queues, slots=slots)
             claim.received = self._docket.received()
             self.link.send(pb.Request(open_worker=claim))
 

@@ -6,10 +6,13 @@ import os
 import signal
 import socket
 import threading
+import time
 from collections.abc import AsyncIterator, Callable, Iterator
 from typing import Any
 
 _SIGNALS = (signal.SIGINT, signal.SIGTERM)
+_ECHO_WITHIN = 0.05
+"""Signals this close together are one: `timeout` sends its own to the process, and then to the process's group."""
 
 _replaced: dict[signal.Signals, Any] = {}
 """The program's own handlers, while the signals are caught."""
@@ -26,6 +29,7 @@ def caught(action: Callable[[], None]) -> Iterator[socket.socket]:
 
     def on_signal(*_: object) -> None:
         action()
+        time.sleep(_ECHO_WITHIN)
         for number in _SIGNALS:
             signal.signal(number, signal.SIG_DFL)
 
@@ -45,11 +49,13 @@ def caught(action: Callable[[], None]) -> Iterator[socket.socket]:
 
 
 async def arrivals(reader: socket.socket) -> AsyncIterator[int]:
-    """Each SIGINT and SIGTERM that has been `caught`."""
+    """Each SIGINT and SIGTERM that has been `caught`, but not its echo."""
+    quiet_until = 0.0
     reader.setblocking(False)
     while numbers := await asyncio.get_running_loop().sock_recv(reader, 64):
         for number in numbers:
-            if number in _SIGNALS:
+            if number in _SIGNALS and time.monotonic() >= quiet_until:
+                quiet_until = time.monotonic() + _ECHO_WITHIN
                 yield number
 
 
