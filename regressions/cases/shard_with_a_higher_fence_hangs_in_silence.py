@@ -32,7 +32,8 @@ def is_ignored(elections):
         restart(cluster, swap, reboots=True)
         hold_elections(elections)
         shard = start_shard_again()
-        until("the shard to attach", lambda: cluster.has_shard("stock"))
+        # In the control, it is these disks that are below the shard's fence.
+        until("the shard to attach", lambda: cluster.has_shard("stock") or (not elections and shard.poll()))
         hold_elections(1)
 
         restart(cluster, swap, reboots=True)
@@ -40,6 +41,13 @@ def is_ignored(elections):
         shard = start_shard_again()
         state = until("a decision", lambda: node.transact("later", PARTS, vote_timeout_ms=4000)[1].get("state"))
         (listed,) = node.read("/v1/shards")["shards"]
+        if shard.poll() is not None:
+            need(elections, "the control's shard has stopped")
+            hold_elections(elections)
+            shard = start_shard_again()
+            until("the shard to attach", lambda: cluster.has_shard("stock"))
+            state = until("a decision after the runbook", lambda: node.transact("last", PARTS)[1].get("state"))
+            expect(state == "committed", "the shard does not vote although the epoch has passed its fence")
         return state != "committed" and shard.poll() is None and not listed["quarantined"]
 
 
