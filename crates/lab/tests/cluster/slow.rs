@@ -79,6 +79,14 @@ fn slow_link_halves_the_packets_of_its_victim() {
 }
 
 #[test]
+fn slow_link_takes_effect_although_slow_disks_thin_the_traffic() {
+    let slow_disks = "do = 'slow_disk', target = 'replica', count = 3";
+    let both = format!("do = 'slow_link', target = 'leader' }}, {{ at_s = 1.9, for_s = 6.5, {slow_disks}");
+    let Some(report) = run_with(&both) else { return };
+    assert_packets_halved(report["faults"].as_array().unwrap().iter().find(|it| it["do"] == "slow_link").unwrap());
+}
+
+#[test]
 fn lossy_peers_loses_15_packets_in_100() {
     let Some(report) = run_with("do = 'lossy_peers', target = 'leader'") else { return };
     let fault = &report["faults"][0];

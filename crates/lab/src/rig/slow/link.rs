@@ -9,7 +9,7 @@ use std::{
         atomic::{AtomicU64, Ordering::Relaxed},
         mpsc::{self, Receiver, RecvTimeoutError, SyncSender},
     },
-    thread,
+    thread::{self, JoinHandle},
     time::{Duration, Instant},
 };
 
@@ -23,6 +23,8 @@ use crate::rig::{
 const MEASURE_EVERY: Duration = Duration::from_secs(1);
 /// The packets of a twentieth of a second may pass at once.
 const BURSTS_PER_S: u64 = 20;
+/// Traffic that is as it was uses up the burst in a fifth of this time.
+const TIGHTEN_EVERY: Duration = Duration::from_millis(250);
 
 /// How nftables can tell the packets that one node sends.
 pub struct OutgoingPackets {
@@ -47,6 +49,9 @@ struct Cap {
     began: Instant,
     packets_per_s_before: u64,
     passed_before: u64,
+    /// Dropping this ends the thread that tightens.
+    keep_tightening: SyncSender<()>,
+    tightener: JoinHandle<Result<()>>,
 }
 
 impl Link {
@@ -74,17 +79,21 @@ impl Link {
         let packets_per_s_before = self.packets_per_s.load(Relaxed);
         let rate = packets_per_s_before / 2;
         ensure!(rate > 0, "no packets of its were counted in the second before");
-        let limit = format!("limit rate over {rate}/second burst {} packets", rate.div_ceil(BURSTS_PER_S));
-        tool(&format!("nft add rule ip {} cap {limit} counter drop", self.table), &[])?;
-        let passed_before = packets_passed(&self.table)?;
-        self.cap = Some(Cap { began: Instant::now(), packets_per_s_before, passed_before });
+        limit(&self.table, rate)?;
+        let (began, passed_before) = (Instant::now(), packets_passed(&self.table)?);
+        let ((keep_tightening, ended), table) = (mpsc::sync_channel(0), self.table.clone());
+        let tightener = thread::spawn(move || tighten(&table, rate, passed_before, &ended));
+        self.cap = Some(Cap { began, packets_per_s_before, passed_before, keep_tightening, tightener });
         Ok(())
     }
 
     pub fn end(&mut self) -> Result<String> {
-        let Cap { began, packets_per_s_before, passed_before } = self.cap.take().context("its link is not slow")?;
+        let Cap { began, packets_per_s_before, passed_before, keep_tightening, tightener } =
+            self.cap.take().context("its link is not slow")?;
+        drop(keep_tightening);
+        tightener.join().expect("tightening does not panic")?;
         let passed_per_s = (packets_passed(&self.table)? - passed_before) as f64 / began.elapsed().as_secs_f64();
-        let dropped = packets_counted(&format!("chain ip {} cap", self.table))?;
+        let dropped = packets_dropped(&self.table)?;
         tool(&format!("nft flush chain ip {} cap", self.table), &[])?;
         ensure!(dropped > 0, "the cap dropped no packet");
         Ok(format!("{packets_per_s_before} packets a second before, {passed_per_s:.0} meanwhile; {dropped} dropped"))
@@ -99,6 +108,31 @@ impl Drop for Link {
 
 fn packets_passed(table: &str) -> Result<u64> {
     packets_counted(&format!("chain ip {table} passed"))
+}
+
+fn packets_dropped(table: &str) -> Result<u64> {
+    packets_counted(&format!("chain ip {table} cap"))
+}
+
+fn limit(table: &str, rate: u64) -> Result<()> {
+    let limit = format!("limit rate over {rate}/second burst {} packets", rate.div_ceil(BURSTS_PER_S));
+    tool(&format!("nft add rule ip {table} cap {limit} counter drop"), &[]).map(drop)
+}
+
+/// A node's traffic can fall under the cap by itself, as when its disk slows and its batches grow. The link would then
+/// not be slow at all. So until the cap drops a packet, it follows the traffic down.
+fn tighten(table: &str, mut rate: u64, mut last_count: u64, ended: &Receiver<()>) -> Result<()> {
+    let mut last_time = Instant::now();
+    while ended.recv_timeout(TIGHTEN_EVERY) == Err(RecvTimeoutError::Timeout) && packets_dropped(table)? == 0 {
+        let (time, count) = (Instant::now(), packets_passed(table)?);
+        // A node that sent nothing was stalled, which says nothing of its rate.
+        if count > last_count {
+            rate = (((count - last_count) as f64 / last_time.elapsed().as_secs_f64()) as u64 / 2).clamp(1, rate);
+            limit(table, rate)?;
+        }
+        (last_time, last_count) = (time, count);
+    }
+    Ok(())
 }
 
 fn measure(table: &str, packets_per_s: &AtomicU64, ended: &Receiver<()>) -> Result<()> {
