@@ -20,6 +20,6 @@ If the leader is at fault, their connections stall together, and it steps down b
 
 **Result.** The longest time with nothing saved fell from 20 s to 0.4 s, and beside a dark follower from 15 s to 2.2 s, in one run each.
 
-**Cost.** A tagged field in heartbeats, which 0.2.0 skips. If every link loses full packets, large work now brings repeated elections.
+**Cost.** A tagged field in heartbeats, which 0.2.0 skips. If every link loses full packets, large work brought [repeated elections](probes-deposed-one-leader-after-another.md), until that was fixed.
 
 **Tests.** `leader_receives_no_full_packets` in `regressions/`, and `a_write_that_each_home_fails_in_turn_gets_an_error`.

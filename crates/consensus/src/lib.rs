@@ -131,8 +131,8 @@ pub struct Consensus {
     succession: succession::Succession,
     leader_record: Option<slow_leader::LeaderRecord>,
     thin_leaders: thin_leader::ThinLeaders,
-    /// When the leader may next be probed.
-    probe_at: Duration,
+    /// When an unheard follower was last probed.
+    probed_at: Option<Duration>,
     shares_a_crowd: bool,
     last_write_took: Duration,
     syncs: disks::Syncs,
@@ -149,6 +149,9 @@ pub struct Consensus {
     last_write: WriteNumber,
     written_hard: HardState,
     durable_term: Epoch,
+    durable_commit: Index,
+    /// The last committed roster that names a removed replica.
+    committed_removal: Index,
     /// Votes for this replica that came before its own was durable.
     early_votes: BTreeMap<ReplicaId, (Header, RaftMessage)>,
     awaits_room: bool,
@@ -214,7 +217,7 @@ impl Consensus {
             succession: Default::default(),
             leader_record: None,
             thin_leaders: Default::default(),
-            probe_at: Duration::ZERO,
+            probed_at: None,
             shares_a_crowd: false,
             last_write_took: Duration::ZERO,
             syncs: Default::default(),
@@ -228,6 +231,8 @@ impl Consensus {
             last_write: WriteNumber(0),
             written_hard: hard,
             durable_term: hard.term,
+            durable_commit: hard.commit,
+            committed_removal: Index(0),
             early_votes: BTreeMap::new(),
             awaits_room: false,
             reading_log: false,
@@ -268,6 +273,9 @@ impl Consensus {
                 return;
             }
             RaftBody::Sample { sent_at, .. } => return self.answer_sample(header.from, sent_at),
+            RaftBody::SampleArrived { sent_at } if self.probed_at == Some(sent_at) => {
+                return self.note_probe_arrived(header.from, sent_at);
+            }
             RaftBody::SampleArrived { sent_at } => return self.note_sample_arrived(header.from, sent_at),
             RaftBody::AskVote { ballot: Ballot::Pre, last } if message.term > self.term() => {
                 self.give_way_to_campaign(header.from, last)

@@ -19,11 +19,16 @@ pub(super) struct Unwritten {
     pub(super) since: Duration,
     pub(super) bytes: usize,
     term: Epoch,
+    commit: Index,
     standing: Standing,
     revision: u64,
     /// The last of the library's batches that is done when this write is.
     ready: u64,
     pub(super) held: Vec<Action>,
+}
+
+fn has_removal(entry: &Entry) -> bool {
+    entry.roster().is_some_and(|roster| !roster.removed.is_empty())
 }
 
 impl Consensus {
@@ -36,6 +41,7 @@ impl Consensus {
             self.node.on_persist_ready(write.ready);
             self.last_write_took = self.now - write.since;
             self.durable_term = write.term;
+            self.durable_commit = write.commit;
             self.durable_standing = write.standing;
             if std::mem::replace(&mut self.knowledge.saved_revision, write.revision) < write.revision {
                 self.timers.pulse_now();
@@ -48,9 +54,13 @@ impl Consensus {
     }
 
     /// The next entry to apply. It is committed, and durable on this replica.
+    ///
+    /// A removal also waits until the disk says that it is committed. Once it is applied, an operator is told, and may
+    /// discard the replica, which a roll call would still wait for after a power cut.
     pub fn next_committed(&mut self) -> Option<Entry> {
         self.applied_at = self.now;
-        let entry = self.committed.pop_front()?;
+        let entry =
+            self.committed.pop_front_if(|entry| entry.position.index <= self.durable_commit || !has_removal(entry))?;
         self.committed_bytes -= entry.bytes();
         self.past.own = self.past.own.max(entry.position);
         Some(entry)
@@ -76,7 +86,9 @@ impl Consensus {
 
     /// Besides what the library asks for.
     pub(super) fn has_more_to_save(&self) -> bool {
-        self.standing != self.written_hard.standing || self.knowledge.written_revision < self.knowledge.revision
+        self.standing != self.written_hard.standing
+            || self.knowledge.written_revision < self.knowledge.revision
+            || self.written_hard.commit < self.committed_removal
     }
 
     fn announce_commit(&mut self) {
@@ -151,7 +163,8 @@ impl Consensus {
             number: self.last_write,
             since: self.now,
             bytes,
-            term: self.term(),
+            term,
+            commit,
             standing,
             revision: self.knowledge.revision,
             ready: 0,
@@ -179,6 +192,9 @@ impl Consensus {
         for entry in committed {
             self.node.raft.raft_log.applied = entry.index;
             let entry = super::log::from_library(entry);
+            if has_removal(&entry) {
+                self.committed_removal = entry.position.index;
+            }
             self.committed_bytes += entry.bytes();
             self.committed_lately.add(entry.bytes());
             self.committed.push_back(entry);

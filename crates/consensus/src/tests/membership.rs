@@ -169,6 +169,21 @@ fn an_old_disk_calls_on_a_member_that_it_has_never_heard_of() {
     cluster.run_until(|cluster| cluster[B].counts());
 }
 
+#[test]
+fn a_power_cut_as_soon_as_a_removal_is_applied_does_not_bring_the_replica_back_on_the_roll() {
+    let mut cluster = with_learner();
+    cluster.partition(&[D]);
+    cluster.propose_roster(A, |roster| roster.without(D));
+    let removal = cluster[A].last().index;
+    while [A, B, C].into_iter().all(|id| cluster.node(id).applied < removal) {
+        cluster.run(1);
+    }
+    for id in [A, B, C] {
+        cluster.restart(id, Standing::Unvouched);
+    }
+    cluster.run_until(|cluster| [A, B, C].into_iter().all(|id| cluster[id].counts()));
+}
+
 /// A has the best log, but has forgotten that the removal is committed. B knows.
 #[test]
 fn an_old_disk_does_not_wait_for_a_replica_whose_removal_anybody_knows_to_be_committed() {
