@@ -24,7 +24,7 @@ def test():
 
     def is_answered(caller):
         with contextlib.suppress(BlockingIOError):
-            return caller.recv(12, socket.MSG_DONTWAIT | socket.MSG_PEEK) == b"HTTP/1.1 200"
+            return caller.recv(1, socket.MSG_DONTWAIT | socket.MSG_PEEK)
 
     def has_grown_or_caught_up():
         ask()
@@ -32,6 +32,7 @@ def test():
 
     for _ in range(4000):
         ask()
+    need(callers[0].recv(12) == b"HTTP/1.1 200", "the first read failed")
     has_ended = within(90, has_grown_or_caught_up)
     need(node.is_running(), "the replica exited")
     expect(not has_grown(), "reads of one queue took over 1 GiB of memory")

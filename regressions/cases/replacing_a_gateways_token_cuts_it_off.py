@@ -5,7 +5,7 @@ import time
 from ..rig import Cluster, expect, gavel, need, timed_key, within
 from ..rig.cluster import Node
 
-CORES, SECONDS = 1, 7
+CORES, SECONDS = 1, 13
 
 
 def test():
@@ -25,6 +25,8 @@ def test():
     def is_cut_off():
         return gateway.submit(timed_key())[1].get("code") == "no_quorum"
 
+    gavel("token", "create", "--role", "gateway", "--name", "another", "--out", "g1.token", *authority)
+    expect(not within(2, is_cut_off), "a wrong new token cut a gateway off, although its old one was good")
     gavel(*create)
     time.sleep(5)
     need(not is_cut_off(), "the control failed")

@@ -51,3 +51,17 @@ impl Service {
         self.lost_keys.add(&report.digests)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_report_that_would_pass_the_bound_is_refused_whole_and_a_smaller_one_is_still_taken() {
+        let lost = LostKeys::default();
+        lost.add(&[1; 8]).unwrap();
+        assert_eq!(lost.add(&vec![2; 8 * MOST_KEYS]).unwrap_err().code(), Code::TooLarge);
+        lost.add(&[3; 8]).unwrap();
+        assert_eq!(lost.0.read().unwrap().len(), 2);
+    }
+}

@@ -260,6 +260,26 @@ fn known_issue_a_timeout_before_a_dead_http_workers_lease_ends_charges_the_job()
 }
 
 #[test]
+fn one_name_polls_only_so_many_queues_and_all_names_make_only_so_many_pollers() {
+    let mut log = newest_log();
+    log.keeps_restoring = false;
+    let poll = |worker: usize, queue: usize| Take {
+        queue: queue.to_string().into(),
+        ..take(&worker.to_string(), &queue.to_string(), seconds(300))
+    };
+    let polls_of = |worker| (0..limits::POLLED_QUEUES).map(move |queue| Command::Take(Box::new(poll(worker, queue))));
+    log.entry(Vec::new(), &Vec::from_iter(polls_of(0)));
+    assert_eq!(log.ask(poll(0, limits::POLLED_QUEUES)), Err(Code::Overloaded));
+    assert_eq!(log.ask(poll(1, 0)), Ok(TakeProgress::Waiting));
+
+    let workers = limits::POLLERS / limits::POLLED_QUEUES;
+    log.entry(Vec::new(), &Vec::from_iter((1..workers).flat_map(polls_of)));
+    assert_eq!(log.ask(poll(workers, 0)), Err(Code::Overloaded));
+    log.run(Command::Withdraw(poll(0, 0).id, None));
+    assert_eq!(log.ask(poll(workers, 0)), Ok(TakeProgress::Waiting));
+}
+
+#[test]
 fn a_worker_that_holds_every_place_for_takes_is_refused_and_each_other_still_has_some() {
     let mut log = newest_log();
     log.keeps_restoring = false;

@@ -14,6 +14,7 @@ mod peer_port;
 mod queues;
 mod roles;
 mod setup;
+mod sizes;
 mod stolen_keys;
 mod strangers;
 
