@@ -37,7 +37,7 @@ impl Board {
 #[derive(Debug)]
 pub struct Notice {
     pub view: Arc<View>,
-    pub(crate) is_open: bool,
+    pub is_open: bool,
 }
 
 /// What the replica posts for the gateways.

@@ -21,6 +21,7 @@ use gavel_storage::{Error, Result};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 
 use crate::{
+    amnesia::Amnesia,
     loops::Spawner,
     unread::{Totals, Unread},
 };
@@ -147,10 +148,11 @@ pub(crate) struct Handle {
     allowance: Arc<Semaphore>,
     last_stream: Arc<AtomicU64>,
     pub(crate) unread: Arc<Totals>,
-    /// The ids of the tokens whose revocations the replica has applied.
+    /// The ids of the tokens whose revocations the replica has applied, or heard of from another.
     pub(crate) revoked: watch::Sender<BTreeSet<Name>>,
     /// Those whose revocations were in its log at the start, each until the replica has applied that far.
     pub(crate) suspended: watch::Sender<std::collections::BTreeMap<Name, gavel_core::Index>>,
+    pub(crate) amnesia: Amnesia,
 }
 
 /// The sending half of a connection to a handler. Dropping it closes the connection.
@@ -171,6 +173,7 @@ impl Handle {
             unread: Arc::default(),
             revoked: watch::Sender::default(),
             suspended: watch::Sender::default(),
+            amnesia: Amnesia::default(),
         };
         (handle, Inboxes { replica: replica_inbox, applier: applier_inbox })
     }

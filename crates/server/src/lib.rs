@@ -9,6 +9,7 @@
 //! - `meters` holds what the process counts and times;
 //! - [`wire`] validates the public protocol, and translates it to and from the core's types.
 
+mod amnesia;
 mod api;
 mod config;
 mod disk;

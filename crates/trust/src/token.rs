@@ -56,6 +56,9 @@ pub struct Claims {
     /// In seconds since 1970.
     #[serde(rename = "exp", default, skip_serializing_if = "Option::is_none")]
     pub expires: Option<u64>,
+    /// In milliseconds since 1970. Release 0.2.0 did not record it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub made_at_ms: Option<u64>,
     /// The only queues that it may use, each written like `name`. Empty for every queue.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub queues: Vec<String>,
@@ -71,6 +74,7 @@ impl Claims {
             role,
             name: name.into(),
             expires,
+            made_at_ms: Some(since_1970().as_millis() as u64),
             queues: Vec::new(),
         }
     }

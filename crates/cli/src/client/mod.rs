@@ -22,6 +22,7 @@ use std::time::Duration;
 
 use gavel_sdk::{Admin, Client, Code, Connection, Options, Problem};
 use serde_json::json;
+use tokio::time::{sleep, timeout};
 
 use crate::{
     endpoints::Endpoints,
@@ -75,7 +76,15 @@ impl Common {
             let detail = format!("no replica called {replica:?} answers; give its own address, from `gavel cluster status`, as --endpoints");
             Problem::new(Code::NotFound, detail)
         })?;
-        self.endpoints.admin(&named.address, self.timeout())
+        let admin = self.endpoints.admin(&named.address, self.timeout())?;
+        // One that has just started on an empty or old disk needs a moment to hear which tokens are revoked.
+        let takes_token = async {
+            while admin.epochs().await.is_err_and(|problem| problem.code() == Code::Recovering) {
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        let _ = timeout(self.retry_for.min(self.timeout()), takes_token).await;
+        Ok(admin)
     }
 
     /// Reports a refusal with its code, so that `--json` prints JSON whatever the cluster says.

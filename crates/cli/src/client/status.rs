@@ -47,7 +47,12 @@ pub async fn run(common: &Common) -> anyhow::Result<Exit> {
         .max_by_key(|answer| (answer.status.unavailable.is_none(), answer.status.applied_index));
     let best = best.ok_or_else(|| trouble(&sightings))?;
     let view = &match common.endpoints.admin(best.endpoint, common.timeout())?.cluster().await {
-        Err(problem) if problem.code() == Code::Forbidden => bare_view(best.status),
+        Err(problem) if problem.code() == Code::Forbidden => {
+            bare_view(best.status, "A viewer's token would show more.")
+        }
+        Err(problem) if problem.code() == Code::Recovering => {
+            bare_view(best.status, &format!("No more is shown, since {}.", problem.detail))
+        }
         answer => answer?,
     };
     let is_silent = |seen: &ReplicaView| seen.condition() == Condition::Silent;
@@ -62,13 +67,13 @@ pub async fn run(common: &Common) -> anyhow::Result<Exit> {
 }
 
 /// For a token that may read each replica's own status, and no more.
-fn bare_view(status: &Status) -> ClusterView {
+fn bare_view(status: &Status, why: &str) -> ClusterView {
     let &Status { open_transactions, open_jobs, shards, workers, .. } = status;
     let refusal = status.refuses_new_work.as_ref().map(|why| format!("No new work is taken: {}. ", why.detail));
     ClusterView {
         cluster: status.cluster.clone(),
         cluster_version: status.cluster_version,
-        summary: refusal.unwrap_or_default() + "A viewer's token would show more.",
+        summary: refusal.unwrap_or_default() + why,
         replicas: status.replicas.iter().map(|name| ReplicaView { name: name.clone(), ..Default::default() }).collect(),
         gateways: status.gateways.clone(),
         open_transactions,

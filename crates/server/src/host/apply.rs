@@ -58,8 +58,11 @@ fn perform(output: Output, shared: &Shared, links: &Links) {
         Output::ReadPages(pages) => shared.keys.read_pages(pages),
         Output::Post(notice) => {
             // First, so that nobody is told of a revocation, or welcomed after one, while the token still works.
-            if notice.view.revoked().len() != shared.core.revoked.borrow().len() {
-                shared.core.revoked.send_replace(notice.view.revoked().clone());
+            if notice.view.revoked().len() != shared.board().notice.view.revoked().len() {
+                shared.core.revoked.send_modify(|known| known.extend(notice.view.revoked().iter().cloned()));
+            }
+            if notice.is_open && shared.core.amnesia.lasts() {
+                shared.core.amnesia.end();
             }
             if !shared.core.suspended.borrow().is_empty() {
                 shared.core.suspended.send_modify(|tokens| tokens.retain(|_, entry| *entry > notice.view.applied));

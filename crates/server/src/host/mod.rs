@@ -20,7 +20,10 @@ use std::{
     time::Instant,
 };
 
-use gavel_core::{Board, BootId, Input, Now, Replica, Settings, consensus::Identity};
+use gavel_core::{
+    Board, BootId, Input, Now, Replica, Settings,
+    consensus::{Identity, Standing},
+};
 use gavel_storage::{DataDirectory, Opened, Result};
 use tokio::sync::oneshot;
 
@@ -58,6 +61,9 @@ pub(crate) fn start(
     trust_disk: bool,
 ) -> anyhow::Result<(Handle, KeyKeeper, oneshot::Receiver<Result<()>>)> {
     let (handle, inboxes) = Handle::new();
+    if recovered.contents.hard.standing == Standing::Stale {
+        handle.amnesia.begin();
+    }
     let identity = Identity { id: group.own.id, boot: BootId(random()), founders: group.listed.clone(), generations };
     let keys = KeyKeeper::start(store, directory.root(), directory.version_mark(), &handle);
     let is_believed_alone = {

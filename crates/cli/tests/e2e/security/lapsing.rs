@@ -150,3 +150,62 @@ async fn a_restarted_replica_takes_no_token_that_its_log_revokes_although_it_can
     until("it is refused for good", async || cluster.curl("GET", "/v1/status", Some(&revoked), "").await.0 == 401)
         .await;
 }
+
+#[tokio::test]
+async fn an_emptied_replica_obeys_no_revoked_token_and_a_good_one_once_any_other_has_told_it_which_is_which() {
+    let mut cluster = Cluster::start("--secure --replicas 3 --shards 0 --workers 0").await;
+    let [left, new] = ["left", "new"].map(|name| cluster.site.arg(name));
+    cluster.cli(&format!("token create --role admin --name left --out {left}")).await.exits(0);
+    cluster.cli(&format!("token revoke {}", id_of(&cluster, "left"))).await.exits(0);
+    cluster.until_converged().await;
+    for name in cluster.replicas() {
+        cluster.signal(&name, nix::sys::signal::Signal::SIGKILL);
+    }
+    for name in cluster.replicas() {
+        cluster.until_gone(&name).await;
+    }
+    cluster.wipe("replica-1");
+    cluster.restart("replica-1");
+    cluster.until_status("replica-1", "answers", |_| true).await;
+
+    let read = |file: &str| fs::read_to_string(file).unwrap().trim().to_owned();
+    let (revoked, good) = (read(&left), read(&cluster.site.arg("dev/tokens/admin")));
+    let trust = "cluster trust-disk replica-1 --accept-data-loss";
+    let backup = format!("cluster backup {} --replica replica-1", cluster.site.arg("backup"));
+    assert_eq!(cluster.curl("GET", "/v1/queues", Some(&revoked), "").await.0, 503);
+    for command in [trust, &backup] {
+        cluster.cli(&format!("{command} --token-file {left}")).await.complains(6, &["which tokens are revoked"]);
+    }
+    assert_mentions(&cluster.cli("cluster status").await.exits(6).stdout, &["replica-1", "disk is empty"]);
+    cluster.cli(&format!("token create --role admin --name new --out {new}")).await.exits(0);
+    assert_eq!(cluster.curl("GET", "/v1/queues", Some(&read(&new)), "").await.0, 200);
+
+    // The two are no majority, so no log is sent.
+    cluster.restart("replica-2");
+    until("it takes an old token", async || cluster.curl("GET", "/v1/queues", Some(&good), "").await.0 == 200).await;
+    let (status, answer) = cluster.curl("GET", "/v1/queues", Some(&revoked), "").await;
+    assert!([401, 503].contains(&status) && answer.contains("revoked"), "{answer}");
+    cluster.cli(trust).await.exits(0);
+    cluster.until_serving("replica-1").await;
+}
+
+#[tokio::test]
+async fn when_every_disk_is_behind_its_witness_an_old_token_can_still_have_them_trusted() {
+    for replicas in [1, 3] {
+        let mut cluster = Cluster::start(&format!("--secure --replicas {replicas} --shards 0 --workers 0")).await;
+        for tamper in [Cluster::back_up, Cluster::roll_back] {
+            cluster.client().enqueue(job("")).await.unwrap();
+            cluster.until_converged().await;
+            for name in cluster.replicas() {
+                cluster.kill(&name).await;
+                tamper(&cluster, &name);
+            }
+            cluster.replicas().iter().for_each(|name| cluster.restart(name));
+        }
+        for name in cluster.replicas() {
+            cluster.until_status(&name, "answers", |_| true).await;
+            cluster.cli(&format!("cluster trust-disk {name} --accept-data-loss --retry-for 30s")).await.exits(0);
+        }
+        cluster.client().enqueue(job("after")).await.unwrap();
+    }
+}

@@ -13,15 +13,21 @@ use foldhash::HashMap;
 use gavel_core::{CallerId, Index, Name, Names, QueueScope};
 use gavel_proto::{Code, Problem};
 use gavel_trust::token::{self, Claims, PublicKey};
-use tokio::{sync::watch, time::timeout};
+use tokio::{
+    sync::{Semaphore, watch},
+    time::timeout,
+};
 use tokio_util::sync::CancellationToken;
 
-use crate::trust::Trust;
+use crate::{amnesia::Amnesia, trust::Trust};
 
 /// Beyond this many, those that nobody is using are forgotten.
 const REMEMBERED: usize = 1 << 16;
 /// A revocation is acted on at once. Expiry and retired keys wait for a sweep.
 const SWEEP_EVERY: Duration = Duration::from_millis(500);
+
+/// A token that has fewer connections than this may take a spare place.
+const FIRST_CONNECTIONS: usize = 4;
 
 /// A genuine token, shared by all who present it.
 pub(super) struct Pass {
@@ -32,6 +38,9 @@ pub(super) struct Pass {
     /// Absent if it may use every queue.
     pub(super) queues: Option<Arc<QueueScope>>,
     signed_by: PublicKey,
+    /// That of the node which checked it.
+    pub(super) amnesia: Amnesia,
+    pub(super) first_connections: Arc<Semaphore>,
     pub(super) why_lapsed: OnceLock<Problem>,
     pub(super) lapsed: CancellationToken,
 }
@@ -41,6 +50,7 @@ pub(crate) struct Passes {
     trust: Trust,
     revoked: watch::Receiver<BTreeSet<Name>>,
     suspended: Suspended,
+    amnesia: Amnesia,
     known: Mutex<Known>,
     last_caller: AtomicU64,
 }
@@ -61,12 +71,14 @@ impl Passes {
         trust: Trust,
         mut revoked: watch::Receiver<BTreeSet<Name>>,
         suspended: Suspended,
+        amnesia: Amnesia,
     ) -> Arc<Self> {
         let passes = Arc::new(Self {
             cluster,
             trust,
             revoked: revoked.clone(),
             suspended,
+            amnesia,
             known: Mutex::default(),
             last_caller: AtomicU64::default(),
         });
@@ -88,18 +100,21 @@ impl Passes {
         let remembered = self.known().get(&digest).cloned();
         let pass = remembered.map_or_else(|| self.verify(text, &identity.token_keys), Ok)?;
         // Before the revoked ones, which it joins before it leaves these.
-        if self.suspended.borrow().contains_key(pass.claims.id.as_str()) {
-            let detail = format!(
-                "this replica has yet to apply its log again, in which token {} is revoked; use another token",
-                pass.claims.id
-            );
-            return Err(Problem::new(Code::Recovering, detail));
-        }
+        self.why_suspended(&pass).map_or(Ok(()), Err)?;
         let mut known = self.known();
         if let Some(why) = why_not(&pass, &self.revoked.borrow(), &identity.token_keys) {
             return Err(why);
         }
         Ok(known.entry(digest).or_insert(pass).clone())
+    }
+
+    fn why_suspended(&self, Pass { claims: Claims { id, .. }, .. }: &Pass) -> Option<Problem> {
+        self.suspended.borrow().contains_key(id.as_str()).then(|| {
+            let detail = format!(
+                "this replica has yet to apply its log again, in which token {id} is revoked; use another token"
+            );
+            Problem::new(Code::Recovering, detail)
+        })
     }
 
     fn verify(&self, text: &str, keys: &[PublicKey]) -> Result<Arc<Pass>, Problem> {
@@ -120,6 +135,8 @@ impl Passes {
             names,
             queues: (!queues.0.is_empty()).then(|| Arc::new(queues)),
             signed_by,
+            amnesia: self.amnesia.clone(),
+            first_connections: Arc::new(Semaphore::new(FIRST_CONNECTIONS)),
             why_lapsed: OnceLock::new(),
             lapsed: CancellationToken::new(),
         }))
@@ -131,11 +148,13 @@ impl Passes {
         {
             let (mut passes, revoked) = (self.known(), self.revoked.borrow());
             let has_room = passes.len() <= REMEMBERED;
-            passes.retain(|_, pass| match why_not(pass, &revoked, &identity.token_keys) {
-                None => has_room || Arc::strong_count(pass) > 1,
-                Some(why) => {
-                    ended.push((pass.clone(), why));
-                    false
+            passes.retain(|_, pass| {
+                match why_not(pass, &revoked, &identity.token_keys).or_else(|| self.why_suspended(pass)) {
+                    None => has_room || Arc::strong_count(pass) > 1,
+                    Some(why) => {
+                        ended.push((pass.clone(), why));
+                        false
+                    }
                 }
             });
         }
@@ -187,6 +206,8 @@ mod tests {
             names: Names("*".into()),
             queues: None,
             signed_by: identity.token_keys[0],
+            amnesia: Amnesia::default(),
+            first_connections: Arc::new(Semaphore::new(FIRST_CONNECTIONS)),
             why_lapsed: OnceLock::new(),
             lapsed: CancellationToken::new(),
         };

@@ -26,6 +26,8 @@ const STRANGERS_CALLS: usize = 4096;
 const STRANGERS_BYTES: usize = 64 << 20;
 /// So much of each is free, so that a probe, or a token that is on its way, always gets through.
 const INTRODUCTION_BYTES: usize = 8 << 10;
+/// They come out of the descriptors that are kept for strangers, so they are also at most an eighth of the usual places.
+const SPARE_PLACES: usize = 256;
 const TURNED_AWAY_RETRY_AFTER_MS: u32 = 1000;
 
 /// What all of a port's connections share.
@@ -34,6 +36,8 @@ pub(crate) struct Room {
     most_callers: usize,
     /// For connections that have shown a good token. An administrator's needs none.
     callers: Arc<Semaphore>,
+    /// Beyond those, for each token's first few, so that no other token can keep it out.
+    spare_places: Arc<Semaphore>,
     was_full: AtomicBool,
     strangers_calls: Arc<Semaphore>,
     /// Apart from the others, or strangers could have a token's connections closed.
@@ -48,6 +52,7 @@ impl Room {
             policy,
             most_callers,
             callers,
+            spare_places: Arc::new(Semaphore::new(SPARE_PLACES.min(most_callers.div_ceil(8)))),
             was_full: AtomicBool::new(false),
             strangers_calls,
             strangers_holdings: Holdings::new(STRANGERS_BYTES),
@@ -95,6 +100,7 @@ enum Standing {
     },
     Known {
         _place: Option<OwnedSemaphorePermit>,
+        _among_first: Option<OwnedSemaphorePermit>,
     },
 }
 
@@ -193,16 +199,21 @@ impl Visit {
         let Visitor { room, latest, account, .. } = &*self.0;
         let mut standing = self.0.standing();
         if !matches!(*standing, Standing::Known { .. }) {
-            let place = room.callers.clone().try_acquire_owned().ok();
+            let among_first =
+                caller.0.as_ref().and_then(|pass| pass.first_connections.clone().try_acquire_owned().ok());
+            let mut place = room.callers.clone().try_acquire_owned().ok();
             if place.is_some() {
                 room.was_full.store(false, Relaxed);
-            } else if !caller.has_role(Role::Admin) {
+            } else if among_first.is_some() {
+                place = room.spare_places.clone().try_acquire_owned().ok();
+            }
+            if place.is_none() && !caller.has_role(Role::Admin) {
                 room.note_turned_away();
                 let problem =
                     Problem::new(Code::Overloaded, "there are too many connections here; try another gateway");
                 return Err(Problem { retry_after_ms: TURNED_AWAY_RETRY_AFTER_MS, ..problem });
             }
-            *standing = Standing::Known { _place: place };
+            *standing = Standing::Known { _place: place, _among_first: among_first };
             let _ = account.owner.set(Owner { token: caller.token(), is_gateway: caller.has_role(Role::Gateway) });
         }
         // Only the first is worth waking the connection for.

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use gavel_proto::{Code, Condition, GatewayView, Problem, ReplicaView, Role};
 use prost::Message;
 
-use super::{Glance, Monitor};
+use super::{Glance, Monitor, revocations::Revocations};
 use crate::meters::{METERS, Operation, Source};
 
 /// Protobuf, so that replicas of different versions can show one another during an upgrade.
@@ -23,6 +23,8 @@ pub(super) struct Bulletin {
     pub(super) gateways: Vec<GatewayView>,
     #[prost(message, optional, tag = "5")]
     pub(super) refuses_new_work: Option<Problem>,
+    #[prost(message, optional, tag = "85")]
+    pub(super) revocations: Option<Revocations>,
 }
 
 /// Since the replica started, so that a lost bulletin loses nothing.
@@ -92,6 +94,7 @@ impl Bulletin {
             counts,
             gateways,
             refuses_new_work: status.refuses_new_work.clone(),
+            revocations: None,
         }
     }
 }

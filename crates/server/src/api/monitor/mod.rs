@@ -11,6 +11,7 @@ pub(super) mod gateways;
 mod history;
 mod listings;
 pub(super) mod metrics;
+mod revocations;
 mod roster;
 mod survey;
 mod versions;
@@ -191,7 +192,10 @@ impl Monitor {
     async fn watch(&self, is_sampled: bool) -> Result<()> {
         let glance = self.glance().await?;
         let heard = self.bulletins(&glance);
-        self.service.core.send(Input::Announce(heard[0].bulletin.encode_to_vec().into()));
+        let revocations = Some(revocations::exchange(&self.service, &glance.status, &heard[1..]));
+        self.service
+            .core
+            .send(Input::Announce(Bulletin { revocations, ..heard[0].bulletin.clone() }.encode_to_vec().into()));
         let replicas = self.memory().roster.update(&glance, &heard);
         let space = self.memory().space;
         let snapshot_bytes = self.memory().snapshot_bytes.max(glance.backlog_bytes.iter().sum::<usize>() as u64);
