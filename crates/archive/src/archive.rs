@@ -14,6 +14,7 @@ use crate::{
     index::{self, Entries, Part, filter::Line, run::Run, table::Table},
     pages::{Pages, checksum, previous_checksum},
     reclaim::Needed,
+    stand_in::{StandIn, count_stand_ins},
 };
 
 /// Keys are probed this many at a time: enough for their cache misses to overlap, and few enough to hold a lock for.
@@ -70,6 +71,12 @@ impl View {
         !self.retained.has_any(pages)
     }
 
+    /// Where the table or the part that has this page starts. If none has, that is the page itself.
+    pub fn part_start(&self, page: u64) -> u64 {
+        let part = self.parts.iter().find(|part| part.pages.contains(&page));
+        part.map_or(page.min(self.table.first_page), |part| part.pages.start)
+    }
+
     pub fn unwritten_tables(&self) -> usize {
         self.parts.iter().filter(|part| matches!(part.entries, Entries::Table(_))).count()
     }
@@ -109,6 +116,24 @@ impl Shared {
             holds: Vec::new(),
         };
         Ok(Self { pages, settings, view: RwLock::new(view) })
+    }
+
+    /// Gives `visit` each hash and page in the table or the part that has this page, and returns their times.
+    pub fn visit_index(&self, page: u64, mut visit: impl FnMut(u64, u64)) -> Result<Times> {
+        let view = self.view();
+        if page >= view.table.first_page {
+            view.table.entries().for_each(|(hash, page)| visit(hash, page));
+            return Ok(view.table.times);
+        }
+        let Some(part) = view.parts.iter().find(|part| part.pages.contains(&page)) else { return Ok(Times::NONE) };
+        let (entries, times) = (part.entries.clone(), part.times);
+        drop(view);
+        match entries {
+            Entries::Table(table) => table.entries().for_each(|(hash, page)| visit(hash, page)),
+            Entries::Run(run) => run.visit_entries(self.settings.step_pages, visit)?,
+            Entries::Gap => return Err(Error::Indexing),
+        }
+        Ok(times)
     }
 
     pub fn view(&self) -> RwLockReadGuard<'_, View> {
@@ -346,6 +371,21 @@ impl<C: Codec> Archive<C> {
         }
     }
 
+    /// What a copy may have in place of a damaged page. It reads all of one index file.
+    pub fn stand_in(&self, page: u64) -> Result<Vec<u8>> {
+        let (mut block, mut hashes) = (None, Vec::new());
+        self.shared.visit_index(page, |hash, first_page| {
+            if first_page <= page && Some(first_page) >= block {
+                if block.replace(first_page) != Some(first_page) {
+                    hashes.clear();
+                }
+                hashes.push(hash);
+            }
+        })?;
+        let stand_in = StandIn { first_page: block.unwrap_or(page), hashes };
+        stand_in.to_bytes(&self.shared.pages.layout, page).ok_or(Error::Damaged { page })
+    }
+
     /// What [`Mark::checksum`] was while this page was the last.
     pub fn checksum_of(&self, page: u64) -> Result<u64> {
         Ok(checksum(&self.pages(page..page + 1)?))
@@ -355,6 +395,9 @@ impl<C: Codec> Archive<C> {
     pub fn repair(&self, first: u64, bytes: &[u8]) -> Result<u64> {
         let store = &self.shared.pages;
         let pages = store.check_copy(first, bytes)?;
+        if count_stand_ins(store.layout, first, bytes) > 0 {
+            return Err(Error::Invalid("a stand-in repairs nothing"));
+        }
         let held = self.check_held(&pages)?;
         let last = checksum(&bytes[bytes.len() - store.layout.page_bytes..]);
         if pages.start > held.start {

@@ -43,8 +43,8 @@
 //!
 //! # Procedures
 //!
-//! - **Snapshot.** Take [`Writer::mark`] at exactly the snapshot's entry. Then, on any thread: [`Archive::sync`], save
-//!   the snapshot, and [`Archive::saved`]. Nothing is merged or deleted until a saved mark allows it.
+//! - **Snapshot.** Take [`Writer::mark`] at exactly the snapshot's entry. Then, on any thread: [`Archive::sync`],
+//!   [`Maintainer::save_index`], save the snapshot, and [`Archive::saved`]. Nothing is merged or deleted until a saved mark allows it.
 //! - **Start.** [`open`] with the newest saved mark, [`Maintainer::warm_up`], and replay the log.
 //! - **Expiry.** Call [`Writer::expire`] at points that the log decides. A segment goes once all its records have
 //!   expired, so those that are kept for good belong in a second archive, in a directory of its own. Write every record of
@@ -57,7 +57,7 @@
 //!   or keep the bytes of each range, and receive them in order to restore.
 //! - **Repair.** On [`Error::Damaged`], pass a peer's [`Archive::pages`] to [`Archive::repair`], and try again. A
 //!   damaged index file needs no peer: look-ups that depend on it get [`Error::Indexing`] until the maintainer has
-//!   rebuilt it. No error ever means "absent".
+//!   rebuilt it. No error ever means "absent". If nobody has the page, a copy can take [`Archive::stand_in`] for it.
 //! - **Full disk.** A failed append or sync stops the writer until the archive is opened again; look-ups go on. A
 //!   failed [`Maintainer::step`] loses nothing and can be repeated. A merge waits until 16 bytes are free for each key in it.
 //! - **A new record format.** See [`Codec`].
@@ -93,7 +93,9 @@ mod mark;
 pub mod pack;
 mod pages;
 mod reclaim;
+mod scrub;
 mod sparse;
+mod stand_in;
 mod writer;
 
 use std::{io, ops::Range, sync::Arc};
@@ -105,6 +107,7 @@ pub use maintainer::Maintainer;
 pub use mark::{Layout, Mark};
 pub use reclaim::free_all_but;
 pub use sparse::FoundBlock;
+pub use stand_in::count_stand_ins;
 pub use writer::Writer;
 
 /// The version of pages, marks and index files. Records have their own: see [`Codec`].

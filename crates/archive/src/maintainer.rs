@@ -3,18 +3,20 @@
 use std::{mem, ops::Range, sync::Arc};
 
 use crate::{
-    Error, Result,
+    Error, Mark, Result,
     archive::Shared,
-    block::Times,
+    block::{Block, Times},
     disk::remove_if_present,
     index::{
         self, Entries, Part,
         filter::LINE_BYTES,
+        interim::InterimRuns,
         merge::{FAN_IN, Merge},
         run::{Run, Shape},
         table::Table,
     },
     reclaim::Needed,
+    scrub::Scrub,
 };
 
 /// Indexing a gap pauses while this many tables wait to be written, which bounds its memory.
@@ -40,18 +42,8 @@ pub struct Maintainer {
     holes: Vec<Range<u64>>,
     /// The pages of the runs in which most keys are of freed blocks. Each is written again without those.
     stale_runs: Vec<Range<u64>>,
+    interim: InterimRuns,
     scrub: Scrub,
-}
-
-/// What the scrub checks next.
-#[derive(Clone, Copy)]
-enum Scrub {
-    Page(u64),
-    /// A slice of the first run that ends after a page.
-    Run {
-        after: u64,
-        slice: u64,
-    },
 }
 
 impl Maintainer {
@@ -59,8 +51,19 @@ impl Maintainer {
         let view = shared.view();
         let released = (!view.live.may_have_holes()).then(|| view.saved.clone());
         drop(view);
-        let (merges, garbage, holes, stale_runs) = Default::default();
-        Self { shared, flush: None, merges, rebuild: None, released, garbage, holes, stale_runs, scrub: Scrub::Page(0) }
+        let (merges, garbage, holes, stale_runs, interim) = Default::default();
+        Self {
+            shared,
+            flush: None,
+            merges,
+            rebuild: None,
+            released,
+            garbage,
+            holes,
+            stale_runs,
+            interim,
+            scrub: Scrub::from(0),
+        }
     }
 
     /// Does the most urgent piece of work, and returns false if there was none.
@@ -75,6 +78,17 @@ impl Maintainer {
     pub fn warm_up(&mut self) -> Result<()> {
         while self.run_first(&[Self::discard, Self::fit_filters, Self::rebuild, Self::flush_for_rebuild])? {}
         Ok(())
+    }
+
+    /// Writes the index of the mark's pages, so that damage to one of them costs only its own keys even after a start.
+    pub fn save_index(&mut self, mark: &Mark) -> Result<()> {
+        let end = mark.pages.end;
+        let is_due = |part: &Part| matches!(part.entries, Entries::Table(_)) && part.pages.end <= end;
+        while self.shared.view().parts.iter().any(is_due) {
+            self.run_first(&[Self::discard, Self::flush])?;
+        }
+        let start = self.shared.view().part_start(end);
+        self.interim.cover(&self.shared, start..end)
     }
 
     fn run_first(&mut self, tasks: &[Task]) -> Result<bool> {
@@ -188,7 +202,7 @@ impl Maintainer {
             return Ok(false);
         };
         let gap = view.parts[at].pages.start.max(view.pages.start)..view.parts[at].pages.end;
-        let retained = view.retained.clone();
+        let (retained, gap_times) = (view.retained.clone(), view.parts[at].times);
         drop(view);
         let run_from = |page| retained.first_run(page..gap.end, settings.step_pages);
         let gap = run_from(gap.start).start..gap.end;
@@ -208,14 +222,28 @@ impl Maintainer {
         let is_full =
             |table: &Table, next: u64| Table::is_full(table.keys, next - gap.start - *skipped, settings, &store.layout);
         let mut full_at = None;
-        let scanned = store.scan(run.clone(), |pages, block| {
+        let mut add = |next: &mut u64, pages: Range<u64>, block: Block| {
             if full_at.is_none() {
                 let entry = |digest| (index::hash(digest, store.layout.secret), pages.start);
                 table.insert(&block.digests.iter().map(entry).collect::<Vec<_>>(), block.times);
                 *next = pages.end;
                 full_at = is_full(table, pages.end).then_some(pages.end);
             }
-        })?;
+        };
+        let scanned = match store.scan(run.clone(), |pages, block| add(next, pages, block)) {
+            Err(Error::Damaged { page }) => {
+                let lost = store.read_stand_in(page)?.ok_or(Error::Damaged { page })?;
+                if *next < lost.first_page {
+                    store.scan(*next..lost.first_page, |pages, block| add(next, pages, block))?
+                } else {
+                    if *next == lost.first_page && full_at.is_none() {
+                        table.insert(&Vec::from_iter(lost.hashes.iter().map(|&hash| (hash, *next))), gap_times);
+                    }
+                    page + 1
+                }
+            }
+            scanned => scanned?,
+        };
         *next = full_at.unwrap_or(scanned);
         if full_at.is_none() && *next < gap.end && !run.is_empty() {
             return Ok(true);
@@ -378,42 +406,15 @@ impl Maintainer {
     ///
     /// It reports each damaged page once in a round, and leaves damaged index files for [`Self::step`] to rebuild.
     pub fn scrub(&mut self) -> Result<bool> {
-        let step = self.shared.settings.step_pages;
-        match self.scrub {
-            Scrub::Page(next) => {
-                let view = self.shared.view();
-                let (held, live) = (view.pages.clone(), view.live.clone());
-                drop(view);
-                let (mut next, mut left) = (next.max(held.start), step);
-                loop {
-                    let run = live.first_run(next..held.end, left);
-                    next = run.end;
-                    left -= run.end - run.start;
-                    self.scrub = if next < held.end { Scrub::Page(next) } else { Scrub::Run { after: 0, slice: 0 } };
-                    let result = self.shared.pages.read(run);
-                    if let Err(Error::Damaged { page }) = result {
-                        self.scrub = Scrub::Page(page + 1);
-                    }
-                    if result.is_err() || left == 0 || next == held.end {
-                        return result.map(|_| false);
-                    }
-                }
-            }
-            Scrub::Run { after, slice } => {
-                let view = self.shared.view();
-                let run = view.parts.iter().filter(|part| part.pages.end > after).find_map(Part::run).cloned();
-                drop(view);
-                let Some(run) = run else {
-                    self.scrub = Scrub::Page(0);
-                    return Ok(true);
-                };
-                self.scrub = match run.check_slice(slice, step) {
-                    Ok(true) => Scrub::Run { after, slice: slice + 1 },
-                    Ok(false) | Err(Error::Indexing) => Scrub::Run { after: run.shape.pages.end, slice: 0 },
-                    Err(error) => return Err(error),
-                };
-                Ok(false)
-            }
-        }
+        self.scrub.step(&self.shared)
+    }
+
+    /// The next page that the scrub will check, for [`Self::scrub_from`] after a restart.
+    pub fn scrub_place(&self) -> u64 {
+        if let Scrub::Pages { next, .. } = self.scrub { next } else { 0 }
+    }
+
+    pub fn scrub_from(&mut self, page: u64) {
+        self.scrub = Scrub::from(page);
     }
 }

@@ -20,6 +20,7 @@ use crate::{
     Disk, DiskFile, Error, FORMAT, Layout, Mark, POISONED, Result,
     block::Block,
     disk::{is_loss, remove_if_present},
+    stand_in::{StandIn, is_stand_in},
 };
 
 pub const HEADER_BYTES: usize = 8 + 8 + 1 + 1;
@@ -38,6 +39,10 @@ pub fn put_checksum(bytes: &mut [u8], seed: u64) {
 
 pub fn is_intact(bytes: &[u8], seed: u64) -> bool {
     checksum(bytes) == xxh3_64_with_seed(&bytes[8..], seed)
+}
+
+pub fn seed(layout: &Layout, page: u64) -> u64 {
+    xxh3_64_with_seed(&page.to_le_bytes(), layout.secret)
 }
 
 pub fn checksum(page: &[u8]) -> u64 {
@@ -103,10 +108,6 @@ impl Pages {
         segments(&*self.disk, self.layout)
     }
 
-    fn seed(&self, page: u64) -> u64 {
-        xxh3_64_with_seed(&page.to_le_bytes(), self.layout.secret)
-    }
-
     /// Adds the pages of the mark's tail to `out`, and moves the mark's end past them.
     pub fn frame(&self, mark: &mut Mark, out: &mut Vec<u8>) {
         for (nth, piece) in mark.tail.to_bytes().chunks(self.layout.page_bytes - HEADER_BYTES).enumerate() {
@@ -116,7 +117,7 @@ impl Pages {
             out.extend([FORMAT, u8::from(nth == 0)]);
             out.extend_from_slice(piece);
             out.resize(start + self.layout.page_bytes, 0);
-            put_checksum(&mut out[start..], self.seed(mark.pages.end));
+            put_checksum(&mut out[start..], seed(&self.layout, mark.pages.end));
             mark.checksum = checksum(&out[start..]);
             mark.pages.end += 1;
         }
@@ -124,7 +125,7 @@ impl Pages {
 
     fn check(&self, first: u64, bytes: &[u8]) -> Result<()> {
         for (number, page) in (first..).zip(bytes.chunks(self.layout.page_bytes)) {
-            if !is_intact(page, self.seed(number)) {
+            if !is_intact(page, seed(&self.layout, number)) {
                 return Err(Error::Damaged { page: number });
             }
             if page[16] != FORMAT {
@@ -134,23 +135,25 @@ impl Pages {
         Ok(())
     }
 
-    /// Checks pages that came from elsewhere, and returns their numbers.
+    /// Checks pages that came from elsewhere, and returns their numbers. Some may be stand-ins.
     pub fn check_copy(&self, first: u64, bytes: &[u8]) -> Result<Range<u64>> {
         let size = self.layout.page_bytes;
         let end = first.checked_add((bytes.len() / size) as u64).filter(|&end| end > first && end < u64::MAX);
         let Some(end) = end.filter(|_| bytes.len().is_multiple_of(size)) else {
             return Err(Error::Invalid("a copy must be one or more whole pages"));
         };
-        match self.check(first, bytes) {
-            Err(Error::Damaged { .. }) => {
-                return Err(Error::Invalid("a copied page is damaged, or not this archive's"));
-            }
-            result => result?,
-        }
-        for (page, (before, after)) in (first + 1..).zip(bytes.chunks(size).zip(bytes.chunks(size).skip(1))) {
-            if previous_checksum(after) != checksum(before) {
-                return Err(Error::Diverged { page });
-            }
+        let mut previous = None;
+        for (page, bytes) in (first..).zip(bytes.chunks(size)) {
+            previous = match self.check(page, bytes) {
+                Err(_) if is_stand_in(&self.layout, page, bytes) => None,
+                Err(Error::Damaged { .. }) => {
+                    return Err(Error::Invalid("a copied page is damaged, or not this archive's"));
+                }
+                Ok(()) if previous.is_some_and(|it| it != previous_checksum(bytes)) => {
+                    return Err(Error::Diverged { page });
+                }
+                checked => checked.map(|()| Some(checksum(bytes)))?,
+            };
         }
         Ok(first..end)
     }
@@ -167,6 +170,16 @@ impl Pages {
         match self.read(page..page + 1) {
             Err(Error::Damaged { .. }) => Ok(None),
             result => result.map(Some),
+        }
+    }
+
+    pub fn read_stand_in(&self, page: u64) -> Result<Option<StandIn>> {
+        let (segment, offset, _) = self.pieces(page..page + 1).next().expect("a page is in a segment");
+        let mut bytes = vec![0; self.layout.page_bytes];
+        match self.disk.open(&segment_name(segment)).and_then(|file| file.read(offset, &mut bytes)) {
+            Ok(()) => Ok(StandIn::from_bytes(&self.layout, page, &bytes)),
+            Err(error) if is_loss(&error) => Ok(None),
+            Err(error) => Err(error.into()),
         }
     }
 

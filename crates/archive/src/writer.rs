@@ -9,6 +9,7 @@ use crate::{
     catalog::{Catalog, Place},
     index::{self, Part, table::Table},
     pages::{self, checksum, previous_checksum},
+    stand_in::is_stand_in,
 };
 
 /// A long batch is written and shown to look-ups in pieces of this size, which bounds how long they wait.
@@ -32,7 +33,7 @@ pub struct Writer<C> {
     table_keys: usize,
     /// Runs of pages from a peer that are on the disk and not yet adopted: by the first, the end and the last checksum.
     /// Even without holes there may be several, since one transfer may end while another still waits to be adopted.
-    received: BTreeMap<u64, (u64, u64)>,
+    received: BTreeMap<u64, (u64, Option<u64>)>,
     failed: bool,
 }
 
@@ -241,7 +242,7 @@ impl<C: Codec> Writer<C> {
     }
 
     /// The last run that was received and starts before this page: its first page, its end and its last checksum.
-    fn received_before(&self, page: u64) -> Option<(u64, u64, u64)> {
+    fn received_before(&self, page: u64) -> Option<(u64, u64, Option<u64>)> {
         self.received.range(..page).next_back().map(|(&start, &(end, checksum))| (start, end, checksum))
     }
 
@@ -264,13 +265,18 @@ impl<C: Codec> Writer<C> {
     }
 
     fn receive_run(&mut self, pages: Range<u64>, bytes: &[u8]) -> Result<()> {
-        // There is nothing to chain to only after a hole, or if the peer has expired everything that is here.
+        // There is nothing to chain to only after a hole or a stand-in, or if the peer has expired everything that is here.
         let (start, previous) = match self.received_before(pages.start).filter(|&(_, end, _)| end == pages.start) {
             _ if pages.start == self.mark.pages.end => (pages.start, Some(self.mark.checksum)),
-            Some((start, _, last)) => (start, Some(last)),
+            Some((start, _, last)) => (start, last),
             _ => (pages.start, None),
         };
-        if previous.is_some_and(|previous| previous != previous_checksum(bytes)) {
+        let layout = self.mark.layout;
+        let real = |page| {
+            let bytes = &bytes[(page - pages.start) as usize * layout.page_bytes..][..layout.page_bytes];
+            Some(bytes).filter(|bytes| !is_stand_in(&layout, page, bytes))
+        };
+        if previous.zip(real(pages.start)).is_some_and(|(previous, first)| previous != previous_checksum(first)) {
             self.received.clear();
             return Err(Error::Diverged { page: pages.start });
         }
@@ -279,7 +285,7 @@ impl<C: Codec> Writer<C> {
         if self.shared.pages.unsynced_segments() >= MAX_UNSYNCED_SEGMENTS {
             self.shared.pages.sync()?;
         }
-        let own = (pages.end, checksum(&bytes[bytes.len() - self.mark.layout.page_bytes..]));
+        let own = (pages.end, real(pages.end - 1).map(checksum));
         let furthest = self.received.extract_if(start..pages.end, |_, _| true).map(|(_, end)| end).fold(own, Ord::max);
         self.received.insert(start, furthest);
         Ok(())
@@ -309,7 +315,7 @@ impl<C: Codec> Writer<C> {
         let end = target.pages.end;
         let last = if end == self.mark.pages.end {
             self.mark.checksum
-        } else if target.runs(end - 1).next().is_none() {
+        } else if target.runs(end - 1).next().is_none() || self.shared.pages.read_stand_in(end - 1)?.is_some() {
             target.checksum
         } else {
             let page = self.shared.pages.read_if_intact(end - 1)?;

@@ -43,6 +43,8 @@ pub enum Input {
     SnapshotSaved(Index),
     /// The disk had no room for it.
     SnapshotSkipped,
+    /// The saved snapshot is damaged, or needs a damaged page that a new one would not.
+    SnapshotWanted,
     /// The data directory's version mark: as it was found at the start, and then in answer to [`Output::MarkVersion`].
     VersionMarked(ClusterVersion),
     /// Answers [`Output::FetchSnapshot`]. The snapshot, and the keys that it leaves out, are on this replica's disk.

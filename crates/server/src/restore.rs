@@ -184,7 +184,7 @@ impl Restore {
         let directory =
             DataDirectory::lock(&self.data, Owner { cluster: verified.cluster.clone(), replica: self.name })?;
         let keys = directory.create_keys()?;
-        let Backup { header, label, snapshot: Snapshot { image, .. }, keys: count, .. } =
+        let Backup { header, label, snapshot: Snapshot { image, .. }, keys: count, damaged_pages, .. } =
             read_chain(&self.backup, Some(Destination { store: &keys, newest: newest.as_ref() }))?;
         if let Some(header) = header {
             keys.adopt(keys.expect(header.marks)?, &image)?.context("the last backup needs pages that none has")?;
@@ -209,12 +209,18 @@ impl Restore {
             lost_jobs += losses.ids().count() as u64;
             keys.store_losses(&losses)
         };
-        let snapshot = image.restore_from_backup(plan, |number| keys.page(number), store)?;
+        let read = |number| match keys.page(number) {
+            // The backup has only a stand-in for it.
+            Err(gavel_storage::Error::Unavailable(_)) if damaged_pages > 0 => Ok(None),
+            page => page,
+        };
+        let snapshot = image.restore_from_backup(plan, read, store)?;
         if witness.exists() {
             fs::remove_file(&witness).with_context(|| format!("cannot delete the witness {}", witness.display()))?;
         }
         directory.format_from(&snapshot, &keys)?;
-        let restored = Contents::of(Backup { header: None, label, snapshot, keys: count, spans: Vec::new() });
+        let restored =
+            Contents::of(Backup { header: None, label, snapshot, keys: count, spans: Vec::new(), damaged_pages });
         let has_second_clock = verified.has_second_clock || self.trust_backup_time;
         Ok(Contents { time_ms: verified.time_ms, has_second_clock, lost_jobs, ..restored })
     }

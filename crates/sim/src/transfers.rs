@@ -1,7 +1,7 @@
 //! Copies snapshots and the archive's pages between replicas, and checks that the replicas' pages are equal.
 
 use gavel_core::Input;
-use gavel_storage::{Damage, Error, KeyStore, Part, Result, Span, snapshot};
+use gavel_storage::{Error, KeyStore, Part, Result, Span, snapshot};
 
 use crate::{
     group::{self, id},
@@ -61,11 +61,10 @@ impl World {
 
     fn try_repair(&mut self, to: usize) -> Result<()> {
         let store = self.machines[to].storage.key_store();
-        for damage in store.damage()? {
+        for span in store.damage()? {
             let mut peers = (0..self.machines.len()).filter(|&from| from != to && self.can_reach(to, from));
-            if let Some(bytes) = peers.find_map(|from| self.machines[from].storage.key_store().pages(&damage.span).ok())
-            {
-                store.repair(&damage.span, &bytes)?;
+            if let Some(bytes) = peers.find_map(|from| self.machines[from].storage.key_store().pages(&span).ok()) {
+                store.repair(&span, &bytes)?;
                 self.env.referee.count("pages repaired");
             }
         }
@@ -79,8 +78,8 @@ impl World {
 
     /// Lets each scrub finish. The cluster must be idle, and free of faults.
     ///
-    /// As in the server, a replica that needs a damaged page that every other has deleted stops, and is rebuilt.
-    /// Returns false if one has stopped.
+    /// As in the server, a replica with a damaged page that another has deleted takes a snapshot, which frees it.
+    /// Returns false while one has yet to.
     pub(crate) fn mend_archives(&mut self) -> Result<bool> {
         let archives = self.archives();
         for (machine, store) in &archives {
@@ -90,14 +89,9 @@ impl World {
             self.try_repair(*machine)?;
             while store.tidy()? {}
 
-            let is_lost = |damage: &Damage| {
-                let mut others = archives.iter().filter(|(other, _)| other != machine);
-                damage.is_needed && others.all(|(_, it)| matches!(it.pages(&damage.span), Err(Error::Unusable(_))))
-            };
-            let can_be_rebuilt = archives.len() > 2;
-            if can_be_rebuilt && store.damage()?.iter().any(is_lost) {
-                let error = Error::Damaged("no other replica has a page that is needed".into());
-                self.machines[*machine].fail(&error, &mut self.env);
+            let is_obsolete = |span| archives.iter().any(|(_, it)| matches!(it.pages(span), Err(Error::Unusable(_))));
+            if store.damage()?.iter().any(is_obsolete) {
+                self.post(*machine, Input::SnapshotWanted);
                 return Ok(false);
             }
         }

@@ -6,6 +6,7 @@
 use std::io::{self, Read, Write};
 
 use bytes::Bytes;
+use gavel_archive::count_stand_ins;
 use gavel_core::{ClusterVersion, KeyId, Snapshot, UnixMillis, state::convert_record};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -58,6 +59,8 @@ pub struct Backup {
     pub keys: u64,
     /// The pages that it holds.
     pub spans: Vec<Span>,
+    /// How many of those are stand-ins, for pages that no replica had intact.
+    pub damaged_pages: u64,
 }
 
 /// Where a restore puts a backup's keys.
@@ -160,11 +163,12 @@ pub fn read(from: impl Read, into: Option<Destination>) -> Result<Backup> {
     let (mut reader, header) = Reader::start(from)?;
     let Some(header) = header else { return read_format4(reader, into.map(|into| into.store)) };
     let incoming = into.map(|into| into.store.expect(into.newest.unwrap_or(&header.marks).clone())).transpose()?;
-    let (mut encoded, mut spans) = (Vec::new(), Vec::new());
+    let (mut encoded, mut spans, mut damaged_pages) = (Vec::new(), Vec::new(), 0);
     loop {
         match reader.take()? {
             Piece::Pages(span, bytes) => {
                 incoming.iter().try_for_each(|incoming| incoming.receive(&span, &bytes))?;
+                damaged_pages += count_stand_ins(header.marks.of(span.part).layout(), span.pages.start, &bytes);
                 spans.push(span);
             }
             Piece::Snapshot(more) => encoded.extend_from_slice(&more),
@@ -177,6 +181,7 @@ pub fn read(from: impl Read, into: Option<Destination>) -> Result<Backup> {
                     snapshot: upgraded(snapshot),
                     keys: marks.keys(),
                     spans,
+                    damaged_pages,
                 });
             }
         }
@@ -200,7 +205,14 @@ fn read_format4(mut reader: Reader<impl Read>, into: Option<&KeyStore>) -> Resul
                 let old = frame::take::<gavel_format4::Snapshot>(&mut &encoded[..], gavel_format4::FORMAT);
                 let Some((old, _)) = old else { return damaged(BAD_CHECKSUM) };
                 let label = Label { cluster, is_complete, horizon, time_by_caller: None };
-                return Ok(Backup { header: None, label, snapshot: upgraded(old.into()), keys, spans: Vec::new() });
+                return Ok(Backup {
+                    header: None,
+                    label,
+                    snapshot: upgraded(old.into()),
+                    keys,
+                    spans: Vec::new(),
+                    damaged_pages: 0,
+                });
             }
         }
     }

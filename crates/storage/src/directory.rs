@@ -9,6 +9,7 @@
 //! log/            segments
 //! snapshot        open work as of one entry
 //! keys/           finished keys
+//! scrubbed        how far the search for damage in the keys has got; safe to delete
 //! damaged/        what was set aside each time damage or a torn write was found; see [`aside`]
 //! ```
 

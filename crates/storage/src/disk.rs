@@ -146,7 +146,7 @@ impl Disk for Folder {
     }
 }
 
-fn is_bad_sector(error: &io::Error) -> bool {
+pub(crate) fn is_bad_sector(error: &io::Error) -> bool {
     Errno::from_io_error(error) == Some(Errno::IO)
 }
 

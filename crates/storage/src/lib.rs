@@ -29,9 +29,7 @@ pub use directory::{DataDirectory, Opened, bytes_under, is_indispensable, note_i
 pub use disk::{Disk, DiskFile, Folder};
 pub use gavel_archive::Stats;
 pub use identity::Owner;
-pub use keys::{
-    Attention, Base, Damage, Extent, KeyFolder, KeySizes, KeyStore, Marks, Page, Part, Pinned, SetId, Span,
-};
+pub use keys::{Attention, Base, Extent, KeyFolder, KeySizes, KeyStore, Marks, Page, Part, Pinned, SetId, Span};
 pub use recovery::{Recovered, Start, format, recover};
 pub use seal::Seal;
 pub use version_mark::VersionMark;

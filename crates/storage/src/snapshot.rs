@@ -69,8 +69,15 @@ pub fn read_encoded(folder: &Folder, mut on_progress: impl FnMut()) -> Result<Op
         file => file?,
     };
     let mut bytes = Vec::with_capacity(file.metadata()?.len() as usize);
-    while (&file).take(1 << 20).read_to_end(&mut bytes)? > 0 {
-        on_progress();
+    loop {
+        match (&file).take(1 << 20).read_to_end(&mut bytes) {
+            Ok(0) => break,
+            Ok(_) => on_progress(),
+            Err(error) if disk::is_bad_sector(&error) => {
+                return damaged(format!("the snapshot cannot be read: {error}"));
+            }
+            Err(error) => return Err(error.into()),
+        }
     }
     if !frame::is_intact(&bytes, folder.seal.seed) {
         return damaged(BAD_CHECKSUM);

@@ -5,6 +5,7 @@
 //! as a sorted file, a *run*, and runs merge four at a time. A range with neither is a *gap*, to be indexed afresh.
 
 pub mod filter;
+pub mod interim;
 pub mod merge;
 pub mod run;
 pub mod table;

@@ -204,6 +204,16 @@ impl Run {
         Ok(())
     }
 
+    /// Gives `visit` each hash, with the first page of its block. It reads `step` buckets at a time.
+    pub fn visit_entries(&self, step: u64, mut visit: impl FnMut(u64, u64)) -> Result<()> {
+        let mut entries = Vec::new();
+        for first in (0..self.buckets).step_by(step as usize) {
+            self.read_entries(first..self.buckets.min(first.saturating_add(step)), &mut entries)?;
+            entries.drain(..).for_each(|it| visit(it & !PAGE_MASK, self.shape.pages.start + (it & PAGE_MASK)));
+        }
+        Ok(())
+    }
+
     /// The pages of the blocks that may hold the hash, oldest first.
     pub fn find(&self, hash: u64) -> Result<Vec<u64>> {
         let mut pages = Vec::new();

@@ -81,6 +81,12 @@ impl Table {
         cluster.filter(move |&entry| entry & !PAGE_MASK == hash).map(|entry| self.first_page + (entry & PAGE_MASK))
     }
 
+    /// Each hash, with the first page of its block.
+    pub fn entries(&self) -> impl Iterator<Item = (u64, u64)> {
+        let entries = self.slots.iter().filter(|&&entry| entry != NO_ENTRY);
+        entries.map(|entry| (entry & !PAGE_MASK, self.first_page + (entry & PAGE_MASK)))
+    }
+
     pub fn sorted(&self) -> Vec<u64> {
         // Half the slots are empty, at random, so a branch on that would be mispredicted.
         let mut entries = vec![NO_ENTRY; self.keys + 1];

@@ -141,10 +141,8 @@ fn a_damaged_mark_is_refused() {
     }
 }
 
-/// A replica scrubs its timed keys first, so it then never reaches those that are kept for good.
 #[test]
-#[should_panic(expected = "a round of the scrub must end")]
-fn known_issue_the_scrub_never_ends_while_pages_come_faster_than_it_reads() {
+fn a_round_of_the_scrub_ends_although_pages_come_faster_than_it_reads() {
     let ends_a_round = |records_per_step| {
         let mut replica = Replica::new(&Log::random(&mut Rng::with_seed(0), TINY, 10_100, false), SMALL);
         replica.apply(100).unwrap();
@@ -155,4 +153,60 @@ fn known_issue_the_scrub_never_ends_while_pages_come_faster_than_it_reads() {
     };
     assert!(ends_a_round(0), "an idle archive is the control");
     assert!(ends_a_round(50), "a round of the scrub must end");
+}
+
+/// It has saved its index with each of many marks.
+fn replica_with_saved_index(dice: &mut Rng) -> Replica {
+    let expiring = dice.bool();
+    let settings = gavel_archive::Settings { table_keys: dice.usize(1..400), ..SMALL };
+    let mut replica = Replica::new(&Log::random(dice, TINY, 300, expiring), settings);
+    while !replica.is_done() {
+        replica.apply(dice.usize(1..12)).unwrap();
+        (0..dice.u8(..12)).for_each(|_| _ = replica.maintainer.step().unwrap());
+        replica.maintainer.save_index(&replica.mark()).unwrap();
+        let killed = replica.restart_on(replica.disk.after_kill());
+        assert_eq!(killed.archive.stats().unindexed_pages, 0, "the last mark's index outlasts the writing of the next");
+        replica.save().unwrap();
+    }
+    replica.settle().unwrap();
+    assert!(replica.disk.files(".index").len() <= replica.archive.stats().runs + 10);
+    replica
+}
+
+fn rot_some_pages(replica: &Replica, dice: &mut Rng) -> Vec<u64> {
+    let count = dice.usize(1..20);
+    let pages = dice.choose_multiple(replica.mark().runs(0).flatten(), count);
+    for page in &pages {
+        let (segment, nth) = (page / TINY.segment_pages, (page % TINY.segment_pages) as usize);
+        replica.disk.tamper(&format!("{segment:012}.pages"), |bytes| bytes[nth * TINY.page_bytes + 30] ^= 1);
+    }
+    pages
+}
+
+#[test]
+fn damaged_pages_cost_no_more_keys_after_a_start_than_before() {
+    for mut dice in seeds(50) {
+        let replica = replica_with_saved_index(&mut dice);
+        rot_some_pages(&replica, &mut dice);
+        let mut restarted = replica.restart_on(replica.disk.after_kill());
+        restarted.settle().unwrap();
+        assert_eq!(restarted.errors().len(), replica.errors().len());
+    }
+}
+
+#[test]
+fn a_copy_with_stand_ins_refuses_the_same_keys_until_it_is_repaired() {
+    for mut dice in seeds(100) {
+        let source = replica_with_saved_index(&mut dice);
+        let (mark, lost) = (source.mark(), rot_some_pages(&source, &mut dice));
+        let mut copy = Replica::new(&source.log, random_settings(&mut dice));
+        for page in mark.runs(0).flatten() {
+            let bytes = source.archive.pages(page..page + 1).or_else(|_| source.archive.stand_in(page));
+            copy.writer.receive(&mark, page, &bytes.unwrap()).unwrap();
+        }
+        copy.catch_up(&source, 1).and_then(|_| copy.settle()).unwrap();
+        assert_eq!(copy.errors().len(), source.errors().len());
+        assert!(copy.archive.repair(lost[0], &source.archive.stand_in(lost[0]).unwrap()).is_err());
+        assert_eq!(heal(&mut copy, &Replica::finished(&source.log, SMALL)), lost.len() as u64);
+    }
 }

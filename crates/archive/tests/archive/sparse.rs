@@ -91,6 +91,7 @@ impl Replica {
     fn save_late(&mut self) -> Result<()> {
         if let Some((mark, applied)) = self.saving.replace((self.writer.mark()?, self.applied)) {
             self.archive.sync()?;
+            self.maintainer.save_index(&mark)?;
             self.saved = (mark.to_bytes(), applied);
             self.archive.saved(&mark);
         }
@@ -302,4 +303,21 @@ fn a_real_file_system_gets_the_room_back() {
     while maintainer.step().unwrap() {}
     assert!(used() < before / 8, "{} of {before}", used());
     assert_eq!(archive.block(50).unwrap(), Some(vec![1; 60_000]));
+}
+
+#[test]
+fn a_copy_with_a_stand_in_for_any_page_is_indexed_whole_and_can_be_repaired() {
+    let log = random_log(&mut Rng::with_seed(1), 80);
+    let peer = Replica::at(&log, log.len());
+    let mark = peer.writer.mark().unwrap();
+    for lost in mark.runs(0).flatten() {
+        let mut copy = Replica::new(&log);
+        for page in mark.runs(0).flatten() {
+            let bytes = if page == lost { peer.archive.stand_in(page) } else { peer.archive.pages(page..page + 1) };
+            copy.writer.receive(&mark, page, &bytes.unwrap()).unwrap();
+        }
+        copy.catch_up(&peer).and_then(|()| copy.settle()).unwrap();
+        assert_eq!(copy.archive.repair(lost, &peer.archive.pages(lost..lost + 1).unwrap()).unwrap(), 1);
+        copy.check();
+    }
 }

@@ -33,6 +33,16 @@ pub(super) async fn take(
         let base = spawn_blocking(move || since.map(|since| read_base(&since, &replaced)).transpose()).await??;
         let draft_path = draft.insert(spawn_blocking(move || Draft::claim(&claimed)).await??).path.clone();
         let contents = copy(&draft_path, base, replica, common).await?;
+        if contents.damaged_pages > 0 {
+            let replaced = path.clone();
+            ensure!(
+                !spawn_blocking(move || replaced.try_exists()).await??,
+                "{} pages are damaged, and no replica has given a copy. {} may hold one, and is as it was; back up the \
+                 rest to a new file",
+                contents.damaged_pages,
+                path.display()
+            );
+        }
         is_whole = true;
         let whole = draft.take().expect("it has been claimed");
         spawn_blocking(move || whole.publish(&path)).await??;

@@ -118,7 +118,14 @@ async fn back_up(
     replica: Option<String>,
     common: &Common,
 ) -> anyhow::Result<Exit> {
-    common.format.print(&backup::take(path, since, replica, common).await?, describe_backup);
+    let contents = backup::take(path, since, replica, common).await?;
+    let damaged = contents.damaged_pages;
+    anyhow::ensure!(
+        damaged == 0,
+        "{} has been written, but lacks {damaged} damaged pages of which no replica has given a copy; keep earlier backups too",
+        path.display()
+    );
+    common.format.print(&contents, describe_backup);
     Ok(Exit::Success)
 }
 
@@ -130,8 +137,9 @@ fn describe_backup(contents: &Contents) -> String {
         "\nits replica had no majority, so work from after that time may have been acknowledged"
     };
     let needs = if contents.incremental { "\nit is incremental, so a restore needs the backups before it" } else { "" };
+    let kind = if contents.damaged_pages == 0 { "sound" } else { "partial" };
     format!(
-        "a sound backup of cluster {cluster} as of {}\n\
+        "a {kind} backup of cluster {cluster} as of {}\n\
          finished keys {keys}, open transactions {open_transactions}, open jobs {open_jobs}, shards {shards}{caveat}{needs}{}",
         moment(contents.time_ms),
         limits_of(contents)
@@ -142,7 +150,9 @@ fn limits_of(contents: &Contents) -> String {
     let drill = "\nit is a DRILL's, and cannot take the live cluster's place";
     let one_clock =
         "\nno second clock dates it, so its delayed jobs are lost unless `restore` is given --trust-backup-time";
-    let limits = [(contents.drill, drill), (!contents.has_second_clock, one_clock)];
+    let damaged = format!("\nit LACKS {} damaged pages, whose keys stay refused", contents.damaged_pages);
+    let limits =
+        [(contents.drill, drill), (!contents.has_second_clock, one_clock), (contents.damaged_pages > 0, &damaged)];
     limits.into_iter().filter_map(|(holds, limit)| holds.then_some(limit)).collect()
 }
 

@@ -200,6 +200,7 @@ impl Replica {
             Input::Trimmed(base) => self.consensus.trimmed(base),
             Input::SnapshotSaved(index) => self.snapshot_saved(index),
             Input::SnapshotSkipped => self.snapshots.saving = None,
+            Input::SnapshotWanted => self.snapshots.is_wanted = true,
             Input::SnapshotFetched(from, snapshot) => self.snapshot_fetched(from, snapshot),
             Input::VersionMarked(version) => self.versions.note_mark(version),
             Input::Announce(contents) => self.announce(&contents),

@@ -41,6 +41,7 @@ pub(super) struct Snapshots {
     skipped_turns: usize,
     /// While a snapshot is being saved, what they will be told of that.
     pub(super) saving: Option<u64>,
+    pub(super) is_wanted: bool,
     trim_due: bool,
     /// The peers that a snapshot is being fetched from.
     sources: Vec<ReplicaId>,
@@ -64,7 +65,7 @@ impl Snapshots {
     }
 
     fn note_taken(&mut self, now: Duration) {
-        (self.applied_bytes, self.skipped_turns, self.taken_at) = (0, 0, now);
+        (self.applied_bytes, self.skipped_turns, self.taken_at, self.is_wanted) = (0, 0, now, false);
     }
 
     /// `backlog` is about the size of a snapshot.
@@ -73,10 +74,12 @@ impl Snapshots {
         self.room.free_bytes.is_some_and(|free| self.applied_bytes > share(free).max(LEAST_LOG_BYTES))
     }
 
-    fn is_due_for_room(&self, backlog: usize, now: Duration) -> bool {
+    fn is_due_early(&self, backlog: usize, now: Duration) -> bool {
         let pause = IN_RESERVE_EVERY.max(Duration::from_secs((backlog / IN_RESERVE_BYTES_PER_S) as u64));
+        let has_paused = now >= self.taken_at + pause;
         let fits = self.room.free_bytes > Some(backlog as u64);
-        fits && (self.has_log_used_its_room(backlog) || (self.room.is_in_reserve && now >= self.taken_at + pause))
+        let frees_room = self.has_log_used_its_room(backlog) || (self.room.is_in_reserve && has_paused);
+        (fits && frees_room) || (self.is_wanted && has_paused)
     }
 
     /// Only whole turns are skipped. If time alone could end the wait, a lull would put every replica in step for good.
@@ -114,7 +117,7 @@ impl Replica {
         let has_just_imported = self.view.has_imported_keys()
             && self.view.archive_format.is_some_and(|format| format.since > snapshots.saved);
         if snapshots.saving.is_none()
-            && (is_due(snapshots) || snapshots.is_due_for_room(backlog, self.uptime) || has_just_imported)
+            && (is_due(snapshots) || snapshots.is_due_early(backlog, self.uptime) || has_just_imported)
         {
             // Open work must be copied whole, so it spares nothing.
             let open = (self.view.open_transactions + self.view.open_jobs) as u64;

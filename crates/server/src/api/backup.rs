@@ -28,8 +28,8 @@ use crate::wire;
 const CHUNK_BYTES: usize = 256 << 10;
 /// A reader that is slower than this would keep expired keys on the disk for good.
 const READ_WITHIN: Duration = Duration::from_secs(30);
-/// How long a backup waits for a damaged page to be fetched from another replica.
-const REPAIR_WITHIN: Duration = Duration::from_secs(2);
+/// How long a backup waits for a damaged page to be fetched, or for every other replica to have been asked.
+const REPAIR_WITHIN: Duration = Duration::from_secs(4);
 const NOT_A_BASE: &str = "this replica's keys do not continue from the earlier backup: it is another cluster's, is \
                           from work that a restore has lost, or is ahead of this replica; take a whole backup";
 /// A page of doubts is closed at this many parts, which keeps it well within a frame.
@@ -112,7 +112,7 @@ impl Service {
     fn read_pages(&self, piece: &Span) -> io::Result<Vec<u8>> {
         let began = Instant::now();
         loop {
-            match self.keys.store.pages(piece) {
+            match self.keys.store.pages_or_stand_ins(piece) {
                 Err(Error::Unavailable(_)) if began.elapsed() < REPAIR_WITHIN => thread::sleep(REPAIR_WITHIN / 50),
                 Err(error @ (Error::Unavailable(_) | Error::Unusable(_))) => return Err(io::Error::other(error)),
                 pages => return self.core.check(pages).ok_or_else(|| io::Error::other("this replica has stopped")),

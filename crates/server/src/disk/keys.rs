@@ -71,8 +71,7 @@ impl KeyKeeper {
             keeper.save_snapshots(queued_saves, saved, &version_mark, core)
         });
         keeper.spawn("archive-index", core, |keeper, _| keeper.tidy());
-        let (root, watched) = (keeper.folder.clone(), core.clone());
-        spawn("set-aside", move || super::room::watch_set_aside(&root, &watched));
+        keeper.spawn("set-aside", core, super::room::watch_set_aside);
         for _ in 0..READERS {
             keeper.spawn("archive-read", core, |keeper, _| keeper.reads.serve());
         }

@@ -5,7 +5,7 @@
 use std::{io, thread, time::Duration};
 
 use gavel_core::{Need, Replica};
-use gavel_storage::{Disk, Folder, Pinned, aside};
+use gavel_storage::{Disk, Folder, Pinned, Result, aside};
 
 use super::KeyKeeper;
 use crate::handle::{Event, Handle};
@@ -30,14 +30,15 @@ fn ask(core: &Handle, question: fn(&Replica) -> bool) -> bool {
 }
 
 /// Frees what a start has set aside, if that comes to take more room than it leaves. It returns once there is none.
-pub(super) fn watch_set_aside(root: &Folder, core: &Handle) {
+pub(super) fn watch_set_aside(keys: &KeyKeeper, core: &Handle) -> Result<()> {
+    let root = &keys.folder;
     let mut bytes = aside::bytes(root);
     while bytes > 0 {
         thread::sleep(LOOK_EVERY);
         if free_bytes(root) >= bytes.max(AMPLE_BYTES) {
             continue;
         }
-        let freed = if ask(core, Replica::is_rebuilt) {
+        let freed = if ask(core, Replica::is_rebuilt) && keys.store.damage()?.is_empty() {
             tracing::warn!("deleting the damaged files that were set aside, since the disk is short of room");
             aside::free_all(root)
         } else if ask(core, Replica::is_spare) {
@@ -46,10 +47,12 @@ pub(super) fn watch_set_aside(root: &Folder, core: &Handle) {
             continue;
         };
         if let Err(error) = freed {
-            return tracing::error!(%error, "could not delete the damaged files that were set aside");
+            tracing::error!(%error, "could not delete the damaged files that were set aside");
+            break;
         }
         bytes = aside::bytes(root);
     }
+    Ok(())
 }
 
 /// The room for one fetch of a snapshot.

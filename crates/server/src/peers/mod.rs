@@ -5,6 +5,7 @@ mod outbound;
 mod pipe;
 mod porch;
 mod repair;
+mod scrub;
 mod transfer;
 
 use std::{
@@ -78,7 +79,7 @@ impl Peers {
         let acceptor = shared.clone();
         spawn("peer-accept", move || acceptor.accept(&listener));
         let mender = shared.clone();
-        spawn("archive-scrub", move || _ = mender.core.check(repair::run(&mender.keys, &mender.group)));
+        spawn("archive-scrub", move || _ = mender.core.check(repair::run(&mender.keys, &mender.group, &mender.core)));
         Ok(Self { shared, outbound: BTreeMap::new() })
     }
 

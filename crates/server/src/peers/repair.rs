@@ -1,4 +1,4 @@
-//! Looks for damage in the archive, and fetches damaged pages from other replicas.
+//! Runs the scrub, and fetches damaged pages from other replicas.
 //!
 //! Meanwhile, only the look-ups that need those pages are declined.
 
@@ -8,83 +8,99 @@ use std::{
     time::{Duration, Instant},
 };
 
-use gavel_storage::{Damage, Error, Part, Result, is_indispensable};
+use gavel_core::{Input, ReplicaId};
+use gavel_storage::{Error, KeyStore, Part, Result, Span};
 
 use super::{
     link::{Link, Purpose},
+    scrub::Scrub,
     transfer::{Reply, Request},
 };
-use crate::{disk::KeyKeeper, group::Group, meters::METERS};
+use crate::{disk::KeyKeeper, group::Group, handle::Handle, meters::METERS};
 
 /// A step of the scrub reads a megabyte, so it covers 800 GB a day.
 const STEP_EVERY: Duration = Duration::from_millis(100);
-const REST_BETWEEN_SCRUBS: Duration = Duration::from_secs(60);
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
-pub(super) fn run(keys: &KeyKeeper, group: &Group) -> Result<()> {
+pub(super) fn run(keys: &KeyKeeper, group: &Group, core: &Handle) -> Result<()> {
+    let mut scrub = Scrub::resume(keys.store.clone(), &keys.folder.path);
+    let mut repairer = Repairer { store: &keys.store, group, core, last_source: None, asks_at: Instant::now() };
     loop {
-        for part in Part::ALL {
-            while !keys.store.scrub(part)? {
-                repair_and_rest(keys, group)?;
+        scrub.step()?;
+        // The scrub's step ends at a damaged page, so after a repair it goes straight on.
+        if Instant::now() < repairer.asks_at || !repairer.repair_all()? {
+            thread::sleep(STEP_EVERY);
+        }
+    }
+}
+
+struct Repairer<'a> {
+    store: &'a KeyStore,
+    group: &'a Group,
+    core: &'a Handle,
+    /// It is asked first, so that a frozen peer delays one repair and not each.
+    last_source: Option<ReplicaId>,
+    asks_at: Instant,
+}
+
+enum Outcome {
+    Repaired,
+    /// A peer has deleted the first page, so the log frees it here too.
+    Obsolete,
+    Unrepaired,
+}
+
+impl Repairer<'_> {
+    /// Returns whether there was damage, and none is left.
+    fn repair_all(&mut self) -> Result<bool> {
+        let (found, mut unrepaired, mut of_shelf) = (self.store.damage()?, 0, 0);
+        for span in &found {
+            match self.repair(span)? {
+                Outcome::Repaired => continue,
+                Outcome::Obsolete => self.core.send(Input::SnapshotWanted),
+                Outcome::Unrepaired => {
+                    self.store.note_unrepaired(span);
+                    let pages = span.pages.end - span.pages.start;
+                    unrepaired += pages;
+                    of_shelf += if span.part == Part::Shelf { pages } else { 0 };
+                }
+            }
+            self.asks_at = Instant::now() + ASK_AGAIN_AFTER;
+        }
+        if METERS.damaged_pages.swap(unrepaired, Relaxed) == 0 && unrepaired > 0 {
+            tracing::error!(pages = unrepaired, "some keys are damaged, and no other replica has given a copy yet");
+        }
+        if METERS.damaged_shelf_pages.swap(of_shelf, Relaxed) == 0 && of_shelf > 0 {
+            tracing::error!(pages = of_shelf, "some waiting jobs are damaged, and hold up the jobs behind them");
+        }
+        Ok(!found.is_empty() && self.asks_at <= Instant::now())
+    }
+
+    fn repair(&mut self, span: &Span) -> Result<Outcome> {
+        let (group, mut others, mut outcome) = (self.group, self.group.others(), Outcome::Unrepaired);
+        others.sort_by_key(|&peer| Some(peer) != self.last_source);
+        for peer in others {
+            let asked = Link::dial(group, peer, Purpose::Transfer).and_then(|mut link| {
+                link.send(&Request::Pages(span.clone()))?;
+                link.receive()
+            });
+            match asked {
+                Ok(Reply::Bytes(bytes)) => match self.store.repair(span, &bytes) {
+                    Err(Error::Unusable(why)) => {
+                        tracing::warn!(from = %group.name(peer), why, "a copy of keys was refused")
+                    }
+                    repaired => {
+                        let pages = repaired?;
+                        METERS.repaired_pages.fetch_add(pages, Relaxed);
+                        tracing::warn!(pages, from = %group.name(peer), "repaired damaged keys; check the disk");
+                        self.last_source = Some(peer);
+                        return Ok(Outcome::Repaired);
+                    }
+                },
+                Ok(Reply::NotHeld) => outcome = Outcome::Obsolete,
+                _ => {}
             }
         }
-        let scrubbed_at = Instant::now();
-        while scrubbed_at.elapsed() < REST_BETWEEN_SCRUBS {
-            repair_and_rest(keys, group)?;
-        }
+        Ok(outcome)
     }
-}
-
-fn repair_and_rest(keys: &KeyKeeper, group: &Group) -> Result<()> {
-    let (found, mut unrepaired, mut of_shelf) = (keys.store.damage()?, 0, 0);
-    for damage in &found {
-        if !repair(damage, keys, group)? {
-            let pages = damage.span.pages.end - damage.span.pages.start;
-            unrepaired += pages;
-            of_shelf += if damage.span.part == Part::Shelf { pages } else { 0 };
-        }
-    }
-    if METERS.damaged_pages.swap(unrepaired, Relaxed) == 0 && unrepaired > 0 {
-        tracing::error!(pages = unrepaired, "some keys are damaged, and no other replica has given a copy yet");
-    }
-    if METERS.damaged_shelf_pages.swap(of_shelf, Relaxed) == 0 && of_shelf > 0 {
-        tracing::error!(pages = of_shelf, "some waiting jobs are damaged, and hold up the jobs behind them");
-    }
-    // The scrub's step ends at a damaged page, so after a repair it goes straight on.
-    if found.is_empty() || unrepaired > 0 {
-        thread::sleep(if unrepaired > 0 { ASK_AGAIN_AFTER } else { STEP_EVERY });
-    }
-    Ok(())
-}
-
-/// Returns whether a peer had the pages. Fails if they are needed, and only a rebuild can do without them.
-fn repair(Damage { span, is_needed }: &Damage, keys: &KeyKeeper, group: &Group) -> Result<bool> {
-    let others = group.others();
-    let mut lacking = 0;
-    for &peer in &others {
-        let asked = Link::dial(group, peer, Purpose::Transfer).and_then(|mut link| {
-            link.send(&Request::Pages(span.clone()))?;
-            link.receive()
-        });
-        match asked {
-            Ok(Reply::Bytes(bytes)) => match keys.store.repair(span, &bytes) {
-                Err(Error::Unusable(why)) => {
-                    tracing::warn!(from = %group.name(peer), why, "a copy of keys was refused")
-                }
-                repaired => {
-                    let pages = repaired?;
-                    METERS.repaired_pages.fetch_add(pages, Relaxed);
-                    tracing::warn!(pages, from = %group.name(peer), "repaired damaged keys; check the disk");
-                    return Ok(true);
-                }
-            },
-            Ok(Reply::NotHeld) => lacking += 1,
-            _ => {}
-        }
-    }
-    // One that cannot be rebuilt would stop for good, with its open work and all its other keys.
-    if *is_needed && lacking == others.len() && !is_indispensable(&keys.folder) {
-        return Err(Error::Damaged("a block of finished keys fails its checksum, and no other replica has it".into()));
-    }
-    Ok(false)
 }

@@ -9,8 +9,8 @@ use std::{
 };
 
 use bytes::Bytes;
-use gavel_core::{Need, Snapshot};
-use gavel_storage::{Error, Marks, Pinned, Span, snapshot};
+use gavel_core::{Input, Need, Snapshot};
+use gavel_storage::{Error, KeyStore, Marks, Pinned, Span, snapshot};
 use serde::{Deserialize, Serialize};
 
 use super::link::Link;
@@ -58,7 +58,7 @@ fn checked<T>(result: gavel_storage::Result<T>, core: &Handle) -> io::Result<T> 
 /// Answers requests until the receiver hangs up.
 pub(super) fn send(mut link: Link, keys: &KeyKeeper, core: &Handle) -> io::Result<()> {
     // It keeps the pages of the marks that were offered last, and of any later ones.
-    let mut offered;
+    let mut offered = None;
     loop {
         match link.receive()? {
             Request::Marks => {
@@ -70,7 +70,9 @@ pub(super) fn send(mut link: Link, keys: &KeyKeeper, core: &Handle) -> io::Resul
             }
             Request::Pages(span) => {
                 for piece in span.pieces() {
-                    match keys.store.pages(&piece) {
+                    // A repair asks for no marks, and has no use for a stand-in.
+                    let read = if offered.is_some() { KeyStore::pages_or_stand_ins } else { KeyStore::pages };
+                    match read(&keys.store, &piece) {
                         Err(Error::Unusable(_)) => return link.send(&Reply::NotHeld),
                         Err(Error::Unavailable(_)) => return link.send(&Reply::Unavailable),
                         pages => link.send(&Reply::Bytes(checked(pages, core)?.into()))?,
@@ -90,6 +92,11 @@ fn send_snapshot(link: &mut Link, keys: &KeyKeeper, core: &Handle) -> io::Result
             sent_at = Instant::now();
         }
     });
+    if let Err(Error::Damaged(what)) = encoded {
+        tracing::error!(what, "saving a new snapshot in place of a damaged one; check the disk");
+        core.send(Input::SnapshotWanted);
+        return link.send(&Reply::Unavailable);
+    }
     let Some(encoded) = checked(encoded, core)? else { return link.send(&Reply::NotHeld) };
     kept_alive?;
     send_in_chunks(link, &encoded)

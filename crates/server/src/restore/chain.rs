@@ -33,6 +33,8 @@ pub struct Contents {
     /// A clock other than the replicas' dates it. Otherwise nothing shows that its delayed jobs have not run.
     pub has_second_clock: bool,
     pub keys: u64,
+    /// Pages of finished keys or shelved jobs that it lacks, because no replica had them intact.
+    pub damaged_pages: u64,
     pub open_transactions: usize,
     pub open_jobs: usize,
     pub shards: usize,
@@ -47,7 +49,7 @@ pub struct Contents {
 }
 
 impl Contents {
-    pub(super) fn of(Backup { header, label, snapshot, keys, .. }: Backup) -> Self {
+    pub(super) fn of(Backup { header, label, snapshot, keys, damaged_pages, .. }: Backup) -> Self {
         let has_second_clock = second_clock(&label, &snapshot.image).is_some();
         let state = State::restore(snapshot.image);
         Self {
@@ -58,6 +60,7 @@ impl Contents {
             drill: state.identity().is_drill,
             has_second_clock,
             keys,
+            damaged_pages,
             open_transactions: state.open_transactions(),
             open_jobs: state.open_jobs(),
             shards: state.shard_count(),
@@ -131,10 +134,11 @@ pub(super) fn read_chain(paths: &[PathBuf], into: Option<Destination>) -> anyhow
         paths[0].display()
     );
     for (earlier, path) in paths.iter().zip(&paths[1..]) {
-        let (base, spans) = (Base::of(earlier, &chain)?, chain.spans);
+        let (base, spans, damaged_pages) = (Base::of(earlier, &chain)?, chain.spans, chain.damaged_pages);
         chain = read(path, into)?;
         base.check_next(path, &chain)?;
         chain.spans.splice(..0, spans);
+        chain.damaged_pages += damaged_pages;
     }
     if let Some(header) = &mut chain.header {
         ensure!(header.marks.is_covered_by(&chain.spans), "the last backup needs pages that none of these has");

@@ -2,7 +2,7 @@
 
 use std::{ops::Range, path::PathBuf, sync::Arc};
 
-use gavel_archive::Hold;
+use gavel_archive::{Hold, count_stand_ins};
 use gavel_core::Record;
 use serde::{Deserialize, Serialize};
 
@@ -74,13 +74,6 @@ impl Marks {
     }
 }
 
-/// Pages that fail their checksums.
-pub struct Damage {
-    pub span: Span,
-    /// A look-up, the index or a copy has needed them. Otherwise only the scrub has seen them.
-    pub is_needed: bool,
-}
-
 /// Marks whose pages stay on the disk for as long as this lives. They are the store's own, or a peer's to be received.
 pub struct Pinned {
     pub(super) set: Arc<Set>,
@@ -111,7 +104,12 @@ impl Pinned {
 
     /// Stores some missing pages. They count for later marks too, until the process ends.
     pub fn receive(&self, span: &Span, bytes: &[u8]) -> Result<()> {
-        Ok(self.set.of(span.part).writer().receive(self.marks.of(span.part), span.pages.start, bytes)?)
+        let mark = self.marks.of(span.part);
+        self.set.of(span.part).writer().receive(mark, span.pages.start, bytes)?;
+        let pages = (span.pages.start..).zip(bytes.chunks(mark.layout().page_bytes));
+        let stand_ins = pages.filter(|&(page, bytes)| count_stand_ins(mark.layout(), page, bytes) > 0);
+        stand_ins.for_each(|(page, _)| self.set.note_damage(span.part, page));
+        Ok(())
     }
 
     pub fn sync(&self, part: Part) -> Result<()> {
@@ -218,12 +216,17 @@ impl KeyStore {
         })
     }
 
-    /// In an earlier folder of this store's, frees all the pages but those that have yet to be received.
+    /// In an earlier folder of this store's, frees all the pages but those of which no good copy has been received.
     pub(crate) fn free_replaced(&self, path: PathBuf, incoming: &Pinned) -> Result<()> {
         let earlier = KeyFolder { disk: Arc::new(gavel_archive::Folder(path)), ..self.0.folder.clone() };
         let missing = incoming.missing();
+        let damage = incoming.set.damage.lock().expect(POISONED).clone();
         Part::ALL.into_iter().try_for_each(|part| {
-            let kept = Vec::from_iter(missing.iter().filter(|span| span.part == part).map(|span| span.pages.clone()));
+            let mut kept =
+                Vec::from_iter(missing.iter().filter(|span| span.part == part).map(|span| span.pages.clone()));
+            kept.extend(damage.keys().filter(|it| it.0 == part).map(|&(_, page)| page..page + 1));
+            kept.sort_by_key(|pages| pages.start);
+            kept.dedup_by(|later, earlier| later.end <= earlier.end);
             let layout = incoming.marks.of(part).layout();
             Ok(gavel_archive::free_all_but(&incoming.set.id.disk(part, &earlier), layout, &kept)?)
         })
@@ -253,30 +256,62 @@ impl KeyStore {
         let set = self.current();
         let step = set.of(part).maintainer().scrub();
         if let Err(gavel_archive::Error::Damaged { page }) = step {
-            set.damage.lock().expect(POISONED).entry((part, page)).or_insert(false);
+            set.note_damage(part, page);
             return Ok(false);
         }
         Ok(step?)
     }
 
+    /// See [`gavel_archive::Maintainer::scrub_place`].
+    pub fn scrub_place(&self, part: Part) -> u64 {
+        self.current().of(part).maintainer().scrub_place()
+    }
+
+    pub fn scrub_from(&self, part: Part, page: u64) {
+        self.current().of(part).maintainer().scrub_from(page);
+    }
+
     /// The damage that has been met, and is still there.
-    pub fn damage(&self) -> Result<Vec<Damage>> {
+    pub fn damage(&self) -> Result<Vec<Span>> {
         let set = self.current();
         let noted = set.damage.lock().expect(POISONED).clone();
-        let mut found: Vec<Damage> = Vec::new();
-        for ((part, page), is_needed) in noted {
-            if let Some(last) = found.last_mut().filter(|it| it.span.part == part && it.span.pages.contains(&page)) {
-                last.is_needed |= is_needed;
+        let mut found: Vec<Span> = Vec::new();
+        for (part, page) in noted.into_keys() {
+            if found.last().is_some_and(|last| last.part == part && last.pages.contains(&page)) {
                 continue;
             }
             let pages = set.of(part).archive.damaged_from(page, PAGES_AT_ONCE)?;
             if pages.is_empty() {
                 set.damage.lock().expect(POISONED).remove(&(part, page));
             } else {
-                found.push(Damage { span: Span { set: set.id, part, pages }, is_needed });
+                found.push(Span { set: set.id, part, pages });
             }
         }
         Ok(found)
+    }
+
+    /// Notes that no peer has given a copy of these damaged pages.
+    pub fn note_unrepaired(&self, Span { set, part, pages }: &Span) {
+        if let Ok(set) = self.set_with(*set) {
+            set.damage.lock().expect(POISONED).extend(pages.clone().map(|page| ((*part, page), true)));
+        }
+    }
+
+    /// Like [`Self::pages`], but with a stand-in for each that is [unrepaired](Self::note_unrepaired).
+    pub fn pages_or_stand_ins(&self, span: &Span) -> Result<Vec<u8>> {
+        let whole = self.pages(span);
+        if !matches!(whole, Err(Error::Unavailable(_))) {
+            return whole;
+        }
+        let set = self.set_with(span.set)?;
+        let is_unrepaired = |page| set.damage.lock().expect(POISONED).get(&(span.part, page)) == Some(&true);
+        let read = |page| match self.pages(&Span { pages: page..page + 1, ..*span }) {
+            Err(Error::Unavailable(_)) if is_unrepaired(page) => Ok(set.of(span.part).archive.stand_in(page)?),
+            read => read,
+        };
+        // All are read first, so that all of their damage is noted at once.
+        let pages = Vec::from_iter(span.pages.clone().map(read));
+        Ok(pages.into_iter().collect::<Result<Vec<_>>>()?.concat())
     }
 
     /// Overwrites damaged pages with a peer's copies, and returns how many there were.

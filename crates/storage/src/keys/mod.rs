@@ -33,7 +33,7 @@ use gavel_core::{
 };
 
 pub use attention::{Attention, Page};
-pub use copies::{Base, Damage, Extent, Pinned, Span};
+pub use copies::{Base, Extent, Pinned, Span};
 use set::Set;
 pub use set::{Marks, Part, SetId};
 
@@ -237,6 +237,7 @@ impl KeyStore {
     /// Makes the keys durable, and then the snapshot that leaves them out. Snapshots must be saved in order.
     pub fn save(&self, root: &impl Disk, snapshot: &Snapshot, Pinned { set, marks, .. }: Pinned) -> Result<()> {
         set.sync()?;
+        set.save_index(&marks)?;
         snapshot::save(root, snapshot, &marks)?;
         // Under the lock, so that nobody pins the older marks once their pages are released.
         let mut saved = self.0.saved.lock().expect(POISONED);

@@ -145,7 +145,7 @@ impl Member {
 pub(super) struct Set {
     pub(super) id: SetId,
     members: Vec<Member>,
-    /// The pages that have failed their checksums, each with whether anything but the scrub has needed it.
+    /// The pages that have failed their checksums, each with whether every peer has been asked for it in vain.
     pub(super) damage: Mutex<BTreeMap<(Part, u64), bool>>,
     pub(super) unresolved: Mutex<Unresolved>,
 }
@@ -206,11 +206,15 @@ impl Set {
         &self.members[part as usize]
     }
 
+    pub(super) fn note_damage(&self, part: Part, page: u64) {
+        self.damage.lock().expect(POISONED).entry((part, page)).or_default();
+    }
+
     /// Passes on the result of a read, and notes any damage that it has met, to be repaired.
     pub(super) fn checked<T>(&self, part: Part, result: gavel_archive::Result<T>) -> Result<T> {
         use gavel_archive::Error::{Damaged, OutOfRange};
         match result {
-            Err(Damaged { page }) => _ = self.damage.lock().expect(POISONED).insert((part, page), true),
+            Err(Damaged { page }) => self.note_damage(part, page),
             // The pages are yet to be written, or a fetched snapshot has passed over them.
             Err(OutOfRange { .. }) => return Err(CATCHING_UP),
             _ => {}
@@ -327,6 +331,14 @@ impl Set {
 
     pub(super) fn sync(&self) -> Result<()> {
         Ok(self.members.iter().try_for_each(|member| member.archive.sync())?)
+    }
+
+    pub(super) fn save_index(&self, marks: &Marks) -> Result<()> {
+        Part::ALL.into_iter().try_for_each(|part| match self.of(part).maintainer().save_index(marks.of(part)) {
+            // The snapshot matters more, since it is what frees room.
+            Err(gavel_archive::Error::Io(error)) if error.kind() == io::ErrorKind::StorageFull => Ok(()),
+            saved => self.unless_damaged(part, saved),
+        })
     }
 
     pub(super) fn marks(&self) -> Result<Marks> {

@@ -311,7 +311,7 @@ fn a_damaged_page_gives_no_answer_until_it_is_repaired() {
     for part in Part::ALL {
         while !store.scrub(part).unwrap() {}
     }
-    let repair = |Damage { span, .. }| store.repair(&span, &peer.pages(&span).unwrap()).unwrap();
+    let repair = |span: Span| store.repair(&span, &peer.pages(&span).unwrap()).unwrap();
     assert_eq!(store.damage().unwrap().into_iter().map(repair).sum::<u64>(), files.len() as u64);
     assert!(store.damage().unwrap().is_empty() && records.iter().all(|record| holds(&store, record)));
 }
