@@ -14,3 +14,5 @@ Generations are only counted, so the dump's rows of generation 1 pass for the cu
 **Fix.** An outbox notes when it was made. A step that finds a row which was relayed before then begins a generation above all the rows', so each is looked for. That costs each step one look into an index. Naming the lineage in each row would not have started the check again.
 
 **Test.** `relay_installs_over_a_database_being_restored`.
+
+That fix [was later replaced](relay-misses-rows-of-a-dump.md).

@@ -1,6 +1,6 @@
 //! Backing up under load, losing every replica, and restoring.
 
-mod drills;
+pub mod drills;
 
 use std::{
     fs,

@@ -112,6 +112,8 @@ struct Decision {
 pub struct Book {
     mode: Mode,
     accept_data_loss: bool,
+    /// The decision of a part that an accepted loss took may come in any later tenure.
+    pub only_logs_lost_parts: bool,
     /// An accepted loss may have taken deliveries up to this number. Unless the cluster says, it may have taken any.
     written_off: u64,
     /// The numbers of the deliveries that need nothing more. It is every abort's tombstone.
@@ -135,6 +137,7 @@ impl Book {
         let mut book = Self {
             mode,
             accept_data_loss,
+            only_logs_lost_parts: accept_data_loss,
             written_off: u64::MAX,
             done,
             parts,
@@ -289,7 +292,7 @@ impl Book {
     }
 
     fn note_loss(&self, transaction: &str) -> Result<(), Error> {
-        if !self.accept_data_loss {
+        if !self.only_logs_lost_parts {
             return Err(Error::Lost(transaction.into()));
         }
         tracing::error!(transaction, "the database may lack the effect of this decision; check its rows");

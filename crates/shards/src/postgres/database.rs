@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Instant};
 
-use gavel_sdk::{Vote, participant::Fence, proto::limits::DETAIL_BYTES, shard::Receipts};
+use gavel_sdk::{Connection, Vote, participant::Fence, proto::limits::DETAIL_BYTES, shard::Receipts};
 use postgres_protocol::escape::escape_literal;
 use rangemap::RangeSet;
 use tokio::task::JoinSet;
@@ -29,6 +29,11 @@ const SESSION: &str = "SET statement_timeout = 0; SET lock_timeout = 0; SET clie
 /// the session, since a reload changes the setting.
 pub const DURABLY: &str = "set_config('synchronous_commit',
     CASE current_setting('synchronous_commit') WHEN 'remote_apply' THEN 'remote_apply' ELSE 'on' END, true)";
+/// Tables that were installed meanwhile would clash with the dump's, and the user's may be only partly there.
+const IS_LOADING: &str =
+    "EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND application_name = 'pg_restore')";
+const LOCKS_HERE: &str =
+    "FROM pg_locks WHERE database = (SELECT oid FROM pg_database WHERE datname = current_database())";
 /// A `search_path` of those schemas in `own_path` where no lesser role can plant anything, or has planted code.
 const TRUSTED_PATH: &str = "
     SELECT concat_ws(', ', 'pg_catalog', string_agg(quote_ident(nspname), ', ' ORDER BY place), 'pg_temp')
@@ -54,8 +59,10 @@ pub struct Saved {
     pub votes: Vec<Voted>,
     /// Yes votes that are not among `votes`, since their prepared transactions are missing.
     pub missing: Vec<Voted>,
-    /// An adapter has seen a later copy of this database, and no cluster has accepted this one since.
+    /// There may be a later copy of this database, and no cluster has accepted this one since.
     pub is_behind: bool,
+    /// Since the last checkpoint, it has been promoted, recovered from an archive, or loaded from a dump.
+    pub is_copy: bool,
 }
 
 /// The parts that hold nothing any longer, although their yes votes are still saved.
@@ -68,6 +75,7 @@ pub struct Ended {
 }
 
 pub struct Database {
+    pub cluster: Connection,
     backend: Arc<Backend>,
     /// Starts the names of this shard's prepared transactions, which all of a server's databases share.
     gid_prefix: String,
@@ -84,7 +92,7 @@ impl Database {
     }
 
     /// Checks the server, and installs the shard's tables if they are missing.
-    pub async fn open(backend: Arc<Backend>, settings: &Settings) -> Result<Self, Error> {
+    pub async fn open(backend: Arc<Backend>, settings: &Settings, cluster: Connection) -> Result<Self, Error> {
         backend.check_for_pooler(settings).await?;
         backend.execute_unchecked(&format!("SET {SAFE_PATH}; {SESSION}")).await?;
         let facts = "SELECT current_setting('server_version_num')::int / 10000,
@@ -99,22 +107,55 @@ impl Database {
         }
 
         let is_missing = "NOT EXISTS (SELECT FROM pg_tables WHERE (schemaname, tablename) = ('gavel', 'shard'))";
+        let load = &backend.query_unchecked(&format!("SELECT {IS_LOADING}, {is_missing}"), &[]).await?[0];
+        if load.get(0) && (load.get(1) || !has_own_row(&backend).await?) {
+            return Err(Error::StartOver("pg_restore is loading this database"));
+        }
         backend.execute_unchecked(&install(is_missing, include_str!("schema.sql"))).await?;
         let format = backend.query_unchecked("SELECT format FROM gavel.shard", &[]).await?;
         let Some(format) = format.first().map(|row| row.get(0)).filter(|format| FORMATS.contains(format)) else {
             return Err(Error::Setup("the schema gavel was made by another version of this shard; run that".into()));
         };
-        Ok(Self { gid_prefix: facts.get(4), format, most_prepared: most_prepared as usize, backend })
+        Ok(Self { gid_prefix: facts.get(4), format, most_prepared: most_prepared as usize, backend, cluster })
     }
 
-    /// Fails if the database belongs to a cluster of another name.
-    pub async fn check_cluster(&self, reached: &str) -> Result<(), Error> {
-        match self.backend.value("SELECT cluster FROM gavel.shard").await? {
-            Some(own) if own != reached => {
-                Err(Error::Setup(format!("this is cluster {reached:?}, not {own:?}; check --endpoints and --url")))
-            }
-            _ => Ok(()),
+    /// Fails if the database belongs to a cluster of another name, or is being served for a namesake.
+    pub async fn check_cluster(&self) -> Result<(), Error> {
+        let Some(reached) = self.cluster.cluster() else { return Ok(()) };
+        let head = format!(
+            "SELECT cluster, (to_jsonb(s) ->> 'identity')::bigint, EXISTS ({}) FROM gavel.shard s",
+            holders_connections()
+        );
+        let head = self.backend.query_unchecked(&head, &[]).await?;
+        let head = head.first().ok_or(Error::StartOver("the row of gavel.shard has gone"))?;
+        if let Some(own) = head.get::<_, Option<&str>>(0).filter(|&own| own != reached) {
+            return Err(Error::Setup(format!("this is cluster {reached:?}, not {own:?}; check --endpoints and --url")));
         }
+        // A drill is never the cluster that a database was served for before it knew identities.
+        let is_namesake = match (head.get::<_, Option<i64>>(1), self.cluster.identity()) {
+            (Some(own), reached @ 1..) => own.cast_unsigned() != reached,
+            _ => self.cluster.is_drill(),
+        };
+        if is_namesake && head.get(2) {
+            return Err(Error::Setup(format!(
+                "an adapter is serving this database for another cluster named {reached:?}, as beside a drill; check \
+                 --endpoints and --url, or stop that adapter first"
+            )));
+        }
+        Ok(())
+    }
+
+    /// An upgrade would end the old adapter's connections, and then wait for as long as a dump takes.
+    async fn check_for_readers(&self) -> Result<(), Error> {
+        let readers = format!(
+            "SELECT pid {LOCKS_HERE} AND mode = 'AccessShareLock' AND pid <> pg_backend_pid()
+                AND relation = ANY ('{{gavel.shard, gavel.votes, gavel.settled}}'::regclass[]) EXCEPT {}",
+            holders_connections()
+        );
+        if self.backend.query_unchecked(&readers, &[]).await?.is_empty() {
+            return Ok(());
+        }
+        Err(Error::StartOver("the shard's tables cannot be upgraded while another program reads them, as pg_dump does"))
     }
 
     /// After this, no earlier connection of any adapter can change anything. Old tables are then upgraded.
@@ -124,6 +165,7 @@ impl Database {
             |more: &str| format!("SELECT {DURABLY}, gavel.take_over({name}, {token}, {from_another}{more})");
         let steps = [include_str!("from_format_3.sql"), include_str!("from_format_4.sql")];
         if let Some(first) = FORMATS[..steps.len()].iter().position(|&format| format == self.format) {
+            self.check_for_readers().await?;
             let is_unchanged = format!("(SELECT format = {} FROM gavel.shard)", self.format);
             let upgrade = install(&is_unchanged, &steps[first..].concat());
             // One transaction, so that the old adapter carries on if the upgrade fails.
@@ -141,8 +183,9 @@ impl Database {
         // Before anything is read, so that no restore can fall between that and the first checkpoint unnoticed.
         self.backend.execute("SELECT gavel.watch_row()").await?;
         enter(&self.backend, token).await?;
-        let head =
-            self.backend.query("SELECT cluster, epoch, position, receipts, is_behind FROM gavel.shard", &[]).await?;
+        let head = "SELECT cluster, epoch, position, receipts, is_behind, origin IS DISTINCT FROM gavel.origin(xmin)
+            FROM gavel.shard";
+        let head = self.backend.query(head, &[]).await?;
         let head = head.first().ok_or(Error::StartOver("the row of gavel.shard has gone"))?;
         let done = self.backend.query("SELECT lower(run), upper(run) FROM gavel.shard, unnest(done) run", &[]).await?;
         let votes = "SELECT part, yes, detail, payload, reserved, prepared, key, retryable, truncated FROM gavel.votes";
@@ -165,6 +208,7 @@ impl Database {
             votes,
             missing,
             is_behind: head.get(4),
+            is_copy: head.get(5),
         })
     }
 
@@ -237,7 +281,8 @@ impl Database {
         self.backend
             .query(
                 &format!(
-                    "SELECT {DURABLY}, gavel.checkpoint($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14, $15)"
+                    "SELECT {DURABLY},
+                        gavel.checkpoint($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14, $15, $16)"
                 ),
                 &[
                     (&fence.cluster(), Type::TEXT),
@@ -254,12 +299,24 @@ impl Database {
                     (&retryables, Type::BOOL_ARRAY),
                     (&truncations, Type::BOOL_ARRAY),
                     (&receipts, Type::INT8_ARRAY),
-(&is_behind, Type::BOOL),
+                    (&is_behind, Type::BOOL),
+                    (&self.cluster.identity().cast_signed(), Type::INT8),
                 ],
             )
             .await?;
         Ok(())
     }
+}
+
+/// Whether an adapter wrote the row of `gavel.shard`, and not a load. The table may be of any format.
+async fn has_own_row(backend: &Backend) -> Result<bool, Error> {
+    let own = "SELECT FROM gavel.shard s WHERE split_part(to_jsonb(s) ->> 'origin', '/', 2) = xmin::text";
+    Ok(!backend.query_unchecked(own, &[]).await?.is_empty())
+}
+
+/// A query for the server processes of the adapter that holds the database.
+fn holders_connections() -> String {
+    format!("SELECT pid {LOCKS_HERE} AND (locktype, classid, objid, objsubid) = ('advisory', {LOCKS}, 1, 2)")
 }
 
 fn check(settings: &Settings, version: i32, most_prepared: i32, has_schema: bool) -> Result<(), String> {

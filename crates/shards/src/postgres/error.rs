@@ -34,8 +34,9 @@ pub enum Error {
     )]
     Missing(String),
     #[error(
-        "quarantined: the shard has answered from a later copy of this database, which the restored cluster cannot \
-         know; point --url at the current one, or accept the loss with --accept-data-loss"
+        "quarantined: the shard may have answered from a later copy of this database, which the restored cluster cannot \
+         know. Point --url at the current one. If this is that, as a synchronous standby is, or to accept the loss, start \
+         once with --accept-data-loss"
     )]
     Behind,
     /// The next tenure deals with it, from what the database then holds.

@@ -1,6 +1,7 @@
 -- Upgrades the tables, in one transaction with functions.sql. No row of gavel.votes may be rewritten, since the id of
 -- its prepared transaction is believed only while its xmin is unchanged.
-ALTER TABLE gavel.shard ADD is_behind boolean NOT NULL DEFAULT false, ADD holder_started timestamptz, ALTER format SET DEFAULT 5;
+ALTER TABLE gavel.shard ADD is_behind boolean NOT NULL DEFAULT false, ADD holder_started timestamptz,
+    ADD identity bigint, ADD origin text, ALTER format SET DEFAULT 5;
 ALTER TABLE gavel.settled ADD commits boolean, ADD written xid;
 
 -- Earlier adapters recorded no decision before they ended a prepared transaction, so what has ended is taken as theirs.

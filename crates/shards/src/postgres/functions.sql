@@ -28,6 +28,13 @@ BEGIN
     END IF;
 END $$;
 
+-- Where a row was written. A promotion or a recovery from an archive starts a timeline, and a dump's rows have another
+-- writer. A copy of the files has neither.
+CREATE OR REPLACE FUNCTION gavel.origin(writer xid) RETURNS text LANGUAGE sql
+SET search_path = pg_catalog, pg_temp AS $$
+    SELECT concat(left(pg_walfile_name('0/1'), 8), '/', writer)
+$$;
+
 -- Ends every connection that shares the lock, and names a holder. All that they did is then over, one way or the other.
 -- `age` is how long the caller's process has run.
 CREATE OR REPLACE FUNCTION gavel.take_over(shard_name text, token bigint, from_another boolean, age interval DEFAULT NULL)
@@ -51,7 +58,8 @@ BEGIN
             AND database = (SELECT oid FROM pg_database WHERE datname = current_database());
         PERFORM pg_sleep(0.01);
     END LOOP;
-    UPDATE gavel.shard SET name = shard_name, holder = token, holder_started = started;
+    UPDATE gavel.shard SET name = shard_name, holder = token, holder_started = started,
+        origin = CASE WHEN origin <> gavel.origin(xmin) THEN 'elsewhere' ELSE gavel.origin(xid(pg_current_xact_id())) END;
 END $$;
 
 -- Has this connection's next checkpoint expect the row as it is now.
@@ -66,7 +74,8 @@ $$;
 CREATE OR REPLACE FUNCTION gavel.checkpoint(
     new_cluster text, new_epoch bigint, new_done text, new_position bigint,
     parts bigint[], yeses boolean[], details bytea[], payloads bytea[], keys bytea[], transactions bigint[],
-    finished bigint[], retryables boolean[], truncations boolean[], new_receipts bigint[], new_is_behind boolean
+    finished bigint[], retryables boolean[], truncations boolean[], new_receipts bigint[], new_is_behind boolean,
+    new_identity bigint
 ) RETURNS void LANGUAGE plpgsql SET enable_seqscan = off SET jit = off SET plan_cache_mode = force_generic_plan
 SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -79,7 +88,8 @@ BEGIN
     END IF;
     UPDATE gavel.shard
     SET cluster = new_cluster, epoch = greatest(epoch, new_epoch), done = new_done::int8multirange, position = new_position,
-        receipts = new_receipts, is_behind = new_is_behind
+        receipts = new_receipts, is_behind = new_is_behind, identity = coalesce(nullif(new_identity, 0), identity),
+        origin = gavel.origin(xid(pg_current_xact_id()))
     WHERE ctid = place AND xmin = writer RETURNING ctid, xmin INTO place, writer;
     IF NOT FOUND THEN
         RAISE 'gavel.shard has been restored or changed under the adapter' USING ERRCODE = 'GV003';

@@ -98,6 +98,7 @@ pub struct Settings {
 pub async fn serve(connection: &Connection, mut settings: Settings) -> Error {
     settings.server.config.application_name(format!("gavel {}", settings.name));
     settings.health.iter().for_each(|health| health.set(health::POSITION, 0.0));
+    settings.server.warn_if_unchecked();
     let trouble = Trouble::new(&settings.name);
     let error = tokio::select! {
         error = keep_serving(connection, settings, trouble.clone()) => error,
@@ -118,6 +119,7 @@ async fn keep_serving(connection: &Connection, settings: Settings, trouble: Trou
         settings,
         token: fastrand::i64(..),
         is_holder: false,
+        has_served: false,
         started: Instant::now(),
         feed: None,
         position: 0,
@@ -151,6 +153,8 @@ struct Adapter<'a> {
     token: i64,
     /// Only a process that has never held the database may take it from another, which must have started earlier.
     is_holder: bool,
+    /// From then on, it knows all that the shard has answered.
+    has_served: bool,
     started: Instant,
     feed: Option<Feed>,
     /// The latest that this process has seen in the database. They go back only once a cluster has accepted that.
@@ -176,10 +180,8 @@ impl Adapter<'_> {
     async fn serve_from(&mut self, backend: &Arc<Backend>) -> Result<Infallible, Error> {
         let watchdog = Watchdog::new(backend, &self.settings).await;
         let take_over = async {
-            let database = Database::open(backend.clone(), &self.settings).await?;
-            if let Some(reached) = self.connection.cluster() {
-                database.check_cluster(reached).await?;
-            }
+            let database = Database::open(backend.clone(), &self.settings, self.connection.clone()).await?;
+            database.check_cluster().await?;
             database.take_over(&self.settings.name, self.token, !self.is_holder, self.started.into()).await?;
             self.is_holder = true;
             let saved = database.load(self.token).await?;
@@ -191,18 +193,18 @@ impl Adapter<'_> {
         // The cluster checks that nothing is missing only for a new session, so a database that has gone back, or is
         // another copy, must ask for one.
         let is_current = saved.position >= self.position && saved.receipts.claim >= self.claim;
-        saved.is_behind |= !is_current;
+        saved.is_behind |= !is_current || (saved.is_copy && !self.has_served);
         let feed = match self.feed.take().filter(|_| !saved.is_behind && saved.missing.is_empty()) {
             Some(feed) => feed.rewind(self.connection),
             None => Feed::new(self.connection, &self.settings.name, saved.fence.clone()),
         };
         let feed = self.feed.insert(feed.with_receipts(saved.receipts));
-        let mut tenure = Tenure::new(&self.settings, database, runners, saved, &mut self.suspects);
+        let mut tenure = Tenure::new(&self.settings, self.has_served, database, runners, saved, &mut self.suspects);
         let ended = watchdog.guard(tenure.run(feed, &self.trouble)).await;
         if is_current || tenure.is_serving {
             (self.position, self.claim) = (tenure.position, tenure.claim);
         }
-        self.settings.accept_data_loss &= !tenure.is_serving;
+        self.has_served |= tenure.is_serving;
         ended
     }
 }

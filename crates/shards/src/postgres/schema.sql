@@ -15,10 +15,14 @@ CREATE TABLE gavel.shard (
     position bigint NOT NULL DEFAULT 0,
     -- The session and serial of the latest claim, and the number and time of the highest delivery.
     receipts bigint[] NOT NULL DEFAULT '{0,0,0,0}',
-    -- An adapter has seen a later copy of this database, and no cluster has accepted this one since.
+    -- There may be a later copy of this database, and no cluster has accepted this one since.
     is_behind boolean NOT NULL DEFAULT false,
     -- When the holder's process started, by this server's clock.
-    holder_started timestamptz
+    holder_started timestamptz,
+    -- The identity of the cluster that the last checkpoint was for.
+    identity bigint,
+    -- What gavel.origin gave when this row was written.
+    origin   text
 );
 ALTER TABLE gavel.shard REPLICA IDENTITY FULL;
 INSERT INTO gavel.shard DEFAULT VALUES;

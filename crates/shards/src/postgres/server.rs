@@ -1,6 +1,6 @@
 //! Where the database is, and how the connection to it is protected.
 
-use std::{env, fmt, str::FromStr, sync::Arc};
+use std::{env, fmt, net::IpAddr, path::Path, str::FromStr, sync::Arc};
 
 use rustls::{ClientConfig, crypto::aws_lc_rs};
 use tokio_postgres::{
@@ -10,7 +10,7 @@ use tokio_postgres::{
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 use super::{
-    url::{MALFORMED, Parameters, unsupported},
+    url::{Parameters, unsupported},
     verifier::{Roots, Verifier},
 };
 
@@ -19,6 +19,7 @@ use super::{
 pub struct Server {
     pub config: Config,
     pub(super) tls: MakeRustlsConnect,
+    is_checked: bool,
 }
 
 impl fmt::Debug for Server {
@@ -38,11 +39,7 @@ impl FromStr for Server {
 
 impl Server {
     fn parse(url: &str, variable: impl Fn(&str) -> Option<String>) -> Result<Self, String> {
-        let Some(url) = url.strip_prefix("postgres://").or(url.strip_prefix("postgresql://")) else {
-            // Keywords and values, as in `host=db port=5433`.
-            return Self::new(url.parse().map_err(|_| MALFORMED)?, None, None);
-        };
-        let mut parameters = Parameters::parse(url, variable)?;
+        let mut parameters = Parameters::parse(url, &variable)?;
         // The adapter always looks for a server that takes writes, speaks UTF-8, and uses no GSSAPI.
         if parameters.take("target_session_attrs").is_some_and(|it| !["any", "read-write", "primary"].contains(&&*it)) {
             return Err("target_session_attrs must allow a server that takes writes".into());
@@ -56,35 +53,53 @@ impl Server {
         }
         // The driver knows neither the modes that verify nor `sslrootcert`.
         let (mode, root_file) = (parameters.take("sslmode"), parameters.take("sslrootcert"));
-        Self::new(parameters.into_config()?, mode.as_deref(), root_file)
+        // Unlike `psql`, which would let anybody in between avoid the check by offering no TLS.
+        let mode = mode.as_deref().unwrap_or(if root_file.is_some() { "require" } else { "prefer" });
+        let usual_file = variable("HOME").map(|home| format!("{home}/.postgresql/root.crt"));
+        let root_file = root_file.or(usual_file.filter(|file| Path::new(file).exists()));
+        Self::new(parameters.into_config()?, mode, root_file.filter(|_| mode != "disable"))
     }
 
-    fn new(mut config: Config, mode: Option<&str>, root_file: Option<String>) -> Result<Self, String> {
+    fn new(mut config: Config, mode: &str, root_file: Option<String>) -> Result<Self, String> {
         check_lists(&config)?;
+        // As in `psql`, no mode applies to a Unix socket.
+        let is_socket = |host: &Host| matches!(host, Host::Unix(_));
+        let has_only_sockets = config.get_hostaddrs().is_empty() && config.get_hosts().iter().all(is_socket);
         config.ssl_mode(match mode {
-            // Unlike `psql`, which would let anybody in between avoid the check by offering no TLS.
-            None if root_file.is_some() => SslMode::Require,
-            None => config.get_ssl_mode(),
-            Some("disable") => SslMode::Disable,
-            Some("prefer") => SslMode::Prefer,
-            Some("verify-ca" | "verify-full") if root_file.is_none() => {
+            "disable" => SslMode::Disable,
+            "allow" | "prefer" => SslMode::Prefer,
+            "require" | "verify-ca" | "verify-full" if has_only_sockets => SslMode::Disable,
+            "verify-ca" | "verify-full" if root_file.is_none() => {
                 return Err("that sslmode needs sslrootcert=FILE, with the CA of the server's certificate".into());
             }
-            Some("require" | "verify-ca" | "verify-full") => SslMode::Require,
-            Some(_) => return Err("sslmode must be disable, prefer, require, verify-ca or verify-full".into()),
+            "require" | "verify-ca" | "verify-full" => SslMode::Require,
+            _ => return Err("sslmode must be disable, allow, prefer, require, verify-ca or verify-full".into()),
         });
+        let is_checked = root_file.is_some() && config.get_ssl_mode() == SslMode::Require;
 
         let provider = aws_lc_rs::default_provider();
         let verifier = Verifier {
             roots: root_file.map(|file| Roots::read(&file)).transpose()?,
-            checks_name: mode == Some("verify-full"),
+            checks_name: mode == "verify-full",
             algorithms: provider.signature_verification_algorithms,
         };
         let builder = ClientConfig::builder_with_provider(Arc::new(provider)).with_safe_default_protocol_versions();
         let builder = builder.expect("the provider has them").dangerous();
         let mut tls = builder.with_custom_certificate_verifier(Arc::new(verifier)).with_no_client_auth();
         tls.alpn_protocols = vec![b"postgresql".into()];
-        Ok(Self { config, tls: MakeRustlsConnect::new(tls) })
+        Ok(Self { config, tls: MakeRustlsConnect::new(tls), is_checked })
+    }
+
+    /// Says so if a server beyond this machine could be anybody.
+    pub(super) fn warn_if_unchecked(&self) {
+        let is_local = |name: &str| name == "localhost" || name.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
+        let is_remote = self.config.get_hosts().iter().any(|host| matches!(host, Host::Tcp(name) if !is_local(name)))
+            || !self.config.get_hostaddrs().iter().all(IpAddr::is_loopback);
+        if is_remote && !self.is_checked {
+            tracing::warn!(
+                "PostgreSQL's certificate is not checked; end --url with ?sslmode=verify-full&sslrootcert=FILE"
+            );
+        }
     }
 }
 
@@ -131,6 +146,14 @@ mod tests {
         for url in ["a?port=1,2", "a:1,b:2?host=c", "a,b?hostaddr=127.0.0.1", "a,/shop", "[::1", "a?port"] {
             assert!(Server::parse(&format!("postgres://{url}"), environment).is_err(), "{url}");
         }
+    }
+
+    #[test]
+    fn keywords_are_read_and_filled_in_as_a_url_is() {
+        let parse = |text| Server::parse(text, |name| (name == "PGPORT").then(|| "7".into())).map(|it| it.config);
+        let keywords = parse(r" host = a,b password='it\'s = '  dbname=my\ shop").unwrap();
+        assert_eq!(keywords, parse("postgres://:it's%20=%20@/my%20shop?host=a,b&port=7").unwrap());
+        assert!(parse("host").is_err() && parse("host='a").is_err());
     }
 
     #[test]

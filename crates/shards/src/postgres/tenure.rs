@@ -98,22 +98,27 @@ pub struct Tenure<'a> {
 impl<'a> Tenure<'a> {
     pub fn new(
         settings: &Settings,
+        has_served: bool,
         database: Database,
         runners: Vec<Runner>,
         saved: Saved,
         suspects: &'a mut Suspects,
     ) -> Self {
+        // A person has accepted the loss that there was at the start, and no later one.
+        let accept_data_loss = settings.accept_data_loss && !has_served;
+        let mut book = Book::new(settings.mode, accept_data_loss, saved.done, saved.votes);
+        book.only_logs_lost_parts = settings.accept_data_loss;
         Self {
             position: saved.position,
             claim: saved.receipts.claim,
             is_serving: false,
             is_open: false,
-            accept_data_loss: settings.accept_data_loss,
+            accept_data_loss,
             missing: saved.missing,
             is_behind: saved.is_behind,
             health: settings.health.clone(),
             database: Arc::new(database),
-            book: Book::new(settings.mode, settings.accept_data_loss, saved.done, saved.votes),
+            book,
             suspects,
             lanes: Lanes::new(runners.len()),
             idle: runners,
@@ -163,12 +168,12 @@ impl<'a> Tenure<'a> {
 
     /// Stops at a loss that the cluster cannot see, unless a person has accepted it.
     fn judge_losses(&mut self, is_cluster_restored: bool) -> Result<(), Error> {
-        // Any other cluster knows what it was told, and has just found that here.
-        if self.is_behind && is_cluster_restored {
+        // Any other cluster knows what it was told, and has just found that here. A drill is meant to be given copies.
+        if self.is_behind && is_cluster_restored && !self.database.cluster.is_drill() {
             if !self.accept_data_loss {
                 return Err(Error::Behind);
             }
-            tracing::warn!("carrying on without what a later copy of the database had answered");
+            tracing::warn!("carrying on without anything that a later copy of the database answered");
         }
         self.is_behind = false;
         for Voted { part, transaction, hold, .. } in mem::take(&mut self.missing) {

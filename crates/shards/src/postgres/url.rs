@@ -6,19 +6,62 @@ use std::collections::BTreeMap;
 use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, percent_encode};
 use tokio_postgres::Config;
 
-pub const MALFORMED: &str = "it must look like postgres://user:password@host/database";
+const MALFORMED: &str = "it must look like postgres://user:password@host/database";
 const SLASH_IN_LOGIN: &str = "a slash in the user or the password must be written as %2F";
-/// The settings that choose the database, and the variables that give them if the URL does not.
-const VARIABLES: [(&str, &str); 5] =
-    [("host", "PGHOST"), ("hostaddr", "PGHOSTADDR"), ("port", "PGPORT"), ("dbname", "PGDATABASE"), ("user", "PGUSER")];
+/// The settings that choose the database or check who it is, and the variables that give them if the URL does not.
+const VARIABLES: [(&str, &str); 8] = [
+    ("host", "PGHOST"),
+    ("hostaddr", "PGHOSTADDR"),
+    ("port", "PGPORT"),
+    ("dbname", "PGDATABASE"),
+    ("user", "PGUSER"),
+    ("sslmode", "PGSSLMODE"),
+    ("sslrootcert", "PGSSLROOTCERT"),
+    ("channel_binding", "PGCHANNELBINDING"),
+];
 
 /// By libpq's names for them. A value is decoded, and need not be UTF-8.
 #[derive(Default)]
 pub struct Parameters(BTreeMap<String, Vec<u8>>);
 
 impl Parameters {
-    /// Takes what follows the URL's `://`, and a way to read the environment.
-    pub fn parse(url: &str, variable: impl Fn(&str) -> Option<String>) -> Result<Self, String> {
+    /// Takes a URL or keywords, and a way to read the environment.
+    pub fn parse(text: &str, variable: impl Fn(&str) -> Option<String>) -> Result<Self, String> {
+        let mut parameters = match text.strip_prefix("postgres://").or(text.strip_prefix("postgresql://")) {
+            Some(url) => Self::of_url(url)?,
+            None => Self::of_keywords(text).ok_or(MALFORMED)?,
+        };
+        for (name, value) in VARIABLES.into_iter().filter_map(|(name, source)| Some((name, variable(source)?))) {
+            parameters.0.entry(name.into()).or_insert(value.into());
+        }
+        // An empty value asks for the default.
+        parameters.0.retain(|_, value| !value.is_empty());
+        Ok(parameters)
+    }
+
+    /// As in `host=db password='it\'s'`.
+    fn of_keywords(mut text: &str) -> Option<Self> {
+        let mut parameters = Self::default();
+        while !text.trim_ascii().is_empty() {
+            let (name, rest) = text.split_once('=')?;
+            let quoted = rest.trim_ascii_start().strip_prefix('\'');
+            let (mut characters, mut value) = (quoted.unwrap_or(rest.trim_ascii_start()).chars(), String::new());
+            loop {
+                match (characters.next(), quoted) {
+                    (None, None) | (Some('\''), Some(_)) => break,
+                    (Some(space), None) if space.is_ascii_whitespace() => break,
+                    (Some('\\'), _) => value.extend(characters.next()),
+                    (other, _) => value.push(other?),
+                }
+            }
+            parameters.set(name.trim_ascii(), value.into());
+            text = characters.as_str();
+        }
+        Some(parameters)
+    }
+
+    /// Takes what follows the `://`.
+    fn of_url(url: &str) -> Result<Self, String> {
         let (login, rest) = url.split_once('@').filter(|(login, _)| !login.contains('/')).unwrap_or(("", url));
         let (user, password) = split(login, ':');
         let (place, query) = split(rest, '?');
@@ -41,11 +84,6 @@ impl Parameters {
         if login.is_empty() && database.contains('@') && parameters.0.get("port").is_some_and(is_bad) {
             return Err(SLASH_IN_LOGIN.into());
         }
-        for (name, value) in VARIABLES.into_iter().filter_map(|(name, source)| Some((name, variable(source)?))) {
-            parameters.0.entry(name.into()).or_insert(value.into());
-        }
-        // An empty value asks for the default.
-        parameters.0.retain(|_, value| !value.is_empty());
         Ok(parameters)
     }
 

@@ -25,6 +25,11 @@ async fn start_spare(cluster: &Cluster, address: &str) -> Process {
     process
 }
 
+pub async fn start_drill(cluster: &Cluster, backup: &str, address: &str) -> Process {
+    cluster.cli(&format!("cluster restore {backup} --drill {} --now {}", spare(cluster), now())).await.exits(0);
+    start_spare(cluster, address).await
+}
+
 fn address_of(cluster: &Cluster, name: &str) -> String {
     cluster.http(name).0.trim_start_matches("http://").into()
 }
@@ -41,8 +46,7 @@ async fn a_drill_at_a_replicas_address_serves_only_those_who_were_given_no_other
     veteran.enqueue(job("before")).await.unwrap();
     cluster.cli(&format!("cluster backup {backup}")).await.exits(0);
     cluster.kill("replica-3").await;
-    cluster.cli(&format!("cluster restore {backup} --drill {} --now {}", spare(&cluster), now())).await.exits(0);
-    let _drill = start_spare(&cluster, &address).await;
+    let _drill = start_drill(&cluster, &backup, &address).await;
 
     let rehearsal = Client::new(connect_only_to([address.clone()]));
     rehearsal.get_job("before").await.unwrap();

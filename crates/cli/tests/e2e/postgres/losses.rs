@@ -3,7 +3,7 @@
 use gavel_sdk::TransactionState;
 
 use super::{restores::kill_replicas, *};
-use crate::disaster::restore;
+use crate::disaster::{drills::start_drill, restore};
 
 const RESTORABLE_CLUSTER: &str = "--replicas 3 --shards 1 --workers 0";
 
@@ -146,6 +146,96 @@ async fn a_database_that_went_back_with_the_cluster_stays_quarantined_until_the_
     let _adapter = bank.adapter(&cluster, "").await;
     cluster.commit(alone("after", add(0, 10))).await;
     assert_eq!(bank.balance(0).await, 110);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_standby_or_a_dump_that_only_a_restored_cluster_could_vouch_for_is_quarantined() {
+    let mut cluster = Cluster::start(RESTORABLE_CLUSTER).await;
+    let mut bank = Bank::create(&cluster, "bank", 0, SETTINGS).await;
+    let [backup, dump] = ["backup", "dump"].map(|name| cluster.site.arg(name));
+    let adapter = bank.adapter(&cluster, "").await;
+    cluster.cli(&format!("cluster backup {backup}")).await.exits(0);
+    cluster.commit(alone("kept", add(0, 10))).await;
+    bank.tool("pg_dump", &format!("-Fc -f {dump}")).await;
+    let standby = Bank { name: bank.name, server: bank.server.standby(bank.server.port + 1).await.unwrap() };
+    standby.execute("SELECT pg_promote()").await;
+    cluster.commit(alone("forgotten", add(0, 1))).await;
+    drop(adapter);
+    kill_replicas(&cluster).await;
+    bank.tool("pg_restore", &format!("--clean {dump}")).await;
+    restore(&mut cluster, &backup).await;
+
+    for copy in [&bank, &standby, &standby] {
+        run(copy.command(&cluster, "")).await.complains(1, &["quarantined", "a later copy"]);
+    }
+    bank = standby;
+    drop(bank.adapter(&cluster, "--accept-data-loss").await);
+    let _adapter = bank.adapter(&cluster, "").await;
+    cluster.commit(alone("after", add(0, 100))).await;
+    assert_eq!(bank.balance(0).await, 210);
+}
+
+#[tokio::test]
+async fn an_adapter_that_reaches_a_drill_displaces_no_live_one_but_may_serve_a_copy() {
+    let cluster = Cluster::start(SMALL_CLUSTER).await;
+    let (bank, backup) = (Bank::create(&cluster, "bank", 0, SETTINGS).await, cluster.site.arg("backup"));
+    let _live = bank.adapter(&cluster, "").await;
+    cluster.cli(&format!("cluster backup {backup}")).await.exits(0);
+    let address = cluster.site.address(91);
+    let _drill = start_drill(&cluster, &backup, &address).await;
+    let to_drill = format!("--endpoints {address}");
+    run(bank.command(&cluster, &to_drill)).await.complains(1, &["another cluster named"]);
+    cluster.commit(alone("after", add(0, 1))).await;
+
+    let copy = Bank { name: bank.name, server: bank.server.standby(bank.server.port + 1).await.unwrap() };
+    copy.execute("SELECT pg_promote()").await;
+    copy.adapter(&cluster, &to_drill).await;
+}
+
+#[tokio::test]
+async fn an_adapter_waits_for_a_load_of_its_tables_and_for_no_other() {
+    let cluster = Cluster::start(SMALL_CLUSTER).await;
+    let (bank, dump) = (Bank::create(&cluster, "bank", 0, SETTINGS).await, cluster.site.arg("dump"));
+    drop(bank.adapter(&cluster, "").await);
+    // It stands for a load that takes long.
+    let load = bank.server.connect("postgres").await.unwrap();
+    load.batch_execute("SET application_name = pg_restore").await.unwrap();
+    drop(bank.adapter(&cluster, "").await);
+    bank.tool("pg_dump", &format!("-Fc -n gavel -f {dump}")).await;
+    bank.execute("DROP SCHEMA gavel CASCADE").await;
+
+    let start_and_wait = async |log| {
+        let mut adapter = Process::start(bank.command(&cluster, ""), cluster.site.path(log));
+        until("it waits", async || adapter.has_exited() || adapter.output().contains("pg_restore is loading")).await;
+        assert!(!adapter.has_exited(), "{}", adapter.output());
+        adapter
+    };
+    drop(start_and_wait("before.log").await);
+    bank.tool("pg_restore", &dump).await;
+    let _adapter = start_and_wait("after.log").await;
+    drop(load);
+    cluster.commit(alone("after", add(0, 1))).await;
+}
+
+#[tokio::test]
+async fn an_accepted_loss_excuses_decisions_after_a_reconnection_but_no_further_loss() {
+    let mut cluster = Cluster::start(SMALL_CLUSTER).await;
+    let mut bank = Bank::create(&cluster, "bank", 0, SETTINGS).await;
+    let mut adapter = bank.adapter(&cluster, "--accept-data-loss").await;
+    bank.back_up().await;
+    cluster.kill("shard-0").await;
+    let spec = begin_undecided(&cluster, "t", add(0, 5)).await;
+    until_bank_has_voted(&cluster, "t").await;
+    bank.end_by_hand("ROLLBACK").await;
+    cluster.restart("shard-0");
+    until("it has the decision", async || adapter.has_exited() || adapter.output().contains("may lack")).await;
+    assert!(!adapter.has_exited(), "{}", adapter.output());
+    apply(&cluster, spec).await;
+
+    bank.restore().await;
+    cluster.client().submit_transaction(alone("next", add(0, 1)), TransactionWait::Saved).await.unwrap();
+    assert_eq!(adapter.exit().await.code(), Some(1));
+    assert_mentions(&adapter.output(), &["quarantined"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

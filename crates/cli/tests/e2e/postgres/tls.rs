@@ -95,6 +95,27 @@ async fn certificates_that_psql_takes_are_taken_and_still_checked() {
 }
 
 #[tokio::test]
+async fn a_server_is_checked_whenever_psql_would_check_it() {
+    let cluster = Cluster::start(SMALL_CLUSTER).await;
+    let bank = Bank::create(&cluster, "bank", 0, SETTINGS).await;
+    let [mut own, other] = ["own", "other"].map(|name| Authority::create(&cluster.site.path(name), name).unwrap());
+    install_certificate(&bank, &mut own, "db.example").await;
+    std::fs::create_dir(cluster.site.path(".postgresql")).unwrap();
+    std::fs::copy(other.ca_file(), cluster.site.path(".postgresql/root.crt")).unwrap();
+    for (mode, variable, value, expected) in [
+        ("require", "HOME", cluster.site.path(""), "UnknownIssuer"),
+        ("verify-full", "PGSSLROOTCERT", own.ca_file(), "not valid for name"),
+        ("verify-ca", "PGSSLROOTCERT", own.ca_file(), "serving from"),
+    ] {
+        let mut command = bank.command(&cluster, "");
+        command.env("PGSSLMODE", mode).env(variable, value);
+        let adapter = Process::start(command, cluster.site.path(mode));
+        until(expected, async || [expected, "serving from"].iter().any(|it| adapter.output().contains(it))).await;
+        assert_mentions(&adapter.output(), &[expected]);
+    }
+}
+
+#[tokio::test]
 #[should_panic(expected = "the server's certificate must be checked")]
 async fn known_issue_by_default_a_certificate_that_nobody_vouches_for_is_taken() {
     let cluster = Cluster::start(SMALL_CLUSTER).await;

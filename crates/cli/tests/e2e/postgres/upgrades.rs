@@ -43,3 +43,21 @@ async fn the_tables_of_0_2_0_are_upgraded_with_parts_at_every_stage() {
     }
     bank.assert_holds_nothing().await;
 }
+
+#[tokio::test]
+async fn an_upgrade_displaces_nobody_while_a_dump_runs() {
+    let cluster = Cluster::start(SMALL_CLUSTER).await;
+    let bank = Bank::create(&cluster, "bank", 0, SETTINGS).await;
+    bank.execute(include_str!("released/shard-0.2.0.sql")).await;
+    // Each holds the lock that such a program does.
+    let (older, dump) =
+        (bank.server.connect("postgres").await.unwrap(), bank.server.connect("postgres").await.unwrap());
+    older.batch_execute("SELECT pg_advisory_lock_shared(1734440549, 1)").await.unwrap();
+    dump.batch_execute("BEGIN; LOCK gavel.shard IN ACCESS SHARE MODE").await.unwrap();
+
+    let adapter = Process::start(bank.command(&cluster, ""), cluster.site.path("adapter.log"));
+    until("it waits", async || older.is_closed() || adapter.output().contains("pg_dump")).await;
+    older.batch_execute("SELECT").await.expect("the older adapter must keep its connections");
+    dump.batch_execute("COMMIT").await.unwrap();
+    until("it serves", async || adapter.output().contains("serving from")).await;
+}

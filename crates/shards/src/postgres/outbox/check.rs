@@ -28,6 +28,7 @@ async fn ask<'a>(
             continue;
         };
         match error.code() {
+            _ if error.problem.holds_everywhere => return Err(error.problem),
             // With the last two, as for a queue that the token no longer covers, the row cannot be shown to be safe.
             Code::NotFound | Code::KeyExpired | Code::KeyReused | Code::Forbidden | Code::Invalid => missing.push(row),
             _ => return Err(error.problem),

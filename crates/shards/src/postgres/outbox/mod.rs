@@ -50,6 +50,7 @@ pub struct Settings {
 /// Relays until it cannot go on or the future is dropped. It waits for a server or a cluster that is down.
 pub async fn relay(connection: &Connection, mut settings: Settings) -> Error {
     settings.server.config.application_name("gavel outbox");
+    settings.server.warn_if_unchecked();
     let mut relay = Relay {
         client: Client::new(connection.clone()).deadline(CALL_DEADLINE),
         id: fastrand::i64(0..),
@@ -227,7 +228,7 @@ impl Relay {
             // Any that were locked come again.
             return Ok(false);
         }
-        if !table.note_checked(to, oldest, &missing).await? {
+        if !table.note_checked(to, &rows, &missing).await? {
             self.complain("the check waits for a transaction that has locked a row");
             return Ok(false);
         }

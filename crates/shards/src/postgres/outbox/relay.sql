@@ -5,7 +5,7 @@ CREATE OR REPLACE FUNCTION gavel.outbox_key(key_hex text) RETURNS text LANGUAGE 
     SELECT convert_from(decode(key_hex, 'hex'), getdatabaseencoding())
 $$;
 
--- Has relays take turns, and notices a restore of the cluster, or rows that were loaded from a dump.
+-- Has relays take turns, and notices a restore of the cluster.
 CREATE OR REPLACE FUNCTION gavel.outbox_enter(its_cluster text, its_identity numeric, its_lineage numeric, is_drill boolean)
 RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
@@ -23,18 +23,14 @@ BEGIN
         RAISE USING MESSAGE = 'this outbox belongs to another cluster named ' || its_cluster || ', and this is a new one or a drill',
             HINT = advice;
     ELSIF head.cluster IS NULL OR head.lineage < its_lineage THEN
-        UPDATE gavel.outbox_relay SET cluster = its_cluster, lineage = its_lineage, generation = generation + 1,
+        -- At random, since rows from a dump have the generations of another outbox.
+        UPDATE gavel.outbox_relay SET cluster = its_cluster, lineage = its_lineage, generation = 1e6 + random() * 2e9,
             unchecked_at = 'infinity', unchecked_id = 0,
             identity = coalesce(its_identity, CASE WHEN head.cluster IS NOT NULL THEN head.identity END);
     ELSIF head.lineage > its_lineage THEN
         RAISE USING MESSAGE = 'the relay has reached a cluster that a restore has replaced', HINT = advice, ERRCODE = 'GV002';
     ELSIF head.identity IS NULL AND its_identity IS NOT NULL THEN
         UPDATE gavel.outbox_relay SET identity = its_identity;
-    END IF;
-
-    IF EXISTS (SELECT FROM gavel.outbox WHERE state = 'relayed' AND settled_at < head.made_at) THEN
-        UPDATE gavel.outbox_relay SET generation = greatest(generation, (SELECT max(generation) FROM gavel.outbox)) + 1,
-            unchecked_at = 'infinity', unchecked_id = 0, made_at = NULL;
     END IF;
 END $$;
 
@@ -50,7 +46,7 @@ BEGIN
 END $$;
 
 -- The oldest deferred rows of up to 16 queues, in equal shares, so that one which stays full holds up no other.
--- It passes over rows that wait for another queue's, or they could fill their own queue's share.
+-- It passes over rows that are locked, or wait for one that is or for another queue's, or they could fill their own queue's share.
 CREATE OR REPLACE FUNCTION gavel.outbox_oldest_deferred(most_rows integer, most_bytes integer) RETURNS text[] LANGUAGE plpgsql AS $$
 DECLARE
     queues text[] := ARRAY(
@@ -62,11 +58,15 @@ DECLARE
 BEGIN
     RETURN ARRAY(
         SELECT key FROM unnest(queues) name, LATERAL (
-            SELECT key, payload_bytes, sum(payload_bytes) OVER (ORDER BY id) AS total FROM gavel.outbox o
-            WHERE is_deferred AND queue = name AND coalesce((
-                SELECT ahead.queue = o.queue FROM gavel.outbox ahead
-                WHERE ahead.is_deferred AND ahead.concurrency_key = o.concurrency_key ORDER BY ahead.id LIMIT 1), true)
-            ORDER BY id LIMIT most_rows / greatest(cardinality(queues), 1)
+            SELECT key, payload_bytes, sum(payload_bytes) OVER (ORDER BY id) AS total FROM (
+                SELECT id, key, payload_bytes FROM gavel.outbox o
+                WHERE is_deferred AND queue = name AND (concurrency_key IS NULL OR queue = (
+                    SELECT queue FROM gavel.outbox WHERE key = (
+                        SELECT key FROM gavel.outbox ahead
+                        WHERE ahead.is_deferred AND ahead.concurrency_key = o.concurrency_key ORDER BY ahead.id LIMIT 1)
+                    FOR NO KEY UPDATE SKIP LOCKED))
+                ORDER BY id LIMIT most_rows / greatest(cardinality(queues), 1) FOR NO KEY UPDATE SKIP LOCKED
+            ) free
         ) oldest WHERE total <= greatest(most_bytes / greatest(cardinality(queues), 1), payload_bytes));
 END $$;
 
@@ -74,8 +74,8 @@ CREATE OR REPLACE FUNCTION gavel.outbox_read(keys text[]) RETURNS json LANGUAGE 
 BEGIN
     RETURN (
         SELECT coalesce(json_agg(chosen ORDER BY settled_at, id), '[]') FROM (
-            SELECT id, key, encode(convert_to(key, getdatabaseencoding()), 'hex') AS key_hex, settled_at, sends, queue, payload,
-                priority, concurrency_key, concurrency_limit, max_attempts, at_most_once, traceparent,
+            SELECT id, key, encode(convert_to(key, getdatabaseencoding()), 'hex') AS key_hex, settled_at, sends, queue,
+                payload::text, priority, concurrency_key, concurrency_limit, max_attempts, at_most_once, traceparent,
                 CASE WHEN run_at > 'epoch' THEN ceil(extract(epoch FROM run_at) * 1000) END AS run_at_ms,
                 ceil(extract(epoch FROM timeout) * 1000) AS timeout_ms, ceil(extract(epoch FROM backoff) * 1000) AS backoff_ms,
                 generation <> (SELECT generation FROM gavel.outbox_relay) AS was_sent_elsewhere
@@ -173,6 +173,27 @@ BEGIN
     RETURN NULL;
 END $$;
 
+-- A dump can bring rows of another generation at any time. This looks for one among the newest relayed rows, and in the
+-- next page of all the others, and begins a check if it finds one.
+CREATE OR REPLACE FUNCTION gavel.outbox_sweep(most_rows integer) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    head gavel.outbox_relay;
+    page record;
+BEGIN
+    SELECT * INTO STRICT head FROM gavel.outbox_relay;
+    SELECT count(*) = most_rows AS is_full, min(settled_at) AS last_at, (array_agg(id))[most_rows] AS last_id,
+        bool_or(generation <> head.generation) AS has_other
+    INTO page FROM (
+        SELECT settled_at, id, generation FROM gavel.outbox
+        WHERE state = 'relayed' AND (settled_at, id) < (coalesce(head.swept_at, 'infinity'), coalesce(head.swept_id, 0))
+        ORDER BY settled_at DESC, id DESC LIMIT most_rows) swept;
+    UPDATE gavel.outbox_relay SET swept_at = CASE WHEN page.is_full THEN page.last_at END, swept_id = page.last_id
+    WHERE swept_id IS DISTINCT FROM page.last_id;
+    UPDATE gavel.outbox_relay SET unchecked_at = 'infinity', unchecked_id = 0
+    WHERE page.has_other OR head.generation <> ANY (
+        SELECT generation FROM gavel.outbox WHERE state = 'relayed' ORDER BY settled_at DESC, id DESC LIMIT most_rows);
+END $$;
+
 -- The newest rows that went to an earlier generation, and have not been looked for in this one. The oldest comes first.
 -- After the relayed rows come those that were being sent, which no claim may reach while the cluster is closed.
 CREATE OR REPLACE FUNCTION gavel.outbox_unchecked(most_rows integer, most_bytes integer) RETURNS json LANGUAGE plpgsql AS $$
@@ -180,6 +201,7 @@ DECLARE
     head gavel.outbox_relay;
     keys text[];
 BEGIN
+    PERFORM gavel.outbox_sweep(most_rows) FROM gavel.outbox_relay WHERE unchecked_at IS NULL;
     SELECT * INTO STRICT head FROM gavel.outbox_relay;
     keys := ARRAY(
         SELECT key FROM (
@@ -202,13 +224,18 @@ BEGIN
 END $$;
 
 -- Gives whether the check has moved on. It does not pass a missing row that is locked.
-CREATE OR REPLACE FUNCTION gavel.outbox_checked(last_at timestamptz, last_id bigint, missing json) RETURNS json LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION gavel.outbox_checked(last_at timestamptz, last_id bigint, asked json, missing json)
+RETURNS json LANGUAGE plpgsql AS $$
 DECLARE
+    known text[] := gavel.outbox_lock(ARRAY(
+        SELECT gavel.outbox_key(json_array_elements_text(asked)) EXCEPT SELECT gavel.outbox_key(json_array_elements_text(missing))));
     keys text[] := gavel.outbox_lock(ARRAY(SELECT gavel.outbox_key(json_array_elements_text(missing))));
     is_whole boolean := cardinality(keys) = json_array_length(missing);
 BEGIN
     UPDATE gavel.outbox SET state = 'in_doubt', error = 'it was relayed, and the restored cluster has no record of it'
     WHERE key = ANY (keys) AND CASE state WHEN 'relayed' THEN generation <> (SELECT generation FROM gavel.outbox_relay) END;
+    UPDATE gavel.outbox SET generation = (SELECT generation FROM gavel.outbox_relay)
+    WHERE key = ANY (known) AND CASE state WHEN 'relayed' THEN true END;
     UPDATE gavel.outbox_relay SET unchecked_at = last_at, unchecked_id = last_id
     WHERE is_whole AND (last_at, last_id) < (unchecked_at, unchecked_id);
     RETURN to_json(is_whole);
@@ -220,6 +247,7 @@ DECLARE
     keys text[] := ARRAY(
         SELECT key FROM gavel.outbox
         WHERE state = 'relayed' AND settled_at < now() - keep AND (SELECT unchecked_at IS NULL FROM gavel.outbox_relay)
+            AND (generation <> (SELECT generation FROM gavel.outbox_relay)) IS NOT TRUE
         ORDER BY settled_at LIMIT most_rows FOR UPDATE SKIP LOCKED);
 BEGIN
     DELETE FROM gavel.outbox WHERE key = ANY (keys);

@@ -57,8 +57,9 @@ CREATE TABLE gavel.outbox_relay (
     held_at      timestamptz,
     -- Tells the cluster from another of its name. Null until the cluster has stated it.
     identity     numeric,
-    -- A row that was relayed before this came from a dump, and its generation was counted by another outbox.
-    made_at      timestamptz DEFAULT now()
+    -- How far back the search for relayed rows of other generations has come.
+    swept_at     timestamptz,
+    swept_id     bigint
 );
 INSERT INTO gavel.outbox_relay DEFAULT VALUES;
 

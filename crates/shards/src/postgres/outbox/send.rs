@@ -119,6 +119,8 @@ async fn send_in_order(client: Client, mut line: VecDeque<Row>) -> Vec<Report> {
 
 fn fate_after(problem: &Problem, row: &Row) -> Fate {
     match problem.code() {
+        // The whole connection was refused, as by another cluster.
+        _ if problem.holds_everywhere => Fate::Unsent,
         Code::KeyExpired if problem.ends_at_reopen => Fate::Unsent,
         // An earlier send may have made a job that the cluster has lost or forgotten since.
         Code::KeyExpired if row.was_sent_elsewhere || row.sends > 1 => Fate::InDoubt,
@@ -132,7 +134,7 @@ fn fate_after(problem: &Problem, row: &Row) -> Fate {
 /// Fails unless the token may submit something. An empty transaction is invalid, but its sender's role is judged first.
 pub async fn check_role(client: &Client) -> Result<(), Problem> {
     match client.transact(TransactionSpec::default()).await {
-        Err(error) if error.code() != Code::Invalid => Err(error.problem),
+        Err(error) if error.code() != Code::Invalid || error.problem.holds_everywhere => Err(error.problem),
         _ => Ok(()),
     }
 }

@@ -6,7 +6,6 @@ use std::time::Duration;
 use gavel_sdk::{JobSpec, proto::limits};
 use postgres_protocol::escape::escape_literal;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use serde_json::value::RawValue;
 use tokio::time::timeout;
 use tokio_postgres::{Client, error::SqlState};
 use tokio_util::task::AbortOnDropHandle;
@@ -24,8 +23,8 @@ const FROM_FORMAT_1: &str =
     concat!(include_str!("from_format_1.sql"), include_str!("functions.sql"), include_str!("relay.sql"));
 /// A dump of the schema alone lacks the row, as does a table that was truncated. The first step then begins a generation.
 /// A dump that is still being loaded will bring its own row, and only then the primary key.
-const REPLACE_MISSING_ROW: &str = "INSERT INTO gavel.outbox_relay (generation)
-    SELECT (SELECT coalesce(max(generation), 0) FROM gavel.outbox) WHERE NOT EXISTS (SELECT FROM gavel.outbox_relay)
+const REPLACE_MISSING_ROW: &str = "INSERT INTO gavel.outbox_relay
+    SELECT WHERE NOT EXISTS (SELECT FROM gavel.outbox_relay)
         AND EXISTS (SELECT FROM pg_index WHERE indrelid = 'gavel.outbox_relay'::regclass AND indisprimary)";
 /// The most rows that one step checks or deletes.
 const PAGE_ROWS: usize = 2 * limits::BATCH_JOBS;
@@ -67,7 +66,8 @@ pub struct Row {
     pub was_sent_elsewhere: bool,
     settled_at: Option<String>,
     queue: String,
-    payload: Box<RawValue>,
+    /// As text, so that nothing in it can keep the rest of a claim from being read.
+    payload: String,
     priority: i32,
     concurrency_limit: Option<u32>,
     max_attempts: Option<u32>,
@@ -80,7 +80,7 @@ pub struct Row {
 
 impl Row {
     pub fn payload_bytes(&self) -> usize {
-        self.payload.get().len()
+        self.payload.len()
     }
 
     pub fn is_waiting(&self) -> bool {
@@ -99,7 +99,7 @@ impl Row {
             run_at_ms: self.run_at_ms,
             timeout_ms: self.timeout_ms,
             backoff_ms: self.backoff_ms,
-            ..JobSpec::new(self.queue.clone(), self.payload.get().to_owned())
+            ..JobSpec::new(self.queue.clone(), self.payload.clone())
         }
     }
 }
@@ -162,10 +162,11 @@ impl Table {
     }
 
     /// Returns whether the page is done with.
-    pub async fn note_checked(&self, to: &Destination, oldest: &Row, missing: &[&Row]) -> Result<bool, Error> {
+    pub async fn note_checked(&self, to: &Destination, page: &[Row], missing: &[&Row]) -> Result<bool, Error> {
+        let (oldest, asked) = (&page[0], json_literal(&Vec::from_iter(page.iter().map(|row| &row.key_hex))));
         let at = escape_literal(oldest.settled_at.as_deref().expect("it was found by that"));
         let missing = json_literal(&Vec::from_iter(missing.iter().map(|row| &row.key_hex)));
-        self.transact(&enter(to), &format!("gavel.outbox_checked({at}, {}, {missing})", oldest.id)).await
+        self.transact(&enter(to), &format!("gavel.outbox_checked({at}, {}, {asked}, {missing})", oldest.id)).await
     }
 
     /// Returns whether there may be more to delete.

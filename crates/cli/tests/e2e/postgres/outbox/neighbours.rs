@@ -131,18 +131,19 @@ async fn a_relay_that_pauses_with_a_full_socket_holds_up_no_other() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "an open DELETE held up another row")]
-async fn known_issue_an_open_delete_of_deferred_rows_holds_up_others_of_their_queue() {
+async fn an_open_delete_of_deferred_rows_holds_up_only_their_concurrency_keys() {
     let cluster = Cluster::start(IDLE_CLUSTER).await;
     let bank = Bank::with_outbox(&cluster).await;
     // As a relay leaves them while their queue is full.
     let defer = "UPDATE gavel.outbox SET is_deferred = true";
     bank.execute(&format!(
-        "SELECT gavel.enqueue('q', '1') FROM generate_series(1, 2500); SELECT gavel.enqueue('q', '1', 'free'); {defer}"
+        "SELECT gavel.enqueue('q', '1') FROM generate_series(1, 2500);
+        SELECT gavel.enqueue('q', '1', 'line-' || n, concurrency_key => 'line') FROM generate_series(0, 2500) n;
+        SELECT gavel.enqueue('q', '1', 'free'); {defer}"
     ))
     .await;
     let open = bank.server.connect("postgres").await.unwrap();
-    open.batch_execute("BEGIN; DELETE FROM gavel.outbox WHERE key <> 'free'").await.unwrap();
+    open.batch_execute("BEGIN; DELETE FROM gavel.outbox WHERE key !~ 'free|line-[1-9]'").await.unwrap();
     let mut relay = bank.relay(&cluster, "");
     let is_relayed =
         async |key| bank.count(&format!("gavel.outbox WHERE key = '{key}' AND state = 'relayed'")).await == 1;
@@ -152,6 +153,7 @@ async fn known_issue_an_open_delete_of_deferred_rows_holds_up_others_of_their_qu
         until("another queue's deferred row is relayed", async || is_relayed(key).await).await;
     }
     let was_relayed = is_relayed("free").await;
+    assert_eq!(bank.count("gavel.outbox WHERE concurrency_key = 'line' AND sends > 0").await, 0);
     open.batch_execute("COMMIT").await.unwrap();
     bank.until_waiting(0, &mut relay).await;
     assert!(is_relayed("free").await);

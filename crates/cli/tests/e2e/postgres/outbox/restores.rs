@@ -35,6 +35,7 @@ async fn what_was_sent_after_the_backup_is_in_doubt_and_is_not_resent() {
     steady.execute(&enqueue("lost")).await;
     steady.until_waiting(0, &mut steady_relay).await;
     bank.send_without_marking(&cluster, "unmarked-lost").await;
+    let before: i32 = steady.rows("SELECT generation FROM gavel.outbox_relay").await[0].get(0);
 
     kill_replicas(&cluster).await;
     until("the relay has noticed", async || steady_relay.output().contains("still trying")).await;
@@ -42,7 +43,7 @@ async fn what_was_sent_after_the_backup_is_in_doubt_and_is_not_resent() {
     bank.execute("SELECT gavel.enqueue('q', '1', 'unsent')").await;
     restore_closed(&mut cluster, &backup).await;
     let mut relay = bank.relay(&cluster, "");
-    let checked = "gavel.outbox_relay WHERE generation = 2 AND unchecked_at IS NULL";
+    let checked = &format!("gavel.outbox_relay WHERE generation <> {before} AND unchecked_at IS NULL");
     until("the rows are listed before the reopening", async || steady.count(checked).await == 1).await;
     assert_eq!(steady.keys("in_doubt").await, Vec::from_iter((1..=2500).map(|n| format!("lost-{n}"))));
     bank.until_waiting(1, &mut relay).await;
