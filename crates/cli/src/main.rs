@@ -186,11 +186,27 @@ fn run(command: Command, log_format: logging::Format) -> anyhow::Result<Exit> {
     }
 }
 
+/// Prints the help or the version. Clap's own way to do that ignores a failure to write.
+fn show(help: &clap::Error) -> ExitCode {
+    output::note_write(help.print());
+    output::check().map_or_else(
+        |error| {
+            output::warn(format_args!("error: {error}"));
+            ExitCode::FAILURE
+        },
+        |()| ExitCode::SUCCESS,
+    )
+}
+
 fn main() -> ExitCode {
     if let Some(code) = nodes::program::supervisor::run_if_asked() {
         return code;
     }
-    let Cli { command, log_format } = parse().unwrap_or_else(|error| error.exit());
+    let Cli { command, log_format } = match parse() {
+        Ok(cli) => cli,
+        Err(mistake) if mistake.use_stderr() => mistake.exit(),
+        Err(help) => return show(&help),
+    };
     if let Err(error) = stderr::start() {
         output::warn(format_args!("error: cannot start a thread: {error}"));
         return ExitCode::FAILURE;

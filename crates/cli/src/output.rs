@@ -17,7 +17,11 @@ static FIRST_FAILURE: OnceLock<io::Error> = OnceLock::new();
 
 /// A failure is kept for [`check`], so that a command is not cut short between its steps.
 pub fn say(text: impl Display) {
-    if let Err(error) = writeln!(io::stdout(), "{text}")
+    note_write(writeln!(io::stdout(), "{text}"));
+}
+
+pub fn note_write(result: io::Result<()>) {
+    if let Err(error) = result
         && error.kind() != io::ErrorKind::BrokenPipe
     {
         FIRST_FAILURE.get_or_init(|| error);

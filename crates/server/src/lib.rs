@@ -39,7 +39,7 @@ use gavel_core::{
 };
 use gavel_storage::{DataDirectory, Error, Opened, Owner, WitnessPlace};
 
-pub use api::decode::relayed as decode_request;
+pub use api::{decode::relayed as decode_request, is_from_another_site};
 pub use config::{Config, Peer, Tuning, check_name};
 use group::Group;
 pub use machine::hurry;

@@ -154,7 +154,8 @@ func (d *Disk) Write(changes map[string][]byte) error {
 	defer d.writing.Unlock()
 	w := write{sum: d.sum}
 	err := d.db.Update(func(tx *bbolt.Tx) error {
-		for within, rest := sorted, sorted; len(rest) > 0; {
+		for rest := sorted; len(rest) > 0; {
+			var within []entry
 			s := d.index.spanOf(string(rest[0].key))
 			within, rest = cutAfter(s, rest)
 			if err := w.change(tx.Bucket(bucket), s, within); err != nil {

@@ -2,12 +2,15 @@
 
 use std::{
     fs::File,
+    future::poll_fn,
     io::{self, BufRead, BufReader, Read},
     path::PathBuf,
+    pin::pin,
+    task::Poll,
     thread,
 };
 
-use gavel_sdk::{Answer, Call, Code, Problem, proto::limits};
+use gavel_sdk::{Answer, Batch, Call, Code, Problem, proto::limits};
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::json;
 use tokio::sync::mpsc;
@@ -42,11 +45,12 @@ pub fn parse<T: DeserializeOwned>(line: &[u8]) -> Result<T, Problem> {
     serde_json::from_slice(line).map_err(|why| invalid(why.to_string()))
 }
 
+/// `verdict` is told whether the line completes a job.
 pub async fn run(
     input: Input,
     common: &Common,
     call_on: impl Fn(&[u8]) -> Result<Call, Problem> + Send + 'static,
-    verdict: impl Fn(Answer) -> Option<Exit>,
+    verdict: impl Fn(Answer, bool) -> Option<Exit>,
 ) -> anyhow::Result<Exit> {
     let source = input.open()?;
     let mut batch = common.client()?.batch();
@@ -55,15 +59,19 @@ pub async fn run(
 
     let mut report = Report::default();
     loop {
+        let is_reading = wants_more(&batch);
         tokio::select! {
-            Some((line, call)) = lines.recv(), if batch.has_room() => match call {
-                Ok(call) => batch.push(line, call),
+            Some((line, call)) = lines.recv(), if is_reading => match call {
+                Ok(call) => {
+                    let completes_a_job = matches!(&call, Call::SubmitTransaction(spec, _) if spec.completes.is_some());
+                    batch.push((line, completes_a_job), call);
+                }
                 Err(problem) => report.add_problem(line, &problem, None),
             },
-            Some(first) = batch.next() => {
-                for (line, result) in std::iter::successors(Some(first), |_| batch.try_next()) {
+            Some(first) = next_result_or_room(&mut batch) => {
+                for ((line, completes_a_job), result) in std::iter::successors(first, |_| batch.try_next()) {
                     match result {
-                        Ok(answer) => report.add_answer(line, answer, &verdict),
+                        Ok(answer) => report.add_answer(line, answer, |answer| verdict(answer, completes_a_job)),
                         Err(error) => report.add_problem(line, &error.problem, Some(&error.key)),
                     }
                 }
@@ -81,6 +89,24 @@ pub async fn run(
     }
     anyhow::ensure!(failures == 0, "{failures} of {lines} lines did not end as asked; the others did");
     Ok(Exit::Success)
+}
+
+/// A line's time counts from when it is pushed, so it is read only when it can be sent.
+fn wants_more<T>(batch: &Batch<T>) -> bool {
+    batch.has_room() && !batch.has_queued_calls()
+}
+
+/// Like [`Batch::next`], but gives `Some(None)` if room is made with no result, as by a job that now waits for a worker.
+async fn next_result_or_room<T>(batch: &mut Batch<T>) -> Option<Option<(T, Result<Answer, gavel_sdk::Error>)>> {
+    let was_full = !wants_more(batch);
+    poll_fn(|cx| {
+        let polled = pin!(batch.next()).poll(cx);
+        match polled {
+            Poll::Pending if was_full && wants_more(batch) => Poll::Ready(Some(None)),
+            polled => polled.map(|result| result.map(Some)),
+        }
+    })
+    .await
 }
 
 impl Input {

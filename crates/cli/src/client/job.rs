@@ -230,7 +230,7 @@ async fn submit_batch(input: batch::Input, wait: Wait, common: &Common) -> anyho
         let spec = batch::parse::<body::Job>(line)?.spec_on_line()?;
         Ok(Call::SubmitJob(spec.traceparent(&traceparent), wait.into()))
     };
-    batch::run(input, common, call_on, |answer| Some(verdict(&answer.into_job()?, wait))).await
+    batch::run(input, common, call_on, |answer, _| Some(verdict(&answer.into_job()?, wait))).await
 }
 
 async fn get(key: &str, wait: Option<Wait>, common: &Common) -> anyhow::Result<Exit> {

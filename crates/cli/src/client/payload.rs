@@ -1,9 +1,11 @@
 //! Turns payload arguments into bytes.
 
 use std::{
-    fs::File,
+    collections::BTreeMap,
+    fs::{self, File},
     io::{self, Read},
-    sync::OnceLock,
+    os::unix::fs::MetadataExt,
+    sync::Mutex,
 };
 
 use anyhow::Context;
@@ -25,8 +27,7 @@ impl Encoding {
     /// Takes the text itself, `@FILE`, or `@-` for standard input. JSON becomes the bytes that HTTP would make of it.
     pub fn read(self, argument: &str) -> anyhow::Result<Bytes> {
         let bytes = match argument.strip_prefix('@') {
-            Some("-") => read_standard_input()?,
-            Some(path) => read_whole(path, File::open(path))?,
+            Some(path) => read_once(path)?,
             None => argument.into(),
         };
         if self.raw {
@@ -39,14 +40,26 @@ impl Encoding {
     }
 }
 
-/// It can be read only once, and several payloads may name it.
-fn read_standard_input() -> anyhow::Result<Vec<u8>> {
-    static INPUT: OnceLock<Vec<u8>> = OnceLock::new();
-    if let Some(bytes) = INPUT.get() {
+/// Several payloads may name one pipe, even by different names, and it can be read only once.
+fn read_once(path: &str) -> anyhow::Result<Vec<u8>> {
+    static CONTENTS: Mutex<BTreeMap<Source, Vec<u8>>> = Mutex::new(BTreeMap::new());
+    let source = match fs::metadata(if path == "-" { "/dev/stdin" } else { path }) {
+        Ok(stream) if !stream.is_file() => Source::Stream { device: stream.dev(), inode: stream.ino() },
+        _ => Source::Named(path.into()),
+    };
+    let mut contents = CONTENTS.lock().expect("a panic ends the process");
+    if let Some(bytes) = contents.get(&source) {
         return Ok(bytes.clone());
     }
-    let bytes = read_whole("-", Ok(io::stdin()))?;
-    Ok(INPUT.get_or_init(|| bytes).clone())
+    let bytes = if path == "-" { read_whole(path, Ok(io::stdin())) } else { read_whole(path, File::open(path)) }?;
+    contents.insert(source, bytes.clone());
+    Ok(bytes)
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Source {
+    Stream { device: u64, inode: u64 },
+    Named(String),
 }
 
 fn read_whole(path: &str, source: io::Result<impl Read>) -> anyhow::Result<Vec<u8>> {

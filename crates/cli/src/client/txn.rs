@@ -197,9 +197,14 @@ async fn wait_for_credentials(common: &Common) {
     }
 }
 
+/// A job succeeds if its program exits with 0, so a command that completes one must not do that before the decision.
+fn wait_for(completes_a_job: bool, asked: Wait) -> Wait {
+    if completes_a_job && matches!(asked, Wait::Saved) { Wait::Decided } else { asked }
+}
+
 async fn submit(draft: Draft, wait: Wait, common: &Common) -> anyhow::Result<Exit> {
     let spec = draft.into_spec()?.traceparent(process::traceparent());
-    let started = Instant::now();
+    let (wait, started) = (wait_for(spec.completes.is_some(), wait), Instant::now());
     if spec.completes.is_some() {
         // If they stay unusable, making the client says why.
         let _ = tokio::time::timeout(common.retry_for.min(common.timeout()), wait_for_credentials(common)).await;
@@ -214,9 +219,13 @@ async fn submit_batch(input: batch::Input, wait: Wait, common: &Common) -> anyho
     let traceparent = process::traceparent();
     let call_on = move |line: &[u8]| {
         let spec = batch::parse::<body::Transaction>(line)?.spec_on_line()?;
+        let wait = wait_for(spec.completes.is_some(), wait);
         Ok(Call::SubmitTransaction(spec.traceparent(&traceparent), wait.into()))
     };
-    batch::run(input, common, call_on, |answer| Some(verdict(&answer.into_transaction()?, wait))).await
+    batch::run(input, common, call_on, |answer, completes_a_job| {
+        Some(verdict(&answer.into_transaction()?, wait_for(completes_a_job, wait)))
+    })
+    .await
 }
 
 async fn get(key: &str, wait: Option<Wait>, common: &Common) -> anyhow::Result<Exit> {

@@ -7,6 +7,12 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
+use axum::{
+    extract::{Request, State},
+    http::StatusCode,
+    middleware::{self, Next},
+    response::{IntoResponse, Response},
+};
 use gavel_sdk::shard::{self, Disk, Durability, Ledger};
 use gavel_shards::stock::{self, Stock};
 
@@ -58,7 +64,8 @@ struct Args {
     #[arg(long, value_name = "IP:PORT")]
     http: Option<SocketAddr>,
 
-    /// Let --http be an address beyond loopback. It has no TLS and asks for no token, so anybody can read the stock
+    /// Let --http be an address beyond loopback, and be called by any name. It has no TLS and asks for no token, so
+    /// anybody can read the stock
     #[arg(long)]
     insecure: bool,
 
@@ -86,7 +93,8 @@ async fn run(args: Args) -> anyhow::Result<()> {
     );
     let mut signals = StopSignals::catch()?;
     let ledger = Arc::new(Mutex::new(open_ledger(&args)?));
-    let http = super::listen(args.http, stock::router(ledger.clone())).await?;
+    let guard = middleware::from_fn_with_state(args.insecure, refuse_other_sites);
+    let http = super::listen(args.http, stock::router(ledger.clone()).layer(guard)).await?;
     let connection = super::join(&args.endpoints)?;
     tracing::info!("{} is keeping stock in {}", args.name, args.data.display());
     // Whatever the shard has answered is already saved, so it can stop at any moment.
@@ -95,6 +103,16 @@ async fn run(args: Args) -> anyhow::Result<()> {
         failed = http => failed,
         () = signals.next() => Ok(()),
     }
+}
+
+/// Loopback is no barrier to a page in a local browser.
+async fn refuse_other_sites(State(is_insecure): State<bool>, request: Request, next: Next) -> Response {
+    if gavel_server::is_from_another_site(&request, is_insecure) {
+        let why = "a page from another site may not read this shard; to reach it by a name other than localhost, start \
+                   it with --insecure";
+        return (StatusCode::FORBIDDEN, why).into_response();
+    }
+    next.run(request).await
 }
 
 fn open_ledger(args: &Args) -> anyhow::Result<Ledger<Stock, Disk>> {

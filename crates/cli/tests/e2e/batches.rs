@@ -81,3 +81,15 @@ async fn a_call_that_waited_for_a_gateway_is_not_sent_if_its_batch_is_polled_aft
     assert_eq!(batch.next().await.unwrap().1.unwrap_err().code(), Code::Overloaded);
     assert_eq!(client.get_job("late").await.unwrap_err().code(), Code::NotFound);
 }
+
+#[tokio::test]
+async fn the_command_saves_more_than_a_window_of_jobs_while_it_waits_for_the_first() {
+    let cluster = Cluster::start("--replicas 1 --shards 0 --workers 0").await;
+    let line = format!("{{\"queue\": \"q\", \"payload\": \"{}\"}}\n", "x".repeat(500_000));
+    let last = r#"{"queue": "q", "payload": 1, "key": "last"}"#;
+    std::fs::write(cluster.site.path("lines"), line.repeat(60) + last).unwrap();
+    let command = format!("job batch {} --wait finished --timeout 1h --retry-for 1h", cluster.site.arg("lines"));
+    let _waiting = Process::start(cluster.command(command.split(' ')), cluster.site.path("batch.log"));
+    let client = cluster.client();
+    until("the last is saved", async || client.get_job("last").await.is_ok()).await;
+}

@@ -48,7 +48,8 @@ async fn a_word_that_may_be_a_key_or_an_option_is_refused() {
 async fn a_command_fails_if_its_output_cannot_be_written_unless_the_reader_has_left() {
     let cluster = Cluster::start(SMALL).await;
     fs::write(cluster.site.path("lines"), r#"{"queue": "q", "payload": 1}"#).unwrap();
-    for line in ["job submit j", "job get j", "job list", "job batch lines", "cluster init --data new --name a"] {
+    let lines = ["job submit j", "job get j", "job list", "job batch lines", "cluster init --data new --name a"];
+    for line in lines.into_iter().chain(["help", "--version", "job --help"]) {
         let mut command = cluster.command(line.split(' '));
         command.current_dir(cluster.site.path("")).stdout(File::create("/dev/full").unwrap());
         let output = command.output().unwrap();

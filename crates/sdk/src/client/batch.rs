@@ -70,6 +70,8 @@ pub struct Batch<T> {
     until: Option<Instant>,
     window: usize,
     places_taken: usize,
+    /// Those of them whose calls will go on to wait for workers.
+    places_of_waits: usize,
     queued: VecDeque<Queued<T>>,
     /// How many of the `calls` are reads that wait for a worker, and those that have yet to be.
     open_reads: usize,
@@ -131,6 +133,7 @@ impl<T> Batch<T> {
             until: None,
             window: DEFAULT_WINDOW,
             places_taken: 0,
+            places_of_waits: 0,
             queued: VecDeque::new(),
             open_reads: 0,
             queued_reads: BTreeMap::new(),
@@ -168,18 +171,32 @@ impl<T> Batch<T> {
         self.push_at(tag, call.into(), Instant::now());
     }
 
-    /// Whether another call would be sent at once. To bound memory, push from a long input only while this holds.
+    /// To bound memory, push from a long input only while this holds. Another call would then be sent at once, unless
+    /// calls that wait for workers fill the window. Those are left out here, since they make room without a result.
     pub fn has_room(&self) -> bool {
-        self.has_room_beside(self.calls.len() + self.queued_reads.len())
+        let open_calls = self.calls.len() + self.queued_reads.len() + self.queued.len();
+        self.has_room_beside(self.places_taken - self.places_of_waits, open_calls)
     }
 
-    fn has_room_beside(&self, open_calls: usize) -> bool {
-        self.places_taken < self.window && open_calls < self.window.saturating_mul(OPEN_CALLS_PER_PLACE)
+    /// Whether any call waits for room in the window.
+    pub fn has_queued_calls(&self) -> bool {
+        !self.queued.is_empty()
+    }
+
+    fn has_room_beside(&self, places: usize, open_calls: usize) -> bool {
+        places < self.window && open_calls < self.window.saturating_mul(OPEN_CALLS_PER_PLACE)
     }
 
     /// Jobs that wait for workers keep no other from being saved.
     fn may_start(&self) -> bool {
-        self.has_room_beside(self.calls.len() - self.open_reads)
+        self.has_room_beside(self.places_taken, self.calls.len() - self.open_reads)
+    }
+
+    fn free_places(&mut self, slot: usize) {
+        let call = &mut self.calls[slot];
+        let places = mem::take(&mut call.places);
+        self.places_taken -= places;
+        self.places_of_waits -= if matches!(call.wait, Wait::None) { 0 } else { places };
     }
 
     /// How many results are still to come.
@@ -283,6 +300,7 @@ impl<T> Batch<T> {
 
     fn start(&mut self, Queued { tag, request, completes, wait, places, deadline }: Queued<T>, now: Instant) {
         self.places_taken += places;
+        self.places_of_waits += if matches!(wait, Wait::None) { 0 } else { places };
         self.last_serial += 1;
         let retries = Retries::new(&self.client, now, deadline);
         let call = Started {
@@ -384,7 +402,7 @@ impl<T> Batch<T> {
             Next::Send => self.begin_try(slot, now),
             Next::BackOffUntil(due) => {
                 // Or calls for one full queue, or one dead shard, would hold up all the others.
-                self.places_taken -= mem::take(&mut call.places);
+                self.free_places(slot);
                 self.enter(slot, Stage::BackingOff(Box::new(problem)), due);
             }
             Next::Park => {
@@ -437,8 +455,8 @@ impl<T> Batch<T> {
     }
 
     fn finish(&mut self, slot: usize, result: Result<reply::Body, Problem>) {
-        let Started { tag, request, completes, mut wait, places, serial, retries, .. } = self.calls.remove(slot);
-        self.places_taken -= places;
+        self.free_places(slot);
+        let Started { tag, request, completes, mut wait, serial, retries, .. } = self.calls.remove(slot);
         self.open_reads -= usize::from(wait.is_reading());
         if let Some(read) = result.as_ref().ok().and_then(|answer| wait.read_after(answer)) {
             let (request, deadline) = (CallRequest::new(read).expect("its key has been sent before"), retries.deadline);

@@ -29,6 +29,9 @@ _LATE_AFTER = 5.0
 
 _ids = itertools.count()
 
+_Learned = tuple[Options, int, dict[int, int]]
+"""What comes with results: a link's `onward` and `lineage`, and the lineage of each call that is left in doubt."""
+
 
 class _Process:
     """A program's handle on the process."""
@@ -38,6 +41,8 @@ class _Process:
         self._child: tuple[subprocess.Popen[bytes], socket.socket] | None = None
         self.dropped: list[int] = []
         """Clients that are gone. The next call passes them on, since a finalizer must not wait."""
+        self.linked: set[int] = set()
+        """The clients that the running process is known to have links for."""
 
     def open_call(self) -> socket.socket:
         with self._lock:
@@ -45,6 +50,7 @@ class _Process:
                 control, theirs = socket.socketpair()
                 with theirs:
                     self._child = spawn(__name__, theirs), control
+                self.linked = set()
             ours, theirs = socket.socketpair()
             with theirs:
                 socket.send_fds(self._child[1], [b"."], [theirs.fileno()])
@@ -58,21 +64,34 @@ _processes: dict[int, _Process] = {}
 def _note_dropped(client: int) -> None:
     if process := _processes.get(os.getpid()):
         process.dropped.append(client)
+        process.linked.discard(client)
 
 
 class RemoteCaller:
-    """Stands for a client's link in the process. If it `blocks`, its coroutines never yield."""
+    """Stands for a client's link in the process. If it `blocks`, its coroutines never yield.
 
-    def __init__(self, options: Options, *, blocks: bool) -> None:
-        self._options, self._blocks, self._id = options, blocks, next(_ids)
+    The client's own `link` carries nothing meanwhile, but remembers its cluster and its unanswered keys, for the next
+    such process: that of a forked child, or the successor of one that has died.
+    """
+
+    def __init__(self, link: Link, *, blocks: bool) -> None:
+        self._link, self._blocks, self._id = link, blocks, next(_ids)
         weakref.finalize(self, _note_dropped, self._id).atexit = False
 
     async def call(self, calls: dict[int, Call], deadline: float, take: TakeResults) -> None:
         unanswered = dict(calls)
 
-        def take_encoded(results: list[tuple[int, bytes | Error]] | Exception) -> bool:
+        def note_doubt(call: Call, lineage: int) -> None:
+            if not call.is_read and call.body != "unary_write":
+                self._link.unanswered.note(call.key, call.job_keys(), lineage)
+
+        def take_encoded(results: list[tuple[int, bytes | Error]] | Exception, learned: _Learned) -> bool:
+            linked.add(self._id)
+            self._link.onward, self._link.lineage, doubts = learned
             if isinstance(results, Exception):
                 raise results
+            for index, lineage in doubts.items():
+                note_doubt(calls[index], lineage)
             for index, _ in results:
                 del unanswered[index]
             take([(index, it if isinstance(it, Error) else pb.Reply.FromString(it)) for index, it in results])
@@ -84,7 +103,10 @@ class RemoteCaller:
             detail = f"cannot use a child process for this call: {error}"
             take([(index, Unavailable("no_quorum", detail, call.key)) for index, call in calls.items()])
             return
+        linked = _own_process().linked
         await self._ask(connected, max(deadline - time.monotonic(), 0), (calls, deadline), take_encoded)
+        for call in unanswered.values():
+            note_doubt(call, self._link.lineage)
         detail = "the process that made this call was lost before it answered; try again with the same key"
         take([(index, OutcomeUnknown("outcome_unknown", detail, call.key)) for index, call in unanswered.items()])
 
@@ -92,11 +114,12 @@ class RemoteCaller:
         with contextlib.suppress(OSError):  # With no process, there is nothing to close.
             await self._ask(_own_process().open_call(), 0, None, lambda _: True)
 
-    async def _ask(self, connected: socket.socket, within: float, batch: object, take: Callable[[Any], bool]) -> None:
+    async def _ask(self, connected: socket.socket, within: float, batch: object, take: Callable[..., bool]) -> None:
         """Passes each answer to `take`, until that says that it was the last."""
         process = _own_process()
         dropped, process.dropped = process.dropped, []
-        message = self._id, self._options, batch, dropped
+        notes = None if self._id in process.linked else self._link.unanswered
+        message = self._id, self._link.onward, notes, batch, dropped
         if self._blocks:
             connected.settimeout(min(within + _LATE_AFTER, threading.TIMEOUT_MAX))
             with connected, contextlib.closing(exchange(connected, *message)) as answers:
@@ -142,22 +165,24 @@ async def _answer(connected: socket.socket, links: dict[int, Link]) -> None:
     with contextlib.closing(await Channel.over(connected)) as channel:
         if not (message := await channel.receive()):
             return
-        client, options, asked, dropped = message
+        client, options, notes, asked, dropped = message
         for gone in dropped:
             if link := links.pop(gone, None):
                 link.close()
-        link = links.get(client) or links.setdefault(client, Link(options))
+        if not (link := links.get(client)):
+            link = links[client] = Link(options)
+            link.unanswered = notes or link.unanswered
         if asked is None:
             link.close()
             return
 
         def deliver(results: Results | Exception) -> None:
             if isinstance(results, Exception):
-                channel.send(results)
-            else:
-                channel.send(
-                    [(index, it if isinstance(it, Error) else it.SerializeToString()) for index, it in results]
-                )
+                channel.send(results, (link.onward, link.lineage, {}))
+                return
+            encoded = [(index, it if isinstance(it, Error) else it.SerializeToString()) for index, it in results]
+            doubts = {index: link.lineage_for(it.key, ()) for index, it in results if isinstance(it, OutcomeUnknown)}
+            channel.send(encoded, (link.onward, link.lineage, doubts))
 
         calls, deadline = asked
         with contextlib.closing(Batch(link, calls, deadline, deliver)) as batch:

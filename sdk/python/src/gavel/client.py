@@ -41,6 +41,9 @@ P = ParamSpec("P")
 S = TypeVar("S")
 T = TypeVar("T")
 
+_FOREVER = 10 * 365 * 86_400
+"""A longer deadline would overflow a request's `wait_ms`, or a timer."""
+
 
 class AsyncClient(QueueCalls):
     """A client for asyncio. Any number of tasks, on any event loops, may share one.
@@ -79,7 +82,7 @@ class AsyncClient(QueueCalls):
         self._link = Link(options)
         # The link's own tasks keep it alive, so a client that is dropped unclosed would leak its connection.
         weakref.finalize(self, _thread.tidy, self._link.close).atexit = False
-        self._remote = RemoteCaller(options, blocks=isinstance(self, _BlockingCalls))
+        self._remote = RemoteCaller(self._link, blocks=isinstance(self, _BlockingCalls))
         self._deadline = deadline
 
     async def transact(
@@ -381,7 +384,7 @@ class AsyncClient(QueueCalls):
                 _thread.tidy(batch.close)
 
     def _within(self, deadline: Seconds | None) -> float:
-        return _wire.in_seconds(self._deadline if deadline is None else deadline)
+        return min(_wire.in_seconds(self._deadline if deadline is None else deadline), _FOREVER)
 
     def _new_inbox(self) -> _thread.Inbox[Any] | _thread.BlockingInbox[Any]:
         """All waiting for this process's own connection is on one of these."""

@@ -35,3 +35,8 @@ pub(super) fn check_host(request: &Request) -> Result<(), Problem> {
     let detail = "reach this replica as localhost or by its IP address, or start it with --certs or --insecure";
     Err(Problem::new(Code::Forbidden, detail))
 }
+
+/// Both checks, for other servers that ask for no token. One that is open to the network may be called by any name.
+pub fn is_from_another_site(request: &Request, takes_any_name: bool) -> bool {
+    check_origin(request).is_err() || (!takes_any_name && check_host(request).is_err())
+}

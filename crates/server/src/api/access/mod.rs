@@ -21,6 +21,7 @@ use gavel_core::{CallerId, Names, QueueScope, handler};
 use gavel_proto::{Code, Problem, limits, request};
 use gavel_trust::token::Role;
 
+pub use browsers::is_from_another_site;
 pub(super) use holdings::Charge;
 pub(super) use intake::Intake;
 use passes::{Pass, unauthenticated};

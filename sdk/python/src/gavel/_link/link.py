@@ -57,7 +57,7 @@ class Link:
         self._is_settled = False
         """Calls can be sent now, or never will be."""
         self._is_closed = False
-        self._lineage = 0
+        self.lineage = 0
         """That of the latest `Welcome`."""
         self.unanswered = Unanswered()
 
@@ -119,7 +119,7 @@ class Link:
         return self._planner.problem()
 
     def lineage_for(self, key: str, job_keys: Iterable[str]) -> int:
-        return self.unanswered.lineage_for(key, job_keys, self._lineage)
+        return self.unanswered.lineage_for(key, job_keys, self.lineage)
 
     def call(self, encoded: bytes, respond: Respond) -> pb.Request | None:
         """Sends a request while there is no `problem`, and gives it an id. It returns what `Stream.add` does."""
@@ -161,7 +161,7 @@ class Link:
                 hello = pb.Hello(protocol_version=_wire.VERSION, cluster=self.onward.cluster, zone=self.onward.zone)
                 hello.is_newcomer = self.onward.is_newcomer
                 hello.identity = self.onward.identity
-                hello.allows_drill = not self._lineage and self._planner.endpoints.are_all_drills()
+                hello.allows_drill = not self.lineage and self._planner.endpoints.are_all_drills()
                 hello.shares_search = self._planner.endpoints.may_have_several()
                 hello.wants_pieces = self._planner.has_met_silence
                 self._attempts[Stream(target.address, self.onward.credentials, hello, self._on_news)] = action
@@ -225,7 +225,7 @@ class Link:
         onward.is_newcomer &= not notice.HasField("welcome")
         self.onward = onward
         if notice.HasField("welcome"):
-            self._lineage = notice.welcome.lineage
+            self.lineage = notice.welcome.lineage
         if notice.HasField("welcome") and self._participant:
             self._participant.connected()
 

@@ -113,6 +113,7 @@ class Worker:
                 keepalive_timeout=known.keepalive_timeout,
                 skip_stream_limit=True,
             )
+            made._link.onward.identity = known.identity
             stack.push_async_callback(made.close)
             return made
 
