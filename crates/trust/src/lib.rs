@@ -67,6 +67,20 @@ pub fn write_secret(path: &Path, text: &str) -> anyhow::Result<()> {
     write(path, text, 0o600)
 }
 
+/// Root may renew the files of a service that runs as somebody else.
+fn keep_owner(draft: &fs::File, replaced: &Path, folder: &Path) -> std::io::Result<()> {
+    use std::os::unix::fs::{MetadataExt, fchown};
+
+    // In a folder such as /tmp, anybody may have put a file there in order to be given the secret.
+    let is_public = fs::metadata(folder)?.mode() & 0o002 != 0;
+    match fs::metadata(replaced) {
+        Ok(old) if !is_public && old.uid() != draft.metadata()?.uid() => {
+            fchown(draft, Some(old.uid()), Some(old.gid()))
+        }
+        _ => Ok(()),
+    }
+}
+
 fn write(path: &Path, text: &str, mode: u32) -> anyhow::Result<()> {
     // Renaming would replace a pipe or a device, and give its reader nothing.
     let is_file = fs::metadata(path).map_or(true, |found| found.is_file());
@@ -77,6 +91,7 @@ fn write(path: &Path, text: &str, mode: u32) -> anyhow::Result<()> {
         let mut draft = tempfile::NamedTempFile::new_in(folder)?;
         draft.write_all(text.as_bytes())?;
         draft.as_file().set_permissions(fs::Permissions::from_mode(mode))?;
+        keep_owner(draft.as_file(), &path, folder)?;
         draft.as_file().sync_all()?;
         draft.persist(&path).map_err(|failed| failed.error)?;
         fs::File::open(folder)?.sync_all()
