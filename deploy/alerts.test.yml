@@ -177,6 +177,8 @@ tests:
     interval: 1m
     input_series:
       - {series: 'gavel_shelf_bytes{job="gavel", instance="a"}', values: 45x5}
+      - {series: 'gavel_serving{job="gavel", instance="a"}', values: 1x5}
+      - {series: 'gavel_serving{job="off", instance="a"}', values: 1x5}
       - {series: 'gavel_shelf_limit_bytes{job="gavel", instance="a"}', values: 100x5}
       - {series: 'gavel_shelf_bytes{job="off", instance="a"}', values: 0x5}
       - {series: 'gavel_shelf_limit_bytes{job="off", instance="a"}', values: 0x5}
@@ -186,9 +188,15 @@ tests:
         exp_samples:
           - {labels: '{job="gavel"}', value: 1}
 
-  - name: a queue with jobs and no worker warns, unless it is paused
+  - name: a queue with jobs and no worker warns, unless it is paused, whatever a replica that is cut off says
     interval: 1m
     input_series:
+      - {series: 'gavel_serving{job="gavel", instance="a"}', values: 1x10}
+      - {series: 'gavel_serving{job="gavel", instance="b"}', values: 0x10}
+      - {series: 'gavel_queue_workers{job="gavel", instance="b", queue="emial"}', values: 1x10}
+      - {series: 'gavel_queue_paused{job="gavel", instance="b", queue="emial"}', values: 1x10}
+      - {series: 'gavel_queue_ready_jobs{job="gavel", instance="b", queue="emptied"}', values: 1x10}
+      - {series: 'gavel_queue_workers{job="gavel", instance="b", queue="emptied"}', values: 0x10}
       - {series: 'gavel_queue_ready_jobs{job="gavel", instance="a", queue="emial"}', values: 1x10}
       - {series: 'gavel_queue_workers{job="gavel", instance="a", queue="emial"}', values: 0x10}
       - {series: 'gavel_queue_paused{job="gavel", instance="a", queue="emial"}', values: 0x10}

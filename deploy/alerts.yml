@@ -204,7 +204,7 @@ groups:
           runbook_url: docs/operations.md#it-is-slow-or-overloaded
 
       - alert: GavelBacklogFilling
-        expr: max by (job, kind) (gavel_backlog_bytes / ignoring (kind) group_left gavel_backlog_limit_bytes) > 0.4
+        expr: max by (job, kind) (gavel_backlog_bytes / ignoring (kind) group_left gavel_backlog_limit_bytes and on (job, instance) gavel_serving == 1) > 0.4
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -213,7 +213,7 @@ groups:
           runbook_url: docs/operations.md#work-is-stuck
 
       - alert: GavelShelfFilling
-        expr: max by (job) (gavel_shelf_bytes / gavel_shelf_limit_bytes) > 0.4
+        expr: max by (job) (gavel_shelf_bytes / gavel_shelf_limit_bytes and on (job, instance) gavel_serving == 1) > 0.4
         for: 1m
         labels: {severity: warning}
         annotations:
@@ -223,8 +223,9 @@ groups:
 
       - alert: GavelQueueHasNoWorkers
         expr: |
-          max by (job, queue) (gavel_queue_ready_jobs) > 0 and max by (job, queue) (gavel_queue_workers) == 0
-          unless max by (job, queue) (gavel_queue_paused) == 1
+          max by (job, queue) (gavel_queue_ready_jobs and on (job, instance) gavel_serving == 1) > 0
+          and max by (job, queue) (gavel_queue_workers and on (job, instance) gavel_serving == 1) == 0
+          unless max by (job, queue) (gavel_queue_paused and on (job, instance) gavel_serving == 1) == 1
         for: 5m
         labels: {severity: warning}
         annotations:

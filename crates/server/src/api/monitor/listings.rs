@@ -97,6 +97,13 @@ impl Shards {
     }
 }
 
+/// Those that have given up their slots, and so serve no queue. One that polls has none between its takes either.
+fn stopping_workers(state: &State) -> Vec<WorkerReview> {
+    let without_slots = state.review_workers().into_iter().filter(|worker| worker.slots == 0);
+    let mut by_session = BTreeMap::from_iter(without_slots.map(|worker| (worker.session, worker)));
+    state.lease_ids().filter_map(|session| by_session.remove(&session)).collect()
+}
+
 /// Puts shard-9 before shard-10.
 fn natural(name: &str) -> (usize, &str) {
     (name.len(), name)
@@ -125,11 +132,16 @@ pub(super) fn attachments(heard: &[Heard]) -> HashMap<u64, Name> {
 impl Monitor {
     async fn look_at_queues(&self) -> Result<Queues> {
         let _turn = self.service.catalogs.acquire().await.expect("it is never closed");
-        let look = |state: &State| (state.count_queues(), state.job_catalog(), state.wall());
-        let (counts, catalog, as_of) = self.service.inspect_state(look).await?;
-        self.service
-            .read_disk(move || Queues { oldest: catalog.oldest_ready(), summaries: counts.by_name(), as_of })
-            .await
+        let look = |state: &State| (state.count_queues(), stopping_workers(state), state.job_catalog(), state.wall());
+        let (counts, stopping, catalog, as_of) = self.service.inspect_state(look).await?;
+        let summarise = move || {
+            let mut summaries = counts.by_name();
+            for queue in stopping.iter().flat_map(|worker| worker.queues.iter()) {
+                summaries.entry(queue.clone()).and_modify(|it| it.workers = it.workers.saturating_sub(1));
+            }
+            Queues { oldest: catalog.oldest_ready(), summaries, as_of }
+        };
+        self.service.read_disk(summarise).await
     }
 
     pub(in crate::api) async fn queues(&self, caller: &Caller) -> Result<Vec<Queue>> {
