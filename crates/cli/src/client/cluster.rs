@@ -148,7 +148,7 @@ async fn trust_disk(
 }
 
 async fn shards(common: &Common) -> anyhow::Result<Exit> {
-    let shards = common.ask(async |admin| admin.shards().await).await?;
+    let shards = common.list(async |admin| admin.shards().await).await?;
     let row = |shard @ Shard { name, backlog, .. }: &Shard| {
         let (replica, fence) = (or_dash(shard.replica.as_ref()), or_dash(shard.fence));
         let waited = or_dash(shard.owed_for_ms.map(span));
@@ -168,7 +168,7 @@ async fn shards(common: &Common) -> anyhow::Result<Exit> {
 }
 
 async fn epochs(common: &Common) -> anyhow::Result<Exit> {
-    common.format.print(&common.ask(async |admin| admin.epochs().await).await?, |list| {
+    common.format.print(&common.list(async |admin| admin.epochs().await).await?, |list| {
         let row = |(at, Reign { epoch, leader, first_at_ms, last_at_ms }): (usize, &Reign)| {
             let pause = list.epochs.get(at + 1).map(|previous| span(first_at_ms.saturating_sub(previous.last_at_ms)));
             let led = span(last_at_ms.saturating_sub(*first_at_ms));

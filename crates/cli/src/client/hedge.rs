@@ -10,8 +10,9 @@ use tokio::time::sleep;
 
 use super::{
     Common,
-    survey::{Sighting, best_replica},
+    survey::{Sighting, best_replica, survey},
 };
+use crate::output;
 
 const LOOK_ELSEWHERE_EVERY: Duration = Duration::from_millis(500);
 /// This doubles with each further copy.
@@ -20,6 +21,24 @@ const FIRST_PATIENCE: Duration = Duration::from_secs(2);
 impl Common {
     pub async fn ask<T>(&self, call: impl AsyncFn(Admin) -> Result<T, Problem>) -> Result<T, Problem> {
         self.hedge(call, &Cell::new(false)).await
+    }
+
+    /// For a list that any replica can give. If none serves, it comes from the one that has applied most.
+    pub async fn list<T>(&self, call: impl AsyncFn(Admin) -> Result<T, Problem>) -> Result<T, Problem> {
+        let trouble = match self.ask(&call).await {
+            Err(trouble) if matches!(trouble.code(), Code::NoQuorum | Code::Recovering) => trouble,
+            answer => return answer,
+        };
+        let sightings = survey(&self.endpoints, |_| false).await?;
+        let answers = sightings.iter().filter_map(|seen| Some((&seen.address, seen.status.as_ref()?)));
+        // An empty replica would say that there is nothing.
+        let informed = answers.filter(|(_, status)| status.applied_index > 0);
+        let Some((address, status)) = informed.max_by_key(|(_, status)| (status.lineage, status.applied_index)) else {
+            return Err(trouble);
+        };
+        let list = call(self.endpoints.admin(address, self.timeout())?).await?;
+        output::warn(format_args!("this is what {} knows, which may be out of date ({trouble})", status.name));
+        Ok(list)
     }
 
     /// For a call that has an effect. It must be safe to repeat.

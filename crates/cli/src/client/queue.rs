@@ -77,7 +77,7 @@ impl Command {
 }
 
 async fn list(common: &Common) -> anyhow::Result<Exit> {
-    let queues = common.ask(async |admin| admin.queues().await).await?;
+    let queues = common.list(async |admin| admin.queues().await).await?;
     common.format.print(&Queues { queues }, |Queues { queues }| describe(queues));
     Ok(Exit::Success)
 }
@@ -128,7 +128,7 @@ async fn workers(common: &Common) -> anyhow::Result<Exit> {
         let (replica, queues) = (or_dash(worker.replica.as_ref()), cell(worker.queues.join(", ")));
         format!("{name}\t{replica}\t{running}\t{slots}\t{queues}\t{succeeded}\t{failed}\t{error}")
     };
-    common.format.print(&common.ask(async |admin| admin.workers().await).await?, |list| {
+    common.format.print(&common.list(async |admin| admin.workers().await).await?, |list| {
         let none = "no worker is in session; start one with `gavel worker`";
         titled(
             "WORKER\tATTACHED TO\tRUNNING\tSLOTS\tQUEUES\tSUCCEEDED\tFAILED\tLAST ERROR",

@@ -22,7 +22,7 @@ struct Overview<'a> {
     takes_writes: bool,
     /// Those that answered, in their own words.
     replicas: Vec<Replica<'a>>,
-    /// Members of the cluster that answered at none of the endpoints or, if only gateways answered, that are silent.
+    /// Members of the cluster that did not answer, and were asked or are out of touch with the rest.
     missing: Vec<&'a str>,
     /// The whole cluster, as the best placed of them sees it.
     view: &'a ClusterView,
@@ -56,11 +56,13 @@ pub async fn run(common: &Common) -> anyhow::Result<Exit> {
         answer => answer?,
     };
     let is_silent = |seen: &ReplicaView| seen.condition() == Condition::Silent;
-    let answered = |name: &str| match &replicas[..] {
-        [] => !view.replicas.iter().any(|seen| seen.name == name && is_silent(seen)),
-        replicas => replicas.iter().any(|replica| replica.status.name == name),
+    let was_asked = |address: &String| sightings.iter().any(|seen| seen.address == *address);
+    let is_missing = |name: &str| {
+        !replicas.iter().any(|replica| replica.status.name == name)
+            && (view.replicas.iter().any(|seen| seen.name == name && is_silent(seen))
+                || best.status.members.iter().any(|member| member.name == name && was_asked(&member.address)))
     };
-    let missing = best.status.replicas.iter().map(String::as_str).filter(|name| !answered(name)).collect();
+    let missing = best.status.replicas.iter().map(String::as_str).filter(|name| is_missing(name)).collect();
     let takes_writes = view.takes_writes || sightings.iter().any(Sighting::takes_writes);
     common.format.print(&Overview { takes_writes, replicas, missing, view }, describe);
     Ok(if takes_writes { Exit::Success } else { Exit::Unavailable })
@@ -84,7 +86,7 @@ fn bare_view(status: &Status, why: &str) -> ClusterView {
     }
 }
 
-fn describe(Overview { takes_writes, replicas, view, .. }: &Overview) -> String {
+fn describe(Overview { takes_writes, replicas, missing, view }: &Overview) -> String {
     let ClusterView { cluster, summary, shards, workers, open_transactions, open_jobs, .. } = view;
     let oldest = view.oldest_open_ms.map(|millis| format!(" (oldest {})", span(millis))).unwrap_or_default();
     let has_zones =
@@ -113,6 +115,9 @@ fn describe(Overview { takes_writes, replicas, view, .. }: &Overview) -> String 
             // Just after an election, an old bulletin would show two leaders.
             Some(replica) if seen.condition() == Condition::Unspecified || replica.status.epoch > seen.epoch => {
                 in_its_own_words(replica)
+            }
+            None if seen.condition() == Condition::Unspecified && !missing.contains(&seen.name.as_str()) => {
+                ("-\tnot asked\t-\t-\t-\t-".into(), None)
             }
             answered => as_seen(seen, answered.map(|replica| replica.endpoint)),
         };

@@ -254,7 +254,7 @@ async fn list(filter: Filter, common: &Common) -> anyhow::Result<Exit> {
         let cause = cell(open.causes.join("; "));
         format!("{}\t{}\t{shards}\t{to}\t{since}\t{waited}\t{cause}", cell(&open.key), open.state().name())
     };
-    common.format.print(&common.ask(async |admin| admin.list_transactions(request.clone()).await).await?, |list| {
+    common.format.print(&common.list(async |admin| admin.list_transactions(request.clone()).await).await?, |list| {
         let none = if older_than_ms == 0 { "no transaction is open" } else { "no transaction has been open that long" };
         let more = if list.more { "\nthese are the oldest; there are more (see --limit and --shard)" } else { "" };
         titled("KEY\tSTATE\tWAITS FOR\tTO\tSINCE\tWAITED\tCAUSE", list.transactions.iter().map(row), none) + more

@@ -168,8 +168,7 @@ async fn it_asks_for_a_token_and_for_a_better_one_before_it_changes_anything() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it must not blame the replica")]
-async fn known_issue_the_console_blames_a_sound_replica_for_a_dead_gateway() {
+async fn the_console_blames_no_sound_replica_for_a_dead_gateway() {
     let cluster = Cluster::start("--replicas 1 --gateways 1 --shards 0 --workers 0").await;
     let by_name = cluster.http("gateway-1").0.replace("127.0.0.1", "localhost");
     let mut page = Browser::open(&cluster.site.path("browser"), &by_name).await;

@@ -18,7 +18,7 @@ export function showCluster() {
   const notices = warnings.map((warning) => h("p", { class: "notice warn" }, warning));
   if (own?.unavailable) {
     const text = `This page comes from ${seen_by}, which is not serving, so its lists may be out of date.`;
-    notices.unshift(h("p", { class: "notice warn" }, text, linksToOthers()));
+    notices.unshift(h("p", { class: "notice warn" }, text, linksToOthers(seen_by)));
   }
   const isWhole = replicas.every(({ condition }) => ["leader", "follower", "removed"].includes(condition));
   if (takes_writes) show(isWhole && !notices.length ? "good" : "warn", "Taking writes", summary, notices);
@@ -30,11 +30,11 @@ export function showUnreachable(error) {
   // Only a gateway refuses to show the cluster for this reason.
   const isCutOff = error.code === "no_quorum";
   if (!cluster.view) return show("bad", isCutOff ? CUT_OFF : `${location.host} is not answering`, "Still trying.");
-  const { seen_by, seen_at_ms, gateways } = cluster.view;
-  const source = gateways.find(({ address }) => address === location.host)?.name ?? seen_by;
+  const { replicas, seen_at_ms, gateways } = cluster.view;
+  const source = [...gateways, ...replicas].find(({ address }) => address === location.host)?.name ?? location.host;
   const detail = `What you see is from ${clock(seen_at_ms)}, and is not being updated. Still trying.`;
   const advice = "This page comes from that one node. The cluster may be well without it.";
-  show("bad", isCutOff ? CUT_OFF : `${source} is not answering`, detail, h("p", { class: "notice bad" }, advice, linksToOthers()));
+  show("bad", isCutOff ? CUT_OFF : `${source} is not answering`, detail, h("p", { class: "notice bad" }, advice, linksToOthers(source)));
 }
 
 export function showLocked(onclick) {
@@ -46,9 +46,9 @@ export function showLimited(onclick) {
   show("quiet", "This token is for some queues", [detail, h("button", { onclick }, "Give another")]);
 }
 
-function linksToOthers() {
-  const { replicas, seen_by } = cluster.view;
-  const others = replicas.filter(({ name, address, condition }) => name !== seen_by && address && condition !== "removed");
+function linksToOthers(source) {
+  const { replicas } = cluster.view;
+  const others = replicas.filter(({ name, address, condition }) => name !== source && address && condition !== "removed");
   const link = ({ name, address }) => h("a", { href: `${location.protocol}//${address}/${location.hash}` }, name);
   return others.length > 0 && [" Open it on", others.map(link)];
 }
