@@ -1,5 +1,6 @@
 """A gateway with only its required settings must reach a replica on another machine, which is a network namespace.
 
+So must one that listens on a second network, to which the replica has no route.
 The control listens on its machine's own address.
 """
 
@@ -7,8 +8,8 @@ from pathlib import Path
 
 from ..rig import GAVEL, expect, gavel, need, shell, spawn, until, within
 
-CORES, SECONDS = 1, 7
-NEAR, FAR = "10.77.0.1", "10.77.0.2"
+CORES, SECONDS = 1, 3
+NEAR, FAR, SECOND = "10.77.0.1", "10.77.0.2", "10.78.0.1"
 
 
 def saves(address):
@@ -30,6 +31,10 @@ def test():
     spawn("control", *required, "--name", "control", "--listen", f"{NEAR}:7400", "--insecure")
     until("the control to serve", lambda: saves(f"{NEAR}:7400"))
     gateway = spawn("default", *required, "--name", "default")
-    serves = within(5, lambda: saves("127.0.0.1:7400"))
+    serves = within(30, lambda: saves("127.0.0.1:7400"))
     need(gateway.poll() is None, "the gateway exited")
     expect(serves, "a gateway on its default address does not serve")
+
+    shell(f"ip link add second type veth && ip address add {SECOND}/24 dev second && ip link set second up")
+    spawn("second", *required, "--name", "second", "--listen", f"{SECOND}:7400", "--insecure")
+    expect(within(30, lambda: saves(f"{SECOND}:7400")), "a gateway that listens on a second network does not serve")

@@ -47,6 +47,8 @@ pub enum Cause {
 struct Drawbacks {
     is_failing: bool,
     is_leaving: bool,
+    /// It has stopped serving as the home, and again when the policy led back to it.
+    keeps_closing: bool,
     is_against_policy: bool,
     is_slow: bool,
     /// A slow leader makes its followers late by turns, so the replicas' verdict outranks what a gateway remembers.
@@ -56,11 +58,13 @@ struct Drawbacks {
     other_gateways: u32,
 }
 
-/// A replica that was left for being slow or late.
+/// A replica that was left for being slow or late, or that stopped serving while others did not.
 struct Avoided {
     replica: String,
     since: Duration,
     span: Duration,
+    /// How often it has stopped serving as the home, since it was last forgiven.
+    closures: u32,
 }
 
 pub(crate) struct Home {
@@ -137,12 +141,19 @@ impl Home {
                 let current = Drawbacks { is_slow: current.is_slow && !is_far, ..current };
                 let cause = self.cause_to_leave(current, best, home.delay(now).saturating_sub(slack), now)?;
                 if current.is_failing || current.is_slow {
-                    self.avoid(&home.directory.replica, now);
+                    self.avoid(home, now);
                     self.patience = GREATEST_PATIENCE.min(2 * self.patience);
                 }
                 cause
             }
-            None => Cause::Failed,
+            None => {
+                // One that cannot pass work on to the leader serves again as soon as it has none.
+                let home = self.link.and_then(|id| links.get(&id));
+                if let Some(home) = home.filter(|home| home.is_answering(now) && best.is_some()) {
+                    self.avoid(home, now);
+                }
+                Cause::Failed
+            }
         };
         let equals: Vec<_> = rated.iter().filter(|&&(_, drawbacks)| Some(drawbacks) == best).collect();
         self.link = self.random.choice(equals).map(|&(id, _)| id);
@@ -164,21 +175,28 @@ impl Home {
         (now >= move_at).then_some(if current.is_slow { Cause::Slow } else { Cause::Balance })
     }
 
-    fn avoid(&mut self, replica: &str, now: Duration) {
+    fn avoid(&mut self, home: &Link, now: Duration) {
+        let replica = home.directory.replica.as_str();
         let place = self.avoided.iter().position(|avoided| avoided.replica == replica);
         let earlier = place.and_then(|place| self.avoided.remove(place));
+        let earlier_closures = earlier.as_ref().filter(|it| now < it.since + 2 * it.span).map_or(0, |it| it.closures);
+        let closures = earlier_closures + u32::from(!home.is_serving(now));
         let span = match earlier {
             Some(Avoided { since, span, .. }) if now < since + span => span,
             Some(Avoided { since, span, .. }) if now < since + 2 * span => (2 * span).min(16 * AVOID_FOR),
             _ => AVOID_FOR,
         };
         self.avoided.truncate(REPLICAS_REMEMBERED - 1);
-        self.avoided.push_front(Avoided { replica: replica.into(), since: now, span });
+        self.avoided.push_front(Avoided { replica: replica.into(), since: now, span, closures });
+    }
+
+    fn avoidance(&self, link: &Link, now: Duration) -> Option<&Avoided> {
+        self.avoided.iter().find(|it| it.replica == link.directory.replica && now < it.since + it.span)
     }
 
     fn is_avoided(&self, link: &Link, now: Duration) -> bool {
         let replica = &link.directory.replica;
-        self.avoided.iter().any(|it| it.replica == *replica && now < it.since + it.span)
+        self.avoidance(link, now).is_some()
             || self.seen_late.as_ref().is_some_and(|(name, at)| name == replica && now < *at + AVOID_FOR)
     }
 
@@ -243,6 +261,7 @@ impl Home {
             Drawbacks {
                 is_failing: is_failing(link, links, now),
                 is_leaving: status.is_leaving,
+                keeps_closing: self.link != Some(id) && self.avoidance(link, now).is_some_and(|it| it.closures > 1),
                 is_against_policy: self.is_against_policy(link, links, now) && !self.keeps_although_it_leads(id, now),
                 is_slow: self.slowness[&id].late_for() >= SUSPECT_AFTER,
                 was_found_slow: self.link != Some(id) && is_shunned(link, links, now),

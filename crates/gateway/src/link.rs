@@ -7,7 +7,10 @@ use gavel_proto::{Directory, LinkPing, LinkRequest, LinkRequests, LinkStatus, Pr
 use crate::{
     MovingAverage,
     call::Call,
-    tuning::{FAR_FRAME_SPACING, FRAMES_IN_FLIGHT, LINK_TIMEOUT, LONGEST_DISTANCE, OVERDUE_AFTER},
+    transfer::Transfer,
+    tuning::{
+        CARRYING_FRAME_SPACING, FAR_FRAME_SPACING, FRAMES_IN_FLIGHT, LINK_TIMEOUT, LONGEST_DISTANCE, OVERDUE_AFTER,
+    },
 };
 
 /// Enough to measure a delay of a second. A replica that is further behind is measured by its oldest pings alone.
@@ -30,10 +33,17 @@ impl Outgoing {
     }
 }
 
+/// When a frame was sent, and how long the link had spent on large frames by then.
+#[derive(Clone, Copy)]
+struct Sent {
+    at: Duration,
+    transfer_time: Duration,
+}
+
 /// A ping, which is *met* once the replica has acknowledged it, and has applied all that any replica had when it was sent.
 struct Ping {
     id: u64,
-    sent_at: Duration,
+    sent: Sent,
     needs_index: u64,
 }
 
@@ -67,7 +77,8 @@ pub(crate) struct Link {
     pub(crate) calls: usize,
     last_token: Option<Arc<str>>,
     /// The id of each frame's ping, and when it was sent.
-    unacknowledged: VecDeque<(u64, Duration)>,
+    unacknowledged: VecDeque<(u64, Sent)>,
+    pub(crate) transfer: Transfer,
     unmet: VecDeque<Ping>,
     pub(crate) next_ping_at: Duration,
     pub(crate) next_frame_at: Duration,
@@ -117,9 +128,19 @@ impl Link {
         self.silence(now) > LINK_TIMEOUT
     }
 
+    /// How long a frame has waited for the replica, as opposed to large frames.
+    fn age(&self, sent: Sent, now: Duration) -> Duration {
+        (now - sent.at).saturating_sub(self.transfer.total - sent.transfer_time)
+    }
+
+    /// Whether a frame's age leaves nothing out, and so says how far away the replica is.
+    fn is_fully_timed(&self, sent: Sent) -> bool {
+        sent.at >= self.resumed_at && sent.transfer_time == self.transfer.total
+    }
+
     /// How long its oldest frame has gone unacknowledged.
     pub(crate) fn silence(&self, now: Duration) -> Duration {
-        self.unacknowledged.front().map_or(Duration::ZERO, |&(_, sent_at)| now - sent_at)
+        self.unacknowledged.front().map_or(Duration::ZERO, |&(_, sent)| self.age(sent, now))
     }
 
     /// The part of every round trip that is neither a queue nor a failure.
@@ -129,7 +150,7 @@ impl Link {
 
     /// How late the replica is now. One figure covers its network, its processor, its disk and its link to the leader.
     pub(crate) fn delay(&self, now: Duration) -> Duration {
-        self.unmet.front().map_or(Duration::ZERO, |ping| now - ping.sent_at).max(self.last_delay)
+        self.unmet.front().map_or(Duration::ZERO, |ping| self.age(ping.sent, now)).max(self.last_delay)
     }
 
     /// The part of its average delay that is not mere distance.
@@ -153,10 +174,11 @@ impl Link {
     }
 
     pub(crate) fn take_status(&mut self, status: LinkStatus, newest_index: u64, now: Duration) {
-        while let Some((_, sent_at)) = self.unacknowledged.pop_front_if(|(id, _)| *id <= status.ping) {
-            self.status_since = sent_at;
-            if sent_at >= self.resumed_at {
-                self.least_round_trip = Some(self.least_round_trip.unwrap_or(LONGEST_DISTANCE).min(now - sent_at));
+        while let Some((_, sent)) = self.unacknowledged.pop_front_if(|(id, _)| *id <= status.ping) {
+            self.status_since = sent.at;
+            self.transfer.note_acknowledgement();
+            if self.is_fully_timed(sent) {
+                self.least_round_trip = Some(self.least_round_trip.unwrap_or(LONGEST_DISTANCE).min(now - sent.at));
             }
         }
 
@@ -165,9 +187,9 @@ impl Link {
         let is_met = |ping: &mut Ping| ping.id <= status.ping && is_applied(ping);
         let mut longest = None;
         while let Some(ping) = self.unmet.pop_front_if(is_met) {
-            let delay = now - ping.sent_at;
+            let delay = self.age(ping.sent, now);
             longest.get_or_insert(delay);
-            if ping.sent_at >= self.resumed_at {
+            if self.is_fully_timed(ping.sent) {
                 self.least_delay = Some(self.least_delay.map_or(delay, |least| least.min(delay)));
             }
         }
@@ -212,9 +234,10 @@ impl Link {
 
     /// Frames that cannot have been acknowledged yet hold no other up, or a long link would stand idle most of the time.
     fn may_add_frame(&self, now: Duration) -> bool {
-        let Some(&(_, last_allowed_at)) = self.unacknowledged.get(FRAMES_IN_FLIGHT - 1) else { return true };
-        now < last_allowed_at + self.distance()
-            && self.unacknowledged.back().is_some_and(|&(_, sent_at)| now >= sent_at + FAR_FRAME_SPACING)
+        let Some(&(_, last_allowed)) = self.unacknowledged.get(FRAMES_IN_FLIGHT - 1) else { return true };
+        let has_waited = |spacing| self.unacknowledged.back().is_some_and(|&(_, sent)| now >= sent.at + spacing);
+        (now < last_allowed.at + self.distance() && has_waited(FAR_FRAME_SPACING))
+            || (self.transfer.is_going_on(now) && has_waited(CARRYING_FRAME_SPACING))
     }
 
     /// Starts a frame with what is urgent.
@@ -260,9 +283,10 @@ impl Link {
         now: Duration,
     ) -> LinkRequests {
         frame.items.push(LinkRequest { id, body: Some(Body::Ping(ping)), ..LinkRequest::default() });
-        self.unacknowledged.push_back((id, now));
+        let sent = Sent { at: now, transfer_time: self.transfer.total };
+        self.unacknowledged.push_back((id, sent));
         if self.unmet.len() < PINGS_TRACKED {
-            self.unmet.push_back(Ping { id, sent_at: now, needs_index: newest_index });
+            self.unmet.push_back(Ping { id, sent, needs_index: newest_index });
         }
         LinkRequests { items: frame.items }
     }

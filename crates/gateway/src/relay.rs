@@ -165,6 +165,12 @@ impl Gateway {
             self.counters.unreadable_replies += 1;
             return;
         };
+        if !self.watched_callers.is_empty()
+            && let Some(stream) = self.forwarded.get(&id).map(|forwarded| forwarded.call.stream)
+            && self.watched_callers.get(&stream).is_some_and(|has_gone| has_gone())
+        {
+            return self.end_stream(stream, Problem::new(Code::OutcomeUnknown, "the caller has gone"));
+        }
         if reply.has_more
             && let Some(Forwarded { link, call }) = self.forwarded.get(&id)
         {

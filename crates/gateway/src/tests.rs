@@ -1,4 +1,4 @@
-//! What a gateway takes for congestion, and what it holds back then.
+//! What a gateway takes for congestion or for a failure, and what it does then.
 
 use gavel_proto::{Directory, Hello, Job, LinkReply, PROTOCOL_VERSION, Reply, Request, request};
 
@@ -299,4 +299,74 @@ fn a_gateway_does_not_take_the_place_of_those_that_have_fled_a_follower() {
     assert_eq!(fixture.gateway.home.link, home);
     fixture.run(ms(2000));
     assert_eq!(fixture.gateway.home.link, Some(deserted));
+}
+
+impl Fixture {
+    fn named(replicas: usize) -> Self {
+        let mut fixture = Self::new(replicas, false);
+        fixture.gateway.links.iter_mut().for_each(|(id, link)| link.directory.replica = format!("{id:?}"));
+        fixture
+    }
+
+    fn home(&self) -> Option<usize> {
+        self.replicas.iter().position(|replica| Some(replica.link) == self.gateway.home.link)
+    }
+}
+
+#[test]
+fn a_home_is_kept_for_as_long_as_large_frames_get_through() {
+    fn answer(bytes: usize) -> LinkReplies {
+        let body = Some(reply::Body::Job(Job { result: vec![0; bytes].into(), ..Job::default() }));
+        LinkReplies { items: vec![Reply { id: 0, body }.into()], ..LinkReplies::default() }
+    }
+    let is_kept = |sign: fn(&mut Gateway, LinkId)| {
+        let mut fixture = Fixture::named(3);
+        let home = fixture.home().unwrap();
+        fixture.replicas[home].round_trip = ms(60_000);
+        for _ in 0..60 {
+            sign(&mut fixture.gateway, fixture.replicas[home].link);
+            fixture.run(ms(50));
+        }
+        let is_kept = fixture.home() == Some(home);
+        assert!(!is_kept || fixture.replicas[home].unanswered.len() > 10, "heartbeats must go on leaving");
+        fixture.run(ms(1000));
+        assert_ne!(fixture.home(), Some(home), "it must be left once they stop");
+        is_kept
+    };
+    assert!(is_kept(|gateway, link| gateway.take_part_of_frame(link)));
+    assert!(is_kept(|gateway, link| gateway.take_frame(link, LinkReplies::default())));
+    assert!(is_kept(|gateway, link| gateway.take_frame(link, answer(60_000))));
+    assert!(!is_kept(|gateway, link| gateway.take_frame(link, answer(1000))));
+}
+
+#[test]
+fn a_home_that_closes_whenever_it_has_work_is_avoided_even_if_it_is_the_only_follower() {
+    let mut fixture = Fixture::named(2);
+    let bad = fixture.home().unwrap();
+    fixture.replicas[1 - bad].status.leads = true;
+    let mut closures = 0;
+    for _ in 0..1200 {
+        let has_work = fixture.home() == Some(bad);
+        closures += u32::from(has_work);
+        fixture.replicas[bad].status.unavailable = has_work.then(unreachable);
+        fixture.run(ms(100));
+    }
+    assert!(closures <= 4, "it closed {closures} times in two minutes");
+    fixture.run(ms(120_000));
+    assert_eq!(fixture.home(), Some(bad), "it must be forgiven in the end");
+}
+
+#[test]
+fn only_a_participant_that_stops_pinging_loses_its_stream() {
+    let mut fixture = Fixture::new(1, false);
+    let [silent, pinging, client] = [0, 1, 2].map(|number| fixture.streams[number]);
+    for stream in [silent, pinging] {
+        fixture.gateway.streams.note_participant(stream);
+        fixture.gateway.take_ping(stream);
+    }
+    for (seconds, expected) in [(29, [true; 3]), (3, [false, true, true])] {
+        fixture.run(ms(1000 * seconds));
+        fixture.gateway.take_ping(pinging);
+        assert_eq!([silent, pinging, client].map(|id| fixture.gateway.streams.greeted.contains(&id)), expected);
+    }
 }

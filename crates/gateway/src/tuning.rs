@@ -39,6 +39,18 @@ pub const MOVE_AFTER: Duration = Duration::from_millis(750);
 /// Metric: `gavel_gateway_serving`.
 pub const LINK_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// How long a link is taken to be still carrying a large frame, or a run of them, after the last sign of that. It
+/// outlasts a lost packet. Metric: `gavel_gateway_home_changes_total{why="failed"}`.
+pub const PROGRESS_LASTS: Duration = Duration::from_millis(750);
+
+/// How far apart frames are sent meanwhile, although none is acknowledged. Workers' heartbeats travel in them.
+/// Metric: `gavel_gateway_frames_total`.
+pub const CARRYING_FRAME_SPACING: Duration = Duration::from_millis(250);
+
+/// How long the stream of a shard or worker may send nothing before it is ended. They ping every second at least, and
+/// TCP notices neither a process that hangs nor a machine that is lost behind a proxy. Metric: `gavel_gateway_streams`.
+pub const PARTICIPANT_TIMEOUT: Duration = Duration::from_secs(30);
+
 /// A call that has reached no replica in this long is not sent again. It may be the very call that stalls each link.
 /// Metric: `gavel_refusals_total`.
 pub const RESEND_WITHIN: Duration = Duration::from_millis(750);

@@ -114,7 +114,6 @@ pub async fn run_gateway(config: GatewayConfig, shutdown: impl Future<Output = (
     let socket = api::bind(config.listen)?;
     let loops = Loops::start();
     let gateway = GatewayHandle::start(loops.first(), config.settings()?);
-    // Links come from the address that is listened on, so that a firewall sees one address for a gateway.
     let source = Some(config.listen.ip()).filter(|ip| !ip.is_unspecified());
     let dialer =
         Dialer::start(loops.first().clone(), gateway.clone(), config.replicas.clone(), config.credentials()?, source)?;

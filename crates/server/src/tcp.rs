@@ -2,7 +2,7 @@
 
 use std::{io, net::IpAddr, os::fd::AsRawFd, time::Duration};
 
-use socket2::{SockRef, Socket, Type};
+use socket2::{SockRef, Socket, TcpKeepalive, Type};
 
 /// Has the kernel send a burst at once, and slow down only when packets are lost.
 ///
@@ -28,6 +28,15 @@ pub(crate) fn resend_early(socket: SockRef) {
     let _ = set_option(&socket, libc::IPPROTO_TCP, TCP_RTO_MIN_US, 50_000);
     // Nor does it wait twice as long each time, while a full queue goes on dropping them.
     let _ = socket.set_tcp_thin_linear_timeouts(true);
+}
+
+/// Has the kernel end a connection whose other machine has acknowledged nothing for 25 s, whether or not it is idle.
+pub(crate) fn close_if_machine_vanishes(socket: SockRef) {
+    const PROBES: TcpKeepalive =
+        TcpKeepalive::new().with_time(Duration::from_secs(15)).with_interval(Duration::from_secs(2));
+    // These fail only if the connection already has.
+    let _ = socket.set_tcp_keepalive(&PROBES);
+    let _ = socket.set_tcp_user_timeout(Some(Duration::from_secs(25)));
 }
 
 /// For a connection that has just been accepted, this is how long its handshake took.

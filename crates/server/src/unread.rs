@@ -65,6 +65,10 @@ pub(crate) struct Unread {
 #[derive(Default)]
 struct Queue {
     frames: VecDeque<Replies>,
+    /// A backlog of large answers. Later frames overtake it, so that one caller's reads hold up nobody else.
+    bulky: VecDeque<(u64, Reply)>,
+    /// How much has overtaken it since its last turn.
+    overtaken_by: usize,
     held: Cost,
     reader: Option<Waker>,
     has_ended: bool,
@@ -106,6 +110,19 @@ impl Cost {
         self.rest += REPLY_BYTES;
         bytes
     }
+
+    /// Adds as many of the first items as suit one message. Returns their number, and the bytes of their contents.
+    fn add_one_message(&mut self, items: &VecDeque<(u64, Reply)>) -> (usize, usize) {
+        let (mut count, mut bytes) = (0, 0);
+        while bytes < limits::FRAME_TARGET_BYTES
+            && count < limits::FRAME_ITEMS
+            && let Some((_, reply)) = items.get(count)
+        {
+            bytes += self.add(reply);
+            count += 1;
+        }
+        (count, bytes)
+    }
 }
 
 impl Unread {
@@ -122,13 +139,17 @@ impl Unread {
         let mut queue = self.queue();
         let free = LARGE_BYTES.saturating_sub(self.totals.large.load(Relaxed));
         let mut cost = Cost::of_head(directory.as_deref());
-        for (_, reply) in &mut items {
+        let is_bulky = |(_, reply): &mut (u64, Reply)| {
             let has_room = queue.held.large + cost.large < free.saturating_sub(cost.large).max(OWN_LARGE_BYTES);
             if !has_room && is_large_answer(reply, content_bytes(reply)) {
                 *reply = Reply::withheld();
             }
-            cost.add(reply);
-        }
+            let bytes = cost.add(reply);
+            let is_large_status = matches!(reply, Reply::Status { .. }) && is_large_answer(reply, bytes);
+            is_large_status && queue.held.large + cost.large > limits::FRAME_TARGET_BYTES
+        };
+        let bulky = Vec::from_iter(items.extract_if(.., is_bulky));
+        queue.bulky.extend(bulky);
         queue.held = Cost { large: queue.held.large + cost.large, rest: queue.held.rest + cost.rest };
         self.totals.large.fetch_add(cost.large, Relaxed);
         self.totals.rest.fetch_add(cost.rest, Relaxed);
@@ -167,24 +188,27 @@ impl Unread {
         let mut queue = self.queue();
         let held = queue.held;
         self.release(&mut queue, held);
+        let items = std::mem::take(&mut queue.bulky);
+        queue.frames.push_back(Replies { items, ..Replies::default() });
         std::mem::take(&mut queue.frames)
     }
 
     /// As much of the next frame as suits one message, or `None` after the end.
     pub(crate) fn poll(&self, cx: &mut Context<'_>) -> Poll<Option<Replies>> {
         let mut queue = self.queue();
+        if !queue.bulky.is_empty() && (queue.frames.is_empty() || queue.overtaken_by >= limits::FRAME_TARGET_BYTES) {
+            let mut cost = Cost::default();
+            let (count, _) = cost.add_one_message(&queue.bulky);
+            queue.overtaken_by = 0;
+            self.release(&mut queue, cost);
+            return Poll::Ready(Some(Replies { items: queue.bulky.drain(..count).collect(), ..Replies::default() }));
+        }
         let Some(frame) = queue.frames.front_mut() else {
             queue.reader = Some(cx.waker().clone());
             return if queue.has_ended { Poll::Ready(None) } else { Poll::Pending };
         };
-        let (mut cost, mut count, mut bytes) = (Cost::of_head(frame.directory.as_deref()), 0, 0);
-        while bytes < limits::FRAME_TARGET_BYTES
-            && count < limits::FRAME_ITEMS
-            && let Some((_, reply)) = frame.items.get(count)
-        {
-            bytes += cost.add(reply);
-            count += 1;
-        }
+        let mut cost = Cost::of_head(frame.directory.as_deref());
+        let (count, bytes) = cost.add_one_message(&frame.items);
         let piece = if count == frame.items.len() {
             queue.frames.pop_front()
         } else {
@@ -192,6 +216,7 @@ impl Unread {
             let items = frame.items.drain(..count).collect();
             Some(Replies { items, status: frame.status.take(), directory: frame.directory.take() })
         };
+        queue.overtaken_by += bytes + count * REPLY_BYTES;
         self.release(&mut queue, cost);
         Poll::Ready(piece)
     }
@@ -231,6 +256,21 @@ mod tests {
             answered += frame.items.iter().filter(|(_, reply)| matches!(reply, Reply::Status { .. })).count();
         }
         answered
+    }
+
+    #[test]
+    fn a_backlog_of_large_answers_takes_turns_with_what_follows_it() {
+        let totals = Arc::<Totals>::default();
+        let unread = Unread::new(totals.clone());
+        unread.push(answers(1000, 64 << 10));
+        (0..2).for_each(|_| drop(unread.push(answers(1000, 1))));
+        let sizes = [(); 5].map(|()| match unread.poll(&mut Context::from_waker(Waker::noop())) {
+            Poll::Ready(Some(frame)) => frame.items.len(),
+            _ => 0,
+        });
+        assert_eq!(sizes, [4, 4, 1000, 4, 1000]);
+        assert_eq!(read(&unread), 988);
+        assert_eq!((totals.large.load(Relaxed), totals.rest.load(Relaxed)), (0, 0));
     }
 
     #[test]

@@ -319,3 +319,19 @@ fn a_write_that_a_replica_may_have_saved_is_never_refused() {
         assert!(matches!(&answer, Some(reply::Body::Problem(why)) if why.code() == Code::OutcomeUnknown), "{way}");
     }
 }
+
+#[test]
+fn a_take_is_released_if_its_caller_has_gone_although_its_stream_is_still_open() {
+    for is_asked_to_vouch in [true, false] {
+        let mut fixture = Fixture::new();
+        let stream = fixture.gateway.open_stream(None);
+        fixture.gateway.watch_caller(stream, Arc::new(|| true));
+        fixture.send(stream, RequestKind::Take, 10);
+        let id = fixture.frame()[0].0;
+        let reply = LinkReply::from(Reply { id, body: Some(reply::Body::Job(Job::default())) });
+        let items = vec![LinkReply { has_more: is_asked_to_vouch, ..reply }];
+        fixture.gateway.take_frame(fixture.link, LinkReplies { items, ..LinkReplies::default() });
+        let told = Vec::from_iter(fixture.items().into_iter().filter(|item| item.id == id).map(|item| item.body));
+        assert_eq!(told, [Some(link_request::Body::Release(Release {}))]);
+    }
+}

@@ -32,10 +32,14 @@ use super::{
     decode::{self, Frame},
     exchange::garbled,
     link_places::{OWN_PARTICIPANTS, Presence},
+    progress::ACKNOWLEDGE_EVERY,
     service::Service,
 };
 use crate::{
-    gateway::GatewayHandle,
+    gateway::{
+        GatewayHandle,
+        parts::{Arrival, WithParts},
+    },
     handle::Stream,
     loops::Spawner,
     meters::{METERS, Source},
@@ -188,13 +192,20 @@ pub(super) async fn serve_embedded(service: Arc<Service>, policy: Policy, gatewa
 }
 
 impl Reader {
-    async fn read_remote(&mut self, mut requests: Streaming<Frame>) -> Result<(), Status> {
+    async fn read_remote(&mut self, requests: Streaming<Frame>) -> Result<(), Status> {
+        let (mut requests, mut acknowledge_at) = (WithParts::new(requests), Instant::now());
         let mut checks = interval(CHECK_TOKENS_EVERY);
         checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             tokio::select! {
-                frame = requests.message() => match frame? {
-                    Some(frame) => self.take_encoded(frame).await?,
+                arrival = requests.next() => match arrival {
+                    Some(Arrival::Whole(frame)) => self.take_encoded(frame?).await?,
+                    Some(Arrival::Part) if Instant::now() >= acknowledge_at => {
+                        acknowledge_at = Instant::now() + ACKNOWLEDGE_EVERY;
+                        // With no room, the gateway has frames to read as it is.
+                        let _ = self.rejections.try_send(Ok(LinkReplies::default()));
+                    }
+                    Some(Arrival::Part) => {}
                     None => return Ok(()),
                 },
                 _ = checks.tick() => self.release_lapsed().await?,

@@ -7,6 +7,7 @@ use tokio_util::task::AbortOnDropHandle;
 use tower::ServiceExt;
 
 use super::{EXCHANGE_PATH, LINK_PATH};
+use crate::gateway::CALLER_HAS_GONE;
 
 /// Even the costliest JSON of this size takes well under a millisecond.
 const SMALL_BYTES: u64 = 8 << 10;
@@ -18,10 +19,12 @@ fn is_quick(request: &Request) -> bool {
 }
 
 pub(super) async fn answer(routes: Router, request: Request, pool: &runtime::Handle) -> Response {
-    let Ok(response) = if is_quick(&request) {
-        routes.oneshot(request).await
+    let is_quick = is_quick(&request);
+    let answer = CALLER_HAS_GONE.scope(request.extensions().get().cloned(), routes.oneshot(request));
+    let Ok(response) = if is_quick {
+        answer.await
     } else {
-        match AbortOnDropHandle::new(pool.spawn(routes.oneshot(request))).await {
+        match AbortOnDropHandle::new(pool.spawn(answer)).await {
             Ok(answered) => answered,
             // The process is ending.
             Err(_) => std::future::pending().await,

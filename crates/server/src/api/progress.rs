@@ -21,7 +21,7 @@ use tokio::time::Instant;
 use super::access::Charge;
 
 /// Well within the time that a ping has for its answer.
-const ACKNOWLEDGE_EVERY: Duration = Duration::from_millis(50);
+pub(super) const ACKNOWLEDGE_EVERY: Duration = Duration::from_millis(50);
 const PIECE_BYTES: usize = 8 << 10;
 
 /// What a stream's reader tells its writer.

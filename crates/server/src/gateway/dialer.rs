@@ -1,6 +1,7 @@
 //! Keeps a gateway's link to every replica open, so that changing its home needs no new connection.
 
 mod allegiance;
+mod source;
 mod testimony;
 
 use std::{
@@ -15,10 +16,14 @@ use gavel_gateway::{LinkId, tuning::LINK_TIMEOUT};
 use gavel_proto::{Code, Directory, Problem, limits};
 use gavel_sdk::{Credentials, Options};
 use tokio::{net::TcpStream, runtime, sync::watch, time::sleep};
+use tokio_stream::StreamExt;
 use tonic::{metadata::AsciiMetadataValue, service::Interceptor, transport::Channel};
 
 use self::allegiance::Allegiance;
-use super::{GatewayHandle, Link};
+use super::{
+    GatewayHandle, Link,
+    parts::{Arrival, WithParts},
+};
 use crate::tcp;
 
 /// The mean pause before connecting again to a replica that was lost.
@@ -110,6 +115,11 @@ impl Dialer {
         });
         dialer.dial_new(&dialer.options.endpoints);
         Ok(dialer)
+    }
+
+    async fn options_for(&self, address: &str) -> Options {
+        let local_address = async { source::towards(address, self.options.local_address?).await }.await;
+        Options { local_address, ..self.options.clone() }
     }
 
     fn addresses(&self) -> MutexGuard<'_, Addresses> {
@@ -216,16 +226,23 @@ impl Dialer {
         address: &str,
         lineage: &watch::Sender<u64>,
     ) -> Result<std::convert::Infallible, Problem> {
-        let mut client = self.options.grpc(address, LINK_TIMEOUT)?.max_decoding_message_size(4 * limits::FRAME_BYTES);
-        let mut frames = client.link(link.frames()).await?.into_inner();
-        while let Some(frame) = frames.message().await? {
+        let options = self.options_for(address).await;
+        let mut client = options.grpc(address, LINK_TIMEOUT)?.max_decoding_message_size(4 * limits::FRAME_BYTES);
+        let mut frames = WithParts::new(client.link(link.frames()).await?.into_inner());
+        while let Some(arrival) = frames.next().await {
+            let Arrival::Whole(frame) = arrival else {
+                self.gateway.with(|gateway| gateway.take_part_of_frame(link.id));
+                continue;
+            };
+            let frame = frame?;
             if let Some(status) = &frame.status {
                 self.allegiance.lock().expect("nothing panics under this lock").check(address, status)?;
                 lineage.send_if_modified(|known| std::mem::replace(known, status.lineage) != status.lineage);
             }
             if let Some(directory) = &frame.directory {
                 let is_serving = frame.status.as_ref().is_some_and(|status| status.unavailable.is_none());
-                self.take_directory(link.id, address, directory, is_serving)?;
+                let channel = options.channel(address, PROXIED_REQUEST_TIMEOUT)?;
+                self.take_directory(link.id, channel, directory, is_serving)?;
             }
             link.take_frame(frame);
         }
@@ -235,7 +252,7 @@ impl Dialer {
     fn take_directory(
         self: &Arc<Self>,
         link: LinkId,
-        address: &str,
+        channel: Channel,
         directory: &Directory,
         is_serving: bool,
     ) -> Result<(), Problem> {
@@ -247,7 +264,6 @@ impl Dialer {
         }
         {
             let mut addresses = self.addresses();
-            let channel = self.options.channel(address, PROXIED_REQUEST_TIMEOUT)?;
             if addresses.linked.get(&directory.replica).is_some_and(|first| addresses.outdated.contains(&first.link)) {
                 addresses.linked.remove(&directory.replica);
             }

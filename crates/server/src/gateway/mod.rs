@@ -4,6 +4,7 @@
 //! has given something to send. A writer takes its frame only when its socket can, so frames grow with the load.
 
 pub(crate) mod dialer;
+pub(crate) mod parts;
 pub(crate) mod recent_keys;
 
 use std::{
@@ -15,7 +16,7 @@ use std::{
 };
 
 use foldhash::HashMap;
-use gavel_gateway::{Gateway, LinkId, Settings, StreamId, TICK};
+use gavel_gateway::{Gateway, HasGone, LinkId, Settings, StreamId, TICK};
 use gavel_proto::{Code, EncodedReplies, LinkReplies, LinkRequests, Problem, Request, reply, request};
 use smallvec::SmallVec;
 use tokio::{
@@ -25,6 +26,11 @@ use tokio::{
 
 use crate::{machine::random, meters::METERS};
 use recent_keys::{Keys, RecentKeys};
+
+tokio::task_local! {
+    /// Of the request that is being served, if that is a take.
+    pub(crate) static CALLER_HAS_GONE: Option<HasGone>;
+}
 
 #[derive(Clone)]
 pub(crate) struct GatewayHandle(Arc<Shared>);
@@ -105,6 +111,9 @@ impl GatewayHandle {
         let lineage = keys.as_ref().and_then(|keys| self.recent_keys()?.lineage_of(keys)).unwrap_or(0);
         let stream = self.open_stream(token);
         let sent_to = self.with(|gateway| {
+            if let Ok(Some(has_gone)) = CALLER_HAS_GONE.try_with(Clone::clone) {
+                gateway.watch_caller(stream.id, has_gone);
+            }
             gateway.take_request(stream.id, Request { id: 0, lineage, is_key_new: false, body: Some(body) });
             gateway.latest_lineage()
         });

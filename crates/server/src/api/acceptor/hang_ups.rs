@@ -1,4 +1,4 @@
-//! Tells a take over HTTP/1 that its caller has gone.
+//! Tells a take over HTTP that its caller has gone.
 //!
 //! Hyper drops a call at the end of its connection's input, but looks for that only while it has no bytes in hand. A stray
 //! CRLF after the body, or a pipelined request, hides it. So the kernel is asked instead. The sockets are in an epoll set
@@ -8,9 +8,10 @@ use std::{
     collections::BTreeMap,
     io,
     os::fd::{BorrowedFd, OwnedFd},
-    sync::{Mutex, MutexGuard},
+    sync::{Arc, Mutex, MutexGuard},
 };
 
+use gavel_gateway::HasGone;
 use rustix::{
     buffer::spare_capacity,
     event::{
@@ -62,11 +63,25 @@ impl HangUps {
     /// Returns only as the runtime stops.
     pub(super) async fn run(&self) {
         while let Ok(mut readiness) = self.epoll.readable().await {
-            let mut events = Vec::with_capacity(EVENTS_AT_ONCE);
-            if epoll::wait(&self.epoll, spare_capacity(&mut events), Some(&Timespec::default())) == Ok(0) {
-                readiness.clear_ready();
-            }
-            let gone = events.drain(..).filter_map(|event| self.watched().remove(&{ event.data }.u64()));
+            self.collect();
+            readiness.clear_ready();
+        }
+    }
+
+    /// Gives the kernel's present word on a watch, without waiting for [`HangUps::run`] to have its turn.
+    pub(super) fn probe(self: Arc<Self>, has_gone: CancellationToken) -> HasGone {
+        Arc::new(move || {
+            self.collect();
+            has_gone.is_cancelled()
+        })
+    }
+
+    fn collect(&self) {
+        // Held throughout, so that no other thread has an event in hand when this returns.
+        let mut watched = self.watched();
+        let mut events = Vec::with_capacity(EVENTS_AT_ONCE);
+        while let Ok(1..) = epoll::wait(&self.epoll, spare_capacity(&mut events), Some(&Timespec::default())) {
+            let gone = events.drain(..).filter_map(|event| watched.remove(&{ event.data }.u64()));
             gone.for_each(|has_gone| has_gone.cancel());
         }
     }
@@ -75,5 +90,6 @@ impl HangUps {
 impl Drop for Watch<'_> {
     fn drop(&mut self) {
         self.hang_ups.watched().remove(&self.connection);
+        self.has_gone.cancel();
     }
 }

@@ -34,7 +34,7 @@ impl Dialer {
 
     async fn report_keys(&self, address: &str, lineage: u64) -> Result<(), Problem> {
         let keys = self.gateway.recent_keys().map(|keys| keys.sent_before(lineage)).unwrap_or_default();
-        let mut replica = self.options.grpc(address, PROXIED_REQUEST_TIMEOUT)?;
+        let mut replica = self.options_for(address).await.grpc(address, PROXIED_REQUEST_TIMEOUT)?;
         for keys in keys.chunks(KEYS_PER_CALL) {
             let digests = keys.iter().flat_map(|key| key.to_le_bytes()).collect();
             replica.report_lost_keys(ReportLostKeysRequest { lineage, digests }).await.map_err(|why| {
