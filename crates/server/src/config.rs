@@ -1,7 +1,7 @@
 //! A replica's settings.
 
 use std::{
-    net::SocketAddr,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     str::FromStr,
@@ -231,6 +231,23 @@ impl Config {
             "--leader-zones needs --zone, which says where this replica is"
         );
         Ok(Group::new(self.cluster.clone(), own, listed, self.security.watch(Holder::Replica, &self.name)?))
+    }
+
+    /// Where to listen for the other replicas, if not at this one's address in `--peers`.
+    ///
+    /// Debian's /etc/hosts gives a machine's own name a loopback address, which is not what the name means to the others.
+    pub(crate) fn peer_port(&self, group: &Group) -> Option<SocketAddr> {
+        let own = group.own.address.as_str();
+        if self.peer_listen.is_some() || own.parse::<SocketAddr>().is_ok() || own.starts_with("localhost:") {
+            return self.peer_listen;
+        }
+        let port = own.to_socket_addrs().ok()?.next().filter(|address| address.ip().is_loopback())?.port();
+        let others = group.listed.members.iter().filter(|member| member.id != group.own.id);
+        let others = Vec::from_iter(others.filter_map(|member| member.address.to_socket_addrs().ok()?.next()));
+        let company = if others.is_empty() { vec![self.listen] } else { others };
+        let remote = company.iter().find(|address| !address.ip().is_loopback())?;
+        let every = if remote.is_ipv4() { IpAddr::V4(Ipv4Addr::UNSPECIFIED) } else { Ipv6Addr::UNSPECIFIED.into() };
+        Some((every, port).into())
     }
 
     pub(crate) fn settings(&self, group: &Group) -> Settings {

@@ -41,6 +41,7 @@ use gavel_storage::{DataDirectory, Error, Opened, Owner, WitnessPlace};
 
 pub use api::{decode::relayed as decode_request, is_from_another_site};
 pub use config::{Config, Peer, Tuning, check_name};
+pub use gavel_core::MOST_MEMBERS;
 use group::Group;
 pub use machine::hurry;
 pub use restore::{Base, Contents, Restore, verify_backup, verify_increment};
@@ -72,7 +73,7 @@ pub fn check(config: &Config) -> anyhow::Result<()> {
     let group = config.group()?;
     // A name that does not resolve here may do so where the replica will run.
     let listed = || Vec::from_iter(group.own.address.to_socket_addrs().into_iter().flatten());
-    let peer_port = config.peer_listen.map_or_else(listed, |address| vec![address]);
+    let peer_port = config.peer_port(&group).map_or_else(listed, |address| vec![address]);
     [config.listen].into_iter().chain(peer_port).try_for_each(|address| config.security.check_exposure(address))
 }
 
@@ -86,7 +87,7 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> anyhow::
     let mut directory = DataDirectory::lock(&config.data, owner).with_context(|| cannot_use(&config.data))?;
     directory.key_sizes.settings.filter_bytes = config.tuning.key_filter_mib << 20;
     let api_socket = api::bind(config.listen)?;
-    let peer_listener = peers::bind(config.peer_listen, &group)?;
+    let peer_listener = peers::bind(config.peer_port(&group), &group)?;
     config.security.check_exposure(peer_listener.local_addr()?)?;
     let opened = open(&directory, &config).with_context(|| cannot_use(&config.data))?;
     settle_group(&group, &directory, &opened).with_context(|| cannot_use(&config.data))?;
@@ -149,7 +150,11 @@ fn settle_group(group: &Group, directory: &DataDirectory, opened: &Opened) -> an
         }
         group.adopt(roster);
     } else if log.hard.standing != Standing::Stale {
-        ensure!(matches!(listed.len(), 1 | 3 | 5 | 7), "--peers lists {} replicas; list 1, 3, 5 or 7", listed.len());
+        ensure!(
+            matches!(listed.len(), 1 | 3 | 5 | 7 | 9),
+            "--peers lists {} replicas; list 1, 3, 5, 7 or 9",
+            listed.len()
+        );
         directory.check_founders(&listed)?;
         group.adopt(group.listed.clone());
     }

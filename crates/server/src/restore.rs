@@ -151,7 +151,8 @@ impl Restore {
 
     pub fn run(self) -> anyhow::Result<Contents> {
         let (first, listed) = listed_group(&self.name, &self.peers)?;
-        ensure!(listed.members.len() <= 7, "--peers lists {} replicas; list 7 at most", listed.members.len());
+        let (count, most) = (listed.members.len(), crate::MOST_MEMBERS);
+        ensure!(count <= most, "--peers lists {count} replicas; list {most} at most");
         let slow_by = self.check_time(listed.members.len())?;
         for path in &self.backup {
             let is_file = fs::metadata(path).map_or(true, |found| found.is_file());

@@ -6,7 +6,7 @@ use gavel_sdk::{
     Code, Problem,
     proto::{AddReplicaRequest, Membership, Status},
 };
-use gavel_server::Peer;
+use gavel_server::{MOST_MEMBERS, Peer};
 use tokio::time::{Instant, sleep};
 
 use super::Common;
@@ -40,6 +40,8 @@ pub enum Command {
         common: Common,
     },
     /// Add a replica, and once it votes, remove another, which may be dead
+    ///
+    /// A group of nine has no room for a tenth, so there the other is removed first.
     Replace {
         /// The name of the replica to remove
         replica: String,
@@ -74,6 +76,9 @@ fn membership(status: &Status, name: &str) -> Option<Membership> {
 }
 
 async fn add(Peer { name, address }: Peer, replaces: String, common: &Common) -> anyhow::Result<Exit> {
+    if !replaces.is_empty() {
+        make_room(&name, &replaces, common).await?;
+    }
     let request = AddReplicaRequest { name: name.clone(), peer_address: address, replaces: replaces.clone() };
     let (give_up_at, mut has_warned) = (Instant::now() + common.timeout(), false);
     let ordered = loop {
@@ -93,6 +98,20 @@ async fn add(Peer { name, address }: Peer, replaces: String, common: &Common) ->
         membership(status, &name) == Some(Membership::Voting) && membership(status, &replaces).is_none()
     };
     see_through(ordered, is_done, common).await
+}
+
+/// A full group has no room for a replica beside its replacement.
+async fn make_room(newcomer: &str, old: &str, common: &Common) -> Result<(), Problem> {
+    let status = common.ask(async |admin| admin.status().await).await?;
+    let is_full = status.members.iter().filter(|it| it.membership() == Membership::Voting).count() >= MOST_MEMBERS;
+    if !is_full || membership(&status, newcomer).is_some() || membership(&status, old).is_none() {
+        return Ok(());
+    }
+    output::warn(format_args!("removing {old} first, since a group has {MOST_MEMBERS} replicas at most"));
+    let ordered = common.order(async |admin| admin.remove_replica(old).await).await?;
+    let removed = watch(ordered, |status| membership(status, old).is_none(), common.timeout(), common).await;
+    let detail = format!("{old} has yet to leave, so {newcomer} has not been added; run this again");
+    removed.map(drop).ok_or_else(|| Problem::new(Code::OutcomeUnknown, detail))
 }
 
 async fn remove(name: &str, common: &Common) -> anyhow::Result<Exit> {

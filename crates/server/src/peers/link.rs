@@ -115,7 +115,8 @@ impl Link {
     ) -> io::Result<Self> {
         let to = member.id;
         let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
-        if address.is_ipv4() == source.is_ipv4() && !source.is_unspecified() {
+        let can_reach = address.is_ipv4() == source.is_ipv4() && (address.ip().is_loopback() || !source.is_loopback());
+        if can_reach && !source.is_unspecified() {
             socket.bind(&SocketAddr::new(source, 0).into())?;
         }
         tcp::send_bursts_at_once((&socket).into());
