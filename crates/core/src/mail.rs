@@ -164,8 +164,9 @@ pub enum Question {
         action: Action,
         other_job_ids: Vec<(usize, KeyId)>,
         scope: Option<std::sync::Arc<crate::QueueScope>>,
-        /// Set if the keys are to be [screened](crate::state::State::screen_keys).
-        origin: Option<crate::state::KeyOrigin>,
+        origin: KeyOrigin,
+        /// The keys are to be [screened](crate::state::State::screen_keys) even if the work would be admitted.
+        has_keys_to_screen: bool,
         /// The state has all that was acknowledged before the call came.
         has_caught_up: bool,
     },

@@ -20,15 +20,17 @@ pub(super) fn answer(question: Question, state: &State, as_of: Index) -> Outcome
             may_have_moved: ids.into_iter().any(|id| state.locate(id, None, through) != Whereabouts::Absent),
         },
         Question::Screen { id, .. } if state.open(id).is_some() => Outcome::Open,
-        Question::Screen { action, other_job_ids, scope, origin, has_caught_up, .. } => {
+        Question::Screen { action, other_job_ids, scope, origin, has_keys_to_screen, has_caught_up, .. } => {
             let imported_job = find_imported_job(&other_job_ids, state);
             let is_allowed = scope.map_or(Ok(()), |scope| check_completed_queue(&action, &scope, state));
             if is_allowed.is_err() && !has_caught_up {
                 return Outcome::MayBeBehind;
             }
-            let is_allowed =
-                is_allowed.and_then(|()| origin.map_or(Ok(()), |origin| screen_keys(&action, origin, state)));
-            Outcome::Screened { refusal: is_allowed.and_then(|()| action.admit(state)).err(), imported_job, as_of }
+            let admission = action.admit(state);
+            // As in the log, a key that may have run comes first, since any other refusal says that nothing was done.
+            let keys =
+                if has_keys_to_screen || admission.is_err() { screen_keys(&action, origin, state) } else { Ok(()) };
+            Outcome::Screened { refusal: is_allowed.and(keys).and(admission).err(), imported_job, as_of }
         }
     }
 }

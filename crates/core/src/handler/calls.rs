@@ -255,10 +255,18 @@ impl Handler {
         let other_job_ids = imported::other_job_ids(action.jobs(), &self.view);
         let has_caught_up = self.calls.table[ticket].has_caught_up;
         let call = &self.calls.table[ticket].call;
-        let origin = screen::has_keys_to_screen(call, &self.view).then(|| call.key_origin(&self.view));
+        let (origin, has_keys_to_screen) = (call.key_origin(&self.view), screen::has_keys_to_screen(call, &self.view));
         self.ask(
             ticket,
-            Question::Screen { id: *id, action: action.clone(), other_job_ids, scope, origin, has_caught_up },
+            Question::Screen {
+                id: *id,
+                action: action.clone(),
+                other_job_ids,
+                scope,
+                origin,
+                has_keys_to_screen,
+                has_caught_up,
+            },
         );
     }
 
