@@ -19,6 +19,8 @@ use crate::{
 pub(super) struct Health {
     /// When this replica last applied an entry that left it level with the current leader.
     fresh_at: Option<Duration>,
+    /// The cluster's time as of the last such entry, and the monotonic clock's. Unlike that, it outlasts an outage.
+    fresh_time: Option<(crate::UnixMillis, Duration)>,
     /// How far the leader had got when this process first came near it.
     first_goal: Option<crate::LogTime>,
     cut_off_since: Option<Duration>,
@@ -107,6 +109,7 @@ impl Replica {
             let goal = *self.health.first_goal.get_or_insert(leaders.map_or(self.view.time, |report| report.time));
             if self.view.time >= goal {
                 self.health.fresh_at = Some(self.uptime);
+                self.health.fresh_time = Some((self.view.wall, self.log_time.1));
             }
         }
     }
@@ -114,8 +117,7 @@ impl Replica {
     /// The time of the last entry, carried forward by the monotonic clock. It is unknown for entries that may have been
     /// committed long before they were applied, as after a restart without a majority.
     pub fn time_by_log(&self) -> Option<crate::UnixMillis> {
-        let since_last_entry = self.now.monotonic.saturating_sub(self.log_time.1);
-        self.health.fresh_at.map(|_| self.view.wall + since_last_entry)
+        self.health.fresh_time.map(|(wall, at)| wall + self.now.monotonic.saturating_sub(at))
     }
 
     pub(super) fn is_behind(&self) -> bool {
