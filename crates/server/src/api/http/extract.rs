@@ -20,7 +20,7 @@ use crate::api::{
 const DISCARD_BYTES: usize = 64 << 20;
 
 /// The key in the path, or in the query's `key`, where no proxy changes it. It must be taken before the [`Params`].
-pub(super) struct Key(pub(super) String);
+pub(in crate::api) struct Key(pub(in crate::api) String);
 
 impl<S: Send + Sync> FromRequestParts<S> for Key {
     type Rejection = Failure;

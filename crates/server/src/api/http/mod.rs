@@ -1,7 +1,7 @@
 //! The HTTP/JSON API. `openapi.json` describes it.
 
 mod console;
-mod extract;
+pub(super) mod extract;
 mod monitor;
 mod openapi;
 mod queues;
