@@ -2,7 +2,7 @@
 //!
 //! As in Vixie cron, set times run once on the days that clocks change, and intervals keep their pace.
 
-use std::iter;
+use std::{iter, time::Duration};
 
 use croner::{
     Cron,
@@ -51,8 +51,11 @@ impl Expression {
             let next = |local: &DateTime| self.cron.find_next_occurrence(local, false).ok();
             let locals = iter::successors(next(&self.zone.to_datetime(time)), next);
             locals.map_while(|local| self.instant_of(local)).find(|&tick| tick > time)?
-        } else if self.has_no_local_time_after(time) {
-            return None;
+        } else if let Some(skipped) = self.gap_ahead(time) {
+            let end_of_gap = |skipped| Some(self.zone.to_datetime(self.instant_of(skipped)?));
+            self.instant_of(
+                self.leap_gaps(skipped, |&it| self.cron.find_next_occurrence(&end_of_gap(it)?, true).ok())?,
+            )?
         } else {
             self.cron.find_next_occurrence(&time.to_zoned_datetime(self.zone.clone()), false).ok()?.timestamp()
         })
@@ -64,17 +67,40 @@ impl Expression {
             let last = self.cron.find_previous_occurrence(&self.furthest_local(time), true).ok();
             let locals = iter::successors(last, |local| self.cron.find_previous_occurrence(local, false).ok());
             locals.map_while(|local| self.instant_of(local)).find(|&tick| tick <= time)?
+        } else if let Some(skipped) = self.gap_behind(time) {
+            let before_gap = |skipped| Some(self.zone.to_datetime(self.instant_of(skipped)? - Duration::from_secs(1)));
+            let local =
+                self.leap_gaps(skipped, |&it| self.cron.find_previous_occurrence(&before_gap(it)?, true).ok())?;
+            self.zone.to_ambiguous_timestamp(local).later().ok()?
         } else {
             self.cron.find_previous_occurrence(&time.to_zoned_datetime(self.zone.clone()), true).ok()?.timestamp()
         })
     }
 
-    /// Whether the clocks skip whatever it matches. The library would try each second of each gap, up to the year 5000.
-    fn has_no_local_time_after(&self, time: Timestamp) -> bool {
-        let next = self.cron.find_next_occurrence(&self.zone.to_datetime(time), false).ok();
-        let first_from = |time| self.cron.find_next_occurrence(&self.zone.to_datetime(time), true).ok();
-        let locals = iter::successors(next, |&skipped| first_from(self.instant_of(skipped)?));
-        locals.take(MOST_GAPS).all(|local| self.is_skipped(local))
+    /// The next match, if the clocks skip it.
+    fn gap_ahead(&self, time: Timestamp) -> Option<DateTime> {
+        self.cron.find_next_occurrence(&self.passed_local(time), false).ok().filter(|&local| self.is_skipped(local))
+    }
+
+    fn gap_behind(&self, time: Timestamp) -> Option<DateTime> {
+        self.cron
+            .find_previous_occurrence(&self.furthest_local(time), true)
+            .ok()
+            .filter(|&local| self.is_skipped(local))
+    }
+
+    /// The first match that the clocks do not skip. The library would try each second of each gap, up to the year 5000.
+    fn leap_gaps(&self, skipped: DateTime, leap: impl Fn(&DateTime) -> Option<DateTime>) -> Option<DateTime> {
+        iter::successors(Some(skipped), leap).take(MOST_GAPS).find(|&local| !self.is_skipped(local))
+    }
+
+    /// No local time up to this will come again, even if the clocks are about to go back.
+    fn passed_local(&self, time: Timestamp) -> DateTime {
+        let local = self.zone.to_datetime(time);
+        match self.zone.to_ambiguous_timestamp(local).offset() {
+            AmbiguousOffset::Fold { after, .. } => after.to_datetime(time),
+            _ => local,
+        }
     }
 
     fn is_skipped(&self, local: DateTime) -> bool {
@@ -108,4 +134,26 @@ fn whole_second(time: UnixMillis) -> Option<Timestamp> {
 
 fn millis(time: Timestamp) -> Option<UnixMillis> {
     time.as_millisecond().try_into().ok().map(UnixMillis)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn leaping_over_gaps_finds_the_ticks_that_stepping_through_them_does() {
+        for cron in ["* 1 * * *", "*/20 1 25-31 3,10 +SUN", "* * 1 24-31 3 +SUN"] {
+            let it = Expression::new(cron, "Europe/London").unwrap();
+            for midnight in ["2030-03-31T00:00:00Z", "2030-10-27T00:00:00Z"] {
+                for seconds in (0..8).flat_map(|half_hours| [1800 * half_hours - 1, 1800 * half_hours]) {
+                    let time = midnight.parse::<Timestamp>().unwrap() + jiff::SignedDuration::from_secs(seconds);
+                    let (from, zoned) = (millis(time).unwrap(), time.to_zoned_datetime(it.zone.clone()));
+                    let stepped =
+                        [it.cron.find_next_occurrence(&zoned, false), it.cron.find_previous_occurrence(&zoned, true)];
+                    let stepped = stepped.map(|tick| millis(tick.unwrap().timestamp()));
+                    assert_eq!([it.first_after(from), it.last_through(from)], stepped, "{cron} at {time}");
+                }
+            }
+        }
+    }
 }
