@@ -38,3 +38,5 @@ Several tokens that all lie can still use the room up, and revoking them frees n
 
 Read. No way was found for one token to shed its count and keep its parts: a discarded list frees both, and a shard that an open transaction names is not forgotten. The bound's test is as strict as before.
 The known issue's test now fills the room with real lists, where it set a counter.
+
+That was [fixed later](lying-shards-after-a-restore.md).

@@ -153,6 +153,7 @@ impl State {
     }
 
     fn revoke(&mut self, credential: Name) -> Verdict {
+        self.discard_lists_of(&credential);
         self.head.orders.revoked.insert(credential);
         Verdict::Done
     }

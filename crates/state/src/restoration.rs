@@ -221,6 +221,7 @@ impl Image {
         state.workers = Default::default();
         state.takes.keep_only_endings();
         state.shards.await_inventories();
+        state.count_shards_in_backup();
         state.head.recovering_shards.clear();
 
         // They are members from the start, so that a copy of this first disk calls on them before it counts.

@@ -1,11 +1,11 @@
 //! What a shard holds after a restore. Its word replaces the backup's, and its numbers go on from the last that it saw.
 
-use gavel_types::{Code, KeyId, Kind, Name, Refusal, Sequence, SessionId};
+use gavel_types::{ClusterVersion, Code, KeyId, Kind, Name, Refusal, Sequence, SessionId, Tag};
 use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Dismissal, Effect, Held, Inventory, ROW_BYTES, SavedClaim, ShardId, State, Verdict, transactions::Finding,
+    Dismissal, Effect, Held, Inventory, ROW_BYTES, SavedClaim, ShardId, State, Verdict, limits, transactions::Finding,
 };
 
 /// Adopting a part adds to several large trees, which takes about as long as this many ordinary steps.
@@ -20,6 +20,8 @@ const VERDICT_BYTES: usize = 128;
 const LISTED_BYTES: usize = ROW_BYTES + 272 + VERDICT_BYTES;
 /// One token's lists may take this many times the room that is left, so a token that lies leaves a third for the rest.
 const SHARE_OF_FREE: usize = 2;
+/// How many shards the backup had. They are the first in the table.
+const SHARDS_IN_BACKUP: Tag<usize> = Tag::new(ClusterVersion::SIXTH, 71);
 
 /// A shard's inventory, from the restore until all of it has been taken into the state.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -166,6 +168,7 @@ impl State {
             return Verdict::Done;
         }
         if !inventory.held.is_empty()
+            && !self.is_assured_of_room(id, &inventory)
             && let Err(refusal) = self.check_room_for_list(inventory.token.as_ref())
         {
             return Verdict::Refused(refusal);
@@ -196,6 +199,36 @@ impl State {
         shard.heard.issued_earlier = highest;
         self.head.recovering_shards.push_back(id);
         Verdict::Done
+    }
+
+    /// Part of a restore.
+    pub(crate) fn count_shards_in_backup(&mut self) {
+        let count = Some(self.shards.rows.len()).filter(|_| self.versions().current >= ClusterVersion::SIXTH);
+        self.head.additions = std::mem::take(&mut self.head.additions).with(&SHARDS_IN_BACKUP, count);
+    }
+
+    /// One more backlog is divided beforehand, so that no number of liars can take it: half among the backup's shards,
+    /// and half among all that there can be. Cluster version 5 has only the room that is shared.
+    fn is_assured_of_room(&self, id: ShardId, inventory: &Inventory) -> bool {
+        let half = self.head.settings.backlog_bytes.max(LEAST_BACKLOG_BYTES) / LISTED_BYTES / 2;
+        let in_backup = self.head.additions.get(&SHARDS_IN_BACKUP).filter(|&count| id.0 < count);
+        let assured = half / limits::SHARDS + in_backup.map_or(0, |count| half / count);
+
+        let listing = self.shards.rows[id.0].inventory.as_ref().expect("its list is being collected");
+        let added = inventory.held.iter().filter(|held| !listing.held.contains_key(&held.part)).count();
+        self.versions().current >= ClusterVersion::SIXTH && listing.len() + added <= assured
+    }
+
+    /// Frees the room of the lists that a revoked token has left unfinished. An honest shard is asked for its own again.
+    pub(crate) fn discard_lists_of(&mut self, token: &Name) {
+        if self.versions().current < ClusterVersion::SIXTH || !self.shards.listed_by_token.contains_key(token) {
+            return;
+        }
+        for id in self.shards.owing_inventories.clone() {
+            if self.shards.rows[id.0].listed.as_ref().is_some_and(|listed| listed.token == *token) {
+                self.restart_inventory(id, false);
+            }
+        }
     }
 
     /// Nothing tells a false list from a true one, so the room is shared as the backlog is.

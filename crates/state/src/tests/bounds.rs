@@ -599,18 +599,25 @@ fn a_part_counts_once_against_the_latest_token_and_not_once_its_list_is_discarde
 }
 
 #[test]
-#[should_panic(expected = "the honest shard's list is refused")]
-fn known_issue_many_tokens_that_lie_can_use_up_the_room_for_lists() {
-    let mut log = Log::new();
+fn tokens_that_lie_leave_each_shard_its_own_room_and_revoking_one_frees_what_it_has_not_finished() {
+    let mut log = Log::at_version(ClusterVersion::NEWEST);
+    let old = log.shard("old");
     log.restore(plan(&log));
-    let [honest, liars @ ..] = ["honest", "a", "b", "c", "d", "e", "f", "g", "h", "i"].map(|name| log.shard(name));
+    let old = granted(log.run(open_shard(claim("old", 2, 1, Intent::Replace(old.session)), 0)));
+    let [new, liars @ ..] = ["new", "a", "b", "c", "d", "e", "f", "g", "h", "i"].map(|name| log.shard(name));
     for (nth, liar) in liars.into_iter().enumerate() {
-        let token = format!("stolen-{nth}");
-        list_until_refused(&mut log, &[liar], &token);
-        log.state.execute_rare(Command::Order(Order::Revoke(token.into())));
+        list_until_refused(&mut log, &[liar], &format!("stolen-{nth}"));
     }
-    let verdict = log.state.execute_rare(listing(honest, "own", 1..2, 1));
-    assert_eq!(verdict, Verdict::Done, "the honest shard's list is refused");
+    assert_eq!(log.state.execute_rare(listing(new, "own", 1..10, 99)), Verdict::Done);
+    assert_eq!(log.state.execute_rare(listing(old, "own", 1..2049, 2048)), Verdict::Done);
+
+    assert_eq!(refused(log.state.execute_rare(listing(new, "own", 10..100, 99))), Code::Overloaded);
+    log.state.execute_rare(Command::Order(Order::Revoke("stolen-3".into())));
+    while log.state.has_due_work() {
+        log.state.do_due_work();
+    }
+    assert_eq!(log.state.execute_rare(listing(new, "own", 10..100, 99)), Verdict::Done);
+    assert!(log.state.wants_inventory(shard_id(liars[3])));
 }
 
 #[test]

@@ -356,3 +356,20 @@ fn known_issue_a_commit_from_after_the_backup_can_be_settled_as_aborted() {
     assert_eq!(settle(&mut log, "t", false), Verdict::Done);
     assert_eq!(log.transaction("t").decision, Some(Decision::Commit), "a decision must never change");
 }
+
+#[test]
+fn a_no_from_a_shard_that_is_not_known_to_have_had_a_part_aborts_nothing() {
+    for (version, key) in VERSIONS.into_iter().flat_map(|version| [(version, "t"), (version, "stray")]) {
+        let mut log = restored_with_one_open();
+        log.raise_to(version);
+        let liar = report(&mut log, "liar", 1, &[(1, key, false)]);
+        let [a, _] = ["a", "b"].map(|name| report(&mut log, name, 2, &[(1, "t", true), (2, "stray", true)]));
+        if version == ClusterVersion::FIRST {
+            assert_eq!(log.owed(a)[0].2, Step::Abort, "it must do as release 0.2.0 does");
+        } else {
+            assert_eq!((in_doubt(&log), log.owed(a)), (vec!["stray".into(), "t".into()], vec![]));
+            assert_eq!(settle(&mut log, key, true), Verdict::Done);
+            assert_eq!([a, liar].map(|shard| log.owed(shard).remove(0).2), [Step::Commit, Step::Abort]);
+        }
+    }
+}

@@ -6,7 +6,7 @@ use std::{
     ops::Bound,
 };
 
-use gavel_types::{AbortCause, Decision, Detail, Fingerprint, Key, KeyId, Kind, Name, Sequence, Vote};
+use gavel_types::{AbortCause, ClusterVersion, Decision, Detail, Fingerprint, Key, KeyId, Kind, Name, Sequence, Vote};
 
 use super::{Body, Part, PartRef, Phase, Stage, Transaction};
 use crate::{
@@ -75,11 +75,13 @@ struct EvidenceCounts {
     not_prepared: isize,
     /// Those among `not_prepared` that the shard holds with a vote of no.
     refused: isize,
+    /// Those among `refused` that the backup does not have, which any shard can claim to hold.
+    refused_strays: isize,
 }
 
 impl EvidenceCounts {
     /// Counts a part in, or out if `change` is -1.
-    fn count(&mut self, part: &Part, change: isize) {
+    fn count(&mut self, part: &Part, is_stray: bool, change: isize) {
         match part.evidence() {
             Evidence::NotReported => self.not_reported += change,
             Evidence::Finished | Evidence::Removed => self.finished += change,
@@ -88,13 +90,16 @@ impl EvidenceCounts {
         }
         if part.evidence() == Evidence::NotPrepared && part.holds_a_no() {
             self.refused += change;
+            self.refused_strays += if is_stray { change } else { 0 };
         }
     }
 
     /// A shard that the same disaster has set back also says that it was never asked, so that is proof only if no
     /// other has finished its part.
-    fn prove_abort(&self) -> bool {
-        self.refused > 0 || (self.not_prepared > 0 && self.finished == 0)
+    fn prove_abort(&self, version: ClusterVersion) -> bool {
+        // Cluster version 5 takes any shard's word that it had a part.
+        let unproven = if version < ClusterVersion::SIXTH { 0 } else { self.refused_strays };
+        self.refused > unproven || (self.not_prepared > unproven && self.finished == 0)
     }
 }
 
@@ -106,16 +111,16 @@ impl Doubts {
         let doubt = self.open.entry(row.key.clone()).or_default();
         doubt.rows.push_back(slot);
         for part in &row.parts {
-            doubt.counts.count(part, 1);
+            doubt.counts.count(part, row.is_stray(), 1);
         }
     }
 
     /// Changes the stage of a part of a row that is in doubt.
-    pub(super) fn restage(&mut self, key: &Key, part: &mut Part, stage: Stage) {
+    pub(super) fn restage(&mut self, key: &Key, is_stray: bool, part: &mut Part, stage: Stage) {
         let mut unsettled = self.open.get_mut(key);
-        unsettled.iter_mut().for_each(|doubt| doubt.counts.count(part, -1));
+        unsettled.iter_mut().for_each(|doubt| doubt.counts.count(part, is_stray, -1));
         part.stage = stage;
-        unsettled.iter_mut().for_each(|doubt| doubt.counts.count(part, 1));
+        unsettled.iter_mut().for_each(|doubt| doubt.counts.count(part, is_stray, 1));
     }
 
     pub(crate) fn has_verdicts_to_apply(&self) -> bool {
@@ -233,10 +238,11 @@ impl State {
 
     fn weigh_undecided_part(&mut self, at: PartRef, finding: Finding) {
         let transaction = &mut self.transactions.rows[at.slot];
+        let is_stray = transaction.is_stray();
         let part = &mut transaction.parts[usize::from(at.position)];
         let doubt = self.transactions.doubts.open.get_mut(&transaction.key);
         let counts = &mut doubt.expect("no verdict is applied while a part awaits its inventory").counts;
-        counts.count(part, -1);
+        counts.count(part, is_stray, -1);
         if part.is_owed() {
             self.shards.discharge(part.shard(), part.share_of(transaction.bytes));
         }
@@ -252,7 +258,7 @@ impl State {
             }
             Finding::Gone | Finding::MayBeForgotten => part.stage = Stage::Applied,
         }
-        counts.count(part, 1);
+        counts.count(part, is_stray, 1);
         if part.is_applied() {
             self.shards.remove_delivery(part.shard(), part.prepare, DeliveryKind::Prepare);
         }
@@ -304,7 +310,7 @@ impl State {
     pub(super) fn settle_if_certain(&mut self, key: &Key) {
         let Some(OpenDoubt { counts, .. }) = self.transactions.doubts.open.get(key) else { return };
         if counts.not_reported == 0
-            && let Some(commit) = self.verdict_on(key).or(counts.prove_abort().then_some(false))
+            && let Some(commit) = self.verdict_on(key).or(counts.prove_abort(self.versions().current).then_some(false))
         {
             self.record_verdict(key, commit);
         }

@@ -57,6 +57,7 @@ impl State {
 
     /// Stops waiting for a part whose shard has been removed. Returns how many steps that took.
     pub(crate) fn write_off_removed_part(&mut self, at: PartRef) -> usize {
+        let is_stray = self.transactions.is_stray(at);
         self.abort_if_voting(at.slot, AbortCause::ShardRemoved);
 
         let transaction = &mut self.transactions.rows[at.slot];
@@ -73,7 +74,7 @@ impl State {
         self.shards.remove_delivery(shard, part.prepare, DeliveryKind::Prepare);
 
         if decision.is_none() {
-            self.transactions.doubts.restage(&key, part, Stage::WrittenOff);
+            self.transactions.doubts.restage(&key, is_stray, part, Stage::WrittenOff);
             self.settle_if_certain(&key);
             return steps;
         }
