@@ -3,7 +3,7 @@
 
 use std::collections::VecDeque;
 
-use gavel_types::{ClusterVersion, Code, Refusal, Tag};
+use gavel_types::{ClusterVersion, Code, Refusal, Resolution, Tag};
 use serde::{Deserialize, Serialize};
 
 use super::{Command, State, Verdict, limits};
@@ -49,6 +49,13 @@ impl State {
     pub(super) fn execute_in_bulk(&mut self, bulk: BulkId, command: Command) -> Verdict {
         if self.has_bulk_ended(bulk) {
             return Verdict::Refused(Refusal::new(Code::Conflict, "another copy of this bulk change has finished it"));
+        }
+        // A handler refuses to retry in bulk a job whose dismissal it finds.
+        if let Command::Retry(_, retry, check) = &command
+            && self.versions().current >= ClusterVersion::SIXTH
+            && self.keys.may_have_finished_after(Resolution::dismissal_id(retry.job), check.through)
+        {
+            return Verdict::CheckAgain;
         }
         let cancelled = match &command {
             Command::Cancel(job) | Command::CancelBy(job, ..) => Some(*job),

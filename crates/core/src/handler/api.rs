@@ -206,9 +206,13 @@ impl Call {
         self.actor.get_or_insert_default().bulk = Some(bulk);
     }
 
+    pub(super) fn bulk(&self) -> Option<crate::state::BulkId> {
+        self.actor.as_ref()?.bulk
+    }
+
     /// The command, marked with the bulk change that this call is a part of.
     pub(super) fn counted<'a>(&self, command: Outgoing<'a>) -> Outgoing<'a> {
-        match self.actor.as_ref().and_then(|requester| requester.bulk) {
+        match self.bulk() {
             Some(bulk) => Outgoing::InBulk(bulk, Box::new(command)),
             None => command,
         }

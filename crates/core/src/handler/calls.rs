@@ -272,6 +272,10 @@ impl Handler {
 
     fn check(&mut self, ticket: Ticket, as_of: Index) {
         let job_ids = match &self.calls.table[ticket].call.action {
+            // A bulk change takes only jobs that are listed.
+            Action::Retry(_, it) if self.calls.table[ticket].call.bulk().is_some() => {
+                vec![it.id(), crate::Resolution::dismissal_id(it.job)]
+            }
             Action::Retry(_, resolution) => vec![resolution.id()],
             Action::Resolve(it) if it.retry.is_none() => vec![crate::Resolution::retry_id(it.job)],
             action if action.jobs().is_empty() => Vec::new(),

@@ -12,7 +12,7 @@ mod position;
 use std::{collections::HashSet, time::Duration};
 
 use gavel_core::{
-    ClusterVersion, JobState, Status,
+    ClusterVersion, JobState, Resolution, Status,
     handler::{Reply, Request},
     state::{Order, State},
 };
@@ -55,7 +55,7 @@ struct Change<'a> {
 
 enum Outcome {
     Changed,
-    /// It has a retry already.
+    /// It has been retried or dismissed already.
     Superseded,
     Skipped(String),
     /// It may yet take effect, or may work later.
@@ -288,6 +288,8 @@ impl Change<'_> {
 
     async fn is_superseded(&self, found: &FoundJob) -> Result<bool> {
         let Place::Finished(_, record) = &found.place else { return Ok(false) };
-        self.service.unlist_if_retried(&Unfinished::of(record)).await
+        let dismissal = Resolution::dismissal_id(found.job.id);
+        Ok(self.service.unlist_if_retried(&Unfinished::of(record)).await?
+            || self.service.read_keys(move |keys| keys.get(dismissal)).await?.is_some())
     }
 }

@@ -123,3 +123,15 @@ fn a_retry_with_a_timed_key_never_expires_from_version_6_on() {
         assert_eq!(log.disk[&KeyId::new(Kind::Job, &key)].expires.is_some(), expires);
     }
 }
+
+#[test]
+fn a_bulk_retry_that_a_dismissal_overtakes_must_look_again() {
+    for (version, verdict) in VERSIONS.into_iter().zip([Verdict::Accepted, Verdict::CheckAgain]) {
+        let (mut log, _) = failed("ship");
+        log.raise_to(version);
+        let dismissal = Resolution { job: KeyId::new(Kind::Job, "ship"), listing: None, retry: None, by: None };
+        let dismiss = Command::Resolve(Box::new(dismissal), log.check(&[]));
+        let in_bulk = Command::InBulk(BulkId(1), Box::new(retry(&log, "again")));
+        assert_eq!(log.entry(Vec::new(), &[dismiss, in_bulk]), [Verdict::Accepted, verdict]);
+    }
+}
