@@ -1,6 +1,7 @@
 //! A job's life: held, delayed, in line for its key, ready, running, and then finished or delayed again.
 
 mod attempts;
+mod audit;
 mod catalog;
 mod concurrency;
 mod format4;

@@ -17,6 +17,7 @@ mod additions;
 mod admission;
 mod annals;
 mod apply;
+mod audit;
 mod budget;
 mod bulk_counts;
 mod clock_steps;

@@ -47,7 +47,7 @@ const LONGEST_PATIENCE: Duration = Duration::from_secs(600);
 
 /// A job's reasons to avoid a worker, the gravest first.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-struct Doubt {
+pub(super) struct Doubt {
     is_failing: bool,
     has_failed_this_job: bool,
     /// This is a retry's last attempt, and the worker's latest job failed. One that is slow to fail takes long to be
@@ -209,17 +209,14 @@ impl State {
             if entry.health().is_resting(self.time()) || (round.drained == Some(session) && !is_suspect) {
                 continue;
             }
-            let doubt = self.doubt(job, entry);
-            let is_fit = doubt == Doubt::default()
-                || self.may_probe(job, entry, doubt)
-                || doubt
-                    <= *least_doubt.get_or_insert_with(|| {
-                        let least = self.least_doubt(job, &mut round.workers_seen);
-                        awaited =
-                            least.map(|(_, it)| self.workers.entry(it)).filter(|it| it.has_free_slot_in(round.pool));
-                        least.map_or(doubt, |(least, _)| least)
-                    });
-            if !is_fit {
+            let least = || {
+                *least_doubt.get_or_insert_with(|| {
+                    let least = self.least_doubt(job, &mut round.workers_seen);
+                    awaited = least.map(|(_, it)| self.workers.entry(it)).filter(|it| it.has_free_slot_in(round.pool));
+                    least.map(|(least, _)| least)
+                })
+            };
+            if !self.is_fit(job, entry, least) {
                 continue;
             }
             let company = self.company(entry, &mut round.workers_seen);
@@ -234,6 +231,13 @@ impl State {
         None
     }
 
+    /// `least` gives the job's [least doubt](Self::least_doubt), which takes a search.
+    #[inline]
+    pub(super) fn is_fit(&self, job: &Job, entry: &WorkerEntry, least: impl FnOnce() -> Option<Doubt>) -> bool {
+        let doubt = self.doubt(job, entry);
+        doubt == Doubt::default() || self.may_probe(job, entry, doubt) || least().is_none_or(|least| doubt <= least)
+    }
+
     fn doubt(&self, job: &Job, entry: &WorkerEntry) -> Doubt {
         let (worker, health, queue) = (entry.session(), entry.health(), self.queues.name(job.queue()));
         let newest_known = job.setbacks().and_then(|setbacks| setbacks.newest_session);
@@ -246,7 +250,7 @@ impl State {
     }
 
     /// The worker of its queue that the job doubts least, however busy.
-    fn least_doubt(&self, job: &Job, workers_seen: &mut usize) -> Option<(Doubt, SessionId)> {
+    pub(super) fn least_doubt(&self, job: &Job, workers_seen: &mut usize) -> Option<(Doubt, SessionId)> {
         let mut least = None;
         for worker in self.workers.pools().soundest_workers(self.queues.pools(job.queue()), WORKERS_COMPARED) {
             *workers_seen += 1;

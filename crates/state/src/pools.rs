@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use slab::Slab;
 
 use super::{
+    audit::Indexes,
     collections::Ranking,
     limits,
     queues::{QueueId, Queues},
@@ -122,6 +123,15 @@ impl Pools {
     /// Each pool's list of queues, which a snapshot holds once however many workers have it.
     pub(super) fn rows(&self) -> Vec<Arc<[Name]>> {
         BTreeMap::from_iter(&self.by_id).values().map(|pool| pool.queues.clone()).collect()
+    }
+
+    pub(super) fn note_indexes(&self, session_at: impl Fn(usize) -> SessionId, indexes: &mut Indexes) {
+        indexes.note("pools", (self.listed_queues, self.served_queues));
+        indexes.note("checks", (BTreeSet::from_iter(&self.pools_to_check), BTreeSet::from_iter(&self.stalled)));
+        for (&id, pool) in &self.by_id {
+            let with_room = Vec::from_iter(self.with_room(id, usize::MAX).map(&session_at));
+            indexes.note(id, (pool.seats.len(), &pool.active, with_room));
+        }
     }
 
     pub(super) fn pending_checks(&self, queues: &Queues) -> PendingChecks {

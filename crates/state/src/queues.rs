@@ -18,6 +18,7 @@ pub use limits::{QueueChange, QueueLimits};
 
 use super::{
     State,
+    audit::Indexes,
     collections::{Lane, Lanes, NameMap, Rank, Slot},
     encoding::{JobView, Text},
     jobs::{Job, submission_bytes},
@@ -207,6 +208,20 @@ impl Queues {
 
     pub(super) fn rows(&self) -> BTreeMap<Name, Token> {
         self.records.iter().filter_map(|(_, queue)| Some((queue.name.clone(), queue.served?))).collect()
+    }
+
+    pub(super) fn note_indexes(&self, lanes: &Lanes, indexes: &mut Indexes) {
+        indexes.note("queues", (self.with_jobs, self.ready, self.reserved_bytes, self.limited, self.with_pages.len()));
+        indexes.note("queues' timers", (&self.timers, &self.throttled));
+        for (id, queue) in &self.records {
+            let Queue { name, not_ready, bytes, first_timers, pools, shelved, .. } = queue;
+            let usage = shelved.as_ref().map(|shelved| shelved.usage);
+            indexes.note(("queue", name), (not_ready, bytes, first_timers, pools, usage, self.readiness[id]));
+            for kind in LaneKind::ALL {
+                let pages = shelved.as_ref().map(|shelved| (&shelved.lane(kind).pages, shelved.lane(kind).jobs));
+                indexes.note((name, kind), (Vec::from_iter(lanes.iter(&queue.lanes[kind.index()])), pages));
+            }
+        }
     }
 
     pub(super) fn details(&self) -> BTreeMap<Name, QueueDetails> {

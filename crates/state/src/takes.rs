@@ -134,6 +134,12 @@ pub(crate) struct Takes {
 }
 
 impl Takes {
+    pub(crate) fn note_indexes(&self, indexes: &mut crate::audit::Indexes) {
+        indexes.note("waits", (&self.waits_by_take, &self.waits_by_deadline));
+        indexes.note("takes", (&self.offers.by_take, &self.held_by_take, &self.held_by_lease));
+        indexes.note("pollers", &self.pollers);
+    }
+
     pub(crate) fn rows(&self) -> TakeRows {
         TakeRows {
             waits: self.waits.clone(),

@@ -21,6 +21,7 @@ pub(super) use row::{PartRef, Transaction};
 
 use super::{
     DeliveryKind, Effect, State,
+    audit::Indexes,
     budget::Budget,
     collections::{KeyIndex, Lane, Lanes, Rank, Rows, Slot, Table, prefetch, prefetch_start},
     encoding::VoteView,
@@ -49,6 +50,18 @@ pub(super) struct Transactions {
 }
 
 impl Transactions {
+    pub(super) fn note_indexes(&self, indexes: &mut Indexes) {
+        let Self { rows, lanes, deadlines, doubts, reserved_job_keys, bytes, stray_bytes } = self;
+        indexes.note("transactions' bytes", (bytes, stray_bytes));
+        indexes.note("votes' deadlines", Vec::from_iter(lanes.iter(deadlines)));
+        indexes.note("doubts", doubts);
+        for (slot, row) in rows.table().iter() {
+            let mut jobs = row.body_with_jobs().into_iter().flat_map(Body::jobs);
+            let are_reserved = jobs.all(|job| reserved_job_keys.find(job.id(), |it| it == slot).is_some());
+            assert!(rows.find(row.id) == Some(slot) && are_reserved, "a transaction must be found by its keys");
+        }
+    }
+
     pub(super) fn rows(&self) -> &Rows<Transaction> {
         &self.rows
     }

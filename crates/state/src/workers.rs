@@ -4,7 +4,10 @@ mod health;
 mod isolation;
 mod polling;
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use gavel_types::{
     ClientKeyedMap, ClusterVersion, Code, HashMap, LogTime, Name, Names, Refusal, Sequence, SessionId, Token,
@@ -16,6 +19,7 @@ pub(super) use isolation::Drains;
 
 use super::{
     Dismissal, Dispatch, Effect, Ending, OpenWorker, Participant, State, Verdict, WorkerReview,
+    audit::Indexes,
     budget::Budget,
     collections::{Places, Row, SequenceMap, Slot},
     jobs::Job,
@@ -145,6 +149,14 @@ impl WorkerEntry {
         self.worker.pool == pool && self.free_slots() > 0
     }
 
+    pub(super) fn pool(&self) -> PoolId {
+        self.worker.pool
+    }
+
+    pub(super) fn polls(&self) -> bool {
+        self.worker.life == Life::Polling
+    }
+
     pub(super) fn session(&self) -> SessionId {
         self.worker.holder.session
     }
@@ -194,6 +206,15 @@ impl Workers {
         let mut rows: Vec<_> = self.entries.iter().map(|entry| entry.worker.clone()).collect();
         rows.sort_by_key(|worker| worker.holder.session);
         rows
+    }
+
+    pub(super) fn note_indexes(&self, indexes: &mut Indexes) {
+        indexes.note("sessions", (BTreeMap::from_iter(&self.by_name), &self.ended));
+        for &session in self.places.keys() {
+            let WorkerEntry { worker, running, offers, suspects, seat: _ } = self.entry(session);
+            indexes.note(session, (&worker.name, Vec::from_iter(running.iter_from(Sequence(0))), offers, suspects));
+        }
+        self.pools.note_indexes(|place| self.entries[place].session(), indexes);
     }
 
     pub(super) fn add(&mut self, worker: Worker) {

@@ -140,6 +140,11 @@ impl Referee {
         self.cancellations.note_batch(&applied, &self.log.model);
         self.restores.note_batch(&applied, &self.log.model);
         self.quarantines.check(&applied, &self.log.model);
+        self.log.model.audit_starts(&applied.applied.effects);
+        // A wrong index, or a job that has been forgotten, stays so for many entries.
+        if entry.position.index.0.is_multiple_of(16) {
+            self.log.model.audit(|number| self.log.shelf.page(number));
+        }
     }
 
     /// A new epoch is taken for a restart here, whether or not its leader goes on to order one.

@@ -119,6 +119,19 @@ impl ConcurrencyKeys {
         }
     }
 
+    pub(super) fn held_by_transactions(&self) -> impl Iterator<Item = KeyId> {
+        self.unapplied.values().copied()
+    }
+
+    /// By [`KeyUse`].
+    pub(super) fn counts(&self) -> BTreeMap<KeyId, [u64; 3]> {
+        let counts = |key: &KeyRow| {
+            let unstarted = u64::from(key.has_unstarted);
+            (key.id, [key.waiting, unstarted, u64::from(key.holders) - unstarted])
+        };
+        self.keys.table().iter().map(|(_, key)| counts(key)).collect()
+    }
+
     fn key_mut(&mut self, id: KeyId) -> &mut KeyRow {
         let slot = self.keys.find(id).expect("a key that is in use has a row");
         &mut self.keys[slot]

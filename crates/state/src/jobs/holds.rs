@@ -31,6 +31,10 @@ pub(super) struct Holds {
 }
 
 impl Holds {
+    pub(super) fn iter(&self) -> impl Iterator<Item = &(KeyId, Lane)> {
+        self.lanes.iter().map(|(_, hold)| hold)
+    }
+
     fn find(&self, transaction: KeyId) -> Option<Slot> {
         self.by_transaction.find(transaction, |at| self.lanes.get(at.index()).is_some_and(|(id, _)| *id == transaction))
     }

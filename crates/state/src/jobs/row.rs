@@ -176,8 +176,13 @@ impl Job {
         matches!(self.phase, Phase::Ready)
     }
 
+    /// Whether it waits for a transaction.
+    pub(crate) fn is_held(&self) -> bool {
+        matches!(self.phase, Phase::Held { .. })
+    }
+
     /// The memory that it holds, which counts as backlog.
-    pub(super) fn bytes(&self) -> usize {
+    pub(crate) fn bytes(&self) -> usize {
         let deferred = self.attempt().and_then(|attempt| attempt.pin.as_deref()).map_or(0, Pin::bytes);
         let first_key = self.chain.as_ref().map_or(0, |chain| key_bytes(&chain.first_key));
         self.submission_bytes as usize + self.error_bytes() + deferred + first_key
@@ -205,7 +210,7 @@ impl Job {
         if let Phase::Running(attempt) = &self.phase { Some(attempt) } else { None }
     }
 
-    pub(super) fn rank_when_ready(&self) -> Rank {
+    pub(crate) fn rank_when_ready(&self) -> Rank {
         Rank::by_priority(self.priority, self.serial)
     }
 

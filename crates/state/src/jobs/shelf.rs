@@ -29,6 +29,7 @@ use super::{
 };
 use crate::{
     Progress, State, Verdict,
+    audit::Indexes,
     collections::Rank,
     queues::{LaneKind, QueueId},
 };
@@ -166,8 +167,12 @@ impl Shelf {
         self.usage
     }
 
+    pub(super) fn note_indexes(&self, indexes: &mut Indexes) {
+        indexes.note("shelf", (self.usage, &self.lines, &self.ripening));
+    }
+
     /// The job as it is now, to be looked at and left on the shelf.
-    fn row_of(&self, job: &ShelvedJob) -> Job {
+    pub(super) fn row_of(&self, job: &ShelvedJob) -> Job {
         let row = job.to_row(QueueId::default());
         match self.pages.rows.get(&job.page) {
             Some(page) => page.update(row),

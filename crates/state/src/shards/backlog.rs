@@ -133,6 +133,15 @@ impl Shards {
         (self.backlogs[shard.0].owed, self.backlogs[shard.0].owed_bytes)
     }
 
+    pub(crate) fn note_indexes(&self, indexes: &mut crate::audit::Indexes) {
+        indexes.note("shards", (&self.owing_inventories, &self.unused, self.removed_rows, self.by_name.len()));
+        indexes.note("listed parts", (self.listed_parts, &self.listed_by_token));
+        for (shard, Backlog { deliveries, owed, owed_bytes, references }) in self.backlogs.iter().enumerate() {
+            let deliveries = Vec::from_iter(deliveries.iter_from(Sequence(0)));
+            indexes.note(("backlog", shard), (deliveries, owed, owed_bytes, references));
+        }
+    }
+
     pub(super) fn is_referred_to(&self, shard: ShardId) -> bool {
         self.backlogs[shard.0].references > 0
     }

@@ -172,3 +172,68 @@ fn the_default_backlog_takes_the_peak_while_no_shard_votes() {
     let commands = Vec::from_iter((0..20_000).map(begin));
     assert!(log.entry(Vec::new(), &commands).iter().all(|verdict| *verdict == Verdict::Accepted));
 }
+
+/// Three shards are sent transactions with jobs until those are refused. They apply none, and may not even vote.
+fn stick_shards(log: &mut Log, do_vote: bool) {
+    for name in ["a", "b", "c"] {
+        let shard = log.shard(name);
+        fill(log, |log, key| {
+            let queue = ["q", "other"][log.state.open_transactions() % 2];
+            let jobs = vec![keyed(&format!("{key}-job"), big_job_in(queue))];
+            let verdict = log.begin(key, TransactionSpec { jobs, ..across(&[name]) });
+            if do_vote && verdict == Verdict::Accepted {
+                log.vote(shard, log.owed(shard).pop().unwrap().1, true);
+            }
+            verdict
+        });
+    }
+}
+
+fn with_small_backlog_and_shelf() -> Log {
+    let mut log = Log::at_version(ClusterVersion::NEWEST);
+    log.keeps_restoring = false;
+    log.configure(|settings| *settings = ClusterSettings { backlog_bytes: BACKLOG, ..with_shelf(1 << 20, 4) });
+    log
+}
+
+#[test]
+fn stuck_shards_get_no_other_job_refused() {
+    for do_vote in [false, true] {
+        let mut log = with_small_backlog_and_shelf();
+        log.shard("healthy");
+        stick_shards(&mut log, do_vote);
+        assert!(log.state.transaction_bytes().max(log.state.job_bytes()) <= BACKLOG);
+        for number in 0..300 {
+            assert_eq!(log.enqueue(&format!("plain-{number}"), big_job_in("q")), Verdict::Accepted);
+        }
+        let jobs = vec![keyed("sound-job", big_job_in("q"))];
+        assert_eq!(log.begin("sound", TransactionSpec { jobs, ..across(&["healthy"]) }), Verdict::Accepted);
+        log.audit();
+    }
+}
+
+#[test]
+fn stuck_shards_keep_no_page_on_the_shelf() {
+    for do_vote in [false, true] {
+        let mut log = with_small_backlog_and_shelf();
+        (0..200).for_each(|number| _ = log.enqueue(&format!("plain-{number}"), big_job_in("q")));
+        stick_shards(&mut log, do_vote);
+        let worker = log.worker("w", &["q"], 5);
+        for dispatch in 2..=200 {
+            log.finish_due_work();
+            log.audit();
+            log.end(worker, dispatch, success());
+        }
+        assert!(matches!(log.job("plain-199"), Some(JobState::Succeeded(_))));
+    }
+}
+
+#[test]
+fn with_no_shelf_the_commits_of_shards_that_come_back_leave_room_for_other_queues() {
+    let mut log = with_small_backlog();
+    log.raise_to(ClusterVersion::NEWEST);
+    log.worker("w", &["healthy"], 1);
+    (0..50).for_each(|number| _ = log.enqueue(&format!("plain-{number}"), big_job_in("q")));
+    stick_shards(&mut log, false);
+    assert!(log.state.queue_bytes("q") + log.state.queue_bytes("other") < BACKLOG);
+}

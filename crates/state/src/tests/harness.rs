@@ -22,7 +22,8 @@ pub(super) struct Log {
     /// When each job was first shelved.
     pub(super) first_shelved: BTreeMap<KeyId, Index>,
     pub(super) wall: UnixMillis,
-    /// Whether the twin is restored afresh before each entry, or carries on from the last time it was.
+    /// Whether the twin is restored afresh before each entry, and the state audited after it. Otherwise the twin carries
+    /// on from the last time that it was.
     pub(super) keeps_restoring: bool,
     /// Release 0.2.0's did not, and the states that they left must carry on.
     pub(super) restores_read_pages: bool,
@@ -111,10 +112,18 @@ impl Log {
                 self.first_shelved.entry(id).or_insert(entry.position.index);
             }
         }
+        self.state.audit_starts(&ours.effects);
+        if self.keeps_restoring {
+            self.audit();
+        }
         self.effects = ours.effects;
         self.steps = ours.steps;
         self.successor = ours.successor;
         ours.verdicts.into_iter().flat_map(|(_, verdicts)| verdicts).collect()
+    }
+
+    pub(super) fn audit(&self) {
+        self.state.audit(|number| self.pages[number.0 as usize].clone());
     }
 
     pub(super) fn entry(&mut self, directives: Vec<Directive>, commands: &[Command]) -> Vec<Verdict> {

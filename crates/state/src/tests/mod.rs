@@ -18,6 +18,7 @@ mod jobs;
 mod keys;
 mod late_commands;
 mod leases;
+mod limited_queues;
 mod losses;
 mod measures;
 mod memory;

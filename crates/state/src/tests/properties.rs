@@ -211,7 +211,7 @@ fn command(log: &Log, step: Move) -> Option<Command> {
 }
 
 /// Only a setback, the job's or the worker's, a suspect's need for room, a page or another queue's turn may keep a job
-/// from a free slot. Even then the pair must be looked at again.
+/// from a free slot. Even then the pair must be looked at again. From cluster version 6 on, the audit demands more.
 fn has_job_beside_free_slot(state: &State) -> bool {
     let jobs = Vec::from_iter(state.jobs.rows().table().iter().map(|(_, job)| job));
     let has_suspect = jobs.iter().any(|job| job.company_limit().is_some());
@@ -326,12 +326,27 @@ fn work_for_rounds(rounds: usize, log: &mut Log, told: &mut Told) {
     }
 }
 
-fn play(moments: Vec<Moment>) -> (Log, Told) {
+/// Before which moment the cluster version is raised, if at all.
+fn raise() -> impl Strategy<Value = usize> {
+    prop_oneof![Just(0), 0..60usize, Just(usize::MAX)]
+}
+
+fn play(moments: Vec<Moment>, raise_at: usize) -> (Log, Told) {
     let (mut log, mut told) = (Log::new(), Told::default());
+    // From version 6 on, a shard that sends no receipts must claim again in each epoch, which none of these does.
+    let with_receipts = |mut command| {
+        if let Command::OpenShard(open) = &mut command {
+            open.receipts = (raise_at < usize::MAX).then(Receipts::default);
+        }
+        command
+    };
     for shard in SHARDS {
-        log.shard(shard);
+        granted(log.run(with_receipts(open_shard(claim(shard, 1, 1, Intent::StartIfFree), 0))));
     }
-    for moment in moments {
+    for (nth, moment) in moments.into_iter().enumerate() {
+        if nth == raise_at {
+            log.raise_to(ClusterVersion::NEWEST);
+        }
         log.stall(moment.after);
         log.wall = moment.clock_jumps_to.map_or(log.wall, UnixMillis);
         log.keeps_restoring = moment.restore;
@@ -339,19 +354,21 @@ fn play(moments: Vec<Moment>) -> (Log, Told) {
             log.elect();
             told.hear(&log, &[]);
         }
-        let commands: Vec<_> = moment.moves.into_iter().filter_map(|step| command(&log, step)).collect();
+        let commands: Vec<_> =
+            moment.moves.into_iter().filter_map(|step| command(&log, step)).map(with_receipts).collect();
         let pages = log.wanted_pages(usize::from(moment.after.is_zero()));
         log.entry([moment.directives, pages].concat(), &commands);
         told.hear(&log, &commands);
-        assert!(log.state.has_due_work() || !has_job_beside_free_slot(&log.state));
+        log.audit();
+        assert!(nth >= raise_at || log.state.has_due_work() || !has_job_beside_free_slot(&log.state));
     }
     (log, told)
 }
 
 proptest! {
     #[test]
-    fn any_log_tells_one_story_and_leaves_nothing_stuck(moments in vec(moment(), 0..60)) {
-        let (mut log, mut told) = play(moments);
+    fn any_log_tells_one_story_and_leaves_nothing_stuck(moments in vec(moment(), 0..60), raise_at in raise()) {
+        let (mut log, mut told) = play(moments, raise_at);
         heal(&mut log, &mut told);
 
         let state = &log.state;
@@ -370,14 +387,15 @@ proptest! {
         moments in vec(moment(), 0..40),
         rerun_jobs: bool,
         commit: bool,
-        is_raised: bool,
+        raise_at in raise(),
     ) {
-        let (mut log, mut told) = play(moments);
+        let (mut log, mut told) = play(moments, raise_at);
         let mut last_attempts = running(&log);
         last_attempts.retain(|(_, dispatch)| {
             let job = log.state.jobs.rows().get(KeyId::new(Kind::Job, &dispatch.job)).unwrap();
             !matches!(job.view().retries, Retries::UpTo { attempts, .. } if job.charged_attempts() < attempts)
         });
+        let is_raised = raise_at < usize::MAX;
         if is_raised {
             log.raise_to(ClusterVersion::NEWEST);
         }

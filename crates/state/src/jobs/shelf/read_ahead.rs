@@ -99,6 +99,10 @@ impl State {
         })
     }
 
+    pub(crate) fn loaded_bytes(&self, page: PageNumber) -> usize {
+        self.jobs.shelf.pages.rows[&page].loaded_bytes()
+    }
+
     /// No sweep can shelve a job that has started, so a queue with many slots could run its shelf into memory until every
     /// other queue was refused. Past half of the memory, one that runs jobs and holds more than its fronts must wait.
     fn has_room_for(&self, page: &PageRow, coming_bytes: usize) -> bool {
@@ -170,7 +174,7 @@ impl State {
                 break;
             }
             wanted.push((number, distance));
-            distance += self.jobs.shelf.pages.rows[&number].loaded_bytes();
+            distance += self.loaded_bytes(number);
         }
         drop(jobs);
 
