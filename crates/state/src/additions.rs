@@ -7,6 +7,7 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use super::{
     State,
+    queues::Paces,
     schedules::EditRows,
     takes::{OfferRows, Offers},
     workers::Drains,
@@ -15,19 +16,28 @@ use super::{
 const SCHEDULE_EDITS: Tag<EditRows> = Tag::new(ClusterVersion::SIXTH, 20);
 const OFFERS: Tag<OfferRows> = Tag::new(ClusterVersion::SIXTH, 21);
 const DRAINS: Tag<Drains> = Tag::new(ClusterVersion::SIXTH, 22);
+const PACES: Tag<Paces> = Tag::new(ClusterVersion::SIXTH, 70);
 
 impl State {
     pub(super) fn all_additions(&self) -> Tagged {
         let edits = Some(self.head.schedules.edit_rows()).filter(|rows| !rows.is_empty());
         let offers = Some(self.takes.offers.rows.clone()).filter(|rows| !rows.is_empty());
+        let paces = Some(self.queues.paces.clone()).filter(|rows| !rows.is_empty());
         let drains = Some(self.workers.drains.clone()).filter(|rows| !rows.is_empty());
-        self.head.additions.clone().with(&SCHEDULE_EDITS, edits).with(&OFFERS, offers).with(&DRAINS, drains)
+        self.head
+            .additions
+            .clone()
+            .with(&SCHEDULE_EDITS, edits)
+            .with(&OFFERS, offers)
+            .with(&DRAINS, drains)
+            .with(&PACES, paces)
     }
 
     pub(super) fn restore_additions(&mut self) {
         let edits = self.take_addition(&SCHEDULE_EDITS);
         self.head.schedules.restore_edits(edits);
         self.takes.offers = Offers::restore(self.take_addition(&OFFERS));
+        self.queues.paces = self.take_addition(&PACES);
         self.workers.drains = self.take_addition(&DRAINS);
     }
 

@@ -9,8 +9,10 @@
 //!   recovered, and so that no job waits without end behind a sound worker's long job.
 //! - A suspect needs a worker that runs few other jobs. Under a backlog there is none, so one is drained for it.
 //!
-//! A pool keeps its last free slot for a queue that runs nothing only because its rate or a page is keeping it waiting.
-//! Otherwise another queue's slow jobs would take every slot in that moment.
+//! A queue that has limits is placed across pools (`limited`), and has slots kept for it meanwhile (`kept_slots`).
+
+mod kept_slots;
+mod limited;
 
 use std::{
     cmp::Reverse,
@@ -19,7 +21,8 @@ use std::{
     time::Duration,
 };
 
-use gavel_types::SessionId;
+use gavel_types::{ClusterVersion, SessionId};
+use smallvec::SmallVec;
 
 use super::{
     Ending, State,
@@ -71,7 +74,10 @@ struct Round {
     pool: PoolId,
     /// It gets only suspects, so that its other jobs drain.
     drained: Option<SessionId>,
-    /// No queue that is running a job gets the pool's last free slot.
+    /// The pool's queues that have limits or pages, and the workers whose last slots are kept for those.
+    restrained: SmallVec<[QueueId; 4]>,
+    spared: SmallVec<[SessionId; 2]>,
+    /// At cluster version 5: no queue that is running a job gets the pool's last free slot.
     keeps_a_slot: bool,
     /// The latest worker to get a job, and how many more it may have in a row.
     run: Option<(SessionId, usize)>,
@@ -81,6 +87,25 @@ struct Round {
 }
 
 impl Round {
+    fn of(pool: PoolId) -> Self {
+        let (restrained, spared) = Default::default();
+        Self {
+            pool,
+            drained: None,
+            restrained,
+            spared,
+            keeps_a_slot: false,
+            run: None,
+            jobs_offered: 0,
+            workers_seen: 0,
+        }
+    }
+
+    fn add_costs(&mut self, search: &Self) {
+        self.jobs_offered += search.jobs_offered;
+        self.workers_seen += search.workers_seen;
+    }
+
     /// No worker gets more than half as much again as it had when its run began.
     fn note_run(&mut self, worker: &WorkerEntry) {
         let length = match self.run {
@@ -126,15 +151,24 @@ impl State {
         turns.queues.clear();
         turns.queues.extend(queues.iter().filter(|&&queue| self.queues.has_ready_job(queue)));
 
-        let mut round = Round { pool, keeps_a_slot: false, drained: None, run: None, jobs_offered: 0, workers_seen: 0 };
-        let is_done = self.serve_queues(&mut turns, &[Class::Suspect], &mut round, budget)
-            && self.serve_queues(&mut turns, &Class::ORDINARY, &mut round, budget);
+        let mut round = Round::of(pool);
+        if self.versions().current >= ClusterVersion::SIXTH {
+            round.restrained.extend(queues.iter().copied().filter(|&queue| self.queues.is_restrained(queue)));
+        }
+        let mut is_done = self.serve_queues(&mut turns, &[Class::Suspect], &mut round, budget);
+        if !round.restrained.is_empty() {
+            self.drain_for_next_starts(&mut round);
+        }
+        is_done = is_done && self.serve_queues(&mut turns, &Class::ORDINARY, &mut round, budget);
         if let Some(session) = round.drained {
             self.drain_other_queues(session);
         }
 
         let pools = self.workers.pools_mut();
-        if pools.has_free_slot(pool) && turns.queues.iter().any(|&queue| self.queues.has_ready_job(queue)) {
+        let awaits_a_start = round.drained.is_some() && !round.restrained.is_empty();
+        if pools.has_free_slot(pool)
+            && (awaits_a_start || turns.queues.iter().any(|&queue| self.queues.has_ready_job(queue)))
+        {
             if is_done {
                 pools.note_stall(pool, self.head.time);
             } else {
@@ -158,13 +192,13 @@ impl State {
             && let Some(mut first) = line.peek_mut()
         {
             let Reverse(((running, _), position)) = *first;
-            let must_yield = self.queues.any_waits_for_rate_or_page() && running > 0 && self.must_keep_slot(round);
-            let found = if must_yield { None } else { self.find_match(queues[position], classes, round) };
-            let Some((job, worker)) = found else {
+            let Some((job, worker)) = self.choose(queues[position], running, classes, round) else {
                 PeekMut::pop(first);
                 continue;
             };
-            round.note_run(worker);
+            if worker.pool() == round.pool {
+                round.note_run(worker);
+            }
             self.place_job(job, worker.session());
             self.workers.prefetch_least_busy(round.pool);
             match place(self, position) {
@@ -179,14 +213,27 @@ impl State {
         true
     }
 
-    #[cold]
-    fn must_keep_slot(&self, round: &mut Round) -> bool {
-        if !round.keeps_a_slot && self.workers.with_room(round.pool, 1).map(WorkerEntry::free_slots).sum::<usize>() == 1
-        {
-            let queues = self.workers.pools().queue_ids(round.pool);
-            round.keeps_a_slot = queues.iter().any(|&queue| self.queues.is_about_to_start(self.jobs.lanes(), queue));
+    /// For the queue whose turn it is, which is `running` so many jobs.
+    #[inline]
+    fn choose(
+        &self,
+        queue: QueueId,
+        running: usize,
+        classes: &[Class],
+        round: &mut Round,
+    ) -> Option<(Slot, &WorkerEntry)> {
+        if self.versions().current < ClusterVersion::SIXTH {
+            let must_yield = self.queues.any_waits_for_rate_or_page() && running > 0 && self.must_keep_last_slot(round);
+            return if must_yield { None } else { self.find_match(queue, classes, round) };
         }
-        round.keeps_a_slot
+        round.spared.clear();
+        if !round.restrained.is_empty() && self.must_yield(running, round) {
+            None
+        } else if self.queues.is_limited(queue) {
+            self.find_match_in_any_pool(queue, classes, round)
+        } else {
+            self.find_match(queue, classes, round)
+        }
     }
 
     fn find_match(&self, queue: QueueId, classes: &[Class], round: &mut Round) -> Option<(Slot, &WorkerEntry)> {
@@ -206,7 +253,9 @@ impl State {
         while let Some(entry) = candidates.next().or_else(|| awaited.take()) {
             round.workers_seen += 1;
             let session = entry.session();
-            if entry.health().is_resting(self.time()) || (round.drained == Some(session) && !is_suspect) {
+            let is_kept =
+                round.drained == Some(session) || (round.spared.contains(&session) && entry.free_slots() == 1);
+            if entry.health().is_resting(self.time()) || (is_kept && !is_suspect) {
                 continue;
             }
             let least = || {

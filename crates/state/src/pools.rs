@@ -75,8 +75,9 @@ struct Pool {
     queues: Arc<[Name]>,
     /// The same, in the order of their names.
     queue_ids: Box<[QueueId]>,
-    /// Each member has a number, its *seat*.
-    seats: Slab<()>,
+    /// Each member has a number, its *seat*. This has each one's free slots.
+    seats: Slab<usize>,
+    free_slots: usize,
     /// The loads of those that have a free slot, by their seats.
     with_room: Ranking,
     /// Those that take jobs, now or once a slot is free.
@@ -104,6 +105,8 @@ pub(super) struct PendingChecks {
 #[derive(Debug, Default)]
 pub(super) struct Pools {
     by_id: ClientKeyedMap<PoolId, Pool>,
+    /// Those that have a free slot.
+    unfilled: BTreeSet<PoolId>,
     /// The lengths of all the pools' lists together, and how many different queues they have.
     listed_queues: usize,
     served_queues: usize,
@@ -126,11 +129,11 @@ impl Pools {
     }
 
     pub(super) fn note_indexes(&self, session_at: impl Fn(usize) -> SessionId, indexes: &mut Indexes) {
-        indexes.note("pools", (self.listed_queues, self.served_queues));
+        indexes.note("pools", (self.listed_queues, self.served_queues, &self.unfilled));
         indexes.note("checks", (BTreeSet::from_iter(&self.pools_to_check), BTreeSet::from_iter(&self.stalled)));
         for (&id, pool) in &self.by_id {
             let with_room = Vec::from_iter(self.with_room(id, usize::MAX).map(&session_at));
-            indexes.note(id, (pool.seats.len(), &pool.active, with_room));
+            indexes.note(id, (pool.seats.len(), pool.free_slots, &pool.active, with_room));
         }
     }
 
@@ -191,6 +194,7 @@ impl Pools {
                 queues: names,
                 queue_ids,
                 seats: Slab::new(),
+                free_slots: 0,
                 with_room: Ranking::default(),
                 active: BTreeSet::new(),
             }
@@ -199,7 +203,7 @@ impl Pools {
 
     /// Returns the worker's seat.
     pub(super) fn join(&mut self, id: PoolId) -> usize {
-        self.pool_mut(id).seats.insert(())
+        self.pool_mut(id).seats.insert(0)
     }
 
     pub(super) fn queues(&self, id: PoolId) -> Arc<[Name]> {
@@ -236,12 +240,16 @@ impl Pools {
     }
 
     /// Follows a change to one worker, whose load is ranked only while it has a free slot.
-    pub(super) fn rerank(&mut self, id: PoolId, seat: usize, load: Option<Load>) {
-        let with_room = &mut self.pool_mut(id).with_room;
-        let was_full = with_room.len() == 0;
-        let after = load.map(|load| load.0);
-        let before = with_room.set(seat, after);
-        if after.is_some() && was_full {
+    pub(super) fn rerank(&mut self, id: PoolId, seat: usize, free_slots: usize, load: Load) {
+        let pool = self.pool_mut(id);
+        let was_full = pool.free_slots == 0;
+        pool.free_slots = pool.free_slots + free_slots - std::mem::replace(&mut pool.seats[seat], free_slots);
+        let after = (free_slots > 0).then_some(load.0);
+        let before = pool.with_room.set(seat, after);
+        if pool.free_slots == 0 && !was_full {
+            self.unfilled.remove(&id);
+        } else if after.is_some() && was_full {
+            self.unfilled.insert(id);
             self.check_pool_later(id);
         } else if after.is_some() && before != after {
             self.check_pool_if_stalled(id);
@@ -346,6 +354,20 @@ impl Pools {
     /// Whether the pool still exists, and has a free slot.
     pub(super) fn has_free_slot(&self, id: PoolId) -> bool {
         self.by_id.get(&id).is_some_and(|pool| pool.with_room.len() > 0)
+    }
+
+    pub(super) fn free_slots(&self, id: PoolId) -> usize {
+        self.by_id[&id].free_slots
+    }
+
+    /// Those of these pools that have a free slot, in order.
+    pub(super) fn those_with_room<'a>(&'a self, pools: &'a BTreeSet<PoolId>) -> impl Iterator<Item = PoolId> {
+        self.unfilled.intersection(pools).copied()
+    }
+
+    /// Whether its free slots are being kept, or are about to be offered to its queues in turn.
+    pub(super) fn has_other_plans(&self, id: PoolId) -> bool {
+        self.stalled.contains(&id) || self.pools_to_check.contains(&id)
     }
 
     /// In the order of their names.

@@ -2,6 +2,7 @@
 
 mod lanes;
 mod limits;
+mod paces;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -15,6 +16,7 @@ use slab::Slab;
 pub(crate) use lanes::{Clock, LaneKind};
 pub(crate) use limits::Limiter;
 pub use limits::{QueueChange, QueueLimits};
+pub(crate) use paces::{PARTS_OF_A_SLOT, Paces};
 
 use super::{
     State,
@@ -120,6 +122,7 @@ pub(super) struct Queues {
     /// How many have limits, and those that wait for their rates.
     limited: usize,
     throttled: BTreeSet<(LogTime, Name)>,
+    pub(super) paces: Paces,
     with_pages: BTreeSet<QueueId>,
     /// The lanes that may need more of their pages read. Only a leader takes any out.
     lanes_to_plan: BTreeSet<(QueueId, LaneKind)>,
@@ -305,6 +308,12 @@ impl Queues {
     /// It is false only if none does.
     pub(super) fn any_waits_for_rate_or_page(&self) -> bool {
         !self.throttled.is_empty() || !self.with_pages.is_empty()
+    }
+
+    /// Whether limits or pages can keep its ready jobs waiting.
+    #[inline]
+    pub(super) fn is_restrained(&self, id: QueueId) -> bool {
+        self.is_limited(id) || (!self.with_pages.is_empty() && self.record(id).shelved.is_some())
     }
 
     /// Whether it runs nothing, and has a ready job that waits only for the queue's rate or for a page.

@@ -187,9 +187,13 @@ impl WorkerEntry {
         (self.worker.slots as usize).saturating_sub(self.used_slots())
     }
 
-    fn load(&self, place: usize) -> Option<Load> {
-        (self.free_slots() > 0)
-            .then(|| Load::new(self.used_slots(), self.worker.latest_token, self.session(), self.seat, place))
+    fn load(&self, place: usize) -> Load {
+        Load::new(self.used_slots(), self.worker.latest_token, self.session(), self.seat, place)
+    }
+
+    /// Orders workers of different pools as their loads order those of one.
+    pub(super) fn turn(&self) -> (usize, Token, SessionId) {
+        (self.used_slots(), self.worker.latest_token, self.session())
     }
 }
 
@@ -235,7 +239,7 @@ impl Workers {
         });
         self.places.insert(session, place);
         self.pools.restand(pool, session, None, self.entries[place].standing());
-        self.pools.rerank(pool, seat, self.entries[place].load(place));
+        self.pools.rerank(pool, seat, self.entries[place].free_slots(), self.entries[place].load(place));
     }
 
     fn check_room(&self, pool: PoolId, queues: &[Name]) -> Result<(), Refusal> {
@@ -305,7 +309,7 @@ impl Workers {
         let standing = entry.standing();
         let result = change(entry);
         self.pools.restand(entry.worker.pool, session, standing, entry.standing());
-        self.pools.rerank(entry.worker.pool, entry.seat, entry.load(place));
+        self.pools.rerank(entry.worker.pool, entry.seat, entry.free_slots(), entry.load(place));
         Some(result)
     }
 

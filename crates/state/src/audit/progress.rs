@@ -9,7 +9,7 @@ use crate::{
     budget::Budget,
     collections::{Row, Slot},
     jobs::Job,
-    queues::{Class, LaneKind, QueueId},
+    queues::{Class, LaneKind, PARTS_OF_A_SLOT, QueueId},
     workers::WorkerEntry,
 };
 
@@ -69,11 +69,19 @@ impl State {
         self.workers.pools().queue_ids(worker.pool()).iter().any(|&queue| self.has_ready(queue, Class::Suspect))
     }
 
+    /// A limited queue may keep its start for a suspect that waits for room, or a last attempt that waits for a take.
+    fn has_start_for_any_job(&self, queue: QueueId) -> bool {
+        let awaits_a_take = |job: &Job| Class::of(job) == Class::LastRetry && self.awaits_a_take(job, &mut 0);
+        let is_kept = (self.has_ready(queue, Class::Suspect) && !self.queues.can_spare_a_start(queue))
+            || self.front(queue).any(|slot| awaits_a_take(&self.jobs.rows()[slot]));
+        !(self.queues.is_held_back(queue) || (self.queues.is_limited(queue) && is_kept))
+    }
+
     /// A slot that a job has no [`Reason`] to avoid is on the one worker of its pool that is being drained for a
     /// suspect, or is among the few that are kept for a queue which waits for its limits or for a page.
     fn audit_free_slots(&self) {
         let mut idle = BTreeSet::<SessionId>::new();
-        for queue in self.queues_with_jobs().filter(|&queue| !self.queues.is_held_back(queue)) {
+        for queue in self.queues_with_jobs().filter(|&queue| self.has_start_for_any_job(queue)) {
             let fits = |worker: &&_| self.front(queue).any(|job| self.reason(&self.jobs.rows()[job], worker).is_none());
             idle.extend(self.free_workers(queue).filter(fits).map(WorkerEntry::session));
         }
@@ -82,11 +90,17 @@ impl State {
         idle.sort_by_key(|worker| std::cmp::Reverse(worker.free_slots()));
         let mut drained_pools = BTreeSet::new();
         idle.retain(|worker| !(self.may_be_drained(worker) && drained_pools.insert(worker.pool())));
+        // Nobody counts on the slots of a pool that has a failing worker, so it may keep some beside the others'.
+        let is_sound = |worker: &WorkerEntry| worker.health().failing_queues().is_empty();
+        idle.retain(|worker| {
+            self.workers.with_room(worker.pool(), 1).all(is_sound)
+                || !self.workers.pools().has_other_plans(worker.pool())
+        });
         let slots: usize = idle.iter().map(|worker| worker.free_slots()).sum();
 
         let kept_for = |queue| {
             let has_choosy_job = [Class::LastRetry, Class::Suspect].iter().any(|&class| self.has_ready(queue, class));
-            usize::from(self.queues.is_about_to_start(self.jobs.lanes(), queue))
+            self.queues.wanted_slots(self.jobs.lanes(), queue).div_ceil(PARTS_OF_A_SLOT)
                 + usize::from(has_choosy_job && self.queues.is_held_back(queue))
         };
         let kept: usize = self.queues_with_jobs().map(kept_for).sum();

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use gavel_types::{
-    AttemptError, Completion, JobSpec, JobState, KeyId, Keyed, Kind, Names, QueueScope, Sequence, SessionId,
+    AttemptError, ClusterVersion, Completion, JobSpec, JobState, KeyId, Keyed, Kind, Names, QueueScope, Sequence,
+    SessionId,
 };
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
@@ -182,6 +183,9 @@ impl State {
         self.out.effects.push(notice(worker, attempt.dispatch));
         let is_repeat = job.has_failed_on(worker);
         self.workers.note_ending(worker, self.queues.name(job.queue), &ending, is_repeat, self.head.time);
+        if self.versions().current >= ClusterVersion::SIXTH {
+            self.queues.note_duration(job.queue, self.head.wall.since(job.started));
+        }
 
         match ending {
             Ending::Succeeded(result) => self.finish_job(slot, JobState::Succeeded(result), None),

@@ -15,6 +15,8 @@ use crate::{State, Verdict, budget::Budget, limits::LIMITED_QUEUES};
 /// Unused slots are kept for this long. It must cover the time between two entries, or a queue falls short of its rate.
 /// It is also the whole burst that idleness or an outage earns.
 const BURST: Duration = Duration::from_millis(100);
+/// A worker's slots can be kept empty for this long for the sake of a start that a rate does not allow yet.
+const SOON: Duration = Duration::from_secs(1);
 const RATES: RangeInclusive<f64> = 0.001..=1e9;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -83,6 +85,40 @@ impl Queues {
         self.record(id).limiter.as_ref().map(|limiter| limiter.limits).unwrap_or_default()
     }
 
+    #[inline]
+    pub(crate) fn is_limited(&self, id: QueueId) -> bool {
+        self.limited > 0 && self.record(id).limiter.is_some()
+    }
+
+    /// The time between two starts, if it has a rate.
+    #[inline]
+    pub(super) fn interval(&self, id: QueueId) -> Option<Duration> {
+        self.record(id).limiter.as_ref()?.interval()
+    }
+
+    fn running_or_offered(&self, id: QueueId) -> usize {
+        self.running(id) + self.record(id).not_ready[NotReady::Offered as usize]
+    }
+
+    /// How many more jobs it may run, leaving its rate aside.
+    pub(super) fn room_to_run(&self, id: QueueId) -> usize {
+        match self.limits(id) {
+            QueueLimits { paused: true, .. } => 0,
+            limits => (limits.max_running.unwrap_or(u32::MAX) as usize).saturating_sub(self.running_or_offered(id)),
+        }
+    }
+
+    /// Whether a start now would [soon](Self::starts_soon) be followed by another.
+    pub(crate) fn can_spare_a_start(&self, id: QueueId) -> bool {
+        self.room_to_run(id) > 1 && self.interval(id).is_none_or(|interval| interval <= SOON)
+    }
+
+    /// Whether only its rate holds it back, and not for long.
+    pub(crate) fn starts_soon(&self, id: QueueId, now: LogTime) -> bool {
+        let until = self.record(id).limiter.as_ref().and_then(|limiter| limiter.throttled_until);
+        self.room_to_run(id) > 0 && until.is_some_and(|until| until.since(now) <= SOON)
+    }
+
     /// Whether its limits allow no start now.
     pub(crate) fn is_held_back(&self, id: QueueId) -> bool {
         self.readiness[id.index()].is_held_back
@@ -90,8 +126,7 @@ impl Queues {
 
     /// Follows a change to a queue that has limits. Returns whether they have ceased to hold it back.
     pub(super) fn review_limits(&mut self, id: QueueId) -> bool {
-        let queue = self.record(id);
-        let running = queue.not_ready[NotReady::Running as usize] + queue.not_ready[NotReady::Offered as usize];
+        let (queue, running) = (self.record(id), self.running_or_offered(id));
         let is_held_back = queue.limiter.as_ref().is_some_and(|limiter| limiter.holds_back(running));
         std::mem::replace(&mut self.readiness[id.index()].is_held_back, is_held_back) && !is_held_back
     }
@@ -158,6 +193,9 @@ impl State {
 
         let id = self.queues.find_or_add(name.as_str().into());
         self.queues.change_limiter(id, self.head.time, |limiter| limiter.limits = limits);
+        if limits.max_per_s.is_none() {
+            self.queues.paces.remove(name);
+        }
         self.check_queue_later(id);
         self.queues.forget_if_unused(id);
         Verdict::Done

@@ -120,7 +120,7 @@ impl Health {
         self.streak(queue).is_some_and(|streak| streak.failures >= FAILURES_IN_A_ROW)
     }
 
-    pub(super) fn failing_queues(&self) -> Vec<Name> {
+    pub(crate) fn failing_queues(&self) -> Vec<Name> {
         self.streaks.iter().map(|(queue, _)| queue).filter(|queue| self.is_failing(queue)).cloned().collect()
     }
 
