@@ -6,9 +6,10 @@
 //! Memory is divided as a network switch divides its buffer (Choudhury and Hahne, 1998). Most is shared, and a queue or
 //! a shard may hold only so much of what is still *free*, so that one which is stuck soon stops growing. The rest is
 //! guaranteed in equal parts, so that any number which are stuck leave room for those that keep up.
+//! A job that waits for a transaction is charged to that transaction's shards, so that a dead one fills no queue.
 //! The shelf is divided among queues in the same way: its room on disk, and the memory that its pages still take.
 
-use gavel_types::{Code, JobSpec, Refusal, TransactionSpec};
+use gavel_types::{ClusterVersion, Code, JobSpec, Refusal, TransactionSpec};
 
 use super::{
     ShardId, State,
@@ -35,7 +36,7 @@ impl State {
 
     pub(super) fn admit_to_queue(&self, queue: Text) -> Result<(), Refusal> {
         self.check_restored()?;
-        self.check_queue(queue, false)
+        self.check_queue(queue, false, &[])
     }
 
     /// `shards` are those of its parts, as far as they are known.
@@ -49,7 +50,7 @@ impl State {
         if completed.as_ref().is_some_and(|completed| leaves_queue_no_larger(completed, transaction)) {
             return Ok(());
         }
-        transaction.jobs().try_for_each(|job| self.check_queue(job.queue, completed.is_some()))
+        transaction.jobs().try_for_each(|job| self.check_queue(job.queue, completed.is_some(), shards))
     }
 
     pub(super) fn check_restored(&self) -> Result<(), Refusal> {
@@ -57,15 +58,19 @@ impl State {
     }
 
     /// The last quarter is guaranteed.
+    fn guaranteed_to_a_shard(&self) -> usize {
+        self.head.settings.backlog_bytes / 4 / self.shards.len().max(1)
+    }
+
     fn check_shards(&self, transaction: &impl Contents, shards: &[ShardId]) -> Result<(), Refusal> {
         let limit = self.head.settings.backlog_bytes;
         let free = limit.saturating_sub(self.submitted_transaction_bytes());
         if free == 0 {
             return Err(Refusal::overloaded("too many transactions are waiting for their shards"));
         }
-        let guaranteed = || limit / 4 / self.shards.len().max(1);
-        let has_room =
-            |held| (free > limit / 4 && held <= free / 2) || held + voting_bytes(transaction) <= guaranteed();
+        let has_room = |held| {
+            (free > limit / 4 && held <= free / 2) || held + voting_bytes(transaction) <= self.guaranteed_to_a_shard()
+        };
 
         let spans_shards = shards.windows(2).any(|pair| pair[0] != pair[1]);
         for &shard in shards {
@@ -92,7 +97,7 @@ impl State {
 
     /// The last quarter is only for queues that have workers. Half of it is for the jobs that running jobs enqueue as
     /// they finish, without which a full queue might never drain, and half is guaranteed.
-    fn check_queue(&self, queue: Text, is_follow_up: bool) -> Result<(), Refusal> {
+    fn check_queue(&self, queue: Text, is_follow_up: bool, shards: &[ShardId]) -> Result<(), Refusal> {
         let id = self.queues.find(queue);
         let is_served = id.is_some_and(|id| !self.queues.pools(id).is_empty());
         let most_queues = if is_served { limits::QUEUES } else { limits::QUEUES / 2 };
@@ -109,7 +114,11 @@ impl State {
             is_within_share || has_room_to_follow_up || (is_served && free > 0 && held <= guaranteed())
         };
         let memory = self.head.settings.backlog_bytes as u64;
-        let in_memory = (self.job_bytes() + self.queues.reserved_bytes()) as u64;
+        let (in_memory, in_queue) = if self.counts_transactions_jobs(shards) {
+            (self.job_bytes() + self.queues.reserved_bytes(), id.map_or(0, |id| self.queues.bytes(id)))
+        } else {
+            (self.own_job_bytes(), id.map_or(0, |id| self.queues.own_bytes(id)))
+        };
         let shelf = self.jobs.shelf.usage();
         let shelved = id.and_then(|id| self.queues.shelved(id)).map(|shelved| shelved.usage);
 
@@ -117,7 +126,7 @@ impl State {
         let disk = if self.head.settings.shelf_bytes == 0 { memory } else { self.head.settings.shelf_bytes };
         let setting = if shelved.is_some_and(|own| !has_room(disk, shelf.disk_bytes, own.disk_bytes)) {
             "--shelf-gib"
-        } else if !has_room(memory, in_memory, id.map_or(0, |id| self.queues.bytes(id) as u64))
+        } else if !has_room(memory, in_memory as u64, in_queue as u64)
             || shelved.is_some_and(|own| !has_room(memory, shelf.memory_bytes, own.memory_bytes))
         {
             "--backlog-mib"
@@ -130,6 +139,13 @@ impl State {
             format!("too many jobs are waiting on other queues, so {setting} leaves no room for queue {queue:?}")
         };
         Err(Refusal::overloaded(&what))
+    }
+
+    /// Whether the jobs that wait for transactions count against a new job that would wait for these shards. With no
+    /// shelf to take them, those of shards that are behind could fill all memory as they commit.
+    fn counts_transactions_jobs(&self, shards: &[ShardId]) -> bool {
+        let is_behind = |&shard: &ShardId| self.shards.owed(shard).1 > self.guaranteed_to_a_shard();
+        self.versions().current < ClusterVersion::SIXTH || (self.is_shelf_full() && shards.iter().any(is_behind))
     }
 
     /// Whether a queue that has no pages yet must stay in memory.

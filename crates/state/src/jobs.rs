@@ -301,6 +301,7 @@ impl State {
             Phase::Held { transaction, .. } => {
                 concurrency.enter_line(job, slot);
                 self.queues.count_in(job.queue, NotReady::Delayed);
+                self.queues.hold(job.queue, job.bytes());
                 holds.add(lanes, *transaction, job.serial, slot);
             }
         }
@@ -352,6 +353,7 @@ impl State {
             Phase::Held { transaction, .. } => {
                 concurrency.leave_line(job);
                 self.queues.count_out(job.queue, NotReady::Delayed);
+                self.queues.end_hold(job.queue, job.bytes());
                 holds.remove(lanes, *transaction, slot);
             }
         }

@@ -101,6 +101,8 @@ struct Queue {
     failures: Failures,
     /// The memory of its jobs, and of those that undecided transactions would add.
     bytes: usize,
+    /// The part of that which waits for transactions, and so cannot be shelved: reserved jobs, and held ones.
+    tied_bytes: usize,
     /// While it has jobs: the token of its latest attempt or, before it has one, the latest token when the first came.
     served: Option<Token>,
     pools: BTreeSet<PoolId>,
@@ -117,6 +119,7 @@ pub(super) struct Queues {
     with_jobs: usize,
     ready: usize,
     reserved_bytes: usize,
+    held_bytes: usize,
     /// By [`Clock`], each queue's first timer, unless a page is ahead of that.
     timers: [BTreeSet<(Rank, Slot)>; 2],
     /// How many have limits, and those that wait for their rates.
@@ -214,12 +217,16 @@ impl Queues {
     }
 
     pub(super) fn note_indexes(&self, lanes: &Lanes, indexes: &mut Indexes) {
-        indexes.note("queues", (self.with_jobs, self.ready, self.reserved_bytes, self.limited, self.with_pages.len()));
+        indexes.note(
+            "queues",
+            (self.with_jobs, self.ready, self.reserved_bytes, self.held_bytes, self.limited, self.with_pages.len()),
+        );
         indexes.note("queues' timers", (&self.timers, &self.throttled));
         for (id, queue) in &self.records {
-            let Queue { name, not_ready, bytes, first_timers, pools, shelved, .. } = queue;
+            let Queue { name, not_ready, bytes, tied_bytes, first_timers, pools, shelved, .. } = queue;
             let usage = shelved.as_ref().map(|shelved| shelved.usage);
-            indexes.note(("queue", name), (not_ready, bytes, first_timers, pools, usage, self.readiness[id]));
+            indexes
+                .note(("queue", name), (not_ready, bytes, tied_bytes, first_timers, pools, usage, self.readiness[id]));
             for kind in LaneKind::ALL {
                 let pages = shelved.as_ref().map(|shelved| (&shelved.lane(kind).pages, shelved.lane(kind).jobs));
                 indexes.note((name, kind), (Vec::from_iter(lanes.iter(&queue.lanes[kind.index()])), pages));
@@ -348,16 +355,33 @@ impl Queues {
         self.reserved_bytes
     }
 
-    /// Counts the job of an undecided transaction against its queue, since a commit cannot be refused.
+    /// The memory of a queue's jobs that wait for no transaction.
+    pub(super) fn own_bytes(&self, id: QueueId) -> usize {
+        self.record(id).bytes - self.record(id).tied_bytes
+    }
+
+    pub(super) fn hold(&mut self, id: QueueId, bytes: usize) {
+        self.record_mut(id).tied_bytes += bytes;
+        self.held_bytes += bytes;
+    }
+
+    pub(super) fn end_hold(&mut self, id: QueueId, bytes: usize) {
+        self.record_mut(id).tied_bytes -= bytes;
+        self.held_bytes -= bytes;
+    }
+
+    /// Keeps the queue open for the job of an undecided transaction, since a commit cannot be refused.
     pub(super) fn reserve(&mut self, job: &JobView, latest_token: Token) {
         let id = self.open(job.queue, latest_token);
         self.charge(id, submission_bytes(job));
+        self.record_mut(id).tied_bytes += submission_bytes(job);
         self.reserved_bytes += submission_bytes(job);
     }
 
     pub(super) fn release(&mut self, job: &JobView) {
         let id = self.find(job.queue).expect("a reserved job's queue exists");
         self.discharge(id, submission_bytes(job));
+        self.record_mut(id).tied_bytes -= submission_bytes(job);
         self.reserved_bytes -= submission_bytes(job);
         self.close_if_empty(id);
     }
@@ -454,6 +478,11 @@ impl State {
     /// The memory that a queue's open and reserved jobs hold.
     pub fn queue_bytes(&self, name: &str) -> usize {
         self.queues.find(name).map_or(0, |id| self.queues.bytes(id))
+    }
+
+    /// The memory of the jobs that wait for no transaction. The others' is charged to the shards that they wait for.
+    pub(super) fn own_job_bytes(&self) -> usize {
+        self.job_bytes() - self.queues.held_bytes
     }
 
     pub fn count_queues(&self) -> QueueCounts {

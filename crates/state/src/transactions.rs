@@ -10,7 +10,7 @@ mod submitted;
 
 use std::mem;
 
-use gavel_types::{AbortCause, Decision, Few, KeyId, Kind, LogTime, Status, TransactionStatus, Vote};
+use gavel_types::{AbortCause, ClusterVersion, Decision, Few, KeyId, Kind, LogTime, Status, TransactionStatus, Vote};
 
 pub(super) use begin::{Candidate, PartShards, voting_bytes};
 pub(super) use doubts::Finding;
@@ -25,6 +25,7 @@ use super::{
     budget::Budget,
     collections::{KeyIndex, Lane, Lanes, Rank, Rows, Slot, Table, prefetch, prefetch_start},
     encoding::VoteView,
+    jobs::submission_bytes,
     shards::Shards,
 };
 
@@ -206,11 +207,14 @@ impl State {
         self.head.annals.tally.count_decision(decision);
         let transaction = &mut self.transactions.rows[slot];
         transaction.epoch = self.head.applied.epoch;
+        let mut job_bytes = 0;
         if let Some(body) = transaction.body_with_jobs() {
             for job in body.jobs() {
                 self.transactions.reserved_job_keys.remove(job.id(), slot);
                 self.jobs.rows().prefetch_key(job.id());
-                self.queues.release(&job.open());
+                let job = job.open();
+                self.queues.release(&job);
+                job_bytes += submission_bytes(&job);
             }
         }
 
@@ -218,7 +222,9 @@ impl State {
             self.transactions.bytes += voting.unused_bytes as usize;
         }
         let bytes_before = transaction.bytes;
-        transaction.bytes = transaction.bytes_once_decided();
+        // Cluster version 5 charges the jobs that it holds to their queues, and not to the shards that they wait for.
+        let holds_jobs = decision == Decision::Commit && self.head.versions.current >= ClusterVersion::SIXTH;
+        transaction.bytes = transaction.bytes_once_decided() + if holds_jobs { job_bytes } else { 0 };
         self.transactions.bytes = self.transactions.bytes - bytes_before + transaction.bytes;
         for (position, part) in (0..).zip(&mut transaction.parts).filter(|(_, part)| !part.is_applied()) {
             if part.is_owed() {

@@ -109,13 +109,13 @@ impl State {
         if page.lane == LaneKind::Restored && self.is_closed() {
             return self.has_room_to_hold_jobs();
         }
-        if self.jobs.bytes + self.queues.reserved_bytes() + coming_bytes <= self.head.settings.backlog_bytes / 2 {
+        if self.own_job_bytes() + coming_bytes <= self.head.settings.backlog_bytes / 2 {
             return true;
         }
         let queue = self.queue_of(page);
         let shelved = self.queues.shelved(queue).expect("it has this page");
         let fronts = LaneKind::ALL.into_iter().filter(|&kind| !shelved.lane(kind).pages.is_empty()).count();
-        self.queues.running(queue) == 0 || self.queues.bytes(queue) <= (fronts + 1) * self.front_bytes()
+        self.queues.running(queue) == 0 || self.queues.own_bytes(queue) <= (fronts + 1) * self.front_bytes()
     }
 
     /// No sweep can shelve the jobs that a restore holds until the reopening has released them.
