@@ -42,7 +42,7 @@ impl State {
     fn indexes(&self) -> Indexes {
         let mut indexes = Indexes::default();
         self.transactions.note_indexes(&mut indexes);
-        self.shards.note_indexes(&mut indexes);
+        self.shards.note_indexes(self.versions().current, &mut indexes);
         self.jobs.note_indexes(&mut indexes);
         self.queues.note_indexes(self.jobs.lanes(), &mut indexes);
         self.workers.note_indexes(&mut indexes);

@@ -90,5 +90,6 @@ impl State {
         assert!(version >= self.head.versions.current, "the cluster version never falls");
         self.head.versions = Versions { current: version, proposed: None };
         self.time_busy_pollers();
+        self.shards.note_all_unused();
     }
 }

@@ -42,6 +42,10 @@ impl State {
         }
         assert_eq!(self.jobs.concurrency.counts(), counts, "a key must count its jobs");
 
+        // A line may wait for the page of a job that has been recalled.
+        if pages.rows.values().any(|page| page.has_gaps()) {
+            return;
+        }
         // A line that has no job on the shelf, and none that waits for anything else, has no excuse.
         for (_, job) in self.jobs.rows.table().iter().filter(|(_, job)| matches!(job.phase, Phase::Blocked(..))) {
             let key = job.concurrency_id().expect("only a job with a key is in a line");

@@ -133,11 +133,15 @@ impl Shards {
         (self.backlogs[shard.0].owed, self.backlogs[shard.0].owed_bytes)
     }
 
-    pub(crate) fn note_indexes(&self, indexes: &mut crate::audit::Indexes) {
-        indexes.note("shards", (&self.owing_inventories, &self.unused, self.removed_rows, self.by_name.len()));
+    pub(crate) fn note_indexes(&self, version: gavel_types::ClusterVersion, indexes: &mut crate::audit::Indexes) {
+        let is_exact = |id| version >= gavel_types::ClusterVersion::SIXTH || !self.is_removed(id);
+        let unused = Vec::from_iter(self.unused.iter().filter(|&&(_, id)| is_exact(id)));
+        indexes.note("shards", (&self.owing_inventories, unused, self.removed_rows, self.by_name.len()));
         indexes.note("listed parts", (self.listed_parts, &self.listed_by_token));
         for (shard, Backlog { deliveries, owed, owed_bytes, references }) in self.backlogs.iter().enumerate() {
-            let deliveries = Vec::from_iter(deliveries.iter_from(Sequence(0)));
+            let parts =
+                |(number, it): (_, Issued)| (number, it.get(DeliveryKind::Prepare), it.get(DeliveryKind::Decision));
+            let deliveries = Vec::from_iter(deliveries.iter_from(Sequence(0)).map(parts));
             indexes.note(("backlog", shard), (deliveries, owed, owed_bytes, references));
         }
     }

@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use gavel_types::{Actor, Code, Key, Name, Refusal, Sequence};
+use gavel_types::{Actor, ClusterVersion, Code, Key, Name, Refusal, Sequence};
 use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 
@@ -55,6 +55,12 @@ impl Removals {
 impl super::Shards {
     pub(crate) fn is_removed(&self, shard: ShardId) -> bool {
         self.rows[shard.0].is_removed
+    }
+
+    /// Follows a raise of the cluster version. Until then, a shard that was removed before its inventory counts as
+    /// unused only on the replicas that have loaded a snapshot since.
+    pub(crate) fn note_all_unused(&mut self) {
+        (0..self.rows.len()).for_each(|id| self.note_if_unused(ShardId(id)));
     }
 }
 
@@ -130,6 +136,9 @@ impl State {
         shard.quarantined = true;
         shard.issued_before_quarantine = None;
         shard.trouble = None;
+        if self.versions().current >= ClusterVersion::SIXTH {
+            self.shards.note_if_unused(id);
+        }
         Ok(())
     }
 

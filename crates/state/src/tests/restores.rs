@@ -373,3 +373,16 @@ fn a_no_from_a_shard_that_is_not_known_to_have_had_a_part_aborts_nothing() {
         }
     }
 }
+
+#[test]
+fn a_shard_that_is_removed_before_its_inventory_is_as_unused_as_a_snapshot_has_it() {
+    for version in VERSIONS {
+        let mut log = Log::at_version(version);
+        log.shard("a");
+        log.restore(plan(&log));
+        let mark = log.state.removal_mark("a").unwrap();
+        assert_eq!(log.run(Command::Order(Order::RemoveShard("a".into(), mark, None))), Verdict::Done);
+        log.raise_to(ClusterVersion::NEWEST);
+        log.audit();
+    }
+}
