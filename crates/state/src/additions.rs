@@ -9,7 +9,7 @@ use super::{
     State,
     queues::Paces,
     schedules::EditRows,
-    takes::{OfferRows, Offers},
+    takes::{OfferRows, Offers, Overdue},
     workers::Drains,
 };
 
@@ -17,12 +17,14 @@ const SCHEDULE_EDITS: Tag<EditRows> = Tag::new(ClusterVersion::SIXTH, 20);
 const OFFERS: Tag<OfferRows> = Tag::new(ClusterVersion::SIXTH, 21);
 const DRAINS: Tag<Drains> = Tag::new(ClusterVersion::SIXTH, 22);
 const PACES: Tag<Paces> = Tag::new(ClusterVersion::SIXTH, 70);
+const OVERDUE: Tag<Overdue> = Tag::new(ClusterVersion::SIXTH, 72);
 
 impl State {
     pub(super) fn all_additions(&self) -> Tagged {
         let edits = Some(self.head.schedules.edit_rows()).filter(|rows| !rows.is_empty());
         let offers = Some(self.takes.offers.rows.clone()).filter(|rows| !rows.is_empty());
         let paces = Some(self.queues.paces.clone()).filter(|rows| !rows.is_empty());
+        let overdue = Some(self.takes.overdue.clone()).filter(|rows| !rows.is_empty());
         let drains = Some(self.workers.drains.clone()).filter(|rows| !rows.is_empty());
         self.head
             .additions
@@ -31,6 +33,7 @@ impl State {
             .with(&OFFERS, offers)
             .with(&DRAINS, drains)
             .with(&PACES, paces)
+            .with(&OVERDUE, overdue)
     }
 
     pub(super) fn restore_additions(&mut self) {
@@ -38,6 +41,7 @@ impl State {
         self.head.schedules.restore_edits(edits);
         self.takes.offers = Offers::restore(self.take_addition(&OFFERS));
         self.queues.paces = self.take_addition(&PACES);
+        self.takes.overdue = self.take_addition(&OVERDUE);
         self.workers.drains = self.take_addition(&DRAINS);
     }
 

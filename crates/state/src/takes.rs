@@ -14,6 +14,7 @@ mod endings;
 mod offers;
 mod pollers;
 mod reports;
+mod timeouts;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -30,6 +31,7 @@ pub use offers::OfferId;
 pub(crate) use offers::{OfferRows, Offers};
 use pollers::{PollerKey, PollerRows, Pollers};
 pub use reports::{AttemptReport, AttemptState, AttemptStatus};
+pub(crate) use timeouts::Overdue;
 
 use crate::{Dispatch, Effect, Ending, State, Verdict, budget::Budget, collections::Slot};
 
@@ -129,6 +131,7 @@ pub(crate) struct Takes {
     held: BTreeMap<Token, Held>,
     held_by_take: BTreeMap<TakeId, Token>,
     held_by_lease: BTreeMap<SessionId, Token>,
+    pub(crate) overdue: Overdue,
     pollers: Pollers,
     endings: Endings,
 }
@@ -441,6 +444,7 @@ impl State {
     #[cold]
     pub(crate) fn end_taken_attempt(&mut self, token: Token, job: KeyId, slot: Slot, ending: Ending) {
         let Held { taken, session, claims, .. } = self.takes.remove_held(token);
+        self.takes.overdue.remove(&token);
         let has_not_run = claims == 0 && matches!(ending, Ending::NotStarted(_) | Ending::TimedOut);
         if has_not_run && self.versions().current >= ClusterVersion::SIXTH {
             self.take_attempt_back(slot);

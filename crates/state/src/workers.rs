@@ -178,9 +178,9 @@ impl WorkerEntry {
         self.attempts() + self.offers
     }
 
-    /// Whether its stream has closed while it ran several jobs, so that it may have been killed by any of them.
+    /// Whether its stream has closed or fallen silent while it ran several jobs, any of which may have killed it.
     pub(super) fn may_be_lost_in_company(&self) -> bool {
-        self.worker.life != Life::Polling && self.worker.left_after.is_some() && self.attempts() > 1
+        !self.polls() && (self.worker.left_after.is_some() || self.worker.missed_at.is_some()) && self.attempts() > 1
     }
 
     pub(super) fn free_slots(&self) -> usize {

@@ -285,6 +285,9 @@ impl State {
         if by.is_some_and(|by| !self.workers.is_among(attempt.worker, by)) {
             return Pinning::Foreign;
         }
+        if self.end_if_overdue(completion.token) {
+            return Pinning::Stale;
+        }
         self.change_attempt(slot, |attempt| attempt.pin = Some(Box::default()));
         Pinning::Pinned
     }

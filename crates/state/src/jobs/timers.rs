@@ -4,11 +4,11 @@
 
 use std::time::Duration;
 
-use gavel_types::{ClusterVersion, LogTime, UnixMillis};
+use gavel_types::{ClusterVersion, LogTime, SessionId, Token, UnixMillis};
 
 use super::{Attempt, Phase};
 use crate::{
-    Ending, State,
+    State,
     budget::Budget,
     collections::{Rank, Slot},
     queues::Clock,
@@ -16,7 +16,7 @@ use crate::{
 
 /// How long after an election or a stall an attempt has at least, to report a result that could not be heard meanwhile.
 const GRACE: Duration = Duration::from_secs(2);
-/// How often an overdue attempt is looked at while its worker has no stream.
+/// How often an overdue attempt is looked at while its worker's stream is closed or silent.
 const AWAIT_WORKER: Duration = Duration::from_millis(250);
 
 /// The time for which a job waits.
@@ -97,21 +97,32 @@ impl State {
         {
             budget.spend(1);
             let job = &self.jobs.rows[slot];
-            let Some(&Attempt { deadline: Some(deadline), worker, .. }) = job.attempt() else {
+            let Some(&Attempt { deadline: Some(deadline), worker, token, .. }) = job.attempt() else {
                 self.end_wait(slot);
                 continue;
             };
             let grace = job.timeout.unwrap_or_default().min(GRACE);
-            // If a neighbour has killed its worker, a timeout would charge the job for that. The lease will tell.
-            let awaits_worker = self.versions().current >= ClusterVersion::SIXTH
-                && self.workers.entry_if_kept(worker).is_some_and(|entry| entry.may_be_lost_in_company());
-            let next_look = awaits_worker.then(|| self.head.outages.deadline(self.time() + AWAIT_WORKER));
-            let later = self.head.outages.put_back(deadline, grace).or(next_look);
+            let later = self.head.outages.put_back(deadline, grace).or_else(|| {
+                let wait = self.wait_for_worker(worker, token)?;
+                Some(self.head.outages.deadline(self.time() + wait))
+            });
             // A pinned attempt outlives its deadline, which must not fire again.
             self.change_attempt(slot, |attempt| attempt.deadline = later);
             if later.is_none() {
-                self.end_attempt(slot, Ending::TimedOut);
+                let ending = self.ending_at_deadline(token);
+                self.end_attempt(slot, ending);
             }
+        }
+    }
+
+    /// If a neighbour has killed the worker, a timeout would charge the job for that, as at cluster version 5 it does.
+    fn wait_for_worker(&mut self, worker: SessionId, token: Token) -> Option<Duration> {
+        if self.versions().current < ClusterVersion::SIXTH {
+            None
+        } else if self.workers.entry_if_kept(worker).is_some_and(|entry| entry.may_be_lost_in_company()) {
+            Some(AWAIT_WORKER)
+        } else {
+            self.make_overdue(token)
         }
     }
 }

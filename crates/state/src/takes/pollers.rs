@@ -190,6 +190,18 @@ impl State {
         }
     }
 
+    /// How many jobs the session's worker has on all queues or, if it has been lost, had then.
+    pub(super) fn company_if_lost(&self, key: &PollerKey, session: SessionId) -> u32 {
+        let pollers = &self.takes.pollers;
+        let attempts = |session| self.workers.entry(session).attempts() as u32;
+        pollers
+            .rows
+            .retired
+            .get(&session)
+            .copied()
+            .unwrap_or_else(|| pollers.sessions_of(&key.worker).map(attempts).sum())
+    }
+
     /// A lease of this session has lapsed. Returns how many jobs its worker had, on all queues, when the first did.
     pub(super) fn retire_worker(&mut self, key: &PollerKey, session: SessionId) -> u32 {
         if let Some(&company) = self.takes.pollers.rows.retired.get(&session) {
@@ -197,7 +209,7 @@ impl State {
         }
         self.head.annals.tally.workers_lost += 1;
         let sessions = Vec::from_iter(self.takes.pollers.sessions_of(&key.worker));
-        let company = sessions.iter().map(|&session| self.workers.entry(session).attempts() as u32).sum();
+        let company = self.company_if_lost(key, session);
         sessions.iter().for_each(|&session| self.note_worker_left(session));
         for session in sessions {
             self.retire_session(session, company);

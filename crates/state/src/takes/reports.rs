@@ -68,6 +68,9 @@ impl State {
         }
 
         self.hear_poller(session);
+        if self.end_if_overdue(report.token) {
+            return self.report_ended(&report);
+        }
         let Some(ending) = report.ending.clone() else {
             let lease_id = self.next_session();
             self.takes.set_lease(report.token, Some(lease_id));

@@ -372,3 +372,32 @@ fn slow_jobs_do_not_take_every_slot_from_another_queue() {
         log.end(worker, quick.expect("the quick queue keeps a slot").number.0, success());
     }
 }
+
+/// What becomes of a job whose timeout falls while its worker's machine is gone, and no stream has closed.
+fn after_a_machine_vanishes(is_missed_in_time: bool) -> Option<JobState> {
+    let mut log = Log::at_version(ClusterVersion::NEWEST);
+    let worker = log.worker("w", &["q"], 2);
+    log.enqueue("timed", JobSpec { timeout: Some(seconds(1)), ..with_attempts(1) });
+    log.enqueue("untimed", with_attempts(1));
+    if is_missed_in_time {
+        log.direct(Directive::MissWorker(worker, Duration::ZERO));
+    }
+    log.wait(seconds(2));
+    log.direct(Directive::ExpireWorker(worker));
+    log.job("timed")
+}
+
+#[test]
+fn a_timeout_waits_for_a_worker_that_has_been_missed() {
+    assert_eq!(after_a_machine_vanishes(true), Some(JobState::Waiting));
+}
+
+#[test]
+#[should_panic(expected = "a job was charged for a crash that it shared")]
+fn known_issue_a_timeout_just_after_a_machine_vanishes_charges_the_job() {
+    assert_eq!(
+        after_a_machine_vanishes(false),
+        Some(JobState::Waiting),
+        "a job was charged for a crash that it shared"
+    );
+}

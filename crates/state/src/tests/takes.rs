@@ -244,8 +244,38 @@ fn an_ending_that_has_been_forgotten_is_not_passed_off_as_superseded() {
 }
 
 #[test]
-#[should_panic(expected = "a job was charged for a crash that it shared")]
-fn known_issue_a_timeout_before_a_dead_http_workers_lease_ends_charges_the_job() {
+fn a_live_workers_next_call_finds_its_attempt_timed_out_and_charged() {
+    for call in 0..3 {
+        let mut log = newest_log();
+        log.enqueue("slow", JobSpec { timeout: Some(seconds(1)), ..with_attempts(1) });
+        log.enqueue("other", with_attempts(1));
+        let (slow, _) = log.take("w", "1").zip(log.take("w", "2")).unwrap();
+        log.wait(seconds(2));
+        match call {
+            0 => assert_eq!(log.report(&slow, None), Err(Code::AttemptSuperseded)),
+            1 => assert_eq!(log.report(&slow, Some(success())), Err(Code::AttemptSuperseded)),
+            _ => _ = log.begin("t", TransactionSpec { completes: completing("slow", slow.token), ..across(&[]) }),
+        }
+        let JobStatus { state, error, .. } = log.job_status("slow").unwrap();
+        assert!(matches!(state, JobState::Failed(_)) && error.unwrap() == "the attempt timed out");
+    }
+}
+
+#[test]
+fn an_overdue_attempt_waits_only_a_minute_for_a_silent_worker_and_its_neighbour_is_not_lost_alone() {
+    let mut log = newest_log();
+    log.enqueue("timed", JobSpec { timeout: Some(seconds(1)), ..with_attempts(1) });
+    log.enqueue("untimed", with_attempts(1));
+    assert!(log.take("w", "1").and(log.take("w", "2")).is_some());
+    log.wait(seconds(1));
+    log.wait(seconds(60));
+    assert_eq!([log.job("timed"), log.job("untimed")], [Some(JobState::Waiting), Some(JobState::Running)]);
+    log.let_leases_lapse();
+    assert_eq!(log.job("untimed"), Some(JobState::Waiting));
+}
+
+#[test]
+fn a_timeout_before_a_dead_http_workers_lease_ends_charges_no_job() {
     let state_after_a_crash = |timeout| {
         let mut log = newest_log();
         log.enqueue("sound", JobSpec { timeout: Some(timeout), ..with_attempts(1) });
