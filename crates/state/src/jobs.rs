@@ -15,7 +15,8 @@ mod timers;
 
 use bytes::Bytes;
 use gavel_types::{
-    ClusterVersion, HashMap, JobSpec, JobState, JobStatus, KeyId, Keyed, LogTime, Name, PageNumber, Status, Token, Wait,
+    ClusterVersion, Code, HashMap, JobSpec, JobState, JobStatus, KeyId, Keyed, LogTime, Name, PageNumber, Refusal,
+    Status, Token, Wait,
 };
 use smol_str::SmolStr;
 
@@ -86,14 +87,14 @@ impl Jobs {
 
 fn wait_of(awaited: &Awaited) -> Option<Wait> {
     match *awaited {
-        Awaited::Shards(_) => Some(Wait::Shards),
+        Awaited::Shards(_) | Awaited::Settlement => Some(Wait::Shards),
         Awaited::Time(due) => Some(Wait::Time(due)),
         Awaited::Reopening(due) => Some(Wait::Reopening(due)),
         Awaited::ConcurrencyKey(_) => Some(Wait::ConcurrencyKey),
         Awaited::QueuePaused => Some(Wait::Pause),
         Awaited::QueueLimit => Some(Wait::Limit),
         Awaited::FreeSlot | Awaited::QuietWorker => Some(Wait::Worker),
-        Awaited::Attempt(..) | Awaited::Settlement => None,
+        Awaited::Attempt(..) => None,
     }
 }
 
@@ -146,6 +147,7 @@ impl State {
         match &job.phase {
             Phase::Delayed { until } => Awaited::Time(self.wall() + until.since(self.time())),
             Phase::Scheduled { at } => Awaited::Time(*at),
+            Phase::Held { transaction, .. } if self.is_in_doubt(*transaction) => Awaited::Settlement,
             Phase::Held { transaction, .. } => Awaited::Shards(self.shards_awaited_by(*transaction)),
             Phase::Blocked(..) => {
                 let (key, _) = job.view().concurrency().expect("only a job with a key is in a line");
@@ -403,6 +405,11 @@ impl State {
             Phase::Offered { offer, .. } => {
                 self.end_offer(offer);
                 self.finish_as_cancelled(slot);
+            }
+            Phase::Held { transaction, .. } if self.is_in_doubt(transaction) => {
+                let detail = "a transaction that is in doubt may have completed this job, which will not run again; \
+                              see `gavel cluster doubts`";
+                return Verdict::Refused(Refusal::new(Code::Invalid, detail));
             }
             _ => self.finish_as_cancelled(slot),
         }

@@ -151,6 +151,8 @@ fn a_job_that_a_doubt_would_complete_keeps_its_concurrency_key_and_ends_by_the_v
         log.worker("w", &["q"], 2);
         let shard = report(&mut log, "a", 1, &[(1, "finish", true)]);
         assert!(matches!(log.job("first"), Some(JobState::Held(_))), "it must not be there to retry");
+        assert_eq!(refused(log.cancel("first")), Code::Invalid);
+        assert_eq!(log.state.progress(KeyId::new(Kind::Job, "first")).unwrap().waits_for, Awaited::Settlement);
 
         settle(&mut log, "finish", commit);
         log.finish_due_work();
