@@ -182,6 +182,8 @@ impl State {
     }
 
     fn put_schedule(&mut self, name: &Name, spec: ScheduleSpec, act: Act) -> Result<(), Refusal> {
+        // In a closed cluster the put may repeat one that was lost, since which the old times have not held.
+        let keeps_due_ticks = self.versions().current >= ClusterVersion::SIXTH && !self.is_closed();
         let Some(schedule) = self.head.schedules.by_name.get_mut(name) else {
             return self.create_schedule(name, spec, act);
         };
@@ -190,7 +192,7 @@ impl State {
         }
 
         if (&schedule.spec.cron, &schedule.spec.timezone) != (&spec.cron, &spec.timezone) {
-            if self.head.versions.current >= ClusterVersion::SIXTH {
+            if keeps_due_ticks {
                 schedule.end_times(act.at)?;
             } else {
                 schedule.begin_afresh(act.at);

@@ -485,6 +485,17 @@ fn slow_clocks_that_are_set_during_a_restart_before_the_reopening_repeat_no_tick
 }
 
 #[test]
+fn a_change_that_is_put_again_after_a_restore_leaves_no_tick_of_the_old_times_due() {
+    let mut cluster = Cluster::with(spec(HOURLY, MissedTicks::All));
+    cluster.restore(cluster.state.image(), cluster.wall, true);
+    cluster.run(3 * HOUR);
+    cluster.change("s", Some(spec("@yearly", MissedTicks::All)), None);
+    cluster.reopen();
+    cluster.run(HOUR);
+    assert_eq!(cluster.take_hours(), [""; 0]);
+}
+
+#[test]
 fn a_tick_waits_while_its_queue_is_full() {
     let mut cluster = Cluster::with(spec(HOURLY, MissedTicks::All));
     let set_room = |cluster: &mut Cluster, backlog_bytes| {
