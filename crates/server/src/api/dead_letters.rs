@@ -48,8 +48,10 @@ impl Unfinished {
     }
 
     fn retry(&self, retry: Retry, now: UnixMillis, caller: &Caller) -> Request {
-        let delay = Duration::from_millis(self.due.map_or(0, |due| due.0.saturating_sub(now.0)));
-        let spec = JobSpec { delay, retry_of: Some(Box::new(self.key.clone())), ..self.spec.clone() };
+        // A delay would count from whenever the retry is saved, and so shuffle jobs that were due together.
+        let run_at = self.due.filter(|&due| due > now).or(self.spec.run_at);
+        let spec =
+            JobSpec { delay: Duration::ZERO, run_at, retry_of: Some(Box::new(self.key.clone())), ..self.spec.clone() };
         wire::retry(Keyed::new(Kind::Job, retry.key.clone(), spec), self.resolution(Some(retry), caller))
     }
 
