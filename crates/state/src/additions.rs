@@ -9,7 +9,7 @@ use super::{
     State,
     queues::Paces,
     schedules::EditRows,
-    takes::{OfferRows, Offers, Overdue},
+    takes::{OfferRows, Offers, Overdue, Revived},
     workers::Drains,
 };
 
@@ -18,6 +18,7 @@ const OFFERS: Tag<OfferRows> = Tag::new(ClusterVersion::SIXTH, 21);
 const DRAINS: Tag<Drains> = Tag::new(ClusterVersion::SIXTH, 22);
 const PACES: Tag<Paces> = Tag::new(ClusterVersion::SIXTH, 70);
 const OVERDUE: Tag<Overdue> = Tag::new(ClusterVersion::SIXTH, 72);
+const REVIVED: Tag<Revived> = Tag::new(ClusterVersion::SIXTH, 73);
 
 impl State {
     pub(super) fn all_additions(&self) -> Tagged {
@@ -25,6 +26,7 @@ impl State {
         let offers = Some(self.takes.offers.rows.clone()).filter(|rows| !rows.is_empty());
         let paces = Some(self.queues.paces.clone()).filter(|rows| !rows.is_empty());
         let overdue = Some(self.takes.overdue.clone()).filter(|rows| !rows.is_empty());
+        let revived = Some(self.takes.revived.clone()).filter(|rows| !rows.is_empty());
         let drains = Some(self.workers.drains.clone()).filter(|rows| !rows.is_empty());
         self.head
             .additions
@@ -34,6 +36,7 @@ impl State {
             .with(&DRAINS, drains)
             .with(&PACES, paces)
             .with(&OVERDUE, overdue)
+            .with(&REVIVED, revived)
     }
 
     pub(super) fn restore_additions(&mut self) {
@@ -42,6 +45,7 @@ impl State {
         self.takes.offers = Offers::restore(self.take_addition(&OFFERS));
         self.queues.paces = self.take_addition(&PACES);
         self.takes.overdue = self.take_addition(&OVERDUE);
+        self.takes.revived = self.take_addition(&REVIVED);
         self.workers.drains = self.take_addition(&DRAINS);
     }
 

@@ -29,6 +29,7 @@ use serde::{Deserialize, Serialize};
 use endings::{EndingRows, Endings, Outcome};
 pub use offers::OfferId;
 pub(crate) use offers::{OfferRows, Offers};
+pub(crate) use pollers::Revived;
 use pollers::{PollerKey, PollerRows, Pollers};
 pub use reports::{AttemptReport, AttemptState, AttemptStatus};
 pub(crate) use timeouts::Overdue;
@@ -132,6 +133,7 @@ pub(crate) struct Takes {
     held_by_take: BTreeMap<TakeId, Token>,
     held_by_lease: BTreeMap<SessionId, Token>,
     pub(crate) overdue: Overdue,
+    pub(crate) revived: Revived,
     pollers: Pollers,
     endings: Endings,
 }
@@ -260,7 +262,8 @@ impl Takes {
 
     /// One for each queue that the worker polls.
     pub(crate) fn sessions_of(&self, worker: &Name) -> impl Iterator<Item = SessionId> {
-        self.pollers.sessions_of(worker)
+        let revived = self.revived.range((worker.clone(), SessionId(0))..=(worker.clone(), SessionId(u64::MAX)));
+        self.pollers.sessions_of(worker).chain(revived.map(|&(_, session)| session))
     }
 }
 

@@ -4,6 +4,7 @@
 //! The session has no lease. When that of one of its attempts lapses, the worker is taken to have died, and any that
 //! polls under its name to have been started since. So the session is *retired*: it keeps its other attempts until they
 //! end, and the name's takes go to a new one. A worker that dies at every job is thus always a newcomer, as on a stream.
+//! A call about one of those attempts *revives* the session, whose jobs then count among the worker's again.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -45,6 +46,9 @@ pub(super) struct PollerRows {
     /// For each retired session, how many jobs its worker had when it was lost.
     retired: BTreeMap<SessionId, u32>,
 }
+
+/// By their workers' names. There are none before cluster version 6.
+pub(crate) type Revived = BTreeSet<(Name, SessionId)>;
 
 #[derive(Debug, Default)]
 pub(super) struct Pollers {
@@ -186,35 +190,47 @@ impl State {
             }
         } else if entry.used_slots() == 0 {
             self.takes.pollers.rows.retired.remove(&session);
+            self.takes.revived.remove(&(key.worker.clone(), session));
             self.end_worker(session, Dismissal::Expired(session));
         }
     }
 
-    /// How many jobs the session's worker has on all queues or, if it has been lost, had then.
+    /// How many jobs the session's worker had when it was lost, unless it has been heard from since.
+    fn company_at_loss(&self, key: &PollerKey, session: SessionId) -> Option<u32> {
+        let company = self.takes.pollers.rows.retired.get(&session).copied();
+        company.filter(|_| !self.takes.revived.contains(&(key.worker.clone(), session)))
+    }
+
+    /// Likewise, or else how many it has now, on all queues.
     pub(super) fn company_if_lost(&self, key: &PollerKey, session: SessionId) -> u32 {
-        let pollers = &self.takes.pollers;
         let attempts = |session| self.workers.entry(session).attempts() as u32;
-        pollers
-            .rows
-            .retired
-            .get(&session)
-            .copied()
-            .unwrap_or_else(|| pollers.sessions_of(&key.worker).map(attempts).sum())
+        self.company_at_loss(key, session).unwrap_or_else(|| self.takes.sessions_of(&key.worker).map(attempts).sum())
     }
 
     /// A lease of this session has lapsed. Returns how many jobs its worker had, on all queues, when the first did.
     pub(super) fn retire_worker(&mut self, key: &PollerKey, session: SessionId) -> u32 {
-        if let Some(&company) = self.takes.pollers.rows.retired.get(&session) {
+        if let Some(company) = self.company_at_loss(key, session) {
             return company;
         }
         self.head.annals.tally.workers_lost += 1;
-        let sessions = Vec::from_iter(self.takes.pollers.sessions_of(&key.worker));
+        let sessions = Vec::from_iter(self.takes.sessions_of(&key.worker));
         let company = self.company_if_lost(key, session);
         sessions.iter().for_each(|&session| self.note_worker_left(session));
         for session in sessions {
-            self.retire_session(session, company);
+            if self.takes.revived.remove(&(key.worker.clone(), session)) {
+                self.takes.pollers.rows.retired.insert(session, company);
+            } else {
+                self.retire_session(session, company);
+            }
         }
         company
+    }
+
+    /// Follows a call about one of the session's attempts.
+    pub(super) fn revive_if_retired(&mut self, worker: Name, session: SessionId) {
+        if self.takes.pollers.is_retired(session) && self.versions().current >= ClusterVersion::SIXTH {
+            self.takes.revived.insert((worker, session));
+        }
     }
 
     fn retire_session(&mut self, session: SessionId, company: u32) {

@@ -67,6 +67,7 @@ impl State {
             self.check_unpinned(report.token)?;
         }
 
+        self.revive_if_retired(held.taken.poller.worker.clone(), session);
         self.hear_poller(session);
         if self.end_if_overdue(report.token) {
             return self.report_ended(&report);

@@ -193,3 +193,27 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn a_job_that_is_heard_of_after_a_lapse_counts_among_its_workers_again() {
+    for is_heard in [true, false] {
+        let mut log = newest_log();
+        for key in ["long", "lapses"] {
+            log.enqueue(key, JobSpec { retries: Retries::AtMostOnce, ..job_in("q") });
+        }
+        let long = log.take("w", "1").unwrap();
+        let lapse_of_a_new_take = |log: &mut Log, request| {
+            log.take("w", request).unwrap();
+            log.direct(Directive::ExpireWorker(log.state.lease_ids().max().unwrap()));
+        };
+        lapse_of_a_new_take(&mut log, "2");
+        if is_heard {
+            log.report(&long, None).unwrap();
+        }
+        log.enqueue("bystander", with_attempts(1));
+        lapse_of_a_new_take(&mut log, "3");
+        assert_eq!(log.job("bystander") == Some(JobState::Waiting), is_heard);
+        log.let_leases_lapse();
+        assert_eq!(log.state.worker_count(), 0);
+    }
+}
