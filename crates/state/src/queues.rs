@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use slab::Slab;
 
 pub(crate) use lanes::{Clock, LaneKind};
-pub(crate) use limits::Limiter;
+pub(crate) use limits::{Limiter, SOON};
 pub use limits::{QueueChange, QueueLimits};
 pub(crate) use paces::{PARTS_OF_A_SLOT, Paces};
 

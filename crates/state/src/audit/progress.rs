@@ -17,6 +17,8 @@ use crate::{
 enum Reason {
     /// The worker has just been unable to start a job.
     Resting,
+    /// A claim has just had the start that the queue's rate allowed.
+    Rate,
     /// The job doubts it more than some other.
     Unfit,
     /// The job is a suspect, or the worker has one, and there are too many others.
@@ -54,6 +56,8 @@ impl State {
     fn reason(&self, job: &Job, worker: &WorkerEntry) -> Option<Reason> {
         if worker.health().is_resting(self.time()) {
             Some(Reason::Resting)
+        } else if self.is_too_early(job, worker) {
+            Some(Reason::Rate)
         } else if !self.is_fit(job, worker, || self.least_doubt(job, &mut 0).map(|(least, _)| least)) {
             Some(Reason::Unfit)
         } else {

@@ -125,16 +125,13 @@ impl State {
         self.set_phase(slot, Phase::Offered { worker, offer });
         let job = &self.jobs.rows[slot];
         self.workers.note_offer(worker, job, self.queues.name(job.queue), self.head.time);
-        self.queues.review_rate(job.queue, self.head.time);
     }
 
     /// Gives all those back.
     pub(crate) fn release_job(&mut self, slot: Slot) {
         assert!(matches!(self.jobs.rows[slot].phase, Phase::Offered { .. }), "only an offer changes an offered job");
         self.set_phase(slot, Phase::Ready);
-        let queue = self.jobs.rows[slot].queue;
-        self.queues.review_rate(queue, self.head.time);
-        self.check_queue_later(queue);
+        self.check_queue_later(self.jobs.rows[slot].queue);
     }
 
     pub(crate) fn start_attempt(&mut self, slot: Slot, worker: SessionId) -> Sequence {

@@ -77,7 +77,8 @@ impl State {
                 search.spared.clone_from(&round.spared);
             }
 
-            best = best.into_iter().chain(self.find_worker(job, &mut search)).min_by_key(|worker| worker.turn());
+            let found = self.find_worker(job, &mut search).filter(|worker| !self.is_too_early(job, worker));
+            best = best.into_iter().chain(found).min_by_key(|worker| worker.turn());
             round.add_costs(&search);
             if class == Class::Suspect && known.is_none() {
                 drained.extend(search.drained.map(|session| self.workers.entry(session)));
@@ -88,6 +89,11 @@ impl State {
             round.drained = round.drained.or(here.map(|worker| worker.session()));
         }
         best
+    }
+
+    /// Whether the queue's rate allows only an offer now, and the worker takes none.
+    pub(crate) fn is_too_early(&self, job: &Job, worker: &WorkerEntry) -> bool {
+        !worker.polls() && !self.queues.wait_to_start(job.queue(), self.time()).is_zero()
     }
 
     /// Whether the worker that the job waits for is idle, and between two takes. It has a slot only for a moment, so

@@ -1,8 +1,8 @@
 //! An operator's limits on a queue: a pause, how many of its jobs run at once, and how often they start.
 //!
 //! They count attempts as the log starts them, so they hold through a failover. The rate is kept by the generic cell rate
-//! algorithm (ITU-T I.371): each start takes the next of evenly spaced *slots* in the log's time. An offer takes none, but
-//! keeps one free for its claim.
+//! algorithm (ITU-T I.371): each start takes the next of evenly spaced *slots* in the log's time. Offers are spaced in
+//! the same way by themselves, ahead of their starts, so that the time that a claim takes does not lower the rate.
 
 use std::{ops::RangeInclusive, time::Duration};
 
@@ -15,8 +15,8 @@ use crate::{State, Verdict, budget::Budget, limits::LIMITED_QUEUES};
 /// Unused slots are kept for this long. It must cover the time between two entries, or a queue falls short of its rate.
 /// It is also the whole burst that idleness or an outage earns.
 const BURST: Duration = Duration::from_millis(100);
-/// A worker's slots can be kept empty for this long for the sake of a start that a rate does not allow yet.
-const SOON: Duration = Duration::from_secs(1);
+/// A worker may be kept waiting this long for the sake of a start that a rate does not allow yet.
+pub(crate) const SOON: Duration = Duration::from_secs(1);
 const RATES: RangeInclusive<f64> = 0.001..=1e9;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -65,12 +65,12 @@ impl Limiter {
         self.limits.max_per_s.map(|rate| Duration::from_nanos((1e9 / rate).ceil() as u64))
     }
 
-    /// The slot that a start would take now, after so many others.
-    fn next_slot(&self, others: usize, now: LogTime) -> Option<Duration> {
+    /// The slot that would be taken now, if this one was the `last`.
+    fn next_slot(&self, last: Option<Duration>, now: LogTime) -> Option<Duration> {
         let (interval, now) = (self.interval()?, now.since(LogTime(0)));
-        let next = self.last_slot.map(|last| last + interval).filter(|&next| next + BURST >= now);
+        let next = last.map(|last| last + interval).filter(|&next| next + BURST >= now);
         let whole_slots_kept = (BURST.as_nanos() / interval.as_nanos()) as u32;
-        Some(next.unwrap_or(now.saturating_sub(interval * whole_slots_kept)) + interval * others as u32)
+        Some(next.unwrap_or(now.saturating_sub(interval * whole_slots_kept)))
     }
 
     fn holds_back(&self, running: usize) -> bool {
@@ -101,7 +101,7 @@ impl Queues {
     }
 
     /// How many more jobs it may run, leaving its rate aside.
-    pub(super) fn room_to_run(&self, id: QueueId) -> usize {
+    pub(crate) fn room_to_run(&self, id: QueueId) -> usize {
         match self.limits(id) {
             QueueLimits { paused: true, .. } => 0,
             limits => (limits.max_running.unwrap_or(u32::MAX) as usize).saturating_sub(self.running_or_offered(id)),
@@ -150,7 +150,7 @@ impl Queues {
     fn change_limiter(&mut self, id: QueueId, now: LogTime, change: impl FnOnce(&mut Limiter)) {
         let mut limiter = self.record(id).limiter.as_deref().cloned().unwrap_or_default();
         change(&mut limiter);
-        let free = limiter.next_slot(self.record(id).not_ready[NotReady::Offered as usize], now);
+        let free = limiter.next_slot(self.last_offer(id).or(limiter.last_slot), now);
         limiter.throttled_until = free.map(|it| LogTime(it.as_nanos().div_ceil(1000) as u64)).filter(|&it| it > now);
         self.set_limiter(id, Some(limiter).filter(|limiter| limiter.limits != QueueLimits::default()));
     }
@@ -158,15 +158,47 @@ impl Queues {
     #[cold]
     pub(super) fn take_slot(&mut self, id: QueueId, now: LogTime) {
         if self.limits(id).max_per_s.is_some() {
-            self.change_limiter(id, now, |limiter| limiter.last_slot = limiter.next_slot(0, now));
+            self.change_limiter(id, now, |limiter| limiter.last_slot = limiter.next_slot(limiter.last_slot, now));
         }
     }
 
-    /// Follows the making or the end of an offer.
-    pub(crate) fn review_rate(&mut self, id: QueueId, now: LogTime) {
-        if self.limits(id).max_per_s.is_some() {
+    fn last_offer(&self, id: QueueId) -> Option<Duration> {
+        self.paces.get(self.name(id))?.last_offer
+    }
+
+    fn set_last_offer(&mut self, id: QueueId, slot: Option<Duration>, now: LogTime) {
+        if slot != self.last_offer(id) {
+            self.paces.entry(self.name(id).clone()).or_default().last_offer = slot;
             self.change_limiter(id, now, |_| {});
         }
+    }
+
+    /// Follows an offer, or a start that had none. Only the starts need be spaced while no offer stands.
+    #[inline]
+    pub(crate) fn note_placed(&mut self, id: QueueId, now: LogTime) {
+        let queue = self.record(id);
+        if let Some(limiter) = &queue.limiter {
+            let slot = limiter.next_slot(self.last_offer(id).or(limiter.last_slot), now);
+            self.set_last_offer(id, slot.filter(|_| queue.not_ready[NotReady::Offered as usize] > 0), now);
+        }
+    }
+
+    /// For an offer that has come to nothing.
+    pub(crate) fn give_slot_back(&mut self, id: QueueId, now: LogTime) {
+        let earlier =
+            self.last_offer(id).zip(self.interval(id)).and_then(|(last, interval)| last.checked_sub(interval));
+        self.set_last_offer(id, earlier, now);
+    }
+
+    /// For an offer whose claim the limits have refused, so that the next is not made until they would allow it.
+    pub(crate) fn space_offers_by_starts(&mut self, id: QueueId, now: LogTime) {
+        self.set_last_offer(id, None, now);
+    }
+
+    /// How long until its rate allows a start. Where there have been offers, that can be after it allows another.
+    pub(crate) fn wait_to_start(&self, id: QueueId, now: LogTime) -> Duration {
+        let slot = self.record(id).limiter.as_ref().and_then(|limiter| limiter.next_slot(limiter.last_slot, now));
+        slot.unwrap_or_default().saturating_sub(now.since(LogTime(0)))
     }
 
     pub(crate) fn next_slot(&self) -> Option<LogTime> {

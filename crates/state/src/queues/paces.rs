@@ -15,13 +15,15 @@ const PARTS_WITH_MARGIN: usize = PARTS_OF_A_SLOT * 5 / 4;
 /// Slots are kept only for the next start, and those within this time. Durations are averaged over it too.
 const HORIZON: Duration = Duration::from_secs(10);
 
-/// For each queue with a rate that has ended an attempt, from cluster version 6 on.
+/// For each queue with a rate that has made an offer or ended an attempt, from cluster version 6 on.
 pub(crate) type Paces = BTreeMap<Name, Pace>;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Pace {
     endings: u32,
     mean: Duration,
+    /// The slot of its latest offer: see `limits`.
+    pub(super) last_offer: Option<Duration>,
 }
 
 impl Pace {

@@ -11,6 +11,7 @@ use crate::{
     State,
     budget::Budget,
     collections::{Row, Slot},
+    queues::SOON,
 };
 
 /// Drawn from the sessions' counter, since the leader watches an offer as it does a lease.
@@ -53,6 +54,7 @@ impl State {
             Some(wait) if self.versions().current >= ClusterVersion::SIXTH => self.offer(slot, session, wait),
             Some(wait) => self.start_before_claim(slot, session, wait),
         }
+        self.queues.note_placed(self.jobs.rows()[slot].queue(), self.head.time);
     }
 
     #[cold]
@@ -85,7 +87,8 @@ impl State {
     }
 
     pub(crate) fn end_offer(&mut self, id: OfferId) {
-        let (Offer { wait, session, .. }, _) = self.remove_offer(id);
+        let (Offer { wait, session, .. }, slot) = self.remove_offer(id);
+        self.queues.give_slot_back(self.jobs.rows()[slot].queue(), self.head.time);
         self.review_session(&wait.poller, session);
     }
 
@@ -93,12 +96,21 @@ impl State {
     pub(crate) fn start_claimed_offers(&mut self, budget: &mut Budget) {
         for (id, copy) in mem::take(&mut self.takes.offers.claimed) {
             budget.spend(1);
+            let queue =
+                self.jobs.rows().get(self.takes.offers.rows[&id].job).expect("a job outlasts its offer").queue();
+            let early_by = self.queues.wait_to_start(queue, self.time());
+            // It has been quicker than the claim before it. The offer stands, so it is claimed again.
+            if !early_by.is_zero() && early_by <= SOON {
+                continue;
+            }
             let (Offer { wait, session, .. }, slot) = self.remove_offer(id);
             let poller = wait.poller.clone();
             // The queue may have been paused since the offer, or its limits lowered.
-            if !self.queues.is_held_back(self.jobs.rows()[slot].queue()) {
+            if early_by.is_zero() && self.queues.room_to_run(queue) > 0 {
                 let dispatch = self.start_attempt(slot, session);
                 self.hold(wait, session, dispatch, copy, 1);
+            } else {
+                self.queues.space_offers_by_starts(queue, self.head.time);
             }
             self.review_session(&poller, session);
         }

@@ -217,3 +217,40 @@ fn a_job_that_is_heard_of_after_a_lapse_counts_among_its_workers_again() {
         assert_eq!(log.state.worker_count(), 0);
     }
 }
+
+#[test]
+fn a_rate_is_reached_and_not_passed_however_long_claims_take() {
+    for rate in [2, 5, 100] {
+        let mut log = newest_log();
+        log.limit_q(QueueChange { max_per_s: Some(Some(rate as f64)), ..QueueChange::default() });
+        log.enqueue_many("job", 6 * rate, |_| job_in("q"));
+        let takes = Vec::from_iter((0..6 * rate).map(|request| take("w", &request.to_string(), seconds(30))));
+        log.entry(Vec::new(), &Vec::from_iter(takes.iter().map(|take| Command::Take(Box::new(take.clone())))));
+
+        let (mut claim_at, mut starts) = (BTreeMap::new(), Vec::new());
+        for step in 0..500 {
+            log.keeps_restoring = step % 50 == 0;
+            log.stall(Duration::from_millis(10));
+            let claims = Vec::from_iter(takes.iter().enumerate().filter_map(|(nth, take)| {
+                let TakeProgress::Unclaimed(offer) = log.state.take_progress(take.id, None) else { return None };
+                let is_due = *claim_at.entry(offer?).or_insert(step + 40 - nth % 3) <= step;
+                is_due.then(|| Command::Claim(Box::new(take.clone()), offer))
+            }));
+            log.entry(Vec::new(), &claims);
+            starts.push(log.started().len());
+        }
+        assert!(starts.windows(101).all(|second| second.iter().sum::<usize>() <= rate + rate / 10 + 1));
+        assert!(starts[100..].iter().sum::<usize>() >= 4 * rate - 1, "at {rate} a second: {starts:?}");
+    }
+}
+
+#[test]
+fn a_limited_queues_last_attempt_is_kept_for_a_sound_worker_whose_takes_do_not_wait() {
+    let mut log = newest_log();
+    log.limit_q(QueueChange { max_running: Some(Some(1)), ..QueueChange::default() });
+    assert_eq!(log.take("sound", "1"), None);
+    let broken = log.worker("broken", &["q"], 9);
+    log.enqueue_many("job", 9, |_| with_attempts(2));
+    log.end(broken, 1, failure());
+    assert_eq!(log.take("sound", "2").map(|attempt| attempt.job), Some("job-0".into()));
+}
