@@ -29,3 +29,11 @@ A long job that has lost three workers can have one to itself for as long as it 
 
 `a_suspect_that_outlasts_its_isolation_is_not_charged_and_is_then_alone_throughout` and `a_timeout_that_falls_between_a_crash_and_the_end_of_the_lease_charges_no_job`, in `crates/state/src/tests/blame.rs`,
 and `a_suspect_is_kept_apart_from_its_workers_other_queues_even_under_a_backlog`, in `crates/state/src/tests/takes/offers.rs`.
+
+## Later
+
+Keeping a suspect alone for as long as it ran broke 0.2.0's promise that slots are kept for a minute at most. That promise cannot stand in full beside two others: that a loss in company is never charged, and that a killer runs alone in the end.
+A job that kills after two minutes, under a backlog, is always in company if the minute holds, and so would kill workers for ever.
+
+So the minute holds until it has proved too short for that very job, and then doubles with each loss, as the drain does. An endless job no longer has a worker to itself for good. It costs a slow killer a few more crashes: four, for one that takes ten minutes.
+Test: `a_suspect_that_outlasts_its_isolation_is_not_charged_and_is_then_alone_for_twice_as_long`.

@@ -1,0 +1,29 @@
+# A timeout charged a job for a crash that closed no stream
+
+The model that [fixed this for streams that close](a-job-was-charged-for-its-neighbours-crash.md) left the rest as a known issue.
+
+## How it showed
+
+An HTTP worker died with two jobs. One's timeout came before its lease had lapsed, so it was charged, and failed.
+
+## Cause
+
+At the deadline, nothing tells a dead worker from a slow job.
+
+## Fix
+
+From cluster version 6, the attempt of an HTTP worker that has several jobs is only *overdue* at its deadline (`crates/state/src/takes/timeouts.rs`). The worker's next call about it gets the same refusal as before, and that charges the job. If no call comes, the worker is lost.
+A worker with a stream is waited for once the log says that it has been missed.
+
+## What is left
+
+A stream's heartbeats are not in the log, so its worker is missed only after two, and a timeout in that time is still charged. Waiting that long at every deadline would tell every handler to stop late, and would take results that came after the timeout.
+Refunding the charge later cannot help a last attempt, since a final state never changes. A neighbour's crash is not in this case, because that closes the stream.
+
+## Cost
+
+Such a timeout takes effect at the next heartbeat, and a minute late at most. A live worker that gives an attempt up in silence is taken to be lost, so its job starts again uncharged, until it runs alone.
+
+## Tests
+
+`a_timeout_before_a_dead_http_workers_lease_ends_charges_no_job` was the known issue's test. See also the two before it, and `a_timeout_waits_for_a_worker_that_has_been_missed`.
