@@ -30,7 +30,7 @@ pub(super) use holds::Release;
 pub use row::EncodedJob;
 use row::{Attempt, Phase};
 pub(super) use row::{Job, submission_bytes};
-pub(super) use setbacks::{ALONE_THROUGHOUT, Circumstances, Setbacks};
+pub(super) use setbacks::{ALONE_FOR_LONGER, Circumstances, Setbacks};
 use shelf::{Shelf, ShelfRows};
 pub(super) use timers::Due;
 

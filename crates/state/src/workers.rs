@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use health::Health;
 pub(super) use isolation::Drains;
+use isolation::Isolation;
 
 use super::{
     Dismissal, Dispatch, Effect, Ending, OpenWorker, Participant, State, Verdict, WorkerReview,
@@ -81,8 +82,8 @@ pub(super) struct WorkerEntry {
     running: SequenceMap<Option<Slot>>,
     /// How many jobs have been offered to it, if it polls.
     offers: usize,
-    /// The serials of the suspects among both, by how many jobs each may run among.
-    suspects: BTreeSet<(u32, u64)>,
+    /// The serials of the suspects among both, by how many jobs each may run among, and for how long.
+    suspects: BTreeSet<(Isolation, u64)>,
 }
 
 #[derive(Debug, Default)]
@@ -345,7 +346,7 @@ impl Workers {
                 Some(dispatch) => entry.running.update(dispatch, |cell| *cell = Some(slot)),
                 None => entry.offers += 1,
             }
-            entry.suspects.extend(job.company_limit().map(|limit| (limit, job.serial())));
+            entry.suspects.extend(Isolation::of(job).map(|isolation| (isolation, job.serial())));
         });
     }
 
@@ -355,8 +356,8 @@ impl Workers {
                 Some(dispatch) => entry.running.update(dispatch, |cell| *cell = None),
                 None => entry.offers -= 1,
             }
-            if let Some(limit) = job.company_limit() {
-                entry.suspects.remove(&(limit, job.serial()));
+            if let Some(isolation) = Isolation::of(job) {
+                entry.suspects.remove(&(isolation, job.serial()));
             }
         });
     }

@@ -23,7 +23,7 @@ const LONGEST_NOT_STARTED_BACKOFF: Duration = Duration::from_secs(2);
 /// killed twice would take 1,000 times as long.
 const COMPANY_DIVISOR: u32 = 8;
 /// The company limit of a suspect that was to run alone, and was lost among others because its isolation had ended.
-pub(crate) const ALONE_THROUGHOUT: u32 = 0;
+pub(crate) const ALONE_FOR_LONGER: u32 = 0;
 const WORKERS_REMEMBERED: usize = 4;
 /// As many as a job has attempts by default.
 const ERRORS_REMEMBERED: usize = 10;
@@ -95,8 +95,8 @@ impl Setbacks {
     fn weigh_loss(&mut self, jobs: u32, version: ClusterVersion) -> bool {
         // Cluster version 5 goes by the company that the job was meant to have.
         let has_outlasted_isolation = self.company_limit == Some(1) && jobs > 1 && version >= ClusterVersion::SIXTH;
-        if has_outlasted_isolation || self.company_limit == Some(ALONE_THROUGHOUT) {
-            self.company_limit = Some(ALONE_THROUGHOUT);
+        if has_outlasted_isolation || self.company_limit == Some(ALONE_FOR_LONGER) {
+            self.company_limit = Some(ALONE_FOR_LONGER);
             return jobs == 1;
         }
         let company = self.company_limit.map_or(jobs, |limit| limit.min(jobs));

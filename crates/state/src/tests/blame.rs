@@ -283,16 +283,18 @@ fn a_suspect_keeps_a_workers_slots_empty_for_a_minute_at_most() {
 }
 
 #[test]
-fn a_suspect_that_outlasts_its_isolation_is_not_charged_and_is_then_alone_throughout() {
+fn a_suspect_that_outlasts_its_isolation_is_not_charged_and_is_then_alone_for_twice_as_long() {
     let mut log = Log::new();
     log.raise_to(ClusterVersion::NEWEST);
     log.enqueue("slow", with_attempts(1));
-    for round in ["first", "second", "third", "fourth"] {
+    for (round, minutes_alone) in [("1", 0), ("2", 0), ("3", 1), ("4", 2), ("5", 4), ("6", 8), ("7", 16)] {
         assert_eq!(log.job("slow"), Some(JobState::Waiting), "it has never been lost alone");
         let worker = log.worker(round, &["q"], 8);
         log.enqueue(round, job_in("q"));
-        log.wait(seconds(600));
-        assert_eq!(log.state.dispatches(worker).1.len(), if round == "fourth" { 1 } else { 2 });
+        for minutes in 0..=10 {
+            assert_eq!(log.state.dispatches(worker).1.len(), if minutes < minutes_alone { 1 } else { 2 });
+            log.wait(seconds(60));
+        }
         log.direct(Directive::ExpireWorker(worker));
         log.cancel(round);
         log.wait(seconds(1));

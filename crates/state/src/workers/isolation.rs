@@ -2,14 +2,14 @@
 //!
 //! A worker that polls has a session for each of its queues, and dies with them all, so they are taken together.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use gavel_types::{ClusterVersion, LogTime, Name, SessionId};
 
 use super::{Life, WorkerEntry};
 use crate::{
     State,
-    jobs::{ALONE_THROUGHOUT, Job},
+    jobs::{ALONE_FOR_LONGER, Job},
     pools::PoolId,
 };
 
@@ -23,13 +23,26 @@ const MOST_DRAINS: usize = 64;
 /// when, unless the suspect is found to be waiting still.
 pub(crate) type Drains = BTreeMap<PoolId, (Name, LogTime)>;
 
+/// What a suspect asks of its worker. The least is the strictest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Isolation {
+    limit: u32,
+    length: Reverse<Duration>,
+}
+
+impl Isolation {
+    pub(super) fn of(job: &Job) -> Option<Self> {
+        job.company_limit().map(|limit| Self { limit, length: Reverse(longest_isolation(job)) })
+    }
+}
+
 /// The jobs that a worker has.
 #[derive(Clone, Copy)]
 pub(crate) struct Company {
     jobs: usize,
     suspects: usize,
-    /// The least of its suspects' limits.
-    limit: Option<u32>,
+    /// The strictest of its suspects'.
+    isolation: Option<Isolation>,
     last_start: LogTime,
     last_suspect_start: LogTime,
     is_drained: bool,
@@ -40,7 +53,7 @@ impl Company {
         Self {
             jobs: entry.used_slots(),
             suspects: entry.suspects.len(),
-            limit: entry.suspects.first().map(|&(limit, _)| limit),
+            isolation: entry.suspects.first().map(|&(isolation, _)| isolation),
             last_start: entry.worker.last_start,
             last_suspect_start: entry.worker.last_suspect_start,
             is_drained: false,
@@ -51,7 +64,7 @@ impl Company {
         Self {
             jobs: self.jobs + other.jobs,
             suspects: self.suspects + other.suspects,
-            limit: self.limit.into_iter().chain(other.limit).min(),
+            isolation: self.isolation.into_iter().chain(other.isolation).min(),
             last_start: self.last_start.max(other.last_start),
             last_suspect_start: self.last_suspect_start.max(other.last_suspect_start),
             ..self
@@ -60,7 +73,7 @@ impl Company {
 
     /// Whether its suspects, and this job, allow one more beside so many.
     fn allows_one_beside(&self, others: usize, job: &Job) -> bool {
-        self.limit.into_iter().chain(job.company_limit()).all(|limit| others < limit.max(1) as usize)
+        self.isolation.iter().map(|it| it.limit).chain(job.company_limit()).all(|limit| others < limit.max(1) as usize)
     }
 
     /// Whether the job could start here, were there none but suspects.
@@ -71,17 +84,16 @@ impl Company {
     pub(crate) fn has_room_for(&self, job: &Job, now: LogTime) -> bool {
         let fits = self.allows_one_beside(self.jobs, job);
         if job.company_limit().is_some() {
-            return fits || (self.has_room_among_suspects(job) && now.since(self.last_start) >= longest_drain(job));
+            return fits || (self.has_room_among_suspects(job) && now.since(self.last_start) >= longest_isolation(job));
         }
-        let is_isolation_over =
-            || self.limit != Some(ALONE_THROUGHOUT) && now.since(self.last_suspect_start) >= ISOLATION;
+        let is_isolation_over = || self.isolation.is_none_or(|it| now.since(self.last_suspect_start) >= it.length.0);
         !self.is_drained && (fits || is_isolation_over())
     }
 }
 
-/// It doubles with each further loss, so that it outlasts any neighbours in the end, and yet never waits for an endless one.
-fn longest_drain(suspect: &Job) -> Duration {
-    let setbacks = suspect.setbacks().filter(|_| suspect.company_limit() == Some(ALONE_THROUGHOUT));
+/// It doubles with each further loss, so that it outlasts the suspect and any neighbours in the end, but no endless job.
+fn longest_isolation(suspect: &Job) -> Duration {
+    let setbacks = suspect.setbacks().filter(|_| suspect.company_limit() == Some(ALONE_FOR_LONGER));
     ISOLATION * 2u32.saturating_pow(setbacks.map_or(0, |setbacks| setbacks.losses.saturating_sub(2)))
 }
 
