@@ -17,6 +17,6 @@ The plan was to size the reserve from `snapshot-every-mib`. Sizing the interval 
 
 **Cost.** Near the reserve a burst is refused, taken again and refused again as the readings catch up. The log can pause for one snapshot's save.
 
-**What is left.** Open jobs' results are not charged beforehand, so a deep backlog of small jobs with large results can still outgrow the reserve.
+**What is left.** Open jobs' results are not charged beforehand, so a deep backlog of small jobs with large results could still outgrow the reserve. [That was fixed later](results-filled-the-disks.md).
 
 **Tests.** `burst_fills_the_disks` in `regressions/`, and `a_burst_is_refused_before_any_reading_shows_it`. The finder's script for cancelling stopped only one replica of 0.2.0 when it was run again, and none after the fix.

@@ -67,6 +67,8 @@ pub struct Room {
     pub is_in_reserve: bool,
     /// No majority has room for new work.
     pub are_disks_full: bool,
+    /// How much more log the disks can take, if it is all results that must be kept.
+    pub result_bytes: Option<u64>,
 }
 
 /// They are performed in order.
@@ -119,6 +121,8 @@ pub struct LookUp {
     pub is_for_read: bool,
     /// If the key is absent, the call adds work and ends none. It may then be declined for lack of disk.
     pub is_for_new_work: bool,
+    /// If the key is absent, the call ends a job and adds others. It may use part of the disks' reserve.
+    pub is_for_follow_ups: bool,
     pub key: KeyId,
     /// The keys of the jobs that a transaction would enqueue.
     pub job_keys: Vec<KeyId>,

@@ -75,6 +75,7 @@ impl State {
             Directive::Unshelve(page) => self.unshelve(&page),
             Directive::HearWorker(session) => self.hear_worker(session),
             Directive::CallOffUpgrade => self.head.versions.proposed = None,
+            Directive::LimitAttempts(limit) => self.limit_attempts(limit),
             Directive::Tick(tick) => self.take_tick(*tick),
             Directive::Introduce(leader) => self.head.annals.crown(self.epoch(), leader, self.head.wall),
             Directive::FormatArchive(secret, version) => {

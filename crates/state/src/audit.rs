@@ -34,7 +34,7 @@ impl State {
         self.audit_keys(read);
 
         // Cluster version 5 is known to leave jobs waiting, and must go on doing so.
-        if self.versions().current >= ClusterVersion::SIXTH && !self.is_regrowing() {
+        if self.versions().current >= ClusterVersion::SIXTH && !self.is_regrowing() && !self.is_at_attempt_limit() {
             rebuilt.audit_progress();
         }
     }

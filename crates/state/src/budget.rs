@@ -24,6 +24,10 @@ impl Budget {
         self.spent < self.limit
     }
 
+    pub(super) fn lower_to(&mut self, limit: usize) {
+        self.limit = self.limit.min(limit);
+    }
+
     pub(super) fn spend(&mut self, steps: usize) {
         self.spent += steps;
     }
@@ -53,7 +57,7 @@ impl State {
             Self::end_doubted_waits,
             // After all that ends attempts, so that every dispatch of an entry still stands when the entry's effects are read.
             Self::start_claimed_offers,
-            Self::assign_jobs,
+            Self::assign_jobs_within_limit,
             // After that, so that a take which does not wait can have a job.
             Self::end_overdue_waits,
         ];
@@ -75,7 +79,7 @@ impl State {
             || self.is_sweeping()
             || self.workers.has_ended_sessions()
             || self.takes.first_doubted_wait().is_some()
-            || (self.workers.pools().has_pending() && !self.is_regrowing())
+            || (self.workers.pools().has_pending() && !self.is_regrowing() && !self.is_at_attempt_limit())
             || self.next_timer().is_some_and(|due| due <= self.time())
     }
 }

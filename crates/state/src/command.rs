@@ -94,6 +94,8 @@ pub enum Directive {
     Tick(Box<Tick>),
     /// Some member has not consented to the proposed cluster version.
     CallOffUpgrade,
+    /// How many attempts' results the disks have room for. It is new in cluster version 6.
+    LimitAttempts(Option<u32>),
 }
 
 pub type Command = CommandOf<Keyed<TransactionSpec>, Keyed<JobSpec>>;

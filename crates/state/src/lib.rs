@@ -17,6 +17,7 @@ mod additions;
 mod admission;
 mod annals;
 mod apply;
+mod attempt_limit;
 mod audit;
 mod budget;
 mod bulk_counts;
@@ -289,7 +290,8 @@ impl State {
 
     /// When an entry is next needed for a deadline or a delay to take effect.
     pub fn next_timer(&self) -> Option<LogTime> {
-        [self.transactions.next_deadline(), self.next_job_timer(), self.workers.pools().next_stall_check()]
+        let stall_check = self.workers.pools().next_stall_check().filter(|_| !self.is_at_attempt_limit());
+        [self.transactions.next_deadline(), self.next_job_timer(), stall_check]
             .into_iter()
             .flatten()
             .chain(self.takes.next_deadline())

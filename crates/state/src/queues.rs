@@ -118,6 +118,8 @@ pub(super) struct Queues {
     by_name: NameMap<QueueId>,
     with_jobs: usize,
     ready: usize,
+    /// The jobs that are running or on offer.
+    placed: usize,
     reserved_bytes: usize,
     held_bytes: usize,
     /// By [`Clock`], each queue's first timer, unless a page is ahead of that.
@@ -342,6 +344,10 @@ impl Queues {
         self.record(id).bytes
     }
 
+    pub(super) fn placed_jobs(&self) -> usize {
+        self.placed
+    }
+
     pub(super) fn running(&self, id: QueueId) -> usize {
         self.record(id).not_ready[NotReady::Running as usize]
     }
@@ -405,6 +411,7 @@ impl Queues {
 
     #[inline]
     pub(super) fn count_in(&mut self, id: QueueId, kind: NotReady) {
+        self.placed += usize::from(matches!(kind, NotReady::Running | NotReady::Offered));
         let queue = self.record_mut(id);
         queue.not_ready[kind as usize] += 1;
         if matches!(kind, NotReady::Running | NotReady::Offered) && queue.limiter.is_some() {
@@ -415,6 +422,7 @@ impl Queues {
     /// Returns whether the queue's limits allow a start that they did not before.
     #[inline]
     pub(super) fn count_out(&mut self, id: QueueId, kind: NotReady) -> bool {
+        self.placed -= usize::from(matches!(kind, NotReady::Running | NotReady::Offered));
         let queue = self.record_mut(id);
         queue.not_ready[kind as usize] -= 1;
         matches!(kind, NotReady::Running | NotReady::Offered) && queue.limiter.is_some() && self.review_limits(id)

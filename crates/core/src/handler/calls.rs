@@ -31,6 +31,9 @@ const OVERDRAFT_BYTES: usize = LARGEST_GROWN_WINDOW;
 const READS_FETCHING: usize = 512;
 /// Every link may have this many, so that busy ones cannot shut a quiet one out.
 const LEAST_READS_FETCHING: usize = 8;
+/// A call is refused once the state has overtaken so many of its look-ups, and it has taken so long.
+const MOST_REPEATS: u8 = 4;
+const REPEAT_FOR: Duration = Duration::from_secs(2);
 /// What a call is taken to cost besides its payloads.
 const OVERHEAD_BYTES: usize = 256;
 /// One call in this many has its stages timed. It is a prime, so that no regular mix of calls hides one kind.
@@ -75,6 +78,8 @@ struct Pending {
     is_imported: bool,
     /// It has sent a barrier through the log, to be screened after that.
     has_caught_up: bool,
+    /// How often it has had to look its keys up again.
+    repeats: u8,
     /// What screening has found against it, which counts only if its key is not on the disk.
     objections: Option<Box<Objections>>,
     operation: Option<Operation>,
@@ -189,6 +194,7 @@ impl Handler {
             took_effect: false,
             is_imported: false,
             has_caught_up: false,
+            repeats: 0,
             objections: None,
             operation: Operation::of(&call),
             arrived_at: self.now,
@@ -297,7 +303,18 @@ impl Handler {
             Action::Read | Action::Cancel | Action::Resolve(_) => false,
         };
         let is_for_new_work = adds_work && matches!(pending.phase, Phase::Checking);
-        self.calls.look_ups.push(LookUp { ticket, caller, is_for_read, is_for_new_work, key, job_keys, after: as_of });
+        let is_for_follow_ups =
+            !adds_work && pending.phase == Phase::Checking && !pending.call.action.jobs().is_empty();
+        self.calls.look_ups.push(LookUp {
+            ticket,
+            caller,
+            is_for_read,
+            is_for_new_work,
+            is_for_follow_ups,
+            key,
+            job_keys,
+            after: as_of,
+        });
     }
 
     fn forward(&mut self, ticket: Ticket, command: &Outgoing) {
@@ -309,10 +326,13 @@ impl Handler {
     pub(super) fn take_declined(&mut self, ticket: Ticket, why: &str) {
         self.calls.look_ups.note_answer(ticket, self.now);
         if self.calls.table.contains(ticket) {
-            let code =
-                if self.calls.table[ticket].may_have_had_effect() { Code::OutcomeUnknown } else { Code::Overloaded };
-            self.refuse(ticket, Refusal::new(code, format!("{why}; try again with the same key")));
+            self.decline(ticket, why);
         }
+    }
+
+    fn decline(&mut self, ticket: Ticket, why: &str) {
+        let code = if self.calls.table[ticket].may_have_had_effect() { Code::OutcomeUnknown } else { Code::Overloaded };
+        self.refuse(ticket, Refusal::new(code, format!("{why}; try again with the same key")));
     }
 
     pub(super) fn take_found(&mut self, Found { ticket, record, shelved, taken_job, through }: Found) {
@@ -421,6 +441,12 @@ impl Handler {
         let pending = &mut self.calls.table[ticket];
         if pending.fingerprint.is_some() && outcome.shows_waste() {
             self.calls.screen.note_waste();
+        }
+        if matches!(outcome, Outcome::CheckAgain | Outcome::Moved | Outcome::Confirmed { may_have_moved: true }) {
+            pending.repeats = pending.repeats.saturating_add(1);
+            if pending.repeats > MOST_REPEATS && self.now >= pending.arrived_at + REPEAT_FOR {
+                return self.decline(ticket, "this replica looks keys up too slowly for the pace of the log");
+            }
         }
         match outcome {
             Outcome::Status { status, took_effect, end } => {

@@ -335,6 +335,9 @@ impl Replica {
         if let Some(mut sequencer) = self.sequencer.take() {
             let now = Now { wall: self.cluster_time(), ..self.now };
             let is_majority_serving = self.is_majority_serving();
+            if let Some(room) = self.snapshots.room.result_bytes {
+                sequencer.limit_attempts(room, &self.view);
+            }
             while sequencer.propose(&mut self.consensus, &self.view, now, is_majority_serving) {}
             for news in sequencer.lease_news.drain(..) {
                 // A heartbeat may call for an entry, which clears its worker's mark. The rest can wait for one.

@@ -23,7 +23,7 @@ const LONGEST_STRETCH: usize = 3;
 /// and as much again while the second is being saved.
 const ROOM_DIVISOR: usize = 6;
 /// With less log than this, a snapshot would free next to none.
-const LEAST_LOG_BYTES: usize = 8 << 20;
+const LEAST_LOG_BYTES: usize = 4 << 20;
 /// Expired keys and emptied pages of the shelf wait for a snapshot too, and a log that is refused work makes none due.
 /// So a disk in its reserve gets one this often, and less often if they would write more than the rate.
 const IN_RESERVE_EVERY: Duration = Duration::from_secs(3);
@@ -62,6 +62,7 @@ impl Snapshots {
 
     pub(super) fn note_applied(&mut self, bytes: usize) {
         self.applied_bytes += bytes;
+        self.room.result_bytes = self.room.result_bytes.map(|room| room.saturating_sub(bytes as u64));
     }
 
     fn note_taken(&mut self, now: Duration) {

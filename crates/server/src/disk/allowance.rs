@@ -2,14 +2,18 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use gavel_core::LookUp;
+
 pub(crate) struct Allowance {
     logged_bytes: AtomicU64,
     limit: AtomicU64,
+    /// No lower.
+    follow_up_limit: AtomicU64,
 }
 
 impl Default for Allowance {
     fn default() -> Self {
-        Self { logged_bytes: 0.into(), limit: u64::MAX.into() }
+        Self { logged_bytes: 0.into(), limit: u64::MAX.into(), follow_up_limit: u64::MAX.into() }
     }
 }
 
@@ -23,8 +27,15 @@ impl Allowance {
         self.logged_bytes.load(Relaxed)
     }
 
-    pub(crate) fn grant_until(&self, logged_bytes: u64) {
+    pub(crate) fn grant_until(&self, logged_bytes: u64, for_follow_ups: u64) {
         self.limit.store(logged_bytes, Relaxed);
+        self.follow_up_limit.store(for_follow_ups, Relaxed);
+    }
+
+    /// Whether the call must be declined, if its key is new.
+    pub(crate) fn bars(&self, look_up: &LookUp) -> bool {
+        (look_up.is_for_new_work && self.is_spent())
+            || (look_up.is_for_follow_ups && self.logged_bytes() >= self.follow_up_limit.load(Relaxed))
     }
 
     /// If so, only keys that are on record get through, and calls that end work.

@@ -146,7 +146,7 @@ impl Reads {
             self.has_early.notify_one();
         }
         if self.allowance.is_spent() {
-            let mut new_work = Vec::from_iter(look_ups.extract_if(.., |look_up| look_up.is_for_new_work));
+            let mut new_work = Vec::from_iter(look_ups.extract_if(.., |look_up| self.allowance.bars(look_up)));
             let declined = self.store.rule_out(&mut new_work).iter().map(|found| (found.ticket, DISKS_FULL)).collect();
             later(Answers { declined, ..Answers::default() });
             look_ups.append(&mut new_work);
@@ -208,7 +208,7 @@ impl Reads {
     fn read(&self, look_up: &LookUp, bytes_read: &mut usize) -> Result<Found> {
         let found = METERS.key_look_ups.time(|| self.store.look_up(look_up, bytes_read))?;
         let is_absent = found.record.is_none() && found.shelved.is_none();
-        if look_up.is_for_new_work && is_absent && self.allowance.is_spent() {
+        if is_absent && self.allowance.bars(look_up) {
             return Err(Error::Unavailable(DISKS_FULL));
         }
         Ok(found)
@@ -251,6 +251,7 @@ mod tests {
             caller,
             is_for_read,
             is_for_new_work: !is_for_read,
+            is_for_follow_ups: false,
             key,
             job_keys: Vec::new(),
             after: Index(0),
@@ -290,7 +291,7 @@ mod tests {
     #[test]
     fn on_full_disks_only_new_work_is_declined() {
         let (_directory, reads, later, answers) = set_up();
-        reads.allowance.grant_until(0);
+        reads.allowance.grant_until(0, 0);
         let found = reads.look_up(vec![look_up(0, 3, false), look_up(1, 3, true), look_up(2, 2, false)], &later);
         assert!(matches!(found[..], [Found { ticket: Ticket(1), .. }]));
         assert_eq!(answers.recv().unwrap().declined, [(Ticket(0), DISKS_FULL)]);

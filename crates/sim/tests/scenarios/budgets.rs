@@ -36,16 +36,15 @@ fn restore_with_open_transactions(steps_per_entry: usize) {
 
 /// With one step to an entry, the jobs finish in a steady trickle. A look-up is made again if the state no longer
 /// remembers every key that finished meanwhile.
-fn submit_while_jobs_finish(recent_keys: usize) {
+fn submit_while_jobs_finish(recent_keys: usize) -> Body {
     let mut world = World::calm_with_budgets(1, recent_keys);
     save_burst(&mut world, |key| {
         let Order::Job(job, _) = Order::job(key) else { unreachable!() };
         Order::Job(job.delay(ms(3000)), JobWait::Saved)
     });
-    let client = world.add_client(0);
     world.run(ms(3500));
     let began = world.now();
-    world.submit(client, [Order::job("new")]);
+    let client = world.send(0, Order::job("new"));
     while world.answer(client).is_none() {
         assert!(world.now() < began + ms(60_000), "it is stuck");
         // So that a few jobs finish during each look-up.
@@ -53,9 +52,10 @@ fn submit_while_jobs_finish(recent_keys: usize) {
         world.run(ms(151));
     }
     let took = world.now() - began;
-    assert!(matches!(world.answer(client), Some(Body::Job(_))));
+    let answer = world.answer(client).expect("it has come").clone();
     world.finish();
-    assert!(took < ms(5000), "new work must be saved within 5 s");
+    assert!(took < ms(5000), "new work must be answered within 5 s");
+    answer
 }
 
 #[test]
@@ -71,11 +71,14 @@ fn known_issue_a_restores_open_transactions_outlast_a_seed_with_a_budget_of_four
 
 #[test]
 fn a_slow_look_up_is_good_enough_with_as_many_recent_keys_as_servers_remember() {
-    submit_while_jobs_finish(Settings::default().recent_keys);
+    assert!(matches!(submit_while_jobs_finish(Settings::default().recent_keys), Body::Job(_)));
 }
 
 #[test]
-#[should_panic(expected = "new work must be saved within 5 s")]
-fn known_issue_a_look_up_is_made_again_and_again_in_a_seed_that_remembers_no_recent_keys() {
-    submit_while_jobs_finish(0);
+fn a_call_whose_look_ups_are_always_overtaken_is_refused() {
+    let answer = submit_while_jobs_finish(0);
+    assert!(
+        matches!(&answer, Body::Problem(it) if it.detail.contains("too slowly") && it.code().is_retryable()),
+        "{answer:?}"
+    );
 }

@@ -208,3 +208,22 @@ fn idle_workers_take_turns() {
     log.enqueue("b", job_in("q"));
     assert_eq!(log.effects[0], Effect::Dispatch(second, Sequence(1)));
 }
+
+#[test]
+fn no_more_attempts_run_than_the_leader_has_found_room_for() {
+    let mut log = Log::new();
+    log.direct(Directive::LimitAttempts(Some(0)));
+    log.enqueue_many("job", 8, |n| job_in(["p", "q"][n % 2]));
+    let workers = ["p", "q"].map(|queue| log.worker(queue, &[queue], 10));
+    let running = |log: &mut Log| {
+        log.finish_due_work();
+        workers.map(|worker| log.state.dispatches(worker).1.len()).iter().sum::<usize>()
+    };
+    assert_eq!(running(&mut log), 0);
+    log.direct(Directive::LimitAttempts(Some(3)));
+    assert_eq!(running(&mut log), 3);
+    log.end(workers[0], 1, success());
+    assert_eq!(running(&mut log), 3);
+    log.direct(Directive::LimitAttempts(None));
+    assert_eq!(running(&mut log), 7);
+}

@@ -131,6 +131,7 @@ fn look_up(key: KeyId, job_keys: Vec<KeyId>) -> LookUp {
         caller: CallerId(0),
         is_for_read: false,
         is_for_new_work: false,
+        is_for_follow_ups: false,
         key,
         job_keys,
         after: Index(0),

@@ -2,7 +2,7 @@
 //!
 //! Every replica stores the same log, so what this one has logged since a reading is charged against all of them.
 
-use std::collections::VecDeque;
+use std::{cmp::Reverse, collections::VecDeque};
 
 use gavel_core::Room;
 use gavel_proto::ReplicaView;
@@ -17,6 +17,12 @@ const LARGEST_PART: u64 = 4 << 30;
 const LOG_RESERVE: u64 = 128 << 20;
 /// New work is stored in the log, and then on the shelf or in two snapshots.
 const COPIES: u64 = 3;
+/// A result is stored in the log, and then with its key.
+const RESULT_COPIES: u64 = 2;
+/// Results leave room for one snapshot and this much log, so that cancellations and expiry can still free room.
+const LAST_LOG_BYTES: u64 = 16 << 20;
+/// Disks of one size differ by up to this much when nearly full, since replicas trim their logs in turn.
+const ALIKE_WITHIN: u64 = 48 << 20;
 /// A peer's reading can be this many glances old.
 const READING_AGE: usize = 4;
 
@@ -25,6 +31,7 @@ pub(super) struct Accounts {
     /// What had been logged at each of the last glances, oldest first.
     logged: VecDeque<u64>,
     were_full: bool,
+    held_jobs_back: bool,
 }
 
 /// How much must be written before less than the reserve is free.
@@ -33,16 +40,28 @@ fn spare_bytes(Space { free_bytes, size_bytes }: Space, snapshot_bytes: u64) -> 
         .saturating_sub((size_bytes / RESERVE_DIVISOR).min(LARGEST_PART).max(LOG_RESERVE + 2 * snapshot_bytes))
 }
 
-/// What the best majority has to spare. A minority may fill up and stop, as any may fail.
-fn spare_in_majority(replicas: &[ReplicaView], snapshot_bytes: u64) -> u64 {
+/// Each voter's disk by this measure, best first.
+fn ranked(replicas: &[ReplicaView], measure: impl Fn(Space) -> u64) -> Vec<u64> {
     let counts = |it: &&ReplicaView| it.votes && words::counts(it);
-    let spare = |replica: &ReplicaView| match replica.disk_free_bytes.zip(replica.disk_size_bytes) {
-        Some((free_bytes, size_bytes)) => spare_bytes(Space { free_bytes, size_bytes }, snapshot_bytes),
+    let measure = |replica: &ReplicaView| match replica.disk_free_bytes.zip(replica.disk_size_bytes) {
+        Some((free_bytes, size_bytes)) => measure(Space { free_bytes, size_bytes }),
         None => u64::MAX,
     };
-    let mut spares = Vec::from_iter(replicas.iter().filter(counts).map(spare));
-    spares.sort_unstable();
-    spares.into_iter().rev().take(Quorum::among(replicas).needed).min().unwrap_or(u64::MAX)
+    let mut measures = Vec::from_iter(replicas.iter().filter(counts).map(measure));
+    measures.sort_unstable_by_key(|&bytes| Reverse(bytes));
+    measures
+}
+
+/// What the best majority has. A minority may fill up and stop, as any may fail.
+fn in_majority(replicas: &[ReplicaView], measure: impl Fn(Space) -> u64) -> u64 {
+    ranked(replicas, measure).into_iter().take(Quorum::among(replicas).needed).min().unwrap_or(u64::MAX)
+}
+
+/// The least that is free on the best majority's disks, and on any like them.
+fn least_free_bytes(replicas: &[ReplicaView]) -> u64 {
+    let free = |space: Space| space.free_bytes;
+    let alike = in_majority(replicas, free).saturating_sub(ALIKE_WITHIN);
+    ranked(replicas, free).into_iter().rfind(|&bytes| bytes >= alike).unwrap_or(u64::MAX)
 }
 
 impl Accounts {
@@ -58,14 +77,27 @@ impl Accounts {
             self.logged.pop_front();
         }
         self.logged.push_back(allowance.logged_bytes());
-        allowance.grant_until(self.logged[0] + spare_in_majority(replicas, snapshot_bytes).div_ceil(COPIES));
+        let (spare, free) =
+            (in_majority(replicas, |space| spare_bytes(space, snapshot_bytes)), least_free_bytes(replicas));
+        // They are refused while jobs still start, so that those which wait can finish and free their room.
+        let for_follow_ups = spare.max(free.saturating_sub(LOG_RESERVE / 2 + 2 * snapshot_bytes));
+        let until = |bytes: u64| self.logged[0] + bytes.div_ceil(COPIES);
+        allowance.grant_until(until(spare), until(for_follow_ups));
+        // If no snapshot fits as it is, only finishing jobs can make one smaller.
+        let for_results =
+            free.checked_sub(snapshot_bytes).unwrap_or(free).saturating_sub(LAST_LOG_BYTES) / RESULT_COPIES;
+        let result_bytes = Some(for_results.saturating_sub(allowance.logged_bytes() - self.logged[0]));
+        let holds_jobs_back = for_results < gavel_proto::limits::RESULT_BYTES as u64;
+        if !std::mem::replace(&mut self.held_jobs_back, holds_jobs_back) && holds_jobs_back {
+            tracing::error!("the replicas' disks have no room for another job's result; make room");
+        }
         let are_disks_full = allowance.is_spent();
         if std::mem::replace(&mut self.were_full, are_disks_full) != are_disks_full {
             tracing::warn!(are_disks_full, "the room on the replicas' disks has changed whether new work is taken");
         }
         // Near enough, since the allowance runs out a little before the reserve is reached.
         let is_in_reserve = own.is_some_and(|space| spare_bytes(space, snapshot_bytes) < LOG_RESERVE / 8);
-        Room { free_bytes: own.map(|space| space.free_bytes), is_in_reserve, are_disks_full }
+        Room { free_bytes: own.map(|space| space.free_bytes), is_in_reserve, are_disks_full, result_bytes }
     }
 }
 

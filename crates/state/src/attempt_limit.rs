@@ -1,0 +1,34 @@
+//! Starts no more attempts than the disks have room for the results of.
+//!
+//! A result cannot be refused, since its work has been done. The leader knows the room, and puts the limit in the log.
+
+use gavel_types::{ClusterVersion, Tag};
+
+use super::{State, budget::Budget};
+
+const ATTEMPT_LIMIT: Tag<u32> = Tag::new(ClusterVersion::SIXTH, 80);
+
+impl State {
+    /// How many attempts may run, or be on offer, in all queues together.
+    pub fn attempt_limit(&self) -> Option<u32> {
+        self.head.additions.get(&ATTEMPT_LIMIT)
+    }
+
+    pub(super) fn limit_attempts(&mut self, limit: Option<u32>) {
+        self.head.additions = std::mem::take(&mut self.head.additions).with(&ATTEMPT_LIMIT, limit);
+    }
+
+    fn starts_left(&self) -> usize {
+        self.attempt_limit().map_or(usize::MAX, |limit| (limit as usize).saturating_sub(self.queues.placed_jobs()))
+    }
+
+    pub(super) fn is_at_attempt_limit(&self) -> bool {
+        self.starts_left() == 0
+    }
+
+    /// Each start takes a step, so a smaller budget keeps to the limit, and leaves the rest due.
+    pub(super) fn assign_jobs_within_limit(&mut self, budget: &mut Budget) {
+        budget.lower_to(self.starts_left());
+        self.assign_jobs(budget);
+    }
+}
