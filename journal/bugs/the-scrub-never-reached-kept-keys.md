@@ -7,5 +7,6 @@
 **Cause.** The archives were scrubbed one after another, a round chased its archive's moving end, and every start began at the first page.
 
 **Fix.** A round's end is fixed at its first step, the archives take steps in turn, and the place is noted in a file every 4 MiB. A random start would have needed no file, but promises no page a visit.
+The snapshot is read each hour too. The log is still read only when it is needed.
 
 **Tests.** `a_round_of_the_scrub_ends_although_pages_come_faster_than_it_reads`, and `runs_that_are_shorter_than_a_round_still_reach_the_last_page`.

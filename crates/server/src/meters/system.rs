@@ -24,8 +24,9 @@ pub(crate) struct Usage {
     pub(crate) max_files: u64,
 }
 
+/// A file system that does not know its room, such as ramfs, says that it has no blocks.
 pub(crate) fn space(data: &Path) -> Option<Space> {
-    let volume = rustix::fs::statvfs(data).ok()?;
+    let volume = rustix::fs::statvfs(data).ok().filter(|volume| volume.f_blocks > 0)?;
     Some(Space { free_bytes: volume.f_bavail * volume.f_frsize, size_bytes: volume.f_blocks * volume.f_frsize })
 }
 

@@ -27,11 +27,19 @@ pub(super) fn run(keys: &KeyKeeper, group: &Group, core: &Handle) -> Result<()> 
     let mut repairer = Repairer { store: &keys.store, group, core, last_source: None, asks_at: Instant::now() };
     loop {
         scrub.step()?;
+        if scrub.finds_snapshot_damaged(&keys.folder, Instant::now()) {
+            replace_snapshot(core);
+        }
         // The scrub's step ends at a damaged page, so after a repair it goes straight on.
         if Instant::now() < repairer.asks_at || !repairer.repair_all()? {
             thread::sleep(STEP_EVERY);
         }
     }
+}
+
+pub(super) fn replace_snapshot(core: &Handle) {
+    tracing::error!("saving a new snapshot in place of a damaged one; check the disk");
+    core.send(Input::SnapshotWanted);
 }
 
 struct Repairer<'a> {

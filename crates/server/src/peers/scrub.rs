@@ -1,4 +1,5 @@
 //! Looks for damage in each of the archives, a step at a time and in turn, and goes on where it was after a restart.
+//! Now and then it reads the snapshot too, which a quiet cluster keeps for days.
 
 use std::{
     collections::VecDeque,
@@ -7,10 +8,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use gavel_storage::{KeyStore, Part, Result};
+use gavel_storage::{Error, Folder, KeyStore, Part, Result, snapshot};
 
 const FILE: &str = "scrubbed";
 const REST_BETWEEN_ROUNDS: Duration = Duration::from_secs(60);
+const SNAPSHOT_EVERY: Duration = Duration::from_secs(3600);
 const NOTE_EVERY_PAGES: u64 = 1024;
 
 pub(super) struct Scrub {
@@ -19,6 +21,7 @@ pub(super) struct Scrub {
     /// Each with when its rest ends.
     turns: VecDeque<(Part, Instant)>,
     noted: [u64; Part::ALL.len()],
+    snapshot_read_at: Instant,
 }
 
 impl Scrub {
@@ -29,7 +32,21 @@ impl Scrub {
             noted[part as usize] = page.parse().unwrap_or(0);
             store.scrub_from(part, noted[part as usize]);
         }
-        Self { store, path, turns: Part::ALL.map(|part| (part, Instant::now())).into(), noted }
+        Self {
+            store,
+            path,
+            turns: Part::ALL.map(|part| (part, Instant::now())).into(),
+            noted,
+            snapshot_read_at: Instant::now(),
+        }
+    }
+
+    pub(super) fn finds_snapshot_damaged(&mut self, root: &Folder, now: Instant) -> bool {
+        if now < self.snapshot_read_at + SNAPSHOT_EVERY {
+            return false;
+        }
+        self.snapshot_read_at = now;
+        matches!(snapshot::read_encoded(root, || {}), Err(Error::Damaged(_)))
     }
 
     pub(super) fn step(&mut self) -> Result<()> {
@@ -56,6 +73,18 @@ mod tests {
         handle::Handle,
         samples::{finished_job, key_keeper},
     };
+
+    #[test]
+    fn a_snapshot_that_rots_is_noticed_before_a_start_needs_it() {
+        let (core, _events) = Handle::new();
+        let (_directory, keys) = key_keeper(&core);
+        let snapshot = gavel_core::Snapshot { term: Default::default(), image: Default::default() };
+        keys.store.save_first(&keys.folder, &snapshot).unwrap();
+        let mut scrub = Scrub::resume(keys.store.clone(), &keys.folder.path);
+        assert!(!scrub.finds_snapshot_damaged(&keys.folder, Instant::now() + SNAPSHOT_EVERY));
+        fs::write(keys.folder.path.join("snapshot"), "rot").unwrap();
+        assert!(scrub.finds_snapshot_damaged(&keys.folder, Instant::now() + 2 * SNAPSHOT_EVERY));
+    }
 
     #[test]
     fn runs_that_are_shorter_than_a_round_still_reach_the_last_page() {

@@ -9,7 +9,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use gavel_core::{Input, Need, Snapshot};
+use gavel_core::{Need, Snapshot};
 use gavel_storage::{Error, KeyStore, Marks, Pinned, Span, snapshot};
 use serde::{Deserialize, Serialize};
 
@@ -92,9 +92,8 @@ fn send_snapshot(link: &mut Link, keys: &KeyKeeper, core: &Handle) -> io::Result
             sent_at = Instant::now();
         }
     });
-    if let Err(Error::Damaged(what)) = encoded {
-        tracing::error!(what, "saving a new snapshot in place of a damaged one; check the disk");
-        core.send(Input::SnapshotWanted);
+    if let Err(Error::Damaged(_)) = encoded {
+        super::repair::replace_snapshot(core);
         return link.send(&Reply::Unavailable);
     }
     let Some(encoded) = checked(encoded, core)? else { return link.send(&Reply::NotHeld) };
