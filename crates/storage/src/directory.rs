@@ -127,6 +127,8 @@ impl DataDirectory {
     fn leave_format4(&self) -> Result<()> {
         let snapshot_bytes = fs::metadata(self.path.join(snapshot::NAME)).map_or(0, |file| file.len());
         let keys = self.path.join(KEYS);
+        // Each check reads more than the last.
+        self.check_room_for_upgrade(UPGRADE_BYTES + 2 * (snapshot_bytes + bytes_under(&keys)))?;
         // What is damaged will be set aside, and not converted.
         let unless_damaged = |bytes| if let Err(Error::Damaged(_)) = bytes { Ok(0) } else { bytes };
         // A job in the log can be in a snapshot, and then be staged and imported as a record, before any is deleted.
@@ -150,8 +152,8 @@ impl DataDirectory {
     fn check_room_for_upgrade(&self, needed: u64) -> Result<()> {
         let Some(free) = self.root().free_bytes().filter(|&free| free < needed) else { return Ok(()) };
         Err(Error::Unusable(format!(
-            "upgrading it from format 4 needs {} MiB free on its disk, which has {}. Nothing has been changed; make \
-             room, or start the version of gavel that wrote it",
+            "upgrading it from format 4 needs at least {} MiB free on its disk, which has {}. Nothing has been changed; \
+             make room, or start the version of gavel that wrote it",
             needed.div_ceil(1 << 20),
             free >> 20
         )))
