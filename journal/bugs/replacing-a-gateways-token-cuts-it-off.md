@@ -12,10 +12,14 @@ When the file changes, the gateway opens a second link to each replica, and clos
 
 Dropping the wait alone would not do, since a gateway with no link refuses calls at once.
 
+`gavel certs retire ca` did the same, since it ends every connection that was made while the old CA was in the file. So a change to that file counts too, and every connection now gets the half second of notice that SDKs' streams had.
+
+The first fix forgot a link as soon as its successor was answered, although it could still be the home. A model that was asked to break it saw lists fail with `no_quorum` meanwhile. A link now serves those until it ends, and the home's ends last.
+
 ## Cost
 
-Its shards and workers claim again, as after any change of home. Each link reads the file four times a second.
+Its shards and workers claim again, as after any change of home. Each link reads both files ten times a second. A link outlasts a retired CA by up to 1.5 s, from 1.
 
-## Test
+## Tests
 
-`regressions/run replacing_a_gateways_token_cuts_it_off`.
+The cases `replacing_a_gateways_token_cuts_it_off`, `retiring_a_ca_cuts_a_gateway_off` and `new_token_fails_a_gateways_lists`.

@@ -46,6 +46,15 @@ enum Token {
     File(Arc<Watched<AsciiMetadataValue>>),
 }
 
+impl Token {
+    fn latest(&self) -> AsciiMetadataValue {
+        match self {
+            Self::Fixed(header) => header.clone(),
+            Self::File(file) => file.latest(),
+        }
+    }
+}
+
 impl Credentials {
     /// From `GAVEL_CA_FILE`, and `GAVEL_TOKEN_FILE` or else `GAVEL_TOKEN`, as far as they are set.
     pub fn from_env() -> Result<Self, Problem> {
@@ -90,6 +99,13 @@ impl Credentials {
         Ok(Self { ca: Some(ca), token: Some(token) })
     }
 
+    /// Reads the files. The result differs from an earlier one if the CAs or the token have changed since.
+    #[doc(hidden)]
+    pub fn edition(&self) -> impl PartialEq + Send + Sync + use<> {
+        let token = self.token.as_ref().map(Token::latest);
+        (self.ca.as_ref().map(|file| file.latest().certificates.clone()), token)
+    }
+
     pub(crate) fn has_tls(&self) -> bool {
         self.ca.is_some()
     }
@@ -124,12 +140,9 @@ impl Trust {
 
 impl Interceptor for Credentials {
     fn call(&mut self, mut request: tonic::Request<()>) -> Result<tonic::Request<()>, tonic::Status> {
-        let header = match &self.token {
-            None => return Ok(request),
-            Some(Token::Fixed(header)) => header.clone(),
-            Some(Token::File(file)) => file.latest(),
-        };
-        request.metadata_mut().insert("authorization", header);
+        if let Some(token) = &self.token {
+            request.metadata_mut().insert("authorization", token.latest());
+        }
         Ok(request)
     }
 }

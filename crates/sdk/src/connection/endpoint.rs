@@ -69,7 +69,7 @@ impl Endpoint {
 
     /// `retired` is cancelled if a CA leaves its file, and the connection is then about to end.
     pub(super) async fn connect(&self, retired: CancellationToken) -> Result<Authorized, transport::Error> {
-        let channel = self.transport.connect_with_connector(self.connector(Some(retired))).await?;
+        let channel = self.transport.connect_with_connector(self.connector(retired)).await?;
         Ok(InterceptedService::new(channel, self.credentials.clone()))
     }
 
@@ -83,11 +83,12 @@ impl Endpoint {
             .clone()
             .connect_timeout(timeout)
             .timeout(timeout)
-            .connect_with_connector_lazy(self.connector(None))
+            // Nobody hears this warning, but its notice lets a gateway replace its links before they end.
+            .connect_with_connector_lazy(self.connector(CancellationToken::new()))
     }
 
     /// Tonic's own would build the TLS settings anew for each endpoint, and never read the CA file again.
-    fn connector(&self, retired: Option<CancellationToken>) -> Connector {
+    fn connector(&self, retired: CancellationToken) -> Connector {
         let endpoint = self.clone();
         BoxService::new(service_fn(move |_| {
             let (endpoint, retired) = (endpoint.clone(), retired.clone());
@@ -101,12 +102,7 @@ impl Endpoint {
     }
 
     /// If the address `has_rivals`, this returns only once its process has answered.
-    async fn open(
-        self,
-        address: SocketAddr,
-        has_rivals: bool,
-        retired: Option<CancellationToken>,
-    ) -> io::Result<Box<dyn Io>> {
+    async fn open(self, address: SocketAddr, has_rivals: bool, retired: CancellationToken) -> io::Result<Box<dyn Io>> {
         let trust = self.credentials.trust();
         if has_rivals && trust.is_none() {
             dial::probe(dial::connect(address, self.local_address).await?).await?;

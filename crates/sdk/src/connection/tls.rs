@@ -31,19 +31,15 @@ pub(super) struct Tls {
 }
 
 impl Tls {
-    /// Any `warning` is cancelled a moment before the connection ends for a CA.
-    pub(super) async fn connect(
-        socket: TcpStream,
-        trust: Trust,
-        warning: Option<CancellationToken>,
-    ) -> io::Result<Self> {
+    /// `warning` is cancelled a moment before the connection ends for a CA.
+    pub(super) async fn connect(socket: TcpStream, trust: Trust, warning: CancellationToken) -> io::Result<Self> {
         let name = TLS_NAME.try_into().expect("it is a DNS name");
         let stream = TlsConnector::from(trust.config()).connect(name, socket).await?;
         // The other end chooses how long the handshake takes.
         let is_withdrawn = trust.is_withdrawn();
         let mut checks = interval(CHECK_EVERY);
         checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        Ok(Self { stream, trust, checks, warning, is_withdrawn })
+        Ok(Self { stream, trust, checks, warning: Some(warning), is_withdrawn })
     }
 
     /// HTTP/2 always has a read pending, so this also wakes an idle connection.

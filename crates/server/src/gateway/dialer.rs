@@ -17,7 +17,7 @@ use gavel_proto::{Code, Directory, Problem, limits};
 use gavel_sdk::{Credentials, Options};
 use tokio::{net::TcpStream, runtime, sync::watch, time::sleep};
 use tokio_stream::StreamExt;
-use tonic::{metadata::AsciiMetadataValue, service::Interceptor, transport::Channel};
+use tonic::transport::Channel;
 
 use self::allegiance::Allegiance;
 use super::{
@@ -32,8 +32,8 @@ const RECONNECT_AFTER: Duration = Duration::from_millis(100);
 const AFTER_REFUSAL: Duration = Duration::from_secs(2);
 /// The same for one that the latest list leaves out, and that may have been removed.
 const WHEN_UNLISTED: Duration = Duration::from_secs(1);
-/// How often the token's file is read.
-const CHECK_TOKEN_EVERY: Duration = Duration::from_millis(250);
+/// Well within the half second for which a connection outlasts its CA.
+const CHECK_CREDENTIALS_EVERY: Duration = Duration::from_millis(100);
 /// Room for the largest group and all of its replacements.
 const ADDRESSES_REMEMBERED: usize = 32;
 /// The longest that a live replica may take over a proxied request.
@@ -60,14 +60,18 @@ struct Addresses {
     /// Those that have a task.
     dialed: BTreeSet<String>,
     /// The link that is up to each replica, by the replica's name.
-    linked: BTreeMap<String, Linked>,
-    /// The links that were opened with an earlier token. Each serves on until another reaches its replica.
+    linked: BTreeMap<String, LinkId>,
+    /// See [`Linked::channel`]. A link that has been succeeded keeps its own, since it may still be the home.
+    channels: BTreeMap<LinkId, Channel>,
+    /// The links that were opened with earlier credentials. Each serves on until another reaches its replica.
     outdated: BTreeSet<LinkId>,
 }
 
 impl Addresses {
-    fn is_succeeded(&self, link: LinkId) -> bool {
-        self.outdated.contains(&link) && self.linked.values().all(|linked| linked.link != link)
+    /// The home goes last, or it would move from one outdated link to the next.
+    fn can_do_without(&self, link: LinkId, home: Option<LinkId>) -> bool {
+        let is_succeeded = self.outdated.contains(&link) && self.linked.values().all(|&linked| linked != link);
+        is_succeeded && (home != Some(link) || self.outdated.len() == 1)
     }
 
     fn take_list(&mut self, list: &[String], is_whole: bool) {
@@ -128,8 +132,9 @@ impl Dialer {
 
     /// The replica of [`gavel_gateway::Gateway::best_link`].
     pub(crate) fn best_replica(&self) -> Option<Linked> {
-        let best = self.gateway.with(|gateway| gateway.best_link())?;
-        self.addresses().linked.values().find(|linked| linked.link == best).cloned()
+        let addresses = self.addresses();
+        let link = self.gateway.with(|gateway| gateway.best_link())?;
+        Some(Linked { link, channel: addresses.channels.get(&link)?.clone() })
     }
 
     /// Completes, with the reason, if the cluster turns out to be at a version that this build does not support.
@@ -147,24 +152,24 @@ impl Dialer {
     async fn keep_linked(self: Arc<Self>, address: String) {
         let mut last_complaint = None;
         loop {
-            let (token, link) = (self.token(), self.gateway.open_link());
+            let (edition, link) = (self.options.credentials.edition(), self.gateway.open_link());
             let id = link.id;
             let ended = self.runtime.spawn(self.clone().run_link(link, address.clone()));
-            let token_is_replaced = async {
-                while self.token() == token {
-                    sleep(CHECK_TOKEN_EVERY).await;
+            let credentials_change = async {
+                while self.options.credentials.edition() == edition {
+                    sleep(CHECK_CREDENTIALS_EVERY).await;
                 }
             };
             let problem = tokio::select! {
                 Ok(problem) = ended => problem,
-                () = token_is_replaced => {
+                () = credentials_change => {
                     self.addresses().outdated.insert(id);
                     continue;
                 }
             };
             if self.forget_if_unwanted(&address) {
                 return;
-            } else if self.token() != token {
+            } else if self.options.credentials.edition() != edition {
                 continue;
             }
 
@@ -183,11 +188,6 @@ impl Dialer {
         }
     }
 
-    /// What a link would be opened with now.
-    fn token(&self) -> Option<AsciiMetadataValue> {
-        self.options.credentials.clone().call(tonic::Request::new(())).ok()?.metadata_mut().remove("authorization")
-    }
-
     /// Returns why it ended.
     async fn run_link(self: Arc<Self>, link: Arc<Link>, address: String) -> Problem {
         let lineage = watch::Sender::new(0);
@@ -198,7 +198,8 @@ impl Dialer {
         };
         link.close();
         let mut addresses = self.addresses();
-        addresses.linked.retain(|_, linked| linked.link != link.id);
+        addresses.linked.retain(|_, linked| *linked != link.id);
+        addresses.channels.remove(&link.id);
         addresses.outdated.remove(&link.id);
         problem
     }
@@ -212,8 +213,9 @@ impl Dialer {
     /// TCP's own retries back off for minutes, and a new connection notices a healed network much sooner.
     async fn time_out(&self, link: LinkId) -> Problem {
         while !self.gateway.with(|gateway| gateway.has_timed_out(link)) {
-            if self.addresses().is_succeeded(link) {
-                return Problem::new(Code::Conflict, "a link with a newer token has taken its place");
+            let home = self.gateway.with(|gateway| gateway.best_link());
+            if self.addresses().can_do_without(link, home) {
+                return Problem::new(Code::Conflict, "a link with newer credentials has taken its place");
             }
             sleep(LINK_TIMEOUT / 4).await;
         }
@@ -264,13 +266,13 @@ impl Dialer {
         }
         {
             let mut addresses = self.addresses();
-            if addresses.linked.get(&directory.replica).is_some_and(|first| addresses.outdated.contains(&first.link)) {
+            if addresses.linked.get(&directory.replica).is_some_and(|first| addresses.outdated.contains(first)) {
                 addresses.linked.remove(&directory.replica);
             }
-            let first = addresses.linked.entry(directory.replica.clone()).or_insert(Linked { link, channel });
-            if first.link != link {
+            if *addresses.linked.entry(directory.replica.clone()).or_insert(link) != link {
                 return Err(Problem::new(Code::Conflict, "another address leads to the same replica"));
             }
+            addresses.channels.entry(link).or_insert(channel);
             addresses.take_list(&directory.replicas, is_serving && directory.has_every_replica);
         }
         self.dial_new(&directory.replicas);
