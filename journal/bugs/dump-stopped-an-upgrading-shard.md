@@ -10,4 +10,4 @@ A model checking the fixes to the PostgreSQL adapter suspected this from reading
 
 **Cost.** A dump that begins in the moment between the look and the upgrade is still waited for.
 
-**Test.** `an_upgrade_displaces_nobody_while_a_dump_runs`.
+**Test.** `an_upgrade_displaces_nobody_while_a_dump_runs`, and `an_upgrade_does_not_keep_the_relays_lock_while_a_dump_runs`.

@@ -1,7 +1,6 @@
 """A Python worker that stops hands its jobs back, however its program ends and however busy it is."""
 
 import signal
-import time
 
 import pytest
 
@@ -75,7 +74,6 @@ def test_a_second_signal_hands_back_the_jobs_of_such_a_worker(
         assert worker.stdout and worker.stdout.readline() == "began\n"
         worker.terminate()
         until("it asks for no more jobs", lambda: cluster.slots_of(name) == 0)
-        time.sleep(0.1)  # Any sooner, it would count as an echo of the first.
         worker.terminate()
         assert worker.wait(PATIENCE) == -signal.SIGKILL
     until("the job is handed back", lambda: control.get_job(key).state == "waiting")

@@ -356,3 +356,20 @@ def test_a_refused_connection_fails_no_job_for_good(sdk: Sdk, control: gavel.Cli
     job = run(control, name, finish(name, 1))
     # An SDK that finishes jobs on the worker's own stream meets no refusal.
     assert job.state == "succeeded" or (job.attempts == 2 and "says the proxy" in job.error), job
+
+
+def test_a_worker_that_never_had_a_session_leaves_its_name_to_a_later_one(
+    sdk: Sdk, cluster: Cluster, control: gavel.Client, proxy: Proxy, name: str
+) -> None:
+    proxy.on_request = lambda stream, request: not request.HasField("open_worker")
+    first = sdk.worker()
+    until("its claim is dropped", lambda: proxy.sent("open_worker"))
+    time.sleep(0.2)  # Starts are told apart in tenths of a second.
+    second = sdk.worker(endpoints=cluster.endpoints)
+    assert run(control, name, {"text": ""}).state == "succeeded"
+
+    proxy.on_request = lambda stream, request: True
+    for stream in list(proxy.streams):
+        stream.cut()
+    until("one of them stops", lambda: first.said("exit") or second.said("exit"))
+    assert (first.said("exit"), second.said("exit")) == (["replaced"], [])

@@ -1,5 +1,7 @@
 //! What shards and workers share: the fence, and the claim on a name. Nothing here does I/O.
 
+use std::time::UNIX_EPOCH;
+
 use gavel_proto::{Claim, Problem, SessionOpened, SessionRefused, claim::Intent, reply, session_refused::Reason};
 use serde::{Deserialize, Serialize};
 
@@ -111,6 +113,11 @@ pub(crate) fn unique_number() -> u64 {
     high ^ low
 }
 
+/// Since 1970. It wraps after 13 years.
+fn tenths_of_a_second() -> u32 {
+    (UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() / 100) as u32
+}
+
 /// A number this far above a shard's own session is no successor's. The cluster has a shard without receipts repeat
 /// one after each election, to show that it has read all that came before.
 const ALIAS_DISTANCE: u64 = 1 << 52;
@@ -128,6 +135,8 @@ pub(crate) struct Claimant {
     last_session: Option<u64>,
     /// The fence's epoch when the latest claim was made.
     claimed_in: u64,
+    /// The high half of its incarnation, if that is when it started.
+    started: Option<u32>,
 }
 
 impl Claimant {
@@ -138,7 +147,23 @@ impl Claimant {
             granted: 0,
             last_session: None,
             claimed_in: 0,
+            started: None,
         }
+    }
+
+    /// One whose incarnation says when it started. It leaves the name to any that starts later, even if it has never had
+    /// a session to compare. A shard needs no clock for that, since it is judged by its disk.
+    pub fn starting_now(name: &str) -> Self {
+        let started = tenths_of_a_second();
+        Self { started: Some(started), ..Self::new(name, u64::from(started) << 32 | unique_number() >> 32) }
+    }
+
+    /// Only a start within this one's own life counts, so a wrong clock cannot keep a new process out.
+    fn is_older_than(&self, other: u32) -> bool {
+        self.started.is_some_and(|own| {
+            let [other, now] = [other, tenths_of_a_second()].map(|time| time.wrapping_sub(own).cast_signed());
+            (1..=now).contains(&other)
+        })
     }
 
     /// The claim to send now.
@@ -181,7 +206,8 @@ impl Claimant {
     /// Returns whether the participant must claim again. A worker then gives up any session that it has.
     pub fn refused(&mut self, refused: SessionRefused) -> Result<bool, Stopped> {
         let names_successor =
-            self.last_session.is_some_and(|own| refused.session > own && refused.session - own < ALIAS_DISTANCE);
+            self.last_session.is_some_and(|own| refused.session > own && refused.session - own < ALIAS_DISTANCE)
+                || self.is_older_than(refused.holder_started);
         self.claim.intent = match (refused.reason(), self.claim.intent) {
             (Reason::Quarantined, _) => return Err(Stopped::Quarantined(refused.detail)),
             (Reason::Replaced | Reason::Unspecified, _) => return Err(Stopped::Replaced(self.claim.name.clone())),

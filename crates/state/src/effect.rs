@@ -93,7 +93,8 @@ pub struct Dispatch {
 /// Why a claim failed or a session ended.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Dismissal {
-    Held(SessionId),
+    /// With the holder's incarnation.
+    Held(SessionId, u64),
     Replaced,
     /// The session stands, and must be claimed again to show that it is alive.
     Challenged,

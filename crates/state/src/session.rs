@@ -41,7 +41,7 @@ pub(super) fn judge(holder: Option<Holder>, claim: &Claim) -> Result<Ruling, Ver
         (None, Some(_), Intent::Resume(_)) => dismiss(Dismissal::Replaced),
         (None, None, Intent::Resume(session)) => dismiss(Dismissal::Expired(session)),
         (None, Some(other), intent) if intent != Intent::Replace(other.session) => {
-            dismiss(Dismissal::Held(other.session))
+            dismiss(Dismissal::Held(other.session, other.incarnation))
         }
         (None, _, _) => Ok(Ruling::Start),
     }

@@ -28,7 +28,10 @@ pub struct Desk {
 impl Desk {
     /// `incarnation` must be drawn at random by each process.
     pub fn new(name: &str, incarnation: u64, queues: Vec<String>, slots: u32) -> Self {
-        let claimant = Claimant::new(name, incarnation);
+        Self::of(Claimant::new(name, incarnation), queues, slots)
+    }
+
+    pub(super) fn of(claimant: Claimant, queues: Vec<String>, slots: u32) -> Self {
         Self {
             claimant,
             docket: Docket::default(),

@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     connection::Line,
-    participant::{Event, Stopped, unique_number},
+    participant::{Claimant, Event, Stopped},
 };
 
 /// How long an idle worker that is shutting down waits for a cluster that does not answer.
@@ -51,7 +51,7 @@ where
     pub(super) fn new(Worker { line, name, queues, slots, grace }: Worker, handler: H) -> Self {
         Self {
             line,
-            desk: Desk::new(&name, unique_number(), queues, slots),
+            desk: Desk::of(Claimant::starting_now(&name), queues, slots),
             handler,
             grace,
             is_handing_back: false,

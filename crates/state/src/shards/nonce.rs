@@ -33,7 +33,7 @@ impl Nonce {
         match claim.intent {
             Intent::Replace(session) if session == self.alias => Ok(()),
             Intent::Resume(session) => Err(Dismissal::Expired(session)),
-            Intent::Replace(_) | Intent::StartIfFree => Err(Dismissal::Held(self.alias)),
+            Intent::Replace(_) | Intent::StartIfFree => Err(Dismissal::Held(self.alias, 0)),
         }
     }
 }

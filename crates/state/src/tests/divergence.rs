@@ -86,7 +86,7 @@ fn ask_for_nonce(log: &mut Log, shard: Grant) -> Intent {
     let resumed = log.run(open_shard(claim("a", 1, 2, Intent::Resume(shard.session)), 0));
     assert_eq!(resumed, Verdict::Dismissed(Dismissal::Expired(shard.session)));
     match log.run(open_shard(claim("a", 1, 3, Intent::StartIfFree), 0)) {
-        Verdict::Dismissed(Dismissal::Held(nonce)) => Intent::Replace(nonce),
+        Verdict::Dismissed(Dismissal::Held(nonce, _)) => Intent::Replace(nonce),
         other => panic!("{other:?}"),
     }
 }
@@ -107,7 +107,7 @@ fn a_sound_outdated_shard_keeps_its_session_but_not_by_another_historys_nonce() 
     let stale = ask_for_nonce(&mut lost, a);
     let (mut log, _) = gone_back_at_version_6(seconds(2));
     let fresh = ask_for_nonce(&mut log, a);
-    assert!(matches!(log.run(open_shard(claim("a", 1, 4, stale), 0)), Verdict::Dismissed(Dismissal::Held(_))));
+    assert!(matches!(log.run(open_shard(claim("a", 1, 4, stale), 0)), Verdict::Dismissed(Dismissal::Held(..))));
 
     let again = granted(log.run(open_shard(claim("a", 1, 5, fresh), 0)));
     assert_eq!(again.session, a.session);

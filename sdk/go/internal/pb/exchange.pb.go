@@ -1420,7 +1420,7 @@ func (x *GoAway) GetTryFirst() string {
 type Claim struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// Random, and drawn once by each process.
+	// Random, and drawn once by each process. A worker's high half is its start, in tenths of a second since 1970.
 	Incarnation uint64 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Types that are valid to be assigned to Intent:
 	//
@@ -1867,8 +1867,10 @@ type SessionRefused struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Reason SessionRefused_Reason  `protobuf:"varint,1,opt,name=reason,proto3,enum=gavel.v1.SessionRefused_Reason" json:"reason,omitempty"`
 	// The session that holds the name, or the one that has expired.
-	Session       uint64 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
-	Detail        string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
+	Session uint64 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
+	Detail  string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
+	// If the name is held: the high half of the holder's incarnation.
+	HolderStarted uint32 `protobuf:"fixed32,4,opt,name=holder_started,json=holderStarted,proto3" json:"holder_started,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1922,6 +1924,13 @@ func (x *SessionRefused) GetDetail() string {
 		return x.Detail
 	}
 	return ""
+}
+
+func (x *SessionRefused) GetHolderStarted() uint32 {
+	if x != nil {
+		return x.HolderStarted
+	}
+	return 0
 }
 
 // Committed work for one shard. With no items, it announces a new epoch.
@@ -3312,11 +3321,12 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\x06serial\x18\b \x01(\x04R\x06serial\x12$\n" +
 	"\vwritten_off\x18\t \x01(\x04H\x00R\n" +
 	"writtenOff\x88\x01\x01B\x0e\n" +
-	"\f_written_off\"\x87\x02\n" +
+	"\f_written_off\"\xae\x02\n" +
 	"\x0eSessionRefused\x127\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1f.gavel.v1.SessionRefused.ReasonR\x06reason\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x16\n" +
-	"\x06detail\x18\x03 \x01(\tR\x06detail\"\x89\x01\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\x12%\n" +
+	"\x0eholder_started\x18\x04 \x01(\aR\rholderStarted\"\x89\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vREASON_HELD\x10\x01\x12\x13\n" +

@@ -4,6 +4,7 @@ package session
 import (
 	"fmt"
 	"math/rand/v2"
+	"time"
 
 	gavel "gavel.example/gavel.git/sdk/go"
 	"gavel.example/gavel.git/sdk/go/internal/pb"
@@ -49,8 +50,18 @@ type Claimant struct {
 	claimedAt Fence
 }
 
+// NewClaimant makes one whose incarnation says when it started.
 func NewClaimant(name string) *Claimant {
-	return &Claimant{name: name, incarnation: rand.Uint64()}
+	return &Claimant{name: name, incarnation: uint64(tenthsOfASecond())<<32 | uint64(rand.Uint32())}
+}
+
+// tenthsOfASecond counts from 1970, and wraps after 13 years.
+func tenthsOfASecond() uint32 { return uint32(time.Now().UnixMilli() / 100) }
+
+// isOlderThan counts only a start within this one's own life, so a wrong clock cannot keep a new process out.
+func (c *Claimant) isOlderThan(other uint32) bool {
+	own := uint32(c.incarnation >> 32)
+	return 0 < int32(other-own) && int32(other-own) <= int32(tenthsOfASecond()-own)
 }
 
 // Claim returns the claim to send now.
@@ -89,8 +100,8 @@ func (c *Claimant) Refused(refused *pb.SessionRefused) (again bool, err error) {
 			// The answer to an earlier claim. Dropping a live session for it could start its jobs a second time.
 			return false, nil
 		}
-		if c.lastSession != 0 && refused.Session > c.lastSession {
-			// A successor took the name after this process's session had expired.
+		if (c.lastSession != 0 && refused.Session > c.lastSession) || c.isOlderThan(refused.HolderStarted) {
+			// A successor took the name after this process's session had expired, or before it had any.
 			return false, c.replaced()
 		}
 		c.replace = &refused.Session

@@ -270,7 +270,7 @@ class SessionOpened(_message.Message):
     def __init__(self, cluster: _Optional[str] = ..., epoch: _Optional[int] = ..., session: _Optional[int] = ..., position: _Optional[int] = ..., running: _Optional[_Iterable[int]] = ..., lease_ms: _Optional[int] = ..., wants_inventory: bool = ..., serial: _Optional[int] = ..., written_off: _Optional[int] = ...) -> None: ...
 
 class SessionRefused(_message.Message):
-    __slots__ = ("reason", "session", "detail")
+    __slots__ = ("reason", "session", "detail", "holder_started")
     class Reason(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         REASON_UNSPECIFIED: _ClassVar[SessionRefused.Reason]
@@ -288,10 +288,12 @@ class SessionRefused(_message.Message):
     REASON_FIELD_NUMBER: _ClassVar[int]
     SESSION_FIELD_NUMBER: _ClassVar[int]
     DETAIL_FIELD_NUMBER: _ClassVar[int]
+    HOLDER_STARTED_FIELD_NUMBER: _ClassVar[int]
     reason: SessionRefused.Reason
     session: int
     detail: str
-    def __init__(self, reason: _Optional[_Union[SessionRefused.Reason, str]] = ..., session: _Optional[int] = ..., detail: _Optional[str] = ...) -> None: ...
+    holder_started: int
+    def __init__(self, reason: _Optional[_Union[SessionRefused.Reason, str]] = ..., session: _Optional[int] = ..., detail: _Optional[str] = ..., holder_started: _Optional[int] = ...) -> None: ...
 
 class Deliveries(_message.Message):
     __slots__ = ("cluster", "epoch", "floor", "items")

@@ -1,6 +1,7 @@
 """Which dispatches a worker starts, stops and answers, and its claim on its name. Nothing here does I/O."""
 
 import secrets
+import time
 from collections.abc import Callable
 
 from ..errors import Error, Replaced
@@ -8,6 +9,10 @@ from ..v1 import exchange_pb2 as pb
 from .attempt import Attempt
 
 Ending = pb.WorkerReport.Ending
+
+
+def _tenths_of_a_second() -> int:
+    return int(10 * time.time())
 
 
 class Claimant:
@@ -18,7 +23,8 @@ class Claimant:
     """
 
     def __init__(self, name: str) -> None:
-        self._claim = pb.Claim(name=name, incarnation=secrets.randbits(64))
+        self._started = _tenths_of_a_second()
+        self._claim = pb.Claim(name=name, incarnation=(self._started % 2**32) << 32 | secrets.randbits(32))
         self._last_session: int | None = None
         self._claimed_in = 0
         """The fence when the latest claim was made."""
@@ -56,6 +62,9 @@ class Claimant:
                 return False
             if self._last_session is not None and refusal.session > self._last_session:
                 # A successor took the name after this process's session had expired.
+                raise self._replaced()
+            if 0 < (refusal.holder_started - self._started) % 2**32 <= _tenths_of_a_second() - self._started:
+                # Only a start within this one's own life counts, so a wrong clock cannot keep a new process out.
                 raise self._replaced()
             self._claim.replace = refusal.session
         elif refusal.reason == refusal.REASON_EXPIRED:

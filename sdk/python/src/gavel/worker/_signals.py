@@ -50,13 +50,13 @@ def caught(action: Callable[[], None]) -> Iterator[socket.socket]:
 
 async def arrivals(reader: socket.socket) -> AsyncIterator[int]:
     """Each SIGINT and SIGTERM that has been `caught`, but not its echo."""
-    quiet_until = 0.0
     reader.setblocking(False)
     while numbers := await asyncio.get_running_loop().sock_recv(reader, 64):
-        for number in numbers:
-            if number in _SIGNALS and time.monotonic() >= quiet_until:
-                quiet_until = time.monotonic() + _ECHO_WITHIN
-                yield number
+        if number := next((number for number in numbers if number in _SIGNALS), None):
+            await asyncio.sleep(_ECHO_WITHIN)
+            with contextlib.suppress(BlockingIOError):
+                reader.recv(64)
+            yield number
 
 
 def _restore_handlers() -> None:

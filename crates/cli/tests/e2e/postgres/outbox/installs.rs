@@ -71,3 +71,17 @@ async fn a_key_that_does_not_survive_a_trip_through_utf_8_is_relayed_in_its_turn
     bank.until_waiting(0, &mut relay).await;
     assert_eq!(job_keys(&cluster).await, ["\u{2116}", "next"]);
 }
+
+#[tokio::test]
+async fn an_upgrade_does_not_keep_the_relays_lock_while_a_dump_runs() {
+    let cluster = Cluster::start(IDLE_CLUSTER).await;
+    let bank = Bank::create(&cluster, "bank", 0, "").await;
+    bank.execute(&format!("{RELEASED}; SELECT gavel.enqueue('q', '1')")).await;
+    let dump = bank.server.connect("postgres").await.unwrap();
+    dump.batch_execute("BEGIN; LOCK gavel.outbox_relay IN ACCESS SHARE MODE").await.unwrap();
+    let mut relay = bank.relay(&cluster, "");
+    until("it complains", async || relay.output().contains("still trying")).await;
+    assert_mentions(&relay.output(), &["could not obtain lock"]);
+    dump.batch_execute("COMMIT").await.unwrap();
+    bank.until_waiting(0, &mut relay).await;
+}
