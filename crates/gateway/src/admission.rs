@@ -15,6 +15,8 @@ use std::{
     time::Duration,
 };
 
+use gavel_proto::RequestKind;
+
 use crate::{
     call::Call,
     tuning::{OVERDUE_AFTER, QUEUE_INTERVAL, QUEUE_TARGET},
@@ -22,21 +24,50 @@ use crate::{
 
 /// What a token may send in one turn.
 const QUANTUM_BYTES: isize = 16 << 10;
+/// Enough for a heartbeat with the longest key.
+const HEARTBEAT_BYTES: usize = 512;
 
 /// Tells tokens apart without reading their text for each call.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct TokenDigest(pub(crate) u64);
 
-/// A token's takes, and its heartbeats and results, take turns as tokens of their own. Otherwise a flood of submissions
-/// would shed the calls that work it off, and cost running jobs their leases.
-impl TokenDigest {
-    pub(crate) fn for_takes(self) -> Self {
-        Self(self.0 ^ 1)
+/// A token's calls in each lane take turns like a token of their own. Otherwise a flood of submissions would shed the
+/// calls that work it off, and cost running jobs their leases.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Lane {
+    #[default]
+    General,
+    Takes,
+    /// And endings that are as short.
+    Heartbeats,
+    /// Longer endings, and transactions that complete jobs.
+    Results,
+}
+
+impl Lane {
+    pub(crate) fn of(kind: &RequestKind, bytes: usize) -> Self {
+        match kind {
+            RequestKind::Take => Self::Takes,
+            RequestKind::AttemptReport if bytes <= HEARTBEAT_BYTES => Self::Heartbeats,
+            RequestKind::AttemptReport | RequestKind::Completion => Self::Results,
+            _ => Self::General,
+        }
     }
 
-    pub(crate) fn for_reports(self) -> Self {
-        Self(self.0 ^ 2)
+    /// What it may have unsaved beyond the window. That opens only at a commit, which may take longer than a line may stand.
+    pub(crate) fn reserve_bytes(self) -> usize {
+        match self {
+            Self::General | Self::Takes => 0,
+            Self::Heartbeats => 4 << 20,
+            Self::Results => 1 << 20,
+        }
     }
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Flow {
+    pub(crate) token: TokenDigest,
+    pub(crate) lane: Lane,
 }
 
 type Calls = Vec<Box<Call>>;
@@ -44,11 +75,11 @@ type Calls = Vec<Box<Call>>;
 #[derive(Default)]
 pub(crate) struct AdmissionQueue {
     /// An empty one stays until the next tick, so that a busy token keeps its buffers.
-    tokens: BTreeMap<TokenDigest, TokenQueue>,
+    tokens: BTreeMap<Flow, TokenQueue>,
     /// Exactly those that have calls. It is the first one's turn.
-    turns: VecDeque<TokenDigest>,
+    turns: VecDeque<Flow>,
     /// The one that held most bytes at the last tick, or has passed that one since.
-    fullest: TokenDigest,
+    fullest: Flow,
     len: usize,
     /// No call here has been unsaved for longer. One that was taken back from a replica is older than its place shows.
     unsaved_since: Duration,
@@ -87,19 +118,19 @@ impl AdmissionQueue {
     pub(crate) fn push(&mut self, call: Box<Call>, now: Duration) {
         self.unsaved_since = self.unsaved_since.min(call.unsaved_since);
         self.len += 1;
-        let token = call.token;
-        let queue = self.tokens.entry(token).or_default();
+        let flow = call.flow;
+        let queue = self.tokens.entry(flow).or_default();
         if queue.bytes == 0 {
-            self.turns.push_back(token);
+            self.turns.push_back(flow);
         }
         queue.push(call, now);
-        if token != self.fullest && queue.bytes > self.bytes_of(self.fullest) {
-            self.fullest = token;
+        if flow != self.fullest && queue.bytes > self.bytes_of(self.fullest) {
+            self.fullest = flow;
         }
     }
 
-    fn bytes_of(&self, token: TokenDigest) -> usize {
-        self.tokens.get(&token).map_or(0, |queue| queue.bytes)
+    fn bytes_of(&self, flow: Flow) -> usize {
+        self.tokens.get(&flow).map_or(0, |queue| queue.bytes)
     }
 
     fn lines(&self) -> impl Iterator<Item = &Line> {
@@ -115,13 +146,21 @@ impl AdmissionQueue {
         self.lines().map(|line| line.delay(now)).max().unwrap_or_default()
     }
 
-    /// The next call to forward.
-    pub(crate) fn admit(&mut self, now: Duration) -> Option<Box<Call>> {
+    /// The first place in the turns whose lane has room.
+    pub(crate) fn next_turn(&self, has_room: impl Fn(Lane) -> bool) -> Option<usize> {
+        self.turns.iter().position(|flow| has_room(flow.lane))
+    }
+
+    /// The next call to forward. Those in lanes that have no room keep their places.
+    pub(crate) fn admit(&mut self, now: Duration, has_room: impl Fn(Lane) -> bool) -> Option<Box<Call>> {
         loop {
-            let queue = self.tokens.get_mut(self.turns.front()?).expect("a token with a turn has a queue");
+            let place = self.next_turn(&has_room)?;
+            let flow = self.turns[place];
+            let queue = self.tokens.get_mut(&flow).expect("a token with a turn has a queue");
             if queue.deficit < 0 {
                 queue.deficit += QUANTUM_BYTES;
-                self.turns.rotate_left(1);
+                self.turns.remove(place);
+                self.turns.push_back(flow);
                 continue;
             }
             let call = queue.admit(now, self.slack).expect("a token with a turn has a call");
@@ -129,7 +168,7 @@ impl AdmissionQueue {
             queue.bytes -= call.bytes;
             self.len -= 1;
             if queue.bytes == 0 {
-                self.turns.pop_front();
+                self.turns.remove(place);
             }
             return Some(call);
         }
@@ -137,7 +176,7 @@ impl AdmissionQueue {
 
     /// The oldest call of the token that has most waiting, if that would still be more than the newcomer's token has.
     pub(crate) fn make_way_for(&mut self, newcomer: &Call) -> Option<Box<Call>> {
-        let own_bytes = self.bytes_of(newcomer.token) + newcomer.bytes;
+        let own_bytes = self.bytes_of(newcomer.flow) + newcomer.bytes;
         let queue = self.tokens.get_mut(&self.fullest).filter(|queue| queue.bytes > own_bytes)?;
         let (_, call) = queue.lines().into_iter().max_by_key(|line| line.calls.len())?.calls.pop_front()?;
         queue.bytes -= call.bytes;

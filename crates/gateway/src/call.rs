@@ -5,14 +5,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use gavel_proto::{Code, EncodedRequest, Problem, RequestKind, reply};
 
-use crate::{StreamId, admission::TokenDigest};
+use crate::{
+    StreamId,
+    admission::{Flow, Lane, TokenDigest},
+};
 
 /// What a call is taken to cost besides its own bytes.
 const OVERHEAD_BYTES: usize = 256;
 
 pub(crate) struct Call {
     pub(crate) stream: StreamId,
-    pub(crate) token: TokenDigest,
+    pub(crate) flow: Flow,
     /// The id that the client gave it.
     pub(crate) id: u64,
     pub(crate) request: Bytes,
@@ -44,7 +47,7 @@ impl Call {
     ) -> Box<Self> {
         Box::new(Self {
             stream,
-            token,
+            flow: Flow { token, lane: Lane::of(&kind, bytes.len()) },
             id,
             // A copy, or a small call in a long wait would keep the whole of its frame in memory.
             request: Bytes::copy_from_slice(&bytes),

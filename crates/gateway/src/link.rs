@@ -1,11 +1,16 @@
 //! One link to one replica: what is waiting to go, what is on its way, and how late the replica is.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use gavel_proto::{Directory, LinkPing, LinkRequest, LinkRequests, LinkStatus, Problem, limits, link_request::Body};
 
 use crate::{
     MovingAverage,
+    admission::Lane,
     call::Call,
     transfer::Transfer,
     tuning::{
@@ -47,9 +52,10 @@ struct Ping {
     needs_index: u64,
 }
 
-/// A call that counts against the window.
+/// A call that counts against the window, or else against its lane's reserve.
 struct Unsaved {
     id: u64,
+    reserve: Option<Lane>,
     bytes: usize,
     since: Duration,
 }
@@ -72,7 +78,9 @@ pub(crate) struct Link {
     urgent: VecDeque<Outgoing>,
     pub(crate) urgent_bytes: usize,
     unsaved: VecDeque<Unsaved>,
+    /// Of those in the window, and of those in each reserve.
     unsaved_bytes: usize,
+    reserves_used: BTreeMap<Lane, usize>,
     /// How many calls the replica has yet to answer.
     pub(crate) calls: usize,
     last_token: Option<Arc<str>>,
@@ -196,7 +204,7 @@ impl Link {
         self.last_delay = longest.unwrap_or(self.last_delay);
 
         while let Some(call) = self.unsaved.pop_front_if(|call| call.id <= status.saved_through) {
-            self.unsaved_bytes -= call.bytes;
+            *self.bytes_in(call.reserve) -= call.bytes;
         }
         self.status = Some(status);
     }
@@ -213,7 +221,15 @@ impl Link {
         self.urgent_bytes = self.urgent.iter().map(Outgoing::held_bytes).sum();
     }
 
-    pub(crate) fn has_window(&self) -> bool {
+    pub(crate) fn has_room(&self, lane: Lane) -> bool {
+        self.has_window() || self.reserves_used.get(&lane).copied().unwrap_or(0) < lane.reserve_bytes()
+    }
+
+    fn bytes_in(&mut self, reserve: Option<Lane>) -> &mut usize {
+        reserve.map_or(&mut self.unsaved_bytes, |lane| self.reserves_used.entry(lane).or_default())
+    }
+
+    fn has_window(&self) -> bool {
         self.status.as_ref().is_some_and(|status| self.unsaved_bytes < status.window_bytes as usize)
     }
 
@@ -258,8 +274,9 @@ impl Link {
     }
 
     pub(crate) fn add_call(&mut self, frame: &mut Frame, item: Outgoing, call: &Call, now: Duration) {
-        self.unsaved.push_back(Unsaved { id: item.id, bytes: call.bytes, since: call.unsaved_since });
-        self.unsaved_bytes += call.bytes;
+        let reserve = (!self.has_window()).then_some(call.flow.lane);
+        self.unsaved.push_back(Unsaved { id: item.id, reserve, bytes: call.bytes, since: call.unsaved_since });
+        *self.bytes_in(reserve) += call.bytes;
         self.calls += 1;
         self.add(frame, item, call.bytes, call.waited(now));
     }

@@ -120,8 +120,8 @@ impl Gateway {
     pub(crate) fn admit_calls(&mut self, home: LinkId, frame: &mut Frame) {
         let lineage = self.lineage();
         while frame.has_room()
-            && let Some(link) = self.links.get_mut(&home).filter(|link| link.has_window())
-            && let Some(mut call) = self.queue.admit(self.now)
+            && let Some(link) = self.links.get_mut(&home)
+            && let Some(mut call) = self.queue.admit(self.now, |lane| link.has_room(lane))
         {
             if !call.bind_to(lineage) {
                 self.refuse(call, Problem::new(Code::Recovering, "the cluster has been restored from a backup"));
@@ -352,5 +352,7 @@ impl Gateway {
 
 #[cfg(test)]
 mod outages;
+#[cfg(test)]
+mod reserves;
 #[cfg(test)]
 mod tests;

@@ -28,6 +28,8 @@ pub enum RequestKind {
     AttemptReport,
     /// Submits a transaction.
     Transaction,
+    /// Submits one that completes a job.
+    Completion,
     /// Any other call, which may be of a kind that this version does not know.
     Write,
     /// A [`UnaryCall`], which is not relayed over a link.
@@ -81,6 +83,24 @@ enum Body {
     ReportAttempt(Bytes),
 }
 
+/// The way from a `SubmitTransactionRequest` to its `completes`.
+#[derive(Message)]
+struct SubmissionOutline {
+    #[prost(message, optional, tag = 1)]
+    transaction: Option<TransactionOutline>,
+}
+
+#[derive(Message)]
+struct TransactionOutline {
+    #[prost(message, optional, tag = 4)]
+    completes: Option<()>,
+}
+
+/// One that cannot be read is left for the replica to refuse.
+fn completes_a_job(submission: Bytes) -> bool {
+    SubmissionOutline::decode(submission).is_ok_and(|it| it.transaction.is_some_and(|it| it.completes.is_some()))
+}
+
 impl EncodedRequest {
     pub fn read(bytes: Bytes) -> Result<Self, DecodeError> {
         let Outline { id, body } = Outline::decode(bytes.clone())?;
@@ -92,6 +112,7 @@ impl EncodedRequest {
             Some(Body::TakeJob(_)) => RequestKind::Take,
             Some(Body::ReportAttempt(_)) => RequestKind::AttemptReport,
             Some(Body::GetTransaction(_) | Body::GetJob(_)) => RequestKind::Read,
+            Some(Body::SubmitTransaction(it)) if completes_a_job(it.clone()) => RequestKind::Completion,
             Some(Body::SubmitTransaction(_)) => RequestKind::Transaction,
             Some(Body::SubmitJob(_) | Body::CancelJob(_)) | None => RequestKind::Write,
             Some(

@@ -27,6 +27,8 @@ use crate::{
 /// Calls are refused while this much beyond the window is unsaved, as when a gateway ignores it, or callers hang up.
 /// A window that has just shrunk is never overdrawn by that alone.
 const OVERDRAFT_BYTES: usize = LARGEST_GROWN_WINDOW;
+/// Endings may have this much more, and heartbeats as much again. It is more than any one call can overshoot by.
+const RESERVE_BYTES: usize = 8 << 20;
 /// How many reads may be with the key store. Each may fetch a megabyte, and submissions' look-ups queue behind them.
 const READS_FETCHING: usize = 512;
 /// Every link may have this many, so that busy ones cannot shut a quiet one out.
@@ -38,6 +40,16 @@ const REPEAT_FOR: Duration = Duration::from_secs(2);
 const OVERHEAD_BYTES: usize = 256;
 /// One call in this many has its stages timed. It is a prime, so that no regular mix of calls hides one kind.
 const SAMPLE_EVERY: u64 = 17;
+
+/// As a replica fills, it refuses calls in this order.
+#[derive(Clone, Copy)]
+pub(super) enum Precedence {
+    /// Reads and takes, which may wait for long.
+    Waiting,
+    NewWork,
+    Ending,
+    Heartbeat,
+}
 
 #[derive(Clone, Copy, PartialEq)]
 enum Phase {
@@ -163,17 +175,26 @@ pub(super) fn too_many_requests() -> Refusal {
 
 impl Handler {
     fn has_room_for(&self, call: &Call) -> bool {
-        self.has_room_beside(if matches!(call.action, Action::Read) { self.max_calls / 8 } else { 0 })
+        self.has_room(match &call.action {
+            Action::Read => Precedence::Waiting,
+            Action::Begin(transaction) if transaction.spec.completes.is_some() => Precedence::Ending,
+            _ => Precedence::NewWork,
+        })
     }
 
-    /// Whether one more call would leave room for so many others.
-    pub(super) fn has_room_beside(&self, kept_free: usize) -> bool {
+    pub(super) fn has_room(&self, precedence: Precedence) -> bool {
+        let (most_calls, overdraft_bytes) = match precedence {
+            Precedence::Waiting => (self.max_calls - self.max_calls / 8, OVERDRAFT_BYTES),
+            Precedence::NewWork => (self.max_calls, OVERDRAFT_BYTES),
+            Precedence::Ending => (self.max_calls + self.max_calls / 16, OVERDRAFT_BYTES + RESERVE_BYTES),
+            Precedence::Heartbeat => (self.max_calls + self.max_calls / 8, OVERDRAFT_BYTES + 2 * RESERVE_BYTES),
+        };
         let (own, others) = (&self.calls, &self.others);
         // A caller that hangs up leaves its command or its look-up behind.
         let calls = (own.len() + self.worker_calls.len() + others.calls).max(own.look_ups.len() + others.look_ups);
         let unsaved_bytes =
             (own.unsaved_bytes() + others.unsaved_bytes).max(self.proposals.weight().calls + others.proposed_bytes);
-        calls + kept_free < self.max_calls && unsaved_bytes <= self.least_window_bytes + OVERDRAFT_BYTES
+        calls < most_calls && unsaved_bytes <= self.least_window_bytes + overdraft_bytes
     }
 
     pub(super) fn take_call(&mut self, id: u64, caller: CallerId, call: Call) {

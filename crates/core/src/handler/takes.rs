@@ -7,9 +7,9 @@
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
-use super::{Handler, Reply, WorkerCall, proposals::FollowUp};
+use super::{Handler, Reply, WorkerCall, calls::Precedence, proposals::FollowUp};
 use crate::{
-    ClusterVersion, Epoch, Key, Refusal, Token,
+    ClusterVersion, Code, Epoch, Key, Refusal, Token,
     mail::{Waiter, WorkerOutcome},
     state::{Outgoing, Take, TakeId, TakeProgress},
 };
@@ -59,9 +59,12 @@ impl WorkerCalls {
 
 impl Handler {
     pub(super) fn take_worker_call(&mut self, id: u64, call: WorkerCall) {
-        // Takes may wait for long, and must leave room for heartbeats and for new work.
-        let kept_free = if matches!(call, WorkerCall::Take(_)) { self.max_calls / 8 } else { 0 };
-        if !self.has_room_beside(kept_free) {
+        let precedence = match &call {
+            WorkerCall::Take(_) => Precedence::Waiting,
+            WorkerCall::Report(_, report) if report.ending.is_some() => Precedence::Ending,
+            WorkerCall::Report(..) => Precedence::Heartbeat,
+        };
+        if !self.has_room(precedence) {
             return self.frames.send(id, Reply::Refused(super::calls::too_many_requests()));
         }
         match call {
@@ -96,6 +99,11 @@ impl Handler {
             }
             (Pending::Take { take, deadline, phase }, WorkerOutcome::Take(progress)) => match (phase, progress) {
                 (Phase::Released, progress) => self.withdraw(take.id, &progress),
+                (_, progress) if self.has_outdated_gateway() => {
+                    self.withdraw(take.id, &progress);
+                    let why = Refusal::new(Code::Recovering, "this gateway is too old for the cluster; try another");
+                    self.frames.send(id, Reply::Refused(why));
+                }
                 (Phase::Claiming, given @ TakeProgress::Given(..)) => self.carry_on(id, take, deadline, epoch, given),
                 (_, TakeProgress::Empty) if self.now >= deadline => self.frames.send(id, Reply::Taken(epoch, None)),
                 (_, TakeProgress::Waiting) => {
@@ -110,6 +118,11 @@ impl Handler {
             },
             (_, outcome) => unreachable!("no two calls on a link have one id, and one got {outcome:?}"),
         }
+    }
+
+    /// The raise passes over such a gateway only if it is silent, and it exits when it returns. So it hands over no job.
+    fn has_outdated_gateway(&self) -> bool {
+        !self.worker_calls.gateway_vouches && self.view.versions().current >= ClusterVersion::SIXTH
     }
 
     /// Returns whether this is the id of a take that the gateway was asked to vouch for.

@@ -4,7 +4,7 @@ use super::*;
 use crate::leases::{Hearing, Leases};
 
 const STEP: Duration = Duration::from_millis(50);
-const CLEAR: Hearing = Hearing {
+pub(super) const CLEAR: Hearing = Hearing {
     is_congested: false,
     is_crowded: false,
     is_deaf: false,

@@ -321,3 +321,27 @@ fn a_worker_that_holds_every_place_for_takes_is_refused_and_each_other_still_has
     assert_eq!((0..100).take_while(&mut is_taken).count(), limits::ASSURED_TAKES);
     assert_eq!(log.job("job"), Some(JobState::Running));
 }
+
+/// Its next heartbeat may come through any gateway.
+#[test]
+fn congestion_at_any_gateway_stretches_an_attempts_lease() {
+    use crate::leases::{Hearing, Leases};
+
+    let seconds_lasted = |is_congested| {
+        let (mut log, mut leases) = (newest_log(), Leases::default());
+        log.enqueue("job", at_most_once());
+        let asked = log.ask(Take { lease: Some(seconds(2)), ..take("w", "r", Duration::ZERO) });
+        let Ok(TakeProgress::Given(attempt, _)) = asked else { panic!("{asked:?}") };
+        log.report(&attempt, None).unwrap();
+        let start = log.state.time();
+        while log.job("job") == Some(JobState::Running) && log.state.time().since(start) < seconds(20) {
+            let (time, mut directives) = (log.state.time(), Vec::new());
+            leases.note_hearing(Hearing { is_congested, ..super::leases::CLEAR }, time);
+            leases.check(&log.state, time, &mut directives);
+            log.stall(Duration::from_millis(50));
+            log.entry(directives, &[]);
+        }
+        log.state.time().since(start).as_secs()
+    };
+    assert_eq!([false, true].map(seconds_lasted), [2, 8]);
+}
