@@ -119,19 +119,15 @@ impl Database {
         Ok(Self { gid_prefix: facts.get(4), format, most_prepared: most_prepared as usize, backend, cluster })
     }
 
-    /// Fails if the database belongs to a cluster of another name, or may be being served for a namesake.
-    pub async fn check_cluster(&self, is_holder: bool) -> Result<(), Error> {
+    /// Fails if the database belongs to a cluster of another name, or is being served for a namesake.
+    pub async fn check_cluster(&self) -> Result<(), Error> {
+        let Some(reached) = self.cluster.cluster() else { return Ok(()) };
         let head = format!(
             "SELECT cluster, (to_jsonb(s) ->> 'identity')::bigint, EXISTS ({}) FROM gavel.shard s",
             holders_connections()
         );
         let head = self.backend.query_unchecked(&head, &[]).await?;
         let head = head.first().ok_or(Error::StartOver("the row of gavel.shard has gone"))?;
-        let would_displace = !is_holder && head.get(2);
-        let Some(reached) = self.cluster.cluster() else {
-            let why = "another adapter holds the database, and this one has yet to reach a cluster";
-            return if would_displace { Err(Error::StartOver(why)) } else { Ok(()) };
-        };
         if let Some(own) = head.get::<_, Option<&str>>(0).filter(|&own| own != reached) {
             return Err(Error::Setup(format!("this is cluster {reached:?}, not {own:?}; check --endpoints and --url")));
         }
@@ -140,7 +136,7 @@ impl Database {
             (Some(own), reached @ 1..) => own.cast_unsigned() != reached,
             _ => self.cluster.is_drill(),
         };
-        if is_namesake && would_displace {
+        if is_namesake && head.get(2) {
             return Err(Error::Setup(format!(
                 "an adapter is serving this database for another cluster named {reached:?}, as beside a drill; check \
                  --endpoints and --url, or stop that adapter first"

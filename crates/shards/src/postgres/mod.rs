@@ -181,7 +181,7 @@ impl Adapter<'_> {
         let watchdog = Watchdog::new(backend, &self.settings).await;
         let take_over = async {
             let database = Database::open(backend.clone(), &self.settings, self.connection.clone()).await?;
-            database.check_cluster(self.is_holder).await?;
+            database.check_cluster().await?;
             database.take_over(&self.settings.name, self.token, !self.is_holder, self.started.into()).await?;
             self.is_holder = true;
             let saved = database.load(self.token).await?;
