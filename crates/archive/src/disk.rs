@@ -35,6 +35,10 @@ pub trait DiskFile: Send + Sync {
     fn truncate(&self, length: u64) -> io::Result<()>;
     /// Gives back the room of these bytes, which may then read as zeros. The file keeps its length.
     fn punch_hole(&self, offset: u64, length: u64) -> io::Result<()>;
+    /// Says that the file has reached this length, and will never be longer.
+    fn finish(&self, _length: u64) -> io::Result<()> {
+        Ok(())
+    }
     fn sync(&self) -> io::Result<()>;
 }
 
@@ -105,6 +109,11 @@ impl DiskFile for File {
             Ok(()) | Err(Errno::OPNOTSUPP) => Ok(()),
             Err(error) => Err(error.into()),
         }
+    }
+
+    /// XFS sets as much again aside for a file that grows, and a truncation gives that back.
+    fn finish(&self, length: u64) -> io::Result<()> {
+        self.set_len(length)
     }
 
     fn sync(&self) -> io::Result<()> {

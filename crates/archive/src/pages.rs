@@ -249,6 +249,9 @@ impl Pages {
             let open = self.unsynced.lock().expect(POISONED).get(&segment).cloned();
             let file = open.map_or_else(|| self.disk.create(&segment_name(segment)), Ok)?;
             file.write(offset, bytes.split_off(..self.bytes_in(&piece)).expect("the pieces add up"))?;
+            if piece.end.is_multiple_of(self.layout.segment_pages) {
+                file.finish(offset + self.bytes_in(&piece) as u64)?;
+            }
             self.unsynced.lock().expect(POISONED).insert(segment, file);
         }
         Ok(())

@@ -321,3 +321,18 @@ fn a_copy_with_a_stand_in_for_any_page_is_indexed_whole_and_can_be_repaired() {
         copy.check();
     }
 }
+
+/// The room is set aside by hand here. XFS does it unasked.
+#[test]
+fn a_full_segment_gives_back_the_room_that_was_set_aside_past_its_end() {
+    const MIB: u64 = 1 << 20;
+    let directory = tempfile::tempdir().unwrap();
+    let mark = Mark::sparse(Layout { segment_pages: 256, ..Layout::new(1) }, 0).unwrap();
+    let disk = Arc::new(Folder(directory.path().into()));
+    let (_, mut writer, _) = gavel_archive::open::<Raw>(disk, Settings::default(), &mark).unwrap();
+    let file = std::fs::File::create(directory.path().join("000000000000.pages")).unwrap();
+    rustix::fs::fallocate(&file, rustix::fs::FallocateFlags::KEEP_SIZE, 0, 8 * MIB).unwrap();
+    assert!(file.metadata().unwrap().blocks() * 512 >= 8 * MIB);
+    writer.append_block(0, &[nth_key(0)], &vec![1; MIB as usize]).unwrap();
+    assert!(file.metadata().unwrap().blocks() * 512 < 4 * MIB);
+}
