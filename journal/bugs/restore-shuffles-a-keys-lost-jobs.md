@@ -32,3 +32,5 @@ Sorting by key first would have been simpler. But a bulk retry sends no two jobs
 The bulk retry's own disorder had been mended already (`independent_retries`).
 
 Tests: the case above, and `crates/state/src/tests/restored_order.rs`.
+
+Not tried: [jobs that are found to be lost only at the reopening](../../docs/known-issues/late-losses-are-out-of-order.md). Each could be lost as it reaches the front of its line.

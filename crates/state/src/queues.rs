@@ -223,6 +223,7 @@ impl Queues {
             "queues",
             (self.with_jobs, self.ready, self.reserved_bytes, self.held_bytes, self.limited, self.with_pages.len()),
         );
+        indexes.note("placed jobs", self.placed);
         indexes.note("queues' timers", (&self.timers, &self.throttled));
         for (id, queue) in &self.records {
             let Queue { name, not_ready, bytes, tied_bytes, first_timers, pools, shelved, .. } = queue;

@@ -115,3 +115,18 @@ fn at_version_5_a_new_job_still_overtakes_a_held_one() {
     submit_new(&mut log, "after", with_key(0));
     assert_eq!(log.started(), ["after"]);
 }
+
+#[test]
+#[should_panic(expected = "one key's lost jobs are out of order")]
+fn known_issue_jobs_that_fall_due_before_an_unchecked_restore_starts_are_lost_out_of_order() {
+    let spec = |number| JobSpec { delay: HOUR + seconds(number as u64), ..with_key(0) };
+    let mut log = backlog(100, spec);
+    log.enqueue("job-100", spec(100));
+    log.raise_to(ClusterVersion::NEWEST);
+    log.restore(restores::plan(&log));
+    log.wall = log.wall + 2 * HOUR;
+    log.reopen();
+    settle(&mut log);
+    assert_eq!(log.state.jobs_lost_by_restore(), 101);
+    assert!(log.finished == ids(names(0..=100)), "one key's lost jobs are out of order");
+}
