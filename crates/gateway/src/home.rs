@@ -16,7 +16,7 @@ use gavel_outlier::{Detector, SUSPECT_AFTER, is_outlier};
 use crate::{
     LinkId, REPLICAS_REMEMBERED,
     link::Link,
-    tuning::{AVOID_FOR, AWAIT_RETURN_FOR, FAILOVER_DELAY, LINK_TIMEOUT, MOVE_AFTER, PATIENT_FOR},
+    tuning::{AVOID_FOR, AWAIT_RETURN_FOR, FAILOVER_DELAY, LINK_TIMEOUT, MOVE_AFTER, PATIENT_FOR, PROGRESS_LASTS},
 };
 
 /// The most by which flights multiply the waits before the next move.
@@ -123,7 +123,9 @@ impl Home {
         let rated = self.rate(links, now);
         let current = rated.iter().find(|&&(id, _)| Some(id) == self.link).map(|&(_, drawbacks)| drawbacks);
         let best = rated.iter().map(|&(_, drawbacks)| drawbacks).min();
-        if current.is_some_and(|current| current.is_failing || current.is_slow) {
+        if self.is_path_thin(links, now) {
+            (self.patience, self.home_late_at, self.move_at) = (GREATEST_PATIENCE, now, None);
+        } else if current.is_some_and(|current| current.is_failing || current.is_slow) {
             self.home_late_at = now;
         } else if now > self.home_late_at + PATIENT_FOR {
             self.patience = 1;
@@ -159,6 +161,13 @@ impl Home {
         self.link = self.random.choice(equals).map(|&(id, _)| id);
         self.move_at = None;
         Some(cause)
+    }
+
+    /// Whether a large frame is taking long, or has caused a flight before it could show any progress. Each further move
+    /// would have another copy of it share the path.
+    fn is_path_thin(&self, links: &BTreeMap<LinkId, Link>, now: Duration) -> bool {
+        let long = |id| if self.link == Some(id) { PROGRESS_LASTS } else { FAILOVER_DELAY / 2 };
+        links.iter().any(|(&id, link)| link.transfer.lasted(now) > long(id))
     }
 
     /// `delay` is how late the current home is.

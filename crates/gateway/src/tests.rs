@@ -329,7 +329,7 @@ fn a_home_is_kept_for_as_long_as_large_frames_get_through() {
         }
         let is_kept = fixture.home() == Some(home);
         assert!(!is_kept || fixture.replicas[home].unanswered.len() > 10, "heartbeats must go on leaving");
-        fixture.run(ms(1000));
+        fixture.run(ms(1800));
         assert_ne!(fixture.home(), Some(home), "it must be left once they stop");
         is_kept
     };
@@ -337,6 +337,20 @@ fn a_home_is_kept_for_as_long_as_large_frames_get_through() {
     assert!(is_kept(|gateway, link| gateway.take_frame(link, LinkReplies::default())));
     assert!(is_kept(|gateway, link| gateway.take_frame(link, answer(60_000))));
     assert!(!is_kept(|gateway, link| gateway.take_frame(link, answer(1000))));
+}
+
+#[test]
+fn a_frame_whose_first_part_comes_late_causes_only_one_flight() {
+    let mut fixture = Fixture::named(3);
+    let first = fixture.home().unwrap();
+    fixture.replicas[first].round_trip = ms(60_000);
+    fixture.run(ms(150));
+    let second = fixture.home().unwrap();
+    assert_ne!(first, second);
+    fixture.replicas[second].round_trip = ms(60_000);
+    fixture.gateway.take_part_of_frame(fixture.replicas[first].link);
+    fixture.run(ms(500));
+    assert_eq!(fixture.home(), Some(second));
 }
 
 #[test]

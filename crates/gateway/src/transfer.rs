@@ -20,6 +20,8 @@ pub(crate) struct Transfer {
     queued_until: Duration,
     /// All the time so far in which either held.
     pub(crate) total: Duration,
+    /// When the first and the last part of a frame got through, since the last acknowledgement.
+    parts: Option<(Duration, Duration)>,
 }
 
 impl Transfer {
@@ -35,10 +37,21 @@ impl Transfer {
 
     pub(crate) fn note_part_received(&mut self, now: Duration) {
         self.arriving_until = now + PROGRESS_LASTS;
+        self.note_part(now);
     }
 
     pub(crate) fn note_part_delivered(&mut self, now: Duration) {
         self.queued_until = now + PROGRESS_LASTS;
+        self.note_part(now);
+    }
+
+    fn note_part(&mut self, now: Duration) {
+        self.parts = Some((self.parts.map_or(now, |(first, _)| first), now));
+    }
+
+    /// How long parts have been getting through, if they still are.
+    pub(crate) fn lasted(&self, now: Duration) -> Duration {
+        self.parts.filter(|&(_, last)| now < last + PROGRESS_LASTS).map_or(Duration::ZERO, |(first, _)| now - first)
     }
 
     pub(crate) fn note_frame(&mut self, bytes: usize, now: Duration) {
@@ -49,6 +62,6 @@ impl Transfer {
     }
 
     pub(crate) fn note_acknowledgement(&mut self) {
-        self.queued_until = Duration::ZERO;
+        (self.queued_until, self.parts) = (Duration::ZERO, None);
     }
 }

@@ -15,8 +15,8 @@ use gavel_core::{
     handler::{Action, GatewayId, Reply, Request, WorkerCall},
 };
 use gavel_proto::{
-    self as proto, Code, EncodedRequest, LinkReplies, LinkReply, LinkRequest, Problem, RequestKind, link_request::Body,
-    reply,
+    self as proto, Code, EncodedRequest, LinkPing, LinkReplies, LinkReply, LinkRequest, Problem, RequestKind,
+    link_request::Body, reply,
 };
 use prost::Message;
 use tokio::{
@@ -51,6 +51,8 @@ use crate::{
 const UNREAD_REJECTIONS: usize = 16;
 /// How often participants whose tokens have lapsed are looked for. Their own messages are refused at once.
 const CHECK_TOKENS_EVERY: Duration = Duration::from_millis(250);
+/// A frame that takes this long to arrive shows that the gateway's network is full.
+const SLOW_FRAME: Duration = Duration::from_millis(250);
 
 type Rejections = mpsc::Sender<Result<LinkReplies, Status>>;
 
@@ -63,6 +65,7 @@ struct Reader {
     is_greeted: bool,
     last_call: u64,
     last_participant: u64,
+    last_ping: Option<(u64, LinkPing)>,
     stream: Stream,
     /// After the stream, so that the core hears of this link's end before that of the next in its place begins.
     place: Option<OwnedSemaphorePermit>,
@@ -126,6 +129,7 @@ fn connect(service: Arc<Service>, policy: Policy, gateway: Option<Caller>) -> (R
         is_greeted: false,
         last_call: 0,
         last_participant: 0,
+        last_ping: None,
         stream,
         place: None,
         presence: Presence::new(),
@@ -194,16 +198,23 @@ pub(super) async fn serve_embedded(service: Arc<Service>, policy: Policy, gatewa
 impl Reader {
     async fn read_remote(&mut self, requests: Streaming<Frame>) -> Result<(), Status> {
         let (mut requests, mut acknowledge_at) = (WithParts::new(requests), Instant::now());
+        let mut mid_frame_since = None;
         let mut checks = interval(CHECK_TOKENS_EVERY);
         checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             tokio::select! {
                 arrival = requests.next() => match arrival {
-                    Some(Arrival::Whole(frame)) => self.take_encoded(frame?).await?,
+                    Some(Arrival::Whole(frame)) => {
+                        mid_frame_since = None;
+                        self.take_encoded(frame?).await?;
+                    }
                     Some(Arrival::Part) if Instant::now() >= acknowledge_at => {
                         acknowledge_at = Instant::now() + ACKNOWLEDGE_EVERY;
                         // With no room, the gateway has frames to read as it is.
                         let _ = self.rejections.try_send(Ok(LinkReplies::default()));
+                        if mid_frame_since.get_or_insert_with(Instant::now).elapsed() > SLOW_FRAME {
+                            self.report_congestion().await?;
+                        }
                     }
                     Some(Arrival::Part) => {}
                     None => return Ok(()),
@@ -211,6 +222,13 @@ impl Reader {
                 _ = checks.tick() => self.release_lapsed().await?,
             }
         }
+    }
+
+    /// The gateway cannot say so itself, since its pings wait behind the frame, as do its workers' heartbeats.
+    async fn report_congestion(&mut self) -> Result<(), Status> {
+        self.presence.note_heard();
+        let ping = self.last_ping.map(|(id, ping)| (id, wire::link_ping(LinkPing { is_congested: true, ..ping })));
+        self.pass_on(Batch { accepted: Vec::from_iter(ping), ..Batch::default() }, 0).await
     }
 
     async fn take_encoded(&mut self, mut frame: Frame) -> Result<(), Status> {
@@ -274,7 +292,10 @@ impl Reader {
                 let gateway = wire::link_hello(hello, &self.service.sender.cluster)?;
                 Ok(Request::Hello(GatewayId { is_embedded: self.gateway.is_none(), ..gateway }))
             }
-            Some(Body::Ping(ping)) => Ok(wire::link_ping(ping)),
+            Some(Body::Ping(ping)) => {
+                self.last_ping = Some((id, ping));
+                Ok(wire::link_ping(ping))
+            }
             Some(Body::More(_)) => Ok(Request::More),
             Some(Body::Departure(departure)) => {
                 let names = self.caller.as_ref().map_err(Problem::clone).and_then(Caller::worker_names);
