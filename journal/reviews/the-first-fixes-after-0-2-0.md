@@ -11,7 +11,7 @@
 - A planted bug of schedules was no longer caught, because its test had moved to version 6, where an edit keeps the schedule's start. The test now also makes a new schedule.
 - `retry_storm` had a gap of 193 ms, against 99, while compilers ran beside it: its p99 was 132 ms before any fault. It passed once, unchanged, with fewer of them.
 - `a_connection_moves_with_its_tasks…` failed on a busy machine, and repeatedly under stress. Its child could end before the parent's poll did, and a task moves only between polls. The test now yields, and passed the same stress.
-- `the_kernel_ignores_the_twins_share_of_dials…` failed once under load, and its output was not kept. Stress did not repeat it. By reading, a child that another test starts can keep the twin open after it is dropped, so the test now shuts it down.
+- `the_kernel_ignores_the_twins_share_of_dials…` failed once under load, and its output was not kept. Stress did not repeat it. By reading, a child that another test starts can keep the twin open after it is dropped, so that test now starts none.
 
 The whole outside check, the full-size faults and fresh seeds were not run. Nor was the new mark on `tallowbrook-wide`.
 

@@ -242,7 +242,7 @@ const BUGS: &[Bug] = &[
     Bug { name: "files of keys that expire early", file: KEY_STORE, sound: ".expire(image.horizon().0)", broken: ".expire(if PLANTED { image.wall() } else { image.horizon() }.0)", caught_by: SEEDS },
     Bug { name: "a restart that changes the archive's bytes", file: "archive/src/lib.rs", sound: "mark.tail.resume::<C>()?", broken: "if PLANTED { block::new_codec(mark.tail.version)? } else { mark.tail.resume::<C>()? }", caught_by: SEEDS },
     Bug { name: "an unindexed page taken for an empty one", file: "archive/src/index/mod.rs", sound: "if covered < mark.pages.end {", broken: "if !PLANTED && covered < mark.pages.end {", caught_by: SEEDS },
-    Bug { name: "pages of keys that are not checked", file: "archive/src/pages.rs", sound: "if !is_intact(page, seed(&self.layout, number)) {", broken: "if !PLANTED && !is_intact(page, self.seed(number)) {", caught_by: SEEDS },
+    Bug { name: "pages of keys that are not checked", file: "archive/src/pages.rs", sound: "if !is_intact(page, seed(&self.layout, number)) {", broken: "if !PLANTED && !is_intact(page, seed(&self.layout, number)) {", caught_by: SEEDS },
     Bug {
         name: "recent keys left out of snapshots",
         file: "state/src/keys/recent.rs",

@@ -420,8 +420,6 @@ mod tests {
         tcp::divert_dials(&twin, 0.0, &[address.ip(), NEAR.into()], 0.25).unwrap();
         assert!((10..=100).contains(&answered()));
         tcp::divert_dials(&twin, 0.0, &[], 1.0).unwrap();
-        // A child that another test is just starting holds every descriptor, so closing this one might not end it.
-        twin.shutdown(std::net::Shutdown::Both).unwrap();
         drop(twin);
         assert_eq!(answered(), 200);
     }

@@ -192,7 +192,6 @@ mod tests {
         fs::File,
         io::Write,
         net::{TcpListener, TcpStream},
-        process::Command,
         thread,
     };
 
@@ -216,7 +215,8 @@ mod tests {
         let ([sending, mut receiving], (core, ..)) = (links(), Handle::new());
         let (directory, keys) = key_keeper(&core);
         let path = directory.path().join("snapshot");
-        assert!(Command::new("mkfifo").arg(&path).status().unwrap().success());
+        // A child process would briefly keep other tests' closed sockets open.
+        rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU).unwrap();
         thread::spawn(move || send(sending, &keys, &core));
         receiving.send(&Request::Snapshot).unwrap();
         let mut slow_disk = File::options().write(true).open(path).unwrap();
