@@ -19,12 +19,14 @@ pub struct Board {
     pub replica_stepped_at: Option<Duration>,
     /// When the replica first woke the applier since that last ended a step.
     pub applier_woken_at: Option<Duration>,
+    /// The processor time that the applier has had, if the host measures that.
+    pub applier_ran_for: Option<Duration>,
 }
 
 impl Board {
     pub(crate) fn new(notice: Notice) -> Self {
         let (advice, usage, replica_stepped_at, applier_woken_at) = Default::default();
-        Self { notice, advice, usage, replica_stepped_at, applier_woken_at }
+        Self { notice, advice, usage, replica_stepped_at, applier_woken_at, applier_ran_for: None }
     }
 
     /// Whether the replica or the applier has stopped running. A closing would then reach no handler.

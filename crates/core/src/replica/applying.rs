@@ -27,6 +27,7 @@ pub(super) struct Applying {
     handed: VecDeque<Handed>,
     handed_bytes: usize,
     throttle: Throttle,
+    pub(super) ran_for: Option<Duration>,
     /// When the applier last reported progress, or had nothing to do.
     moved_at: Duration,
     /// The last entry of the latest snapshot that it was told to install.
@@ -44,6 +45,9 @@ impl Replica {
     pub(super) fn review_window(&mut self) -> f64 {
         let delays = in_touch(&self.reports, &self.consensus).map(|(_, report)| report.apply_delay);
         let longest = delays.fold(self.apply_delay(), Duration::max);
+        if let Some(ran_for) = self.applying.ran_for {
+            self.applying.throttle.note_processor_time(ran_for, self.uptime);
+        }
         self.applying.throttle.review(!self.applying.handed.is_empty(), longest)
     }
 

@@ -169,6 +169,7 @@ impl Replica {
 
     pub fn advance(&mut self, now: Now, board: &Board) {
         self.usage = board.usage;
+        self.applying.ran_for = board.applier_ran_for;
         self.have_handlers_finished = !self.intake.is_open() && !board.notice.is_open && board.usage.unfinished == 0;
 
         let step = now.monotonic.saturating_sub(self.now.monotonic);

@@ -4,6 +4,9 @@
 //! never catches up, and every transaction with a shard there stays open. Each replica therefore narrows its window by
 //! the longest delay of any home, with a proportional-integral controller, as PIE does (RFC 8033).
 //! `journal/decisions/overloads-that-end.md` has the measurements.
+//!
+//! An applier that mostly waits for a core is late however little it is given. Narrowing would not end that delay, so it
+//! would go on until nearly every call was refused, and the retries would take the cores.
 
 use std::time::Duration;
 
@@ -11,6 +14,8 @@ use crate::tuning::{APPLY_DELAY_TARGET, BUSY_APPLIER_SHARE};
 
 /// An applier's busy share is judged from about this many heartbeats.
 const BUSY_SAMPLES: f64 = 24.0;
+/// An applier that is off its core for more of the time than this is not what limits the rate.
+const MOST_SHARE_OFF_CORE: f64 = 0.55;
 /// So much delay beyond the target halves the window at once. A higher gain would make the rate swing, since a delay is
 /// known only from the last heartbeat.
 const HALVING_DELAY_S: f64 = 0.08;
@@ -23,13 +28,24 @@ const MOST_LASTING_HALVINGS: f64 = 6.0;
 pub(super) struct Throttle {
     busy_share: f64,
     lasting_halvings: f64,
+    /// The applier's processor time at the last heartbeat, and when that was.
+    last_reading: (Duration, Duration),
+    /// The seconds for which it has lately run, and those that have passed. Both decay alike.
+    lately: (f64, f64),
 }
 
 impl Throttle {
+    pub(super) fn note_processor_time(&mut self, ran_for: Duration, now: Duration) {
+        let (ran_before, before) = std::mem::replace(&mut self.last_reading, (ran_for, now));
+        let add = |sum: f64, more: Duration| sum - sum / BUSY_SAMPLES + more.as_secs_f64();
+        self.lately = (add(self.lately.0, ran_for.saturating_sub(ran_before)), add(self.lately.1, now - before));
+    }
+
     /// Is called once for each heartbeat. Returns the share of the window to withhold.
     pub(super) fn review(&mut self, is_own_applier_busy: bool, longest_delay: Duration) -> f64 {
         self.busy_share += (f64::from(is_own_applier_busy) - self.busy_share) / BUSY_SAMPLES;
-        if self.busy_share < BUSY_APPLIER_SHARE {
+        let (ran_s, passed_s) = self.lately;
+        if self.busy_share < BUSY_APPLIER_SHARE || passed_s - ran_s > MOST_SHARE_OFF_CORE * passed_s {
             self.lasting_halvings = 0.0;
             return 0.0;
         }
@@ -75,6 +91,20 @@ mod tests {
     fn a_home_that_is_a_little_slower_is_kept_busy_and_never_falls_far_behind() {
         let (rate, longest_ms) = overload(340.0);
         assert!(rate > 335.0 && longest_ms < 60.0, "{rate} a millisecond, and {longest_ms} ms behind");
+    }
+
+    #[test]
+    fn an_applier_that_is_late_for_want_of_a_core_narrows_nothing() {
+        let withheld = |percent_on_core: u32| {
+            let mut throttle = Throttle::default();
+            (1..=100).fold(0.0, |_, beat| {
+                let now = beat * Duration::from_millis(20);
+                throttle.note_processor_time(now * percent_on_core / 100, now);
+                throttle.review(true, Duration::from_millis(150))
+            })
+        };
+        assert_eq!(withheld(30), 0.0);
+        assert!(withheld(90) > 0.9);
     }
 
     #[test]

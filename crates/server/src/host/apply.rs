@@ -7,6 +7,7 @@ use gavel_core::{
     applier::{Applier, Output},
     handler,
 };
+use rustix::time::{ClockId, clock_gettime};
 
 use super::{Shared, handler::Task, links::Links};
 use crate::{
@@ -40,7 +41,9 @@ impl Host {
                 }
             }
             self.applier.drain(self.shared.started.elapsed(), &mut |output| perform(output, &self.shared, &self.links));
-            self.shared.board().applier_woken_at = None;
+            let ran_for = clock_gettime(ClockId::ThreadCPUTime).try_into().ok();
+            let mut board = self.shared.board();
+            (board.applier_woken_at, board.applier_ran_for) = (None, ran_for);
         }
     }
 
