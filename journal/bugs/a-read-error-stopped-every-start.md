@@ -9,6 +9,6 @@
 **Fix.** One function reads them all. After `EIO` it reads block by block, and garbles those that fail again, so the rules for a failed checksum apply unchanged. Zeros would have passed for the clean end of a segment.
 Treating the whole file as lost would have been simpler, but would cost a rebuild for a sector past the last frame.
 
-An error can be passing, as on a network disk. So a replica that the others cannot rebuild refuses to start, naming the file, where another would cut its log.
+An error can be passing, as on a network disk. So a replica that the others cannot rebuild refuses to start, naming the file, where another would cut its log. That was [not enough](passing-read-errors-stop-a-group.md).
 
 **Test.** `read_error_in_old_log_stops_every_start` in `regressions/`, which now also covers the snapshot and the newest log.

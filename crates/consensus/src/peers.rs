@@ -337,11 +337,16 @@ impl Consensus {
         self.roster().has_majority(|voter| self.is_present(voter))
     }
 
-    /// Whether the others are a majority that follows one leader, and so has no need of this replica.
+    /// Whether the rest are a majority that follows one leader, and so has no need of `spared`.
+    pub fn can_spare(&self, spared: ReplicaId) -> bool {
+        let follows = |id| id == self.id || self.pulse_of(id).is_some_and(|pulse| pulse.leader == self.leader());
+        let serves = |id| id != spared && follows(id) && self.is_present(id) && !self.is_lost(id);
+        self.leader().is_some() && self.roster().has_majority(serves)
+    }
+
+    /// The same of this replica.
     pub fn is_spare(&self) -> bool {
-        let follows =
-            |id| self.pulse_of(id).is_some_and(|pulse| pulse.leader.is_some() && pulse.leader == self.leader());
-        self.roster().has_majority(|voter| follows(voter) && self.is_present(voter))
+        self.can_spare(self.id)
     }
 
     /// Whether others follow a leader that this replica cannot reach.

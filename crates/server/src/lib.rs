@@ -30,7 +30,7 @@ mod trust;
 mod unread;
 pub mod wire;
 
-use std::{net::ToSocketAddrs, path::Path, sync::Arc};
+use std::{net::ToSocketAddrs, path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, anyhow, ensure};
 use gavel_core::{
@@ -47,6 +47,10 @@ pub use machine::hurry;
 pub use restore::{Base, Contents, Restore, verify_backup, verify_increment};
 pub use standalone::{GatewayConfig, check_gateway, run_gateway};
 pub use trust::Security;
+
+/// The pause after a read error at a start. It doubles, since each try reads the snapshot and the log again.
+const FIRST_REREAD_AFTER: Duration = Duration::from_secs(1);
+const SLOWEST_REREAD: Duration = Duration::from_secs(8);
 
 /// An id that no other cluster has, so that its data and its participants cannot be mistaken for another's.
 pub fn new_cluster_id() -> String {
@@ -86,10 +90,26 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> anyhow::
     let owner = Owner { cluster: config.cluster.clone(), replica: config.name.clone() };
     let mut directory = DataDirectory::lock(&config.data, owner).with_context(|| cannot_use(&config.data))?;
     directory.key_sizes.settings.filter_bytes = config.tuning.key_filter_mib << 20;
-    let api_socket = api::bind(config.listen)?;
-    let peer_listener = peers::bind(config.peer_port(&group), &group)?;
-    config.security.check_exposure(peer_listener.local_addr()?)?;
-    let opened = open(&directory, &config).with_context(|| cannot_use(&config.data))?;
+    let (mut shutdown, mut pause) = (std::pin::pin!(shutdown), FIRST_REREAD_AFTER);
+    let (api_socket, peer_listener, opened) = loop {
+        let api_socket = api::bind(config.listen)?;
+        let peer_listener = peers::bind(config.peer_port(&group), &group)?;
+        config.security.check_exposure(peer_listener.local_addr()?)?;
+        match open(&directory, &config) {
+            Err(error) if error.is_bad_sector() && !gavel_storage::is_indispensable(&directory.root()) => {
+                tracing::error!(%error, "waiting until the data can be read, or the other replicas serve without it");
+            }
+            opened => break (api_socket, peer_listener, opened.with_context(|| cannot_use(&config.data))?),
+        }
+        // Callers are refused meanwhile, and so go elsewhere at once.
+        drop((api_socket, peer_listener));
+        if tokio::time::timeout(pause, &mut shutdown).await.is_ok() {
+            return Ok(());
+        }
+        pause = SLOWEST_REREAD.min(2 * pause);
+        directory.is_spare = peers::is_spare(&group);
+    };
+    directory.is_spare = false;
     settle_group(&group, &directory, &opened).with_context(|| cannot_use(&config.data))?;
     tracing::info!(name = config.name, cluster = config.cluster, disk = ?opened.recovered.contents.hard.standing, "starting");
 

@@ -30,7 +30,10 @@ pub(crate) fn create_place(root: &Folder) -> Result<PathBuf> {
 /// Those that hold only what the group as a whole has.
 fn places(root: &Folder) -> impl Iterator<Item = PathBuf> {
     // With no room for its text, a note is empty.
-    let may_be_fork = |it: &Path| fs::read_to_string(it.join(DAMAGE_NOTE)).is_ok_and(|note| FORKED.starts_with(&note));
+    let may_be_fork = |it: &Path| match fs::read(it.join(DAMAGE_NOTE)) {
+        Ok(note) => FORKED.as_bytes().starts_with(&note),
+        Err(error) => error.kind() != io::ErrorKind::NotFound,
+    };
     let entries = fs::read_dir(root.path.join(NAME)).into_iter().flatten().flatten();
     let numbered = entries.filter(|entry| entry.file_name().to_string_lossy().parse::<u32>().is_ok());
     numbered.map(|entry| entry.path()).filter(move |place| !may_be_fork(place))

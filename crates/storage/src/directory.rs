@@ -32,7 +32,7 @@ use crate::{
     frame, generations,
     identity::{self, with_checksum},
     keys::format4,
-    log::{self, Limits},
+    log::{self, Limits, Replay},
     place,
     recovery::{read_log, resume},
     snapshot,
@@ -58,6 +58,8 @@ pub struct DataDirectory {
     is_format4: Cell<bool>,
     marked: Arc<Mutex<Marked>>,
     pub key_sizes: KeySizes,
+    /// The others have just shown that they can rebuild this replica, so what cannot be read may be taken for damage.
+    pub is_spare: bool,
     _lock: File,
     witness_lock: Cell<Option<File>>,
 }
@@ -88,6 +90,7 @@ impl DataDirectory {
             is_format4,
             marked: Arc::default(),
             key_sizes: KeySizes::default(),
+            is_spare: false,
             _lock: lock,
             witness_lock: Cell::default(),
         };
@@ -145,7 +148,7 @@ impl DataDirectory {
         if !self.has_log() {
             return Ok(0);
         }
-        let replay = read_log(&self.log(), &NoWitness, snapshot::load(&self.root())?.0.as_ref())?;
+        let replay = self.read_log(&NoWitness, snapshot::load(&self.root())?.0.as_ref())?;
         Ok(replay.and_then(|replay| replay.entries).iter().flatten().map(|entry| entry.bytes() as u64).sum())
     }
 
@@ -195,11 +198,11 @@ impl DataDirectory {
 
     /// Where the snapshot is.
     pub fn root(&self) -> Folder {
-        Folder { path: self.path.clone(), seal: self.seal.clone() }
+        Folder { path: self.path.clone(), seal: self.seal.clone(), garbled: self.is_spare.then(Arc::default) }
     }
 
     pub fn log(&self) -> Folder {
-        Folder { path: self.path.join(LOG), seal: self.seal.clone() }
+        Folder { path: self.path.join(LOG), ..self.root() }
     }
 
     fn has_log(&self) -> bool {
@@ -303,10 +306,7 @@ impl DataDirectory {
             return Err(Error::Unusable(why.into()));
         }
         let start = Start { trust_disk, wall, place: Some(place::of(&self.log().path)?), generations };
-        let replay = read_log(&self.log(), &witness, snapshot.as_ref())?;
-        if let Some(replay) = replay.as_ref().filter(|_| is_indispensable(&self.root())) {
-            replay.files_at_stake().iter().try_for_each(|name| self.check_readable(name))?;
-        }
+        let replay = self.read_log(&witness, snapshot.as_ref())?;
         // This deletes the keys after the snapshot, so it waits until the log has proved able to finish them again.
         self.free_leftovers(marks.as_ref())?;
         let recovered = resume(replay, self.log(), witness, limits, snapshot.as_ref(), &start)?;
@@ -315,10 +315,18 @@ impl DataDirectory {
         Ok(Opened { recovered, snapshot, keys, generations: start.generations.newest })
     }
 
-    /// A read error may pass, so the only copy of a log is not cut for one.
-    fn check_readable(&self, segment: &str) -> Result<()> {
-        let read = fs::read(self.log().path.join(segment));
-        read.map(drop).or_else(|error| damaged(format!("{LOG}/{segment} cannot be read: {error}")))
+    /// A read error may pass. So unless the replica is spare, this fails if one may have hidden anything that is needed.
+    fn read_log(&self, witness: &impl Witness, snapshot: Option<&Snapshot>) -> Result<Option<Replay>> {
+        let log = Folder { garbled: Some(Arc::default()), ..self.log() };
+        let replay = read_log(&log, witness, snapshot);
+        let matters = |bad: &disk::BadSector| match &replay {
+            Ok(Some(replay)) => replay.may_lack_part_of(&bad.0),
+            _ => true,
+        };
+        match log.bad_sectors().into_iter().find(matters) {
+            Some(bad) if !self.is_spare => Err(io::Error::other(bad).into()),
+            _ => replay,
+        }
     }
 
     /// Deletes what the last run had written towards its next snapshot, which may be what has filled the disk.

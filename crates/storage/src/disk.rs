@@ -6,6 +6,7 @@ use std::{
     ops::Deref,
     os::unix::fs::FileExt,
     path::PathBuf,
+    sync::{Arc, Mutex},
 };
 
 use rustix::{fs::OFlags, io::Errno};
@@ -23,7 +24,7 @@ pub trait Disk {
 
     /// Each file's name and size.
     fn list(&self) -> io::Result<Vec<(String, u64)>>;
-    /// Reads up to `limit` bytes from the start of a file. A bad sector comes back garbled, and so fails its checksum.
+    /// Reads up to `limit` bytes from the start of a file.
     fn read(&self, name: &str, limit: u64) -> io::Result<Vec<u8>>;
     /// Opens a file for writing, and creates it if need be. What it holds stays until overwritten.
     fn open(&self, name: &str) -> io::Result<Self::File>;
@@ -59,12 +60,24 @@ pub trait DiskFile {
 pub struct Folder {
     pub path: PathBuf,
     pub(crate) seal: Seal,
+    /// If present, a bad sector does not fail a read. It is noted here, and comes back garbled, to fail its checksum.
+    pub(crate) garbled: Option<Arc<Mutex<Vec<BadSector>>>>,
 }
+
+/// A read error in this file. It may pass, so it is not yet damage.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{} cannot be read: {}; check the disk", .0.display(), Errno::IO)]
+pub(crate) struct BadSector(pub(crate) PathBuf);
 
 impl Folder {
     /// A folder that is part of no data directory, or whose files have no seal.
     pub fn new(path: PathBuf) -> Self {
-        Self { path, seal: Seal::default() }
+        Self { path, seal: Seal::default(), garbled: None }
+    }
+
+    /// The read errors that it has passed off as garbled bytes.
+    pub(crate) fn bad_sectors(&self) -> Vec<BadSector> {
+        self.garbled.iter().flat_map(|noted| noted.lock().expect("nothing panics under this lock").clone()).collect()
     }
 }
 
@@ -97,7 +110,9 @@ impl Disk for Folder {
         let mut bytes = Vec::with_capacity(length);
         match (&file).take(limit).read_to_end(&mut bytes) {
             Err(error) if is_bad_sector(&error) => {
+                let Some(garbled) = &self.garbled else { return Err(io::Error::other(BadSector(path))) };
                 tracing::error!(file = %path.display(), %error, "part of a file cannot be read; check the disk");
+                garbled.lock().expect("nothing panics under this lock").push(BadSector(path));
                 read_around_bad_sectors(&file, length)
             }
             read => read.map(|_| bytes),

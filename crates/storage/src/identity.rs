@@ -78,7 +78,8 @@ impl Owner {
                 "it belongs to replica {its_replica:?} of cluster {its_cluster:?}, not to {replica:?} of {cluster:?}; \
                  check --data, --name and --cluster"
             ),
-            _ => "its identity file is missing or damaged; empty it, and the replica will be rebuilt from the others"
+            _ => "its identity file is missing or damaged. If the other replicas serve without it, empty it, and it will \
+                  be rebuilt. Otherwise it may be the only copy; move it away, and restore a backup"
                 .into(),
         }
     }

@@ -64,6 +64,13 @@ pub enum Error {
     TooOld(ClusterVersion),
 }
 
+impl Error {
+    /// Whether a read has failed in a way that may pass. What it hid has been left as it was.
+    pub fn is_bad_sector(&self) -> bool {
+        matches!(self, Self::Io(error) if error.get_ref().is_some_and(|cause| cause.is::<disk::BadSector>()))
+    }
+}
+
 pub type Result<T> = std::result::Result<T, Error>;
 
 fn damaged<T>(what: impl Into<String>) -> Result<T> {

@@ -102,6 +102,11 @@ impl Replica {
         self.consensus.is_spare()
     }
 
+    /// The same of another replica.
+    pub fn can_spare(&self, other: ReplicaId) -> bool {
+        self.consensus.can_spare(other)
+    }
+
     /// Whether its disk holds all that the group relies on it for.
     pub fn is_rebuilt(&self) -> bool {
         self.consensus.durable_standing() == Standing::Confirmed && self.intake.is_open()

@@ -10,4 +10,4 @@ pub(crate) use allowance::Allowance;
 pub(crate) use keys::KeyKeeper;
 pub(crate) use look_ups::DISKS_FULL;
 pub(crate) use look_ups::{Answers, Later};
-pub(crate) use room::FetchRoom;
+pub(crate) use room::{FetchRoom, ask};

@@ -23,7 +23,7 @@ fn free_bytes(root: &Folder) -> u64 {
 }
 
 /// It is false once the replica has stopped.
-fn ask(core: &Handle, question: fn(&Replica) -> bool) -> bool {
+pub(crate) fn ask(core: &Handle, question: impl FnOnce(&Replica) -> bool + Send + 'static) -> bool {
     let (reply, answer) = crossbeam_channel::bounded(1);
     core.replica.post(Event::Inspect(Box::new(move |replica| _ = reply.send(question(replica)))));
     answer.recv().unwrap_or(false)

@@ -71,7 +71,7 @@ pub(crate) fn start(
         move || trust_disk || group.has_one_voter()
     };
     snapshot.iter().for_each(|snapshot| group.note_version(snapshot.image.version()));
-    let peers = Peers::start(peer_listener, group.clone(), handle.clone(), keys.clone())?;
+    let peers = Peers::start(peer_listener, group.clone(), handle.clone(), keys.clone());
     let log = log::LogKeeper::start(recovered.log, directory, is_believed_alone, &handle);
     let (started, unapplied) = (Instant::now(), recovered.contents.entries.clone());
     let (mut replica, applier, board) = Replica::new(&identity, settings, recovered.contents, snapshot, now(started));

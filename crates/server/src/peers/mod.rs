@@ -46,14 +46,27 @@ const MAX_CONNECTIONS: usize = 64;
 
 pub(crate) fn bind(address: Option<SocketAddr>, group: &Group) -> anyhow::Result<TcpListener> {
     let address = address.map_or_else(|| group.own.address.to_string(), |address| address.to_string());
-    TcpListener::bind(&address)
+    let listener = TcpListener::bind(&address)
         .inspect(|listener| tcp::send_bursts_at_once(listener.into()))
-        .with_context(|| format!("cannot listen for replicas on {address}; free that port, or set --peer-listen"))
+        .with_context(|| format!("cannot listen for replicas on {address}; free that port, or set --peer-listen"))?;
+    let _ = group.source.set(listener.local_addr()?.ip());
+    Ok(listener)
 }
 
 /// Whether a replica of that name is running at that address, and would work with this one. It blocks.
 pub(crate) fn probe(group: &Group, member: &Member) -> io::Result<()> {
     Link::dial_member(group, member, Purpose::Probe).map(drop)
+}
+
+/// Whether any listed replica says that the group serves without this one. It blocks.
+pub(crate) fn is_spare(group: &Group) -> bool {
+    let ask = |member| {
+        let mut link = Link::dial_member(group, member, Purpose::Transfer)?;
+        link.send(&transfer::Request::CanSpare(group.own.id))?;
+        link.receive()
+    };
+    let mut others = group.listed.members.iter().filter(|member| member.id != group.own.id);
+    others.any(|member| matches!(ask(member), Ok(transfer::Reply::End)))
 }
 
 struct Shared {
@@ -73,14 +86,13 @@ pub(crate) struct Peers {
 }
 
 impl Peers {
-    pub(crate) fn start(listener: TcpListener, group: Arc<Group>, core: Handle, keys: KeyKeeper) -> io::Result<Self> {
-        let _ = group.source.set(listener.local_addr()?.ip());
+    pub(crate) fn start(listener: TcpListener, group: Arc<Group>, core: Handle, keys: KeyKeeper) -> Self {
         let shared = Arc::new(Shared { group, core, keys, inbound: Mutex::default(), is_crowded: false.into() });
         let acceptor = shared.clone();
         spawn("peer-accept", move || acceptor.accept(&listener));
         let mender = shared.clone();
         spawn("archive-scrub", move || _ = mender.core.check(repair::run(&mender.keys, &mender.group, &mender.core)));
-        Ok(Self { shared, outbound: BTreeMap::new() })
+        Self { shared, outbound: BTreeMap::new() }
     }
 
     pub(crate) fn send(&mut self, to: ReplicaId, envelopes: Vec<Envelope>) {
@@ -239,7 +251,7 @@ mod tests {
         let listening = member("a", &address.to_string());
         let (id, roster) = (listening.id, founders(vec![listening.clone()]));
         let group = move |own| Group::new("c".into(), own, roster.clone(), None);
-        let peers = Peers::start(listener, Arc::new(group(listening)), core, keys).unwrap();
+        let peers = Peers::start(listener, Arc::new(group(listening)), core, keys);
         let dial = move |name: &str| {
             let (group, started) = (group(member(name, "127.0.0.1:1")), Instant::now());
             // A greeting has only a second, which a busy machine can miss.

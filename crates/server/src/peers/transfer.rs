@@ -9,13 +9,13 @@ use std::{
 };
 
 use bytes::Bytes;
-use gavel_core::{Need, Snapshot};
+use gavel_core::{Need, ReplicaId, Snapshot};
 use gavel_storage::{Error, KeyStore, Marks, Pinned, Span, snapshot};
 use serde::{Deserialize, Serialize};
 
 use super::link::Link;
 use crate::{
-    disk::{FetchRoom, KeyKeeper},
+    disk::{FetchRoom, KeyKeeper, ask},
     handle::Handle,
 };
 
@@ -34,6 +34,8 @@ pub(super) enum Request {
     Marks,
     Pages(Span),
     Snapshot,
+    /// Whether the group serves without this replica. [`Reply::End`] says that it does. Release 0.2.0 hangs up.
+    CanSpare(ReplicaId),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -80,6 +82,10 @@ pub(super) fn send(mut link: Link, keys: &KeyKeeper, core: &Handle) -> io::Resul
                 }
             }
             Request::Snapshot => send_snapshot(&mut link, keys, core)?,
+            Request::CanSpare(id) => {
+                let can_spare = ask(core, move |replica| replica.can_spare(id));
+                link.send(&if can_spare { Reply::End } else { Reply::Unavailable })?;
+            }
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Reads the log after a restart, from the snapshot on.
 
-use std::{collections::VecDeque, io::ErrorKind};
+use std::{collections::VecDeque, io::ErrorKind, path::Path};
 
 use gavel_core::{
     Position,
@@ -156,11 +156,12 @@ impl Replay {
         Persisted::read(newest.number, &self.tail).is_some_and(|record| record.leaves_doubt(self.tail.len()))
     }
 
-    /// The files that [`Replay::resume`] would cut or remove, although they may hold acknowledged writes.
-    pub(crate) fn files_at_stake(&self) -> Vec<String> {
+    /// Whether garbled bytes in this file may have cost an acknowledged write, or the witness's mark.
+    pub(crate) fn may_lack_part_of(&self, file: &Path) -> bool {
         let newest = self.segments.back().expect("a replay has a segment").number;
-        let numbers = self.strays.iter().copied().filter(|&stray| stray > newest).chain([newest]);
-        numbers.filter(|_| self.ending == Ending::Damaged || self.is_in_doubt()).map(segment::name).collect()
+        let mut at_the_end = self.strays.iter().copied().filter(|&stray| stray > newest).chain([newest]);
+        let is_cut_short = self.ending == Ending::Damaged || self.is_in_doubt();
+        self.testimony == Testimony::Missed || (is_cut_short && at_the_end.any(|it| file.ends_with(segment::name(it))))
     }
 
     /// Removes the oldest segments, if they are too many. It writes nothing, so it works on a full disk.
