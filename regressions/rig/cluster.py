@@ -59,11 +59,11 @@ class Node:
         """Each replica that a gateway has had as its home."""
         return re.findall(r'changing the home replica.*home="?(\w+)', self.log())
 
-    def call(self, method, path, body=None, timeout=10):
+    def call(self, method, path, body=None, timeout=10, headers=()):
         """The status and the body. With no answer, the status is 0."""
         connection = http.client.HTTPConnection(self.ip, API_PORT, timeout=timeout)
         try:
-            headers = {}
+            headers = dict(headers)
             if self.cluster.is_secure:
                 plain = socket.create_connection((self.ip, API_PORT), timeout)
                 connection.sock = self.cluster.tls("http/1.1").wrap_socket(plain, server_hostname=self.tls_name)

@@ -44,6 +44,10 @@ impl Identity {
 }
 
 impl Gateway {
+    pub fn is_in_drill(&self) -> bool {
+        self.identity.is_drill
+    }
+
     /// Learns the identity from the first replica that serves. The host gives it no frame from another cluster after that.
     pub(crate) fn note_identity(&mut self, status: &LinkStatus) {
         let identity = Identity { number: status.identity, is_drill: status.is_drill };

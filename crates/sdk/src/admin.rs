@@ -54,7 +54,9 @@ impl Admin {
 
     /// The replica's role, epoch and progress. It answers even without a majority.
     pub async fn status(&self) -> Result<Status, Problem> {
-        Ok(self.0.clone().get_status(GetStatusRequest {}).await?.into_inner())
+        let mut request = tonic::Request::new(GetStatusRequest {});
+        request.metadata_mut().insert(proto::KNOWS_DRILLS, 1.into());
+        Ok(self.0.clone().get_status(request).await?.into_inner())
     }
 
     /// The queues that have jobs or workers.

@@ -73,7 +73,8 @@ pub struct Restore {
     #[arg(long)]
     drill: bool,
 
-    /// A replica's address, old or new, at which what answers is no replica, such as a proxy with none behind it
+    /// A replica's address, old or new, at which what answers is no replica, such as a proxy with none behind it.
+    /// For a drill, also a live replica's that leads elsewhere on the drill's own network
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
     ignore_address: Vec<String>,
 
@@ -129,6 +130,20 @@ impl Restore {
         Ok(())
     }
 
+    /// An empty replica keeps to whichever group calls it first by its name, so no replica may be in both.
+    fn check_apart(&self, live: &[Member], drill: &[Member]) -> anyhow::Result<()> {
+        for Member { name, address, .. } in drill {
+            ensure!(
+                self.ignore_address.iter().any(|ignored| ignored == address.as_str())
+                    || !live.iter().any(|other| (&other.name, &other.address) == (name, address)),
+                "{name} at {address} is a replica of the live cluster, and on an empty disk it would join whichever \
+                 called it first; give the drill new addresses. If that one leads elsewhere on the drill's own \
+                 network, give --ignore-address"
+            );
+        }
+        Ok(())
+    }
+
     /// How far the operator's time is ahead of this machine's clock. The later is used, since too early a time reuses numbers.
     fn check_time(&self, replicas: usize) -> anyhow::Result<Duration> {
         let clock = machine::wall_clock();
@@ -179,6 +194,7 @@ impl Restore {
                  another --witness, or delete it if its replica is gone for good",
                 witness.display()
             );
+            self.check_apart(&verified.replicas, &listed.members)?;
         }
         self.check_stopped(verified.replicas.iter().filter(|_| !self.drill).chain(&listed.members))?;
 

@@ -8,6 +8,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use super::{
     State,
     queues::Paces,
+    restoration::LostKeys,
     schedules::EditRows,
     takes::{OfferRows, Offers, Overdue, Revived},
     workers::Drains,
@@ -19,9 +20,11 @@ const DRAINS: Tag<Drains> = Tag::new(ClusterVersion::SIXTH, 22);
 const PACES: Tag<Paces> = Tag::new(ClusterVersion::SIXTH, 70);
 const OVERDUE: Tag<Overdue> = Tag::new(ClusterVersion::SIXTH, 72);
 const REVIVED: Tag<Revived> = Tag::new(ClusterVersion::SIXTH, 73);
+const LOST_KEYS: Tag<LostKeys> = Tag::new(ClusterVersion::SIXTH, 95);
 
 impl State {
     pub(super) fn all_additions(&self) -> Tagged {
+        let lost_keys = Some(self.lost_keys.clone()).filter(|keys| !keys.is_empty());
         let edits = Some(self.head.schedules.edit_rows()).filter(|rows| !rows.is_empty());
         let offers = Some(self.takes.offers.rows.clone()).filter(|rows| !rows.is_empty());
         let paces = Some(self.queues.paces.clone()).filter(|rows| !rows.is_empty());
@@ -37,9 +40,11 @@ impl State {
             .with(&PACES, paces)
             .with(&OVERDUE, overdue)
             .with(&REVIVED, revived)
+            .with(&LOST_KEYS, lost_keys)
     }
 
     pub(super) fn restore_additions(&mut self) {
+        self.lost_keys = self.take_addition(&LOST_KEYS);
         let edits = self.take_addition(&SCHEDULE_EDITS);
         self.head.schedules.restore_edits(edits);
         self.takes.offers = Offers::restore(self.take_addition(&OFFERS));

@@ -197,6 +197,8 @@ pub enum Order {
         id: ReplicaId,
         absent: Vec<ReplicaId>,
     },
+    /// A gateway sent these keys to a cluster that this one was restored in place of, so none of them is new.
+    NoteLostKeys(Vec<crate::KeyDigest>),
 }
 
 /// A handler's word on what its disk held, which spares every replica from reading its own while it applies.

@@ -16,7 +16,7 @@ use gavel_types::{ClusterVersion, Code, Index, KeyId, Kind, LogTime, Refusal, Sp
 pub(super) use provenance::Provenance;
 pub(super) use recent::{KeyRows, OldKeyRows, RecentKeys};
 
-use super::{Head, KeyOrigin, State, Verdict, encoding::Text};
+use super::{Head, KeyOrigin, State, Verdict, encoding::Text, key_digest};
 
 /// A key that is dated further ahead than this is taken for a hash that only looks timed.
 const LONGEST_LEAD: Duration = Duration::from_secs(2 * 365 * 86_400);
@@ -105,7 +105,7 @@ impl State {
         }
 
         let Some(restoration) = self.restoration() else { return Ok(()) };
-        if restoration.has_doubted(id.kind(), key.as_str()) {
+        if restoration.has_doubted(id.kind(), key.as_str()) || self.has_lost_key(key_digest(id)) {
             return Err(Refusal::key_of_another_lineage(key.as_str()));
         } else if origin == KeyOrigin::New {
             return Ok(());

@@ -88,7 +88,7 @@ pub use parcel::{Parcel, ParcelWriter};
 pub use pools::PoolId;
 pub use queue_names::check_queue_name;
 pub use queues::{Failures, QueueChange, QueueCounts, QueueLimits, QueueSummary};
-pub use restoration::{Restoration, RestorePlan};
+pub use restoration::{KeyDigest, Restoration, RestorePlan, key_digest};
 pub use schedules::{Schedule, ScheduleChange, Tick, TickKind};
 pub use shards::{Hindrance, Removal, RemovalMark, ShardSummary, Trouble, UnappliedPart};
 pub use survey::*;
@@ -168,6 +168,7 @@ struct Counters {
 pub struct State {
     head: Head,
     keys: keys::RecentKeys,
+    lost_keys: restoration::LostKeys,
     transactions: transactions::Transactions,
     shards: shards::Shards,
     jobs: jobs::Jobs,

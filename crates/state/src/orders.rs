@@ -115,6 +115,7 @@ impl State {
             Order::LimitQueue(queue, change) => return self.limit_queue(&queue, change),
             Order::ProposeVersion(version) => return self.propose_version(version),
             Order::Reopen(operators_time) => return self.reopen(operators_time),
+            Order::NoteLostKeys(digests) => return self.note_lost_keys(digests),
             Order::Add { newcomer, replaces } => self.wish_to_add(newcomer, replaces),
             Order::Remove(id) => self.wish_to_remove(id),
             Order::RemoveIfSpare { id, absent } => {

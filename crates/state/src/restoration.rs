@@ -8,6 +8,7 @@
 //! is decided later, by the time on which the new replicas agree. A group of one has the operator's word instead.
 
 mod identity;
+mod lost_keys;
 mod points;
 mod reopening;
 
@@ -20,6 +21,8 @@ use gavel_types::{
 use rpds::{RedBlackTreeMapSync, RedBlackTreeSetSync};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use lost_keys::LostKeys;
+pub use lost_keys::{KeyDigest, key_digest};
 pub(crate) use points::RestorePoint;
 pub(crate) use reopening::NEVER;
 

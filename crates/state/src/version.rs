@@ -55,7 +55,7 @@ impl Order {
         match self {
             Self::Once(_, order) => order.version(),
             Self::WithToken(_, order) => order.version().max(ClusterVersion::SIXTH),
-            Self::EndBulk(_) | Self::RemoveIfSpare { .. } => ClusterVersion::SIXTH,
+            Self::EndBulk(_) | Self::RemoveIfSpare { .. } | Self::NoteLostKeys(_) => ClusterVersion::SIXTH,
             Self::Schedule(change) => change.spec.as_ref().map(|spec| spec.job.options.version()).unwrap_or_default(),
             Self::Revoke(_)
             | Self::Add { .. }

@@ -252,7 +252,8 @@ fn describe_doubts(list: &ListDoubtsResponse) -> String {
     rows.push(format!("\n{total} transactions are in doubt"));
     if !doubts.is_empty() {
         rows.push(
-            "Look in the shards' own data for each. If any has committed it, run `gavel cluster settle KEY commit`;\n\
+            "See that every shard is running, even one that joined after the backup: until then it may still commit.\n\
+             Look in the shards' own data for each. If any has committed it, run `gavel cluster settle KEY commit`;\n\
              otherwise abort it, although its client may have been told that it committed. `settle --from` takes many.\n\
              Retry lost jobs only after that, since one of these may have done a job's work."
                 .into(),

@@ -20,6 +20,8 @@ use crate::{
 #[derive(Serialize)]
 struct Overview<'a> {
     takes_writes: bool,
+    /// The cluster is a copy, made with `gavel cluster restore --drill`.
+    drill: bool,
     /// Those that answered, in their own words.
     replicas: Vec<Replica<'a>>,
     /// Members of the cluster that did not answer, and were asked or are out of touch with the rest.
@@ -64,7 +66,7 @@ pub async fn run(common: &Common) -> anyhow::Result<Exit> {
     };
     let missing = best.status.replicas.iter().map(String::as_str).filter(|name| is_missing(name)).collect();
     let takes_writes = view.takes_writes || sightings.iter().any(Sighting::takes_writes);
-    common.format.print(&Overview { takes_writes, replicas, missing, view }, describe);
+    common.format.print(&Overview { takes_writes, drill: best.status.is_drill, replicas, missing, view }, describe);
     Ok(if takes_writes { Exit::Success } else { Exit::Unavailable })
 }
 
@@ -86,15 +88,16 @@ fn bare_view(status: &Status, why: &str) -> ClusterView {
     }
 }
 
-fn describe(Overview { takes_writes, replicas, missing, view }: &Overview) -> String {
+fn describe(Overview { takes_writes, drill, replicas, missing, view }: &Overview) -> String {
     let ClusterView { cluster, summary, shards, workers, open_transactions, open_jobs, .. } = view;
     let oldest = view.oldest_open_ms.map(|millis| format!(" (oldest {})", span(millis))).unwrap_or_default();
     let has_zones =
         view.replicas.iter().any(|it| it.zone.is_some()) || view.gateways.iter().any(|it| it.zone.is_some());
     let with_zone =
         |row: &str, zone: Option<&str>| if has_zones { format!("{row}\t{}", or_dash(zone)) } else { row.into() };
+    let drill = if *drill { " (a DRILL, not the live cluster)" } else { "" };
     let mut rows = vec![
-        format!("cluster {cluster}: {}", if *takes_writes { "taking writes" } else { "NOT taking writes" }),
+        format!("cluster {cluster}: {}{drill}", if *takes_writes { "taking writes" } else { "NOT taking writes" }),
         summary.clone(),
         format!(
             "shards {shards}, workers {workers}, open transactions {open_transactions}{oldest}, open jobs {open_jobs}"

@@ -22,6 +22,7 @@ use tokio::time::Instant;
 use super::{
     access::Caller,
     dead_letters::{OldRetries, Unfinished},
+    first_copy::RequestId,
     job_lists::{Filter, Found, FoundJob, Place, Search},
     service::{Result, Service},
 };
@@ -94,12 +95,11 @@ fn independent_retries(jobs: &[FoundJob], old_retries: &OldRetries) -> usize {
 }
 
 impl Service {
-    /// `request_id` is empty if the caller has given no [`REQUEST_ID`](super::dead_letters::REQUEST_ID).
     pub(super) async fn change_jobs(
         &self,
         caller: &Caller,
         request: ChangeJobsRequest,
-        request_id: &[u8],
+        request_id: RequestId<'_>,
     ) -> Result<ChangeJobsResponse> {
         let filter = filter_of(caller, &request)?;
         // Before its turn, or it would take what is saved while it waits.
@@ -120,7 +120,7 @@ impl Service {
         change.run().await
     }
 
-    async fn starting_position(&self, request: &ChangeJobsRequest, request_id: &[u8]) -> Result<Position> {
+    async fn starting_position(&self, request: &ChangeJobsRequest, request_id: RequestId<'_>) -> Result<Position> {
         self.catch_up().await?;
         let listed = request.state();
         let now = self.inspect_state(move |state| Position::first(state, listed)).await?;
@@ -129,8 +129,9 @@ impl Service {
         } else if request.dry_run || request.limit == Some(0) {
             return Ok(now);
         } else {
+            self.check_request_id(request_id).await?;
             let selection = (request.action, request.state, &request.queue, &request.prefix, &request.error);
-            self.agree_with_first_copy(request_id, ("bulk", selection), now.to_string()).await?
+            self.agree_with_first_copy(request_id.key, ("bulk", selection), now.to_string()).await?
         };
         let restored = || Problem::new(Code::Invalid, "page is from before the cluster was restored; begin again");
         Some(Position::parse(&page, listed)?).filter(|position| position.lineage == now.lineage).ok_or_else(restored)

@@ -17,6 +17,7 @@ use gavel_proto::{self as proto, Code, Problem, request::Body};
 
 use super::{
     access::Caller,
+    first_copy::RequestId,
     service::{Result, Service},
 };
 use crate::wire;
@@ -82,16 +83,15 @@ enum Successor {
 }
 
 impl Service {
-    /// `request_id` is empty if the caller has given no [`REQUEST_ID`].
     pub(super) async fn retry_job(
         &self,
         caller: &Caller,
         retry: proto::RetryJobRequest,
-        request_id: &[u8],
+        request_id: RequestId<'_>,
     ) -> Result<proto::Job> {
         let _turn = self.retries.acquire().await.expect("it is never closed");
         let request: Name =
-            if request_id.is_empty() { "".into() } else { blake3::hash(request_id).to_hex()[..22].into() };
+            if request_id.key.is_empty() { "".into() } else { blake3::hash(request_id.key).to_hex()[..22].into() };
         let job = self.read_job(&retry.key).await?;
         caller.check_queue(&job.queue)?;
         let began = self.inspect_state(State::applied).await?;
@@ -106,6 +106,7 @@ impl Service {
                     return Err(Problem::new(Code::Invalid, detail));
                 }
                 None => {
+                    self.check_request_id(request_id).await?;
                     let key = wire::retry_key(&last.key, &retry.new_key)?;
                     let own = Retry { key, chain: chain.clone(), request: request.clone() };
                     match self.submit_retry(&last, own, caller).await {
@@ -123,7 +124,7 @@ impl Service {
             // A copy that is late must not retry a job that was still open for the one that was answered.
             let is_over = !is_own && {
                 let copies = ("retry", KeyId::new(Kind::Job, &retry.key), KeyId::new(Kind::Job, &retry.new_key));
-                let began = self.agree_with_first_copy(request_id, copies, began.0.to_string()).await?;
+                let began = self.agree_with_first_copy(request_id.key, copies, began.0.to_string()).await?;
                 self.was_over_by(&next.key, &job, Index(began.parse().expect("it is a number"))).await?
             };
             if is_own || (!is_over && retry.new_key.is_empty()) {

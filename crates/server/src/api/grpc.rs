@@ -11,7 +11,9 @@ use super::{
     backup,
     dead_letters::REQUEST_ID,
     decode::Frame,
-    exchange, link,
+    exchange,
+    first_copy::RequestId,
+    link,
     monitor::Monitor,
     proxy::Proxy,
     service::{self, Service},
@@ -113,8 +115,8 @@ impl gavel_server::Gavel for Grpc {
     }
 
     async fn retry_job(&self, request: Request<RetryJobRequest>) -> Answer<Job> {
-        let (caller, id) = (caller(&request), request_id(&request));
-        answer(self.replica()?.service.retry_job(&caller, request.into_inner(), &id).await)
+        let (caller, id) = (caller(&request), RequestId::of(request.metadata().as_ref()));
+        answer(self.replica()?.service.retry_job(&caller, request.get_ref().clone(), id).await)
     }
 
     async fn dismiss_job(&self, request: Request<DismissJobRequest>) -> Answer<Job> {
@@ -130,8 +132,8 @@ impl gavel_server::Gavel for Grpc {
     }
 
     async fn change_jobs(&self, request: Request<ChangeJobsRequest>) -> Answer<ChangeJobsResponse> {
-        let (caller, id) = (caller(&request), request_id(&request));
-        answer(self.replica()?.service.change_jobs(&caller, request.into_inner(), &id).await)
+        let (caller, id) = (caller(&request), RequestId::of(request.metadata().as_ref()));
+        answer(self.replica()?.service.change_jobs(&caller, request.get_ref().clone(), id).await)
     }
 
     async fn update_queue(&self, request: Request<UpdateQueueRequest>) -> Answer<QueueLimits> {
@@ -218,10 +220,19 @@ impl gavel_server::Gavel for Grpc {
     }
 
     async fn get_status(&self, request: Request<GetStatusRequest>) -> Answer<Status> {
-        answer(match &self.process {
-            Process::Replica(replica) => replica.monitor.status().await,
-            Process::Gateway(proxy) => proxy.status(&caller(&request)).await,
-        })
+        let status = match &self.process {
+            Process::Replica(replica) => replica.monitor.status().await?,
+            Process::Gateway(proxy) => proxy.status(&caller(&request)).await?,
+        };
+        // A gateway knows this even if no replica has answered in time.
+        let is_drill = status.is_drill || self.gateway.with(|gateway| gateway.is_in_drill());
+        // Every command of 0.2.0 that is not made on a stream goes to an endpoint that has answered this.
+        if is_drill && !request.metadata().contains_key(KNOWS_DRILLS) {
+            let detail = "this is a drill, which the caller cannot tell from the live cluster; use a gavel that is \
+                          later than 0.2.0, or send the metadata gavel-knows-drills";
+            return answer(Err(Problem::new(Code::Conflict, detail)));
+        }
+        answer(Ok(Status { is_drill, ..status }))
     }
 
     async fn list_queues(&self, request: Request<ListQueuesRequest>) -> Answer<ListQueuesResponse> {

@@ -25,6 +25,7 @@ use super::{
     dead_letters::REQUEST_ID,
     drain::drain,
     failure::{is_grpc, refuse},
+    first_copy::OF_THIS_LINEAGE,
     http::extract::Key,
 };
 use crate::gateway::{GatewayHandle, dialer::Dialer};
@@ -34,8 +35,13 @@ pub(super) const REQUEST_BYTES: usize = 16 << 10;
 /// Except for a schedule in JSON, where each byte of its payload may be written as six.
 const SCHEDULE_BYTES: usize = REQUEST_BYTES + 6 * gavel_proto::limits::SCHEDULE_PAYLOAD_BYTES;
 /// Only these are passed on. The rest describe the caller's own connection.
-const HEADERS: [HeaderName; 4] =
-    [header::AUTHORIZATION, header::CONTENT_TYPE, header::TE, HeaderName::from_static(REQUEST_ID)];
+const HEADERS: [HeaderName; 5] = [
+    header::AUTHORIZATION,
+    header::CONTENT_TYPE,
+    header::TE,
+    HeaderName::from_static(REQUEST_ID),
+    HeaderName::from_static(OF_THIS_LINEAGE),
+];
 /// How many replicas a request is sent to, one after another, if they fail before answering.
 const ATTEMPTS: usize = 3;
 /// Long enough for the link to show that a replica has failed, if its other connection has shown that first.
@@ -93,6 +99,7 @@ impl Proxy {
         let authorization = caller.token().and_then(|token| format!("Bearer {token}").parse().ok());
         let send = |channel| {
             let mut request = tonic::Request::new(GetStatusRequest {});
+            request.metadata_mut().insert(gavel_proto::KNOWS_DRILLS, 1.into());
             if let Some(authorization) = authorization.clone() {
                 request.metadata_mut().insert(header::AUTHORIZATION.as_str(), authorization);
             }

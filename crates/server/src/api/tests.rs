@@ -41,7 +41,7 @@ async fn calls_that_hold_a_record_take_turns_and_those_for_the_status_share_a_lo
     let retry = RetryJobRequest { key: "j".into(), ..Default::default() };
     let search = ListJobsRequest { state: JobState::Failed.into(), ..Default::default() };
     let counts = [
-        at_once(&events, || service.retry_job(&Caller::UNRESTRICTED, retry.clone(), &[])),
+        at_once(&events, || service.retry_job(&Caller::UNRESTRICTED, retry.clone(), Default::default())),
         at_once(&events, || monitor.history(&Caller::UNRESTRICTED, Kind::Job, "j".into())),
         at_once(&events, || service.list_jobs(&Caller::UNRESTRICTED, search.clone())),
         at_once(&events, || monitor.status()),

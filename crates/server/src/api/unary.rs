@@ -16,6 +16,7 @@ use super::{
     access::{Caller, Visit},
     dead_letters::REQUEST_ID,
     decode,
+    first_copy::OF_THIS_LINEAGE,
     proxy::REQUEST_BYTES,
     service::Result,
 };
@@ -46,7 +47,8 @@ impl UnaryCalls {
     pub(super) fn start(&mut self, gateway: &GatewayHandle, stream: StreamId, caller: &Caller, item: EncodedRequest) {
         while self.open.try_join_next().is_some() {}
         let id = item.id;
-        let request = match self.check(item, gateway).and_then(|call| as_grpc(call, caller)) {
+        let request = match self.check(item, gateway).and_then(|(call, has_lineage)| as_grpc(call, has_lineage, caller))
+        {
             Ok(request) => request,
             Err(why) => return gateway.with(|gateway| gateway.reject(stream, id, why)),
         };
@@ -64,7 +66,8 @@ impl UnaryCalls {
         });
     }
 
-    fn check(&self, item: EncodedRequest, gateway: &GatewayHandle) -> Result<UnaryCall> {
+    /// Also returns whether it names a lineage.
+    fn check(&self, item: EncodedRequest, gateway: &GatewayHandle) -> Result<(UnaryCall, bool)> {
         if item.bytes.len() > REQUEST_BYTES {
             let detail = format!("this request may be {REQUEST_BYTES} bytes at most; send less");
             return Err(Problem::new(Code::TooLarge, detail));
@@ -81,7 +84,7 @@ impl UnaryCalls {
         if !call.is_read() && ![0, gateway.with(|gateway| gateway.latest_lineage())].contains(&request.lineage) {
             return Err(other_lineage(gateway));
         }
-        Ok(call)
+        Ok((call, request.lineage != 0))
     }
 }
 
@@ -92,13 +95,14 @@ fn other_lineage(gateway: &GatewayHandle) -> Problem {
     gateway.with(|gateway| gateway.unavailable()).unwrap_or_else(|| Problem::new(Code::KeyExpired, detail))
 }
 
-fn as_grpc(call: UnaryCall, caller: &Caller) -> Result<axum::extract::Request> {
+fn as_grpc(call: UnaryCall, has_lineage: bool, caller: &Caller) -> Result<axum::extract::Request> {
     // A copy, or the call would keep the whole frame that it came in.
     let message = [&[0][..], &(call.request.len() as u32).to_be_bytes(), &call.request].concat();
     axum::http::Request::post(caller.check_unary(&call.method)?)
         .header(header::CONTENT_TYPE, "application/grpc")
         .header(header::TE, "trailers")
         .header(REQUEST_ID, call.idempotency_key)
+        .header(OF_THIS_LINEAGE, has_lineage.to_string())
         .header(header::AUTHORIZATION, format!("Bearer {}", caller.token().as_deref().unwrap_or("none")))
         .extension(caller.clone())
         .body(Body::from(message))

@@ -6,18 +6,17 @@
 use std::collections::BTreeMap;
 
 use foldhash::HashMap;
-use gavel_core::{KeyId, Kind, derived_job_key};
+use gavel_core::{KeyId, Kind, derived_job_key, state::key_digest};
 use gavel_proto::{JobSpec, request::Body};
 
 /// At least so many of a lineage's latest keys are in each table, and at most twice as many.
 const REMEMBERED: usize = 1 << 16;
 
-/// Two keys that share one can only get the second refused, and only after a restore.
+/// A [`key_digest`], as a number.
 pub(crate) type Digest = u64;
 
-/// Gateways send these to replicas, so it must stay the same from one release to the next.
 pub(crate) fn digest(id: KeyId) -> Digest {
-    u64::from_le_bytes(*id.0.last_chunk().expect("an id ends in its hash"))
+    u64::from_le_bytes(key_digest(id))
 }
 
 /// Every key that a call names, or derives.

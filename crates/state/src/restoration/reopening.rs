@@ -54,6 +54,15 @@ impl State {
         self.restoration().is_some_and(|restoration| restoration.cut_off.is_none())
     }
 
+    /// Whether a lost cluster may have taken a request whose id was `made` then. Operators must be able to change jobs
+    /// before they reopen, so until then it goes by the earliest cut-off that there can be.
+    pub fn may_have_lost_request(&self, made: UnixMillis) -> bool {
+        self.restoration().is_some_and(|restoration| {
+            let earliest = self.resumed_wall(restoration) + self.settings().wait_before_reopening();
+            (self.timed_from()..restoration.cut_off.unwrap_or(earliest)).contains(&made)
+        })
+    }
+
     /// Whether this is a delayed job that waits for the reopening.
     pub fn is_held(&self, id: KeyId) -> bool {
         self.jobs.rows().get(id).is_some_and(|job| job.due() == Some(Due::Log(NEVER)))

@@ -168,6 +168,29 @@ fn a_job_that_a_doubt_would_complete_keeps_its_concurrency_key_and_ends_by_the_v
 }
 
 #[test]
+fn a_key_that_a_gateway_sent_to_the_lost_cluster_stays_refused_through_a_later_restore() {
+    let note = |digests| Command::Order(Order::NoteLostKeys(digests));
+    let digests = |keys: [&str; 3]| keys.map(|key| crate::key_digest(KeyId::new(Kind::Job, key))).to_vec();
+    let mut log = restored();
+    log.raise_to(gavel_types::ClusterVersion::SIXTH);
+    for keys in [["b", "d", "b"], ["a", "d", "c"]] {
+        assert_eq!(log.run(note(digests(keys))), Verdict::Done);
+    }
+    let too_many = (0..1u64 << 21).map(u64::to_be_bytes).collect();
+    assert_eq!(refused(log.state.note_lost_keys(too_many)), Code::Invalid);
+
+    log.restore(plan(&log));
+    report(&mut log, "a", 0, &[]);
+    log.wait(seconds(20));
+    log.reopen();
+    for key in ["a", "b", "c", "d"] {
+        assert_eq!(refused(submit(&mut log, key, KeyOrigin::Unknown)), Code::KeyExpired);
+        assert_eq!(refused(begin(&mut log, "new", with_job(key), KeyOrigin::Unknown)), Code::KeyExpired);
+    }
+    assert_eq!(submit(&mut log, "e", KeyOrigin::Unknown), Verdict::Accepted);
+}
+
+#[test]
 fn it_is_not_reopened_without_its_replicas_or_against_the_operators_clock() {
     let other = Member { id: ReplicaId(2), name: "b".into(), address: "b:1".into(), votes: true };
     let mut log = Log::new();

@@ -14,7 +14,7 @@ use gavel_proto::{
 use serde::Deserialize;
 
 use super::{Answer, Api, JsonBody, Key, NoFields, Params, Who, ok};
-use crate::api::{dead_letters::REQUEST_ID, monitor::Monitor, service::Service};
+use crate::api::{first_copy::RequestId, monitor::Monitor, service::Service};
 
 pub(super) fn router(monitor: Arc<Monitor>) -> Router<Arc<Service>> {
     Router::new()
@@ -27,7 +27,7 @@ pub(super) fn router(monitor: Arc<Monitor>) -> Router<Arc<Service>> {
 }
 
 pub(super) fn request_id(headers: &HeaderMap) -> &[u8] {
-    headers.get(REQUEST_ID).map(|id| id.as_bytes()).unwrap_or_default()
+    RequestId::of(headers).key
 }
 
 /// One that is not known is unspecified, which the service refuses.
@@ -54,7 +54,7 @@ async fn retry_job(
         return Err(Problem::empty_key().into());
     }
     let retry = RetryJobRequest { key, new_key: new_key.unwrap_or_default() };
-    ok(api.retry_job(&caller, retry, request_id(&headers)).await?)
+    ok(api.retry_job(&caller, retry, RequestId::of(&headers)).await?)
 }
 
 async fn dismiss_job(
@@ -128,7 +128,7 @@ async fn change_jobs(
     let BulkChange { state, queue, prefix, error, all, dry_run, limit, page } = change;
     let (state, page) = (job_state(&state), page.unwrap_or_default());
     let change = ChangeJobsRequest { action, state, queue, prefix, error, all, dry_run, limit, page };
-    ok(api.change_jobs(&caller, change, request_id(&headers)).await?)
+    ok(api.change_jobs(&caller, change, RequestId::of(&headers)).await?)
 }
 
 async fn get_queue(State(monitor): State<Arc<Monitor>>, Extension(caller): Who, Key(name): Key) -> Answer {
