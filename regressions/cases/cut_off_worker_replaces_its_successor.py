@@ -10,22 +10,26 @@ from ..rig import Cluster, expect, heal, need, unplug, until
 CORES, SECONDS = 1, 12
 
 
+def slots_of(replica, name):
+    return [worker["slots"] for worker in replica.read("/v1/workers")["workers"] if worker["name"] == name]
+
+
 def job_of_successor(cluster, name, has_had_a_session):
     (replica,), (gateway,) = cluster.replicas, cluster.gateways
 
-    def start(node):
-        flags = ["--queue", name, "--fixed-endpoints", "--", "sleep", "600"]
+    def start(node, slots):
+        flags = ["--queue", name, "--slots", slots, "--fixed-endpoints", "--", "sleep", "600"]
         return cluster.participant("worker", name, *flags, through=[node])
 
     if not has_had_a_session:
         unplug([gateway])
-    first = start(gateway)
+    first = start(gateway, slots=1)
     if has_had_a_session:
         until("its session", lambda: replica.read(f"/v1/queues/{name}")["workers"])
         unplug([gateway])
     time.sleep(2)
-    second = start(replica)
-    time.sleep(1)
+    second = start(replica, slots=2)
+    until("the second to have the name", lambda: slots_of(replica, name) == [2])
     replica.save(name, queue=name, at_most_once=True)
     until("the job to start", lambda: replica.job(name)["state"] == "running")
     heal()

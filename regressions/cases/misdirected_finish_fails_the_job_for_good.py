@@ -3,15 +3,13 @@
 A job that they then end with `Finish` must keep its other attempts. The control is `gavel worker` with `--completes`.
 """
 
-import shutil
 import threading
-from pathlib import Path
 
 import gavel
 
-from ..marks import ROOT
-from ..rig import GAVEL, Cluster, expect, need, shell, spawn, until, within
+from ..rig import GAVEL, Cluster, expect, need, spawn, until, within
 from ..rig.balancer import Balancer
+from ..rig.go import build_go
 
 CORES, SECONDS = 2, 20
 QUEUES = "command", "go", "python"
@@ -29,17 +27,8 @@ func main() {
 """
 
 
-def build():
-    sdk, module = ROOT / "sdk/go", "gavel.example/gavel.git/sdk/go"
-    Path("main.go").write_text(PROGRAM)
-    requirements = (sdk / "go.mod").read_text().replace(f"module {module}", "module finisher")
-    Path("go.mod").write_text(f"{requirements}\nrequire {module} v0.0.0\nreplace {module} => {sdk}\n")
-    shutil.copy(sdk / "go.sum", "go.sum")
-    shell("go build -mod=mod -o finisher .")
-
-
 def test():
-    build()
+    build_go("finisher", PROGRAM)
     (own,), (other,) = Cluster(1).replicas, Cluster(1).replicas
     balancer = Balancer(own)
     variables = {"GAVEL_ENDPOINTS": balancer.address, "GAVEL_FIXED_ENDPOINTS": "true"}

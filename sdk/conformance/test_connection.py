@@ -33,8 +33,16 @@ def test_it_soon_leaves_a_gateway_for_one_that_serves(sdk: Sdk, proxy: Proxy, fa
     sdk.keepalive_timeout = None
     process = sdk.client()
 
-    def time_to_move(client: int) -> float:
-        old = proxy.stream_that_read(process.call("get_job", key=gavel.new_key(), client=client)["key"])
+    def time_to_read(client: int, key: str) -> float:
+        began = time.monotonic()
+        assert process.call("get_job", key=key, client=client)["code"] == "not_found"
+        return time.monotonic() - began
+
+    def time_to_move(client: int) -> tuple[float, float]:
+        """Also the time of a call with no fault, on a stream that is open."""
+        time_to_read(client, gavel.new_key())
+        round_trip = time_to_read(client, key := gavel.new_key())
+        old = proxy.stream_that_read(key)
         proxy.on_request = lambda stream, request: stream is not old or refuse(request)
 
         def refuse(request: pb.Request) -> bool:
@@ -46,12 +54,12 @@ def test_it_soon_leaves_a_gateway_for_one_that_serves(sdk: Sdk, proxy: Proxy, fa
                 old.cut()
             return False
 
-        began = time.monotonic()
-        assert process.call("get_job", key=gavel.new_key(), client=client)["code"] == "not_found"
-        return time.monotonic() - began
+        return time_to_read(client, gavel.new_key()), round_trip
 
     times = [time_to_move(client) for client in range(7)]
-    assert statistics.median(times) < 0.5 and max(times) < 5, times
+    # The dial, the greeting and the call take as long as the machine needs. The rest is the SDK's own waiting.
+    assert statistics.median(move - 3 * round_trip for move, round_trip in times) < 0.45, times
+    assert max(move for move, _ in times) < 5, times
 
 
 def test_calls_with_short_deadlines_do_not_hide_a_silence(sdk: Sdk, proxy: Proxy, name: str) -> None:

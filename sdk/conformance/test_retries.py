@@ -142,7 +142,10 @@ def test_calls_that_wait_for_a_full_queue_leave_a_token_for_newer_ones(sdk: Sdk,
     refuser = Refuser(proxy, fate)
     client = sdk.client()
     enqueue(client, f"{name}-stuck", 200)
-    until("they have spent the budget and 3 s of its refill", lambda: refuser.count() >= 200 + BUDGET + 12)
+    # Until the last has begun, some of them are new themselves, and may take the reserve.
+    until("all have begun", lambda: len(refuser.tries) == 200)
+    spent = max(refuser.count(), 200 + BUDGET)
+    until("they have spent the budget and 3 s of its refill", lambda: refuser.count() >= spent + 12)
     assert outcomes(client, enqueue(client, name, 5, deadline_ms=2000)) == {"key_reused"}
 
 
