@@ -13,4 +13,7 @@ So the answer depends on whether the call is screened: if it has 16 KiB, comes w
 
 **Fix.** When screening would refuse the work, it checks the keys first, as the log does. Checking them in every screening would let a replica that lags refuse a key that the log would take. It is outside `apply`, so it holds at every cluster version.
 
-**Test.** The same case.
+**A mistake in the first fix.** A restored group that was still regrowing then answered `key_expired`, where it had answered `recovering`. A model reading the change saw it. `recovering` speaks only of one attempt, so it comes first again.
+It had done so only for calls that happened to be screened, such as those in a replica's first second of service. Now every submission is screened while the group regrows, so the answer does not depend on timing.
+
+**Test.** The same case, and `restore_closed` in the end-to-end tests.

@@ -28,8 +28,9 @@ pub(super) fn answer(question: Question, state: &State, as_of: Index) -> Outcome
             }
             let admission = action.admit(state);
             // As in the log, a key that may have run comes first, since any other refusal says that nothing was done.
-            let keys =
-                if has_keys_to_screen || admission.is_err() { screen_keys(&action, origin, state) } else { Ok(()) };
+            // A group that regrows only puts the call off, and the key is judged when that comes again.
+            let is_refused = admission.is_err() && !state.is_regrowing();
+            let keys = if has_keys_to_screen || is_refused { screen_keys(&action, origin, state) } else { Ok(()) };
             Outcome::Screened { refusal: is_allowed.and(keys).and(admission).err(), imported_job, as_of }
         }
     }

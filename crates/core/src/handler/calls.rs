@@ -262,6 +262,7 @@ impl Handler {
         let has_other_ids = *is_imported || !imported::other_job_ids(call.action.jobs(), &self.view).is_empty();
         if self.calls.screen.takes(*bytes, self.now)
             || has_other_ids
+            || self.view.is_regrowing
             || call.queue_check.is_some()
             || screen::has_keys_to_screen(call, &self.view)
         {
