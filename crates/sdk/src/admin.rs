@@ -151,14 +151,24 @@ impl Admin {
 
     /// Starts a backup. A replica without a majority refuses, unless `even_if_behind`.
     pub async fn backup(&self, even_if_behind: bool) -> Result<Backup, Problem> {
-        self.backup_since(Vec::new(), even_if_behind).await
+        self.backup_since(Vec::new(), even_if_behind, false).await
     }
 
     /// The same, without the finished keys of the earlier backup that `since` was read from.
-    pub async fn backup_since(&self, since: Vec<u8>, even_if_behind: bool) -> Result<Backup, Problem> {
+    /// A page that no replica has intact breaks it off, unless `even_if_partial`.
+    pub async fn backup_since(
+        &self,
+        since: Vec<u8>,
+        even_if_behind: bool,
+        even_if_partial: bool,
+    ) -> Result<Backup, Problem> {
         let now_ms = std::time::SystemTime::UNIX_EPOCH.elapsed().ok().map(|now| now.as_millis() as u64);
         Ok(Backup(
-            self.0.clone().backup(BackupRequest { even_if_behind, now_ms, since: since.into() }).await?.into_inner(),
+            self.0
+                .clone()
+                .backup(BackupRequest { even_if_behind, now_ms, since: since.into(), even_if_partial })
+                .await?
+                .into_inner(),
         ))
     }
 

@@ -72,7 +72,7 @@ fn read_base(since: &Path, replaced: &Path) -> anyhow::Result<Base> {
 async fn copy(to: &Path, base: Option<Base>, replica: Option<String>, common: &Common) -> anyhow::Result<Contents> {
     let admin = if let Some(name) = &replica { common.admin_of(name).await? } else { common.admin().await? };
     let mut chunks =
-        admin.backup_since(base.as_ref().map(Base::request).unwrap_or_default(), replica.is_some()).await?;
+        admin.backup_since(base.as_ref().map(Base::request).unwrap_or_default(), replica.is_some(), true).await?;
     let path = to.to_owned();
     let creating = spawn_blocking(move || File::options().write(true).create_new(true).mode(0o600).open(path));
     let mut file = creating.await?.with_context(|| cannot_write(to))?;

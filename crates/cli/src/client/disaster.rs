@@ -105,7 +105,13 @@ impl Command {
             Self::Doubts(common) => return common.conclude(doubts(&common).await),
             Self::Settle(settle) => return settle.common.conclude(settle.run().await),
             Self::Reopen { trust_clock, common } => return common.conclude(reopen(trust_clock, &common).await),
-            Self::Verify { file, format } => format.print(&verify_backup(&file)?, describe_backup),
+            Self::Verify { file, format } => {
+                let contents = verify_backup(&file)?;
+                format.print(&contents, describe_backup);
+                if contents.damaged_pages > 0 {
+                    return Ok(Exit::Failure);
+                }
+            }
             Self::Restore { restore, format } => format.print(&restore.run()?, describe_restore),
         }
         Ok(Exit::Success)

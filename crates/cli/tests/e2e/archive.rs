@@ -107,3 +107,28 @@ async fn a_backup_since_another_holds_only_what_is_new_and_only_the_whole_chain_
     cluster.until_serving("replica-3").await;
     assert_eq!(run_jobs(cluster.client_of("replica-3"), 0..120).await, 120);
 }
+
+#[tokio::test]
+async fn a_backup_that_lacks_a_page_passes_for_sound_with_nobody() {
+    let cluster = Cluster::start("--replicas 1 --shards 0 --workers 1").await;
+    run_jobs(cluster.client(), 0..10).await;
+    cluster.until_converged().await;
+    let pages = largest_file_of_keys(&cluster, "replica-1");
+    let (intact, file) = (fs::read(&pages).unwrap()[0], fs::File::options().write(true).open(pages).unwrap());
+    file.write_all_at(&[intact ^ 1], 0).unwrap();
+    let [partial, later, unasked] = ["partial", "later", "unasked"].map(|name| cluster.site.arg(name));
+    assert_mentions(&cluster.cli(&format!("cluster backup {partial}")).await.exits(1).stderr, &["lacks 1 damaged"]);
+
+    // This is the request of 0.2.0, which takes any backup that has its end for a sound one.
+    let (mut chunks, mut bytes) = (cluster.admin("replica-1").backup(false).await.unwrap(), Vec::new());
+    while let Some(chunk) = chunks.next().await.unwrap() {
+        bytes.extend_from_slice(&chunk);
+    }
+    fs::write(&unasked, bytes).unwrap();
+    assert_mentions(&cluster.cli(&format!("cluster verify {unasked}")).await.exits(1).stderr, &["cannot use"]);
+
+    assert_mentions(&cluster.cli(&format!("cluster verify {partial}")).await.exits(1).stdout, &["a partial backup"]);
+    let continued = cluster.cli(&format!("cluster backup {later} --since {partial}")).await.exits(1);
+    assert_mentions(&continued.stderr, &["lacks 1 damaged", "take a whole"]);
+    assert!(!fs::exists(later).unwrap());
+}

@@ -13,7 +13,7 @@ use gavel_core::{
 };
 use gavel_proto::{self as proto, BackupChunk, Code, Problem, list_doubts_response as listed};
 use gavel_storage::{
-    Error, Span,
+    Error, KeyStore, Span,
     backup::{Header, Label, Writer},
 };
 use tokio::{runtime, sync::mpsc};
@@ -60,7 +60,7 @@ impl Write for Pipe {
 impl Service {
     /// A stream that ends early is noticed by its reader, since the file then lacks its end.
     pub(super) async fn backup(self: Arc<Self>, reader: Caller, request: proto::BackupRequest) -> Result<Chunks> {
-        let proto::BackupRequest { even_if_behind, now_ms, since } = request;
+        let proto::BackupRequest { even_if_behind, now_ms, since, even_if_partial } = request;
         let base = Some(since).filter(|bytes| !bytes.is_empty()).map(|bytes| postcard::from_bytes(&bytes));
         let base = base.transpose().map_err(|_| Problem::new(Code::Invalid, NOT_A_BASE))?;
         let detail = "this replica is giving a backup already; wait, or ask another";
@@ -93,7 +93,7 @@ impl Service {
             let header = Header { marks: keys.marks.clone(), base: base.map(|base| base.extent) };
             let mut writer = Writer::new(out, snapshot.image.version(), &header)?;
             for piece in spans.iter().flat_map(Span::pieces) {
-                let pages = self.read_pages(&piece)?;
+                let pages = self.read_pages(&piece, even_if_partial)?;
                 writer.add(piece, pages)?;
             }
             drop(keys);
@@ -109,10 +109,11 @@ impl Service {
         Ok(chunks.into())
     }
 
-    fn read_pages(&self, piece: &Span) -> io::Result<Vec<u8>> {
+    fn read_pages(&self, piece: &Span, even_if_partial: bool) -> io::Result<Vec<u8>> {
+        let read = if even_if_partial { KeyStore::pages_or_stand_ins } else { KeyStore::pages };
         let began = Instant::now();
         loop {
-            match self.keys.store.pages_or_stand_ins(piece) {
+            match read(&self.keys.store, piece) {
                 Err(Error::Unavailable(_)) if began.elapsed() < REPAIR_WITHIN => thread::sleep(REPAIR_WITHIN / 50),
                 Err(error @ (Error::Unavailable(_) | Error::Unusable(_))) => return Err(io::Error::other(error)),
                 pages => return self.core.check(pages).ok_or_else(|| io::Error::other("this replica has stopped")),

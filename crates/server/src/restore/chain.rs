@@ -93,7 +93,15 @@ pub struct Base {
 
 impl Base {
     pub fn read(path: &Path) -> anyhow::Result<Self> {
-        Self::of(path, &read(path, None)?)
+        let backup = read(path, None)?;
+        // Nothing in a later backup would show that its chain lacks them.
+        ensure!(
+            backup.damaged_pages == 0,
+            "{} lacks {} damaged pages, so no backup can continue it; take a whole one, or continue a sound one",
+            path.display(),
+            backup.damaged_pages
+        );
+        Self::of(path, &backup)
     }
 
     fn of(path: &Path, Backup { header, snapshot, .. }: &Backup) -> anyhow::Result<Self> {
