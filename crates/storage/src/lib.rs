@@ -64,10 +64,18 @@ pub enum Error {
     TooOld(ClusterVersion),
 }
 
+const UNREPAIRED: &str =
+    "a block of this replica's keys is damaged, and awaits a good copy, which no replica has given";
+
 impl Error {
     /// Whether a read has failed in a way that may pass. What it hid has been left as it was.
     pub fn is_bad_sector(&self) -> bool {
         matches!(self, Self::Io(error) if error.get_ref().is_some_and(|cause| cause.is::<disk::BadSector>()))
+    }
+
+    /// It is for a damaged page, for which every other replica has been asked in vain.
+    pub fn is_unrepaired(&self) -> bool {
+        matches!(self, Self::Unavailable(UNREPAIRED))
     }
 }
 

@@ -26,6 +26,7 @@ use crate::wire;
 
 /// A search for rare jobs among millions gives a short page after this long, rather than outlast its caller's patience.
 const SEARCH_FOR: Duration = Duration::from_secs(2);
+const PAST_DAMAGE: &str = "-partial";
 
 #[derive(Clone)]
 pub(super) struct Filter {
@@ -53,6 +54,8 @@ pub(super) enum Cursor {
     /// A job's serial.
     Open(u64),
     Finished(Page),
+    /// The same, in a listing that has passed over damage, and so must not end as if it were whole.
+    PastDamage(Page),
 }
 
 #[derive(Clone)]
@@ -79,7 +82,7 @@ pub(super) struct FoundJob {
 
 pub(super) enum Place {
     Open(Box<ListedJob>),
-    Finished(Page, Box<Record>),
+    Finished(Cursor, Box<Record>),
 }
 
 pub(super) fn bad_page() -> Problem {
@@ -136,13 +139,18 @@ impl Search {
 }
 
 impl Cursor {
+    fn of_dead_job(at: Page, is_past_damage: bool) -> Self {
+        if is_past_damage { Self::PastDamage(at) } else { Self::Finished(at) }
+    }
+
     /// The empty text is the start of a list.
     pub(super) fn parse(text: &str) -> Result<Option<Self>> {
         let read = || {
             let Some((index, id)) = text.split_once('-') else { return text.parse().ok().map(Self::Open) };
+            let (id, is_past_damage) = id.strip_suffix(PAST_DAMAGE).map_or((id, false), |id| (id, true));
             let bytes = (0..id.len()).step_by(2).map(|at| u8::from_str_radix(id.get(at..at + 2)?, 16).ok());
             let id = KeyId(bytes.collect::<Option<Vec<_>>>()?.try_into().ok()?);
-            Some(Self::Finished((Index(index.parse().ok()?), id)))
+            Some(Self::of_dead_job((Index(index.parse().ok()?), id), is_past_damage))
         };
         if text.is_empty() { Ok(None) } else { read().map(Some).ok_or_else(bad_page) }
     }
@@ -152,6 +160,7 @@ impl fmt::Display for Cursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Open(serial) => write!(f, "{serial}"),
+            Self::PastDamage(at) => write!(f, "{}{PAST_DAMAGE}", Self::Finished(*at)),
             Self::Finished((index, id)) => {
                 write!(f, "{index}-")?;
                 id.0.iter().try_for_each(|byte| write!(f, "{byte:02x}"))
@@ -164,7 +173,7 @@ impl FoundJob {
     pub(super) fn cursor(&self) -> Cursor {
         match &self.place {
             Place::Open(job) => Cursor::Open(job.serial()),
-            Place::Finished(at, _) => Cursor::Finished(*at),
+            Place::Finished(at, _) => *at,
         }
     }
 
@@ -209,7 +218,9 @@ impl Service {
         /// The lists are counted again and again for the metrics, so no further than this.
         const MOST_COUNTED: usize = 10_000;
         self.read_keys(move |keys| {
-            let listed = |kind| keys.needing_attention(kind, None).take(MOST_COUNTED);
+            // Damage has a metric of its own, and must not hide later failures from these.
+            let counts = |id: &gavel_storage::Result<KeyId>| !id.as_ref().is_err_and(|error| error.is_unrepaired());
+            let listed = |kind| keys.needing_attention(kind, None).filter(counts).take(MOST_COUNTED);
             let count = |kind| listed(kind).try_fold(0, |count, id| id.map(|_| count + 1));
             Ok([count(Attention::Failed)?, count(Attention::Lost)?])
         })
@@ -239,8 +250,13 @@ impl Service {
             (List::Open { is_running }, Some(Cursor::Open(after))) => {
                 self.find_open_jobs(search, is_running, after).await
             }
-            (List::Dead(kind), None) => self.find_dead_jobs(search, kind, None).await,
-            (List::Dead(kind), Some(Cursor::Finished(after))) => self.find_dead_jobs(search, kind, Some(after)).await,
+            (List::Dead(kind), None) => self.find_dead_jobs(search, kind, None, false).await,
+            (List::Dead(kind), Some(Cursor::Finished(after))) => {
+                self.find_dead_jobs(search, kind, Some(after), false).await
+            }
+            (List::Dead(kind), Some(Cursor::PastDamage(after))) => {
+                self.find_dead_jobs(search, kind, Some(after), true).await
+            }
             _ => Err(bad_page()),
         }
     }

@@ -64,6 +64,7 @@ enum Next {
 
 impl KeyStore {
     /// The failed or lost jobs that have been neither retried nor dismissed, oldest first, from after `page`.
+    /// After an error it goes on with what follows the page or the job that it could not read.
     pub fn needing_attention(&self, kind: Attention, page: Option<Page>) -> impl Iterator<Item = Result<KeyId>> {
         let rows = Vec::new().into_iter();
         let mut listing = Listing { set: self.current(), kind, after: page, page: 0, rows, next: Next::Start };
@@ -84,7 +85,11 @@ impl Listing {
                 }
             }
             match self.next {
-                Next::Start => self.next = Next::Page(self.first_page()?),
+                Next::Start => {
+                    let first = self.first_page();
+                    self.next = Next::Page(*first.as_ref().unwrap_or(&0));
+                    first?;
+                }
                 Next::Page(page) => self.read(page)?,
                 Next::End => return Ok(None),
             }

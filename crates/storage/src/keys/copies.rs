@@ -304,9 +304,10 @@ impl KeyStore {
             return whole;
         }
         let set = self.set_with(span.set)?;
-        let is_unrepaired = |page| set.damage.lock().expect(POISONED).get(&(span.part, page)) == Some(&true);
         let read = |page| match self.pages(&Span { pages: page..page + 1, ..*span }) {
-            Err(Error::Unavailable(_)) if is_unrepaired(page) => Ok(set.of(span.part).archive.stand_in(page)?),
+            Err(Error::Unavailable(_)) if set.is_unrepaired(span.part, page) => {
+                Ok(set.of(span.part).archive.stand_in(page)?)
+            }
             read => read,
         };
         // All are read first, so that all of their damage is noted at once.

@@ -210,10 +210,17 @@ impl Set {
         self.damage.lock().expect(POISONED).entry((part, page)).or_default();
     }
 
+    pub(super) fn is_unrepaired(&self, part: Part, page: u64) -> bool {
+        self.damage.lock().expect(POISONED).get(&(part, page)) == Some(&true)
+    }
+
     /// Passes on the result of a read, and notes any damage that it has met, to be repaired.
     pub(super) fn checked<T>(&self, part: Part, result: gavel_archive::Result<T>) -> Result<T> {
         use gavel_archive::Error::{Damaged, OutOfRange};
         match result {
+            Err(Damaged { page }) if self.is_unrepaired(part, page) => {
+                return Err(Error::Unavailable(crate::UNREPAIRED));
+            }
             Err(Damaged { page }) => self.note_damage(part, page),
             // The pages are yet to be written, or a fetched snapshot has passed over them.
             Err(OutOfRange { .. }) => return Err(CATCHING_UP),

@@ -1,6 +1,10 @@
 //! Finds failed and lost jobs in the key store, in the order in which they finished.
+//!
+//! A listing passes over pages that no replica has intact. It then gets an error in place of its end, which no client
+//! can overlook, as it could a flag.
 
 use gavel_core::{Index, Record, Status};
+use gavel_proto::{Code, Problem};
 use gavel_storage::{Attention, KeyStore, Page};
 
 use super::{Cursor, Found, FoundJob, Place, Search};
@@ -10,12 +14,15 @@ use crate::api::service::{Result, Service};
 const TURN_BYTES: usize = 8 << 20;
 /// What reading a record is taken to cost besides its contents.
 const RECORD_BYTES: usize = 4 << 10;
+const INCOMPLETE: &str = "this list has no more jobs that can be read, but may be incomplete: it has passed over damaged \
+                          keys, of which no replica had given a copy. Once they are mended, begin it again";
 
 struct Scan {
     search: Search,
     kind: Attention,
     /// The last record that it has dealt with.
     after: Option<Page>,
+    is_past_damage: bool,
     jobs: Vec<FoundJob>,
     found_bytes: usize,
 }
@@ -29,13 +36,23 @@ enum Turn {
 }
 
 impl Service {
-    pub(super) async fn find_dead_jobs(&self, search: Search, kind: Attention, after: Option<Page>) -> Result<Found> {
-        let mut scan = Scan { search, kind, after, jobs: Vec::new(), found_bytes: 0 };
+    pub(super) async fn find_dead_jobs(
+        &self,
+        search: Search,
+        kind: Attention,
+        after: Option<Page>,
+        is_past_damage: bool,
+    ) -> Result<Found> {
+        let mut scan = Scan { search, kind, after, is_past_damage, jobs: Vec::new(), found_bytes: 0 };
         loop {
             let turn;
             (turn, scan) = self.read_keys(move |keys| Ok((scan.take_turn(keys)?, scan))).await?;
             if turn != Turn::Over || scan.search.is_out_of_time() {
-                let next = scan.after.filter(|_| turn != Turn::NoMoreJobs).map(Cursor::Finished);
+                let next = match turn {
+                    Turn::NoMoreJobs if !scan.is_past_damage => None,
+                    Turn::NoMoreJobs if scan.jobs.is_empty() => return Err(Problem::new(Code::Recovering, INCOMPLETE)),
+                    _ => scan.after.map(|at| Cursor::of_dead_job(at, scan.is_past_damage)),
+                };
                 return Ok(Found { jobs: scan.jobs, next });
             }
         }
@@ -46,14 +63,19 @@ impl Scan {
     fn take_turn(&mut self, keys: &KeyStore) -> gavel_storage::Result<Turn> {
         let mut bytes_read = 0;
         for entry in keys.needing_attention(self.kind, self.after) {
-            let id = entry?;
-            let Some(record) = keys.get(id)? else { continue };
+            let read = entry.and_then(|id| Ok(keys.get(id)?.map(|record| (id, record))));
+            if read.as_ref().is_err_and(|error| error.is_unrepaired()) {
+                self.is_past_damage = true;
+                continue;
+            }
+            let Some((id, record)) = read? else { continue };
             if record.finished_at > Index(self.search.through) {
                 return Ok(Turn::NoMoreJobs);
             }
 
             let (at, bytes) = ((record.finished_at, id), record.status.bytes());
-            if let Some(job) = found(at, record).filter(|found| self.search.filter.matches(found)) {
+            let cursor = Cursor::of_dead_job(at, self.is_past_damage);
+            if let Some(job) = found(cursor, record).filter(|found| self.search.filter.matches(found)) {
                 if self.jobs.len() == self.search.limit || self.found_bytes > self.search.most_bytes {
                     return Ok(Turn::Full);
                 }
@@ -71,7 +93,7 @@ impl Scan {
     }
 }
 
-fn found(at: Page, record: Record) -> Option<FoundJob> {
+fn found(at: Cursor, record: Record) -> Option<FoundJob> {
     let Status::Job(status) = &record.status else { return None };
     Some(FoundJob { job: status.state.dead_letter()?.clone(), place: Place::Finished(at, Box::new(record)) })
 }
@@ -115,7 +137,14 @@ mod tests {
         let mut after = None;
         for (found, turns, end) in [("8", 3, Turn::Full), ("17", 2, Turn::Full), ("30", 1, Turn::NoMoreJobs)] {
             let search = Search::for_page(filter.clone(), 1);
-            let mut scan = Scan { search, kind: Attention::Failed, after, jobs: Vec::new(), found_bytes: 0 };
+            let mut scan = Scan {
+                search,
+                kind: Attention::Failed,
+                after,
+                is_past_damage: false,
+                jobs: Vec::new(),
+                found_bytes: 0,
+            };
             let last = (1..10).map(|nth| (nth, scan.take_turn(&keys).unwrap())).find(|(_, turn)| *turn != Turn::Over);
             assert_eq!(last, Some((turns, end)));
             assert_eq!(Vec::from_iter(scan.jobs.iter().map(|found| found.job.key.as_str())), [found]);

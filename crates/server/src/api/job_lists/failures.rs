@@ -95,7 +95,11 @@ impl Service {
         let search = Search { until: Instant::now() + COUNT_FOR, ..Search::for_page(filter, JOBS_PER_STEP) };
         let mut groups = Groups::new();
         loop {
-            let Found { jobs, next } = self.find_jobs(search.clone(), after).await?;
+            let Found { jobs, next } = match self.find_jobs(search.clone(), after).await {
+                // What has been counted is given first. The next page meets the error again.
+                Err(_) if !groups.is_empty() => break,
+                found => found?,
+            };
             groups = self.read_disk(move || count(groups, jobs)).await?;
             after = next;
             if after.is_none() || groups.len() >= JOBS_PER_STEP || search.is_out_of_time() {
