@@ -16,4 +16,6 @@ So the answer depends on whether the call is screened: if it has 16 KiB, comes w
 **A mistake in the first fix.** A restored group that was still regrowing then answered `key_expired`, where it had answered `recovering`. A model reading the change saw it. `recovering` speaks only of one attempt, so it comes first again.
 It had done so only for calls that happened to be screened, such as those in a replica's first second of service. Now every submission is screened while the group regrows, so the answer does not depend on timing.
 
+**A second.** The simulator (seeds 8000000144 and 3000000015 on cee8ee44) then had keys refused as `key_expired` that the log would have taken or found, one of them saved. A refusal that passes had become a final one. The keys are now checked first only if the refusal is `invalid`.
+
 **Test.** The same case, and `restore_closed` in the end-to-end tests.

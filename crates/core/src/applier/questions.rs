@@ -27,9 +27,9 @@ pub(super) fn answer(question: Question, state: &State, as_of: Index) -> Outcome
                 return Outcome::MayBeBehind;
             }
             let admission = action.admit(state);
-            // As in the log, a key that may have run comes first, since any other refusal says that nothing was done.
-            // A group that regrows only puts the call off, and the key is judged when that comes again.
-            let is_refused = admission.is_err() && !state.is_regrowing();
+            // As in the log, a key that may have run comes first, since `invalid` says that nothing was done.
+            // Other refusals only put the call off, and a replica that lags must not make them final.
+            let is_refused = admission.as_ref().is_err_and(|refusal| refusal.code == crate::Code::Invalid);
             let keys = if has_keys_to_screen || is_refused { screen_keys(&action, origin, state) } else { Ok(()) };
             Outcome::Screened { refusal: is_allowed.and(keys).and(admission).err(), imported_job, as_of }
         }

@@ -14,6 +14,8 @@ use crate::{Act, Dismissal, Effect, ShardId, State, budget::Budget, limits, sess
 
 /// A mark that is more deliveries behind than this is too old to check.
 const MOST_DELIVERIES_CHECKED: u64 = 4096;
+/// From version 6 the check also keeps to the entry's budget. Each delivery is one read of a row.
+const DELIVERIES_PER_STEP: u64 = 64;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Removals {
@@ -143,7 +145,11 @@ impl State {
     }
 
     fn may_have_committed_between(&self, id: ShardId, then: RemovalMark, now: RemovalMark) -> bool {
-        let is_recent = now.issued.0.checked_sub(then.issued.0).is_some_and(|since| since <= MOST_DELIVERIES_CHECKED);
+        let mut most = MOST_DELIVERIES_CHECKED;
+        if self.versions().current >= ClusterVersion::SIXTH {
+            most = most.min(DELIVERIES_PER_STEP * self.head.settings.steps_per_entry as u64);
+        }
+        let is_recent = now.issued.0.checked_sub(then.issued.0).is_some_and(|since| since <= most);
         let mut since = self.shards.issued_from(id, then.issued.next());
         !is_recent
             || now.owes_inventory != then.owes_inventory
