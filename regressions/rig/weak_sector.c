@@ -5,6 +5,11 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+/* The rig defines these. Without them, nothing fails. */
+#ifndef FAILURES
+enum { DEVICE = 0, INODE = 0, BLOCK = 0, FAILURES = 0 };
+#endif
+
 enum { START = BLOCK * 4096, END = START + 4096 };
 static int failures = FAILURES;
 

@@ -103,6 +103,7 @@ use std::{io, ops::Range, sync::Arc};
 pub use archive::{Archive, Hold, Probe, Stats};
 pub use codec::{Codec, Raw};
 pub use disk::{Disk, DiskFile, Folder};
+pub use index::run::is_index_file;
 pub use maintainer::Maintainer;
 pub use mark::{Layout, Mark};
 pub use reclaim::free_all_but;

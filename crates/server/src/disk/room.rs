@@ -38,14 +38,12 @@ pub(super) fn watch_set_aside(keys: &KeyKeeper, core: &Handle) -> Result<()> {
         if free_bytes(root) >= bytes.max(AMPLE_BYTES) {
             continue;
         }
-        let freed = if ask(core, Replica::is_rebuilt) && keys.store.damage()?.is_empty() {
+        // The logs go first, since reading the pages can take long.
+        let mut freed = if ask(core, Replica::is_spare) { aside::free_logs(root) } else { Ok(()) };
+        if ask(core, Replica::is_rebuilt) && keys.store.is_intact()? {
             tracing::warn!("deleting the damaged files that were set aside, since the disk is short of room");
-            aside::free_all(root)
-        } else if ask(core, Replica::is_spare) {
-            aside::free_logs(root)
-        } else {
-            continue;
-        };
+            freed = aside::free_all(root);
+        }
         if let Err(error) = freed {
             tracing::error!(%error, "could not delete the damaged files that were set aside");
             break;

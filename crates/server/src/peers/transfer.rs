@@ -152,6 +152,8 @@ pub(super) fn receive(
         let bytes = receive_pages(&mut link, incoming, &mut room, core)?;
         key_bytes += bytes;
         if bytes < LAST_ROUND_BYTES {
+            // Here too, so that a replica which waits for room does not fetch the snapshot at each try.
+            room.make(incoming.index_bytes(), incoming)?;
             break;
         }
     }
@@ -159,7 +161,7 @@ pub(super) fn receive(
     let encoded = ask_for_chunks(&mut link, &Request::Snapshot)?;
     let last = checked(keys.store.expect(snapshot::decode_marks(&encoded).map_err(io::Error::other)?), core)?;
     key_bytes += receive_pages(&mut link, &last, &mut room, core)?;
-    room.make(encoded.len() as u64, &last)?;
+    room.make(encoded.len() as u64 + last.index_bytes(), &last)?;
     tracing::info!(key_bytes, snapshot_bytes = encoded.len(), "fetched a snapshot");
     let (_, snapshot) = snapshot::decode(&encoded).map_err(io::Error::other)?;
     Ok((Box::new(snapshot), last))

@@ -1,6 +1,10 @@
 //! Copying pages between replicas and backups, and repairing them.
 
-use std::{ops::Range, path::PathBuf, sync::Arc};
+use std::{
+    ops::Range,
+    path::PathBuf,
+    sync::{Arc, atomic::Ordering::SeqCst},
+};
 
 use gavel_archive::{Hold, count_stand_ins};
 use gavel_core::Record;
@@ -15,6 +19,8 @@ use crate::{Error, Result};
 
 /// A megabyte, with pages of the usual size.
 const PAGES_AT_ONCE: u64 = 256;
+/// A little more than an index takes, with its filter.
+const INDEX_BYTES_PER_KEY: u64 = 10;
 
 /// Some pages of one archive.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -100,6 +106,17 @@ impl Pinned {
     pub fn missing_bytes(&self) -> u64 {
         let bytes = |it: &Span| (it.pages.end - it.pages.start) * self.marks.of(it.part).layout().page_bytes as u64;
         self.missing().iter().map(bytes).sum()
+    }
+
+    /// About what indexing the received pages will take, once they are adopted.
+    pub fn index_bytes(&self) -> u64 {
+        let new_keys = |part| {
+            let mark = self.marks.of(part);
+            let own_end = self.set.of(part).archive.written_bytes() / mark.layout().page_bytes as u64;
+            let [old, all] = [own_end, u64::MAX].map(|end| self.marks.pages_below(part, end));
+            mark.record_count().div_ceil(all.max(1)) * (all - old)
+        };
+        Part::ALL.into_iter().map(new_keys).sum::<u64>() * INDEX_BYTES_PER_KEY
     }
 
     /// Stores some missing pages. They count for later marks too, until the process ends.
@@ -216,9 +233,11 @@ impl KeyStore {
         })
     }
 
-    /// In an earlier folder of this store's, frees all the pages but those of which no good copy has been received.
+    /// In an earlier folder of this store's, frees the index, and the pages of which this one has a good copy.
     pub(crate) fn free_replaced(&self, path: PathBuf, incoming: &Pinned) -> Result<()> {
         let earlier = KeyFolder { disk: Arc::new(gavel_archive::Folder(path)), ..self.0.folder.clone() };
+        self.find_old_damage(&incoming.marks)?;
+        earlier.remove_files(gavel_archive::is_index_file)?;
         let missing = incoming.missing();
         let damage = incoming.set.damage.lock().expect(POISONED).clone();
         Part::ALL.into_iter().try_for_each(|part| {
@@ -269,6 +288,37 @@ impl KeyStore {
 
     pub fn scrub_from(&self, part: Part, page: u64) {
         self.current().of(part).maintainer().scrub_from(page);
+    }
+
+    /// Notes the damage in the saved pages that `wanted` holds too, since a restart forgets it. It reads them only once.
+    fn find_old_damage(&self, wanted: &Marks) -> Result<()> {
+        let unsearched = |saved: &Pinned| saved.set.id == wanted.set && !saved.set.is_searched.load(SeqCst);
+        let Some(saved) = self.pin_saved().filter(unsearched) else { return Ok(()) };
+        for part in Part::ALL {
+            for run in wanted.of(part).runs(0) {
+                let (mut next, end) = (run.start, run.end.min(saved.marks.of(part).pages().end));
+                while next < end {
+                    let piece = next..end.min(next + PAGES_AT_ONCE);
+                    next = match saved.set.of(part).archive.pages(piece.clone()) {
+                        Err(gavel_archive::Error::Damaged { page }) => {
+                            saved.set.note_damage(part, page);
+                            page + 1
+                        }
+                        Err(gavel_archive::Error::Freed { page }) => page + 1,
+                        Err(gavel_archive::Error::OutOfRange { .. }) => next + 1,
+                        read => read.map(|_| piece.end)?,
+                    };
+                }
+            }
+        }
+        saved.set.is_searched.store(true, SeqCst);
+        Ok(())
+    }
+
+    /// Whether no page is damaged. The first call reads them all.
+    pub fn is_intact(&self) -> Result<bool> {
+        self.pin_saved().iter().try_for_each(|saved| self.find_old_damage(&saved.marks))?;
+        Ok(self.damage()?.is_empty())
     }
 
     /// The damage that has been met, and is still there.

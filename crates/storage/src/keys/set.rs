@@ -6,7 +6,7 @@ use std::{
     io,
     sync::{
         Arc, Mutex, MutexGuard,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
 };
 
@@ -147,6 +147,8 @@ pub(super) struct Set {
     members: Vec<Member>,
     /// The pages that have failed their checksums, each with whether every peer has been asked for it in vain.
     pub(super) damage: Mutex<BTreeMap<(Part, u64), bool>>,
+    /// Whether `damage` has all that was in the pages at the start.
+    pub(super) is_searched: AtomicBool,
     pub(super) unresolved: Mutex<Unresolved>,
 }
 
@@ -199,7 +201,13 @@ impl Set {
         };
         let members = Part::ALL.into_iter().map(open).collect::<gavel_archive::Result<_>>();
         let members = members.map_err(of_own_files)?;
-        Ok(Self { id: marks.set, members, damage: Mutex::default(), unresolved: Mutex::default() })
+        Ok(Self {
+            id: marks.set,
+            members,
+            damage: Mutex::default(),
+            is_searched: false.into(),
+            unresolved: Mutex::default(),
+        })
     }
 
     pub(super) fn of(&self, part: Part) -> &Member {

@@ -412,3 +412,16 @@ fn only_errors_that_show_missing_or_wrong_data_count_as_damage() {
     assert!(!is_damage(fjall::Error::Locked));
     assert!(is_damage(fjall::Error::Io(std::io::ErrorKind::UnexpectedEof.into())));
 }
+
+#[test]
+fn the_room_that_is_asked_for_an_index_is_enough_and_not_much_more() {
+    let [(folder, source), (_other, receiver)] = [(); 2].map(|()| store_with(KeySizes::default().layout));
+    source.append((0..100_000).map(|nth| finished(nth, job(JobState::Cancelled))), Some(FORMAT)).unwrap();
+    let offered = source.pin_current().unwrap();
+    offered.set.save_index(&offered.marks).unwrap();
+    let files = crate::Disk::list(&Folder::new(folder.path().into())).unwrap();
+    let taken: u64 = files.iter().filter(|(name, _)| gavel_archive::is_index_file(name)).map(|file| file.1).sum();
+    let asked = receiver.expect(offered.marks.clone()).unwrap().index_bytes();
+    assert!((taken..taken * 3 / 2).contains(&asked), "{asked} bytes for an index of {taken}");
+    assert_eq!(offered.index_bytes(), 0, "its own pages are indexed already");
+}

@@ -341,3 +341,20 @@ fn zeros_are_asked_for_once_small_writes_are_well_into_a_segment_and_not_for_lar
         assert!(!fixture.path(0).exists());
     }
 }
+
+#[test]
+#[should_panic(expected = "a torn persist record must not cost a whole log")]
+fn known_issue_a_persist_record_that_is_torn_within_its_sector_makes_the_disk_stale() {
+    let standing = |is_torn: bool, is_reused: bool| {
+        let fixture = Fixture::new(ONE_SEGMENT, &[(1, 1..=3)]);
+        fixture.edit(1, |bytes| {
+            let next = Persisted::new(bytes.len() as u64, 100, Beyond::Unacknowledged).encode(1);
+            let written = if is_torn { frame::HEADER_BYTES } else { 0 };
+            bytes[..written].copy_from_slice(&next[..written]);
+            bytes.extend_from_within(if is_reused { segment::preamble_length(bytes) } else { bytes.len() }..);
+        });
+        Replay::run(&fixture.disk, NO_SNAPSHOT, None).unwrap().unwrap().hard().standing
+    };
+    assert_eq!([standing(true, false), standing(false, true)], [Standing::Confirmed; 2], "the controls");
+    assert_eq!(standing(true, true), Standing::Confirmed, "a torn persist record must not cost a whole log");
+}

@@ -289,3 +289,24 @@ fn a_page_that_was_set_aside_is_freed_only_once_a_good_copy_has_come() {
     expected[..3 * 128].fill(0);
     assert!(fs::read(&old).unwrap() == expected);
 }
+
+#[test]
+fn nor_is_one_freed_whose_copy_was_damaged_before_a_restart() {
+    let machine = Machine::used();
+    let keys = machine.open().unwrap().keys;
+    keys.append((0..50).map(|nth| samples::record(&nth.to_string())), Some(samples::ARCHIVE_FORMAT)).unwrap();
+    keys.save_first(&machine.lock().unwrap().root(), &samples::snapshot(2)).unwrap();
+    let [own, old] = ["keys", "damaged/1/keys"].map(|it| machine.data().join(it));
+    let names = |folder| Vec::from_iter(fs::read_dir(folder).unwrap().map(|it| it.unwrap().file_name()));
+    fs::create_dir_all(&old).unwrap();
+    names(&own).iter().for_each(|name| _ = fs::copy(own.join(name), old.join(name)).unwrap());
+    let pages = names(&own).into_iter().find(|it| it.to_str().unwrap().ends_with("kept-000000000000.pages")).unwrap();
+    let first_page = fs::read(own.join(&pages)).unwrap()[..128].to_vec();
+    edit(&own.join(&pages), |bytes| bytes[20] ^= 1);
+
+    let keys = machine.open().unwrap().keys;
+    assert_eq!(keys.damage().unwrap(), [], "a start does not meet it");
+    aside::free_replaced(&machine.lock().unwrap().root(), &keys, &keys.pin_saved().unwrap()).unwrap();
+    assert_eq!(fs::read(old.join(&pages)).unwrap(), first_page);
+    assert!(!names(&old).iter().any(|name| name.to_str().unwrap().ends_with(".index")));
+}

@@ -1,0 +1,11 @@
+# Three bugs that the fixes to disks left open
+
+**Found by** the model that made those fixes, and a review of the log. No fix has been tried.
+
+| bug | cause |
+| --- | --- |
+| [Transactions fill the disks](../../docs/known-issues/transactions-fill-the-disks.md) | Room is kept for jobs' results and for follow-up jobs, but not for votes' details or a completing transaction's parts. Only the parts have been reproduced |
+| [A smaller disk fills](../../docs/known-issues/smaller-disk-fills-and-stops.md) | Admission goes by the majority's room, and a follower cannot decline an entry |
+| [A torn sector costs a rebuild](../../docs/known-issues/torn-sector-costs-a-rebuild.md) | With no persist record, `Ending::of` cannot tell a reused file's old frames from damaged new ones |
+
+Each page names its test.
