@@ -34,7 +34,10 @@ impl Encoding {
             return Ok(bytes.into());
         }
         let value = serde_json::from_slice(&bytes).map_err(|error| {
-            Problem::new(Code::Invalid, format!("a payload is not JSON ({error}); check its quotes, or pass --raw"))
+            let detail = format!("a payload is not JSON ({error}); check its quotes, or pass --raw");
+            let problem = anyhow::Error::new(Problem::new(Code::Invalid, detail));
+            // Whatever was writing it may have been killed.
+            if error.is_eof() && argument.starts_with('@') { problem.context(LocalFault) } else { problem }
         })?;
         Ok(json::payload(value)?)
     }
