@@ -121,7 +121,7 @@ pub struct LookUp {
     pub is_for_read: bool,
     /// If the key is absent, the call adds work and ends none. It may then be declined for lack of disk.
     pub is_for_new_work: bool,
-    /// If the key is absent, the call ends a job and adds others. It may use part of the disks' reserve.
+    /// If the key is absent, the call ends a job, and adds others or large parts. It may use part of the disks' reserve.
     pub is_for_follow_ups: bool,
     pub key: KeyId,
     /// The keys of the jobs that a transaction would enqueue.

@@ -92,7 +92,7 @@ fn wait_of(awaited: &Awaited) -> Option<Wait> {
         Awaited::Reopening(due) => Some(Wait::Reopening(due)),
         Awaited::ConcurrencyKey(_) => Some(Wait::ConcurrencyKey),
         Awaited::QueuePaused => Some(Wait::Pause),
-        Awaited::QueueLimit => Some(Wait::Limit),
+        Awaited::QueueLimit | Awaited::DiskRoom => Some(Wait::Limit),
         Awaited::FreeSlot | Awaited::QuietWorker => Some(Wait::Worker),
         Awaited::Attempt(..) => None,
     }
@@ -108,7 +108,7 @@ impl State {
         let wait = match job.phase {
             // Nearly every submission is answered in one of these two ways, which read no more than the row.
             Phase::Running(_) => None,
-            Phase::Ready if !self.queues.is_held_back(job.queue) => Some(Wait::Worker),
+            Phase::Ready if !self.queues.is_held_back(job.queue) && !self.is_at_attempt_limit() => Some(Wait::Worker),
             _ => wait_of(&self.awaited(job, None)),
         };
         Some(JobStatus { wait, ..self.status_of(job, self.queues.name(job.queue)) })
@@ -156,6 +156,7 @@ impl State {
             Phase::Ready => match self.queues.find(job.view().queue).filter(|&id| self.queues.is_held_back(id)) {
                 Some(queue) if self.queues.limits(queue).paused => Awaited::QueuePaused,
                 Some(_) => Awaited::QueueLimit,
+                None if self.is_at_attempt_limit() => Awaited::DiskRoom,
                 None if job.company_limit().is_some() => Awaited::QuietWorker,
                 None => Awaited::FreeSlot,
             },

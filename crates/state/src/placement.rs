@@ -77,6 +77,10 @@ struct Round {
     /// The pool's queues that have limits or pages, and the workers whose last slots are kept for those.
     restrained: SmallVec<[QueueId; 4]>,
     spared: SmallVec<[SessionId; 2]>,
+    /// Whether a queue that is running so many jobs must yield. It takes a look at all those, and holds until a start.
+    yielding: Option<(usize, bool)>,
+    /// The search is for a job whose queue's rate allows an offer now, but no start.
+    is_for_an_offer: bool,
     /// At cluster version 5: no queue that is running a job gets the pool's last free slot.
     keeps_a_slot: bool,
     /// The latest worker to get a job, and how many more it may have in a row.
@@ -94,6 +98,8 @@ impl Round {
             drained: None,
             restrained,
             spared,
+            yielding: None,
+            is_for_an_offer: false,
             keeps_a_slot: false,
             run: None,
             jobs_offered: 0,
@@ -186,6 +192,7 @@ impl State {
         let Turns { queues, line } = turns;
         let place =
             |state: &Self, position: usize| Some(Reverse((state.queues.turn(queues[position], classes)?, position)));
+        round.yielding = None;
         line.clear();
         line.extend((0..queues.len()).filter_map(|position| place(self, position)));
         while self.workers.pools().has_free_slot(round.pool)
@@ -200,6 +207,7 @@ impl State {
                 round.note_run(worker);
             }
             self.place_job(job, worker.session());
+            round.yielding = None;
             self.workers.prefetch_least_busy(round.pool);
             match place(self, position) {
                 Some(later) => *first = later,
@@ -226,7 +234,6 @@ impl State {
             let must_yield = self.queues.any_waits_for_rate_or_page() && running > 0 && self.must_keep_last_slot(round);
             return if must_yield { None } else { self.find_match(queue, classes, round) };
         }
-        round.spared.clear();
         if !round.restrained.is_empty() && self.must_yield(running, round) {
             None
         } else if self.queues.is_limited(queue) {
@@ -270,6 +277,9 @@ impl State {
             }
             let company = self.company(entry, &mut round.workers_seen);
             if company.has_room_for(job, self.time()) {
+                if round.is_for_an_offer && !entry.polls() {
+                    continue;
+                }
                 return Some(entry);
             }
             if is_suspect && company.has_room_among_suspects(job) {

@@ -50,6 +50,8 @@ pub enum Awaited {
     QueuePaused,
     /// Its queue's `max_running` or `max_per_s`.
     QueueLimit,
+    /// As many attempts run as the disks have room for the results of.
+    DiskRoom,
     FreeSlot,
     /// The job has lost two workers, and needs one that runs few others or none.
     QuietWorker,

@@ -304,7 +304,11 @@ impl State {
             let held = self.takes.set_lease(token, Some(copy));
             held.claims = held.claims.saturating_add(1);
             let session = held.session;
+            self.revive_if_retired(take.worker.clone(), session);
             self.hear_poller(session);
+            if self.end_if_overdue(token) {
+                self.takes.endings.check_unused(take.id)?;
+            }
         } else if let Some(id) = offer.filter(|id| self.takes.offers.by_take.get(&take.id) == Some(id)) {
             // In a retired session, the attempt would be judged by the company of those that were lost before it began.
             if self.takes.pollers.is_retired(self.takes.offers.rows[&id].session) {
@@ -329,7 +333,8 @@ impl State {
         } else if !self.has_room_for_take(&poller) {
             return Err(Refusal::overloaded("too many takes are waiting for jobs or running them"));
         }
-        self.open_poller(&poller)?;
+        let session = self.open_poller(&poller)?;
+        until = self.start_to_wait_for(&poller.queue, session).map_or(until, |start| start.max(until));
         let lease = take.lease.unwrap_or(self.head.settings.worker_lease);
         let wait = Wait { take: take.id, poller: poller.clone(), lease, asked_in: self.applied(), until };
         self.takes.add_wait(copy, wait);

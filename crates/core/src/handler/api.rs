@@ -269,6 +269,15 @@ impl Action {
         if let Self::Begin(transaction) = self { &transaction.spec.jobs } else { &[] }
     }
 
+    /// Whether its transaction may need more of the disks than is kept for an attempt's result.
+    pub(super) fn outgrows_a_result(&self) -> bool {
+        /// Well under the largest result, since parts are in the snapshots too while their shards are down.
+        const PART_BYTES: usize = 16 << 10;
+        let Self::Begin(transaction) = self else { return false };
+        let TransactionSpec { parts, jobs, .. } = &transaction.spec;
+        !jobs.is_empty() || parts.iter().map(|part| part.payload.len()).sum::<usize>() > PART_BYTES
+    }
+
     /// That of the body, if this is a submission.
     pub(super) fn fingerprint(&self) -> Option<Fingerprint> {
         match self {

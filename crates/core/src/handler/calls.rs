@@ -326,7 +326,7 @@ impl Handler {
         };
         let is_for_new_work = adds_work && matches!(pending.phase, Phase::Checking);
         let is_for_follow_ups =
-            !adds_work && pending.phase == Phase::Checking && !pending.call.action.jobs().is_empty();
+            !adds_work && pending.phase == Phase::Checking && pending.call.action.outgrows_a_result();
         self.calls.look_ups.push(LookUp {
             ticket,
             caller,

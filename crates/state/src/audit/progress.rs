@@ -56,7 +56,7 @@ impl State {
     fn reason(&self, job: &Job, worker: &WorkerEntry) -> Option<Reason> {
         if worker.health().is_resting(self.time()) {
             Some(Reason::Resting)
-        } else if self.is_too_early(job, worker) {
+        } else if !worker.polls() && self.is_too_early_to_start(job) {
             Some(Reason::Rate)
         } else if !self.is_fit(job, worker, || self.least_doubt(job, &mut 0).map(|(least, _)| least)) {
             Some(Reason::Unfit)
@@ -73,11 +73,11 @@ impl State {
         self.workers.pools().queue_ids(worker.pool()).iter().any(|&queue| self.has_ready(queue, Class::Suspect))
     }
 
-    /// A limited queue may keep its start for a suspect that waits for room, or a last attempt that waits for a take.
+    /// A limited queue may keep its last start for a suspect that waits for room, or a last attempt that waits for a take.
     fn has_start_for_any_job(&self, queue: QueueId) -> bool {
-        let awaits_a_take = |job: &Job| Class::of(job) == Class::LastRetry && self.awaits_a_take(job, &mut 0);
-        let is_kept = (self.has_ready(queue, Class::Suspect) && !self.queues.can_spare_a_start(queue))
-            || self.front(queue).any(|slot| awaits_a_take(&self.jobs.rows()[slot]));
+        let awaits_a_take = |slot| self.keeps_start_for_a_take(&self.jobs.rows()[slot], &mut 0);
+        let is_kept = !self.queues.can_spare_a_start(queue)
+            && (self.has_ready(queue, Class::Suspect) || self.front(queue).any(awaits_a_take));
         !(self.queues.is_held_back(queue) || (self.queues.is_limited(queue) && is_kept))
     }
 

@@ -1,6 +1,6 @@
 //! The jobs' part of the `audit`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use gavel_types::{KeyId, PageNumber};
 
@@ -30,8 +30,12 @@ impl State {
     pub(crate) fn audit_keys(&self, read: impl Fn(PageNumber) -> Page) {
         let pages = self.live_pages();
         let mut jobs = Vec::from_iter(self.jobs.rows.table().iter().map(|(_, job)| job.clone()));
+        // A line may wait for the page from which one of its jobs has been recalled.
+        let mut recalled = BTreeSet::new();
         for (&number, page) in &pages.rows {
             let contents = read(number);
+            let gone = contents.jobs().filter(|job| !page.has(job.row));
+            recalled.extend(gone.filter_map(|job| job.view().concurrency_id()));
             jobs.extend(contents.jobs().filter(|job| page.has(job.row)).map(|job| self.jobs.shelf.row_of(&job)));
         }
 
@@ -42,16 +46,15 @@ impl State {
         }
         assert_eq!(self.jobs.concurrency.counts(), counts, "a key must count its jobs");
 
-        // A line may wait for the page of a job that has been recalled.
-        if pages.rows.values().any(|page| page.has_gaps()) {
-            return;
-        }
         // A line that has no job on the shelf, and none that waits for anything else, has no excuse.
         for (_, job) in self.jobs.rows.table().iter().filter(|(_, job)| matches!(job.phase, Phase::Blocked(..))) {
             let key = job.concurrency_id().expect("only a job with a key is in a line");
             let left = counts.get_mut(&key).expect("it has been counted");
             left[KeyUse::Waiting as usize] -= 1;
-            assert_ne!(*left, [0; 3], "a key that nobody holds must go to the first job in its line");
+            assert!(
+                *left != [0; 3] || recalled.contains(&key),
+                "a key that nobody holds must go to the first job in its line"
+            );
         }
     }
 }

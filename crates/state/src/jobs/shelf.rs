@@ -128,10 +128,6 @@ impl PageRow {
         row < self.rows && self.gone >> row & 1 == 0
     }
 
-    pub(super) fn has_gaps(&self) -> bool {
-        self.gone != 0
-    }
-
     fn usage(&self) -> Usage {
         let keys = usize::from(self.key_holders) + self.lines.len();
         Usage {

@@ -13,6 +13,15 @@ impl State {
     /// which of them to spare.
     #[cold]
     pub(super) fn must_yield(&self, running: usize, round: &mut Round) -> bool {
+        match round.yielding {
+            Some((fewer, true)) if fewer <= running => return true,
+            Some((same, false)) if same == running => return false,
+            _ => round.spared.clear(),
+        }
+        // One that runs nothing yields to none.
+        if running == 0 {
+            return false;
+        }
         let mut kept = 0;
         for nth in 0..round.restrained.len() {
             round.workers_seen += 1;
@@ -24,7 +33,9 @@ impl State {
                 self.spare_awaited_slot(queue, round);
             }
         }
-        kept.div_ceil(PARTS_OF_A_SLOT) >= self.workers.pools().free_slots(round.pool)
+        let must_yield = kept.div_ceil(PARTS_OF_A_SLOT) >= self.workers.pools().free_slots(round.pool);
+        round.yielding = Some((running, must_yield));
+        must_yield
     }
 
     /// Cluster version 5's rule: every pool keeps its last slot, and only for a queue that runs nothing.

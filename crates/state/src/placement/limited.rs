@@ -3,6 +3,7 @@
 //! Its starts are scarce, and belong to no pool. So the job is chosen first, and then a worker from any pool. Otherwise
 //! the first pool to be asked would spend every start on the jobs that suit it.
 
+use gavel_types::{ClusterVersion, LogTime, SessionId};
 use smallvec::SmallVec;
 
 use super::Round;
@@ -42,7 +43,7 @@ impl State {
             if let Some(worker) = self.find_worker_in_any_pool(job, round, &mut drained) {
                 return Some((slot, worker));
             }
-            if Class::of(job) == Class::LastRetry && self.awaits_a_take(job, &mut round.workers_seen) {
+            if self.keeps_start_for_a_take(job, &mut round.workers_seen) {
                 break;
             }
         }
@@ -69,7 +70,7 @@ impl State {
                 continue;
             }
             let known = drained.iter().find(|worker| worker.pool() == pool).map(|worker| worker.session());
-            let mut search = Round::of(pool);
+            let mut search = Round { is_for_an_offer: self.is_too_early_to_start(job), ..Round::of(pool) };
             if class != Class::Suspect {
                 search.drained = if pool == own { round.drained } else { known };
             }
@@ -77,8 +78,7 @@ impl State {
                 search.spared.clone_from(&round.spared);
             }
 
-            let found = self.find_worker(job, &mut search).filter(|worker| !self.is_too_early(job, worker));
-            best = best.into_iter().chain(found).min_by_key(|worker| worker.turn());
+            best = best.into_iter().chain(self.find_worker(job, &mut search)).min_by_key(|worker| worker.turn());
             round.add_costs(&search);
             if class == Class::Suspect && known.is_none() {
                 drained.extend(search.drained.map(|session| self.workers.entry(session)));
@@ -91,23 +91,35 @@ impl State {
         best
     }
 
-    /// Whether the queue's rate allows only an offer now, and the worker takes none.
-    pub(crate) fn is_too_early(&self, job: &Job, worker: &WorkerEntry) -> bool {
-        !worker.polls() && !self.queues.wait_to_start(job.queue(), self.time()).is_zero()
+    /// Its queue's rate may allow an offer all the same.
+    pub(crate) fn is_too_early_to_start(&self, job: &Job) -> bool {
+        !self.queues.wait_to_start(job.queue(), self.time()).is_zero()
     }
 
-    /// Whether the worker that the job waits for is idle, and between two takes. It has a slot only for a moment, so
-    /// the start must wait for it. That ends with the worker's lease.
-    pub(crate) fn awaits_a_take(&self, job: &Job, workers_seen: &mut usize) -> bool {
+    /// Whether this is a last attempt, and the worker that it waits for is idle between two takes. That has a slot only
+    /// for a moment, so the queue's last start must wait for it. That ends with the worker's lease.
+    pub(crate) fn keeps_start_for_a_take(&self, job: &Job, workers_seen: &mut usize) -> bool {
+        if Class::of(job) != Class::LastRetry || self.queues.can_spare_a_start(job.queue()) {
+            return false;
+        }
         let awaited = self.least_doubt(job, workers_seen).map(|(_, session)| self.workers.entry(session));
         awaited.is_some_and(|worker| worker.polls() && worker.used_slots() + worker.free_slots() == 0)
+    }
+
+    /// No start is kept where the next comes soon. Instead a take waits for that, if it could have a last attempt.
+    pub(crate) fn start_to_wait_for(&self, queue: &str, session: SessionId) -> Option<LogTime> {
+        let queue = self.queues.find(queue).filter(|_| self.versions().current >= ClusterVersion::SIXTH)?;
+        let start = self.queues.imminent_start(queue, self.time())?;
+        let is_fit = |job| self.is_fit(job, self.workers.entry(session), || Some(self.least_doubt(job, &mut 0)?.0));
+        let last_attempts = self.queues.offers(self.jobs.lanes(), queue, &[Class::LastRetry]);
+        last_attempts.iter().any(|&slot| is_fit(&self.jobs.rows()[slot])).then_some(start)
     }
 
     /// Keeps a drain going in the short time between two starts of a queue that has a rate.
     #[cold]
     pub(super) fn drain_for_next_starts(&self, round: &mut Round) {
         for queue in round.restrained.clone() {
-            if round.drained.is_none() && self.queues.starts_soon(queue, self.time()) {
+            if round.drained.is_none() && self.queues.imminent_start(queue, self.time()).is_some() {
                 let with_room = self.find_match(queue, &[Class::Suspect], round);
                 round.drained = with_room.map(|(_, worker)| worker.session()).or(round.drained);
             }

@@ -108,15 +108,15 @@ impl Queues {
         }
     }
 
-    /// Whether a start now would [soon](Self::starts_soon) be followed by another.
+    /// Whether a start now would [soon](Self::imminent_start) be followed by another.
     pub(crate) fn can_spare_a_start(&self, id: QueueId) -> bool {
         self.room_to_run(id) > 1 && self.interval(id).is_none_or(|interval| interval <= SOON)
     }
 
-    /// Whether only its rate holds it back, and not for long.
-    pub(crate) fn starts_soon(&self, id: QueueId, now: LogTime) -> bool {
+    /// When it may start a job, if only its rate holds it back, and not for long.
+    pub(crate) fn imminent_start(&self, id: QueueId, now: LogTime) -> Option<LogTime> {
         let until = self.record(id).limiter.as_ref().and_then(|limiter| limiter.throttled_until);
-        self.room_to_run(id) > 0 && until.is_some_and(|until| until.since(now) <= SOON)
+        until.filter(|until| self.room_to_run(id) > 0 && until.since(now) <= SOON)
     }
 
     /// Whether its limits allow no start now.
@@ -188,6 +188,20 @@ impl Queues {
         let earlier =
             self.last_offer(id).zip(self.interval(id)).and_then(|(last, interval)| last.checked_sub(interval));
         self.set_last_offer(id, earlier, now);
+    }
+
+    /// For a claim that has come before its start, behind so many others. Offers are put off by as long as any claim
+    /// waits, or a lead that they had gained while claims were slow would last, and every claim would be early.
+    pub(crate) fn put_offers_off(&mut self, id: QueueId, early_by: Duration, ahead: u32, now: LogTime) {
+        let limiter = self.record(id).limiter.as_ref().expect("only a rate makes a claim early");
+        let next = limiter.next_slot(self.last_offer(id).or(limiter.last_slot), now);
+        let (next, interval) = next.zip(limiter.interval()).expect("it has a rate");
+        let from = now.since(LogTime(0));
+        let until = from + early_by + interval * ahead;
+        let pace = self.paces.entry(self.name(id).clone()).or_default();
+        let delay = until.saturating_sub(from.max(pace.put_off_through));
+        pace.put_off_through = until.max(pace.put_off_through);
+        self.set_last_offer(id, Some((next + delay).saturating_sub(interval)), now);
     }
 
     /// For an offer whose claim the limits have refused, so that the next is not made until they would allow it.

@@ -24,6 +24,8 @@ pub(crate) struct Pace {
     mean: Duration,
     /// The slot of its latest offer: see `limits`.
     pub(super) last_offer: Option<Duration>,
+    /// Its offers have been put off for all the time that early claims must wait until this.
+    pub(super) put_off_through: Duration,
 }
 
 impl Pace {

@@ -94,6 +94,7 @@ impl State {
 
     /// Each has had a command in this entry, so all are started whatever the budget.
     pub(crate) fn start_claimed_offers(&mut self, budget: &mut Budget) {
+        let mut early = BTreeMap::<_, u32>::new();
         for (id, copy) in mem::take(&mut self.takes.offers.claimed) {
             budget.spend(1);
             let queue =
@@ -101,6 +102,9 @@ impl State {
             let early_by = self.queues.wait_to_start(queue, self.time());
             // It has been quicker than the claim before it. The offer stands, so it is claimed again.
             if !early_by.is_zero() && early_by <= SOON {
+                let ahead = early.entry(queue).or_default();
+                self.queues.put_offers_off(queue, early_by, *ahead, self.head.time);
+                *ahead += 1;
                 continue;
             }
             let (Offer { wait, session, .. }, slot) = self.remove_offer(id);

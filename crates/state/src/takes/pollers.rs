@@ -122,10 +122,10 @@ impl State {
     }
 
     /// Makes the poller, unless it exists. It must be reviewed next.
-    pub(super) fn open_poller(&mut self, key: &PollerKey) -> Result<(), Refusal> {
+    pub(super) fn open_poller(&mut self, key: &PollerKey) -> Result<SessionId, Refusal> {
         let pollers = &self.takes.pollers;
-        if pollers.rows.current.contains_key(key) {
-            return Ok(());
+        if let Some(poller) = pollers.rows.current.get(key) {
+            return Ok(poller.session);
         }
         self.check_polling_worker(&key.queue)?;
         if pollers.sessions_of(&key.worker).count() >= limits::POLLED_QUEUES {
@@ -138,13 +138,13 @@ impl State {
             let &(_, idlest) = idle.find(|&&(_, it)| self.workers.entry(it).used_slots() == 0).ok_or_else(full)?;
             self.forget_poller(idlest);
         }
-        self.add_poller(key.clone(), BTreeSet::new());
-        Ok(())
+        Ok(self.add_poller(key.clone(), BTreeSet::new()))
     }
 
-    fn add_poller(&mut self, key: PollerKey, waits: BTreeSet<SessionId>) {
+    fn add_poller(&mut self, key: PollerKey, waits: BTreeSet<SessionId>) -> SessionId {
         let session = self.open_polling_worker(key.worker.clone(), key.queue.clone());
         self.takes.pollers.add(key, Poller { session, waits, idle_until: None });
+        session
     }
 
     fn forget_poller(&mut self, session: SessionId) {

@@ -245,7 +245,7 @@ fn an_ending_that_has_been_forgotten_is_not_passed_off_as_superseded() {
 
 #[test]
 fn a_live_workers_next_call_finds_its_attempt_timed_out_and_charged() {
-    for call in 0..3 {
+    for call in 0..4 {
         let mut log = newest_log();
         log.enqueue("slow", JobSpec { timeout: Some(seconds(1)), ..with_attempts(1) });
         log.enqueue("other", with_attempts(1));
@@ -254,6 +254,7 @@ fn a_live_workers_next_call_finds_its_attempt_timed_out_and_charged() {
         match call {
             0 => assert_eq!(log.report(&slow, None), Err(Code::AttemptSuperseded)),
             1 => assert_eq!(log.report(&slow, Some(success())), Err(Code::AttemptSuperseded)),
+            2 => assert_eq!(log.ask(take("w", "1", Duration::ZERO)), Err(Code::AttemptSuperseded)),
             _ => _ = log.begin("t", TransactionSpec { completes: completing("slow", slow.token), ..across(&[]) }),
         }
         let JobStatus { state, error, .. } = log.job_status("slow").unwrap();

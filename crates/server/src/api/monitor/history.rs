@@ -296,6 +296,7 @@ fn waiting(end: &End, kind: Kind, is_decided: bool) -> Option<String> {
         Awaited::ConcurrencyKey(key) => format!("Waiting for earlier jobs with the concurrency key {key:?}"),
         Awaited::QueuePaused => "Waiting for its queue, which is paused".into(),
         Awaited::QueueLimit => "Waiting for room under its queue's max_running or max_per_s".into(),
+        Awaited::DiskRoom => "Waiting until the replicas' disks have room for another attempt's result".into(),
         Awaited::FreeSlot => "Waiting for a worker with a free slot".into(),
         Awaited::QuietWorker => "It has lost two workers, and waits for one that runs few other jobs, or none".into(),
         Awaited::Attempt(Some(worker), token) => format!("Running on {worker}, with the fencing token {token}"),

@@ -254,3 +254,75 @@ fn a_limited_queues_last_attempt_is_kept_for_a_sound_worker_whose_takes_do_not_w
     log.end(broken, 1, failure());
     assert_eq!(log.take("sound", "2").map(|attempt| attempt.job), Some("job-0".into()));
 }
+
+#[test]
+fn a_last_attempt_that_waits_for_a_take_keeps_only_one_place_under_max_running() {
+    let mut log = newest_log();
+    log.limit_q(QueueChange { max_running: Some(Some(5)), ..QueueChange::default() });
+    assert_eq!(log.take("sound", "1"), None);
+    let other = log.worker("other", &["q"], 9);
+    log.enqueue("last", with_attempts(2));
+    log.end(other, 1, failure());
+    log.enqueue_many("job", 9, |_| with_attempts(2));
+    assert_eq!((0..9).filter(|n| log.job(&format!("job-{n}")) == Some(JobState::Running)).count(), 4);
+    assert_eq!(log.take("sound", "2").map(|attempt| attempt.job), Some("last".into()));
+}
+
+#[test]
+fn a_take_that_could_have_a_last_attempt_waits_for_the_rate_and_other_jobs_do_not_wait_for_the_take() {
+    let mut log = newest_log();
+    log.limit_q(QueueChange { max_per_s: Some(Some(5.0)), ..QueueChange::default() });
+    assert_eq!(log.take("sound", "1"), None);
+    let other = log.worker("other", &["q"], 9);
+    log.enqueue_many("job", 9, |_| with_attempts(2));
+    log.end(other, 1, failure());
+    log.wait(Duration::from_millis(200));
+    assert_eq!(log.job("job-1"), Some(JobState::Running));
+    assert_eq!(log.ask(take("sound", "2", Duration::ZERO)), Ok(TakeProgress::Waiting));
+    log.wait(Duration::from_millis(200));
+    assert_eq!(log.take("sound", "2").map(|attempt| attempt.job), Some("job-0".into()));
+}
+
+#[test]
+fn offers_lose_the_lead_that_they_gained_while_no_claim_came() {
+    for rate in [5, 20, 100] {
+        let mut log = newest_log();
+        log.limit_q(QueueChange { max_per_s: Some(Some(rate as f64)), ..QueueChange::default() });
+        log.enqueue_many("job", 5 * rate, |_| job_in("q"));
+        let takes = Vec::from_iter((0..5 * rate).map(|request| take("w", &request.to_string(), seconds(30))));
+        log.entry(Vec::new(), &Vec::from_iter(takes.iter().map(|take| Command::Take(Box::new(take.clone())))));
+
+        let (mut claimed, mut started) = (0, 0);
+        for step in 0..350 {
+            log.keeps_restoring = step % 50 == 0;
+            log.stall(Duration::from_millis(10));
+            let claims = Vec::from_iter(takes.iter().filter(|_| !(20..100).contains(&step)).filter_map(|take| {
+                let TakeProgress::Unclaimed(offer) = log.state.take_progress(take.id, None) else { return None };
+                Some(Command::Claim(Box::new(take.clone()), Some(offer?)))
+            }));
+            log.entry(Vec::new(), &claims);
+            if step >= 250 {
+                claimed += claims.len();
+                started += log.started().len();
+            }
+        }
+        assert!(
+            started >= rate - 1 && claimed <= started + 1,
+            "at {rate} a second: {claimed} claims, {started} starts"
+        );
+    }
+}
+
+#[test]
+fn a_worker_with_a_stream_does_not_hide_a_take_when_the_rate_allows_only_an_offer() {
+    let mut log = newest_log();
+    log.limit_q(QueueChange { max_per_s: Some(Some(2.0)), ..QueueChange::default() });
+    log.long_poll("w", "1");
+    log.long_poll("w", "2");
+    log.enqueue_many("job", 2, |_| job_in("q"));
+    log.worker("idle", &["q"], 9);
+    log.wait(Duration::from_millis(400));
+    assert!(log.take("w", "1").is_some());
+    log.wait(Duration::from_millis(100));
+    assert!(matches!(log.state.take_progress(id_of("w", "2"), None), TakeProgress::Unclaimed(Some(_))));
+}
