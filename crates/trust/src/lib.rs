@@ -67,7 +67,7 @@ pub fn write_secret(path: &Path, text: &str) -> anyhow::Result<()> {
     write(path, text, 0o600)
 }
 
-/// Root may renew the files of a service that runs as somebody else.
+/// Root may renew the files of a service that runs as somebody else. Whoever may not give a file away keeps it.
 fn keep_owner(draft: &fs::File, replaced: &Path, folder: &Path) -> std::io::Result<()> {
     use std::os::unix::fs::{MetadataExt, fchown};
 
@@ -75,7 +75,10 @@ fn keep_owner(draft: &fs::File, replaced: &Path, folder: &Path) -> std::io::Resu
     let is_public = fs::metadata(folder)?.mode() & 0o002 != 0;
     match fs::metadata(replaced) {
         Ok(old) if !is_public && old.uid() != draft.metadata()?.uid() => {
-            fchown(draft, Some(old.uid()), Some(old.gid()))
+            match fchown(draft, Some(old.uid()), Some(old.gid())) {
+                Err(error) if error.kind() == std::io::ErrorKind::PermissionDenied => Ok(()),
+                given => given,
+            }
         }
         _ => Ok(()),
     }
