@@ -53,10 +53,16 @@ impl Server {
         }
         // The driver knows neither the modes that verify nor `sslrootcert`.
         let (mode, root_file) = (parameters.take("sslmode"), parameters.take("sslrootcert"));
+        let named_file = variable("PGSSLROOTCERT").filter(|file| !file.is_empty());
+        // To `psql` that is no file, but a demand for a check, so it must not be passed over.
+        let root_file = root_file.or(named_file.clone().filter(|file| file == "system"));
         // Unlike `psql`, which would let anybody in between avoid the check by offering no TLS.
         let mode = mode.as_deref().unwrap_or(if root_file.is_some() { "require" } else { "prefer" });
         let usual_file = variable("HOME").map(|home| format!("{home}/.postgresql/root.crt"));
-        let root_file = root_file.or(usual_file.filter(|file| Path::new(file).exists()));
+        // The environment's CA may be another database's. In the weaker modes `psql` connects whatever that says.
+        let applies = |file: &String| mode.starts_with("verify-") || (mode == "require" && Path::new(file).exists());
+        let usual_file = usual_file.filter(|file| Path::new(file).exists());
+        let root_file = root_file.or(named_file.or(usual_file).filter(applies));
         Self::new(parameters.into_config()?, mode, root_file.filter(|_| mode != "disable"))
     }
 
@@ -146,6 +152,16 @@ mod tests {
         for url in ["a?port=1,2", "a:1,b:2?host=c", "a,b?hostaddr=127.0.0.1", "a,/shop", "[::1", "a?port"] {
             assert!(Server::parse(&format!("postgres://{url}"), environment).is_err(), "{url}");
         }
+    }
+
+    #[test]
+    fn a_missing_file_in_the_environment_matters_only_where_psql_demands_a_check() {
+        let is_taken = |query: &str, file: &str| {
+            Server::parse(&format!("postgres://a?{query}"), |name| (name == "PGSSLROOTCERT").then(|| file.into()))
+                .is_ok()
+        };
+        assert!(["", "sslmode=prefer", "sslmode=require"].iter().all(|query| is_taken(query, "/missing")));
+        assert!(!is_taken("sslmode=verify-ca", "/missing") && !is_taken("", "system"));
     }
 
     #[test]

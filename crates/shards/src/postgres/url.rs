@@ -9,14 +9,13 @@ use tokio_postgres::Config;
 const MALFORMED: &str = "it must look like postgres://user:password@host/database";
 const SLASH_IN_LOGIN: &str = "a slash in the user or the password must be written as %2F";
 /// The settings that choose the database or check who it is, and the variables that give them if the URL does not.
-const VARIABLES: [(&str, &str); 8] = [
+const VARIABLES: [(&str, &str); 7] = [
     ("host", "PGHOST"),
     ("hostaddr", "PGHOSTADDR"),
     ("port", "PGPORT"),
     ("dbname", "PGDATABASE"),
     ("user", "PGUSER"),
     ("sslmode", "PGSSLMODE"),
-    ("sslrootcert", "PGSSLROOTCERT"),
     ("channel_binding", "PGCHANNELBINDING"),
 ];
 
