@@ -41,7 +41,7 @@ use gavel_storage::{DataDirectory, Error, Opened, Owner, WitnessPlace};
 
 pub use api::{decode::relayed as decode_request, is_from_another_site};
 pub use config::{Config, Peer, Tuning, check_name};
-pub use gavel_core::MOST_MEMBERS;
+pub use gavel_core::{MOST_MEMBERS, state::GROUP_IS_FULL};
 use group::Group;
 pub use machine::hurry;
 pub use restore::{Base, Contents, Restore, verify_backup, verify_increment};

@@ -83,7 +83,7 @@ pub use jobs::{
     EncodedJob, JobCatalog, JobFilter, JobScan, ListedJob,
     shelf::{LivePages, Page, ShelvedJob, Whereabouts},
 };
-pub use orders::{Group, Wish, revocations_in};
+pub use orders::{GROUP_IS_FULL, Group, Wish, revocations_in};
 pub use parcel::{Parcel, ParcelWriter};
 pub use pools::PoolId;
 pub use queue_names::check_queue_name;

@@ -15,6 +15,10 @@ use super::{
 /// A copy of an [`Order::Once`] is noticed until this many others have been obeyed.
 const ORDERS_REMEMBERED: usize = 4096;
 
+/// The refusal of a newcomer whose name and address are in order.
+pub const GROUP_IS_FULL: &str = "a cluster has at most 9 replicas; remove one first";
+const _: () = assert!(MOST_MEMBERS == 9);
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Orders {
     pub(super) revoked: BTreeSet<Name>,
@@ -181,7 +185,7 @@ impl State {
         } else if let Some(twin) = others.iter().find(|other| other.address == *address && Some(other.id) != replaces) {
             return Err(format!("{address} is the address of {}; choose another", twin.name));
         } else if others.len() >= MOST_MEMBERS {
-            return Err(format!("a cluster has at most {MOST_MEMBERS} replicas; remove one first"));
+            return Err(GROUP_IS_FULL.into());
         } else if replaces.is_some_and(|old| old == *id || !(roster.has_voter(old) || roster.removed.contains(&old))) {
             return Err("only another replica, and one that votes, can be replaced; see `gavel cluster status`".into());
         }

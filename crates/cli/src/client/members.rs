@@ -6,7 +6,7 @@ use gavel_sdk::{
     Code, Problem,
     proto::{AddReplicaRequest, Membership, Status},
 };
-use gavel_server::{MOST_MEMBERS, Peer};
+use gavel_server::{GROUP_IS_FULL, MOST_MEMBERS, Peer};
 use tokio::time::{Instant, sleep};
 
 use super::Common;
@@ -76,22 +76,12 @@ fn membership(status: &Status, name: &str) -> Option<Membership> {
 }
 
 async fn add(Peer { name, address }: Peer, replaces: String, common: &Common) -> anyhow::Result<Exit> {
-    if !replaces.is_empty() {
-        make_room(&name, &replaces, common).await?;
-    }
     let request = AddReplicaRequest { name: name.clone(), peer_address: address, replaces: replaces.clone() };
-    let (give_up_at, mut has_warned) = (Instant::now() + common.timeout(), false);
-    let ordered = loop {
-        match common.order(async |admin| admin.add_replica(request.clone()).await).await {
-            // It may still be starting.
-            Err(problem) if problem.code() == Code::Recovering && Instant::now() < give_up_at => {
-                if !std::mem::replace(&mut has_warned, true) {
-                    output::warn(format_args!("trying again: {}", problem.detail));
-                }
-                sleep(ASK_EVERY).await;
-            }
-            answer => break answer?,
+    let ordered = match order_addition(&request, common).await {
+        Err(refusal) if refusal.detail == GROUP_IS_FULL && would_make_room(&replaces, common).await? => {
+            remove_and_add(&request, common).await?
         }
+        answer => answer?,
     };
     output::warn(format_args!("waiting for {name} to catch up"));
     let is_done = |status: &Status| {
@@ -100,18 +90,40 @@ async fn add(Peer { name, address }: Peer, replaces: String, common: &Common) ->
     see_through(ordered, is_done, common).await
 }
 
-/// A full group has no room for a replica beside its replacement.
-async fn make_room(newcomer: &str, old: &str, common: &Common) -> Result<(), Problem> {
-    let status = common.ask(async |admin| admin.status().await).await?;
-    let is_full = status.members.iter().filter(|it| it.membership() == Membership::Voting).count() >= MOST_MEMBERS;
-    if !is_full || membership(&status, newcomer).is_some() || membership(&status, old).is_none() {
-        return Ok(());
+async fn order_addition(request: &AddReplicaRequest, common: &Common) -> Result<Status, Problem> {
+    let (give_up_at, mut has_warned) = (Instant::now() + common.timeout(), false);
+    loop {
+        match common.order(async |admin| admin.add_replica(request.clone()).await).await {
+            // It may still be starting.
+            Err(problem) if problem.code() == Code::Recovering && Instant::now() < give_up_at => {
+                if !std::mem::replace(&mut has_warned, true) {
+                    output::warn(format_args!("trying again: {}", problem.detail));
+                }
+                sleep(ASK_EVERY).await;
+            }
+            answer => return answer,
+        }
     }
+}
+
+async fn would_make_room(old: &str, common: &Common) -> Result<bool, Problem> {
+    let status = common.ask(async |admin| admin.status().await).await?;
+    let voters = status.members.iter().filter(|it| it.membership() == Membership::Voting).count();
+    Ok(voters >= MOST_MEMBERS && membership(&status, old).is_some())
+}
+
+/// A full group has no room for a replica beside its replacement.
+async fn remove_and_add(request: &AddReplicaRequest, common: &Common) -> Result<Status, Problem> {
+    let AddReplicaRequest { name, replaces: old, .. } = request;
     output::warn(format_args!("removing {old} first, since a group has {MOST_MEMBERS} replicas at most"));
     let ordered = common.order(async |admin| admin.remove_replica(old).await).await?;
+    // From here on, no error may say that nothing has changed.
+    let half_done = |detail| Problem::new(Code::OutcomeUnknown, detail);
     let removed = watch(ordered, |status| membership(status, old).is_none(), common.timeout(), common).await;
-    let detail = format!("{old} has yet to leave, so {newcomer} has not been added; run this again");
-    removed.map(drop).ok_or_else(|| Problem::new(Code::OutcomeUnknown, detail))
+    removed
+        .ok_or_else(|| half_done(format!("{old} has yet to leave, so {name} has not been added; run this again")))?;
+    let added = order_addition(request, common).await;
+    added.map_err(|why| half_done(format!("{old} has been removed; run this again, since adding {name} gave: {why}")))
 }
 
 async fn remove(name: &str, common: &Common) -> anyhow::Result<Exit> {

@@ -3,7 +3,7 @@
 use gavel_core::{
     ClusterVersion, Replica, ReplicaId,
     consensus::Member,
-    state::{Order, State},
+    state::{GROUP_IS_FULL, Order, State},
 };
 use gavel_proto::{self as proto, Code, Problem};
 
@@ -42,10 +42,18 @@ impl Service {
             self.catch_up().await?;
             verdict = self.inspect_state(is_known).await?;
         }
+        if replaces.is_some() && verdict.as_ref().is_err_and(|why| why == GROUP_IS_FULL) {
+            // That refusal has the caller remove the old replica, so it must be the only obstacle.
+            self.probe(newcomer.clone()).await?;
+        }
         if verdict.map_err(|why| Problem::new(Code::Invalid, why))? {
             return Ok(());
         }
         self.inspect(move |replica| replica.check_voters_for_growth(replaces)).await?.map_err(wire::problem)?;
+        self.probe(newcomer).await
+    }
+
+    async fn probe(&self, newcomer: Member) -> Result<()> {
         let (group, turn) = (self.group.clone(), self.probes.clone().acquire_owned().await);
         let probe = move || {
             let (_turn, Member { name, address, .. }) = (turn, &newcomer);
