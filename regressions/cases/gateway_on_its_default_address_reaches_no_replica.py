@@ -31,10 +31,10 @@ def test():
     spawn("control", *required, "--name", "control", "--listen", f"{NEAR}:7400", "--insecure")
     until("the control to serve", lambda: saves(f"{NEAR}:7400"))
     gateway = spawn("default", *required, "--name", "default")
-    serves = within(30, lambda: saves("127.0.0.1:7400"))
+    serves = within(5, lambda: saves("127.0.0.1:7400"))
     need(gateway.poll() is None, "the gateway exited")
     expect(serves, "a gateway on its default address does not serve")
 
     shell(f"ip link add second type veth && ip address add {SECOND}/24 dev second && ip link set second up")
     spawn("second", *required, "--name", "second", "--listen", f"{SECOND}:7400", "--insecure")
-    expect(within(30, lambda: saves(f"{SECOND}:7400")), "a gateway that listens on a second network does not serve")
+    expect(within(5, lambda: saves(f"{SECOND}:7400")), "a gateway that listens on a second network does not serve")

@@ -21,16 +21,16 @@ def test():
         heal()
         limit("4mbit", link, queue_packets=30)
         node.save(key, "x" * 1_000_000)
-        return within(40, lambda: node.job(key)["state"] == "succeeded")
+        return within(12, lambda: node.job(key)["state"] == "succeeded")
 
     need(runs("control", f"ip saddr {gateway.ip} ip daddr 127.0.0.1"), "the control failed")
     replicas = ",".join(replica.ip for replica in cluster.replicas)
     has_run = runs("large", f"ip saddr {{{replicas}}} ip daddr {gateway.ip}")
-    expect(has_run, "a job that needs 2 s of the link had not run after 40 s")
+    expect(has_run, "a job that needs 2 s of the link had not run after 12 s")
 
     heal()
     limit("4mbit", f"ip saddr {gateway.ip} ip daddr {{{replicas}}}", queue_packets=30)
     Path("payload").write_text(json.dumps("x" * 1_000_000))
     submit = ["job", "submit", "upload", "--queue", "unserved", "--payload", "@payload", *cluster.reach([gateway])]
-    is_saved = within(40, lambda: gavel(*submit, check=False).returncode == 0)
-    expect(is_saved, "a job that needs 2 s of the link could not be submitted in 40 s")
+    is_saved = within(12, lambda: gavel(*submit, check=False).returncode == 0)
+    expect(is_saved, "a job that needs 2 s of the link could not be submitted in 12 s")
