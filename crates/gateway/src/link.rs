@@ -12,9 +12,10 @@ use crate::{
     MovingAverage,
     admission::Lane,
     call::Call,
-    transfer::Transfer,
+    transfer::{LARGE_FRAME_BYTES, Transfer},
     tuning::{
-        CARRYING_FRAME_SPACING, FAR_FRAME_SPACING, FRAMES_IN_FLIGHT, LINK_TIMEOUT, LONGEST_DISTANCE, OVERDUE_AFTER,
+        CARRYING_FRAME_SPACING, FAILOVER_DELAY, FAR_FRAME_SPACING, FRAMES_IN_FLIGHT, LINK_TIMEOUT, LONGEST_DISTANCE,
+        OVERDUE_AFTER,
     },
 };
 
@@ -240,6 +241,14 @@ impl Link {
     /// Some of them may have been answered.
     pub(crate) fn overdue_calls(&self, now: Duration) -> impl Iterator<Item = u64> {
         self.unsaved.iter().filter(move |call| now > call.since + OVERDUE_AFTER).map(|call| call.id)
+    }
+
+    /// The overdue calls that wait behind large frames. A large call is left out, since it may be the one that is crossing.
+    pub(crate) fn held_up_calls(&self, now: Duration) -> impl Iterator<Item = u64> {
+        let is_held_up = self.transfer.is_going_on(now)
+            && self.unacknowledged.front().is_some_and(|(_, sent)| now > sent.at + FAILOVER_DELAY);
+        let calls = is_held_up.then_some(&self.unsaved).into_iter().flatten();
+        calls.filter(move |call| call.bytes < LARGE_FRAME_BYTES && now > call.since + OVERDUE_AFTER).map(|call| call.id)
     }
 
     /// Whether a frame should be sent now, given whether the gateway has more for this link than it holds.

@@ -278,7 +278,12 @@ impl Gateway {
         let is_silent = |link: &Link| link.silence(self.now) > FAILOVER_DELAY;
         let silent = self.links.iter().filter(|(_, link)| link.calls > 0 && is_silent(link));
         let overdue = silent.flat_map(|(&on, link)| link.overdue_calls(self.now).map(move |id| (on, id)));
-        let forwarded = Vec::from_iter(overdue);
+        // A refusal may also be stuck behind a large frame. Only the other links can show that.
+        let serving = self.links.values().filter(|link| link.is_serving(self.now)).count();
+        let doubted =
+            self.links.iter().filter(|(_, link)| !self.is_embedded() && 2 * serving <= link.directory.replicas.len());
+        let held_up = doubted.flat_map(|(&on, link)| link.held_up_calls(self.now).map(move |id| (on, id)));
+        let forwarded = Vec::from_iter(overdue.chain(held_up));
         let mut calls =
             if self.home_link().is_some_and(is_silent) { self.queue.take_overdue(self.now) } else { Vec::new() };
         calls.extend(forwarded.into_iter().filter_map(|(link, id)| self.withdraw(link, id)));

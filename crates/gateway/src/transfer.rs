@@ -8,7 +8,7 @@ use std::time::Duration;
 use crate::tuning::PROGRESS_LASTS;
 
 /// Smaller frames excuse nothing, or a trickle of work would hide that the replica hears no pings.
-const LARGE_FRAME_BYTES: usize = 16 << 10;
+pub(crate) const LARGE_FRAME_BYTES: usize = 16 << 10;
 /// What a byte takes at 4 Mbit/s. On a thinner link, the parts of each frame show its progress.
 const BYTE_TIME: Duration = Duration::from_micros(2);
 
