@@ -1,0 +1,42 @@
+# Checks of the second fixes after 0.2.0
+
+These are the fixes after a65b1ea3, mostly to crashes, hangs and guards.
+
+Three models tested a65b1ea3, and found 27 bugs: [6 in the core](../runs/the-cores-record-after-the-first-fixes.md), [14 in clients and connectors](../runs/clients-and-connectors-after-the-fixes.md), and [7 in the operator's tools](../runs/upgrades-and-restores-after-0-2-0.md).
+Three more tried to break the fixes, and found 19, most of them regressions: [6 in disks and tokens](the-fixes-to-disks-removals-and-tokens.md), [6 in the state](fixes-to-the-state-machine.md), and [7 in gateways and clients](the-fixes-to-gateways-and-clients.md). One of those lost saved work.
+So a fix that nobody else has attacked should be assumed to hide a bug.
+
+## Fixes that nobody else has tried to break
+
+- 62d19b78: lost keys in the log, drills, and resent retries.
+- 083769ea and 35bb1df3: read errors, and freeing what was set aside.
+- f1fa25e7, e57b6380 and a4029b5d: screening, partial backups, and lists past a lost page.
+- cee8ee44 (the throttle), fde44c75 and 810839d2.
+- da9e043c, and every fix from a4113027 on, which mend those regressions.
+
+## Changed tests that nobody else has checked
+
+- `damaged_page_stops_the_lists_of_failed_jobs` waits for 20 s, where its finder's waited for 3.
+- The reserve of room defeats the set-up of two of the finders' scripts for a replica that needs two copies. The adapted ones pour on past a refusal for full disks, and still fail on a65b1ea3.
+
+The [looser tests and narrower promises](the-first-fixes-after-0-2-0.md) of the first fixes are not mended, except that `properties.rs` runs at both versions. One more promise is narrower: on nearly full disks, attempts are limited, and a completion that adds work is refused.
+
+## Leads
+
+All are from reading, unless a run is mentioned.
+
+- A peer sends stand-ins for lost pages to a replica of 0.2.0 that is being rebuilt (`peers/transfer.rs`).
+- A read error in a lasting witness counts as no witness. One that passes while format 4's keys are imported counts as damage.
+- A good page that was set aside is kept, but only an operator can put it back. The log is not scrubbed.
+- An untimed `Idempotency-Key` of a retry, as the console's is, runs again after a restore.
+- A gateway with fewer than seven SDK streams never calls itself congested, however many HTTP callers it has. Tokens share the reserve for heartbeats.
+- A shard with a keepalive of over 60 s may be dropped as silent after 30 s.
+- Rust's `Batch::has_room` ignores the size of waiting calls. `keeps_closing` outranks zones.
+- One worker can use up the limit on attempts. `/fail` stores `"error": [104,105]` as `hi`.
+- A shard's trouble may show in a limited token's history. The shared proxy connection may close when one token lapses.
+- Reused outbox keys may make no job after the database is restored.
+- `server --check` passes an even number of founders.
+- In runs with syncs of 0.5 s, a flood brought seconds of `no_quorum`, and a shard on 0.1.0's SDK took 6.1 s over its first decision after a failover.
+- In runs on a thin link, small calls waited 17 s behind a job of 1 MB at 1 Mbit/s, and half of twenty such jobs were refused at 10 Mbit/s. a65b1ea3 refused 17 to 20.
+- Nobody has seen how the SDKs, the command and the console show a list that ends with an error.
+- [Many bounds](tests-of-the-bounds.md) are tested only in a component, with no cap on memory.
