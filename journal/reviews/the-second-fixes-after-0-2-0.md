@@ -17,6 +17,7 @@ So a fix that nobody else has attacked should be assumed to hide a bug.
 ## Changed tests that nobody else has checked
 
 - `damaged_page_stops_the_lists_of_failed_jobs` waits for 20 s, where its finder's waited for 3.
+- `test_what_is_held_is_listed_and_outlasts_a_restore` demanded that a shard's refusal abort a doubt, which was the bug that deb2ded6 fixed. It now demands that the doubt waits for `settle`.
 - The reserve of room defeats the set-up of two of the finders' scripts for a replica that needs two copies. The adapted ones pour on past a refusal for full disks, and still fail on a65b1ea3.
 
 The [looser tests and narrower promises](the-first-fixes-after-0-2-0.md) of the first fixes are not mended, except that `properties.rs` runs at both versions. One more promise is narrower: on nearly full disks, attempts are limited, and a completion that adds work is refused.

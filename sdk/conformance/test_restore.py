@@ -61,9 +61,10 @@ def test_what_is_held_is_listed_and_outlasts_a_restore(
     until("every shard has reported", lambda: not cluster.command("doubts")["silent_shards"])
 
     doubts = {doubt["key"]: doubt["parts"] for doubt in cluster.command("doubts")["doubts"]}
+    assert doubts.pop("refused") == [{"shard": name, "evidence": "not_prepared"}], "one shard's word decides nothing"
     assert doubts == {key: [{"shard": name, "evidence": "held"}] * PARTS for key in keys}
     assert control.transact(gavel.Part(name, {"add": 0}), wait="applied").votes[0].json() == [1000, PARTS * len(keys)]
-    for key in keys:
+    for key in [*keys, "refused"]:
         cluster.command("settle", key, "commit" if key == keys[0] else "abort")
     assert control.transact(gavel.Part(name, {"add": 0}), wait="applied").votes[0].json() == [1000 + PARTS, 0]
     assert second.said("commit").count(keys[0]) == PARTS
