@@ -10,4 +10,4 @@ It now allows 0.45 s and three round trips, as measured just before on the open 
 
 **`retiring_a_ca_cuts_a_gateway_off`** was not seen to fail, but a link outlasts its CA by only half a second, on purpose. A replacement in which a refusal follows a call of over 0.1 s is now made again. Only one with no refusal passes, and calls follow each other without the former 50 ms between them. The build before the fix failed 6 of 6 runs.
 
-`cut_off_worker_replaces_its_successor` slept for a worker's start, and now waits for it. `relay_misses_rows_of_a_dump` gave the relay 5 s, which nothing promises, and now gives it 30. The two cases of a passing read error gave a restart 8 and 10 s, and now give 30 too.
+`cut_off_worker_replaces_its_successor` slept for a worker's start, and now waits for it. `relay_misses_rows_of_a_dump` gave the relay 5 s, which nothing promises, and now gives it 30. The two cases of a passing read error gave a restart 8 and 10 s, and now give 30 too. [A review](../reviews/tests-made-independent-of-speed.md) put those three limits back.

@@ -18,7 +18,7 @@ def keeps_its_jobs(failures):
         node.kill()
         run_once_with_weak_sector(node, failures)
         node.start()
-        return within(30, node.is_ready) and all(node.job(key).get("state") == "waiting" for key in JOBS)
+        return within(8, node.is_ready) and all(node.job(key).get("state") == "waiting" for key in JOBS)
 
 
 def test():

@@ -19,7 +19,7 @@ def serves_again(afflicted):
             run_once_with_weak_sector(node, failures=1000)
         for node in cluster.replicas:
             node.start()
-        return within(30, cluster.replicas[-1].is_ready)
+        return within(10, cluster.replicas[-1].is_ready)
 
 
 def test():

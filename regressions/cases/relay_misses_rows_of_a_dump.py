@@ -33,7 +33,7 @@ def rows_in_doubt(cluster, database, dump, relay_is_early):
     shell(f"psql -Xq {url(database)} 2>{os.devnull}", dump)
     if not relay_is_early or cluster.others[-1].poll() is not None:
         relay(cluster, database)
-    within(30, lambda: count(database, "in_doubt") == 5)
+    within(5, lambda: count(database, "in_doubt") == 5)
     need(count(database, "in_doubt") + count(database, "relayed") == 6, "the dump's rows were not loaded")
     return count(database, "in_doubt")
 
