@@ -11,6 +11,6 @@ Found in 0.2.0 by a model testing the command line.
 **Fix.** A pipe from a process's own descendants makes it no filter, so the loop goes after a second. For the rest, two signs are weighed after the 11 s: output that is missing or still coming, and a process that is at work or has unread input.
 With neither, the job succeeds with its output. With both, it fails as before. With one, it succeeds, and its result says that it was dropped, so that half of one never passes for the whole.
 
-**Cost.** Such jobs still take 11 s. A filter that has read everything and then sleeps for over 11 s, after other output has arrived, is taken for an idle process.
+**Cost.** Such jobs still take 11 s. A filter that has read everything and then sleeps for over 11 s, after other output has arrived, was taken for an idle process, [until such results were dropped too](a-silent-filter-shortened-a-result.md).
 
 **Tests.** `background_process_fails_the_job`, and `a_process_that_only_looks_like_a_filter_fails_no_job_and_a_doubtful_result_is_not_passed_off`.

@@ -202,10 +202,11 @@ async fn a_process_that_only_looks_like_a_filter_fails_no_job_and_a_doubtful_res
         bash("exec > >(read -r all; sleep 600; echo $all)"),
         bash("echo half; exec > >(sleep 600; cat)"),
     );
-    for job in [closed, inherited, substituting] {
-        assert!(job.state() == JobState::Succeeded && job.result.starts_with(b"done\n"), "{job:?}");
-    }
-    for job in [swallowed, halved] {
+    assert!(
+        substituting.state() == JobState::Succeeded && substituting.result.starts_with(b"done\n"),
+        "{substituting:?}"
+    );
+    for job in [closed, inherited, swallowed, halved] {
         assert!(job.state() == JobState::Succeeded && job.result.starts_with(b"gavel: result dropped"), "{job:?}");
     }
 }

@@ -87,20 +87,18 @@ impl Pipes {
             };
             let _ = timeout(FILTER_GRACE, rest).await;
         }
-        // Whatever still holds the output may be a filter that is stuck, or only look like one. There are two signs.
-        let is_unfinished = !stdout.has_ended && (printed_in_time == 0 || stdout.bytes.len() > printed_in_time);
-        let is_in_hand = !stdout.has_ended && family.has_busy_filter(*stdin_inode);
-        let advice = || {
-            format!(
+        if !stdout.has_ended {
+            let advice = format!(
                 "{:?} after it exited; have it wait for what it starts, or redirect their output",
                 GRACE + FILTER_GRACE
-            )
-        };
-        if is_unfinished && is_in_hand {
-            // For good, since another attempt would repeat the program's effects.
-            Ending::FailedForGood(format!("the program ran, but its output was still incomplete {}", advice()))
-        } else if is_unfinished || is_in_hand {
-            Ending::Succeeded(dropped_result(&format!("the program's output may have been incomplete {}", advice())))
+            );
+            let is_unfinished = printed_in_time == 0 || stdout.bytes.len() > printed_in_time;
+            if is_unfinished && family.has_busy_filter(*stdin_inode) {
+                // For good, since another attempt would repeat the program's effects.
+                return Ending::FailedForGood(format!("the program ran, but its output was still incomplete {advice}"));
+            }
+            // Nothing tells an idle process from a filter that has read the rest and is asleep.
+            Ending::Succeeded(dropped_result(&format!("the program's output may have been incomplete {advice}")))
         } else if stdout.overflowed {
             Ending::Succeeded(dropped_result(&format!("the program printed over {} bytes", stdout.limit)))
         } else {
