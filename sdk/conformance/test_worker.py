@@ -373,3 +373,21 @@ def test_a_worker_that_never_had_a_session_leaves_its_name_to_a_later_one(
         stream.cut()
     until("one of them stops", lambda: first.said("exit") or second.said("exit"))
     assert (first.said("exit"), second.said("exit")) == (["replaced"], [])
+
+
+def test_a_worker_takes_its_name_from_an_older_session_whatever_the_holders_clock_says(
+    sdk: Sdk, cluster: Cluster, control: gavel.Client, proxy: Proxy, name: str
+) -> None:
+    def falsify(stream: Stream, reply: pb.Reply) -> list[pb.Reply]:
+        if reply.HasField("session_refused"):
+            time.sleep(0.2)  # Starts are told apart in tenths of a second.
+            reply.session_refused.holder_started = int(10 * time.time()) % 2**32
+            reply.session_refused.held_for_ms += 3_600_000
+        return [reply]
+
+    first = sdk.worker(endpoints=cluster.endpoints)
+    assert run(control, name, {"text": ""}).state == "succeeded"
+    proxy.on_reply = falsify
+    second = sdk.worker()
+    until("one of them stops", lambda: first.said("exit") or second.said("exit"))
+    assert (first.said("exit"), second.said("exit")) == (["replaced"], [])

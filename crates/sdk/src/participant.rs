@@ -1,6 +1,6 @@
 //! What shards and workers share: the fence, and the claim on a name. Nothing here does I/O.
 
-use std::time::UNIX_EPOCH;
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use gavel_proto::{Claim, Problem, SessionOpened, SessionRefused, claim::Intent, reply, session_refused::Reason};
 use serde::{Deserialize, Serialize};
@@ -114,8 +114,8 @@ pub(crate) fn unique_number() -> u64 {
 }
 
 /// Since 1970. It wraps after 13 years.
-fn tenths_of_a_second() -> u32 {
-    (UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() / 100) as u32
+fn tenths_of_a_second(time: SystemTime) -> u32 {
+    (time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() / 100) as u32
 }
 
 /// A number this far above a shard's own session is no successor's. The cluster has a shard without receipts repeat
@@ -135,8 +135,8 @@ pub(crate) struct Claimant {
     last_session: Option<u64>,
     /// The fence's epoch when the latest claim was made.
     claimed_in: u64,
-    /// The high half of its incarnation, if that is when it started.
-    started: Option<u32>,
+    /// When it started, if the high half of its incarnation says so.
+    started: Option<SystemTime>,
 }
 
 impl Claimant {
@@ -154,15 +154,19 @@ impl Claimant {
     /// One whose incarnation says when it started. It leaves the name to any that starts later, even if it has never had
     /// a session to compare. A shard needs no clock for that, since it is judged by its disk.
     pub fn starting_now(name: &str) -> Self {
-        let started = tenths_of_a_second();
-        Self { started: Some(started), ..Self::new(name, u64::from(started) << 32 | unique_number() >> 32) }
+        let started = SystemTime::now();
+        let incarnation = u64::from(tenths_of_a_second(started)) << 32 | unique_number() >> 32;
+        Self { started: Some(started), ..Self::new(name, incarnation) }
     }
 
-    /// Only a start within this one's own life counts, so a wrong clock cannot keep a new process out.
-    fn is_older_than(&self, other: u32) -> bool {
-        self.started.is_some_and(|own| {
-            let [other, now] = [other, tenths_of_a_second()].map(|time| time.wrapping_sub(own).cast_signed());
-            (1..=now).contains(&other)
+    /// Only a start within this one's own life counts. A wrong clock can put one there, so the holder's session must
+    /// also be younger than this process, which takes no two clocks to agree.
+    fn is_older_than(&self, holder: &SessionRefused) -> bool {
+        self.started.is_some_and(|started| {
+            let (own, age) = (tenths_of_a_second(started), started.elapsed().unwrap_or_default());
+            let [other, now] = [holder.holder_started, tenths_of_a_second(started + age)]
+                .map(|time| time.wrapping_sub(own).cast_signed());
+            (1..=now).contains(&other) && u128::from(holder.held_for_ms) <= age.as_millis()
         })
     }
 
@@ -207,7 +211,7 @@ impl Claimant {
     pub fn refused(&mut self, refused: SessionRefused) -> Result<bool, Stopped> {
         let names_successor =
             self.last_session.is_some_and(|own| refused.session > own && refused.session - own < ALIAS_DISTANCE)
-                || self.is_older_than(refused.holder_started);
+                || self.is_older_than(&refused);
         self.claim.intent = match (refused.reason(), self.claim.intent) {
             (Reason::Quarantined, _) => return Err(Stopped::Quarantined(refused.detail)),
             (Reason::Replaced | Reason::Unspecified, _) => return Err(Stopped::Replaced(self.claim.name.clone())),

@@ -93,8 +93,8 @@ pub struct Dispatch {
 /// Why a claim failed or a session ended.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Dismissal {
-    /// With the holder's incarnation.
-    Held(SessionId, u64),
+    /// With the holder's incarnation, and its session's age, or zero if that is unknown.
+    Held(SessionId, u64, Duration),
     Replaced,
     /// The session stands, and must be claimed again to show that it is alive.
     Challenged,

@@ -1,5 +1,7 @@
 //! Who holds a shard's or worker's name.
 
+use std::time::Duration;
+
 use gavel_types::SessionId;
 use serde::{Deserialize, Serialize};
 
@@ -30,7 +32,7 @@ impl Holder {
 }
 
 /// An `Err` is the verdict on a claim that changes nothing.
-pub(super) fn judge(holder: Option<Holder>, claim: &Claim) -> Result<Ruling, Verdict> {
+pub(super) fn judge(holder: Option<Holder>, held_for: Duration, claim: &Claim) -> Result<Ruling, Verdict> {
     let dismiss = |why| Err(Verdict::Dismissed(why));
     let own = holder.filter(|holder| holder.incarnation == claim.incarnation);
     match (own, holder, claim.intent) {
@@ -41,7 +43,7 @@ pub(super) fn judge(holder: Option<Holder>, claim: &Claim) -> Result<Ruling, Ver
         (None, Some(_), Intent::Resume(_)) => dismiss(Dismissal::Replaced),
         (None, None, Intent::Resume(session)) => dismiss(Dismissal::Expired(session)),
         (None, Some(other), intent) if intent != Intent::Replace(other.session) => {
-            dismiss(Dismissal::Held(other.session, other.incarnation))
+            dismiss(Dismissal::Held(other.session, other.incarnation, held_for))
         }
         (None, _, _) => Ok(Ruling::Start),
     }

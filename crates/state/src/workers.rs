@@ -11,6 +11,7 @@ use std::{
 
 use gavel_types::{
     ClientKeyedMap, ClusterVersion, Code, HashMap, LogTime, Name, Names, Refusal, Sequence, SessionId, Token,
+    UnixMillis,
 };
 use serde::{Deserialize, Serialize};
 
@@ -86,6 +87,9 @@ pub(super) struct WorkerEntry {
     suspects: BTreeSet<(Isolation, u64)>,
 }
 
+/// When each session that claimed a name began, unless that was before cluster version 6.
+pub(super) type Openings = BTreeMap<SessionId, UnixMillis>;
+
 #[derive(Debug, Default)]
 pub(super) struct Workers {
     entries: Places<WorkerEntry>,
@@ -96,6 +100,7 @@ pub(super) struct Workers {
     ended: BTreeSet<SessionId>,
     pools: Pools,
     pub(super) drains: Drains,
+    pub(super) openings: Openings,
 }
 
 impl Worker {
@@ -405,6 +410,7 @@ impl Workers {
         budget.spend(self.pools.leave(entry.worker.pool, entry.seat, queues));
         self.entries.remove(place);
         self.places.remove(&session);
+        self.openings.remove(&session);
         self.ended.remove(&session);
         None
     }
@@ -413,7 +419,9 @@ impl Workers {
 impl State {
     pub(super) fn open_worker(&mut self, OpenWorker { claim, queues, slots }: OpenWorker) -> Verdict {
         let current = self.worker_session(&claim.name).and_then(|session| self.workers.holder(session));
-        let holder = match judge(current, &claim) {
+        let opened = current.and_then(|holder| self.workers.openings.get(&holder.session));
+        let held_for = Duration::from_millis(opened.map_or(0, |opened| self.wall().0.saturating_sub(opened.0)));
+        let holder = match judge(current, held_for, &claim) {
             Err(verdict) => return verdict,
             // Its token has been checked only against the queues that the claim lists.
             Ok(Ruling::Resume(Holder { session, .. }))
@@ -442,6 +450,9 @@ impl State {
                     self.end_worker(earlier.session, Dismissal::Replaced);
                 }
                 let holder = self.start_session(&claim);
+                if self.versions().current >= ClusterVersion::SIXTH {
+                    self.workers.openings.insert(holder.session, self.wall());
+                }
                 self.workers.pools.ensure(pool, queues.into(), &mut self.queues);
                 self.workers.add(Worker::new(claim.name, holder, pool, slots, self.head.settings.worker_lease));
                 holder

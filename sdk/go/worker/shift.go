@@ -59,7 +59,7 @@ func newShift(w *Worker, l *link.Link, client func() *gavel.Client) *shift {
 		link:      l,
 		client:    client,
 		log:       logging.Impatient(w.Logger),
-		claimant:  session.NewClaimant(cmp.Or(w.Name, fmt.Sprintf("worker-%016x", rand.Uint64()))),
+		claimant:  session.NewDatedClaimant(cmp.Or(w.Name, fmt.Sprintf("worker-%016x", rand.Uint64()))),
 		slots:     cmp.Or(w.Slots, 1),
 		heartbeat: time.NewTicker(time.Second),
 		finished:  make(chan finished),

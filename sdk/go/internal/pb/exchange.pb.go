@@ -1871,6 +1871,8 @@ type SessionRefused struct {
 	Detail  string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
 	// If the name is held: the high half of the holder's incarnation.
 	HolderStarted uint32 `protobuf:"fixed32,4,opt,name=holder_started,json=holderStarted,proto3" json:"holder_started,omitempty"`
+	// If a worker's name is held: the age of the holder's session, by the cluster's clock, or 0 if it is unknown.
+	HeldForMs     uint64 `protobuf:"varint,5,opt,name=held_for_ms,json=heldForMs,proto3" json:"held_for_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1929,6 +1931,13 @@ func (x *SessionRefused) GetDetail() string {
 func (x *SessionRefused) GetHolderStarted() uint32 {
 	if x != nil {
 		return x.HolderStarted
+	}
+	return 0
+}
+
+func (x *SessionRefused) GetHeldForMs() uint64 {
+	if x != nil {
+		return x.HeldForMs
 	}
 	return 0
 }
@@ -3321,12 +3330,13 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\x06serial\x18\b \x01(\x04R\x06serial\x12$\n" +
 	"\vwritten_off\x18\t \x01(\x04H\x00R\n" +
 	"writtenOff\x88\x01\x01B\x0e\n" +
-	"\f_written_off\"\xae\x02\n" +
+	"\f_written_off\"\xce\x02\n" +
 	"\x0eSessionRefused\x127\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1f.gavel.v1.SessionRefused.ReasonR\x06reason\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x16\n" +
 	"\x06detail\x18\x03 \x01(\tR\x06detail\x12%\n" +
-	"\x0eholder_started\x18\x04 \x01(\aR\rholderStarted\"\x89\x01\n" +
+	"\x0eholder_started\x18\x04 \x01(\aR\rholderStarted\x12\x1e\n" +
+	"\vheld_for_ms\x18\x05 \x01(\x04R\theldForMs\"\x89\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vREASON_HELD\x10\x01\x12\x13\n" +

@@ -48,20 +48,29 @@ type Claimant struct {
 	lastSession uint64
 	// The fence when the latest claim was made.
 	claimedAt Fence
+	// When it started, in milliseconds since 1970, if the high half of its incarnation says so.
+	started int64
 }
 
-// NewClaimant makes one whose incarnation says when it started.
-func NewClaimant(name string) *Claimant {
-	return &Claimant{name: name, incarnation: uint64(tenthsOfASecond())<<32 | uint64(rand.Uint32())}
+// NewClaimant makes one for a shard, which needs no clock, since it is judged by its disk.
+func NewClaimant(name string) *Claimant { return &Claimant{name: name, incarnation: rand.Uint64()} }
+
+// NewDatedClaimant makes one whose incarnation says when it started.
+func NewDatedClaimant(name string) *Claimant {
+	incarnation := uint64(tenthsOfASecond())<<32 | uint64(rand.Uint32())
+	return &Claimant{name: name, incarnation: incarnation, started: time.Now().UnixMilli()}
 }
 
 // tenthsOfASecond counts from 1970, and wraps after 13 years.
 func tenthsOfASecond() uint32 { return uint32(time.Now().UnixMilli() / 100) }
 
-// isOlderThan counts only a start within this one's own life, so a wrong clock cannot keep a new process out.
-func (c *Claimant) isOlderThan(other uint32) bool {
+// isOlderThan counts only a start within this one's own life. A wrong clock can put one there, so the holder's session
+// must also be younger than this process, which takes no two clocks to agree.
+func (c *Claimant) isOlderThan(holder *pb.SessionRefused) bool {
 	own := uint32(c.incarnation >> 32)
-	return 0 < int32(other-own) && int32(other-own) <= int32(tenthsOfASecond()-own)
+	other, now := int32(holder.HolderStarted-own), int32(tenthsOfASecond()-own)
+	age := time.Now().UnixMilli() - c.started
+	return c.started != 0 && 0 < other && other <= now && int64(holder.HeldForMs) <= age
 }
 
 // Claim returns the claim to send now.
@@ -100,7 +109,7 @@ func (c *Claimant) Refused(refused *pb.SessionRefused) (again bool, err error) {
 			// The answer to an earlier claim. Dropping a live session for it could start its jobs a second time.
 			return false, nil
 		}
-		if (c.lastSession != 0 && refused.Session > c.lastSession) || c.isOlderThan(refused.HolderStarted) {
+		if (c.lastSession != 0 && refused.Session > c.lastSession) || c.isOlderThan(refused) {
 			// A successor took the name after this process's session had expired, or before it had any.
 			return false, c.replaced()
 		}

@@ -11,8 +11,8 @@ from .attempt import Attempt
 Ending = pb.WorkerReport.Ending
 
 
-def _tenths_of_a_second() -> int:
-    return int(10 * time.time())
+def _now_ms() -> int:
+    return int(1000 * time.time())
 
 
 class Claimant:
@@ -23,8 +23,8 @@ class Claimant:
     """
 
     def __init__(self, name: str) -> None:
-        self._started = _tenths_of_a_second()
-        self._claim = pb.Claim(name=name, incarnation=(self._started % 2**32) << 32 | secrets.randbits(32))
+        self._started_ms = _now_ms()
+        self._claim = pb.Claim(name=name, incarnation=(self._started_ms // 100 % 2**32) << 32 | secrets.randbits(32))
         self._last_session: int | None = None
         self._claimed_in = 0
         """The fence when the latest claim was made."""
@@ -63,8 +63,10 @@ class Claimant:
             if self._last_session is not None and refusal.session > self._last_session:
                 # A successor took the name after this process's session had expired.
                 raise self._replaced()
-            if 0 < (refusal.holder_started - self._started) % 2**32 <= _tenths_of_a_second() - self._started:
-                # Only a start within this one's own life counts, so a wrong clock cannot keep a new process out.
+            own, now = self._started_ms, _now_ms()
+            seems_later = 0 < (refusal.holder_started - own // 100) % 2**32 <= now // 100 - own // 100
+            if seems_later and refusal.held_for_ms <= now - own:
+                # A wrong clock can put the holder's start within this one's life, but not its session's too.
                 raise self._replaced()
             self._claim.replace = refusal.session
         elif refusal.reason == refusal.REASON_EXPIRED:
