@@ -20,6 +20,7 @@ with `*Superseded` or `*Partly superseded`, and link to what replaced it.
 | [An outage in a crowd](decisions/an-outage-in-a-crowd.md) | partly superseded |
 | [The archive as the replica's store of keys](decisions/archive-in-the-replica.md) | current |
 | [The archive: finished keys in blocks that are the same on every replica](decisions/archive.md) | current |
+| [Auditing the state](decisions/auditing-the-state.md) | current |
 | [Backup and restore](decisions/backup-and-restore.md) | partly superseded |
 | [Batches, and what the SDKs cost](decisions/batches.md) | current |
 | [One entry must not be able to stop the cluster](decisions/bounded-entries.md) | current |
@@ -114,10 +115,12 @@ Measurements and checks, as they came.
 - [The release's runs on one machine](runs/benchmarks-release.md)
 - [Every run on one machine: `11416dc`, and the baseline `a1ec60c`](runs/benchmarks.md)
 - [Checks after the shelf, the job controls and the new election](runs/checks-after-the-shelf.md)
+- [The clients and connectors after the fixes to 0.2.0](runs/clients-and-connectors-after-the-fixes.md)
 - [The clients and connectors of 0.2.0 under faults](runs/clients-and-connectors-of-0-2-0.md)
 - [What the fixes of 8 January 2027 cost](runs/cost-of-closing-the-wrong-answers.md)
 - [What the first fixes after 0.2.0 cost](runs/cost-of-the-first-fixes-after-0-2-0.md)
 - [What the fixes cost, and how they did at full size](runs/cost-of-the-fixes.md)
+- [Testing the fixes to disks, removals and tokens](runs/disks-removals-and-tokens.md)
 - [Runs for the event loops](runs/event-loops.md)
 - [Failover and capacity against 0.1.0](runs/failover-and-capacity-against-0-1-0.md)
 - [Failover, millisecond by millisecond](runs/failover-timelines.md)
@@ -129,7 +132,9 @@ Measurements and checks, as they came.
 - [The simulator and its planted bugs after the redesign](runs/fresh-seeds-after-the-redesign.md)
 - [20,000 fresh seeds before 0.2.0](runs/fresh-seeds-of-0-2-0.md)
 - [Fresh seeds over the old-disk families](runs/fresh-seeds.md)
+- [Gateways and clients after their fixes](runs/gateways-and-clients-after-their-fixes.md)
 - [What the lab found when it first ran gateways](runs/gateways-in-the-lab.md)
+- [Jobs through a rolling upgrade and a restore](runs/jobs-through-an-upgrade-and-a-restore.md)
 - [The lab: what it found, and what it got wrong](runs/lab-findings.md)
 - [Leads in the SDKs and the command line](runs/leads-in-the-sdks.md)
 - [Leads on the PostgreSQL shard and the outbox](runs/leads-on-the-postgres-shard.md)
@@ -160,12 +165,14 @@ Measurements and checks, as they came.
 - [Testing the core of 0.2.0](runs/testing-the-core-of-0-2-0.md)
 - [Testing the first fixes after 0.2.0](runs/testing-the-first-fixes-after-0-2-0.md)
 - [Tests without their fixes](runs/tests-without-their-fixes.md)
+- [The core's record after the first fixes](runs/the-cores-record-after-the-first-fixes.md)
 - [The log's path, change by change](runs/the-logs-path.md)
 - [The redesign against 0.1.0](runs/the-redesign-against-0-1-0.md)
 - [The redesign, merged](runs/the-redesign-merged.md)
 - [The simulator on the merge of the shelf, schedules, the succession and zones](runs/the-simulator-on-the-merge.md)
 - [Timing the queues' controls](runs/timing-the-queues-controls.md)
 - [Runs while trimming the hot path](runs/trimming-the-hot-path.md)
+- [Upgrades and restores after 0.2.0](runs/upgrades-and-restores-after-0-2-0.md)
 - [Where the redesign spends its time](runs/where-the-redesign-spends-its-time.md)
 - [The wide fleet, a flood, a slow link and the storm](runs/wide-flood-and-storm.md)
 
@@ -184,6 +191,7 @@ Reviews of the code, and of tests that were changed.
 - [Four changes to the outside check](reviews/changes-to-the-outside-check.md)
 - [Checking the gateways from outside](reviews/checking-gateways.md)
 - [Review of the succession, the server's threads, zones, and the rules for crowds](reviews/elections-threads-and-zones.md)
+- [Trying to break the fixes to the state machine](reviews/fixes-to-the-state-machine.md)
 - [Holes in the archive, ripening pages and the order of due jobs](reviews/holes-in-the-archive-and-ripening-pages.md)
 - [Review of workers over HTTP](reviews/http-workers.md)
 - [Leads on bulk changes and resent calls](reviews/leads-on-bulk-changes-and-resent-calls.md)
@@ -204,9 +212,14 @@ Reviews of the code, and of tests that were changed.
 - [Review of schedules, stuck transactions and the queues' controls](reviews/schedules-and-queue-controls.md)
 - [Review of the shards' receipts, the PostgreSQL shard, and what surrounds a node](reviews/shards-and-edges.md)
 - [Review of the state's rewrite, of two fixes, and of the SDKs' batches](reviews/state-and-batches.md)
+- [Are nine changed tests as strict as they were?](reviews/tests-made-independent-of-speed.md)
+- [Which test passes each bound](reviews/tests-of-the-bounds.md)
 - [The tests that went with the old key store](reviews/tests-removed-with-the-key-store.md)
 - [Review of the archive](reviews/the-archive.md)
 - [Checks of the first fixes after 0.2.0](reviews/the-first-fixes-after-0-2-0.md)
+- [The fixes to disks, removals and tokens](reviews/the-fixes-to-disks-removals-and-tokens.md)
+- [The fixes to gateways, clients and connectors](reviews/the-fixes-to-gateways-and-clients.md)
+- [Checks of the second fixes after 0.2.0](reviews/the-second-fixes-after-0-2-0.md)
 - [The shelf, and order by key](reviews/the-shelf-and-order-by-key.md)
 - [The trimmed hot path, and the tests that changed with it](reviews/the-trimmed-hot-path.md)
 - [Review: the three threads, and the log](reviews/three-threads-and-the-log.md)
@@ -216,12 +229,14 @@ Reviews of the code, and of tests that were changed.
 
 Each with its cause, fix and test. The open ones are the [known issues](../docs/known-issues).
 
+- [Under `gavel worker`, a background process failed a job that exited with 0](bugs/a-background-process-failed-the-job.md)
 - [A backlog of refused calls outlasts a seed](bugs/a-backlog-outlasts-a-seed.md)
 - [A backup to a pipe wrote nothing](bugs/a-backup-to-a-pipe-writes-nothing.md)
 - [A backup with one clock ran a delayed job again](bugs/a-backup-with-one-clock-reruns-a-job.md)
 - [On a terminal, a bulk command began only after its count](bugs/a-bulk-command-began-after-its-count.md)
 - [A bulk retry put small jobs before large ones](bugs/a-bulk-retry-put-small-jobs-before-large.md)
 - [A bulk retry retried its own retries](bugs/a-bulk-retry-retried-its-own-retries.md)
+- [A bulk retry took a job that had been dismissed meanwhile](bugs/a-bulk-retry-took-a-dismissed-job.md)
 - [The lab's burst left only when all of it had been made](bugs/a-burst-left-only-when-it-was-whole.md)
 - [A burst, or a cancellation, ran through the disks' reserve](bugs/a-burst-ran-through-the-reserve.md)
 - [A healthy PostgreSQL shard passed for gone](bugs/a-busy-shard-passed-for-gone.md)
@@ -233,9 +248,12 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [A copy of a schedule's put was new to the next release](bugs/a-copy-of-a-put-was-new-to-the-next-release.md)
 - [A crowd passed the limit on embedded streams](bugs/a-crowd-passed-the-limit.md)
 - [A gateway that was cut off passed for congested](bugs/a-cut-passes-for-congestion.md)
+- [A damaged page cost more than its own keys](bugs/a-damaged-page-cost-more-than-its-keys.md)
+- [A database that went back with both the cluster and its adapter was served](bugs/a-database-that-went-back-with-cluster-and-adapter.md)
 - [A database that went back together with the cluster was served](bugs/a-database-that-went-back-with-the-cluster.md)
 - [A dead run's claim unseated a sound replica](bugs/a-dead-claim-unseats-a-sound-replica.md)
 - [A deferred trigger ran as the adapter's role](bugs/a-deferred-trigger-ran-as-the-adapter.md)
+- [A disk of unknown size was taken for full](bugs/a-disk-of-unknown-size-was-taken-for-full.md)
 - [A job that was "dismissed" still ran](bugs/a-dismissed-job-still-ran.md)
 - [A slow download held up a Python worker's heartbeats](bugs/a-download-held-up-heartbeats.md)
 - [A due job was overtaken within its concurrency key](bugs/a-due-job-was-overtaken.md)
@@ -249,6 +267,8 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [A reverted machine was not held to its last vote or acknowledgement](bugs/a-forgotten-vote-went-unnoticed.md)
 - [A forked child that left its Python handler went on as the worker](bugs/a-forked-child-goes-on-as-the-worker.md)
 - [A full cluster stayed shut after its keys had expired](bugs/a-full-cluster-stayed-shut.md)
+- [A gateway kept returning to a home that could not forward](bugs/a-gateway-returned-to-a-bad-home.md)
+- [A gateway took large frames for a dead replica](bugs/a-gateway-took-large-frames-for-silence.md)
 - [A long greeting in pieces was never taken](bugs/a-greeting-in-pieces.md)
 - [A hand-over does not allow for slow disks](bugs/a-hand-over-ignores-slow-disks.md)
 - [A job that 0.1.0 had retried by name ran again](bugs/a-job-that-0-1-0-retried-by-name-ran-again.md)
@@ -259,22 +279,30 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [A lasting witness stopped a restored cluster](bugs/a-lasting-witness-stops-a-restore.md)
 - [A leader that received no full packets kept leading](bugs/a-leader-that-received-no-full-packets.md)
 - [A directory that was left made up a majority](bugs/a-left-directory-made-up-a-majority.md)
+- [On a limited queue, a last attempt or a suspect never started](bugs/a-limited-queue-starved-a-job.md)
 - [A worker with a limited token was forbidden its own attempt](bugs/a-limited-worker-was-forbidden-its-own-attempt.md)
 - [After a restore, one shard's list got every transaction refused for good](bugs/a-list-fills-the-backlog.md)
 - [A live gateway moved to a drill](bugs/a-live-gateway-moves-to-a-drill.md)
 - [A token file that was briefly empty failed sound jobs for good](bugs/a-local-fault-failed-jobs-for-good.md)
 - [A thin leader's long message stopped all writes](bugs/a-long-message-stopped-all-writes.md)
+- [A gateway that loses 30% of its packets can hold clients for over 5 s](bugs/a-lossy-gateway-holds-clients.md)
 - [A mark broke the log's replay after damage](bugs/a-mark-broke-replay-after-damage.md)
 - [A function's migration cut values, or aborted a sound transaction](bugs/a-migration-during-a-first-call.md)
 - [A new leader dropped the heartbeats that came before it had applied its opening entry](bugs/a-new-leader-dropped-heartbeats.md)
 - [A newcomer's queue stopped all writes](bugs/a-newcomers-queue-stopped-writes.md)
 - [A paused relay, or an open DELETE, stopped the outbox](bugs/a-paused-relay-or-an-open-delete-stopped-the-outbox.md)
+- [After a power cut just after `replace`, the group waited for the removed replica](bugs/a-power-cut-after-a-replace.md)
 - [A Python spec that was made with a generator committed without its parts](bugs/a-python-spec-lost-its-parts.md)
 - [A Python worker failed or lost jobs that it should have handed back](bugs/a-python-worker-did-not-hand-back.md)
 - [A Python worker whose queues were an enum did not start](bugs/a-python-workers-own-types.md)
+- [A rate idled the workers that its queue shared, or was far from reached](bugs/a-rate-wasted-shared-workers.md)
+- [A read error in the log stopped every start](bugs/a-read-error-stopped-every-start.md)
+- [A removed shard counted as unused only on some replicas](bugs/a-removed-shard-was-unused-on-some-replicas.md)
+- [Renewing certificates as root locked Compose's replicas out](bugs/a-renewal-locked-replicas-out.md)
 - [A transaction named after a job was refused when repeated in another case](bugs/a-repeat-in-another-case-was-refused.md)
 - [A repeated shard removal gives a running count as its total](bugs/a-repeated-shard-removal-gives-a-running-count.md)
 - [A replacement by a voter shrinks the group](bugs/a-replacement-by-a-voter-shrinks-the-group.md)
+- [A replica needed room for two copies of itself](bugs/a-replica-needed-room-for-two-copies.md)
 - [A schedule's put that is resent with a new token counts as new](bugs/a-resent-put-with-a-new-token-counts-as-new.md)
 - [A restarted replica obeyed a revoked token](bugs/a-restarted-replica-obeyed-a-revoked-token.md)
 - [A restore missed replicas that were running at its own addresses](bugs/a-restore-misses-running-replicas.md)
@@ -283,7 +311,9 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [A retry's UUID was refused in the other letter case](bugs/a-retrys-uuid-in-the-other-case-was-refused.md)
 - [A saved key read as `not_found`, in two ways](bugs/a-saved-key-read-as-not-found.md)
 - [A doubt that was settled as committed left its job lost](bugs/a-settled-commit-leaves-its-job-lost.md)
+- [A shard's removal ignored the entry's budget](bugs/a-shards-removal-ignored-the-budget.md)
 - [A short lease ran out before a failed gateway was left](bugs/a-short-lease-and-a-silent-gateway.md)
+- [Under `gavel worker`, a silent filter shortened a result](bugs/a-silent-filter-shortened-a-result.md)
 - [A silent stream hid the only gateway that served](bugs/a-silent-stream-hides-its-gateway.md)
 - [A restoring machine that was slightly slow ran a delayed job again](bugs/a-slightly-slow-restoring-machine-reruns-a-job.md)
 - [A snapshot that was ahead of the simulator's keys](bugs/a-snapshot-ahead-of-the-simulators-keys.md)
@@ -292,12 +322,16 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [A test's listener outlived its test step, now and then](bugs/a-test-keeps-a-port.md)
 - [A test killed a restored cluster's newcomer before it had its vote](bugs/a-test-killed-a-newcomer-before-its-vote.md)
 - [A test read one replica's view after waiting for another's](bugs/a-test-waits-for-the-wrong-view.md)
+- [A timeout charged a job for a crash that closed no stream](bugs/a-timeout-charged-a-job-for-a-silent-crash.md)
 - [A trusted disk was taken for stale](bugs/a-trusted-disk-under-a-slow-clock.md)
 - [A database's URL led to another server than it does for psql](bugs/a-url-led-to-another-server.md)
 - [A wait outlived its link, and panicked the replica](bugs/a-wait-outlived-its-link.md)
 - [A worker that woke stopped its successor for good](bugs/a-worker-that-woke-stopped-its-successor.md)
 - [A worker's programs were refused at the limit on streams](bugs/a-workers-programs-were-refused-at-the-limit.md)
 - [A prepared transaction that was missing still counted as a yes, or as applied](bugs/a-yes-for-a-missing-prepared-transaction.md)
+- [The adapter and the relay checked PostgreSQL's certificate less often than psql does](bugs/adapter-checked-less-than-psql.md)
+- [The adapter forgot `--accept-data-loss` when it reconnected](bugs/adapter-forgot-an-accepted-loss.md)
+- [An adapter installed its tables under a running pg_restore](bugs/adapter-installed-under-a-load.md)
 - [An adapter with the wrong endpoints ended the sound one](bugs/an-adapter-for-another-cluster-ended-the-sound-one.md)
 - [A replica that was behind refused a sound `add`](bugs/an-add-refused-by-a-replica-that-is-behind.md)
 - [Editing a schedule dropped the ticks that were due](bugs/an-edit-dropped-due-ticks.md)
@@ -311,9 +345,11 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [An overdue job overtook others under a drifting clock](bugs/an-overdue-job-overtook-under-a-drifting-clock.md)
 - [A snapshot that did not decode passed for damage](bugs/an-undecodable-snapshot-passed-for-damage.md)
 - [An unseated replica hid its log from a roll call](bugs/an-unseated-replica-hid-its-log.md)
+- [Another database's CA in the environment stops the outbox's relay](bugs/another-databases-ca-stops-the-relay.md)
 - [Overlapping attempts starved each other](bugs/attempts-starve-each-other.md)
 - [Replicas that were cut off from a living leader were slow to replace it](bugs/backoff-beside-a-living-leader.md)
 - [Being level is counted in entries](bugs/being-level-is-counted-in-entries.md)
+- [A bulk retry shuffles delayed jobs](bugs/bulk-retry-shuffles-delayed-jobs.md)
 - [Bytes after a take's body hid that its caller had gone](bugs/bytes-after-a-take-hid-a-hang-up.md)
 - [Callers with no token filled a node's memory](bugs/callers-with-no-token-filled-memory.md)
 - [Three wrong answers: a cancellation, a lease and a clock](bugs/cancellation-leases-and-clocks.md)
@@ -321,20 +357,39 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [Broken chains of backups passed until the restore](bugs/chains-pass-until-the-restore.md)
 - [Every change before the first release](bugs/changes-before-the-first-release.md)
 - [A leader whose clock is about 5 ms off makes the cluster's time flutter](bugs/close-clock-makes-the-time-flutter.md)
+- [A command gave up with no retry if its node went 1.5 to 3 s into a wait](bugs/command-gave-up-without-a-retry.md)
 - [Completing an attempt let a chosen key run again](bugs/completing-an-attempt-reruns-a-chosen-key.md)
+- [Transactions that complete jobs can fill the disks with their parts](bugs/completions-parts-fill-the-disks.md)
 - [Copies of a bulk call drew their own cut-offs](bugs/copies-of-a-bulk-call-drew-their-own-cut-offs.md)
+- [A cron expression that matches only in the gap held a thread](bugs/cron-in-the-gap-holds-a-thread.md)
 - [Going back to the current disks, as the runbook says, leaves every replica recovering](bugs/current-disks-are-taken-for-old-ones.md)
 - [An adapter that never reached its database displaces its replacement](bugs/cut-off-adapter-displaces-its-replacement.md)
+- [A worker that has never reached the cluster can stop its successor](bugs/cut-off-worker-replaces-its-successor.md)
+- [One damaged page can stop the lists of failed and lost jobs for good](bugs/damaged-page-stops-the-lists-of-failed-jobs.md)
+- [Dead shards got plain jobs refused, and stalled a shelved queue](bugs/dead-shards-filled-queues.md)
+- [A deeply nested payload made takes and listings unreadable](bugs/deep-payload-breaks-listings.md)
 - [The new search filled gateways' networks during an outage](bugs/dials-fill-an-outage.md)
 - [A transaction in doubt does not hold the concurrency key of the job that it completes](bugs/doubt-gives-up-its-concurrency-key.md)
+- [An adapter that reached a drill took the live database](bugs/drills-adapter-displaced-the-live-one.md)
+- [A pg_dump left a shard with no adapter during an upgrade](bugs/dump-stopped-an-upgrading-shard.md)
+- [After a pause, HTTP takes on a queue with a rate flood the log](bugs/early-claims-flood-the-log.md)
 - [Replicas that were started early refused the restored cluster](bugs/early-replicas-refuse-a-restored-cluster.md)
+- [An emptied replica took revoked tokens](bugs/emptied-replica-takes-revoked-tokens.md)
+- [An empty replica could join a drill that had its name and address](bugs/empty-replica-joins-a-drill.md)
 - [An event trigger can stop the PostgreSQL adapter](bugs/event-trigger-stops-the-adapter.md)
+- [An expired key is called invalid](bugs/expired-key-is-called-invalid.md)
+- [A dead worker's fast clock can stop its successor](bugs/fast-clock-stops-a-workers-successor.md)
 - [`invalid` and `too_large` were given for causes that pass](bugs/final-refusals-for-causes-that-pass.md)
+- [Follow-up jobs fill the disks](bugs/follow-up-jobs-fill-the-disks.md)
+- [After a fork, a Python client can save work in another cluster](bugs/forked-python-client-changes-clusters.md)
 - [After full disks, a tick that was to be skipped runs late](bugs/full-disks-run-a-tick-that-was-to-be-skipped.md)
+- [A gateway reaches no replica if the route depends on its source address](bugs/gateway-ignores-routes-by-source.md)
 - [Gateways took turns to try a slow follower](bugs/gateways-take-turns-at-a-slow-follower.md)
+- [A Go shard hung when a scan's callback read a key](bugs/go-shard-hung-when-a-scan-read.md)
 - [A Go shard does not notice damage to its file](bugs/go-shard-serves-damaged-data.md)
 - [A Go shard does not notice damage to its file's list of free pages](bugs/go-shard-starts-with-a-damaged-free-list.md)
 - [The guide's HTTP worker cannot finish a job whose key is `.` or `..`](bugs/guides-http-worker-cannot-finish-a-dot-key.md)
+- [The guide's HTTP worker loses a job's result if its connection breaks](bugs/guides-http-worker-drops-a-result.md)
 - [H1: a follower with a hung disk counted as present](bugs/h1-a-hung-disk-counted-as-present.md)
 - [H10: a gateway that lost its large packets held calls for good](bugs/h10-a-gateway-that-loses-large-packets.md)
 - [H11: a gateway forgot the majority's addresses](bugs/h11-forgotten-replicas.md)
@@ -364,9 +419,19 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [H7: dispatches had no flow control](bugs/h7-dispatches-without-flow-control.md)
 - [H8: one wrong clock spoiled a new cluster](bugs/h8-one-wrong-clock.md)
 - [H9: a fast clock spoiled a backup, or a restore](bugs/h9-restores-and-fast-clocks.md)
+- [`gavel help` and `--version` exited with 0 when they could not write](bugs/help-ignored-a-full-disk.md)
+- [A last attempt that waits for an HTTP worker stops a limited queue for every worker](bugs/idle-poller-stalls-a-limited-queue.md)
+- [A replica with room for its keys, but not for their index, exits at every start](bugs/index-fills-a-rebuilt-replicas-disk.md)
 - [After a restore, shards' lists of parts had no bound](bugs/inventories-without-bound.md)
+- [A job that waits for room on the disks is said to wait for a worker](bugs/job-held-back-by-disks-blames-workers.md)
+- [After a restore, a job can be cancelled although the transaction that completes it commits](bugs/job-is-cancelled-although-its-doubt-commits.md)
+- [With `--completes` and `--wait saved`, a job succeeds although its transaction aborts](bugs/job-succeeds-although-its-transaction-aborts.md)
 - [Joined backups restored only the first](bugs/joined-backups-restore-only-the-first.md)
+- [During the upgrade from 0.2.0, a key in the query can be answered `not_found`](bugs/key-in-the-query-is-not-found-during-an-upgrade.md)
 - [The key `-help` prints the help, and exits with 0](bugs/key-spelled-help-is-not-saved.md)
+- [Keys took twice their size on XFS](bugs/keys-took-twice-their-size-on-xfs.md)
+- [A `--url` of keywords and values ignores `PGPORT`, and can lead to another server](bugs/keyword-url-ignores-pgport.md)
+- [If what feeds `--completes` is killed, its job fails for good](bugs/killed-producer-fails-the-job-for-good.md)
 - [L1: a moved replica voted on the directory that it had left](bugs/l1-a-directory-that-was-left.md)
 - [L2: a disk from a smaller group served alone](bugs/l2-a-disk-from-a-smaller-group.md)
 - [L3: damage in the log was taken for a torn end](bugs/l3-damage-taken-for-a-torn-end.md)
@@ -375,19 +440,43 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [L6: the PostgreSQL shard answered for work that its standby lacked](bugs/l6-cancelled-wait-for-the-standby.md)
 - [L7: a `lost` job was deleted before anybody had settled it](bugs/l7-lost-job-is-deleted.md)
 - [L8: the last replica set aside the only copy](bugs/l8-the-only-copy-set-aside.md)
+- [A lapsed lease hides a worker's other jobs](bugs/lapsed-lease-hides-a-workers-other-jobs.md)
+- [A large job on a gateway's thin link delays its errors](bugs/large-job-delays-a-gateways-errors.md)
 - [The simulator's lease checker counted heartbeats from a stream that the worker had left](bugs/lease-checker-counted-stale-heartbeats.md)
 - [Healthy workers lost their leases while their homes could not reach the leader](bugs/leases-ended-behind-a-wedged-home.md)
+- [A token for some queues can hold up other queues' jobs](bugs/limited-token-shares-concurrency-keys.md)
 - [Lists that have no filter ignored one](bugs/lists-ignored-a-filter.md)
 - [A viewer's lists and histories took memory and the disk without bound](bugs/lists-without-bounds.md)
 - [A PostgreSQL shard with no timeouts can stay silent after a restore](bugs/lock-wait-keeps-a-shard-silent-after-a-restore.md)
+- [A list of queues of over 4 MiB failed](bugs/long-list-of-queues-fails.md)
+- [A look-up could repeat without end](bugs/look-ups-could-repeat-without-end.md)
+- [A node that listened on loopback reached no other machine](bugs/loopback-reached-no-other-machine.md)
 - [After `--rerun-jobs`, lost jobs on the shelf are neither listed nor counted](bugs/lost-jobs-on-the-shelf-are-in-no-list.md)
+- [Workers and shards whose machine was lost stayed attached](bugs/lost-machines-stayed-attached.md)
+- [After a restore, any shard could have a doubt aborted, and liars could keep honest shards out](bugs/lying-shards-after-a-restore.md)
+- [Workers that share hundreds of limited and busy queues slow every commit](bugs/many-limited-queues-stall-commits.md)
+- [In Go and Python, a `Finish` that reaches another cluster fails its job for good](bugs/misdirected-finish-fails-the-job-for-good.md)
+- [A relay that reaches another cluster can mark sound rows as `refused`](bugs/misdirected-relay-refuses-sound-rows.md)
+- [`gavel token revoke` reported success for a mistyped id](bugs/mistyped-token-is-called-revoked.md)
 - [In a closed cluster, a new job overtakes an overdue one with its concurrency key](bugs/new-job-overtakes-a-held-job.md)
+- [Nine replicas were offered, and could neither start nor follow the runbooks](bugs/nine-replicas-could-not-start.md)
 - [After a restore, notes of keys knew one spelling, one place and one gateway](bugs/notes-of-keys-knew-one-spelling.md)
+- [The `gavel` of 0.2.0 can back up a drill in place of the live cluster](bugs/old-command-backs-up-a-drill.md)
+- [A backup that lacks a page can pass for a sound one](bugs/old-command-takes-a-partial-backup-for-sound.md)
+- [One payload can stop every relay of an outbox](bugs/one-payload-stops-the-outbox.md)
+- [A worker took one signal from `timeout` for two](bugs/one-signal-counted-as-two.md)
 - [After a restore, one token could use up the room for lists](bugs/one-token-takes-the-room-for-lists.md)
+- [One token could use up a node's connections](bugs/one-token-uses-up-the-connections.md)
+- [One worker could hold every place for takes](bugs/one-worker-holds-every-place-for-takes.md)
 - [One wrong clock won](bugs/one-wrong-clock-won.md)
+- [After a restart, the only good copy of a page was deleted](bugs/only-good-copy-of-a-page-was-deleted.md)
+- [Only root can replace a token's file that another user wrote](bugs/only-root-replaces-anothers-token.md)
+- [An open DELETE of deferred rows held up their queue's others](bugs/open-delete-held-up-deferred-rows.md)
 - [Why `orphan-suffix` stopped making its 12,000 orphans](bugs/orphans-at-full-size.md)
 - [The outbox can finish its check with a lost row unlisted](bugs/outbox-list-of-doubts-is-not-whole.md)
 - [Commands exited with 0 when their output could not be written](bugs/output-that-could-not-be-written.md)
+- [An overload sheds heartbeats on slow disks](bugs/overload-sheds-heartbeats-on-slow-disks.md)
+- [A key that was too long for a commit to store stopped the shard at every start](bugs/overlong-key-stopped-a-shard.md)
 - [P1: links that were made through a full queue carried nothing](bugs/p1-links-in-a-full-queue.md)
 - [P1: a crowd collapsed gateways that were short of packets](bugs/p1-the-crowd.md)
 - [P1: attempts at what is left of the crowd](bugs/p1-what-did-not-help.md)
@@ -409,16 +498,37 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [P8: a leader that was starved, or slow from its election, stayed for 30 s](bugs/p8-a-slow-leader-that-stayed.md)
 - [P9: gateways kept returning to a slow follower](bugs/p9-returning-to-a-slow-follower.md)
 - [Padded reads got other tokens' reads shed](bugs/padded-reads.md)
+- [A read error that passes can cut the only copy of the log](bugs/passing-read-error-cuts-the-only-log.md)
+- [Read errors that pass, on a majority, stop the group for good](bugs/passing-read-errors-stop-a-group.md)
+- [After a pause, a gateway can give jobs to takes whose connections have closed](bugs/paused-gateway-gives-jobs-to-closed-takes.md)
+- [A paused gateway of 0.2.0 can still lose a job after `gavel cluster upgrade`](bugs/paused-old-gateway-loses-a-job.md)
+- [With `--raw`, a pipe that is named twice as `@FILE` gives an empty payload](bugs/pipe-named-twice-gives-an-empty-payload.md)
+- [When every link lost full packets, probes deposed one leader after another](bugs/probes-deposed-one-leader-after-another.md)
 - [Python added a millisecond, so the same job got `key_reused`](bugs/python-added-a-millisecond.md)
+- [A Python worker's `Finish` can join a drill, and then fails every job](bugs/python-finish-joins-a-drill.md)
+- [With a huge deadline, a Python call raises `ValueError` although its work is saved](bugs/python-huge-deadline-hides-a-saved-job.md)
 - [A Python `TransactionSpec` ignores what is added to its lists later](bugs/python-spec-drops-jobs-added-to-its-list.md)
+- [A rate limit falls short over HTTP](bugs/rate-limit-falls-short-over-http.md)
+- [Reading one queue piled up memory](bugs/reading-one-queue-piles-up-memory.md)
 - [A viewer's flood of reads got writes and cancellations shed](bugs/reads-get-writes-shed.md)
 - [A viewer's reads of a large record held up every write](bugs/reads-hold-up-writes.md)
+- [In a group of nine, a replacement that is refused still removes the old replica](bugs/refused-replacement-removes-a-replica.md)
 - [A relay that meets a database before its dump is loaded hides lost jobs](bugs/relay-installs-over-a-database-being-restored.md)
+- [After a restore, a relay can miss lost jobs whose rows come from a dump](bugs/relay-misses-rows-of-a-dump.md)
 - [A relay spoils a dump that is being loaded](bugs/relay-spoils-a-dump-that-is-being-loaded.md)
 - [Removals are checked outside the log](bugs/removals-are-checked-outside-the-log.md)
+- [A removed replica's key could fetch everything](bugs/removed-replica-fetches-snapshots.md)
 - [Repeating the key of a large record held up every write](bugs/repeated-keys-hold-up-writes.md)
+- [A repeated take can be given an attempt that has passed its timeout](bugs/repeated-take-gets-a-timed-out-attempt.md)
+- [Replacing a gateway's token cut it off](bugs/replacing-a-gateways-token-cuts-it-off.md)
+- [After a restore, a resent retry ran its job again](bugs/resent-retry-runs-again-after-a-restore.md)
+- [After a restore, a replica that restarts can run a key that a gateway still remembers](bugs/restarted-replica-runs-a-lost-key-again.md)
 - [A restore shuffles the lost jobs of a concurrency key if some were on the shelf](bugs/restore-shuffles-a-keys-lost-jobs.md)
+- [A schedule that is put again after a restore runs its new job at its old times](bugs/restored-schedule-ticks-by-its-replaced-times.md)
+- [Open jobs' results filled the disks](bugs/results-filled-the-disks.md)
 - [Results that waited for transactions took memory past `--backlog-mib`](bugs/results-pass-the-backlog.md)
+- [A running Go shard voted on damaged data](bugs/running-go-shard-served-damaged-data.md)
+- [The Rust SDK waited whenever the program's log did](bugs/rust-sdk-waited-for-the-log.md)
 - [A Rust shard without receipts stops after an election](bugs/rust-shard-without-receipts-stops-at-an-election.md)
 - [S1: workers' claims exhausted every replica's memory](bugs/s1-workers-claims-exhaust-memory.md)
 - [S10: with very many queues, each read of `/metrics` cost an election](bugs/s10-many-queues-stall-a-scrape.md)
@@ -433,14 +543,20 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [S8: unread answers piled up](bugs/s8-unread-answers.md)
 - [S9: calls that only waited got all other work refused](bugs/s9-waits-refuse-all-work.md)
 - [Some set times ticked twice, or never, when the clocks changed](bugs/set-times-and-daylight-saving.md)
+- [`settle` does not wait for a shard that joined after the backup](bugs/settle-misses-a-shard-that-joined-after-the-backup.md)
 - [A shard or worker that has seen a higher epoch than its cluster's ignores all work, and nothing says so](bugs/shard-with-a-higher-fence-hangs-in-silence.md)
 - [Cancel, retry, dismiss and abort ignored `dry_run`](bugs/single-changes-ignored-dry-run.md)
 - [A slash in a password gets a URL refused](bugs/slash-in-a-password-is-refused.md)
 - [A stranger's slow handshakes shut out new connections](bugs/slow-handshakes-shut-the-door.md)
+- [Slow prepares held back the votes before them](bugs/slow-prepares-held-back-votes.md)
 - [A snapshot that is meant to free room can stop every replica](bugs/snapshot-for-room-stops-every-replica.md)
+- [Sound replicas were shown as dead, and lists needed a majority](bugs/sound-replicas-were-shown-as-dead.md)
 - [A second `@-` got an empty payload](bugs/standard-input-named-twice.md)
 - [The status says that a restored cluster takes writes while it still waits for a replica](bugs/status-says-a-regrowing-cluster-takes-writes.md)
 - [Suspected: stock did not add up in two collapsed runs](bugs/stock-did-not-add-up-in-collapsed-runs.md)
+- [The stock shard's --http answered any web page](bugs/stock-shard-answered-any-web-page.md)
+- [A Rust shard that had been quarantined or replaced went on answering reads](bugs/stopped-rust-shard-answered-reads.md)
+- [A restore from a survivor's backup loses delayed jobs that are not due](bugs/survivors-backup-loses-delayed-jobs.md)
 - [T1: the promise check excused broken promises](bugs/t1-a-verdict-that-excused-a-gap.md)
 - [T2: fault tests that had been eased](bugs/t2-eased-tests.md)
 - [T3: a failed run's logs could be lost](bugs/t3-a-failed-run-lost-its-logs.md)
@@ -453,14 +569,20 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [T6: dependencies had never been checked against advisories](bugs/t6-advisories.md)
 - [One worker's takes shut other callers out](bugs/takes-shut-other-callers-out.md)
 - [A gateway gave a frame 10 s, however steadily it came](bugs/ten-seconds-for-a-frame.md)
+- [Three tests depended on the machine's speed](bugs/tests-that-depended-on-speed.md)
 - [Text that EUC_JP alters stalled the outbox and stopped the shard](bugs/text-that-euc-jp-alters.md)
 - [The adapter ran a function that another role had planted](bugs/the-adapter-ran-a-planted-function.md)
+- [The alert for a queue with no workers stayed silent](bugs/the-alert-for-no-workers-stayed-silent.md)
 - [The promise check could take a shard's current disk for its old one](bugs/the-check-swaps-in-a-current-disk.md)
 - [The promise check's own faults came late, or were made milder](bugs/the-checks-faults-come-late.md)
 - [The end of an outage moved streams](bugs/the-end-of-an-outage-moves-streams.md)
 - [The outbox missed rows whose jobs were lost](bugs/the-outbox-missed-lost-rows.md)
 - [The simulator's referee counted a superseded heartbeat](bugs/the-referee-counted-a-superseded-heartbeat.md)
+- [The scrub never reached the keys that are kept for good](bugs/the-scrub-never-reached-kept-keys.md)
+- [The lab's slow link was not always slow](bugs/the-slow-link-was-not-always-slow.md)
 - ["It can lose 2 more", with two hung disks](bugs/the-status-counted-hung-disks.md)
+- [The throttle took a starved applier for a full one](bugs/the-throttle-took-a-starved-applier-for-a-full-one.md)
+- [The upgrade from 0.1.0 passed its check, and filled the disk](bugs/the-upgrade-passed-its-check-and-filled-the-disk.md)
 - [Three workloads miss their own limits at full size](bugs/three-workloads-miss-their-limits.md)
 - [Ticks from after a restored cluster's start are lost if it was down before the reopening](bugs/ticks-after-a-restore-are-lost.md)
 - [A second restore under a slow clock reused fencing tokens](bugs/tokens-after-a-second-restore.md)
@@ -471,6 +593,7 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [Two lab runs that began together shared their witnesses](bugs/two-runs-with-one-name.md)
 - [An error came after 2 s when a link fell silent late in a replica's hold](bugs/two-waits-add-up.md)
 - [Any token could hold many times the memory that was counted](bugs/uncounted-memory.md)
+- [An upload over a gateway's thin link costs its workers their leases](bugs/upload-costs-other-workers-leases.md)
 - [Voters depose the distant replica that they have just elected](bugs/voters-depose-a-distant-winner.md)
 - [W1: a cancellation that was answered `not_found` ended a later job](bugs/w1-late-cancellation.md)
 - [W10: `gavel worker` failed jobs unrun when it was short of open files](bugs/w10-short-of-open-files.md)
@@ -488,8 +611,11 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [W7: the PostgreSQL shard called a new function with the old one's types](bugs/w7-old-argument-types.md)
 - [W8: `gavel worker` recorded success without the output](bugs/w8-output-in-a-filter.md)
 - [W9: a program under `timeout` outlived its attempt](bugs/w9-a-program-that-leaves-its-group.md)
+- [A batch that waited for its jobs failed with no fault](bugs/waiting-batch-had-no-window.md)
 - [Callers that left, or claimed again, left things behind](bugs/what-callers-leave-behind.md)
 - [Idle streams kept a slow leader, and four more faults of the crowd's fixes](bugs/what-congestion-excused.md)
+- [Three bugs that the fixes to disks left open](bugs/what-is-left-of-full-and-torn-disks.md)
+- [A worker kept its revoked token's queues](bugs/worker-keeps-a-revoked-tokens-queues.md)
 - [X1: a witness that is restored together with its disk](bugs/x1-a-witness-restored-with-its-disk.md)
 - [X2: what a restore cannot know](bugs/x2-what-a-restore-cannot-know.md)
 - [X3: after a restore, a delayed job starts late by the backup's age](bugs/x3-a-delayed-job-is-late-after-a-restore.md)

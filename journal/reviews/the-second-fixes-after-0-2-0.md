@@ -18,9 +18,12 @@ So a fix that nobody else has attacked should be assumed to hide a bug.
 
 - `damaged_page_stops_the_lists_of_failed_jobs` waits for 20 s, where its finder's waited for 3.
 - `test_what_is_held_is_listed_and_outlasts_a_restore` demanded that a shard's refusal abort a doubt, which was the bug that deb2ded6 fixed. It now demands that the doubt waits for `settle`.
+- `dead_workers_fast_clock_stops_its_successor` pauses for 1 s before its kill, since its margin was 75 ms.
 - The reserve of room defeats the set-up of two of the finders' scripts for a replica that needs two copies. The adapted ones pour on past a refusal for full disks, and still fail on a65b1ea3.
 
 The [looser tests and narrower promises](the-first-fixes-after-0-2-0.md) of the first fixes are not mended, except that `properties.rs` runs at both versions. One more promise is narrower: on nearly full disks, attempts are limited, and a completion that adds work is refused.
+
+[Three more tests demand less](tests-made-independent-of-speed.md) than they did. `many_limited_queues_stall_commits` and `early_claims_flood_the_log` have each passed once without their fixes.
 
 ## Leads
 
@@ -36,6 +39,8 @@ All are from reading, unless a run is mentioned.
 - One worker can use up the limit on attempts. `/fail` stores `"error": [104,105]` as `hi`.
 - A shard's trouble may show in a limited token's history. The shared proxy connection may close when one token lapses.
 - Reused outbox keys may make no job after the database is restored.
+- Wrong clocks still decide between two workers of one name if the older one's session began after the newer one started.
+- Each order that notes lost keys copies up to 16 MiB outside the entry's budget.
 - `server --check` passes an even number of founders.
 - In runs with syncs of 0.5 s, a flood brought seconds of `no_quorum`, and a shard on 0.1.0's SDK took 6.1 s over its first decision after a failover.
 - In runs on a thin link, small calls waited 17 s behind a job of 1 MB at 1 Mbit/s, and half of twenty such jobs were refused at 10 Mbit/s. a65b1ea3 refused 17 to 20.
