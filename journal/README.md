@@ -219,6 +219,7 @@ Reviews of the code, and of tests that were changed.
 - [Checks of the first fixes after 0.2.0](reviews/the-first-fixes-after-0-2-0.md)
 - [The fixes to disks, removals and tokens](reviews/the-fixes-to-disks-removals-and-tokens.md)
 - [The fixes to gateways, clients and connectors](reviews/the-fixes-to-gateways-and-clients.md)
+- [An attack on the last fixes after 0.2.0](reviews/the-last-fixes-after-0-2-0.md)
 - [Checks of the second fixes after 0.2.0](reviews/the-second-fixes-after-0-2-0.md)
 - [The shelf, and order by key](reviews/the-shelf-and-order-by-key.md)
 - [The trimmed hot path, and the tests that changed with it](reviews/the-trimmed-hot-path.md)
@@ -356,6 +357,7 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [Cancelling the running jobs emptied the queue](bugs/cancelling-the-running-jobs-emptied-the-queue.md)
 - [Broken chains of backups passed until the restore](bugs/chains-pass-until-the-restore.md)
 - [Every change before the first release](bugs/changes-before-the-first-release.md)
+- [A step of the cluster's clock lets a worker replace its successor](bugs/clock-step-lets-a-worker-replace-its-successor.md)
 - [A leader whose clock is about 5 ms off makes the cluster's time flutter](bugs/close-clock-makes-the-time-flutter.md)
 - [A command gave up with no retry if its node went 1.5 to 3 s into a wait](bugs/command-gave-up-without-a-retry.md)
 - [Completing an attempt let a chosen key run again](bugs/completing-an-attempt-reruns-a-chosen-key.md)
