@@ -1,4 +1,4 @@
-"""A gateway can send the replicas 10 Mbit/s. A batch of twenty jobs of 1 MB must not cost a worker behind it its lease."""
+"""A gateway can send the replicas 10 Mbit/s. Twenty jobs of 1 MB must not cost a worker behind it its lease."""
 
 import json
 from pathlib import Path
