@@ -120,6 +120,7 @@ Measurements and checks, as they came.
 - [What the fixes of 8 January 2027 cost](runs/cost-of-closing-the-wrong-answers.md)
 - [What the first fixes after 0.2.0 cost](runs/cost-of-the-first-fixes-after-0-2-0.md)
 - [What the fixes cost, and how they did at full size](runs/cost-of-the-fixes.md)
+- [What the second fixes after 0.2.0 cost](runs/cost-of-the-second-fixes-after-0-2-0.md)
 - [Testing the fixes to disks, removals and tokens](runs/disks-removals-and-tokens.md)
 - [Runs for the event loops](runs/event-loops.md)
 - [Failover and capacity against 0.1.0](runs/failover-and-capacity-against-0-1-0.md)

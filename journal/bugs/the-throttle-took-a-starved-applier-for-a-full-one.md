@@ -17,6 +17,8 @@ All runs below are of `tallowbrook-wide`, cut to 22 s with both faults, on an id
 | a65b1ea3 | 48.5, 43.5, 34.9 | 5.5 to 8.6 million |
 | with the throttle's target at 100 ms | 40.7, 29.6, 26.0 | 3.0 to 6.3 million |
 | **with no throttle** | **13.4, 6.1, 4.4** | 0.2 to 1.1 million |
+| | | |
+| **ec6eef65, which has the fix** | **31.9, 12.4, 7.5** | 0.6 to 4.2 million |
 
 **Wrong guesses.** The earlier one was the gateways' loops and their changes of home; 0.1.0 changes homes as often. Mine was retries alone. Both only follow from the refusals.
 
@@ -27,6 +29,6 @@ Here appliers ran for 19% of the time, and were queued for 72%. That delay does 
 
 **Cost.** One system call for each step of the applier. An overload of replicas that each get under half a core is not throttled, as in 0.1.0.
 
-**What is left.** Even with no throttle, the p99 is over twice 0.1.0's, and the worst second passes 5 s. So `full-size/tallowbrook-wide` keeps its mark.
+**What is left.** The fix did less well than no throttle, though on another machine, beside many other changes, and with no run of a65b1ea3 to compare. The throttle may still act when an applier has a core in bursts. Even with no throttle, the p99 is over twice 0.1.0's, and the worst second passes 5 s. So `full-size/tallowbrook-wide` keeps its mark.
 
 **Test.** `an_applier_that_is_late_for_want_of_a_core_narrows_nothing`.

@@ -8,13 +8,21 @@ So a fix that nobody else has attacked should be assumed to hide a bug.
 
 ## Fixes that nobody else has tried to break
 
-- 62d19b78: lost keys in the log, drills, and resent retries.
-- 083769ea and 35bb1df3: read errors, and freeing what was set aside.
-- f1fa25e7, e57b6380 and a4029b5d: screening, partial backups, and lists past a lost page.
-- cee8ee44 (the throttle), fde44c75 and 810839d2.
-- da9e043c, and every fix from a4113027 on, which mend those regressions.
+[A fourth](the-last-fixes-after-0-2-0.md) had about eight minutes with the later fixes' binary, and found one more regression, which is open. Nobody else has run these, or any of the later fixes in a group with 0.2.0:
 
-## Changed tests that nobody else has checked
+- f1fa25e7 and fde44c75 (screening), cee8ee44 (the throttle), 810839d2 and da9e043c.
+- The drills of 62d19b78, and the charge for parts of a4113027.
+
+## Runs
+
+| run | commit | result |
+| --- | --- | --- |
+| the simulator, planted bugs, lints and unit tests | cee8ee44 | three seeds failed, through two faults that fde44c75 mends |
+| every test, beside other work, in 32 minutes | fde44c75 | two jobs failed: a lint, and the conformance test below |
+
+## Changed tests
+
+The fourth model checked these, but for the adapted scripts.
 
 - `damaged_page_stops_the_lists_of_failed_jobs` waits for 20 s, where its finder's waited for 3.
 - `test_what_is_held_is_listed_and_outlasts_a_restore` demanded that a shard's refusal abort a doubt, which was the bug that deb2ded6 fixed. It now demands that the doubt waits for `settle`.
