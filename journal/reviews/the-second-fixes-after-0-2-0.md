@@ -20,6 +20,9 @@ So a fix that nobody else has attacked should be assumed to hide a bug.
 | the simulator, planted bugs, lints and unit tests | cee8ee44 | three seeds failed, through two faults that fde44c75 mends |
 | every test, beside other work, in 32 minutes | fde44c75 | two jobs failed: a lint, and the conformance test below |
 
+In a clean clone of aa15f407, `orphan_suffix_with_its_whole_burst` broke no promise, but made 8,067 of its 12,000 orphans. Its burst races the second in which the leader steps down, and commits were taking 57 ms.
+Ten minutes later the machine's host was seen to take 58% of its processor time. Four more runs made 11,672, 12,124, 16,299 and 18,091; beside the last two, 0.2.0 made 16,323 and 16,402. So it seems to be no regression. The test is unchanged, and still depends on speed.
+
 ## Changed tests
 
 The fourth model checked these, but for the adapted scripts.
