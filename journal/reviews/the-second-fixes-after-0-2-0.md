@@ -23,6 +23,8 @@ So a fix that nobody else has attacked should be assumed to hide a bug.
 In a clean clone of aa15f407, `orphan_suffix_with_its_whole_burst` broke no promise, but made 8,067 of its 12,000 orphans. Its burst races the second in which the leader steps down, and commits were taking 57 ms.
 Ten minutes later the machine's host was seen to take 58% of its processor time. Four more runs made 11,672, 12,124, 16,299 and 18,091; beside the last two, 0.2.0 made 16,323 and 16,402. So it seems to be no regression. The test is unchanged, and still depends on speed.
 
+In the same run `large_job_deposes_the_leader` had an election. Side by side, while the host took a third of the time, it then failed in two runs of five, and in one of five on 0.2.0. It too is unchanged.
+
 ## Changed tests
 
 The fourth model checked these, but for the adapted scripts.
