@@ -364,7 +364,7 @@ def test_a_worker_that_never_had_a_session_leaves_its_name_to_a_later_one(
     proxy.on_request = lambda stream, request: not request.HasField("open_worker")
     first = sdk.worker()
     until("its claim is dropped", lambda: proxy.sent("open_worker"))
-    time.sleep(0.2)  # Starts are told apart in tenths of a second.
+    time.sleep(0.2)  # Starts are told apart to within the time that a claim takes.
     second = sdk.worker(endpoints=cluster.endpoints)
     assert run(control, name, {"text": ""}).state == "succeeded"
 
@@ -375,19 +375,19 @@ def test_a_worker_that_never_had_a_session_leaves_its_name_to_a_later_one(
     assert (first.said("exit"), second.said("exit")) == (["replaced"], [])
 
 
-def test_a_worker_takes_its_name_from_an_older_session_whatever_the_holders_clock_says(
+def test_a_worker_keeps_its_job_while_an_earlier_one_contests_its_name(
     sdk: Sdk, cluster: Cluster, control: gavel.Client, proxy: Proxy, name: str
 ) -> None:
-    def falsify(stream: Stream, reply: pb.Reply) -> list[pb.Reply]:
-        if reply.HasField("session_refused"):
-            time.sleep(0.2)  # Starts are told apart in tenths of a second.
-            reply.session_refused.holder_started = int(10 * time.time()) % 2**32
-            reply.session_refused.held_for_ms += 3_600_000
-        return [reply]
+    def age_by_an_hour(stream: Stream, request: pb.Request) -> bool:
+        if request.HasField("open_worker"):
+            request.open_worker.claim.serial += 3_600_000
+        return True
 
-    first = sdk.worker(endpoints=cluster.endpoints)
-    assert run(control, name, {"text": ""}).state == "succeeded"
-    proxy.on_reply = falsify
-    second = sdk.worker()
-    until("one of them stops", lambda: first.said("exit") or second.said("exit"))
-    assert (first.said("exit"), second.said("exit")) == (["replaced"], [])
+    holder = sdk.worker(endpoints=cluster.endpoints)
+    control.enqueue(name, {"gate": "/never"}, at_most_once=True)
+    until("the job starts", lambda: holder.said("started"))
+    proxy.on_request = age_by_an_hour
+    earlier = sdk.worker()
+    until("one of them stops", lambda: holder.said("exit") or earlier.said("exit"))
+    assert (holder.said("exit"), earlier.said("exit")) == ([], ["replaced"])
+    assert not holder.said("stopped") and len(holder.said("started")) == 1

@@ -1,6 +1,6 @@
 //! What shards and workers share: the fence, and the claim on a name. Nothing here does I/O.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::Instant;
 
 use gavel_proto::{Claim, Problem, SessionOpened, SessionRefused, claim::Intent, reply, session_refused::Reason};
 use serde::{Deserialize, Serialize};
@@ -113,10 +113,8 @@ pub(crate) fn unique_number() -> u64 {
     high ^ low
 }
 
-/// Since 1970. It wraps after 13 years.
-fn tenths_of_a_second(time: SystemTime) -> u32 {
-    (time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() / 100) as u32
-}
+/// A worker's serials count its age in milliseconds from here.
+const SERIAL_AT_AGE_ZERO: u64 = 1 << 62;
 
 /// A number this far above a shard's own session is no successor's. The cluster has a shard without receipts repeat
 /// one after each election, to show that it has read all that came before.
@@ -135,8 +133,9 @@ pub(crate) struct Claimant {
     last_session: Option<u64>,
     /// The fence's epoch when the latest claim was made.
     claimed_in: u64,
-    /// When it started, if the high half of its incarnation says so.
-    started: Option<SystemTime>,
+    /// When it started, if its serials give its age.
+    started: Option<Instant>,
+    is_contested: bool,
 }
 
 impl Claimant {
@@ -148,32 +147,27 @@ impl Claimant {
             last_session: None,
             claimed_in: 0,
             started: None,
+            is_contested: false,
         }
     }
 
-    /// One whose incarnation says when it started. It leaves the name to any that starts later, even if it has never had
-    /// a session to compare. A shard needs no clock for that, since it is judged by its disk.
+    /// One whose claims give its age, so that the cluster leaves the name to any that starts later. A shard needs no
+    /// age, since it is judged by its disk.
     pub fn starting_now(name: &str) -> Self {
-        let started = SystemTime::now();
-        let incarnation = u64::from(tenths_of_a_second(started)) << 32 | unique_number() >> 32;
-        Self { started: Some(started), ..Self::new(name, incarnation) }
+        Self { started: Some(Instant::now()), ..Self::new(name, unique_number()) }
     }
 
-    /// Only a start within this one's own life counts. A wrong clock can put one there, so the holder's session must
-    /// also be younger than this process, which takes no two clocks to agree.
-    fn is_older_than(&self, holder: &SessionRefused) -> bool {
-        self.started.is_some_and(|started| {
-            let (own, age) = (tenths_of_a_second(started), started.elapsed().unwrap_or_default());
-            let [other, now] = [holder.holder_started, tenths_of_a_second(started + age)]
-                .map(|time| time.wrapping_sub(own).cast_signed());
-            (1..=now).contains(&other) && u128::from(holder.held_for_ms) <= age.as_millis()
-        })
+    /// Whether it must claim again at its next heartbeat.
+    pub fn is_contested(&self) -> bool {
+        self.is_contested
     }
 
     /// The claim to send now.
     pub fn claim(&mut self, fence: &Fence) -> Claim {
         self.claimed_in = fence.epoch;
-        self.claim.serial += 1;
+        self.is_contested = false;
+        let by_age = self.started.map_or(0, |started| SERIAL_AT_AGE_ZERO + started.elapsed().as_millis() as u64);
+        self.claim.serial = by_age.max(self.claim.serial + 1);
         self.claim.clone()
     }
 
@@ -207,11 +201,10 @@ impl Claimant {
         self.last_session = Some(opened.session);
     }
 
-    /// Returns whether the participant must claim again. A worker then gives up any session that it has.
+    /// Returns whether the participant must claim again. Unless it was challenged, it has no session then.
     pub fn refused(&mut self, refused: SessionRefused) -> Result<bool, Stopped> {
         let names_successor =
-            self.last_session.is_some_and(|own| refused.session > own && refused.session - own < ALIAS_DISTANCE)
-                || self.is_older_than(&refused);
+            self.last_session.is_some_and(|own| refused.session > own && refused.session - own < ALIAS_DISTANCE);
         self.claim.intent = match (refused.reason(), self.claim.intent) {
             (Reason::Quarantined, _) => return Err(Stopped::Quarantined(refused.detail)),
             (Reason::Replaced | Reason::Unspecified, _) => return Err(Stopped::Replaced(self.claim.name.clone())),
@@ -222,6 +215,10 @@ impl Claimant {
             (Reason::Expired, Some(Intent::Resume(own))) if own != refused.session => return Ok(false),
             (Reason::Expired, _) => None,
             (Reason::Challenged, intent) => intent,
+            (Reason::Contested, _) => {
+                self.is_contested = true;
+                return Ok(false);
+            }
             // The answer to an earlier claim. Dropping a live session for it could start its jobs a second time.
             (Reason::Held, Some(Intent::Resume(_))) => return Ok(false),
         };

@@ -11,7 +11,7 @@ use super::{
     restoration::LostKeys,
     schedules::EditRows,
     takes::{OfferRows, Offers, Overdue, Revived},
-    workers::{Drains, Openings},
+    workers::{Ages, Drains},
 };
 
 const SCHEDULE_EDITS: Tag<EditRows> = Tag::new(ClusterVersion::SIXTH, 20);
@@ -21,7 +21,7 @@ const PACES: Tag<Paces> = Tag::new(ClusterVersion::SIXTH, 70);
 const OVERDUE: Tag<Overdue> = Tag::new(ClusterVersion::SIXTH, 72);
 const REVIVED: Tag<Revived> = Tag::new(ClusterVersion::SIXTH, 73);
 const LOST_KEYS: Tag<LostKeys> = Tag::new(ClusterVersion::SIXTH, 95);
-const OPENINGS: Tag<Openings> = Tag::new(ClusterVersion::SIXTH, 98);
+const AGES: Tag<Ages> = Tag::new(ClusterVersion::SIXTH, 110);
 
 impl State {
     pub(super) fn all_additions(&self) -> Tagged {
@@ -32,14 +32,14 @@ impl State {
         let overdue = Some(self.takes.overdue.clone()).filter(|rows| !rows.is_empty());
         let revived = Some(self.takes.revived.clone()).filter(|rows| !rows.is_empty());
         let drains = Some(self.workers.drains.clone()).filter(|rows| !rows.is_empty());
-        let openings = Some(self.workers.openings.clone()).filter(|rows| !rows.is_empty());
+        let ages = Some(self.workers.ages.clone()).filter(|rows| !rows.is_empty());
         self.head
             .additions
             .clone()
             .with(&SCHEDULE_EDITS, edits)
             .with(&OFFERS, offers)
             .with(&DRAINS, drains)
-            .with(&OPENINGS, openings)
+            .with(&AGES, ages)
             .with(&PACES, paces)
             .with(&OVERDUE, overdue)
             .with(&REVIVED, revived)
@@ -55,7 +55,7 @@ impl State {
         self.takes.overdue = self.take_addition(&OVERDUE);
         self.takes.revived = self.take_addition(&REVIVED);
         self.workers.drains = self.take_addition(&DRAINS);
-        self.workers.openings = self.take_addition(&OPENINGS);
+        self.workers.ages = self.take_addition(&AGES);
     }
 
     fn take_addition<T: Default + Serialize + DeserializeOwned>(&mut self, tag: &Tag<T>) -> T {

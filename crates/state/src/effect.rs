@@ -93,8 +93,9 @@ pub struct Dispatch {
 /// Why a claim failed or a session ended.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Dismissal {
-    /// With the holder's incarnation, and its session's age, or zero if that is unknown.
-    Held(SessionId, u64, Duration),
+    Held(SessionId),
+    /// The worker that holds the name may be the later process, and has been challenged.
+    Contested,
     Replaced,
     /// The session stands, and must be claimed again to show that it is alive.
     Challenged,

@@ -1,7 +1,5 @@
 //! Who holds a shard's or worker's name.
 
-use std::time::Duration;
-
 use gavel_types::SessionId;
 use serde::{Deserialize, Serialize};
 
@@ -26,15 +24,19 @@ impl Holder {
     /// Sessions are numbered from 1.
     pub(super) const NOBODY: Self = Self { session: SessionId(0), incarnation: 0, serial: 0 };
 
+    pub(super) fn made(self, claim: &Claim) -> bool {
+        self.incarnation == claim.incarnation
+    }
+
     pub(super) fn grant(self, participant: Participant) -> Verdict {
         Verdict::Opened(Grant { participant, session: self.session, serial: self.serial })
     }
 }
 
 /// An `Err` is the verdict on a claim that changes nothing.
-pub(super) fn judge(holder: Option<Holder>, held_for: Duration, claim: &Claim) -> Result<Ruling, Verdict> {
+pub(super) fn judge(holder: Option<Holder>, claim: &Claim) -> Result<Ruling, Verdict> {
     let dismiss = |why| Err(Verdict::Dismissed(why));
-    let own = holder.filter(|holder| holder.incarnation == claim.incarnation);
+    let own = holder.filter(|holder| holder.made(claim));
     match (own, holder, claim.intent) {
         // Overtaken by a later claim of the same process, which has had its answer.
         (Some(own), _, _) if claim.serial <= own.serial => Err(Verdict::Done),
@@ -43,7 +45,7 @@ pub(super) fn judge(holder: Option<Holder>, held_for: Duration, claim: &Claim) -
         (None, Some(_), Intent::Resume(_)) => dismiss(Dismissal::Replaced),
         (None, None, Intent::Resume(session)) => dismiss(Dismissal::Expired(session)),
         (None, Some(other), intent) if intent != Intent::Replace(other.session) => {
-            dismiss(Dismissal::Held(other.session, other.incarnation, held_for))
+            dismiss(Dismissal::Held(other.session))
         }
         (None, _, _) => Ok(Ruling::Start),
     }
@@ -70,8 +72,10 @@ impl State {
 
     /// Whether a grant still stands, or the same entry has overtaken it. If so, why its session ended, if it has.
     pub fn check_grant(&self, grant: Grant) -> Result<(), Option<Dismissal>> {
-        let is_challenged =
-            matches!(grant.participant, Participant::Shard(shard) if self.shards.must_claim_again(shard));
+        let is_challenged = match grant.participant {
+            Participant::Shard(shard) => self.shards.must_claim_again(shard),
+            Participant::Worker => self.is_worker_challenged(grant.session),
+        };
         let if_standing = if is_challenged { Err(Some(Dismissal::Challenged)) } else { Ok(()) };
         let (holder, if_ended) = match grant.participant {
             Participant::Shard(shard) => (Some(self.shards.holder(shard)), Dismissal::Replaced),

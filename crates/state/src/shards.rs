@@ -387,11 +387,7 @@ impl State {
     fn rule_on_claim(&mut self, known: Option<ShardId>, open: &OpenShard) -> Result<Holder, Verdict> {
         let holder = known.map(|id| self.shards.holder(id)).filter(|holder| *holder != Holder::NOBODY);
         let nonce = known.and_then(|id| self.nonce_for(id, open));
-        let ruling = judge(
-            holder,
-            Duration::ZERO,
-            &nonce.map_or_else(|| open.claim.clone(), |nonce| nonce.resolve(&open.claim)),
-        )?;
+        let ruling = judge(holder, &nonce.map_or_else(|| open.claim.clone(), |nonce| nonce.resolve(&open.claim)))?;
         let comparison = self.compare_disk(known, open, matches!(ruling, Ruling::Resume(_)));
         let has_lost_data = comparison == Comparison::Behind;
         if comparison == Comparison::Ahead || (has_lost_data && !open.accept_data_loss) {

@@ -3,6 +3,7 @@
 mod health;
 mod isolation;
 mod polling;
+mod seniority;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,13 +12,15 @@ use std::{
 
 use gavel_types::{
     ClientKeyedMap, ClusterVersion, Code, HashMap, LogTime, Name, Names, Refusal, Sequence, SessionId, Token,
-    UnixMillis,
 };
 use serde::{Deserialize, Serialize};
 
 use health::Health;
 pub(super) use isolation::Drains;
 use isolation::Isolation;
+pub(super) use seniority::Ages;
+#[cfg(test)]
+pub(super) use seniority::SERIAL_AT_AGE_ZERO;
 
 use super::{
     Dismissal, Dispatch, Effect, Ending, OpenWorker, Participant, State, Verdict, WorkerReview,
@@ -87,9 +90,6 @@ pub(super) struct WorkerEntry {
     suspects: BTreeSet<(Isolation, u64)>,
 }
 
-/// When each session that claimed a name began, unless that was before cluster version 6.
-pub(super) type Openings = BTreeMap<SessionId, UnixMillis>;
-
 #[derive(Debug, Default)]
 pub(super) struct Workers {
     entries: Places<WorkerEntry>,
@@ -100,7 +100,7 @@ pub(super) struct Workers {
     ended: BTreeSet<SessionId>,
     pools: Pools,
     pub(super) drains: Drains,
-    pub(super) openings: Openings,
+    pub(super) ages: Ages,
 }
 
 impl Worker {
@@ -410,7 +410,7 @@ impl Workers {
         budget.spend(self.pools.leave(entry.worker.pool, entry.seat, queues));
         self.entries.remove(place);
         self.places.remove(&session);
-        self.openings.remove(&session);
+        self.ages.remove(&session);
         self.ended.remove(&session);
         None
     }
@@ -419,9 +419,10 @@ impl Workers {
 impl State {
     pub(super) fn open_worker(&mut self, OpenWorker { claim, queues, slots }: OpenWorker) -> Verdict {
         let current = self.worker_session(&claim.name).and_then(|session| self.workers.holder(session));
-        let opened = current.and_then(|holder| self.workers.openings.get(&holder.session));
-        let held_for = Duration::from_millis(opened.map_or(0, |opened| self.wall().0.saturating_sub(opened.0)));
-        let holder = match judge(current, held_for, &claim) {
+        if let Some(Err(why)) = current.map(|holder| self.check_seniority(holder, &claim)) {
+            return Verdict::Dismissed(why);
+        }
+        let holder = match judge(current, &claim) {
             Err(verdict) => return verdict,
             // Its token has been checked only against the queues that the claim lists.
             Ok(Ruling::Resume(Holder { session, .. }))
@@ -450,14 +451,12 @@ impl State {
                     self.end_worker(earlier.session, Dismissal::Replaced);
                 }
                 let holder = self.start_session(&claim);
-                if self.versions().current >= ClusterVersion::SIXTH {
-                    self.workers.openings.insert(holder.session, self.wall());
-                }
                 self.workers.pools.ensure(pool, queues.into(), &mut self.queues);
                 self.workers.add(Worker::new(claim.name, holder, pool, slots, self.head.settings.worker_lease));
                 holder
             }
         };
+        self.note_age(holder);
         holder.grant(Participant::Worker)
     }
 

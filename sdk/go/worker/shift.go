@@ -154,6 +154,9 @@ func (s *shift) step(ctx context.Context) error {
 			s.report(done.ending)
 		}
 	case <-s.heartbeat.C:
+		if s.claimant.IsContested() {
+			s.claim()
+		}
 		s.send(&pb.WorkerReport{})
 	case <-ctx.Done():
 	}
@@ -180,7 +183,9 @@ func (s *shift) take(event *pb.Reply) error {
 	case *pb.Reply_SessionRefused:
 		again, err := s.claimant.Refused(body.SessionRefused)
 		if again {
-			s.docket.close()
+			if body.SessionRefused.Reason != pb.SessionRefused_REASON_CHALLENGED {
+				s.docket.close()
+			}
 			s.claim()
 		}
 		return err

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use gavel_proto::{
     Assignments, OpenWorker, WorkerReport, limits, reply, request,
+    session_refused::Reason,
     worker_report::{Ending, ending::Outcome},
 };
 
@@ -70,8 +71,11 @@ impl Desk {
                 self.heartbeat_every = Duration::from_millis(opened.lease_ms) / HEARTBEATS_PER_LEASE;
             }
             Event::Message(reply::Body::SessionRefused(refused)) => {
+                let keeps_session = refused.reason() == Reason::Challenged;
                 if self.claimant.refused(refused)? {
-                    orders.stop = self.docket.close_session();
+                    if !keeps_session {
+                        orders.stop = self.docket.close_session();
+                    }
                     orders.send.push(self.claim());
                 }
             }
@@ -92,7 +96,13 @@ impl Desk {
     pub fn report(&mut self, ended: impl IntoIterator<Item = (u64, Outcome)>) -> Vec<request::Body> {
         let endings = ended.into_iter().filter_map(|(dispatch, outcome)| self.docket.finish(dispatch, outcome));
         let reports = reports(endings.collect());
-        if reports.is_empty() { vec![request::Body::WorkerReport(WorkerReport::default())] } else { reports }
+        if !reports.is_empty() {
+            reports
+        } else if self.claimant.is_contested() {
+            vec![self.claim()]
+        } else {
+            vec![request::Body::WorkerReport(WorkerReport::default())]
+        }
     }
 
     /// Asks for no more jobs. Returns what to send.

@@ -274,18 +274,15 @@ pub(crate) fn job_spec(Keyed { key, spec, .. }: Keyed<JobSpec>) -> proto::JobSpe
 }
 
 fn dismissal(why: Dismissal) -> proto::SessionRefused {
-    let (holder_started, held_for_ms) = match why {
-        Dismissal::Held(_, incarnation, age) => ((incarnation >> 32) as u32, age.as_millis() as u64),
-        _ => (0, 0),
-    };
     let (reason, session, detail) = match why {
-        Dismissal::Held(session, ..) => (Reason::Held, session.0, "the name is held by another session".into()),
+        Dismissal::Held(session) => (Reason::Held, session.0, "the name is held by another session".into()),
+        Dismissal::Contested => (Reason::Contested, 0, "the name may be held by a later process".into()),
         Dismissal::Replaced => (Reason::Replaced, 0, "a later process has taken the name".into()),
         Dismissal::Challenged => (Reason::Challenged, 0, "another process has asked for the name".into()),
         Dismissal::Expired(session) => (Reason::Expired, session.0, "the session has ended".into()),
         Dismissal::Quarantined(detail) => (Reason::Quarantined, 0, detail),
     };
-    proto::SessionRefused { reason: reason.into(), session, detail, holder_started, held_for_ms }
+    proto::SessionRefused { reason: reason.into(), session, detail }
 }
 
 fn write_delivery(out: &mut Writer, delivery: &Delivery) {

@@ -7,8 +7,6 @@
 //! its messages in order, so by then its queue is empty and its position tells all. The only number that an old library
 //! repeats is the session in a refusal `held`, and it heeds that only once it has been told that its own has `expired`.
 
-use std::time::Duration;
-
 use gavel_types::{ClusterVersion, SessionId};
 
 use crate::{Claim, Dismissal, Intent, OpenShard, ShardId, State, session::Holder};
@@ -35,7 +33,7 @@ impl Nonce {
         match claim.intent {
             Intent::Replace(session) if session == self.alias => Ok(()),
             Intent::Resume(session) => Err(Dismissal::Expired(session)),
-            Intent::Replace(_) | Intent::StartIfFree => Err(Dismissal::Held(self.alias, 0, Duration::ZERO)),
+            Intent::Replace(_) | Intent::StartIfFree => Err(Dismissal::Held(self.alias)),
         }
     }
 }

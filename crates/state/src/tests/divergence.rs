@@ -86,7 +86,7 @@ fn ask_for_nonce(log: &mut Log, shard: Grant) -> Intent {
     let resumed = log.run(open_shard(claim("a", 1, 2, Intent::Resume(shard.session)), 0));
     assert_eq!(resumed, Verdict::Dismissed(Dismissal::Expired(shard.session)));
     match log.run(open_shard(claim("a", 1, 3, Intent::StartIfFree), 0)) {
-        Verdict::Dismissed(Dismissal::Held(nonce, ..)) => Intent::Replace(nonce),
+        Verdict::Dismissed(Dismissal::Held(nonce)) => Intent::Replace(nonce),
         other => panic!("{other:?}"),
     }
 }

@@ -33,6 +33,7 @@ mod resolutions;
 mod restored_order;
 mod restored_shelf;
 mod restores;
+mod seniority;
 mod sessions;
 mod shelf;
 mod survey;

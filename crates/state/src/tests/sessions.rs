@@ -16,7 +16,7 @@ fn voted() -> (Log, Grant) {
 /// Another process takes the shard's name, from whoever holds it.
 fn restart(log: &mut Log, incarnation: u64, position: u64, accept_data_loss: bool) -> Verdict {
     let verdict = log.run(open_shard(claim("a", incarnation, 1, Intent::StartIfFree), position));
-    let Verdict::Dismissed(Dismissal::Held(holder, ..)) = verdict else { return verdict };
+    let Verdict::Dismissed(Dismissal::Held(holder)) = verdict else { return verdict };
     let claim = claim("a", incarnation, 2, Intent::Replace(holder));
     log.run(Command::OpenShard(OpenShard { claim, position: Sequence(position), accept_data_loss, receipts: None }))
 }
@@ -41,7 +41,7 @@ fn a_claim_left_by_a_dead_process_harms_nobody() {
     let first = log.shard("a");
     let live = granted(restart(&mut log, 3, 0, false));
     let late = log.run(open_shard(claim("a", 2, 2, Intent::Replace(first.session)), 0));
-    assert!(matches!(late, Verdict::Dismissed(Dismissal::Held(holder, ..)) if holder == live.session));
+    assert!(matches!(late, Verdict::Dismissed(Dismissal::Held(holder)) if holder == live.session));
     assert_eq!(log.state.check_grant(live), Ok(()));
 }
 

@@ -37,6 +37,8 @@ const (
 	SessionRefused_REASON_QUARANTINED SessionRefused_Reason = 4
 	// Another process has asked for the name and been refused. Claim your session again.
 	SessionRefused_REASON_CHALLENGED SessionRefused_Reason = 5
+	// Only for a worker that gives its age: the holder may have started later, and is being asked. Claim again in a second.
+	SessionRefused_REASON_CONTESTED SessionRefused_Reason = 6
 )
 
 // Enum value maps for SessionRefused_Reason.
@@ -48,6 +50,7 @@ var (
 		3: "REASON_EXPIRED",
 		4: "REASON_QUARANTINED",
 		5: "REASON_CHALLENGED",
+		6: "REASON_CONTESTED",
 	}
 	SessionRefused_Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED": 0,
@@ -56,6 +59,7 @@ var (
 		"REASON_EXPIRED":     3,
 		"REASON_QUARANTINED": 4,
 		"REASON_CHALLENGED":  5,
+		"REASON_CONTESTED":   6,
 	}
 )
 
@@ -1420,14 +1424,15 @@ func (x *GoAway) GetTryFirst() string {
 type Claim struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// Random, and drawn once by each process. A worker's high half is its start, in tenths of a second since 1970.
+	// Random, and drawn once by each process.
 	Incarnation uint64 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Types that are valid to be assigned to Intent:
 	//
 	//	*Claim_Resume
 	//	*Claim_Replace
 	Intent isClaim_Intent `protobuf_oneof:"intent"`
-	// Counts this process's claims, so that a delayed one cannot undo a later one.
+	// Grows with each of this process's claims, so that a delayed one cannot undo a later one.
+	// A worker gives its age by making it 2^62, plus the milliseconds for which it has run.
 	Serial        uint64 `protobuf:"varint,5,opt,name=serial,proto3" json:"serial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1867,12 +1872,8 @@ type SessionRefused struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Reason SessionRefused_Reason  `protobuf:"varint,1,opt,name=reason,proto3,enum=gavel.v1.SessionRefused_Reason" json:"reason,omitempty"`
 	// The session that holds the name, or the one that has expired.
-	Session uint64 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
-	Detail  string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
-	// If the name is held: the high half of the holder's incarnation.
-	HolderStarted uint32 `protobuf:"fixed32,4,opt,name=holder_started,json=holderStarted,proto3" json:"holder_started,omitempty"`
-	// If a worker's name is held: the age of the holder's session, by the cluster's clock, or 0 if it is unknown.
-	HeldForMs     uint64 `protobuf:"varint,5,opt,name=held_for_ms,json=heldForMs,proto3" json:"held_for_ms,omitempty"`
+	Session       uint64 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
+	Detail        string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1926,20 +1927,6 @@ func (x *SessionRefused) GetDetail() string {
 		return x.Detail
 	}
 	return ""
-}
-
-func (x *SessionRefused) GetHolderStarted() uint32 {
-	if x != nil {
-		return x.HolderStarted
-	}
-	return 0
-}
-
-func (x *SessionRefused) GetHeldForMs() uint64 {
-	if x != nil {
-		return x.HeldForMs
-	}
-	return 0
 }
 
 // Committed work for one shard. With no items, it announces a new epoch.
@@ -3330,20 +3317,19 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\x06serial\x18\b \x01(\x04R\x06serial\x12$\n" +
 	"\vwritten_off\x18\t \x01(\x04H\x00R\n" +
 	"writtenOff\x88\x01\x01B\x0e\n" +
-	"\f_written_off\"\xce\x02\n" +
+	"\f_written_off\"\x9d\x02\n" +
 	"\x0eSessionRefused\x127\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1f.gavel.v1.SessionRefused.ReasonR\x06reason\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x16\n" +
-	"\x06detail\x18\x03 \x01(\tR\x06detail\x12%\n" +
-	"\x0eholder_started\x18\x04 \x01(\aR\rholderStarted\x12\x1e\n" +
-	"\vheld_for_ms\x18\x05 \x01(\x04R\theldForMs\"\x89\x01\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\"\x9f\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vREASON_HELD\x10\x01\x12\x13\n" +
 	"\x0fREASON_REPLACED\x10\x02\x12\x12\n" +
 	"\x0eREASON_EXPIRED\x10\x03\x12\x16\n" +
 	"\x12REASON_QUARANTINED\x10\x04\x12\x15\n" +
-	"\x11REASON_CHALLENGED\x10\x05\"|\n" +
+	"\x11REASON_CHALLENGED\x10\x05\x12\x14\n" +
+	"\x10REASON_CONTESTED\x10\x06\"|\n" +
 	"\n" +
 	"Deliveries\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +

@@ -48,35 +48,33 @@ type Claimant struct {
 	lastSession uint64
 	// The fence when the latest claim was made.
 	claimedAt Fence
-	// When it started, in milliseconds since 1970, if the high half of its incarnation says so.
-	started int64
+	// When it started, if its serials give its age.
+	started     time.Time
+	isContested bool
 }
 
 // NewClaimant makes one for a shard, which needs no clock, since it is judged by its disk.
 func NewClaimant(name string) *Claimant { return &Claimant{name: name, incarnation: rand.Uint64()} }
 
-// NewDatedClaimant makes one whose incarnation says when it started.
+// NewDatedClaimant makes one whose claims give its age, so that the cluster leaves the name to any that starts later.
 func NewDatedClaimant(name string) *Claimant {
-	incarnation := uint64(tenthsOfASecond())<<32 | uint64(rand.Uint32())
-	return &Claimant{name: name, incarnation: incarnation, started: time.Now().UnixMilli()}
+	return &Claimant{name: name, incarnation: rand.Uint64(), started: time.Now()}
 }
 
-// tenthsOfASecond counts from 1970, and wraps after 13 years.
-func tenthsOfASecond() uint32 { return uint32(time.Now().UnixMilli() / 100) }
+// A worker's serials count its age in milliseconds from here.
+const serialAtAgeZero = 1 << 62
 
-// isOlderThan counts only a start within this one's own life. A wrong clock can put one there, so the holder's session
-// must also be younger than this process, which takes no two clocks to agree.
-func (c *Claimant) isOlderThan(holder *pb.SessionRefused) bool {
-	own := uint32(c.incarnation >> 32)
-	other, now := int32(holder.HolderStarted-own), int32(tenthsOfASecond()-own)
-	age := time.Now().UnixMilli() - c.started
-	return c.started != 0 && 0 < other && other <= now && int64(holder.HeldForMs) <= age
-}
+// IsContested reports whether it must claim again at its next heartbeat.
+func (c *Claimant) IsContested() bool { return c.isContested }
 
 // Claim returns the claim to send now.
 func (c *Claimant) Claim(fence Fence) *pb.Claim {
 	c.claimedAt = fence
+	c.isContested = false
 	c.serial++
+	if !c.started.IsZero() {
+		c.serial = max(c.serial, serialAtAgeZero+uint64(time.Since(c.started).Milliseconds()))
+	}
 	claim := &pb.Claim{Name: c.name, Incarnation: c.incarnation, Serial: c.serial}
 	if c.resume != nil {
 		claim.Intent = &pb.Claim_Resume{Resume: *c.resume}
@@ -109,8 +107,8 @@ func (c *Claimant) Refused(refused *pb.SessionRefused) (again bool, err error) {
 			// The answer to an earlier claim. Dropping a live session for it could start its jobs a second time.
 			return false, nil
 		}
-		if (c.lastSession != 0 && refused.Session > c.lastSession) || c.isOlderThan(refused) {
-			// A successor took the name after this process's session had expired, or before it had any.
+		if c.lastSession != 0 && refused.Session > c.lastSession {
+			// A successor took the name after this process's session had expired.
 			return false, c.replaced()
 		}
 		c.replace = &refused.Session
@@ -120,6 +118,9 @@ func (c *Claimant) Refused(refused *pb.SessionRefused) (again bool, err error) {
 		}
 		c.resume, c.replace = nil, nil
 	case pb.SessionRefused_REASON_CHALLENGED:
+	case pb.SessionRefused_REASON_CONTESTED:
+		c.isContested = true
+		return false, nil
 	case pb.SessionRefused_REASON_QUARANTINED:
 		return false, fmt.Errorf("%w: %s", gavel.ErrQuarantined, refused.Detail)
 	default:

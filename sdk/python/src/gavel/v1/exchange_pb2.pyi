@@ -270,7 +270,7 @@ class SessionOpened(_message.Message):
     def __init__(self, cluster: _Optional[str] = ..., epoch: _Optional[int] = ..., session: _Optional[int] = ..., position: _Optional[int] = ..., running: _Optional[_Iterable[int]] = ..., lease_ms: _Optional[int] = ..., wants_inventory: bool = ..., serial: _Optional[int] = ..., written_off: _Optional[int] = ...) -> None: ...
 
 class SessionRefused(_message.Message):
-    __slots__ = ("reason", "session", "detail", "holder_started", "held_for_ms")
+    __slots__ = ("reason", "session", "detail")
     class Reason(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         REASON_UNSPECIFIED: _ClassVar[SessionRefused.Reason]
@@ -279,23 +279,21 @@ class SessionRefused(_message.Message):
         REASON_EXPIRED: _ClassVar[SessionRefused.Reason]
         REASON_QUARANTINED: _ClassVar[SessionRefused.Reason]
         REASON_CHALLENGED: _ClassVar[SessionRefused.Reason]
+        REASON_CONTESTED: _ClassVar[SessionRefused.Reason]
     REASON_UNSPECIFIED: SessionRefused.Reason
     REASON_HELD: SessionRefused.Reason
     REASON_REPLACED: SessionRefused.Reason
     REASON_EXPIRED: SessionRefused.Reason
     REASON_QUARANTINED: SessionRefused.Reason
     REASON_CHALLENGED: SessionRefused.Reason
+    REASON_CONTESTED: SessionRefused.Reason
     REASON_FIELD_NUMBER: _ClassVar[int]
     SESSION_FIELD_NUMBER: _ClassVar[int]
     DETAIL_FIELD_NUMBER: _ClassVar[int]
-    HOLDER_STARTED_FIELD_NUMBER: _ClassVar[int]
-    HELD_FOR_MS_FIELD_NUMBER: _ClassVar[int]
     reason: SessionRefused.Reason
     session: int
     detail: str
-    holder_started: int
-    held_for_ms: int
-    def __init__(self, reason: _Optional[_Union[SessionRefused.Reason, str]] = ..., session: _Optional[int] = ..., detail: _Optional[str] = ..., holder_started: _Optional[int] = ..., held_for_ms: _Optional[int] = ...) -> None: ...
+    def __init__(self, reason: _Optional[_Union[SessionRefused.Reason, str]] = ..., session: _Optional[int] = ..., detail: _Optional[str] = ...) -> None: ...
 
 class Deliveries(_message.Message):
     __slots__ = ("cluster", "epoch", "floor", "items")

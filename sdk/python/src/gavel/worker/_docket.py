@@ -10,9 +10,8 @@ from .attempt import Attempt
 
 Ending = pb.WorkerReport.Ending
 
-
-def _now_ms() -> int:
-    return int(1000 * time.time())
+_SERIAL_AT_AGE_ZERO = 1 << 62
+"""Serials count a worker's age in milliseconds from here, so that the cluster leaves its name to a later one."""
 
 
 class Claimant:
@@ -23,8 +22,10 @@ class Claimant:
     """
 
     def __init__(self, name: str) -> None:
-        self._started_ms = _now_ms()
-        self._claim = pb.Claim(name=name, incarnation=(self._started_ms // 100 % 2**32) << 32 | secrets.randbits(32))
+        self._started = time.monotonic()
+        self._claim = pb.Claim(name=name, incarnation=secrets.randbits(64))
+        self.is_contested = False
+        """Whether it must claim again at its next heartbeat."""
         self._last_session: int | None = None
         self._claimed_in = 0
         """The fence when the latest claim was made."""
@@ -32,7 +33,9 @@ class Claimant:
     def claim(self, fence: int) -> pb.Claim:
         """The claim to send now."""
         self._claimed_in = fence
-        self._claim.serial += 1
+        self.is_contested = False
+        age_ms = int(1000 * (time.monotonic() - self._started))
+        self._claim.serial = max(self._claim.serial + 1, _SERIAL_AT_AGE_ZERO + age_ms)
         return self._claim
 
     def is_latest(self, opened: pb.SessionOpened) -> bool:
@@ -54,7 +57,7 @@ class Claimant:
         self._claim.resume = self._last_session = session
 
     def refused(self, refusal: pb.SessionRefused) -> bool:
-        """Returns whether the worker must give up any session that it has, and claim again."""
+        """Returns whether the worker must claim again. Unless it was challenged, it has no session then."""
         has_session = self._claim.HasField("resume")
         if refusal.reason == refusal.REASON_HELD:
             if has_session:
@@ -63,17 +66,15 @@ class Claimant:
             if self._last_session is not None and refusal.session > self._last_session:
                 # A successor took the name after this process's session had expired.
                 raise self._replaced()
-            own, now = self._started_ms, _now_ms()
-            seems_later = 0 < (refusal.holder_started - own // 100) % 2**32 <= now // 100 - own // 100
-            if seems_later and refusal.held_for_ms <= now - own:
-                # A wrong clock can put the holder's start within this one's life, but not its session's too.
-                raise self._replaced()
             self._claim.replace = refusal.session
         elif refusal.reason == refusal.REASON_EXPIRED:
             if has_session and self._claim.resume != refusal.session:
                 return False
             self._claim.ClearField("intent")
-        else:
+        elif refusal.reason == refusal.REASON_CONTESTED:
+            self.is_contested = True
+            return False
+        elif refusal.reason != refusal.REASON_CHALLENGED:
             raise self._replaced()
         return True
 

@@ -49,6 +49,8 @@ class Shift:
                     self._send(pb.WorkerReport(goodbye=True))
                 if now() >= last_heartbeat + self._heartbeat_every:
                     last_heartbeat = now()
+                    if self._claimant.is_contested:
+                        self._claim()
                     if not self._has_said_goodbye:
                         self._send(pb.WorkerReport())
                 await self._wait_for_change(min(last_heartbeat + self._heartbeat_every, leave_by))
@@ -112,7 +114,8 @@ class Shift:
     def _take_refusal(self, refusal: pb.SessionRefused) -> None:
         try:
             if self._claimant.refused(refusal):
-                self._docket.close()
+                if refusal.reason != refusal.REASON_CHALLENGED:
+                    self._docket.close()
                 self._claim()
         except Error as error:
             self.refused(error)
