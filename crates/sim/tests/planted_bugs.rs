@@ -182,9 +182,9 @@ const BUGS: &[Bug] = &[
     },
     Bug {
         name: "never syncing the log",
-        file: "storage/src/log/mod.rs",
-        sound: "self.file.sync()?;\n        current.bytes = end;",
-        broken: "if !PLANTED { self.file.sync()?; } current.bytes = end;",
+        file: "storage/src/log/rotation.rs",
+        sound: "files.push(self.file.file());",
+        broken: "if !PLANTED { files.push(self.file.file()); }",
         caught_by: SEEDS,
     },
     Bug {

@@ -7,6 +7,7 @@ use std::{
     os::unix::fs::FileExt,
     path::PathBuf,
     sync::{Arc, Mutex},
+    thread,
 };
 
 use rustix::{fs::OFlags, io::Errno};
@@ -39,6 +40,13 @@ pub trait Disk {
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
     fn remove(&self, name: &str) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
+    /// Syncs these files, and the directory if `with_names`, in any order. A real disk is given them all at once.
+    fn sync_together(&self, files: Vec<&mut Self::File>, with_names: bool) -> io::Result<()> {
+        if with_names {
+            self.sync()?;
+        }
+        files.into_iter().try_for_each(DiskFile::sync)
+    }
     /// What ties the files to their data directory.
     fn seal(&self) -> Seal {
         Seal::default()
@@ -155,10 +163,31 @@ impl Disk for Folder {
         File::open(&self.path)?.sync_all()
     }
 
+    fn sync_together(&self, files: Vec<&mut File>, with_names: bool) -> io::Result<()> {
+        let targets = files.iter().map(Some).chain(with_names.then_some(None));
+        in_parallel(targets.map(|file| move || file.map_or_else(|| self.sync(), |file| file.sync_data())))
+    }
+
     fn free_bytes(&self) -> Option<u64> {
         let volume = rustix::fs::statvfs(&self.path).ok().filter(|volume| volume.f_blocks > 0)?;
         Some(volume.f_bavail.saturating_mul(volume.f_frsize))
     }
+}
+
+/// The first runs on this thread, as does any for which no thread can be started.
+fn in_parallel(mut syncs: impl Iterator<Item = impl Fn() -> io::Result<()> + Copy + Send>) -> io::Result<()> {
+    let Some(first) = syncs.next() else { return Ok(()) };
+    thread::scope(|scope| {
+        let mut others = Vec::new();
+        for sync in syncs {
+            match thread::Builder::new().spawn_scoped(scope, sync) {
+                Ok(other) => others.push(other),
+                Err(_) => sync()?,
+            }
+        }
+        first()?;
+        others.into_iter().try_for_each(|other| other.join().expect("a sync does not panic"))
+    })
 }
 
 pub(crate) fn is_bad_sector(error: &io::Error) -> bool {

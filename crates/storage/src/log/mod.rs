@@ -6,6 +6,7 @@
 mod format4;
 mod persisted;
 mod replay;
+mod rotation;
 mod segment;
 mod spares;
 mod writer;
@@ -23,13 +24,14 @@ use serde::{Deserialize, Serialize};
 
 use persisted::{Beyond, Persisted};
 pub(crate) use replay::{Replay, Testimony, is_cut};
+use rotation::Closing;
 pub use segment::Segment;
 pub(crate) use segment::preamble_checksums;
-use segment::{Preamble, Summary};
+use segment::{Draft, Preamble, Summary};
 use spares::Spares;
 use writer::Writer;
 
-use crate::{Disk, Result, Witness, damaged};
+use crate::{Disk, DiskFile, Result, Witness, damaged};
 
 /// While a follower still wants the oldest entries, the log may grow to this many times its budget.
 const GRACE: u64 = 2;
@@ -78,6 +80,7 @@ pub struct Log<D: Disk, W> {
     /// Oldest first. The last is the one being written.
     segments: VecDeque<Segment>,
     file: Writer<D::File>,
+    closing: Vec<Closing<D::File>>,
     spares: Spares,
     summary: Summary,
     /// The last entry of the newest snapshot that is known to be on the disk.
@@ -99,7 +102,10 @@ impl<D: Disk, W: Witness> Log<D, W> {
         beyond: Beyond,
     ) -> Result<Self> {
         let number = segments.back().map_or(1, |last| last.number + 1);
-        let (segment, file) = Segment::create(&disk, Preamble { number, before: summary }, beyond, None)?;
+        let mut draft = Draft::write(&disk, Preamble { number, before: summary }, beyond, None)?;
+        draft.file.sync()?;
+        let (segment, file) = draft.rename(&disk)?;
+        disk.sync()?;
         segments.push_back(segment);
         Ok(Self {
             disk,
@@ -107,6 +113,7 @@ impl<D: Disk, W: Witness> Log<D, W> {
             limits,
             segments,
             file: Writer::new(file, D::BLOCK_BYTES),
+            closing: Vec::new(),
             spares: Spares::default(),
             summary,
             snapshot: Index(0),
@@ -129,42 +136,29 @@ impl<D: Disk, W: Witness> Log<D, W> {
     /// Makes every write so far durable, and then tells the witness. See [`Log::owes_record`] before acknowledging any.
     pub fn sync(&mut self) -> Result<()> {
         let current = self.segments.back_mut().expect("there is always a segment");
+        let number = current.number;
         let end = self.file.write_frames(self.limits.segment_bytes.min(ROOM_BYTES))?;
         if self.writes_intents {
-            let intent = Persisted::new(current.bytes, end - current.bytes, self.beyond);
-            self.file.write_record(&intent.encode(current.number))?;
+            self.file.write_record(&Persisted::new(current.bytes, end - current.bytes, self.beyond).encode(number))?;
         }
-        self.file.sync()?;
         current.bytes = end;
-        self.spares.syncs += 1;
-        self.owes_record = !self.writes_intents;
 
-        // Only now does the disk say that it is confirmed, and so lacks nothing that an earlier run acknowledged.
+        // Only after the sync does the disk say that it is confirmed, and so lacks nothing that an earlier run acknowledged.
         let ends_doubt = self.beyond == Beyond::Acknowledged && self.summary.hard.standing == Standing::Confirmed;
         if ends_doubt {
             self.beyond = Beyond::Unacknowledged;
         }
+        let is_full = end >= self.limits.segment_bytes;
+        let mut draft = if is_full { Some(self.draft_next_segment(self.beyond)?) } else { None };
+        self.sync_files(draft.as_mut(), self.writes_intents)?;
+        self.spares.syncs = if is_full { 0 } else { self.spares.syncs + 1 };
+        self.owes_record = !self.writes_intents;
+
         if self.owes_record || ends_doubt {
-            self.file.write_record(&Persisted::new(end, 0, self.beyond).encode(current.number))?;
+            self.file.write_record(&Persisted::new(end, 0, self.beyond).encode(number))?;
         }
         self.witness.record(self.summary.mark)?;
-        if end >= self.limits.segment_bytes {
-            self.start_next_segment()?;
-        }
-        Ok(())
-    }
-
-    fn start_next_segment(&mut self) -> Result<()> {
-        let current = self.segments.back_mut().expect("there is always a segment");
-        let preamble = Preamble { number: current.number + 1, before: self.summary };
-        let (segment, file) = Segment::create(&self.disk, preamble, self.beyond, self.spares.ready.pop_front())?;
-        self.file.write_record(&current.closing_record())?;
-        self.file.sync()?;
-        current.bytes = self.file.file_bytes();
-        self.file.switch_to(file);
-        self.segments.push_back(segment);
-        self.spares.syncs = 0;
-        Ok(())
+        draft.map_or(Ok(()), |draft| self.rotate(draft))
     }
 
     pub fn limits(&self) -> Limits {
@@ -179,7 +173,7 @@ impl<D: Disk, W: Witness> Log<D, W> {
 
     pub fn sync_persist_record(&mut self) -> Result<()> {
         self.owes_record = false;
-        Ok(self.file.sync()?)
+        self.sync_files(None, false)
     }
 
     /// With intents, later syncs owe no record. The price is that a power cut amid one can leave
@@ -200,13 +194,13 @@ impl<D: Disk, W: Witness> Log<D, W> {
     pub fn trim(&mut self, snapshot: Index, wanted_after: Index) -> Vec<Segment> {
         self.snapshot = snapshot;
         let excess = self.limits.excess(&self.segments, &self.disk, snapshot, wanted_after);
-        self.segments.drain(..excess).collect()
+        self.segments.drain(..excess.min(self.durable_segments() - 1)).collect()
     }
 
     /// Trims the log through an entry that cannot be read back, unless a restart would need its segment.
     pub fn trim_through(&mut self, index: Index) -> Option<Vec<Segment>> {
         let Some(holder) = self.holder(index) else { return Some(Vec::new()) };
-        let is_spare = self.segments.get(holder + 1).is_some_and(|next| next.after <= self.snapshot);
+        let is_spare = holder + 1 < self.durable_segments() && self.segments[holder + 1].after <= self.snapshot;
         is_spare.then(|| self.segments.drain(..=holder).collect())
     }
 

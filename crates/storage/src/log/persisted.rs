@@ -33,7 +33,8 @@ pub(super) enum Beyond {
     Unacknowledged,
     /// The next segment, which has been synced too. Without this, losing the newest segment would leave no trace.
     Successor,
-    /// The log was in doubt at an earlier start. Format 4 wrote this while it acknowledged after one sync, with no intent.
+    /// The log was in doubt at an earlier start, or the next segment's first write is being synced.
+    /// Format 4 wrote this while it acknowledged after one sync, with no intent.
     Acknowledged,
 }
 

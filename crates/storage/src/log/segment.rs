@@ -11,7 +11,12 @@ use super::{
     persisted::{Beyond, Persisted, RECORD_BYTES},
     writer::NewFile,
 };
-use crate::{Disk, DiskFile, Result, Seal, aligned::Aligned, disk::PIECE_BYTES, frame, undecodable};
+use crate::{
+    Disk, DiskFile, Result, Seal,
+    aligned::Aligned,
+    disk::{PIECE_BYTES, draft_of},
+    frame, undecodable,
+};
 
 const EXTENSION: &str = ".log";
 /// The most that a persist record and a preamble take together.
@@ -64,35 +69,49 @@ pub(super) fn number(name: &str) -> Option<u64> {
     name.strip_suffix(EXTENSION)?.parse().ok()
 }
 
-impl Segment {
+/// A segment's preamble, in a file that does not have the segment's name yet.
+pub(super) struct Draft<F> {
+    pub(super) file: F,
+    name: String,
+    segment: Segment,
+    contents: Vec<u8>,
+    file_bytes: u64,
+}
+
+impl<F: DiskFile> Draft<F> {
     /// Writes over `spare`, if there is one. Its frames are chained from other checksums, so none of them can pass.
-    pub(super) fn create<D: Disk>(
-        disk: &D,
+    pub(super) fn write(
+        disk: &impl Disk<File = F>,
         preamble: Preamble,
         beyond: Beyond,
-        spare: Option<Self>,
-    ) -> Result<(Self, NewFile<D::File>)> {
-        let mut bytes = Persisted::new(0, 0, beyond).encode(preamble.number);
-        frame::append(&mut bytes, disk.seal().seed, &preamble);
-        let segment = Self::described(preamble, bytes.len() as u64);
+        spare: Option<Segment>,
+    ) -> Result<Self> {
+        let mut contents = Persisted::new(0, 0, beyond).encode(preamble.number);
+        frame::append(&mut contents, disk.seal().seed, &preamble);
+        let segment = Segment::described(preamble, contents.len() as u64);
+        let name = spare.as_ref().map_or_else(|| draft_of(&name(0)), Segment::name);
+        let mut file = disk.open(&name)?;
         let mut file_bytes = segment.bytes;
         if let Some(spare) = spare {
-            let mut file = disk.open(&spare.name())?;
-            file.write(0, &[&bytes[..], &[0; frame::HEADER_BYTES]].concat())?;
-            file.sync()?;
-            disk.rename(&spare.name(), &segment.name())?;
+            file.write(0, &[&contents[..], &[0; frame::HEADER_BYTES]].concat())?;
             file_bytes = file_bytes.max(spare.bytes);
         } else {
-            let mut file = disk.open(&segment.name())?;
             file.truncate(0)?;
-            file.write(0, &bytes)?;
-            file.sync()?;
+            file.write(0, &contents)?;
         }
-        disk.sync()?;
-        let file = disk.open_direct(&segment.name())?;
-        Ok((segment, NewFile { file, contents: bytes, file_bytes }))
+        Ok(Self { file, name, segment, contents, file_bytes })
     }
 
+    /// Makes it the newest segment. The file must have been synced, and the caller syncs the directory.
+    pub(super) fn rename(self, disk: &impl Disk<File = F>) -> Result<(Segment, NewFile<F>)> {
+        let Self { name, segment, contents, file_bytes, .. } = self;
+        disk.rename(&name, &segment.name())?;
+        let file = disk.open_direct(&segment.name())?;
+        Ok((segment, NewFile { file, contents, file_bytes }))
+    }
+}
+
+impl Segment {
     /// Makes a spare, under a number that no segment has. It calls `pause` after each piece.
     pub fn of_zeros<D: Disk>(disk: &D, limits: Limits, pause: impl Fn()) -> Result<Self> {
         let piece = limits.segment_bytes.min(PIECE_BYTES as u64).next_multiple_of(D::BLOCK_BYTES as u64);
@@ -105,7 +124,7 @@ impl Segment {
         Ok(spare)
     }
 
-    /// Says that the next segment exists. It must be durable already, and nothing in it acknowledged yet.
+    /// Says that the next segment exists. It must be durable already.
     pub(super) fn closing_record(&self) -> Vec<u8> {
         Persisted::new(self.bytes, 0, Beyond::Successor).encode(self.number)
     }

@@ -17,10 +17,29 @@ pub(super) struct NewFile<F> {
     pub(super) file_bytes: u64,
 }
 
-pub(super) struct Writer<F> {
-    file: F,
-    block: usize,
+/// A segment's file, with a copy of its first block.
+pub(super) struct SegmentFile<F> {
+    pub(super) file: F,
     head: Aligned,
+}
+
+impl<F: DiskFile> SegmentFile<F> {
+    fn new(file: F, contents: &[u8], block: usize) -> Self {
+        let mut head = Aligned::zeros(RECORD_BYTES.next_multiple_of(block));
+        let in_head = contents.len().min(head.len());
+        head[..in_head].copy_from_slice(&contents[..in_head]);
+        Self { file, head }
+    }
+
+    pub(super) fn write_record(&mut self, record: &[u8]) -> io::Result<()> {
+        self.head[..RECORD_BYTES].copy_from_slice(record);
+        self.file.write(0, &self.head)
+    }
+}
+
+pub(super) struct Writer<F> {
+    segment: SegmentFile<F>,
+    block: usize,
     /// From the start of the block in which the written frames end, to the end of the queued ones.
     tail: Aligned,
     tail_at: u64,
@@ -31,24 +50,21 @@ pub(super) struct Writer<F> {
 
 impl<F: DiskFile> Writer<F> {
     pub(super) fn new(NewFile { file, contents, file_bytes }: NewFile<F>, block: usize) -> Self {
-        let head = Aligned::zeros(RECORD_BYTES.next_multiple_of(block));
-        let mut writer = Self { file, block, head, tail: Aligned::zeros(0), tail_at: 0, written: 0, file_bytes };
+        let segment = SegmentFile::new(file, &contents, block);
+        let mut writer = Self { segment, block, tail: Aligned::zeros(0), tail_at: 0, written: 0, file_bytes };
         writer.follow(&contents);
         writer
     }
 
-    /// Goes on to the next segment with the same buffers, whose pages are dear to touch for the first time.
-    pub(super) fn switch_to(&mut self, next: NewFile<F>) {
-        self.file = next.file;
+    /// Goes on to the next segment with the same buffer, whose pages are dear to touch for the first time.
+    /// Returns the file that it leaves.
+    pub(super) fn switch_to(&mut self, next: NewFile<F>) -> SegmentFile<F> {
         self.file_bytes = next.file_bytes;
         self.follow(&next.contents);
+        std::mem::replace(&mut self.segment, SegmentFile::new(next.file, &next.contents, self.block))
     }
 
     fn follow(&mut self, contents: &[u8]) {
-        let in_head = contents.len().min(self.head.len());
-        self.head.fill(0);
-        self.head[..in_head].copy_from_slice(&contents[..in_head]);
-
         let (full_blocks, rest) = contents.split_at(contents.len() / self.block * self.block);
         self.tail.keep(0..0);
         self.tail.grow(rest.len()).copy_from_slice(rest);
@@ -74,11 +90,12 @@ impl<F: DiskFile> Writer<F> {
             0
         };
         self.tail.grow((length + zeros as usize).next_multiple_of(self.block) - length).fill(0);
+        let SegmentFile { file, head } = &mut self.segment;
         if self.tail_at == 0 {
-            self.tail[..RECORD_BYTES].copy_from_slice(&self.head[..RECORD_BYTES]);
-            self.head.copy_from_slice(&self.tail[..self.block]);
+            self.tail[..RECORD_BYTES].copy_from_slice(&head[..RECORD_BYTES]);
+            head.copy_from_slice(&self.tail[..self.block]);
         }
-        self.file.write(self.tail_at, &self.tail)?;
+        file.write(self.tail_at, &self.tail)?;
 
         self.file_bytes = self.file_bytes.max(self.tail_at + self.tail.len() as u64);
         let full_blocks = length / self.block * self.block;
@@ -89,12 +106,11 @@ impl<F: DiskFile> Writer<F> {
     }
 
     pub(super) fn write_record(&mut self, record: &[u8]) -> io::Result<()> {
-        self.head[..RECORD_BYTES].copy_from_slice(record);
-        self.file.write(0, &self.head)
+        self.segment.write_record(record)
     }
 
-    pub(super) fn sync(&mut self) -> io::Result<()> {
-        self.file.sync()
+    pub(super) fn file(&mut self) -> &mut F {
+        &mut self.segment.file
     }
 
     pub(super) fn file_bytes(&self) -> u64 {

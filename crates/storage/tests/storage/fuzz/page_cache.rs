@@ -3,7 +3,10 @@
 
 use std::{cell::RefCell, collections::BTreeMap, io, rc::Rc};
 
-use gavel_core::{Index, consensus::Standing};
+use gavel_core::{
+    Index,
+    consensus::{RecoveredLog, Standing},
+};
 use gavel_storage::{
     Disk, DiskFile, Result, Start,
     log::{Limits, Segment},
@@ -61,6 +64,10 @@ struct FileSystem {
     fate: Option<(Death, usize)>,
     /// Everything that a power cut could have left, before each operation.
     power_cuts: Vec<Files>,
+    /// How many syncs have been waited for, one after another.
+    waits: usize,
+    /// Chooses the order in which simultaneous syncs end. Without it, the directory's is the first.
+    random: Option<fastrand::Rng>,
 }
 
 impl FileSystem {
@@ -139,6 +146,18 @@ impl Disk for CachedDisk {
         let mut system = self.0.borrow_mut();
         system.begin_operation()?;
         system.durable_names = system.names.clone();
+        system.waits += 1;
+        Ok(())
+    }
+
+    fn sync_together(&self, files: Vec<&mut CachedFile>, with_names: bool) -> io::Result<()> {
+        let mut targets = Vec::from_iter(with_names.then_some(None).into_iter().chain(files.into_iter().map(Some)));
+        if let Some(random) = &mut self.0.borrow_mut().random {
+            random.shuffle(&mut targets);
+        }
+        let waits = self.0.borrow().waits;
+        targets.into_iter().try_for_each(|file| file.map_or_else(|| self.sync(), DiskFile::sync))?;
+        self.0.borrow_mut().waits = waits + 1;
         Ok(())
     }
 }
@@ -170,6 +189,7 @@ impl DiskFile for CachedFile {
 
     fn sync(&mut self) -> io::Result<()> {
         let system = &mut *self.disk.0.borrow_mut();
+        system.waits += 1;
         let begun = system.begin_operation();
         let Inode { durable, unsynced, .. } = &mut system.inodes[self.inode];
         if begun.is_ok() {
@@ -262,6 +282,72 @@ fn no_power_cut_harms_a_log_that_writes_over_zeros_and_old_segments() {
     let system = disk.0.borrow();
     let segments: usize = system.names.keys().last().unwrap().trim_end_matches(".log").parse().unwrap();
     assert!(system.inodes.len() + 3 < segments, "files must have been reused");
+}
+
+/// Writes through many segments, new and reused. `check` is given each entry's index once it may be acknowledged.
+fn rotate_often(disk: &CachedDisk, segment_bytes: u64, writes_intents: bool, mut check: impl FnMut(u64)) {
+    let limits = Limits { segment_bytes, budget_bytes: 4 * segment_bytes };
+    let mut log = recover(disk.clone(), MemoryWitness::default(), limits, None, &Start::default()).unwrap().log;
+    log.set_intents(writes_intents);
+    for index in 1..=40 {
+        disk.0.borrow_mut().waits = 0;
+        log.append(&samples::write(index..=index));
+        log.sync().unwrap();
+        if log.owes_record() {
+            log.sync_persist_record().unwrap();
+        }
+        let trimmed = log.trim(Index(index - 1), Index(index));
+        log.reuse(trimmed).into_iter().for_each(|segment| segment.remove(disk).unwrap());
+        check(index);
+    }
+}
+
+#[test]
+fn no_write_waits_for_more_syncs_because_a_segment_ends() {
+    for (writes_intents, waits) in [(true, 1), (false, 2)] {
+        let disk = CachedDisk::default();
+        rotate_often(&disk, 500, writes_intents, |index| assert_eq!(disk.0.borrow().waits, waits, "write {index}"));
+    }
+}
+
+#[test]
+fn the_syncs_of_a_rotation_may_end_in_any_order() {
+    for seed in 0..24 {
+        let (disk, writes_intents) = (CachedDisk::default(), seed % 2 == 0);
+        disk.0.borrow_mut().random = Some(fastrand::Rng::with_seed(seed));
+        rotate_often(&disk, [1, 250, 500][seed as usize % 3], writes_intents, |index| {
+            let start = |files| {
+                let (disk, saved) = (MemoryDisk(Rc::new(RefCell::new(files))), samples::snapshot(index - 1));
+                let trusting = Start { trust_disk: true, ..Start::default() };
+                recover(disk, MemoryWitness::default(), LIMITS, Some(&saved), &trusting).map(|it| it.contents)
+            };
+            let power_cuts = || std::mem::take(&mut disk.0.borrow_mut().power_cuts).into_iter().filter(|_| index > 1);
+            for during in power_cuts() {
+                let standing = start(during).unwrap().hard.standing;
+                assert!(standing == Standing::Confirmed || (writes_intents && standing == Standing::Unvouched));
+            }
+
+            disk.0.borrow_mut().note_power_cuts();
+            for mut after in power_cuts() {
+                let log = start(after.clone()).unwrap();
+                assert_eq!((log.hard.standing, log.entries), (Standing::Confirmed, samples::entries(index..=index)));
+                after.pop_last();
+                let is_silent = |log: RecoveredLog| log.hard.standing == Standing::Confirmed && log.entries.is_empty();
+                assert!(!start(after).is_ok_and(is_silent), "the loss of the newest segment went unnoticed");
+            }
+        });
+    }
+}
+
+#[test]
+fn a_segment_is_not_trimmed_before_its_successor_is_durable() {
+    let (disk, limits) = (CachedDisk::default(), Limits { segment_bytes: 1, budget_bytes: 0 });
+    let mut log = recover(disk.clone(), MemoryWitness::default(), limits, None, &Start::default()).unwrap().log;
+    log.append(&samples::write(1..=1));
+    log.sync().unwrap();
+    log.trim(Index(1), Index(1)).into_iter().for_each(|segment| segment.remove(&disk).unwrap());
+    let system = disk.0.borrow();
+    assert!(system.names.keys().any(|name| system.durable_names.contains_key(name)));
 }
 
 #[test]
