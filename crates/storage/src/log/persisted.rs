@@ -9,6 +9,8 @@
 //! takes a second sync, unless the record goes with the write's own sync as an *intent*. A bad frame within an intent
 //! may be either, and leaves the log *in doubt*. `journal/decisions/one-sync.md` has the argument.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use crate::frame;
@@ -67,6 +69,39 @@ impl Persisted {
     /// The record at the start of a segment's contents, if it is intact.
     pub(super) fn read(segment: u64, contents: &[u8]) -> Option<Self> {
         frame::take(&mut contents.get(..RECORD_BYTES)?, seed(segment)).map(|(record, _)| record)
+    }
+
+    /// Makes a record whole again that a power cut has left part old and part new. `ends` are the offsets at which the
+    /// preamble and each intact frame end.
+    ///
+    /// One of its halves, the checksum or the body, must be that of a record which covers exactly those frames. Then no
+    /// later write was acknowledged. A record that is merely garbled does not pass.
+    pub(super) fn mend(segment: u64, contents: &mut [u8], ends: &[usize]) {
+        const CHECKSUM: Range<usize> = frame::HEADER_BYTES - 4..frame::HEADER_BYTES;
+        let Some(&intact) = ends.last().filter(|_| Self::read(segment, contents).is_none()) else { return };
+        let torn = &mut contents[..RECORD_BYTES];
+        let covering = || {
+            ends.iter().flat_map(|&end| {
+                [Beyond::Unacknowledged, Beyond::Successor, Beyond::Acknowledged]
+                    .map(|beyond| Self::new(end as u64, (intact - end) as u64, beyond))
+            })
+        };
+        let has_checksum = |record: &Self| record.encode(segment)[CHECKSUM] == torn[CHECKSUM];
+        let has_body = |record: &Self| record.encode(segment)[CHECKSUM.end..] == torn[CHECKSUM.end..];
+
+        // After a tear within the checksum, the body is that of the record before.
+        let mut old = torn.to_vec();
+        frame::reseed(&mut old, seed(segment));
+        let has_part_of_checksum = |new: &Self| {
+            let precedes = |old: Self| (old.synced() + u64::from(old.intent), old.beyond) == (new.synced(), new.beyond);
+            let is_torn_at = |at| torn[..at] == new.encode(segment)[..at] && torn[at..] == old[at..];
+            Self::read(segment, &old).is_some_and(precedes) && CHECKSUM.into_iter().any(is_torn_at)
+        };
+
+        let by_checksum = covering().find(|record| has_checksum(record) || has_part_of_checksum(record));
+        if let Some(record) = by_checksum.or_else(|| covering().find(has_body)) {
+            torn.copy_from_slice(&record.encode(segment));
+        }
     }
 }
 

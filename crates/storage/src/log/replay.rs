@@ -90,13 +90,15 @@ impl Replay {
                 return damaged(format!("the log breaks off before {}", segment::name(preamble.number)));
             }
             let mut bytes = disk.read(&segment::name(preamble.number), u64::MAX)?;
-            let mut intact = segment::preamble_length(&bytes);
+            let mut ends = vec![segment::preamble_length(&bytes)];
             for (write, checksum, end) in segment::frames(&disk.seal(), &bytes) {
                 replay.summary.take(&write, checksum);
                 replay.compare_with(witnessed);
                 replay.take_entries(write);
-                intact = end;
+                ends.push(end);
             }
+            let intact = ends[ends.len() - 1];
+            Persisted::mend(preamble.number, &mut bytes, &ends);
             if frame::is_intact(&bytes[intact..], replay.summary.mark.checksum) {
                 return undecodable(&segment::name(preamble.number));
             }

@@ -343,8 +343,7 @@ fn zeros_are_asked_for_once_small_writes_are_well_into_a_segment_and_not_for_lar
 }
 
 #[test]
-#[should_panic(expected = "a torn persist record must not cost a whole log")]
-fn known_issue_a_persist_record_that_is_torn_within_its_sector_makes_the_disk_stale() {
+fn a_persist_record_that_is_torn_within_its_sector_does_not_make_the_disk_stale() {
     let standing = |is_torn: bool, is_reused: bool| {
         let fixture = Fixture::new(ONE_SEGMENT, &[(1, 1..=3)]);
         fixture.edit(1, |bytes| {

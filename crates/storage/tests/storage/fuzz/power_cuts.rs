@@ -399,3 +399,31 @@ fn no_harm_to_a_reused_segment_loses_a_write_silently() {
         }
     }
 }
+
+#[test]
+fn a_persist_record_that_is_itself_torn_costs_nothing_in_a_reused_file() {
+    let mut sync = SyncOverOldFrames::at(300);
+    let old = newest(&mut sync.before).clone();
+    let record_bytes = frame::length(old.first_chunk().unwrap()).unwrap();
+    for at in 0..record_bytes {
+        let mut files = sync.after.clone();
+        newest(&mut files)[at..record_bytes].copy_from_slice(&old[at..record_bytes]);
+        assert_eq!(sync.reboot(files, sync.last).unwrap(), (Standing::Confirmed, true), "torn at {at}");
+    }
+}
+
+#[test]
+fn a_rotten_persist_record_is_not_mended_to_fit_damaged_frames() {
+    let (disk, mut log) = log_through(20);
+    log.sync_persist_record().unwrap();
+    let mut sound = disk.synced();
+    let record_bytes = frame::length(newest(&mut sound).first_chunk().unwrap()).unwrap();
+    for damage in (SECTOR..frame::without_padding(newest(&mut sound)).len()).step_by(29) {
+        for bit in 0..8 * record_bytes {
+            let mut files = sound.clone();
+            newest(&mut files)[bit / 8] ^= 1 << (bit % 8);
+            newest(&mut files)[damage] ^= 1;
+            assert_eq!(reboot(&Recorder::holding(files)).unwrap().hard.standing, Standing::Stale, "{bit}, {damage}");
+        }
+    }
+}
