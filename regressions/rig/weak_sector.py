@@ -9,7 +9,9 @@ from .processes import shell
 SOURCE = Path(__file__).with_suffix(".c")
 
 
-def run_once_with_weak_sector(node: Node, failures: int, pattern: str = "log/*.log", block: int = 4) -> None:
+def run_once_with_weak_sector(
+    node: Node, failures: int, pattern: str = "log/*.log", block: int = 4, is_logged: bool = True
+) -> None:
     """Starts a stopped replica while a sector of its last such file fails so many reads, and stops it again."""
     file, library = max(node.data.glob(pattern)).stat(), Path("weak_sector.so").resolve()
     sector = f"-DDEVICE={file.st_dev} -DINODE={file.st_ino} -DBLOCK={block}"
@@ -19,4 +21,4 @@ def run_once_with_weak_sector(node: Node, failures: int, pattern: str = "log/*.l
     within(10, lambda: not node.is_running() or node.status().get("name"))
     node.kill()
     del node.options["LD_PRELOAD"]
-    need("Input/output error" in node.log(), "no read failed")
+    need(not is_logged or "Input/output error" in node.log(), "no read failed")

@@ -25,6 +25,10 @@ pub trait Disk: Send + Sync {
     fn free_bytes(&self) -> Option<u64> {
         None
     }
+    /// Whether its pages can be repaired from elsewhere. If not, a read error, which may pass, is not taken for damage.
+    fn has_copies(&self) -> bool {
+        true
+    }
 }
 
 pub trait DiskFile: Send + Sync {
@@ -44,8 +48,11 @@ pub trait DiskFile: Send + Sync {
 
 /// Whether a failed read means that the bytes are lost: a missing or short file, or an unreadable sector.
 pub(crate) fn is_loss(error: &io::Error) -> bool {
-    const EIO: i32 = 5;
-    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof) || error.raw_os_error() == Some(EIO)
+    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof) || is_bad_sector(error)
+}
+
+pub(crate) fn is_bad_sector(error: &io::Error) -> bool {
+    Errno::from_io_error(error) == Some(Errno::IO)
 }
 
 pub(crate) fn remove_if_present(disk: &dyn Disk, name: &str) -> io::Result<()> {

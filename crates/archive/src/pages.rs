@@ -19,7 +19,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::{
     Disk, DiskFile, Error, FORMAT, Layout, Mark, POISONED, Result,
     block::Block,
-    disk::{is_loss, remove_if_present},
+    disk::{is_bad_sector, is_loss, remove_if_present},
     stand_in::{StandIn, is_stand_in},
 };
 
@@ -206,6 +206,7 @@ impl Pages {
             match self.disk.open(&segment_name(segment)).and_then(|file| file.read(offset, into)) {
                 Ok(()) => self.check(piece.start, into)?,
                 Err(error) if !is_loss(&error) => return Err(error.into()),
+                Err(error) if is_bad_sector(&error) && !self.disk.has_copies() => return Err(error.into()),
                 Err(_) if piece.end == piece.start + 1 => return Err(Error::Damaged { page: piece.start }),
                 Err(_) => {
                     for (page, into) in piece.zip(into.chunks_mut(self.layout.page_bytes)) {

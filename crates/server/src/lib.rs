@@ -72,9 +72,13 @@ fn cannot_use(data: &Path) -> String {
     format!("cannot use the data directory {}", data.display())
 }
 
-/// Finds whatever [`run`] would refuse, as far as that is possible without its ports and its data directory.
+/// Finds whatever [`run`] would refuse, as far as that is possible without opening its ports and its data directory.
 pub fn check(config: &Config) -> anyhow::Result<()> {
     let group = config.group()?;
+    // A replica that joins a group may list any number.
+    if gavel_storage::awaits_founding(&config.data) {
+        check_founders(&group)?;
+    }
     // A name that does not resolve here may do so where the replica will run.
     let listed = || Vec::from_iter(group.own.address.to_socket_addrs().into_iter().flatten());
     let peer_port = config.peer_port(&group).map_or_else(listed, |address| vec![address]);
@@ -170,14 +174,16 @@ fn settle_group(group: &Group, directory: &DataDirectory, opened: &Opened) -> an
         }
         group.adopt(roster);
     } else if log.hard.standing != Standing::Stale {
-        ensure!(
-            matches!(listed.len(), 1 | 3 | 5 | 7 | 9),
-            "--peers lists {} replicas; list 1, 3, 5, 7 or 9",
-            listed.len()
-        );
+        check_founders(group)?;
         directory.check_founders(&listed)?;
         group.adopt(group.listed.clone());
     }
+    Ok(())
+}
+
+fn check_founders(group: &Group) -> anyhow::Result<()> {
+    let count = group.listed.members.len();
+    ensure!(matches!(count, 1 | 3 | 5 | 7 | 9), "--peers lists {count} replicas; list 1, 3, 5, 7 or 9");
     Ok(())
 }
 

@@ -32,12 +32,11 @@ use crate::{
     frame, generations,
     identity::{self, with_checksum},
     keys::format4,
-    log::{self, Limits, Replay},
+    log::{self, Limits, Mark, Replay},
     place,
     recovery::{read_log, resume},
     snapshot,
     version_mark::Marked,
-    witness::NoWitness,
 };
 
 const FOUNDERS: &str = "founders";
@@ -148,7 +147,7 @@ impl DataDirectory {
         if !self.has_log() {
             return Ok(0);
         }
-        let replay = self.read_log(&NoWitness, snapshot::load(&self.root())?.0.as_ref())?;
+        let replay = self.read_log(None, snapshot::load(&self.root())?.0.as_ref())?;
         Ok(replay.and_then(|replay| replay.entries).iter().flatten().map(|entry| entry.bytes() as u64).sum())
     }
 
@@ -257,6 +256,16 @@ impl DataDirectory {
             format4::stage(&path, snapshot.image.position().index, &keys)?;
             keys.save_first(&self.root(), snapshot)?;
         }
+        // A read error stops their import, and the replica. Only a start can ask whether the others would rebuild it.
+        match marks.map_or(Ok(()), |_| keys.check_staged()) {
+            Err(Error::Io(error)) if disk::is_bad_sector(&error) && self.is_spare => {
+                return damaged("some keys of format 4 cannot be read");
+            }
+            Err(Error::Io(error)) if disk::is_bad_sector(&error) => {
+                return Err(io::Error::other(disk::BadSector(path)).into());
+            }
+            checked => checked?,
+        }
         format4::remove(&path)?;
         Ok(keys)
     }
@@ -288,6 +297,7 @@ impl DataDirectory {
             return damaged("the keys of format 4 are missing");
         }
         marks.iter().try_for_each(|marks| self.key_folder().check(marks))?;
+        let witness_path = witness.path.clone();
         // It names format 4 for good, so that a witness goes on vouching for its disk through an upgrade.
         let opened = witness.open(&self.owner.identity_in_format4(), &self.seal).and_then(|opened| {
             self.witness_lock.take();
@@ -306,7 +316,14 @@ impl DataDirectory {
             return Err(Error::Unusable(why.into()));
         }
         let start = Start { trust_disk, wall, place: Some(place::of(&self.log().path)?), generations };
-        let replay = self.read_log(&witness, snapshot.as_ref())?;
+        let witnessed = match witness.read() {
+            Err(error) if disk::is_bad_sector(&error) && self.is_spare => Some(Mark::UNREADABLE),
+            Err(error) if disk::is_bad_sector(&error) => {
+                return Err(io::Error::other(disk::BadSector(witness_path)).into());
+            }
+            found => found?.map(|(mark, _)| mark),
+        };
+        let replay = self.read_log(witnessed, snapshot.as_ref())?;
         // This deletes the keys after the snapshot, so it waits until the log has proved able to finish them again.
         self.free_leftovers(marks.as_ref())?;
         let recovered = resume(replay, self.log(), witness, limits, snapshot.as_ref(), &start)?;
@@ -316,9 +333,9 @@ impl DataDirectory {
     }
 
     /// A read error may pass. So unless the replica is spare, this fails if one may have hidden anything that is needed.
-    fn read_log(&self, witness: &impl Witness, snapshot: Option<&Snapshot>) -> Result<Option<Replay>> {
+    fn read_log(&self, witnessed: Option<Mark>, snapshot: Option<&Snapshot>) -> Result<Option<Replay>> {
         let log = Folder { garbled: Some(Arc::default()), ..self.log() };
-        let replay = read_log(&log, witness, snapshot);
+        let replay = read_log(&log, witnessed, snapshot);
         let matters = |bad: &disk::BadSector| match &replay {
             Ok(Some(replay)) => replay.may_lack_part_of(&bad.0),
             _ => true,
@@ -375,6 +392,12 @@ pub fn bytes_under(path: &Path) -> u64 {
         return metadata.blocks() * 512;
     }
     fs::read_dir(path).into_iter().flatten().flatten().map(|entry| bytes_under(&entry.path())).sum()
+}
+
+/// Whether it has been formatted as a founder's, and no replica has run on it. Nothing is opened.
+pub fn awaits_founding(data: &Path) -> bool {
+    let has = |name| data.join(name).exists();
+    has(LOG) && ![FOUNDERS, generations::NAME, snapshot::NAME].into_iter().any(has)
 }
 
 /// See [`note_indispensable`].

@@ -25,7 +25,7 @@ use std::io;
 
 use gavel_core::ClusterVersion;
 
-pub use directory::{DataDirectory, Opened, bytes_under, is_indispensable, note_indispensable};
+pub use directory::{DataDirectory, Opened, awaits_founding, bytes_under, is_indispensable, note_indispensable};
 pub use disk::{Disk, DiskFile, Folder};
 pub use gavel_archive::Stats;
 pub use identity::Owner;

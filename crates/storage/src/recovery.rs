@@ -7,7 +7,7 @@ use gavel_core::{
 
 use crate::{
     Disk, Error, Result, Witness,
-    log::{Limits, Log, Replay, Testimony},
+    log::{Limits, Log, Mark, Replay, Testimony},
     witness::NoWitness,
 };
 
@@ -74,17 +74,17 @@ pub fn recover<D: Disk, W: Witness>(
     snapshot: Option<&Snapshot>,
     start: &Start,
 ) -> Result<Recovered<D, W>> {
-    let replay = read_log(&disk, &witness, snapshot)?;
+    let replay = read_log(&disk, witness.recall(), snapshot)?;
     resume(replay, disk, witness, limits, snapshot, start)
 }
 
 /// The first half of [`recover`], which changes nothing.
 pub(crate) fn read_log(
     disk: &impl Disk,
-    witness: &impl Witness,
+    witnessed: Option<Mark>,
     snapshot: Option<&Snapshot>,
 ) -> Result<Option<Replay>> {
-    Replay::run(disk, snapshot.map(|snapshot| snapshot.image.position()).unwrap_or_default(), witness.recall())
+    Replay::run(disk, snapshot.map(|snapshot| snapshot.image.position()).unwrap_or_default(), witnessed)
 }
 
 /// The second.

@@ -92,22 +92,22 @@ impl WitnessFile {
         })
     }
 
-    fn read(&self) -> Option<(Mark, Option<u32>)> {
+    pub(crate) fn read(&self) -> io::Result<Option<(Mark, Option<u32>)>> {
         let mut bytes = [0; 64];
-        let length = self.file.read_at(&mut bytes, 0).ok()?;
+        let length = self.file.read_at(&mut bytes, 0)?;
         let mut rest = &bytes[..length];
-        let (mark, checksum) = frame::take(&mut rest, self.seed)?;
-        Some((mark, frame::take(&mut rest, checksum).map(|(seal, _)| seal)))
+        let Some((mark, checksum)) = frame::take(&mut rest, self.seed) else { return Ok(None) };
+        Ok(Some((mark, frame::take(&mut rest, checksum).map(|(seal, _)| seal))))
     }
 }
 
 impl Witness for WitnessFile {
     fn recall(&self) -> Option<Mark> {
-        self.read().map(|(mark, _)| mark)
+        self.read().map_or(Some(Mark::UNREADABLE), |found| found.map(|(mark, _)| mark))
     }
 
     fn is_of_another_directory(&self) -> bool {
-        self.read().is_some_and(|(_, seal)| seal != Some(self.seal))
+        matches!(self.read(), Ok(Some((_, seal))) if seal != Some(self.seal))
     }
 
     fn record(&mut self, mark: Mark) -> io::Result<()> {

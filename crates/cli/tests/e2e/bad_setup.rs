@@ -50,6 +50,7 @@ async fn bad_server_settings_are_named() {
         (good.replace("--peers a=", "--peers "), "--peers"),
         (good.replace(&site.address(0), "nowhere"), "--listen"),
         (witness_inside, "--witness"),
+        (format!("{good},b={} --check", site.address(2)), "list 1, 3, 5, 7 or 9"),
     ];
     for (line, setting) in cases {
         let refused = run_line(&line).await;

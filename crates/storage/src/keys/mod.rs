@@ -206,6 +206,15 @@ impl KeyStore {
         set.append(records)
     }
 
+    /// Reads the staged records, if there are any, and fails on a read error. Their import reports any damage.
+    pub(crate) fn check_staged(&self) -> Result<()> {
+        let Some(staged) = self.pin_saved().filter(|saved| saved.set.id.is_provisional) else { return Ok(()) };
+        match staged.scan(Part::Kept, |_| Ok(())) {
+            Err(Error::Unavailable(_)) => Ok(()),
+            read => read,
+        }
+    }
+
     /// The keys as of the image, whose entry is the last that was stored. `None` if a fetched snapshot has overtaken it.
     pub fn mark(&self, image: &Image) -> Result<Option<Pinned>> {
         let index = image.position().index;

@@ -75,7 +75,11 @@ impl SetId {
     }
 
     pub(super) fn disk(self, part: Part, folder: &KeyFolder) -> impl Disk + use<> {
-        Prefixed { disk: folder.disk.clone(), prefix: format!("{}{}-", self.prefix(folder), part.name()) }
+        Prefixed {
+            disk: folder.disk.clone(),
+            prefix: format!("{}{}-", self.prefix(folder), part.name()),
+            is_provisional: self.is_provisional,
+        }
     }
 }
 
@@ -366,6 +370,7 @@ impl Set {
 struct Prefixed {
     disk: Arc<dyn Disk>,
     prefix: String,
+    is_provisional: bool,
 }
 
 impl Prefixed {
@@ -401,5 +406,9 @@ impl Disk for Prefixed {
 
     fn free_bytes(&self) -> Option<u64> {
         self.disk.free_bytes()
+    }
+
+    fn has_copies(&self) -> bool {
+        !self.is_provisional
     }
 }

@@ -296,6 +296,18 @@ fn damage_to_staged_keys_calls_for_a_rebuild() {
     assert!(matches!(store.append([], Some(FORMAT)), Err(Error::Damaged(_))));
 }
 
+/// The first page of a process's memory is not mapped, so reading that file fails as a bad sector does.
+#[test]
+fn a_read_error_among_staged_keys_is_no_damage() {
+    let (directory, store) = store_with(TINY);
+    store.append(assorted(50), None).unwrap();
+    for path in Vec::from_iter(fs::read_dir(directory.path()).unwrap().map(|file| file.unwrap().path())) {
+        fs::remove_file(&path).unwrap();
+        std::os::unix::fs::symlink("/proc/self/mem", path).unwrap();
+    }
+    assert!(matches!(store.append([], Some(FORMAT)), Err(Error::Io(_))));
+}
+
 #[test]
 fn a_damaged_page_gives_no_answer_until_it_is_repaired() {
     let ([(directory, store), (_other, peer)], records) = ([TINY; 2].map(store_with), assorted(100));

@@ -46,6 +46,11 @@ pub struct Mark {
     checksum: u32,
 }
 
+impl Mark {
+    /// Stands for one that cannot be read, and may have shown that the disk is old. So no log passes through it.
+    pub(crate) const UNREADABLE: Self = Self { frames: u64::MAX, checksum: 0 };
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
     pub segment_bytes: u64,
