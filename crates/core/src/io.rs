@@ -123,6 +123,8 @@ pub struct LookUp {
     pub is_for_new_work: bool,
     /// If the key is absent, the call ends a job, and adds others or large parts. It may use part of the disks' reserve.
     pub is_for_follow_ups: bool,
+    /// How many parts such a call adds. Their votes will need room.
+    pub parts: usize,
     pub key: KeyId,
     /// The keys of the jobs that a transaction would enqueue.
     pub job_keys: Vec<KeyId>,

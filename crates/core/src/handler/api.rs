@@ -273,9 +273,13 @@ impl Action {
     pub(super) fn outgrows_a_result(&self) -> bool {
         /// Well under the largest result, since parts are in the snapshots too while their shards are down.
         const PART_BYTES: usize = 16 << 10;
+        /// Their votes can take half as much as the largest result.
+        const PARTS: usize = 8;
         let Self::Begin(transaction) = self else { return false };
         let TransactionSpec { parts, jobs, .. } = &transaction.spec;
-        !jobs.is_empty() || parts.iter().map(|part| part.payload.len()).sum::<usize>() > PART_BYTES
+        !jobs.is_empty()
+            || parts.len() > PARTS
+            || parts.iter().map(|part| part.payload.len()).sum::<usize>() > PART_BYTES
     }
 
     /// That of the body, if this is a submission.

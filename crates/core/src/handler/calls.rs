@@ -327,12 +327,17 @@ impl Handler {
         let is_for_new_work = adds_work && matches!(pending.phase, Phase::Checking);
         let is_for_follow_ups =
             !adds_work && pending.phase == Phase::Checking && pending.call.action.outgrows_a_result();
+        let parts = match &pending.call.action {
+            Action::Begin(transaction) if is_for_new_work || is_for_follow_ups => transaction.spec.parts.len(),
+            _ => 0,
+        };
         self.calls.look_ups.push(LookUp {
             ticket,
             caller,
             is_for_read,
             is_for_new_work,
             is_for_follow_ups,
+            parts,
             key,
             job_keys,
             after: as_of,

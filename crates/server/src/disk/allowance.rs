@@ -2,44 +2,67 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use gavel_core::LookUp;
+use gavel_core::{LookUp, Vote};
 
+#[derive(Default)]
 pub(crate) struct Allowance {
-    logged_bytes: AtomicU64,
+    /// Of all the log.
+    pub(crate) log: Account,
+    /// Of the longest votes on the parts that this replica admits. No reading shows those until they have been applied.
+    pub(crate) votes: Account,
+}
+
+/// Bytes since the process started.
+pub(crate) struct Account {
+    spent: AtomicU64,
     limit: AtomicU64,
     /// No lower.
     follow_up_limit: AtomicU64,
 }
 
-impl Default for Allowance {
+impl Default for Account {
     fn default() -> Self {
-        Self { logged_bytes: 0.into(), limit: u64::MAX.into(), follow_up_limit: u64::MAX.into() }
+        Self { spent: 0.into(), limit: u64::MAX.into(), follow_up_limit: u64::MAX.into() }
+    }
+}
+
+impl Account {
+    pub(crate) fn spent(&self) -> u64 {
+        self.spent.load(Relaxed)
+    }
+
+    pub(crate) fn grant_until(&self, spent: u64, for_follow_ups: u64) {
+        self.limit.store(spent, Relaxed);
+        self.follow_up_limit.store(for_follow_ups, Relaxed);
+    }
+
+    fn bars(&self, look_up: &LookUp) -> bool {
+        (look_up.is_for_new_work && self.spent() >= self.limit.load(Relaxed))
+            || (look_up.is_for_follow_ups && self.spent() >= self.follow_up_limit.load(Relaxed))
     }
 }
 
 impl Allowance {
-    pub(crate) fn spend(&self, bytes: usize) {
-        self.logged_bytes.fetch_add(bytes as u64, Relaxed);
-    }
-
-    /// Since the process started.
-    pub(crate) fn logged_bytes(&self) -> u64 {
-        self.logged_bytes.load(Relaxed)
-    }
-
-    pub(crate) fn grant_until(&self, logged_bytes: u64, for_follow_ups: u64) {
-        self.limit.store(logged_bytes, Relaxed);
-        self.follow_up_limit.store(for_follow_ups, Relaxed);
+    pub(crate) fn spend(&self, logged_bytes: usize) {
+        self.log.spent.fetch_add(logged_bytes as u64, Relaxed);
     }
 
     /// Whether the call must be declined, if its key is new.
     pub(crate) fn bars(&self, look_up: &LookUp) -> bool {
-        (look_up.is_for_new_work && self.is_spent())
-            || (look_up.is_for_follow_ups && self.logged_bytes() >= self.follow_up_limit.load(Relaxed))
+        self.log.bars(look_up) || (look_up.parts > 0 && self.votes.bars(look_up))
+    }
+
+    /// Sets room aside for the call's votes, or returns false if it is barred.
+    pub(crate) fn admit(&self, look_up: &LookUp) -> bool {
+        let is_admitted = !self.bars(look_up);
+        if is_admitted && look_up.parts > 0 {
+            self.votes.spent.fetch_add((look_up.parts * Vote::DETAIL_BYTES) as u64, Relaxed);
+        }
+        is_admitted
     }
 
     /// If so, only keys that are on record get through, and calls that end work.
     pub(crate) fn is_spent(&self) -> bool {
-        self.logged_bytes() >= self.limit.load(Relaxed)
+        self.log.spent() >= self.log.limit.load(Relaxed)
     }
 }

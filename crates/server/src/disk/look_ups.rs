@@ -145,8 +145,8 @@ impl Reads {
             early.push((waiting.collect(), later.clone()));
             self.has_early.notify_one();
         }
-        if self.allowance.is_spent() {
-            let mut new_work = Vec::from_iter(look_ups.extract_if(.., |look_up| self.allowance.bars(look_up)));
+        let mut new_work = Vec::from_iter(look_ups.extract_if(.., |look_up| !self.allowance.admit(look_up)));
+        if !new_work.is_empty() {
             let declined = self.store.rule_out(&mut new_work).iter().map(|found| (found.ticket, DISKS_FULL)).collect();
             later(Answers { declined, ..Answers::default() });
             look_ups.append(&mut new_work);
@@ -252,6 +252,7 @@ mod tests {
             is_for_read,
             is_for_new_work: !is_for_read,
             is_for_follow_ups: false,
+            parts: 0,
             key,
             job_keys: Vec::new(),
             after: Index(0),
@@ -291,7 +292,7 @@ mod tests {
     #[test]
     fn on_full_disks_only_new_work_is_declined() {
         let (_directory, reads, later, answers) = set_up();
-        reads.allowance.grant_until(0, 0);
+        reads.allowance.log.grant_until(0, 0);
         let found = reads.look_up(vec![look_up(0, 3, false), look_up(1, 3, true), look_up(2, 2, false)], &later);
         assert!(matches!(found[..], [Found { ticket: Ticket(1), .. }]));
         assert_eq!(answers.recv().unwrap().declined, [(Ticket(0), DISKS_FULL)]);

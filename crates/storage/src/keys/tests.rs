@@ -132,6 +132,7 @@ fn look_up(key: KeyId, job_keys: Vec<KeyId>) -> LookUp {
         is_for_read: false,
         is_for_new_work: false,
         is_for_follow_ups: false,
+        parts: 0,
         key,
         job_keys,
         after: Index(0),

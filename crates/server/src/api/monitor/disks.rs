@@ -30,6 +30,8 @@ const READING_AGE: usize = 4;
 pub(super) struct Accounts {
     /// What had been logged at each of the last glances, oldest first.
     logged: VecDeque<u64>,
+    /// What had been set aside for votes, likewise.
+    promised: VecDeque<u64>,
     were_full: bool,
     held_jobs_back: bool,
 }
@@ -72,21 +74,30 @@ impl Accounts {
         own: Option<Space>,
         replicas: &[ReplicaView],
         snapshot_bytes: u64,
+        backlog_limit: u64,
     ) -> Room {
         if self.logged.len() == READING_AGE {
             self.logged.pop_front();
+            self.promised.pop_front();
         }
-        self.logged.push_back(allowance.logged_bytes());
+        self.promised.push_back(allowance.votes.spent());
+        self.logged.push_back(allowance.log.spent());
         let (spare, free) =
             (in_majority(replicas, |space| spare_bytes(space, snapshot_bytes)), least_free_bytes(replicas));
         // They are refused while jobs still start, so that those which wait can finish and free their room.
         let for_follow_ups = spare.max(free.saturating_sub(LOG_RESERVE / 2 + 2 * snapshot_bytes));
         let until = |bytes: u64| self.logged[0] + bytes.div_ceil(COPIES);
-        allowance.grant_until(until(spare), until(for_follow_ups));
+        allowance.log.grant_until(until(spare), until(for_follow_ups));
+        // Each replica admits its own share, unless the backlog's limit would stop them all first.
+        let until = |bytes: u64| match bytes.div_ceil(COPIES) {
+            room if room > backlog_limit => u64::MAX,
+            room => self.promised[0] + room.div_ceil(replicas.len().max(1) as u64),
+        };
+        allowance.votes.grant_until(until(spare), until(for_follow_ups));
         // If no snapshot fits as it is, only finishing jobs can make one smaller.
         let for_results =
             free.checked_sub(snapshot_bytes).unwrap_or(free).saturating_sub(LAST_LOG_BYTES) / RESULT_COPIES;
-        let result_bytes = Some(for_results.saturating_sub(allowance.logged_bytes() - self.logged[0]));
+        let result_bytes = Some(for_results.saturating_sub(allowance.log.spent() - self.logged[0]));
         let holds_jobs_back = for_results < gavel_proto::limits::RESULT_BYTES as u64;
         if !std::mem::replace(&mut self.held_jobs_back, holds_jobs_back) && holds_jobs_back {
             tracing::error!("the replicas' disks have no room for another job's result; make room");
@@ -119,7 +130,7 @@ mod tests {
     }
 
     fn are_full(replicas: &[ReplicaView], snapshot_bytes: u64) -> bool {
-        Accounts::default().review(&Allowance::default(), None, replicas, snapshot_bytes).are_disks_full
+        Accounts::default().review(&Allowance::default(), None, replicas, snapshot_bytes, 0).are_disks_full
     }
 
     #[test]
@@ -134,11 +145,14 @@ mod tests {
     #[test]
     fn a_burst_is_refused_before_any_reading_shows_it() {
         let (mut accounts, allowance, replicas) = (Accounts::default(), Allowance::default(), [5; 3].map(replica));
-        accounts.review(&allowance, None, &replicas, 0);
+        accounts.review(&allowance, None, &replicas, 0, 0);
         allowance.spend(300 << 20);
         assert!(!allowance.is_spent());
         allowance.spend(100 << 20);
         assert!(allowance.is_spent());
-        assert!(accounts.review(&allowance, None, &replicas, 0).are_disks_full, "an old reading grants nothing more");
+        assert!(
+            accounts.review(&allowance, None, &replicas, 0, 0).are_disks_full,
+            "an old reading grants nothing more"
+        );
     }
 }

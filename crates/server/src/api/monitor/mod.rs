@@ -79,6 +79,7 @@ struct Glance {
     tally: Tally,
     /// The memory of transactions, of jobs, and of what is kept of shelved jobs.
     backlog_bytes: [usize; 3],
+    backlog_limit: u64,
     shelf: Shelf,
     unstored_keys: usize,
     attached: Vec<SessionId>,
@@ -137,7 +138,8 @@ impl Monitor {
                 bytes: state.shelf_bytes(),
                 limit_bytes: state.settings().shelf_bytes,
             };
-            (state.tally(), backlog_bytes, shelf, applier.attached(), applier.unstored_keys())
+            let backlog_limit = state.settings().backlog_bytes as u64;
+            (state.tally(), backlog_bytes, backlog_limit, shelf, applier.attached(), applier.unstored_keys())
         };
         let (status, load, peers, bulletins) = {
             let describe = self.service.describer();
@@ -146,9 +148,20 @@ impl Monitor {
             };
             self.service.inspect(look).await?
         };
-        let (tally, backlog_bytes, shelf, attached, unstored_keys) =
+        let (tally, backlog_bytes, backlog_limit, shelf, attached, unstored_keys) =
             self.service.core.inspect_applier(look).await.ok_or_else(stopped)?;
-        Ok(Glance { status, load, tally, backlog_bytes, shelf, unstored_keys, attached, peers, bulletins })
+        Ok(Glance {
+            status,
+            load,
+            tally,
+            backlog_bytes,
+            backlog_limit,
+            shelf,
+            unstored_keys,
+            attached,
+            peers,
+            bulletins,
+        })
     }
 
     /// Why the replica takes no requests, if it does not. Strangers may ask, so they share a glance.
@@ -199,7 +212,8 @@ impl Monitor {
         let replicas = self.memory().roster.update(&glance, &heard);
         let space = self.memory().space;
         let snapshot_bytes = self.memory().snapshot_bytes.max(glance.backlog_bytes.iter().sum::<usize>() as u64);
-        let room = self.memory().disks.review(self.service.keys.allowance(), space, &replicas, snapshot_bytes);
+        let allowance = self.service.keys.allowance();
+        let room = self.memory().disks.review(allowance, space, &replicas, snapshot_bytes, glance.backlog_limit);
         self.service.core.send(Input::Room(room));
         let peers = heard[1..].iter().filter(|peer| peer.is_in_touch);
         self.memory().gateways_elsewhere = peers.flat_map(|peer| peer.bulletin.gateways.clone()).collect();
