@@ -1,4 +1,4 @@
-"""A replica with `--trust-disk` starts on an old disk, and the read of its witness fails once. The disk must not count."""
+"""A replica with `--trust-disk` starts on an old disk, and one read of its witness fails. It must not count."""
 
 import shutil
 
