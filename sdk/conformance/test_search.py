@@ -205,6 +205,35 @@ def test_a_call_in_flight_is_given_up_in_time_though_pings_have_slowed(sdk: Sdk,
     assert statistics.median(times) < 2.8, times
 
 
+@pytest.mark.parametrize("role", ["worker", "client"])
+def test_a_gateway_that_only_greets_is_left_for_one_that_begins_to_serve(sdk: Sdk, proxy: Proxy, role: str) -> None:
+    # The third stream that falls silent then has 12 s of patience.
+    sdk.keepalive_timeout, sdk.learns = 2, False
+    mute, other = proxy.endpoints[:2]
+    request, answer = ("open_worker", "session_opened") if role == "worker" else ("get_job", "problem")
+
+    def only_greet(stream: Stream, reply: pb.Reply) -> list[pb.Reply]:
+        if stream.endpoint == mute and reply.HasField("welcome"):
+            reply.welcome.gateway = "mute"
+            stream.go_silent_after(reply)
+        return [reply]
+
+    def is_patient() -> bool:
+        return sum(bool(stream.sent(request)) for stream in proxy.streams) >= 3
+
+    proxy.on_reply = only_greet
+    proxy.on_request = lambda stream, sent: sent.HasField("hello") if stream.endpoint == mute else is_patient()
+    if role == "worker":
+        sdk.worker(endpoints=[mute, other])
+    else:
+        sdk.client([mute, other]).send("get_job", key="k")
+    until("it has left two streams in vain", is_patient)
+    began = time.monotonic()
+    assert proxy.until_stream_with(answer).endpoint == other
+    # It is 2.75 s on paper.
+    assert time.monotonic() - began < 8
+
+
 @contextlib.contextmanager
 def thin_link(endpoint: str, bytes_per_second: int, first_words_take: float = 0) -> Iterator[str]:
     """An address that leads to the endpoint, at this rate in each direction of each connection."""

@@ -4,7 +4,7 @@
 mod dials;
 mod search;
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use gavel_proto::{Code, Problem, Replies, reply::Body};
 use prost::Message;
@@ -31,7 +31,7 @@ const LONGEST_BACKLOG: Duration = Duration::from_secs(10);
 const STABLE_AFTER: Duration = Duration::from_secs(1);
 /// The most time that a ping is given to follow a large frame over a thin link.
 const MOST_PATIENCE: Duration = Duration::from_secs(96);
-/// Beyond this, the gateway must show that it is alive by greeting new streams, which are opened this often.
+/// Beyond this the stream is silent, and is kept only while its gateway welcomes new ones, which are opened this often.
 const BLIND_PATIENCE: Duration = Duration::from_millis(1750);
 const PROBE_EVERY: Duration = Duration::from_millis(500);
 /// How long that time is still given after it was last needed.
@@ -99,6 +99,8 @@ struct Stream {
     alive_at: Duration,
     /// If what answered has been restarted, only another ping makes it reset this stream.
     owes_ping: bool,
+    /// As of the last poll.
+    was_stalled: bool,
 }
 
 impl Stream {
@@ -131,6 +133,8 @@ pub struct Planner {
     /// The least time that a ping has for its answer, and until when. Only a thin link makes it more than zero.
     patience: Duration,
     patient_until: Duration,
+    /// The gateways that it has left in the middle of a frame, while that patience has lasted.
+    stalled_gateways: BTreeSet<String>,
     has_met_silence: bool,
     /// What is added to timeouts and backoffs, because the last frame came from a congested gateway.
     slack: Duration,
@@ -161,6 +165,7 @@ impl Planner {
             round_began_at: Duration::ZERO,
             patience: Duration::ZERO,
             patient_until: Duration::ZERO,
+            stalled_gateways: BTreeSet::new(),
             has_met_silence: false,
             slack: Duration::ZERO,
             last_failure: "no gateway has answered yet; check the endpoints".into(),
@@ -270,7 +275,8 @@ impl Planner {
     /// The current stream is being left for its silence. A large frame on a thin link can look the same,
     /// and would be sent again for ever. So the timeout backs off, as TCP's does.
     fn note_silence(&mut self) {
-        if self.stream.as_ref().is_some_and(|stream| stream.is_young() && stream.unavailable.is_none()) {
+        if let Some(stream) = self.stream.as_ref().filter(|stream| stream.is_young() && stream.unavailable.is_none()) {
+            self.stalled_gateways.extend(stream.is_mid_frame.then(|| stream.gateway.clone()));
             self.patience = (4 * self.patience).max(self.keepalive_timeout * 3 / 2).min(MOST_PATIENCE);
             self.patient_until = self.now + PATIENCE_LASTS;
         }
@@ -296,25 +302,38 @@ impl Planner {
         let stream = self.stream.as_ref()?;
         let timeout = self.keepalive_timeout / 2 + self.slack + 2 * stream.smoothed_round_trip;
         let excused_until = if stream.unavailable.is_some() { Duration::MAX } else { stream.backlog_until };
-        Some(self.ping_due_at(timeout.min(self.longest_timeout()))?.max(excused_until).min(self.overdue_at()?))
+        Some(self.ping_due_at(timeout.min(self.longest_timeout()))?.max(excused_until).min(self.error_due_at()?))
     }
 
-    /// When the ping has had `timeout` for its answer, and any patience.
+    /// When the ping has had `timeout` for its answer, and any patience that needs no sign of life.
     fn ping_due_at(&self, timeout: Duration) -> Option<Duration> {
         let stream = self.stream.as_ref()?;
-        let sent_at = stream.ping_sent_at?;
-        let patient_until = (sent_at + self.patience).min(sent_at.max(stream.alive_at) + BLIND_PATIENCE);
         let least = if stream.is_mid_frame { MID_FRAME_PATIENCE } else { Duration::ZERO };
-        Some(patient_until.max(sent_at + timeout.max(least)))
+        Some(stream.ping_sent_at? + timeout.max(least).max(self.patience.min(BLIND_PATIENCE)))
+    }
+
+    fn patience_ends_at(&self) -> Option<Duration> {
+        let stream = self.stream.as_ref()?;
+        Some((stream.ping_sent_at? + self.patience).min(stream.alive_at + BLIND_PATIENCE))
+    }
+
+    /// Whether the stream is silent, but may yet get a large frame through.
+    fn is_stalled(&self) -> bool {
+        self.is_silent() && !self.is_due(self.patience_ends_at())
     }
 
     fn probe_at(&self) -> Option<Duration> {
-        let stream = self.stream.as_ref().filter(|_| self.patience > BLIND_PATIENCE && self.search.is_none())?;
+        let is_probing = self.patience > BLIND_PATIENCE && (self.search.is_none() || self.is_stalled());
+        let stream = self.stream.as_ref().filter(|_| is_probing)?;
         Some((stream.ping_sent_at? + PROBE_EVERY / 2).max(stream.probed_at + PROBE_EVERY))
     }
 
-    /// A ping that was put off has that much less time, so that a call's error is no later.
     fn overdue_at(&self) -> Option<Duration> {
+        self.error_due_at().max(self.patience_ends_at())
+    }
+
+    /// A ping that was put off has that much less time, so that a call's error is no later.
+    fn error_due_at(&self) -> Option<Duration> {
         let stream = self.stream.as_ref()?;
         let is_owed_nothing = stream.unavailable.is_some() && !self.has_calls_in_flight;
         let put_off = if is_owed_nothing { Duration::ZERO } else { stream.ping_interval };
@@ -348,6 +367,11 @@ impl Planner {
             stream.waiting_since.get_or_insert(self.now);
         }
         self.has_met_silence |= self.is_silent();
+        let is_stalled = self.is_stalled();
+        if self.stream.as_mut().is_some_and(|it| std::mem::replace(&mut it.was_stalled, is_stalled)) && !is_stalled {
+            // The gateways that it has been passing over will do now.
+            (self.search, self.attempts_made) = (None, 0);
+        }
         if self.is_due(self.give_up_at()) {
             self.note_silence();
             self.lose_stream(no_answer(&self.address));
@@ -356,6 +380,7 @@ impl Planner {
         if self.is_due(self.ping_at()) {
             if self.now > self.patient_until {
                 self.patience = Duration::ZERO;
+                self.stalled_gateways.clear();
             }
             let interval = self.ping_interval(self.stream.as_ref()?);
             let stream = self.stream.as_mut()?;
@@ -371,8 +396,9 @@ impl Planner {
     /// When [`Planner::poll`] will next have something to do, if nothing happens meanwhile.
     pub fn wake_at(&self) -> Option<Duration> {
         let stay_until = self.stream.as_ref().map(|stream| stream.stay_until);
-        let changes =
-            [self.silent_at(), self.overdue_at(), stay_until].into_iter().flatten().filter(|&at| at > self.now);
+        let stalled_until = self.patience_ends_at().filter(|_| self.is_stalled());
+        let changes = [self.silent_at(), self.overdue_at(), stay_until, stalled_until];
+        let changes = changes.into_iter().flatten().filter(|&at| at > self.now);
         let steps = [self.ping_at(), self.give_up_at(), self.probe_at()];
         let of_search =
             [self.attempt_expires_at(), self.straggler_expires_at(), self.next_attempt_at(), self.unwatched_at()];

@@ -3,6 +3,7 @@ package link
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -25,7 +26,7 @@ const (
 	longestBacklog = 10 * time.Second
 	// The most time that a ping is given to follow a large frame over a thin link.
 	mostPatience = 96 * time.Second
-	// Beyond this, the gateway must show that it is alive by greeting new streams, which are opened this often.
+	// Beyond this the stream is silent, and is kept only while its gateway welcomes new ones, which are opened this often.
 	blindPatience = 1750 * time.Millisecond
 	probeEvery    = 500 * time.Millisecond
 	// How long that time is still given after it was last needed.
@@ -81,6 +82,7 @@ type planner struct {
 	roundBeganAt time.Duration
 	// The least time that a ping has for its answer, and until when. Only a thin link makes it more than zero.
 	patience, patientUntil time.Duration
+	stalledGateways        []string      // those that it has left in the middle of a frame, while that patience has lasted
 	hasMetSilence          bool          // which may have been a large frame, so those are now wanted in pieces
 	slack                  time.Duration // added to timeouts and backoffs, because the last frame came from a congested gateway
 	lastFailure            string        // why the latest stream or attempt was of no use
@@ -112,6 +114,7 @@ type streamState struct {
 	own               *endpoint
 	probedAt, aliveAt time.Duration // when its own address was last probed, and when that last answered
 	owesPing          bool          // if what answered has been restarted, only another ping makes it reset this stream
+	wasStalled        bool          // as of the last poll
 }
 
 // closed is the state while there is no stream, in which none of a stream's timers is due.
@@ -200,6 +203,9 @@ func (p *planner) loseStream(why *pb.Problem) {
 // on a thin link can look the same, and would be sent again for ever. So the timeout backs off, as TCP's does.
 func (p *planner) noteSilence() {
 	if p.stream.isYoung() && p.stream.unavailable == nil {
+		if p.stream.isMidFrame && !slices.Contains(p.stalledGateways, p.stream.gateway) {
+			p.stalledGateways = append(p.stalledGateways, p.stream.gateway)
+		}
 		p.patience = min(max(4*p.patience, p.options.KeepaliveTimeout*3/2), mostPatience)
 		p.patientUntil = p.now + patienceLasts
 	}
@@ -228,30 +234,38 @@ func (p *planner) pingAt() time.Duration {
 // silentAt gives a stream until it is overdue in an outage and just after it: the other gateways are no better off.
 func (p *planner) silentAt() time.Duration {
 	if p.stream.unavailable != nil {
-		return p.overdueAt()
+		return p.errorDueAt()
 	}
 	timeout := p.options.KeepaliveTimeout/2 + p.slack + 2*p.stream.smoothedRoundTrip
-	return min(max(p.pingDueAt(min(timeout, p.longestTimeout())), p.stream.backlogUntil), p.overdueAt())
+	return min(max(p.pingDueAt(min(timeout, p.longestTimeout())), p.stream.backlogUntil), p.errorDueAt())
 }
 
-// pingDueAt is when the ping has had this timeout for its answer, and any patience.
+// pingDueAt is when the ping has had this timeout for its answer, and any patience that needs no sign of life.
 func (p *planner) pingDueAt(timeout time.Duration) time.Duration {
-	sentAt := p.stream.pingSentAt
 	if p.stream.isMidFrame {
 		timeout = max(timeout, midFramePatience)
 	}
-	return max(sentAt+timeout, min(sentAt+p.patience, max(sentAt, p.stream.aliveAt)+blindPatience))
+	return p.stream.pingSentAt + max(timeout, min(p.patience, blindPatience))
 }
 
+func (p *planner) patienceEndsAt() time.Duration {
+	return min(p.stream.pingSentAt+p.patience, p.stream.aliveAt+blindPatience)
+}
+
+// isStalled reports whether the stream is silent, but may yet get a large frame through.
+func (p *planner) isStalled() bool { return p.now < p.patienceEndsAt() && p.isSilent() }
+
 func (p *planner) probeAt() time.Duration {
-	if p.patience <= blindPatience || p.search != nil || p.stream.pingSentAt == never {
+	if p.patience <= blindPatience || (p.search != nil && !p.isStalled()) || p.stream.pingSentAt == never {
 		return never
 	}
 	return max(p.stream.pingSentAt+probeEvery/2, p.stream.probedAt+probeEvery)
 }
 
-// overdueAt leaves a ping that was put off that much less time, so that a call's error is no later.
-func (p *planner) overdueAt() time.Duration {
+func (p *planner) overdueAt() time.Duration { return max(p.errorDueAt(), p.patienceEndsAt()) }
+
+// errorDueAt leaves a ping that was put off that much less time, so that a call's error is no later.
+func (p *planner) errorDueAt() time.Duration {
 	timeout := max(giveUpAfter, p.options.KeepaliveTimeout*3/2)
 	if p.stream.unavailable == nil || p.hasCallsInFlight {
 		timeout -= p.stream.pingInterval
@@ -279,6 +293,11 @@ func (p *planner) poll() (action, *attempt) {
 		p.stream.waitingSince = min(p.stream.waitingSince, p.now)
 	}
 	p.hasMetSilence = p.hasMetSilence || p.isSilent()
+	if p.stream.wasStalled && !p.isStalled() {
+		// The gateways that it has been passing over will do now.
+		p.search, p.attemptsMade = nil, 0
+	}
+	p.stream.wasStalled = p.isStalled()
 	switch {
 	case p.now >= p.giveUpAt():
 		p.noteSilence()
@@ -286,7 +305,7 @@ func (p *planner) poll() (action, *attempt) {
 		return doGiveUp, nil
 	case p.now >= p.pingAt():
 		if p.now > p.patientUntil {
-			p.patience = 0
+			p.patience, p.stalledGateways = 0, nil
 		}
 		p.stream.pingSentAt, p.stream.pingInterval = p.now, p.pingInterval()
 		return doPing, nil
@@ -302,6 +321,9 @@ func (p *planner) wakeAt() time.Duration {
 	at := min(p.pingAt(), p.giveUpAt(), p.probeAt(), p.attemptExpiresAt(), p.stragglerExpiresAt(), p.nextAttemptAt())
 	if p.search != nil {
 		at = min(at, p.search.unwatchedAt)
+	}
+	if p.isStalled() {
+		at = min(at, p.patienceEndsAt())
 	}
 	for _, change := range []time.Duration{p.silentAt(), p.overdueAt(), p.stream.stayUntil} {
 		if change > p.now {

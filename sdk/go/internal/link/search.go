@@ -74,8 +74,9 @@ func (p *planner) takeGreeting(a *attempt, frame *pb.Replies) bool {
 	} else if welcome := greeting.GetWelcome(); welcome != nil {
 		isBetter = !p.stream.isOpen || p.isSilent() || welcome.Gateway != p.stream.gateway
 	}
-	if !p.wantsAnotherGateway() {
-		if a.target.address == p.address {
+	isUntried := greeting.GetWelcome() != nil && !p.hasStalledAt(greeting.GetWelcome().Gateway)
+	if !p.wantsAnotherGateway() || (p.isStalled() && !isUntried) {
+		if a.target.address == p.address && unavailable == nil {
 			p.stream.aliveAt, p.stream.owesPing = p.now, true
 		}
 		return false
@@ -96,6 +97,11 @@ func (p *planner) takeGreeting(a *attempt, frame *pb.Replies) bool {
 	p.stream.isOpen, p.stream.unavailable, p.stream.youngUntil = true, unavailable, p.now+stableAfter
 	p.endpoints.forgetRefusals()
 	return true
+}
+
+// hasStalledAt reports whether moving to this gateway would only begin the frame again, on a link that is no better.
+func (p *planner) hasStalledAt(gateway string) bool {
+	return gateway == p.stream.gateway || slices.Contains(p.stalledGateways, gateway)
 }
 
 // failAttempt is for an attempt that got no greeting. A problem that is not retryable is that gateway's last word.
@@ -140,18 +146,26 @@ func (p *planner) tendAttempts() (action, *attempt) {
 		}
 		return doCancelAttempt, oldest
 	} else if p.wantsAnotherGateway() {
-		return p.goOnSearching()
+		if action, a := p.goOnSearching(); action != doNothing {
+			return action, a
+		}
+		return p.probe()
 	}
 	p.search = nil
-	if p.now >= p.probeAt() {
-		p.stream.probedAt = p.now
-		return doConnect, p.connect(p.stream.own)
-	} else if p.probeAt() == never && len(p.attempts) > 0 {
+	if p.probeAt() == never && len(p.attempts) > 0 {
 		oldest := p.attempts[0]
 		p.forgetAttempt(oldest)
 		return doCancelAttempt, oldest
 	}
-	return doNothing, nil
+	return p.probe()
+}
+
+func (p *planner) probe() (action, *attempt) {
+	if p.now < p.probeAt() {
+		return doNothing, nil
+	}
+	p.stream.probedAt = p.now
+	return doConnect, p.connect(p.stream.own)
 }
 
 func (p *planner) connect(target *endpoint) *attempt {

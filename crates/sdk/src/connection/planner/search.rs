@@ -75,8 +75,9 @@ impl Planner {
             }
             _ => (false, None),
         };
-        if !self.wants_another_gateway() {
-            if let Some(stream) = self.stream.as_mut().filter(|_| address == self.address) {
+        let is_untried = matches!(greeting, Some(Body::Welcome(welcome)) if !self.has_stalled_at(&welcome.gateway));
+        if !self.wants_another_gateway() || (self.is_stalled() && !is_untried) {
+            if let Some(stream) = self.stream.as_mut().filter(|_| address == self.address && unavailable.is_none()) {
                 (stream.alive_at, stream.owes_ping) = (self.now, true);
             }
             return false;
@@ -94,9 +95,15 @@ impl Planner {
         self.address = address;
         self.opened_at = self.now;
         let (unavailable_since, young_until) = (self.now, self.now + STABLE_AFTER);
-        self.stream = Some(Stream { unavailable, unavailable_since, young_until, ..Stream::default() });
+        let gateway = if let Some(Body::Welcome(welcome)) = greeting { welcome.gateway.clone() } else { String::new() };
+        self.stream = Some(Stream { gateway, unavailable, unavailable_since, young_until, ..Stream::default() });
         self.endpoints.forget_refusals();
         true
+    }
+
+    /// Moving to such a gateway would only begin the frame again, on a link that is no better.
+    fn has_stalled_at(&self, gateway: &str) -> bool {
+        self.stalled_gateways.contains(gateway) || self.stream.as_ref().is_some_and(|own| own.gateway == gateway)
     }
 
     /// An attempt got no greeting. A problem that is not retryable is that gateway's last word.
@@ -134,17 +141,21 @@ impl Planner {
             return Some(Action::CancelAttempt(oldest.id));
         }
         if self.wants_another_gateway() {
-            return self.go_on_searching();
+            return self.go_on_searching().or_else(|| self.probe());
         }
         self.search = None;
-        match self.probe_at() {
-            None => self.attempts.pop().map(|(attempt, _)| Action::CancelAttempt(attempt.id)),
-            Some(at) if at > self.now => None,
-            Some(_) => {
-                self.stream.as_mut()?.probed_at = self.now;
-                Some(self.connect(self.address.clone()))
-            }
+        if self.probe_at().is_none() {
+            return self.attempts.pop().map(|(attempt, _)| Action::CancelAttempt(attempt.id));
         }
+        self.probe()
+    }
+
+    fn probe(&mut self) -> Option<Action> {
+        if !self.is_due(self.probe_at()) {
+            return None;
+        }
+        self.stream.as_mut()?.probed_at = self.now;
+        Some(self.connect(self.address.clone()))
     }
 
     fn go_on_searching(&mut self) -> Option<Action> {

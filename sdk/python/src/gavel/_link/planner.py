@@ -30,7 +30,7 @@ _MOST_PATIENCE = 96.0
 """The most time that a ping is given to follow a large frame over a thin link."""
 _BLIND_PATIENCE = 1.75
 _PROBE_EVERY = 0.5
-"""Beyond that, the gateway must show that it is alive by greeting new streams, which are opened this often."""
+"""Beyond that the stream is silent, and is kept only while its gateway welcomes new ones, opened this often."""
 _PATIENCE_LASTS = 10.0
 """How long that time is still given after it was last needed."""
 _MID_FRAME_PATIENCE = 0.75
@@ -121,6 +121,8 @@ class _Stream:
     """When its own address was last probed, and when that last answered."""
     owes_ping: bool = False
     """If what answered has been restarted, only another ping makes it reset this stream."""
+    was_stalled: bool = False
+    """As of the last poll."""
 
     def is_young(self) -> bool:
         return self.waiting_since < self.young_until
@@ -179,6 +181,8 @@ class Planner:
         self._patience = 0.0
         self._patient_until = 0.0
         """The least time that a ping has for its answer, and until when. Only a thin link makes it more than zero."""
+        self._stalled_gateways: set[str] = set()
+        """Those that it has left in the middle of a frame, while that patience has lasted."""
         self._slack = 0.0
         """What is added to timeouts and backoffs, because the last frame came from a congested gateway."""
         self._keepalive_timeout = options.keepalive_timeout
@@ -279,8 +283,9 @@ class Planner:
             is_better = unavailable.code != "recovering"
         else:
             is_better = greeting.WhichOneof("body") in ("welcome", "unavailable")
-        if self._stream and not self._wants_another_gateway():
-            if attempt.target.address == self._address:
+        is_untried = greeting.HasField("welcome") and not self._has_stalled_at(greeting.welcome.gateway)
+        if self._stream and (not self._wants_another_gateway() or (self._is_stalled() and not is_untried)):
+            if attempt.target.address == self._address and unavailable is None:
                 self._stream.alive_at, self._stream.owes_ping = self._now, True
             return False
         if not is_better:
@@ -316,6 +321,11 @@ class Planner:
         if self._stream and self._need is not Need.NOTHING:
             self._stream.waiting_since = min(self._stream.waiting_since, self._now)
         self.has_met_silence |= self.is_silent()
+        if self._stream:
+            if self._stream.was_stalled and not self._is_stalled():
+                # The gateways that it has been passing over will do now.
+                self._search, self._attempts_made = None, 0
+            self._stream.was_stalled = self._is_stalled()
         if self._now >= self._give_up_at():
             self._note_silence()
             self.lose_stream(unreachable(self._address))
@@ -323,6 +333,7 @@ class Planner:
         if self._stream and self._now >= self._ping_at():
             if self._now > self._patient_until:
                 self._patience = 0.0
+                self._stalled_gateways.clear()
             self._stream.ping_sent_at = self._now
             self._stream.ping_interval = self._ping_interval(self._stream)
             return Action.PING
@@ -338,6 +349,7 @@ class Planner:
             self._ping_at(),
             self._give_up_at(),
             self._probe_at(),
+            self._patience_ends_at() if self._is_stalled() else inf,
             self._attempt_expires_at(),
             self._straggler_expires_at(),
             self._next_attempt_at(),
@@ -359,6 +371,10 @@ class Planner:
         may_serve_elsewhere = may_leave and self.endpoints.may_lead_elsewhere(self._address)
         return stream.is_told_to_go or self.is_silent() or may_serve_elsewhere
 
+    def _has_stalled_at(self, gateway: str) -> bool:
+        """Moving to such a gateway would only begin the frame again, on a link that is no better."""
+        return gateway in self._stalled_gateways or (self._stream is not None and self._stream.gateway == gateway)
+
     def _tend_attempts(self) -> Attempt | Cancel | None:
         if (late := self._straggler) and (
             self._now >= self._straggler_expires_at() or not self._wants_another_gateway()
@@ -375,16 +391,19 @@ class Planner:
                     return self._tend_attempts()
             return Cancel(oldest)
         if self._wants_another_gateway():
-            return self._go_on_searching()
+            return self._go_on_searching() or self._probe()
         self._search = None
-        if self._stream and self._now >= self._probe_at():
-            self._stream.probed_at = self._now
-            return self._connect(self._stream.own)
         if self._attempts and self._probe_at() == inf:
             unwanted = self._attempts.pop()
             dials.end(unwanted.target.address, unwanted)
             return Cancel(unwanted)
-        return None
+        return self._probe()
+
+    def _probe(self) -> Attempt | None:
+        if self._stream is None or self._now < self._probe_at():
+            return None
+        self._stream.probed_at = self._now
+        return self._connect(self._stream.own)
 
     def _connect(self, target: Endpoint) -> Attempt:
         self._attempts.append(Attempt(target, self._now))
@@ -532,6 +551,8 @@ class Planner:
         So the timeout backs off, as TCP's does.
         """
         if self._stream and self._stream.is_young() and self._stream.unavailable is None:
+            if self._stream.is_mid_frame:
+                self._stalled_gateways.add(self._stream.gateway)
             self._patience = min(max(4 * self._patience, self._keepalive_timeout * 3 / 2), _MOST_PATIENCE)
             self._patient_until = self._now + _PATIENCE_LASTS
 
@@ -550,20 +571,28 @@ class Planner:
         if self._stream is None or self._stream.ping_sent_at == inf:
             return inf
         if self._stream.unavailable:
-            return self._overdue_at()
+            return self._error_due_at()
         timeout = self._keepalive_timeout / 2 + self._slack + 2 * self._stream.smoothed_round_trip
         due_at = self._ping_due_at(self._stream, min(timeout, self._longest_timeout))
-        return min(max(due_at, self._stream.backlog_until), self._overdue_at())
+        return min(max(due_at, self._stream.backlog_until), self._error_due_at())
 
     def _ping_due_at(self, stream: _Stream, timeout: float) -> float:
-        """When the ping has had this timeout for its answer, and any patience."""
-        sent_at = stream.ping_sent_at
+        """When the ping has had this timeout for its answer, and any patience that needs no sign of life."""
         if stream.is_mid_frame:
             timeout = max(timeout, _MID_FRAME_PATIENCE)
-        return max(sent_at + timeout, min(sent_at + self._patience, max(sent_at, stream.alive_at) + _BLIND_PATIENCE))
+        return stream.ping_sent_at + max(timeout, min(self._patience, _BLIND_PATIENCE))
+
+    def _patience_ends_at(self) -> float:
+        if self._stream is None:
+            return inf
+        return min(self._stream.ping_sent_at + self._patience, self._stream.alive_at + _BLIND_PATIENCE)
+
+    def _is_stalled(self) -> bool:
+        """Whether the stream is silent, but may yet get a large frame through."""
+        return self._now < self._patience_ends_at() and self.is_silent()
 
     def _probe_at(self) -> float:
-        if self._stream is None or self._search or self._patience <= _BLIND_PATIENCE:
+        if self._stream is None or self._patience <= _BLIND_PATIENCE or (self._search and not self._is_stalled()):
             return inf
         return max(self._stream.ping_sent_at + _PROBE_EVERY / 2, self._stream.probed_at + _PROBE_EVERY)
 
@@ -576,6 +605,9 @@ class Planner:
         return self._overdue_at()
 
     def _overdue_at(self) -> float:
+        return max(self._error_due_at(), self._patience_ends_at())
+
+    def _error_due_at(self) -> float:
         """A ping that was put off has that much less time, so that a call's error is no later."""
         if self._stream is None or self._stream.ping_sent_at == inf:
             return inf

@@ -46,29 +46,58 @@ fn a_frame_that_stalls_is_borne_with_at_once_if_that_is_brief_and_otherwise_soon
 }
 
 /// Gateway "a" greets every stream, and then answers nothing, as when a path loses its large packets. Only from `opens_at`
-/// can "b" be reached. Returns how long the caller then takes to get there, and the longest that a call has no error.
-fn held_by_a_gateway_that_only_greets(opens_at: Duration) -> (Duration, Duration) {
+/// can "b" be reached. Returns how long the caller then takes to get there.
+fn held_by_a_gateway_that_only_greets(opens_at: Duration) -> Duration {
     let mut rig = Rig { has_calls_in_flight: true, ..Rig::new(&["a", "b"], Need::Answers, 0) };
-    let (mut sent_at, mut longest_silence) = (rig.now, Duration::ZERO);
     loop {
         let Action::Connect(_, address) = rig.next().1 else { continue };
         if address == "b" && rig.now < opens_at {
             rig.fail();
-        } else if rig.greet(&welcome(&address, &[])) {
-            longest_silence = longest_silence.max(rig.now - sent_at);
-            sent_at = rig.now;
-            if address == "b" {
-                return (rig.now - opens_at, longest_silence);
-            }
+        } else if rig.greet(&welcome(&address, &[])) && address == "b" {
+            return rig.now - opens_at;
         }
     }
 }
 
-/// H13. Nothing tells this from a large frame that has stalled on a thin link, and it tries no other address meanwhile.
 #[test]
-#[should_panic(expected = "it must be served within 5 s")]
-fn known_issue_a_gateway_that_only_greets_holds_a_caller_that_once_had_no_other() {
-    assert!(held_by_a_gateway_that_only_greets(ms(100)).0 <= ms(2000), "another from the start is the control");
-    let (took, silence) = held_by_a_gateway_that_only_greets(ms(10_000));
-    assert!(took <= ms(5000), "it must be served within 5 s, not {took:?}, and a call had no error for {silence:?}");
+fn a_gateway_that_only_greets_is_left_for_one_that_begins_to_serve() {
+    assert!(held_by_a_gateway_that_only_greets(ms(100)) <= ms(2000), "another from the start is the control");
+    for opens_at in (1000..50_000).step_by(250) {
+        let took = held_by_a_gateway_that_only_greets(ms(opens_at));
+        assert!(took <= ms(2000), "it must be served within 5 s, with time to spare, not {took:?}");
+    }
+}
+
+#[test]
+fn a_gateway_that_only_greets_puts_off_no_error_once_it_cannot_serve() {
+    let mut rig = Rig { has_calls_in_flight: true, ..Rig::new(&["a"], Need::Answers, 0) };
+    let outage = ms(15_000);
+    loop {
+        match rig.next().1 {
+            Action::Connect(..) if rig.now < outage => _ = rig.greet(&welcome("a", &[])),
+            Action::Connect(..) if rig.greet(&unavailable(100)) => break,
+            Action::GiveUp if rig.now >= outage => break,
+            _ => {}
+        }
+    }
+    assert!(rig.now < outage + ms(2000), "its calls must fail within 2 s, not {:?}", rig.now - outage);
+}
+
+/// Every gateway greets at once, and is behind the same thin link.
+#[test]
+fn a_frame_that_stalls_for_long_does_not_go_round_the_gateways_for_ever() {
+    let mut rig = Rig { has_calls_in_flight: true, ..Rig::new(&["a", "b", "c"], Need::Answers, 0) };
+    let mut began = rig.now;
+    while rig.now < began + ms(6000) {
+        assert!(rig.now < ms(20_000), "it must get through");
+        while let Some(action) = rig.poll() {
+            if matches!(action, Action::Connect(_, address) if rig.greet(&welcome(&address, &[]))) {
+                began = rig.now;
+            }
+        }
+        rig.pass(ms(25));
+        if !(ms(1000)..ms(5000)).contains(&(rig.now - began)) {
+            rig.planner.hear(&Replies { is_mid_frame: true, ..Replies::default() });
+        }
+    }
 }
