@@ -125,6 +125,25 @@ async fn it_retries_a_failed_job_cancels_the_retry_and_pages_through_workers() {
     assert_eq!(page.evaluate("!window.hacked && !document.querySelector('main img')").await, true);
 }
 
+/// A restored cluster can refuse only such a key, if it has lost the record of an earlier copy.
+#[tokio::test]
+async fn the_key_of_a_change_carries_its_time() {
+    let cluster = Cluster::start("--replicas 1 --shards 0 --workers 0").await;
+    let mut page = open(&cluster, "replica-1").await;
+    page.sees("nav a", &["Queues"]).await;
+    let send = r#"import("/console/parts/change.js").then(({ send }) => {
+        const pass = fetch;
+        window.fetch = (url, request) => (window.key ??= request.headers["Idempotency-Key"], pass(url, request));
+        return send("POST", ["queues", "a", "pause"]).then(() => document.body.append("it was sent"));
+    })"#;
+    page.evaluate(send).await;
+    page.sees("body", &["it was sent"]).await;
+    let is_uuid_7 = "/^[0-9a-f]{8}-[0-9a-f]{4}-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}$/.test(key)";
+    assert_eq!(page.evaluate(is_uuid_7).await, true);
+    let age = page.evaluate("Date.now() - parseInt(key.replace('-', '').slice(0, 12), 16)").await;
+    assert!(age.as_u64().unwrap() < 600_000);
+}
+
 #[tokio::test]
 async fn it_shows_a_replica_being_replaced_and_another_restarted() {
     let mut cluster = Cluster::start("--replicas 3 --shards 0 --workers 0").await;

@@ -12,12 +12,19 @@ const TRANSIENT = [...IN_DOUBT, "no_quorum", "recovering", "overloaded"];
 const RESEND_FOR_MS = 5000;
 const RESEND_EVERY_MS = 250;
 
+/** A UUIDv7. By its time, a cluster that has been restored from a backup knows that it may have lost an earlier copy. */
+function timedKey() {
+  const time = Date.now().toString(16).padStart(12, "0");
+  const random = (digits) => [...crypto.getRandomValues(new Uint8Array(digits))].map((n) => (n % 16).toString(16)).join("");
+  return `${time.slice(0, 8)}-${time.slice(8)}-7${random(3)}-8${random(3)}-${random(12)}`;
+}
+
 /**
  * Resolves to the answer, or to null. Every copy has the same Idempotency-Key, so a repeat is harmless.
  * @param {string} method @param {string[]} path @param {object} [body]
  */
 export async function send(method, path, body) {
-  const id = crypto.getRandomValues(new Uint32Array(4)).join("-");
+  const id = timedKey();
   let isInDoubt = false;
   let resendUntil = null;
   for (;;) {
