@@ -62,6 +62,9 @@ pub(crate) struct Forwarded {
     call: Box<Call>,
 }
 
+/// A reply that waits for word of its caller. Its call is still forwarded, so closing the stream releases that.
+pub struct HeldReply(LinkId, LinkReply);
+
 /// A shard or worker, by its stream and its own id there.
 #[derive(Clone, Copy)]
 pub(crate) struct Participant {
@@ -161,6 +164,29 @@ impl Gateway {
     }
 
     pub(crate) fn take_reply(&mut self, from: LinkId, reply: &LinkReply) {
+        if !self.held_replies.is_empty()
+            && let Some((id, body)) = reply.outline()
+            && let Some(Forwarded { call, .. }) = self.forwarded.get(&id).filter(|it| it.link == from)
+            && let Some(held) = self.held_replies.get_mut(&call.stream)
+            && body.problem().is_none()
+        {
+            *held = Some(HeldReply(from, reply.clone()));
+            self.streams.send_next_frame_now(call.stream);
+            return self.streams.wake(call.stream);
+        }
+        self.relay_reply(from, reply);
+    }
+
+    /// The caller has been there since this reply came.
+    pub fn confirm_caller(&mut self, HeldReply(from, reply): HeldReply) {
+        // The empty frame never left this process, so it is no reason to space the next.
+        if let Some(forwarded) = reply.outline().and_then(|(id, _)| self.forwarded.get(&id)) {
+            self.streams.send_next_frame_now(forwarded.call.stream);
+        }
+        self.relay_reply(from, &reply);
+    }
+
+    fn relay_reply(&mut self, from: LinkId, reply: &LinkReply) {
         let Some((id, body)) = reply.outline() else {
             self.counters.unreadable_replies += 1;
             return;

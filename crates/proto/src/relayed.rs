@@ -142,6 +142,10 @@ impl EncodedReplies {
         self.items.shrink_to_fit();
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.items.is_empty()
+    }
+
     pub fn decoded(self) -> Result<Replies, DecodeError> {
         let mut frame = self.heading;
         frame.items.splice(..0, Replies::decode(Bytes::from(self.items))?.items);

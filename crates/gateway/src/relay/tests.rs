@@ -321,6 +321,32 @@ fn a_write_that_a_replica_may_have_saved_is_never_refused() {
 }
 
 #[test]
+fn a_take_whose_replies_are_held_is_released_unless_its_caller_is_confirmed() {
+    let (more, release) = (link_request::Body::More(More {}), link_request::Body::Release(Release {}));
+    for (is_asked_to_vouch, is_confirmed, expected) in [
+        (true, true, Some(more)),
+        (false, true, None),
+        (true, false, Some(release.clone())),
+        (false, false, Some(release)),
+    ] {
+        let mut fixture = Fixture::new();
+        let stream = fixture.gateway.open_stream(None);
+        fixture.gateway.hold_replies(stream);
+        fixture.send(stream, RequestKind::Take, 10);
+        let id = fixture.frame()[0].0;
+        let reply = LinkReply::from(Reply { id, body: Some(reply::Body::Job(Job::default())) });
+        let items = vec![LinkReply { has_more: is_asked_to_vouch, ..reply }];
+        fixture.gateway.take_frame(fixture.link, LinkReplies { items, ..LinkReplies::default() });
+        let held = fixture.gateway.take_held_reply(stream).expect("it must be held");
+        if is_confirmed {
+            fixture.gateway.confirm_caller(held);
+        }
+        fixture.gateway.close_stream(stream);
+        assert_eq!(fixture.items().into_iter().find(|item| item.id == id).and_then(|item| item.body), expected);
+    }
+}
+
+#[test]
 fn a_take_is_released_if_its_caller_has_gone_although_its_stream_is_still_open() {
     for is_asked_to_vouch in [true, false] {
         let mut fixture = Fixture::new();

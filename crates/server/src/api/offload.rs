@@ -7,7 +7,7 @@ use tokio_util::task::AbortOnDropHandle;
 use tower::ServiceExt;
 
 use super::{EXCHANGE_PATH, LINK_PATH};
-use crate::gateway::CALLER_HAS_GONE;
+use crate::gateway::PRESENCE;
 
 /// Even the costliest JSON of this size takes well under a millisecond.
 const SMALL_BYTES: u64 = 8 << 10;
@@ -20,7 +20,7 @@ fn is_quick(request: &Request) -> bool {
 
 pub(super) async fn answer(routes: Router, request: Request, pool: &runtime::Handle) -> Response {
     let is_quick = is_quick(&request);
-    let answer = CALLER_HAS_GONE.scope(request.extensions().get().cloned(), routes.oneshot(request));
+    let answer = PRESENCE.scope(request.extensions().get().cloned(), routes.oneshot(request));
     let Ok(response) = if is_quick {
         answer.await
     } else {

@@ -5,6 +5,7 @@
 
 pub(crate) mod dialer;
 pub(crate) mod parts;
+mod presence;
 pub(crate) mod recent_keys;
 
 use std::{
@@ -16,7 +17,7 @@ use std::{
 };
 
 use foldhash::HashMap;
-use gavel_gateway::{Gateway, HasGone, LinkId, Settings, StreamId, TICK};
+use gavel_gateway::{Gateway, LinkId, Settings, StreamId, TICK};
 use gavel_proto::{Code, EncodedReplies, LinkReplies, LinkRequests, Problem, Request, reply, request};
 use smallvec::SmallVec;
 use tokio::{
@@ -25,12 +26,8 @@ use tokio::{
 };
 
 use crate::{machine::random, meters::METERS};
+pub(crate) use presence::{PRESENCE, Presence, Questions};
 use recent_keys::{Keys, RecentKeys};
-
-tokio::task_local! {
-    /// Of the request that is being served, if that is a take.
-    pub(crate) static CALLER_HAS_GONE: Option<HasGone>;
-}
 
 #[derive(Clone)]
 pub(crate) struct GatewayHandle(Arc<Shared>);
@@ -110,15 +107,29 @@ impl GatewayHandle {
         let keys = self.0.recent_keys.as_ref().and_then(|_| Keys::of(&body));
         let lineage = keys.as_ref().and_then(|keys| self.recent_keys()?.lineage_of(keys)).unwrap_or(0);
         let stream = self.open_stream(token);
+        let presence = PRESENCE.try_with(Clone::clone).ok().flatten();
+        let questions = presence.as_ref().and_then(|presence| presence.questions.clone());
         let sent_to = self.with(|gateway| {
-            if let Ok(Some(has_gone)) = CALLER_HAS_GONE.try_with(Clone::clone) {
-                gateway.watch_caller(stream.id, has_gone);
+            if let Some(presence) = presence {
+                gateway.watch_caller(stream.id, presence.has_gone);
+            }
+            if questions.is_some() {
+                gateway.hold_replies(stream.id);
             }
             gateway.take_request(stream.id, Request { id: 0, lineage, is_key_new: false, body: Some(body) });
             gateway.latest_lineage()
         });
         let mut write = Write { gateway: self, keys, sent_to };
-        let frame = poll_fn(|cx| stream.poll_frame(cx)).await?;
+        let mut frame = poll_fn(|cx| stream.poll_frame(cx)).await?;
+        while let Some(questions) = questions.as_ref().filter(|_| frame.is_empty()) {
+            if let Some(reply) = self.with(|gateway| gateway.take_held_reply(stream.id)) {
+                if !questions.ask().await {
+                    return Err(Problem::new(Code::OutcomeUnknown, "the caller has gone"));
+                }
+                self.with(|gateway| gateway.confirm_caller(reply));
+            }
+            frame = poll_fn(|cx| stream.poll_frame(cx)).await?;
+        }
         let detail = "the replica's answer could not be read; try again with the same key";
         let answer = frame.decoded().ok().and_then(|mut frame| frame.items.pop()?.body);
         match answer.ok_or_else(|| Problem::new(Code::OutcomeUnknown, detail))? {
