@@ -12,6 +12,6 @@ Found by a model testing the fixes to gateways and clients.
 
 **Fix.** A call that waits behind a large frame is now overdue after the usual 1.65 s, if the log stands still and the gateway sees no majority serving. Leaving the home then would begin the frame again, and so would refusing a large call, on a gateway that merely cannot reach the other replicas.
 
-**Cost.** Such a gateway refuses small calls while a frame holds them up for that long. A call of 16 KiB or more [still waits](../../docs/known-issues/large-job-delays-a-gateways-errors.md).
+**Cost.** Such a gateway refuses small calls while a frame holds them up for that long. A call of 16 KiB or more [still waited](large-write-got-a-late-error.md).
 
 **Test.** `large_job_on_a_thin_link_delays_errors`.

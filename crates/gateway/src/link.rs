@@ -243,12 +243,15 @@ impl Link {
         self.unsaved.iter().filter(move |call| now > call.since + OVERDUE_AFTER).map(|call| call.id)
     }
 
-    /// The overdue calls that wait behind large frames. A large call is left out, since it may be the one that is crossing.
+    /// The overdue calls that wait behind large frames. A large call may be the one that is crossing, and is left out
+    /// while the replica can still be heard to serve.
     pub(crate) fn held_up_calls(&self, now: Duration) -> impl Iterator<Item = u64> {
         let is_held_up = self.transfer.is_going_on(now)
             && self.unacknowledged.front().is_some_and(|(_, sent)| now > sent.at + FAILOVER_DELAY);
         let calls = is_held_up.then_some(&self.unsaved).into_iter().flatten();
-        calls.filter(move |call| call.bytes < LARGE_FRAME_BYTES && now > call.since + OVERDUE_AFTER).map(|call| call.id)
+        let spares_large = self.transfer.is_only_sending(now) && self.is_serving(now);
+        let calls = calls.filter(move |call| call.bytes < LARGE_FRAME_BYTES || !spares_large);
+        calls.filter(move |call| now > call.since + OVERDUE_AFTER).map(|call| call.id)
     }
 
     /// Whether a frame should be sent now, given whether the gateway has more for this link than it holds.

@@ -18,7 +18,9 @@ pub(crate) struct Transfer {
     arriving_until: Duration,
     /// Until when the next acknowledgement is taken to be behind other frames, in either direction.
     queued_until: Duration,
-    /// All the time so far in which either held.
+    /// Until when a frame of the gateway's own is taken to be getting through.
+    sending_until: Duration,
+    /// All the time so far in which any of those held.
     pub(crate) total: Duration,
     /// When the first and the last part of a frame got through, since the last acknowledgement.
     parts: Option<(Duration, Duration)>,
@@ -27,6 +29,11 @@ pub(crate) struct Transfer {
 impl Transfer {
     pub(crate) fn is_going_on(&self, now: Duration) -> bool {
         now < self.arriving_until.max(self.queued_until)
+    }
+
+    /// Whether only a frame to the replica is crossing, so that what the replica says is not held up.
+    pub(crate) fn is_only_sending(&self, now: Duration) -> bool {
+        (self.arriving_until..self.sending_until).contains(&now)
     }
 
     pub(crate) fn tick(&mut self, elapsed: Duration, now: Duration) {
@@ -42,6 +49,7 @@ impl Transfer {
 
     pub(crate) fn note_part_delivered(&mut self, now: Duration) {
         self.queued_until = now + PROGRESS_LASTS;
+        self.sending_until = self.queued_until;
         self.note_part(now);
     }
 

@@ -125,3 +125,19 @@ async fn serve(routes: Router, request: axum::extract::Request) -> Result<Bytes>
         None => Err(Problem::new(Code::OutcomeUnknown, "the replica's answer could not be read; try again")),
     }
 }
+
+/// The cure is lists with pages.
+#[tokio::test]
+#[should_panic(expected = "every queue must be listed")]
+async fn known_issue_a_stream_cannot_carry_the_longest_list_of_queues() {
+    use prost::Message;
+
+    let list = async |queues| {
+        let queue = gavel_proto::list_queues_response::Queue { name: "q".repeat(128), ready: 1, ..Default::default() };
+        let list = gavel_proto::ListQueuesResponse { queues: vec![queue; queues] }.encode_to_vec();
+        let answer = ([("grpc-status", "0")], [&[0; GRPC_PREFIX_BYTES][..], &list].concat());
+        serve(Router::new().fallback(answer), Default::default()).await
+    };
+    assert!(list(50_000).await.is_ok(), "a shorter list is the control");
+    assert!(list(60_000).await.is_ok(), "every queue must be listed");
+}
