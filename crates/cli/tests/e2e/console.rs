@@ -134,7 +134,7 @@ async fn the_key_of_a_change_carries_its_time() {
     let send = r#"import("/console/parts/change.js").then(({ send }) => {
         const pass = fetch;
         window.fetch = (url, request) => (window.key ??= request.headers["Idempotency-Key"], pass(url, request));
-        return send("POST", ["queues", "a", "pause"]).then(() => document.body.append("it was sent"));
+        return send("DELETE", ["schedules", "a"]).then(() => document.body.append("it was sent"));
     })"#;
     page.evaluate(send).await;
     page.sees("body", &["it was sent"]).await;

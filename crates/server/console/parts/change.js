@@ -15,8 +15,8 @@ const RESEND_EVERY_MS = 250;
 /** A UUIDv7. By its time, a cluster that has been restored from a backup knows that it may have lost an earlier copy. */
 function timedKey() {
   const time = Date.now().toString(16).padStart(12, "0");
-  const random = (digits) => [...crypto.getRandomValues(new Uint8Array(digits))].map((n) => (n % 16).toString(16)).join("");
-  return `${time.slice(0, 8)}-${time.slice(8)}-7${random(3)}-8${random(3)}-${random(12)}`;
+  const digit = () => (crypto.getRandomValues(new Uint8Array(1))[0] % 16).toString(16);
+  return `${time.slice(0, 8)}-${time.slice(8)}-7xxx-8xxx-xxxxxxxxxxxx`.replaceAll("x", digit);
 }
 
 /**
