@@ -1,4 +1,4 @@
-"""A job of 1 MB is crossing a gateway's link of 1 Mbit/s, and every replica is sound. A small write must be saved in 5 s.
+"""A job of 1 MB is crossing a gateway's link of 1 Mbit/s, from a sound group. A small write must be saved in 5 s.
 
 The control has the same link, and a small job.
 """
