@@ -33,7 +33,7 @@ const ECHO_WITHIN: Duration = Duration::from_millis(50);
 #[group(skip)]
 pub struct Args {
     /// A queue to serve; repeat it for more
-    #[arg(long = "queue", value_name = "NAME", default_value = "default", value_delimiter = ',')]
+    #[arg(long = "queue", value_name = "NAME", default_value = "default")]
     queues: Vec<String>,
 
     /// How many jobs to run at once

@@ -30,7 +30,7 @@ pub enum Command {
         #[arg(long)]
         name: String,
         /// Limit it to this queue or, if it ends in *, to those that start with the rest. Repeat it for more [default: every queue]
-        #[arg(long = "queue", visible_alias = "queues", value_name = "NAME", value_delimiter = ',')]
+        #[arg(long = "queue", visible_alias = "queues", value_name = "NAME")]
         queues: Vec<String>,
         /// How long it lasts [default: until it is revoked]
         #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
