@@ -5,7 +5,7 @@ from math import inf
 
 from .. import plan
 from ..plan import POSTGRES_SHARDS
-from .history import REFUSALS, SKEW_S, grouped
+from .history import FINISHED, REFUSALS, SKEW_S, grouped
 from .timing import LEASE_S, faults_on_workers
 
 
@@ -162,12 +162,26 @@ def may_have_lost_its_worker(history, start, following):
     )
 
 
+def may_have_had_other_jobs(history, start, following):
+    """Only such a loss is free. A probe knows its jobs, but for any that were sent to it and never arrived."""
+    if start["token"] not in history.sessions.places or not history.sessions.was_alone_and_proven(start["token"]):
+        return True
+    return any(
+        job.name != start["key"]
+        and job.work["at"] < following["at"] + SKEW_S
+        and not any(call["state"] in FINISHED and call["at"] + SKEW_S < start["at"] for call in job.answers)
+        and any(call.get("attempts", 0) > len(job.starts) for call in job.answers)
+        for job in history.jobs
+    )
+
+
 def attempts_start_once_with_rising_tokens(history, expect):
     for job in history.jobs:
         starts = sorted(job.starts, key=lambda start: start["attempt"])
         most = 1 if job.work.get("at_most_once") else job.work.get("max_attempts", 10)
         if len(starts) > most and not job.work.get("at_most_once"):
-            most += sum(may_have_lost_its_worker(history, *pair) for pair in pairwise(starts))
+            losses = [pair for pair in pairwise(starts) if may_have_lost_its_worker(history, *pair)]
+            most += sum(may_have_had_other_jobs(history, *pair) for pair in losses)
         expect(len(starts) <= most, "started too often", job.work, *starts)
         for earlier, later in pairwise(starts):
             expect(

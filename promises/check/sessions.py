@@ -19,3 +19,9 @@ class Sessions:
         place = self.places[token]
         session = place[:2]
         return session in self.ended and place not in self.settled and self.last_tokens[session] < next_token
+
+    def was_alone_and_proven(self, token: int) -> bool:
+        """Whether its session had settled every other attempt that it heard of, and at least one."""
+        place = self.places[token]
+        others = {each for each in self.places.values() if each[:2] == place[:2]} - {place}
+        return bool(others) and others <= self.settled

@@ -14,6 +14,7 @@ from ..record.load import Work, timed_key
 from ..record.site import command
 from .clocks import serve_again
 from .disks import SMALL_LOG, flip_bit
+from .rig import queues
 from .rig.cluster import Cluster
 from .rig.load import Load
 from .rig.scene import NotAsPlanned, need, until
@@ -103,21 +104,53 @@ async def keys_rot_on_every_replica(cluster: Cluster, load: Load) -> None:
     await _send_again(load, jobs)
 
 
-async def every_disk_is_nearly_full(cluster: Cluster, load: Load) -> None:
-    """Under a twentieth of each is free, and then there is room again."""
-    site, names = cluster.site, cluster.plan(3, *SMALL_LOG)
-    disks = [site.disk / f"small-{name}" for name in names]
+async def _found_on_small_disks(cluster: Cluster, size: str, *flags: object) -> list[Path]:
+    names = cluster.plan(3, *flags)
+    disks = [cluster.site.disk / f"small-{name}" for name in names]
     for name, disk in zip(names, disks, strict=True):
-        await command("mount", "--mkdir", "-t", "tmpfs", "-o", "size=512m", "tmpfs", disk)
+        await command("mount", "--mkdir", "-t", "tmpfs", "-o", f"size={size}", "tmpfs", disk)
         cluster[name].data = disk / name
     await cluster.format(*names)
     await cluster.start(*names)
     await cluster.open()
+    return disks
+
+
+async def a_burst_fills_every_disk(cluster: Cluster, load: Load) -> None:
+    """Large jobs come as fast as they are answered. They must be refused before any replica stops, and still be run."""
+    disks = await _found_on_small_disks(cluster, "1g", "--shelf-gib", 4)
+    await load.start()
+    payload, saved = {"padding": load.rng.randbytes(500_000).hex()}, []
+
+    async def pour() -> None:
+        while all(cluster[name].running for name in cluster.members):
+            job = load.job("burst", declared=False, payload=payload)
+            answer = await load.ask("PUT", f"/v1/jobs/{job.key}", job.body)
+            if "code" not in answer:
+                saved.append(job)
+            elif answer["code"] == "overloaded" and "nearly full" in answer["detail"]:
+                return
+
+    async with load.at_rest():
+        await asyncio.gather(*(pour() for _ in range(16)))
+        await queues.workers_for(load, "burst")
+        ends = await asyncio.gather(*(load.await_end(job, deadline_s=60) for job in saved))
+        cluster.site.trial("room", "how saved jobs end", sorted({str(end.get("state")) for end in ends}), ["succeeded"])
+        for disk in disks:
+            await command("mount", "-o", "remount,size=6g", disk)
+        await need("new work to be taken", partial(_new_work_gets, load, "ok"), 10)
+
+
+async def _new_work_gets(load: Load, code: str) -> bool:
+    return (await load.try_at(load.cluster.door, load.transaction()))["code"] == code
+
+
+async def every_disk_is_nearly_full(cluster: Cluster, load: Load) -> None:
+    """Under a twentieth of each is free, and then there is room again."""
+    site, disks = cluster.site, await _found_on_small_disks(cluster, "512m", *SMALL_LOG)
     await load.start()
     jobs = await _finish_jobs(load, 20)
-
-    async def new_work_gets(code: str) -> bool:
-        return (await load.try_at(cluster.door, load.transaction()))["code"] == code
+    new_work_gets = partial(_new_work_gets, load)
 
     async with load.at_rest():
         await load.call("submit", waiting := load.job("later"))
@@ -190,4 +223,5 @@ INCIDENTS = [
     chain_of_backups_is_restored,
     keys_rot_on_every_replica,
     every_disk_is_nearly_full,
+    a_burst_fills_every_disk,
 ]

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 from collections import Counter
+from functools import partial
 
 from ..record.load import Work
 from .rig import failovers, queues
@@ -108,4 +109,45 @@ async def largest_batches_across_failovers(cluster: Cluster, load: Load) -> None
     await queues.order(load, "cancel_jobs", state="waiting", queue="batched")
 
 
-INCIDENTS = [bulk_changes_across_failovers, largest_batches_across_failovers]
+async def plain_bulk_calls_repeat_and_overlap(cluster: Cluster, load: Load) -> None:
+    """Each retry fails again at once, so a call that takes a job which failed after it began runs that job twice."""
+    site = cluster.site
+    await cluster.found(3)
+    await load.start()
+    workers = await queues.workers_for(load, "failing")
+
+    async def to_the_end(action: str, query: Json, late_s: float = 0) -> None:
+        await asyncio.sleep(late_s)
+        while page := (await queues.over_http(load, "POST", f"/v1/bulk/{action}", query))["next_page"]:
+            query = query | {"page": page}
+
+    async def overlapping(query: Json) -> None:
+        begun = await queues.over_http(load, "POST", "/v1/bulk/retry", query | {"limit": 0})
+        query = query | {"page": begun["next_page"]}
+        await asyncio.gather(*(to_the_end("retry", query, late_s) for late_s in (0, 0.01, 0.03, 0.1)))
+        await _await_empty(load, "failing")
+        await to_the_end("retry", query)
+
+    async def with_no_page(harm: failovers.Harm, query: Json) -> None:
+        await failovers.amid(cluster, harm, load.ask("POST", "/v1/bulk/retry", query))
+
+    for turn, retry in enumerate([overlapping] * 3 + [partial(with_no_page, harm) for harm in failovers.HARMS]):
+        jobs = [job for _ in range(5) for job in await _group(load, "failing", f"turn-{turn}-")]
+        await _await_empty(load, "failing")
+        await retry({"state": "failed", "queue": "failing", "prefix": f"turn-{turn}-"})
+        await _await_empty(load, "failing")
+        most = max(queues.starts_of(workers, job) for job in jobs)
+        # The one try of a call with no page may have been refused.
+        site.trial("filters", f"the most starts of a job in turn {turn}", most, 2, *[1] * (retry is not overlapping))
+
+    await queues.order(load, "limit_running", queue="busy", max_running=20)
+    busy = await queues.workers_for(load, "busy")
+    jobs = [load.job("busy", declared=False, payload={"gate": str(load.gate)}) for _ in range(GROUP)]
+    await queues.save(load, queues.batch_of(load, jobs))
+    await need("20 jobs to run", lambda: sum(len(worker.started) for worker in busy) == 20)
+    await to_the_end("cancel", {"state": "running", "queue": "busy", "limit": 5})
+    left = await queues.over_http(load, "GET", "/v1/queues/busy")
+    site.trial("filters", "jobs left once 20 that ran are cancelled", left["ready"] + left["running"], GROUP - 20)
+
+
+INCIDENTS = [plain_bulk_calls_repeat_and_overlap, bulk_changes_across_failovers, largest_batches_across_failovers]

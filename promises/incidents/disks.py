@@ -6,8 +6,10 @@ import time
 
 from ..record.site import command
 from .rig.cluster import FAILING_MS, HUNG_MS
+from .rig.load import LARGEST_PADDING
 from .rig.scene import NotAsPlanned, need, until
 
+SEGMENT_MIB = 16
 SMALL_LOG = "--snapshot-every-mib", 1, "--log-mib", 2
 
 
@@ -53,6 +55,28 @@ async def all_disks_slow(cluster, load):
     await load.start()
     with cluster.slow_disks(700, *names):
         await asyncio.sleep(12)
+
+
+async def segments_begin_on_slow_disks(cluster, load):
+    """Syncs of just under a second excuse nothing, whatever else the log has to do."""
+    names = await cluster.found()
+    await load.start()
+
+    def segments():
+        return {path for path in cluster[names[0]].files("log") if path.stat().st_blocks * 512 > 1 << 20}
+
+    def save_large_job():
+        return load.call("submit", load.job(payload={"padding": LARGEST_PADDING}))
+
+    for _ in range(SEGMENT_MIB - 3):
+        await save_large_job()
+    with cluster.slow_disks(900, *names):
+        await asyncio.sleep(6)
+        for _ in range(5):
+            await save_large_job()
+        await asyncio.sleep(6)
+        if len(segments()) < 2:
+            raise NotAsPlanned("the log began no new segment")
 
 
 async def saves_wait_for_their_syncs(cluster, load):
@@ -237,6 +261,7 @@ INCIDENTS = [
     hung_follower,
     one_slow_disk,
     all_disks_slow,
+    segments_begin_on_slow_disks,
     saves_wait_for_their_syncs,
     deadlines_on_slow_disks,
     full_disk,

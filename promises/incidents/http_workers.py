@@ -1,6 +1,7 @@
 """Workers that have no SDK, and take each job by a long poll."""
 
 import asyncio
+from functools import partial
 from typing import Any
 
 from ..record import ending
@@ -11,6 +12,7 @@ from .rig.cluster import Cluster
 from .rig.http_worker import HttpWorker
 from .rig.load import Load
 from .rig.queues import Json
+from .rig.scene import need
 from .tokens import create_token
 
 LINES, LINE_LENGTH, WORKERS = 24, 40, 16
@@ -192,4 +194,40 @@ async def http_workers_across_a_restore(cluster: Cluster, load: Load) -> None:
         it.expect("a token from after it", await it.worker.report("complete", new), state="succeeded")
 
 
-INCIDENTS = [http_workers_across_failovers, http_workers_keep_to_the_rules, http_workers_across_a_restore]
+async def takes_close_behind_a_silent_link(cluster: Cluster, load: Load) -> None:
+    """The callers hang up while their gateway can tell nobody. Jobs that come later were shown to no worker."""
+    names, worker = await cluster.found(3), HttpWorker(load)
+    await load.start()
+    other = next(name for name in cluster.site.endpoints if name != cluster.door)
+    bodies = [{"worker": f"gone-{n}", "request": load.new_key(), "lease_ms": 1000} for n in range(4)]
+    takes = [asyncio.create_task(load.ask("POST", "/v1/queues/closed/take", body, cluster.door)) for body in bodies]
+    await asyncio.sleep(1)
+    async with cluster.network.cut([cluster.door], names):
+        for take in takes:
+            take.cancel()
+        await asyncio.sleep(1)
+        jobs = [load.job("closed", declared=False, at_most_once=True, timeout_ms=1000) for _ in bodies]
+        for job in jobs:
+            await need("a job to be saved", partial(_is_saved, load, other, job))
+        await asyncio.sleep(6)
+    await cluster.await_ready(cluster.door)
+    for _ in jobs:
+        if "token" in (attempt := await worker.take("closed", wait_ms=4000)):
+            await worker.report("complete", attempt)
+    for job in jobs:
+        found = await queues.over_http(load, "GET", f"/v1/jobs/{job.key}")
+        cluster.site.trial(
+            "takes", f"{job.key}, after closed takes", [found["state"], found["attempts"]], ["succeeded", 1]
+        )
+
+
+async def _is_saved(load: Load, endpoint: str, job: Work) -> bool:
+    return (await load.try_at(endpoint, job))["code"] == "ok"
+
+
+INCIDENTS = [
+    takes_close_behind_a_silent_link,
+    http_workers_across_failovers,
+    http_workers_keep_to_the_rules,
+    http_workers_across_a_restore,
+]

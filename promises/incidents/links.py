@@ -27,6 +27,14 @@ async def large_packets_are_lost(cluster, load):
         await asyncio.sleep(10)
 
 
+async def leader_receives_no_large_packets(cluster, load):
+    """It still sends any, and hears heartbeats and acknowledgements, so only the work that is passed to it is lost."""
+    leader, *others = await cluster.found()
+    await load.start(pinned=True)
+    async with cluster.network.cut(others + cluster.site.gateways, [leader], longer_than=1400, one_way=True):
+        await asyncio.sleep(12)
+
+
 async def gateway_is_cut_off_and_freezes(cluster, load):
     """As a machine does that is going down."""
     names = await cluster.found()
@@ -77,5 +85,6 @@ INCIDENTS = [
     largest_payload_on_a_thin_link,
     follower_that_cannot_send,
     large_packets_are_lost,
+    leader_receives_no_large_packets,
     gateway_is_cut_off_and_freezes,
 ]

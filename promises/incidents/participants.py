@@ -11,11 +11,12 @@ from ..record import ending, postgres
 from ..record.load import part
 from ..record.nodes import Node
 from ..record.site import command
-from .rig import harms
+from .rig import harms, queues
 from .rig.load import SHARDS
-from .rig.scene import NotAsPlanned, need, until
+from .rig.scene import need, until
 from .rig.sdks import SDKS
 
+SIZES = 30_000, 2000, 0
 CANCEL_WAITS = "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
 
 
@@ -199,8 +200,16 @@ async def sdk_shards_are_killed(cluster, load):
 
 
 async def dead_shards_and_unserved_queues(cluster, load):
+    await _fill_what_is_dead(cluster, load, queues.NO_SHELF, SIZES)
+
+
+async def dead_shards_and_a_full_shelf(cluster, load):
+    await _fill_what_is_dead(cluster, load, queues.SMALLEST_SHELF, (500_000, *SIZES))
+
+
+async def _fill_what_is_dead(cluster, load, shelf, job_sizes):
     """Each is given work until it is refused. Everybody else's must still be done."""
-    await cluster.found(3, "--backlog-mib", 4)
+    await cluster.found(3, "--backlog-mib", 4, *shelf)
     await load.start_everywhere()
     dead = ["shard-2", "shard-3", "shard-rust", "shard-go"]
     shards = [await load.sdk_shard(sdk) for sdk in ("rust", "go")]
@@ -210,15 +219,9 @@ async def dead_shards_and_unserved_queues(cluster, load):
     await asyncio.gather(cluster.kill(*dead[:2]), *(shard.kill() for shard in shards))
     jobs = []
 
-    async def fill(new_work):
-        # Over HTTP, since an SDK would spend its whole process's retries on these.
-        for size in 30_000, 2000, 0:
-            for _ in range(3000):
-                work = new_work("x" * size)
-                if (await load.try_at(cluster.door, work))["code"] in ("overloaded", "shard_unavailable"):
-                    break
-            else:
-                raise NotAsPlanned("nothing was refused")
+    async def fill(new_work, name, sizes):
+        for size in sizes:
+            await queues.fill(load, partial(new_work, name, load.rng.randbytes(size // 2).hex()), name)
 
     def job(queue, padding):
         jobs.append(load.job(queue, declared=False, payload={"padding": padding}))
@@ -229,9 +232,9 @@ async def dead_shards_and_unserved_queues(cluster, load):
         work.body["parts"][0]["payload"] |= {"item": padding or "x"}
         return work
 
-    await asyncio.gather(*(fill(partial(transaction, name)) for name in dead))
+    await asyncio.gather(*(fill(transaction, name, SIZES) for name in dead))
     for n in range(16):
-        await fill(partial(job, f"unserved-{n}"))
+        await fill(job, f"unserved-{n}", job_sizes)
     await asyncio.sleep(7)
     await cluster.start(*dead[:2])
     for sdk in "rust", "go":
@@ -308,6 +311,7 @@ INCIDENTS = [
     shard_is_taken_to_be_gone,
     sdk_shards_are_killed,
     dead_shards_and_unserved_queues,
+    dead_shards_and_a_full_shelf,
     *([postgres_is_reloaded, postgres_fails_over, adapters_are_replaced] if postgres.programs() else []),
     worker_dies_in_an_outage,
     tokens_are_revoked,

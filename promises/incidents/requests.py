@@ -9,9 +9,9 @@ from pathlib import Path
 from ..record.load import timed_key
 from ..record.nodes import Node
 from ..wire.exchange import PARTICIPANT, Exchange
-from .rig import network
+from .rig import network, queues
 from .rig.load import LARGEST_PADDING
-from .rig.scene import DAY_S, NotAsPlanned, need
+from .rig.scene import DAY_S, need
 from .rig.sdks import SDKS
 
 # A birthday search found that these share 71 bits of digest, which was once all that a timed key had.
@@ -80,16 +80,19 @@ async def many_large_payloads(cluster, load):
 
 
 async def follow_ups_on_a_full_queue(cluster, load):
+    await _follow_ups(cluster, load, queues.NO_SHELF, 32_000)
+
+
+async def follow_ups_on_a_full_shelf(cluster, load):
+    await _follow_ups(cluster, load, queues.SMALLEST_SHELF, 900_000)
+
+
+async def _follow_ups(cluster, load, shelf, size):
     """Each job finishes by enqueueing a smaller one, so the queue must drain."""
-    site = cluster.site
-    await cluster.found(3, "--backlog-mib", 8)
+    site, payload = cluster.site, {"padding": load.rng.randbytes(size // 2).hex()}
+    await cluster.found(3, "--backlog-mib", 8, *shelf)
     await load.start()
-    for _ in range(1000):
-        job = load.job("full", payload={"padding": "x" * 32_000}, may_fail=True, max_attempts=1000)
-        if (await load.call("submit", job, deadline_s=1))["code"] == "overloaded":
-            break
-    else:
-        raise NotAsPlanned("the queue never filled")
+    await queues.fill(load, lambda: load.job("full", payload=payload, may_fail=True, max_attempts=1000), "full")
     argv = [site.options.gavel, "worker", "--queue", "full", "--slots", 8, *site.reach("worker", site.endpoints), "--"]
     argv += ["sh", Path(__file__).with_name("follow_up.sh"), site.options.gavel, site.out / "effects.jsonl"]
     await Node(site, "follow-up", argv).start()
@@ -158,6 +161,7 @@ async def lost_job_outlives_its_retention(cluster, load):
 
 INCIDENTS = [
     follow_ups_on_a_full_queue,
+    follow_ups_on_a_full_shelf,
     many_large_payloads,
     lost_job_outlives_its_retention,
     cancellation_in_doubt,

@@ -36,6 +36,15 @@ class AnAttemptBeyondTheLimit(unittest.TestCase):
         for at in 13, 28:
             self.assertFalse(self.is_breach(dispatch(150, 2), ended(at)))
 
+    def test_is_a_breach_if_the_worker_had_no_other_job(self):
+        alone = dispatch(150, 2), event("settled", 11, worker=PROBE, session=7, numbers=[2]), ended(13)
+        self.assertTrue(self.is_breach(*alone))
+        never_arrived = (
+            event("work", 9, noun="job", key="k2"),
+            event("call", 20, verb="get", key="k2", code="ok", state="lost", attempts=1),
+        )
+        self.assertFalse(self.is_breach(*alone, *never_arrived))
+
     def test_is_a_breach_if_the_session_never_ended(self):
         for again_at in 12, 30:
             self.assertTrue(self.is_breach(again_at=again_at))

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections.abc import Callable
 from typing import Any
 from urllib.parse import urlencode
 
@@ -14,6 +15,9 @@ from .sdks import SDKS, Agent
 Json = dict[str, Any]
 # Half a mebibyte of jobs stay in memory, and the log is soon cut.
 SMALL_MEMORY = "--backlog-mib", 2, "--snapshot-every-mib", 1, "--log-mib", 2
+NO_SHELF = "--shelf-gib", 0
+# Filling it takes 1 GB of disk for each replica.
+SMALLEST_SHELF = "--shelf-gib", 1, "--snapshot-every-mib", 16, "--log-mib", 64
 
 
 async def try_order(load: Load, do: str, sdk: str | None = None, **fields: object) -> Json:
@@ -48,6 +52,20 @@ def batch_of(load: Load, jobs: list[Work]) -> Work:
 async def save(load: Load, work: Work) -> None:
     if (answer := await load.call("submit", work))["code"] != "ok":
         raise NotAsPlanned(f"{work.key} got {answer}")
+
+
+async def fill(load: Load, new_work: Callable[[], Work], name: str) -> None:
+    """Submits work until that queue or shard is refused by name. Any other refusal is a wait for the disk.
+    It goes over HTTP, since an SDK would spend its whole process's retries on these."""
+    for _ in range(3000):
+        work, began = new_work(), time.time()
+        answer = await load.ask("PUT", f"/v1/{work.noun}s/{work.key}?wait=saved", work.body, load.cluster.door)
+        code = load.note_call("submit", work, load.cluster.door, "http", began, answer)["code"]
+        if code in ("overloaded", "shard_unavailable") and name in answer["detail"]:
+            load.site.note("filled", detail=answer["detail"])
+            return
+        await asyncio.sleep(0 if code == "ok" else 0.05)
+    raise NotAsPlanned(f"{name} never filled")
 
 
 async def listing(load: Load, via: str, state: str, queue: str, prefix: str = "") -> list[str]:
