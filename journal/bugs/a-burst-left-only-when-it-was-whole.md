@@ -44,3 +44,9 @@ Debug builds from before and after ran side by side on four cores. No run is lef
 
 It is still a race, which a starved machine can lose. In the one failure the window did fill, with 2,819 operations, but the burst was so late that the steady load, which is retried, had taken 479 of them.
 The window held 2,744 to 3,099 operations in every run that we examined and that filled it, so the floor of 2,500 leaves room for most of a second of the steady load.
+
+## The whole burst runs alone
+
+`orphan_suffix_with_its_whole_burst` later made only 8,067 orphans, on a lane's share of a machine whose host was taking up to 58% of its time. No promise was broken.
+A debug build of e6e396f9 made 3,110 on one core, and all 20,004 or 20,005 on two, four (twice) and 32 (twice). So the set-up needs about two real cores, and the test now has the machine to itself.
+Its workload, timing and limits are unchanged. More cores give the cluster more orphans to cut, but also make its 5 s easier; the other three tests of this workload still share a lane.

@@ -16,7 +16,7 @@ CARGO_TEST = ["cargo", "test", "--workspace", "--locked", "--no-fail-fast"]
 # The Rust test targets that a stage names. Any other, such as a new one, runs in `integration`.
 NAMED_TARGETS = {"seeds", "scenarios", "planted_bugs", "e2e", "cluster"}
 # Tests whose limits are so tight that another lane's writes to the disk could break them: those that use `Lab::alone`.
-ALONE = ["faults::retry_storm"]
+ALONE = ["faults::orphan_suffix_with_its_whole_burst", "faults::retry_storm"]
 INSTALL = "source sdk/tools.sh; exec pytest deploy/tests -m 'not release'"
 # One after the other, since they share a virtual environment.
 EXAMPLES = "examples/tallowbrook/run; examples/outbox/run"

@@ -44,10 +44,12 @@ fn orphan_suffix_with_the_default_timeouts() {
 }
 
 /// Scaling also shrinks the burst, and so hides any limit on what a leader admits. Here only the steady load is small.
+/// The burst has to arrive in the second before the leader steps down, so it needs every core.
 #[test]
 fn orphan_suffix_with_its_whole_burst() {
     let settings = ["transactions.rate=200", "jobs.rate=100", "cluster.shards=12", "cluster.workers=40", "warmup_s=1"];
-    passes("orphan-suffix", &Vec::from_iter(settings.into_iter().flat_map(|setting| ["--set", setting])));
+    let flags = Vec::from_iter(settings.into_iter().flat_map(|setting| ["--set", setting]));
+    passes_in(Lab::alone(), "orphan-suffix", &flags);
 }
 
 /// This leader is killed at its limit. One gateway gets half of the default window, or about 3,000 of these operations.
