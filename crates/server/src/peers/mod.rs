@@ -2,6 +2,7 @@
 
 mod link;
 mod outbound;
+mod pacer;
 mod pipe;
 mod porch;
 mod repair;
@@ -21,7 +22,10 @@ use std::{
 };
 
 use anyhow::Context;
-use gavel_core::{Envelope, Input, Message, Need, ReplicaId, consensus::Member};
+use gavel_core::{
+    Envelope, Input, Message, Need, ReplicaId,
+    consensus::{Member, RaftBody, RaftMessage},
+};
 use tokio::sync::Semaphore;
 
 use crate::{
@@ -69,6 +73,10 @@ pub(crate) fn is_spare(group: &Group) -> bool {
     others.any(|member| matches!(ask(member), Ok(transfer::Reply::End)))
 }
 
+fn is_heartbeat(envelope: &Envelope) -> bool {
+    matches!(envelope.message, Message::Pulse(..) | Message::Raft(RaftMessage { body: RaftBody::Heartbeat { .. }, .. }))
+}
+
 struct Shared {
     group: Arc<Group>,
     core: Handle,
@@ -105,7 +113,7 @@ impl Peers {
         }
         let outbound = self.outbound.entry(to).or_default();
         let live = outbound.upgrade().unwrap_or_else(|| {
-            let (shared, new) = (self.shared.clone(), Arc::new(Outbound::new()));
+            let (shared, new) = (self.shared.clone(), Arc::new(Outbound::new(is_heartbeat)));
             *outbound = Arc::downgrade(&new);
             let served = new.clone();
             spawn("peer-out", move || shared.keep_sending(to, &served));
