@@ -64,3 +64,19 @@ The original scripts of this bug, H6 and P8 hold.
 By reading only. A stale state can now err in two ways, and neither touches the log, which checks each order again.
 It can take a newcomer whose addition was just called off for a member, and skip the greeting; that is the known issue's case. And the check that a removal leaves a majority still goes by the asked replica's own view,
 so one that is behind can refuse a sound removal. Asking again cures that.
+
+## A second attempt, after growth was bounded
+
+The second run in the proof above can no longer happen: `e` gets no vote until `c` has [stored the roster](../decisions/bounding-growth.md) that names it. And for an odd group with one newcomer, every majority of any next roster contains a majority of the present voters.
+So a roll call was built that left the newcomer out, if the voters were an odd number, three at least, and the same in every roster since the committed one:
+
+```rust
+if is_settled && voters >= 3 && voters % 2 == 1 && roll.len() == voters + 1 {
+    roll.retain(|member| member.votes);
+}
+```
+
+The marked test then passed, and so did every existing scenario of old disks in `membership.rs`. **But it loses saved work.** Let `c` be *replaced* while it is cut off, and the second run goes on as before.
+That is `disks_from_before_a_newcomer_came_do_not_pass_for_the_smaller_group_beside_a_replaced_replica`, which holds today, and had two entries committed at one index with the change. It was not kept, and the proof stands with that one step added.
+
+By reasoning, calling off a newcomer that has long been silent has the same flaw, with copies from after the call-off. Either would widen [a hole that older copies already have](a-replaced-replica-beside-old-disks.md), to spare a wait that has two remedies.

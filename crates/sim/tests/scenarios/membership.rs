@@ -357,3 +357,36 @@ fn a_group_never_grows_until_its_founders_are_a_minority() {
         assert_eq!(world.voters().len(), 5, "it must have grown as far as it may");
     });
 }
+
+/// The founder that was cut off is replaced without ever hearing of it, and runs on.
+fn grow_to_five_without(world: &mut World, asked: usize, cut_off: usize) {
+    world.inject(Partition(vec![cut_off]));
+    replace(world, asked, cut_off, 7);
+    try_to_add(world, asked, 5..7);
+    assert_eq!(world.voters().len(), 5, "it is not staged");
+}
+
+/// Only the roll call's wait for the newcomer tells this from a power cut after a vain addition.
+#[test]
+fn disks_from_before_a_newcomer_came_do_not_pass_for_the_smaller_group_beside_a_replaced_replica() {
+    story(3, |world, founders| {
+        let &[a, b, c] = founders else { unreachable!() };
+        world.inject(Order(a, Add(5)));
+        world.run(ms(1000));
+        world.all([BackUp(a), BackUp(b)]);
+        grow_to_five_without(world, a, c);
+        go_back_to_the_founders(world, founders, &[a, b]);
+    });
+}
+
+/// The three have the bytes of a group that never changed.
+#[test]
+#[should_panic(expected = "one entry must be committed at each index")]
+fn known_issue_two_old_disks_of_five_pass_for_three_beside_a_replaced_replica() {
+    story(3, |world, founders| {
+        let &[a, b, c] = founders else { unreachable!() };
+        world.all([BackUp(a), BackUp(b)]);
+        grow_to_five_without(world, a, c);
+        go_back_to_the_founders(world, founders, &[a, b]);
+    });
+}
