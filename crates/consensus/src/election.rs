@@ -34,6 +34,8 @@ pub(super) struct Timers {
     /// Terms that it has given up since that index moved. Each makes it more patient, as a successor did no better.
     fruitless_terms: u32,
     handover_until: Duration,
+    /// When it last could do all of a leader's work, or tried to hand that over.
+    unhindered_at: Duration,
     /// It hands over whenever it leads.
     making_way: bool,
     retiring: bool,
@@ -58,6 +60,7 @@ impl Timers {
             commit: Default::default(),
             fruitless_terms: 0,
             handover_until: Duration::ZERO,
+            unhindered_at: Duration::ZERO,
             making_way: false,
             retiring: false,
             leavers: Vec::new(),
@@ -102,6 +105,9 @@ impl Consensus {
     /// Acts on whatever is due. Returns whether every peer should now be sent a pulse.
     pub fn tick(&mut self) -> bool {
         self.watch_commits();
+        if !self.is_hindered() {
+            self.timers.unhindered_at = self.now;
+        }
         match self.leader() {
             Some(_) if self.is_leader() => self.check_fitness(),
             Some(leader) if self.has_failed(leader) => self.forget_leader(),
@@ -287,6 +293,14 @@ impl Consensus {
             {
                 tracing::info!(is_slow = self.must_hand_over(), "handing over the leadership");
                 self.hand_over(successor);
+            } else if let Some(successor) = self.unhindered_successor() {
+                let (awaits_room, reads_have_hung) = (self.awaits_room, self.have_reads_hung);
+                tracing::warn!(
+                    awaits_room,
+                    reads_have_hung,
+                    "this replica's disk holds up work; handing over the leadership"
+                );
+                self.hand_over(successor);
             } else if let Some(successor) = self.nearer_successor() {
                 tracing::info!("handing over the leadership to a replica that is much nearer to a majority");
                 self.hand_over(successor);
@@ -294,11 +308,27 @@ impl Consensus {
         }
     }
 
+    /// Whether its disk would keep it from proposing work. What it has proposed still commits, so nothing else shows that.
+    pub(super) fn is_hindered(&self) -> bool {
+        self.awaits_room || self.have_reads_hung
+    }
+
+    /// If every replica is as hindered, the leadership stays where it is.
+    fn unhindered_successor(&self) -> Option<ReplicaId> {
+        let hindered_for = self.now - self.timers.unhindered_at;
+        if hindered_for <= DISK_STALL || hindered_for <= DISK_STALL + self.cost_of_a_change() {
+            return None;
+        }
+        let is_fit = |&id: &ReplicaId| id != self.id && self.is_ready(id) && !self.candidacy_of(id).is_unfit;
+        self.roster().voters().filter(is_fit).min_by_key(|&id| self.rank_of(id))
+    }
+
     /// Nothing is appended meanwhile, so it is tried only for a moment.
     pub fn hand_over(&mut self, successor: ReplicaId) {
         self.timers.handover_until = self.now
             + (2 * ELECTION_TIMEOUT).max(3 * self.distance_to(successor).min(LONGEST_DISTANCE))
             + self.cost_of_a_change();
+        self.timers.unhindered_at = self.now;
         self.note_transfer();
         self.node.transfer_leader(successor.0);
     }

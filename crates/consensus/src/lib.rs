@@ -158,6 +158,7 @@ pub struct Consensus {
     /// Votes for this replica that came before its own was durable.
     early_votes: BTreeMap<ReplicaId, (Header, RaftMessage)>,
     awaits_room: bool,
+    have_reads_hung: bool,
     reading_log: bool,
     committed: VecDeque<Entry>,
     committed_bytes: usize,
@@ -240,6 +241,7 @@ impl Consensus {
             committed_removal: Index(0),
             early_votes: BTreeMap::new(),
             awaits_room: false,
+            have_reads_hung: false,
             reading_log: false,
             committed: VecDeque::new(),
             committed_bytes: 0,
@@ -327,6 +329,11 @@ impl Consensus {
     /// While it is set, the log does not grow.
     pub fn set_awaits_room(&mut self, awaits_room: bool) {
         self.awaits_room = awaits_room;
+    }
+
+    /// Whether its disk has stopped answering the reads that only a leader makes.
+    pub fn set_reads_hung(&mut self, have_hung: bool) {
+        self.have_reads_hung = have_hung;
     }
 
     pub fn is_backlogged(&self) -> bool {

@@ -24,7 +24,7 @@ const MOST_DOUBLINGS: u32 = 6;
 /// What a replica says in each pulse of how well it would lead.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Candidacy {
-    /// It will not stand, or has much of the log to apply before it could take work.
+    /// It will not stand, has much of the log to apply before it could take work, or has a disk that would hold work up.
     pub is_unfit: bool,
     /// The operator's rank for it. The lowest is the best.
     pub preference: u8,
@@ -90,7 +90,10 @@ impl Consensus {
             return self.pulse_of(id).map(|pulse| pulse.candidacy).unwrap_or_default();
         }
         Candidacy {
-            is_unfit: !self.is_willing_to_lead() || self.has_backlog() || self.succession.is_behind,
+            is_unfit: !self.is_willing_to_lead()
+                || self.has_backlog()
+                || self.succession.is_behind
+                || self.is_hindered(),
             preference: self.succession.preference,
             majority_distance: self.majority_distance(),
             streams: self.succession.streams,

@@ -238,6 +238,8 @@ pub enum ApplierToReplica {
     Directives(Epoch, Vec<Directive>),
     /// A page of the shelf that it has read.
     Unshelve(Epoch, Page),
+    /// The disk has stopped answering reads of the shelf, or has begun again.
+    ReadsHung(bool),
 }
 
 /// Entries have been applied, and their records handed over to be stored.

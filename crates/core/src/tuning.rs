@@ -51,6 +51,9 @@ pub(crate) const APPLY_DELAY_TARGET: Duration = Duration::from_millis(25);
 /// A replica whose own applier is less busy than this ignores those delays. The home that lags is then at fault, not the load.
 pub(crate) const BUSY_APPLIER_SHARE: f64 = 0.6;
 
+/// Reads of the shelf have hung once none has been answered for this long. A leader then hands over. Metric: `gavel_epoch`.
+pub(crate) const SHELF_READS_HUNG: Duration = Duration::from_secs(2);
+
 /// A handler tells the replica when the key store has answered none of its look-ups for this long. Metric: `gavel_serving`.
 pub(crate) const LOOK_UP_STALL: Duration = Duration::from_millis(100);
 

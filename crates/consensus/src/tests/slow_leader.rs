@@ -98,3 +98,31 @@ fn distance_is_not_slowness() {
     assert_eq!(cluster.leader(), Some(E));
     assert!(cluster.sent.iter().all(|packet| cluster[packet.header.from].finds_late_for(packet.to).is_zero()));
 }
+
+const HINDRANCES: [fn(&mut Consensus, bool); 2] = [Consensus::set_awaits_room, Consensus::set_reads_hung];
+
+#[test]
+fn a_leader_whose_disk_alone_holds_up_work_hands_over_after_a_second_and_is_passed_over_until_that_ends() {
+    for hinder in HINDRANCES {
+        let mut cluster = Cluster::new(3);
+        [B, C].into_iter().for_each(|id| cluster[id].set_preference(1));
+        hinder(&mut cluster[A], true);
+        assert!((1000..1020).contains(&cluster.run_until(|cluster| cluster[B].is_leader())));
+        cluster.commit(B, "x");
+        cluster.run(7000);
+        assert_eq!(cluster[B].preferred_successor(), None);
+        hinder(&mut cluster[A], false);
+        cluster.run(7000);
+        assert_eq!(cluster[B].preferred_successor(), Some(A));
+    }
+}
+
+#[test]
+fn a_leader_stays_if_every_disk_would_hold_up_work() {
+    for hinder in HINDRANCES {
+        let mut cluster = Cluster::new(3);
+        [A, B, C].into_iter().for_each(|id| hinder(&mut cluster[id], true));
+        cluster.run(5000);
+        assert!(cluster[A].is_leader() && cluster[A].term() == Epoch(1));
+    }
+}

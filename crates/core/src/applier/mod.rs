@@ -90,6 +90,7 @@ pub struct Applier {
     leases: Option<leases::LeaseWatch>,
     /// Present while this replica leads.
     read_ahead: Option<read_ahead::ReadAhead>,
+    pending_reads: read_ahead::PendingReads,
     /// The last entry during which any job may have been on the shelf.
     shelf_used_at: Index,
     ticker: Option<ticker::Ticker>,
@@ -122,6 +123,7 @@ impl Applier {
             waiting_takes: Default::default(),
             leases: None,
             read_ahead: None,
+            pending_reads: Default::default(),
             shelf_used_at: state.applied(),
             ticker: None,
             are_disks_full: false,
@@ -263,6 +265,7 @@ impl Applier {
         self.to_replica.take().into_iter().for_each(|mail| out(Output::ToReplica(mail)));
         self.links.flush(out);
 
+        self.watch_reads();
         self.read_wanted_pages(out);
         self.check_leases(now);
         self.propose_ticks(now);

@@ -1,11 +1,11 @@
 //! The leader's reading of the shelf. It has the pages that the state wants read, and hands them to the sequencer.
 //!
-//! Nothing here outlives an epoch: the next leader's state wants the same pages, and a second copy changes nothing.
+//! No page is kept beyond an epoch: the next leader's state wants the same pages, and a second copy changes nothing.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use super::{Applier, Output};
-use crate::{Epoch, PageNumber, mail::ApplierToReplica, state::Page};
+use crate::{Epoch, PageNumber, mail::ApplierToReplica, state::Page, tuning::SHELF_READS_HUNG};
 
 /// The *window* is how much may be between the disk and the state, and so how much of a drain other work queues behind.
 /// It is this, and as much again as other work logged during a page's journey, so a drain outruns any steady load.
@@ -26,6 +26,14 @@ pub(super) struct ReadAhead {
     other_bytes: usize,
     /// Those that could not be read, and when to try again. They hold up no other page.
     unreadable: BTreeMap<PageNumber, Duration>,
+}
+
+/// The reads that the disk has yet to answer, of any epoch. So a replica that has handed over for them stays unfit to lead.
+#[derive(Default)]
+pub(super) struct PendingReads {
+    count: usize,
+    unanswered_since: Option<Duration>,
+    have_hung: bool,
 }
 
 /// What a page takes of the window. One of small jobs costs as much to apply as a full one, of 64 KiB.
@@ -61,6 +69,15 @@ impl ReadAhead {
 }
 
 impl Applier {
+    pub(super) fn watch_reads(&mut self) {
+        let reads = &mut self.pending_reads;
+        let have_hung =
+            reads.count > 0 && self.now >= *reads.unanswered_since.get_or_insert(self.now) + SHELF_READS_HUNG;
+        if std::mem::replace(&mut reads.have_hung, have_hung) != have_hung {
+            self.to_replica.push(ApplierToReplica::ReadsHung(have_hung));
+        }
+    }
+
     pub(super) fn read_wanted_pages(&mut self, out: &mut impl FnMut(Output)) {
         let Some(reading) = self.read_ahead.as_mut().filter(|it| it.has_room()) else { return };
         reading.unreadable.retain(|_, again_at| self.now < *again_at);
@@ -76,11 +93,14 @@ impl Applier {
             }
         }
         if !pages.is_empty() {
+            self.pending_reads.count += pages.len();
             out(Output::ReadPages(pages));
         }
     }
 
     pub(super) fn take_page(&mut self, number: PageNumber, page: Option<Page>) {
+        self.pending_reads.count -= 1;
+        self.pending_reads.unanswered_since = None;
         let Some(reading) = self.read_ahead.as_mut().filter(|it| it.in_flight.contains_key(&number)) else { return };
         match page {
             Some(page) => self.to_replica.push(ApplierToReplica::Unshelve(reading.epoch, page)),

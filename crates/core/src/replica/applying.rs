@@ -87,6 +87,7 @@ impl Replica {
                     sequencer.lease_directives.extend(directives);
                 }
             }
+            ApplierToReplica::ReadsHung(have_hung) => self.consensus.set_reads_hung(have_hung),
             ApplierToReplica::Unshelve(epoch, page) => {
                 if let Some(sequencer) = self.sequencer.as_mut().filter(|it| it.epoch() == epoch) {
                     sequencer.pages.push_back(page);
