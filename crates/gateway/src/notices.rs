@@ -158,7 +158,7 @@ impl Gateway {
                 let spread = (RETRY_AFTER + SEARCH_SPACING * rivals as u32).min(longest);
                 let problem = Problem { retry_after_ms: spread.as_millis() as u32, ..problem };
                 let is_newcomer = self.streams.never_welcomed.contains(&to);
-                let watched = self.shared_search.watch.watched_for(self.streams.searcher(to));
+                let watched = self.shared_search.watched_for(self.streams.searcher(to));
                 Body::Unavailable(Unavailable {
                     problem: Some(problem),
                     is_provisional: told == Told::ProvisionallyUnavailable,

@@ -6,6 +6,8 @@
 
 use std::time::Duration;
 
+use gavel_proto::Watched;
+
 use crate::watch::{Searcher, Watch};
 
 /// Fewer streams than this look for themselves.
@@ -40,12 +42,23 @@ pub(crate) struct SharedSearch {
     streams: usize,
     /// When they are to hurry, because one has moved.
     hurry_at: Option<Duration>,
+    is_congested: bool,
     pub(crate) watch: Watch,
 }
 
 impl SharedSearch {
     pub(crate) fn terms_for(&self, searcher: Searcher) -> Terms {
-        self.terms(self.watch.version_for(searcher))
+        self.terms(if self.tries_unwatched(searcher) { self.watch.version_for(searcher) } else { 0 })
+    }
+
+    pub(crate) fn watched_for(&self, searcher: Searcher) -> Option<Watched> {
+        self.watch.watched_for(searcher).filter(|_| self.tries_unwatched(searcher))
+    }
+
+    /// Gateways that are short of packets lose dials, so they would pass for out of reach, and be dialled by all.
+    /// Shards and workers are fewer, and cannot wait.
+    fn tries_unwatched(&self, searcher: Searcher) -> bool {
+        !self.is_congested || searcher.has_participants
     }
 
     fn terms(&self, watch_version: u64) -> Terms {
@@ -66,6 +79,7 @@ impl SharedSearch {
     ) -> bool {
         let Conditions { is_serving, is_provisional, is_congested, streams } = conditions;
         let before = self.terms(self.watch.version());
+        let was_congested = std::mem::replace(&mut self.is_congested, is_congested);
         self.hurry_at = self.hurry_at.filter(|&at| !is_serving && now < at + HURRY_FOR);
         let is_hurried = self.hurry_at.is_some_and(|at| now >= at);
         if is_serving || is_hurried {
@@ -73,8 +87,7 @@ impl SharedSearch {
         } else if 2 * streams < self.streams || streams > 2 * self.streams {
             self.streams = if streams < CROWD { 0 } else { streams };
         }
-        // Gateways that are short of packets lose dials, so they would pass for out of reach, and be dialled by all.
-        if is_serving || is_congested {
+        if is_serving {
             self.watch.clear(now);
         } else if is_provisional || is_hurried {
             self.watch.pause(now);
@@ -82,6 +95,6 @@ impl SharedSearch {
             // With no crowd too, or one that kept coming and going could put the review off for ever.
             self.watch.review(searchers, now);
         }
-        self.terms(self.watch.version()) != before
+        self.terms(self.watch.version()) != before || (self.streams > 0 && is_congested != was_congested)
     }
 }

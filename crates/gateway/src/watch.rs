@@ -27,6 +27,7 @@ const OVERHEAD_BYTES: usize = 16;
 pub(crate) struct Searcher<'a> {
     pub(crate) stream: StreamId,
     pub(crate) token: Option<&'a Arc<str>>,
+    pub(crate) has_participants: bool,
 }
 
 /// A token whose stream has lately reported an address.
@@ -59,7 +60,7 @@ impl Announcement {
         Self { address: address.into(), only_for, scouts: witnesses.iter().filter_map(|it| it.scout).collect() }
     }
 
-    fn holds_for(&self, Searcher { stream, token }: Searcher) -> bool {
+    fn holds_for(&self, Searcher { stream, token, .. }: Searcher) -> bool {
         let is_for_token = self.only_for.as_ref().is_none_or(|tokens| tokens.iter().any(|it| it.as_ref() == token));
         is_for_token && !self.scouts.contains(&stream)
     }
@@ -154,7 +155,7 @@ mod tests {
     #[test]
     fn addresses_that_are_made_up_are_bounded_and_leave_room_for_those_that_are_listed() {
         let mut watch = Watch::default();
-        let stream = |id| Searcher { stream: StreamId(id), token: None };
+        let stream = |id| Searcher { stream: StreamId(id), token: None, has_participants: false };
         (0..10_000).for_each(|number| watch.note_reached(format!("{number:100}"), false, stream(1), Duration::ZERO));
         watch.note_reached("listed".repeat(40), true, stream(2), Duration::ZERO);
         watch.review([stream(1)].into_iter(), Duration::ZERO);

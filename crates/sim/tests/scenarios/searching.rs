@@ -2,7 +2,7 @@
 
 use gavel_core::Kind;
 use gavel_gateway::HomePolicy;
-use gavel_sim::{Fault::*, Order, World, ms};
+use gavel_sim::{Fault::*, Order, Slowness, World, ms};
 
 use crate::{GATEWAY, REPLICAS, Script};
 
@@ -116,6 +116,27 @@ fn a_caller_or_worker_that_alone_can_reach_a_gateway_finds_it_within_a_lease_of_
         world.run(ms(2800));
         assert_on_last_gateway(&world, &lone);
     }
+}
+
+#[test]
+fn a_worker_on_a_congested_gateway_finds_one_that_it_alone_can_reach_within_a_lease() {
+    const WORKER: usize = 2;
+    let mut world = World::calm_with_gateways(5, GATEWAYS, HomePolicy::Follower, 0);
+    let clients = Vec::from_iter((0..200).map(|_| world.add_client(GATEWAY)));
+    world.attach(WORKER, GATEWAY);
+    world.run(ms(1000));
+    clients.iter().for_each(|&client| world.put_out_of_reach(client, LAST));
+    world.inject(SlowDown(GATEWAY, Slowness::Link(ms(30))));
+    world.run(ms(500));
+    cut_off(&mut world, GATEWAYS, &[]);
+    world.run(ms(4000));
+    assert!(world.gateway_stats(GATEWAY).frame_spacing > ms(20), "it must be congested");
+    assert_eq!(world.gateway_of(WORKER), Some(GATEWAY));
+
+    world.all([Heal]);
+    cut_off(&mut world, GATEWAYS - 1, &[]);
+    world.run(ms(2800));
+    assert_on_last_gateway(&world, &[WORKER]);
 }
 
 /// Every call that was held arrives at once as an outage ends, and a gateway then answers late.
