@@ -5,7 +5,7 @@ The code of 86a660f7 ran 2,500 seeds of each family, from 900,000,000 above 0, 1
 | seed | what failed | what became of it |
 | --- | --- | --- |
 | 6900000471 | a repeated take was told that there was no job, when its attempt had ended later in the same entry. It should have been `attempt_superseded` | fixed: the take is logged again, and refused. The seed is among those that once failed |
-| 2900001382, 2900002461 | open transactions took over 5 s with a bare majority | [a known issue](../../docs/known-issues/bare-majority-is-slow-behind-a-new-gateway.md). [Patience with homes](../decisions/patience-with-homes.md) is new, and is the first suspect, but was not tested |
+| 2900001382, 2900002461 | open transactions took over 5 s with a bare majority | [a known issue](../bugs/an-idle-crowd-kept-shards-from-a-new-gateway.md). [Patience with homes](../decisions/patience-with-homes.md) is new, and is the first suspect, but was not tested |
 | 7900000591 | the horizon was 1.055 s behind, with a retention of 1.5 s and every clock 3 s fast | [since fixed](../bugs/a-first-timed-key-moves-the-horizon.md). By reading, the first timed key moves the horizon at once, by as much as its client's clock is fast |
 
 Four of the lab's tests on real processes missed their times meanwhile, at a load average of up to 500, with their own generators 1.5 to 7.4 s late:

@@ -85,6 +85,21 @@ def test_after_a_congested_gateway_attempts_are_spread_out_and_have_longer(sdk: 
     assert statistics.median(attempt.until_cut() - attempt.opened_at for attempt in attempts) > 1.5
 
 
+def test_an_idle_crowd_comes_back_slowly_and_a_caller_at_once(sdk: Sdk, proxy: Proxy) -> None:
+    process = sdk.client()
+    old = [stream_that_asks(process, proxy, client, ping_after_ms=1000) for client in range(12)]
+    streams = len(proxy.streams)
+    began = time.monotonic()
+    for stream in old:
+        stream.cut()
+    time.sleep(3)
+    # Each waits for up to 32 s, so chance fails this less than once in a million runs.
+    assert sum(stream.opened_at < began + 3 for stream in proxy.streams[streams:]) < 10
+    for client in range(12):
+        assert process.call("get_job", key="k", client=client)["code"] == "not_found"
+    assert time.monotonic() - began < 15
+
+
 def test_a_ping_that_is_put_off_does_not_put_off_giving_up(sdk: Sdk, proxy: Proxy) -> None:
     sdk.keepalive_timeout = None
     process = sdk.client()

@@ -88,8 +88,6 @@ struct Stream {
     waiting_since: Option<Duration>,
     /// How many frames in a row have been empty, with no call between them.
     empty_frames: u32,
-    /// The shortest wait before a ping that the gateway has asked for.
-    ping_after: Duration,
     ping_sent_at: Option<Duration>,
     /// How long that ping was put off.
     ping_interval: Duration,
@@ -138,6 +136,8 @@ pub struct Planner {
     has_met_silence: bool,
     /// What is added to timeouts and backoffs, because the last frame came from a congested gateway.
     slack: Duration,
+    /// The shortest wait before a ping that the last frame asked for. It grows with that gateway's streams.
+    ping_after: Duration,
     /// Why the latest stream or attempt was of no use.
     last_failure: String,
 }
@@ -168,6 +168,7 @@ impl Planner {
             stalled_gateways: BTreeSet::new(),
             has_met_silence: false,
             slack: Duration::ZERO,
+            ping_after: Duration::ZERO,
             last_failure: "no gateway has answered yet; check the endpoints".into(),
         }
     }
@@ -209,7 +210,7 @@ impl Planner {
         }
         stream.waiting_since = None;
         self.slack = (2 * Duration::from_millis(frame.frame_spacing_ms.into())).min(SLOWEST_PING);
-        stream.ping_after = Duration::from_millis(frame.ping_after_ms.into()).min(SLOWEST_PING);
+        self.ping_after = Duration::from_millis(frame.ping_after_ms.into()).min(SLOWEST_PING);
         if let Some(sent_at) = stream.ping_sent_at.take() {
             let took = self.now - sent_at;
             stream.smoothed_round_trip = (3 * stream.smoothed_round_trip + took) / 4;
@@ -289,7 +290,7 @@ impl Planner {
     fn ping_interval(&self, stream: &Stream) -> Duration {
         // A gateway that cannot serve will say when it can, and its network is best left to the replicas.
         let doublings = if stream.unavailable.is_some() { u32::MAX } else { stream.empty_frames };
-        doubled(self.keepalive_timeout / 2, doublings, SLOWEST_PING).max(stream.ping_after)
+        doubled(self.keepalive_timeout / 2, doublings, SLOWEST_PING).max(self.ping_after)
     }
 
     fn ping_at(&self) -> Option<Duration> {

@@ -524,10 +524,8 @@ fn finishes_behind_a_crowd(restarts: bool, seed: u64) -> bool {
     world.run_until(ms(5000), is_finished)
 }
 
-/// Shards wait their turn with the crowd, and are unlucky in about one seed of four.
 #[test]
-#[should_panic(expected = "open transactions must finish within 5 s")]
-fn known_issue_a_bare_majority_is_slow_behind_a_gateway_that_has_just_started() {
+fn an_idle_crowd_does_not_keep_shards_from_a_gateway_that_has_just_started() {
     assert!(finishes_behind_a_crowd(false, 0), "a gateway that keeps running is the control");
     assert!((0..100).all(|seed| finishes_behind_a_crowd(true, seed)), "open transactions must finish within 5 s");
 }

@@ -85,6 +85,7 @@ type planner struct {
 	stalledGateways        []string      // those that it has left in the middle of a frame, while that patience has lasted
 	hasMetSilence          bool          // which may have been a large frame, so those are now wanted in pieces
 	slack                  time.Duration // added to timeouts and backoffs, because the last frame came from a congested gateway
+	pingAfter              time.Duration // the shortest wait before a ping that the last frame asked for, which grows with a crowd
 	lastFailure            string        // why the latest stream or attempt was of no use
 }
 
@@ -106,8 +107,7 @@ type streamState struct {
 	tryFirst   string
 	// When somebody first waited after the last frame. It outlasts the wait, so that short deadlines hide no silence.
 	waitingSince      time.Duration
-	emptyFrames       int           // how many in a row, with no call between them
-	pingAfter         time.Duration // the shortest wait before a ping that the gateway has asked for
+	emptyFrames       int // how many in a row, with no call between them
 	pingSentAt        time.Duration
 	pingInterval      time.Duration // how long that ping was put off
 	smoothedRoundTrip time.Duration
@@ -152,7 +152,7 @@ func (p *planner) hear(frame *pb.Replies) {
 	}
 	s.waitingSince = never
 	s.pingSentAt = never
-	s.pingAfter = min(time.Duration(frame.PingAfterMs)*time.Millisecond, slowestPing)
+	p.pingAfter = min(time.Duration(frame.PingAfterMs)*time.Millisecond, slowestPing)
 	p.slack = min(2*time.Duration(frame.FrameSpacingMs)*time.Millisecond, mostSlack)
 	s.emptyFrames++
 	if len(frame.Items) > 0 || p.need != needsAnswers {
@@ -221,7 +221,7 @@ func (p *planner) pingInterval() time.Duration {
 		// A gateway that cannot serve will say when it can, and its network is best left to the replicas.
 		doublings = math.MaxInt
 	}
-	return max(doubled(p.options.KeepaliveTimeout/2, doublings, slowestPing), p.stream.pingAfter)
+	return max(doubled(p.options.KeepaliveTimeout/2, doublings, slowestPing), p.pingAfter)
 }
 
 func (p *planner) pingAt() time.Duration {

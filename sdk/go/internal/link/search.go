@@ -20,6 +20,8 @@ const (
 	callersRound      = 3 * time.Second
 	// The longest wait of a link that nobody is waiting for, so that thousands of idle clients let the others go first.
 	idleBackoff = 2 * time.Second
+	// In a crowd it is this many times the gateway's interval between pings, which makes 7.5 ms for each stream.
+	crowdBackoffFactor = 100
 	// Its range once that link's attempts time out. Thousands that kept their pace would keep the network full.
 	firstStormBackoff   = 8 * time.Second
 	longestStormBackoff = 32 * time.Second
@@ -359,7 +361,7 @@ func (p *planner) idleBackoff() time.Duration {
 	case spread > 0:
 		return doubled(spread, p.attemptsMade, 2*spread)
 	case !p.stream.isOpen && p.address != "":
-		return idleBackoff
+		return min(max(crowdBackoffFactor*p.pingAfter, idleBackoff), longestStormBackoff)
 	}
 	return cmp.Or(2*p.backoff(), p.slack)
 }

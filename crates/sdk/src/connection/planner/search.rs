@@ -14,6 +14,8 @@ const PARTICIPANTS_ROUND: Duration = Duration::from_millis(1500);
 const CALLERS_ROUND: Duration = Duration::from_secs(3);
 /// The longest wait of a connection that nobody is waiting for, so that thousands of idle clients let the others go first.
 const IDLE_BACKOFF: Duration = Duration::from_secs(2);
+/// In a crowd it is this many times the gateway's interval between pings, which makes 7.5 ms for each stream.
+const CROWD_BACKOFF_FACTOR: u32 = 100;
 /// Its range once that connection's attempts time out. Thousands that kept their pace would keep the network full.
 const FIRST_STORM_BACKOFF: Duration = Duration::from_secs(8);
 const LONGEST_STORM_BACKOFF: Duration = Duration::from_secs(32);
@@ -336,7 +338,7 @@ impl Planner {
         } else if let Some(spread) = self.outage_spread() {
             doubled(spread, self.attempts_made, 2 * spread)
         } else if self.stream.is_none() && !self.address.is_empty() {
-            IDLE_BACKOFF
+            (CROWD_BACKOFF_FACTOR * self.ping_after).clamp(IDLE_BACKOFF, LONGEST_STORM_BACKOFF)
         } else {
             self.backoff().map_or(self.slack, |backoff| 2 * backoff)
         }

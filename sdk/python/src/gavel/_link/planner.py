@@ -44,6 +44,8 @@ _CALLERS_ROUND = 3.0
 """Every address is tried this often, whatever a gateway asks: for a worker's lease, and for a caller's 5 s."""
 _IDLE_BACKOFF = 2.0
 """The longest wait of a link that nobody is waiting for, so that thousands of idle clients let the others go first."""
+_CROWD_BACKOFF_FACTOR = 100
+"""In a crowd it is this many times the gateway's interval between pings, which makes 7.5 ms for each stream."""
 _FIRST_STORM_BACKOFF = 8.0
 _LONGEST_STORM_BACKOFF = 32.0
 """Its range once that link's attempts time out. Thousands that kept their pace would keep the network full."""
@@ -110,8 +112,6 @@ class _Stream:
     """When somebody first waited after the last frame. It outlasts the wait, so short deadlines hide no silence."""
     empty_frames: int = 0
     """How many in a row, with no call between them."""
-    ping_after: float = 0.0
-    """The shortest wait before a ping that the gateway has asked for."""
     ping_sent_at: float = inf
     ping_interval: float = 0.0
     """How long that ping was put off."""
@@ -185,6 +185,8 @@ class Planner:
         """Those that it has left in the middle of a frame, while that patience has lasted."""
         self._slack = 0.0
         """What is added to timeouts and backoffs, because the last frame came from a congested gateway."""
+        self._ping_after = 0.0
+        """The shortest wait before a ping that the last frame asked for. It grows with that gateway's streams."""
         self._keepalive_timeout = options.keepalive_timeout
         self._longest_timeout = max(_LONGEST_TIMEOUT, options.keepalive_timeout)
         self._now = 0.0
@@ -230,7 +232,7 @@ class Planner:
             stream.young_until = self._now + _STABLE_AFTER
         stream.waiting_since = inf
         stream.ping_sent_at = inf
-        stream.ping_after = min(frame.ping_after_ms / 1000, _SLOWEST_PING)
+        self._ping_after = min(frame.ping_after_ms / 1000, _SLOWEST_PING)
         self._slack = min(2 * frame.frame_spacing_ms / 1000, _MOST_SLACK)
         is_long_wait = not frame.items and self._need is Need.ANSWERS
         stream.empty_frames = stream.empty_frames + 1 if is_long_wait else 0
@@ -541,7 +543,7 @@ class Planner:
         if spread := self._outage_spread():
             return _doubled(spread, self._attempts_made, 2 * spread)
         if self._stream is None and self._address:
-            return _IDLE_BACKOFF
+            return min(max(_CROWD_BACKOFF_FACTOR * self._ping_after, _IDLE_BACKOFF), _LONGEST_STORM_BACKOFF)
         return 2 * self._backoff() or self._slack
 
     def _note_silence(self) -> None:
@@ -559,7 +561,7 @@ class Planner:
     def _ping_interval(self, stream: _Stream) -> float:
         # A gateway that cannot serve will say when it can, and its network is best left to the replicas.
         doublings = _MOST_DOUBLINGS if stream.unavailable else stream.empty_frames
-        return max(_doubled(self._keepalive_timeout / 2, doublings, _SLOWEST_PING), stream.ping_after)
+        return max(_doubled(self._keepalive_timeout / 2, doublings, _SLOWEST_PING), self._ping_after)
 
     def _ping_at(self) -> float:
         if self._stream is None or self._stream.ping_sent_at < inf:
