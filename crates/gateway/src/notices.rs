@@ -5,7 +5,9 @@ use std::{collections::VecDeque, time::Duration};
 use gavel_proto::{Addresses, Code, GoAway, Hello, PROTOCOL_VERSION, Problem, Unavailable, Welcome, reply::Body};
 
 use crate::{
-    Gateway, Life, StreamId, TICK, retry_later,
+    Gateway, Life, StreamId, TICK,
+    link::Link,
+    retry_later,
     shared_search::{Conditions, Terms},
     streams::{Greeting, Told},
     tuning::{
@@ -308,13 +310,18 @@ impl Gateway {
         // What a stalled home said last is from before the stall.
         let latest = self.links.values().max_by_key(|link| link.status_since);
         let judge = if self.stall.length().is_some() { latest } else { self.home_link() };
-        let marked = judge.filter(|link| link.status.as_ref().is_some_and(|status| status.is_outlier));
+        let is_marked = |link: &Link| link.status.as_ref().is_some_and(|status| status.is_outlier);
+        let marked = judge.filter(|link| is_marked(link));
         let marked_at = marked.map(|link| link.status_since);
         self.outlier_since = marked_at.map(|at| self.outlier_since.unwrap_or(at));
+        let has_lasted = self.outlier_since.zip(marked_at).is_some_and(|(since, latest)| latest > since + MOVE_AFTER);
+        // Links that lose packets keep being replaced, and a new one brings no verdict. The stall shows that it has lasted.
+        let is_marked_in_stall =
+            |since| self.links.values().any(|it| is_marked(it) && it.status_since > since + MOVE_AFTER);
 
         if self.life != Life::Running || is_replica_leaving {
             Some("it is stopping")
-        } else if self.outlier_since.zip(marked_at).is_some_and(|(since, latest)| latest > since + MOVE_AFTER) {
+        } else if has_lasted || self.stall.since().is_some_and(is_marked_in_stall) {
             Some("it is much slower than the others")
         } else {
             None

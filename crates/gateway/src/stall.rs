@@ -27,6 +27,10 @@ impl Stall {
         };
     }
 
+    pub(crate) fn since(&self) -> Option<Duration> {
+        self.span.map(|(first, _)| first)
+    }
+
     /// How long no home has got work through, if that is too long to blame on the replicas.
     pub(crate) fn length(&self) -> Option<Duration> {
         self.span.map(|(first, last)| last - first).filter(|&length| length > COUNTS_AFTER)

@@ -71,6 +71,8 @@ pub enum Slowness {
     Link(Duration),
     /// It passes only this many packets a second, in and out together.
     Packets(u32),
+    /// A standalone gateway's links lose this share of their packets, and TCP backs off as it sends them again.
+    LinkLoss(f64),
 }
 
 /// Nodes are numbered from 0: the replicas' machines, then the standalone gateways. So are parties: the shards, then

@@ -60,7 +60,7 @@ pub(crate) struct Packet {
     pub(crate) connection: ConnectionId,
     pub(crate) direction: Direction,
     number: u64,
-    /// How often it has found its machine powered off.
+    /// How often it has been lost, or found its machine powered off.
     misses: u32,
     payload: Payload,
 }
@@ -94,6 +94,8 @@ pub(crate) struct Interface {
     pub(crate) packet_time: Duration,
     /// Added to every packet's journey.
     pub(crate) extra_delay: Duration,
+    /// The share of its gateway's links' packets that is lost.
+    pub(crate) link_loss: f64,
     idle_at: Duration,
 }
 
@@ -195,6 +197,11 @@ impl Env {
             Direction::FromCaller => self.cut.contains(&(gateway, node)),
             Direction::ToCaller => self.cut.contains(&(node, gateway)),
         });
+        let loss = gateway.map_or(0.0, |gateway| self.interfaces[gateway].link_loss);
+        if loss > 0.0 && self.chance(loss) {
+            let at = self.now + RETRANSMIT_AFTER * (1 << packet.misses.min(9));
+            return self.schedule(at, Event::Retransmit(Packet { misses: packet.misses + 1, ..packet }));
+        }
         let is_too_large = gateway.is_some() && gateway == self.loses_large_frames && packet.payload.fills_a_packet();
         let delay = if is_cut || is_too_large { None } else { self.pass_interfaces(gateway.into_iter().chain([node])) };
         let Some(delay) = delay else {

@@ -257,6 +257,7 @@ impl World {
             Slowness::Syncs(time) => self.machines[node].set_sync_time(Some(time)),
             Slowness::Link(delay) => self.env.interfaces[node].extra_delay = delay,
             Slowness::Packets(limit) => self.env.interfaces[node].set_packet_limit(Some(limit)),
+            Slowness::LinkLoss(share) => self.env.interfaces[node].link_loss = share,
         }
     }
 
@@ -267,6 +268,7 @@ impl World {
             machine.set_sync_time(None);
         }
         self.env.interfaces[node].extra_delay = Duration::ZERO;
+        self.env.interfaces[node].link_loss = 0.0;
         self.env.interfaces[node].set_packet_limit(self.env.profile.packets_per_second);
     }
 

@@ -1,9 +1,9 @@
-//! A gateway whose links carry small frames and lose large ones, so that every idle link looks perfect.
+//! A gateway whose links lose large frames, or packets at random, so that an idle link can look perfect.
 
 use gavel_core::Kind;
 use gavel_gateway::HomePolicy;
 use gavel_proto::{Code, JobState, TransactionSpec, TransactionState, TransactionWait, reply::Body};
-use gavel_sim::{Fault::*, Order, World, ms};
+use gavel_sim::{Fault::*, Order, Slowness, World, ms};
 
 use crate::{GATEWAY, OTHER_GATEWAY, SHARD, Script, WORKER, code, gateway_story, progress};
 
@@ -64,4 +64,23 @@ fn a_shard_leaves_a_gateway_that_cannot_be_sent_its_deliveries() {
         assert!(matches!(answer, Body::Transaction(it) if it.state() == TransactionState::Committed));
         world.inject(Heal);
     });
+}
+
+/// The rest of the 5 s is for the streams' searches, and for the calls that they send again.
+#[test]
+fn a_gateway_whose_links_lose_packets_is_left_within_three_seconds() {
+    for seed in 0..13 {
+        let mut world = World::calm_with_gateways(5, 3, HomePolicy::Follower, seed);
+        world.attach(SHARD, GATEWAY);
+        world.attach(SHARD + 1, OTHER_GATEWAY);
+        let clients = Vec::from_iter((0..10).map(|_| world.add_client(GATEWAY)));
+        world.run(ms(1000));
+        world.inject(SlowDown(GATEWAY, Slowness::LinkLoss(0.3)));
+        let is_left = (0..30).any(|nth| {
+            clients.iter().for_each(|&client| world.submit(client, [Order::transaction(&format!("x-{client}-{nth}"))]));
+            world.run(ms(100));
+            clients.iter().chain(&[SHARD]).all(|&party| world.gateway_of(party) != Some(GATEWAY))
+        });
+        assert!(is_left, "it must have sent its streams away, in seed {seed}");
+    }
 }
