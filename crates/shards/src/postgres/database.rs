@@ -30,8 +30,10 @@ const SESSION: &str = "SET statement_timeout = 0; SET lock_timeout = 0; SET clie
 pub const DURABLY: &str = "set_config('synchronous_commit',
     CASE current_setting('synchronous_commit') WHEN 'remote_apply' THEN 'remote_apply' ELSE 'on' END, true)";
 /// Tables that were installed meanwhile would clash with the dump's, and the user's may be only partly there.
-const IS_LOADING: &str =
+pub const IS_LOADING: &str =
     "EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND application_name = 'pg_restore')";
+/// A dump makes its indexes after all its rows, whichever program loads it.
+const HAS_INDEX: &str = "EXISTS (SELECT FROM pg_indexes WHERE (schemaname, tablename) = ('gavel', 'votes'))";
 const LOCKS_HERE: &str =
     "FROM pg_locks WHERE database = (SELECT oid FROM pg_database WHERE datname = current_database())";
 /// A `search_path` of those schemas in `own_path` where no lesser role can plant anything, or has planted code.
@@ -107,9 +109,13 @@ impl Database {
         }
 
         let is_missing = "NOT EXISTS (SELECT FROM pg_tables WHERE (schemaname, tablename) = ('gavel', 'shard'))";
-        let load = &backend.query_unchecked(&format!("SELECT {IS_LOADING}, {is_missing}"), &[]).await?[0];
+        let load = format!("SELECT {IS_LOADING}, {is_missing}, NOT ({is_missing} OR {HAS_INDEX})");
+        let load = &backend.query_unchecked(&load, &[]).await?[0];
         if load.get(0) && (load.get(1) || !has_own_row(&backend).await?) {
             return Err(Error::StartOver("pg_restore is loading this database"));
+        }
+        if load.get(2) {
+            return Err(Error::StartOver("a program is loading a dump here, and has yet to index gavel.votes"));
         }
         backend.execute_unchecked(&install(is_missing, include_str!("schema.sql"))).await?;
         let format = backend.query_unchecked("SELECT format FROM gavel.shard", &[]).await?;

@@ -218,6 +218,23 @@ async fn an_adapter_waits_for_a_load_of_its_tables_and_for_no_other() {
 }
 
 #[tokio::test]
+async fn an_adapter_waits_for_the_rest_of_a_dump_that_any_program_loads() {
+    let cluster = Cluster::start(SMALL_CLUSTER).await;
+    let (bank, dump) = (Bank::create(&cluster, "bank", 0, SETTINGS).await, cluster.site.arg("dump"));
+    drop(bank.adapter(&cluster, "").await);
+    bank.tool("pg_dump", &format!("-Fc -n gavel -f {dump}")).await;
+    bank.execute("DROP SCHEMA gavel CASCADE").await;
+    bank.tool("pg_restore", &format!("--section pre-data --section data {dump}")).await;
+
+    let adapter = Process::start(bank.command(&cluster, ""), cluster.site.path("early.log"));
+    until("it waits or serves", async || ["is loading", "serving from"].iter().any(|it| adapter.output().contains(it)))
+        .await;
+    assert_mentions(&adapter.output(), &["is loading"]);
+    bank.tool("pg_restore", &format!("--section post-data {dump}")).await;
+    cluster.commit(alone("after", add(0, 1))).await;
+}
+
+#[tokio::test]
 async fn an_accepted_loss_excuses_decisions_after_a_reconnection_but_no_further_loss() {
     let mut cluster = Cluster::start(SMALL_CLUSTER).await;
     let mut bank = Bank::create(&cluster, "bank", 0, SETTINGS).await;

@@ -67,11 +67,12 @@ BEGIN
     RETURN key;
 END $$;
 
--- Has a row that is refused or in doubt sent again. Returns whether there was such a row.
+-- Has a row that is refused or in doubt sent again, after those that wait. Returns whether there was such a row.
 CREATE OR REPLACE FUNCTION gavel.resend(key text) RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     UPDATE gavel.outbox o
-    SET state = 'waiting', error = NULL, settled_at = NULL, sends = CASE state WHEN 'in_doubt' THEN 0 ELSE sends END
+    SET id = DEFAULT, state = 'waiting', error = NULL, settled_at = NULL,
+        sends = CASE state WHEN 'in_doubt' THEN 0 ELSE sends END
     WHERE o.key = resend.key COLLATE "C" AND state IN ('refused', 'in_doubt');
     RETURN FOUND;
 END $$;

@@ -36,6 +36,8 @@ const RESEND_AFTER: Duration = Duration::from_millis(250);
 /// How often deferred rows are tried, old ones deleted and the metrics counted, unless the last time left more to do.
 const CHORES_EVERY: Duration = Duration::from_secs(1);
 const LONGEST_STEP_TIMEOUT: Duration = Duration::from_secs(300);
+/// That of a cluster which has never been restored.
+const FOUNDERS_LINEAGE: u64 = 1;
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -58,6 +60,7 @@ pub async fn relay(connection: &Connection, mut settings: Settings) -> Error {
         step_timeout: 2 * silence_timeout(&settings.server),
         relayed: 0,
         is_checking: false,
+        lineage: FOUNDERS_LINEAGE,
         quiet_until: Instant::now(),
         settings,
     };
@@ -83,6 +86,8 @@ struct Relay {
     step_timeout: Duration,
     relayed: usize,
     is_checking: bool,
+    /// That of the latest check.
+    lineage: u64,
     quiet_until: Instant,
 }
 
@@ -205,6 +210,8 @@ impl Relay {
     /// After a restore, looks for some rows that were sent before it. Returns whether it got further.
     async fn check_next(&mut self, table: &Table, to: &Destination) -> Result<bool, Error> {
         let rows = table.unchecked(to).await?;
+        // Operators wait for the end of a check, even if it has no rows, or another relay has made it.
+        self.is_checking |= mem::replace(&mut self.lineage, to.lineage) != to.lineage;
         if mem::replace(&mut self.is_checking, !rows.is_empty()) && rows.is_empty() {
             tracing::info!("checked every relayed row against the restored cluster");
         }

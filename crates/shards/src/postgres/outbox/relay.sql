@@ -5,18 +5,32 @@ CREATE OR REPLACE FUNCTION gavel.outbox_key(key_hex text) RETURNS text LANGUAGE 
     SELECT convert_from(decode(key_hex, 'hex'), getdatabaseencoding())
 $$;
 
--- Has relays take turns, and notices a restore of the cluster.
+-- Has relays take turns, waits for the end of a dump's load, and notices a restore of the cluster.
 CREATE OR REPLACE FUNCTION gavel.outbox_enter(its_cluster text, its_identity numeric, its_lineage numeric, is_drill boolean)
 RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     head gavel.outbox_relay;
     advice text := 'check --endpoints. To move for good, run UPDATE gavel.outbox_relay SET cluster = NULL';
+    own_index oid;
 BEGIN
     PERFORM pg_advisory_xact_lock(1734440549, 2);
     SELECT * INTO head FROM gavel.outbox_relay;
     IF NOT FOUND THEN
         RAISE 'gavel.outbox_relay has been emptied' USING ERRCODE = 'GV003';
-    ELSIF head.cluster <> its_cluster THEN
+    END IF;
+
+    -- A job's handler must find its rows. A dump makes its indexes after all rows, unless pg_restore loads it in parallel.
+    SELECT indexrelid INTO own_index FROM pg_index WHERE indrelid = to_regclass('gavel.outbox_relay') AND indisprimary;
+    IF (head.loaded_index = own_index) IS NOT TRUE THEN
+        IF own_index IS NULL OR EXISTS (
+            SELECT FROM pg_stat_activity WHERE datname = current_database() AND application_name = 'pg_restore'
+        ) THEN
+            RAISE 'a dump is being loaded into this database' USING ERRCODE = 'GV003';
+        END IF;
+        UPDATE gavel.outbox_relay SET loaded_index = own_index;
+    END IF;
+
+    IF head.cluster <> its_cluster THEN
         RAISE USING MESSAGE = 'this outbox belongs to the cluster ' || head.cluster || ', not ' || its_cluster, HINT = advice;
     -- A drill is never the cluster that an outbox was relayed to before it knew identities.
     ELSIF head.cluster = its_cluster AND coalesce(head.identity <> its_identity, is_drill) THEN
@@ -113,7 +127,7 @@ BEGIN
         page := CASE WHEN of_deferred THEN gavel.outbox_oldest_deferred(most_rows, most_bytes)
             ELSE gavel.outbox_oldest_fresh(after_id, most_rows, most_bytes) END;
         keys := gavel.outbox_lock(page);
-        EXIT WHEN cardinality(keys) = cardinality(page);
+        EXIT WHEN cardinality(page) = 0 OR (cardinality(keys) = cardinality(page) AND after_id = 0);
         -- Rows that are locked wait, as do those behind them in their concurrency keys.
         locked := ARRAY(SELECT unnest(page) EXCEPT SELECT unnest(keys));
         keys := ARRAY(
@@ -126,6 +140,17 @@ BEGIN
         SELECT coalesce(max(id), after_id), locked_lines || array_agg(DISTINCT concurrency_key) INTO after_id, locked_lines
         FROM gavel.outbox WHERE key = ANY (page);
     END LOOP;
+    -- Each page had a snapshot of its own, so a row may have been committed among those that were passed.
+    IF after_id > 0 AND cardinality(keys) > 0 THEN
+        keys := ARRAY(
+            SELECT key FROM (
+                SELECT key, id, concurrency_key, min(id) OVER (PARTITION BY concurrency_key) AS first_id FROM (
+                    SELECT key, id, concurrency_key FROM gavel.outbox WHERE key = ANY (keys)
+                    UNION ALL SELECT key, id, concurrency_key FROM gavel.outbox
+                    WHERE state = 'waiting' AND NOT is_deferred AND id <= after_id AND concurrency_key IS NOT NULL
+                ) seen
+            ) lines WHERE id > after_id AND (concurrency_key IS NULL OR first_id > after_id));
+    END IF;
     IF cardinality(keys) = 0 THEN
         -- Only a commit that hangs shows that an idle primary's synchronous standby has been promoted.
         UPDATE gavel.outbox_relay SET holder = NULL, held_at = clock_timestamp() WHERE lease_age IS NULL OR lease_age > 2;

@@ -59,7 +59,9 @@ CREATE TABLE gavel.outbox_relay (
     identity     numeric,
     -- How far back the search for relayed rows of other generations has come.
     swept_at     timestamptz,
-    swept_id     bigint
+    swept_id     bigint,
+    -- The index of this table's primary key, once a relay has seen that no dump is being loaded. A load makes another.
+    loaded_index oid
 );
 INSERT INTO gavel.outbox_relay DEFAULT VALUES;
 

@@ -15,7 +15,7 @@ use crate::postgres::{
     Error, Server,
     address::Address,
     backend::{SAFE_PATH, last_row},
-    database::{DURABLY, install_if},
+    database::{DURABLY, IS_LOADING, install_if},
 };
 
 const FORMAT: i32 = 2;
@@ -130,6 +130,9 @@ impl Table {
     /// Installs the outbox if it is missing, and upgrades an older one.
     pub async fn install(&self) -> Result<(), Error> {
         let is_missing = "NOT EXISTS (SELECT FROM pg_tables WHERE (schemaname, tablename) = ('gavel', 'outbox_relay'))";
+        if self.transact("", &format!("{is_missing} AND {IS_LOADING}")).await? {
+            return Err(Error::StartOver("pg_restore is loading this database"));
+        }
         let install = install_if(is_missing, SCHEMA);
         let upgrade = install_if("(SELECT format = 1 FROM gavel.outbox_relay)", FROM_FORMAT_1);
         let prepare = format!("{install}; {REPLACE_MISSING_ROW}; {upgrade}");
