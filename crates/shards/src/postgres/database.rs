@@ -125,16 +125,20 @@ impl Database {
         Ok(Self { gid_prefix: facts.get(4), format, most_prepared: most_prepared as usize, backend, cluster })
     }
 
-    /// Fails if the database belongs to a cluster of another name, or is being served for a namesake.
+    /// Fails if the database may belong to a cluster of another name, or is being served for a namesake.
     pub async fn check_cluster(&self) -> Result<(), Error> {
-        let Some(reached) = self.cluster.cluster() else { return Ok(()) };
         let head = format!(
             "SELECT cluster, (to_jsonb(s) ->> 'identity')::bigint, EXISTS ({}) FROM gavel.shard s",
             holders_connections()
         );
         let head = self.backend.query_unchecked(&head, &[]).await?;
         let head = head.first().ok_or(Error::StartOver("the row of gavel.shard has gone"))?;
-        if let Some(own) = head.get::<_, Option<&str>>(0).filter(|&own| own != reached) {
+        let own = head.get::<_, Option<&str>>(0);
+        let Some(reached) = self.cluster.cluster() else {
+            let why = "no cluster has answered at --endpoints, so it may not be this database's";
+            return if own.is_some() { Err(Error::StartOver(why)) } else { Ok(()) };
+        };
+        if let Some(own) = own.filter(|&own| own != reached) {
             return Err(Error::Setup(format!("this is cluster {reached:?}, not {own:?}; check --endpoints and --url")));
         }
         // A drill is never the cluster that a database was served for before it knew identities.

@@ -127,9 +127,11 @@ async fn keep_serving(connection: &Connection, settings: Settings, trouble: Trou
         left: None,
         suspects: Suspects::default(),
     };
-    _ = timeout(WELCOME_WITHIN, connection.ready()).await;
     let mut quiet_until = Instant::now();
     loop {
+        if !adapter.is_holder {
+            _ = timeout(WELCOME_WITHIN, connection.ready()).await;
+        }
         let Err(error) = adapter.hold_database().await;
         if !error.may_pass() {
             return error;

@@ -36,10 +36,8 @@ async fn the_database_alone_stops_an_adapter_that_the_cluster_still_trusts() {
     let cluster = Cluster::start(SMALL_CLUSTER).await;
     let bank = Bank::create(&cluster, "bank", 0, SETTINGS).await;
     let mut trusted = bank.adapter(&cluster, "").await;
-    let holder: i64 = bank.rows("SELECT holder FROM gavel.shard").await[0].get(0);
-    let nowhere = format!("--endpoints {}", cluster.site.address(70));
-    let _cut_off = Process::start(bank.command(&cluster, &nowhere), cluster.site.path("cut-off.log"));
-    until("it has taken over", async || bank.count(&format!("gavel.shard WHERE holder <> {holder}")).await == 1).await;
+    // As does a successor that is cut off before it can claim the name.
+    bank.execute("SELECT gavel.take_over('bank', 1, true, '0 s')").await;
 
     cluster.client().submit_transaction(alone("late", add(0, 1)), TransactionWait::Saved).await.unwrap();
     assert_eq!(trusted.exit().await.code(), Some(1));
