@@ -1,6 +1,6 @@
 # `settle` does not wait for a shard that joined after the backup
 
-A model testing the product suspected this, and another saw it once in a65b1ea3, on real processes. It is open.
+A model testing the product suspected this, and another saw it once in a65b1ea3, on real processes.
 
 ## How it shows
 
@@ -13,9 +13,17 @@ In that run `slow` had committed too, so an operator who looked there would not 
 
 `settle` waits for `shards_owing_inventories`, and nothing that survives the restore names `late`: a part does not say which other shards its transaction has.
 
-## What would fix it
+## Fix
 
-Each prepare could carry how many shards the cluster had, for the shard to store and list. That changes the protocol, every SDK and what shards store, and was not attempted.
-Demanding `--despite-silent-shards` for every such abort would only be a warning, and would switch off the check for the shards that are known.
+Each delivery carries how many shards the cluster has. A new field would have changed the protocol, every SDK and what shards store, so the count goes in the spare bits of `issued_at_ms`, which 0.2.0's shards already save and repeat.
+The restored cluster aborts no such doubt until as many shards have returned as the highest count (`crates/state/src/shards/census.rs`).
 
-For now `gavel cluster doubts` repeats the runbook's advice.
+Only a shard that brings a count is counted. Otherwise a new shard, or a later one that never had a part, could stand in for the one that is missing.
+
+## Cost
+
+If a shard joined after the backup and never had a part, such aborts need `--despite-silent-shards`. So they do if a shard lies about the count. The backup must be of cluster version 6, and a shard on 0.1.0's SDK brings no count. Shards forget theirs once a restored cluster has asked for their inventories, so a second restore from the same backup lacks them.
+
+## Tests
+
+`settle_misses_a_shard_that_joined_after_the_backup` needs no race, since it is the abort's success that is wrong. See also `a_stray_is_not_aborted_until_the_shards_that_joined_after_the_backup_have_returned`.

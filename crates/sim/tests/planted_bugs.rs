@@ -155,8 +155,8 @@ const BUGS: &[Bug] = &[
     Bug {
         name: "trusting a shard whose numbers have been issued again",
         file: QUARANTINE,
-        sound: "self.transactions.issued_at(part, kind) != issued_at",
-        broken: "!PLANTED && self.transactions.issued_at(part, kind) != issued_at",
+        sound: "time != without_count(issued_at)",
+        broken: "!PLANTED && time != without_count(issued_at)",
         caught_by: DIVERGENCE,
     },
     Bug {

@@ -225,6 +225,7 @@ impl Image {
         state.takes.keep_only_endings();
         state.shards.await_inventories();
         state.count_shards_in_backup();
+        state.begin_census();
         state.head.recovering_shards.clear();
 
         // They are members from the start, so that a copy of this first disk calls on them before it counts.

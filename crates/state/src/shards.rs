@@ -1,6 +1,7 @@
 //! Shards: their sessions, the numbering of their deliveries, and what each still owes.
 
 mod backlog;
+mod census;
 mod forgetting;
 mod inventory;
 mod nonce;
@@ -347,6 +348,7 @@ impl State {
             Ok(holder) => holder,
             Err(verdict) => return verdict,
         };
+        self.add_to_census(known, &open);
         if known.is_none() {
             let last_number = self.head.forgotten_shards.last_number(&open.claim.name);
             let shard = Shard {
@@ -527,10 +529,10 @@ impl State {
             self.transactions.prefetch_payload(part);
         }
         let issued = (!self.shards.rows[shard.0].is_recovering()).then(|| self.shards.issued_from(shard, first));
-        issued
-            .into_iter()
-            .flatten()
-            .map(|(number, kind, part)| (number, self.transactions.delivery(part, kind, self.time())))
+        issued.into_iter().flatten().map(|(number, kind, part)| {
+            let delivery = self.transactions.delivery(part, kind, self.time());
+            (number, delivery.map(|it| Delivery { issued_at: self.with_count(it.issued_at), ..it }))
+        })
     }
 
     /// No part with a lower number is unfinished.

@@ -9,7 +9,7 @@
 
 use gavel_types::UnixMillis;
 
-use super::{Shard, Shards};
+use super::{Shard, Shards, census::without_count};
 use crate::{Dismissal, Effect, OpenShard, Receipts, Sequence, ShardId, State, Verdict};
 
 /// How a claimant's disk compares with what the cluster knows of its shard.
@@ -90,7 +90,8 @@ impl State {
         let receipts = open.receipts.filter(|it| !shard.has_reported_since(it) && it.delivery > shard.position);
         receipts.is_some_and(|Receipts { delivery, issued_at, .. }| {
             let issued = self.shards.issued_from(id, delivery).next().filter(|&(number, ..)| number == delivery);
-            let is_other = issued.is_some_and(|(_, kind, part)| self.transactions.issued_at(part, kind) != issued_at);
+            let own_time = issued.map(|(_, kind, part)| without_count(self.transactions.issued_at(part, kind)));
+            let is_other = own_time.is_some_and(|time| time != without_count(issued_at));
             // A shard that was upgraded before its cluster has taken deliveries that carried no time.
             delivery > last_sent || (is_other && issued_at != UnixMillis(0))
         })

@@ -386,3 +386,33 @@ fn a_shard_that_is_removed_before_its_inventory_is_as_unused_as_a_snapshot_has_i
         log.audit();
     }
 }
+
+#[test]
+fn a_stray_is_not_aborted_until_the_shards_that_joined_after_the_backup_have_returned() {
+    let mut log = Log::at_version(ClusterVersion::SIXTH);
+    let early = log.shard("early");
+    let backup = log.backup();
+    let late = log.shard("late");
+    log.begin("stray", across(&["early", "late"]));
+    let issued_at = |log: &Log, shard| unanswered(&log.state, shard_id(shard))[0].issued_at;
+    let [to_early, to_late] = [early, late].map(|shard| issued_at(&log, shard));
+    let last = log.shard("last");
+    log.begin("other", across(&["last"]));
+    let to_last = issued_at(&log, last);
+    log.restore_from(backup, plan(&log));
+
+    let come_back = |log: &mut Log, name, issued_at, key| {
+        let receipts = Some(Receipts { delivery: Sequence(1), issued_at, ..Receipts::default() });
+        let claim = claim(name, 2, 1, Intent::StartIfFree);
+        let open = OpenShard { claim, position: Sequence(1), accept_data_loss: false, receipts };
+        let grant = granted(log.run(Command::OpenShard(open)));
+        list(log, grant, 1, &[(1, key, true)], 1);
+    };
+    come_back(&mut log, "early", to_early, "stray");
+    assert_eq!(refused(settle(&mut log, "stray", false)), Code::Invalid);
+    come_back(&mut log, "last", to_last, "other");
+    report(&mut log, "new", 0, &[]);
+    assert_eq!(refused(settle(&mut log, "stray", false)), Code::Invalid, "no other shard stands in for it");
+    come_back(&mut log, "late", to_late, "stray");
+    assert_eq!(settle(&mut log, "stray", false), Verdict::Done);
+}

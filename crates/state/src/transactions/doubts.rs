@@ -358,17 +358,24 @@ impl State {
                  abort it, and if any shard has committed it, submit what is missing under a new key"
             ));
         }
-        if !(commit || self.is_in_backup(doubt) || despite_silence)
-            && let Some(shard) = self.shards_owing_inventories().next()
-        {
-            // It is not fenced yet, so a commit that the lost cluster sent it may still take effect.
-            return Err(format!(
-                "shard {shard:?} has not said what it holds, and may commit {key:?}; start it first or, if it can have \
-                 no part of this, give --despite-silent-shards"
-            ));
+        if !(commit || self.is_in_backup(doubt) || despite_silence) {
+            self.check_that_all_shards_are_fenced(key)?;
         }
         self.record_verdict(key, commit);
         Ok(())
+    }
+
+    /// Until a shard is, a commit that the lost cluster sent it may still take effect.
+    fn check_that_all_shards_are_fenced(&self, key: &Key) -> Result<(), String> {
+        let shard = match (self.shards_owing_inventories().next(), self.missing_shards()) {
+            (Some(name), _) => format!("shard {name:?}"),
+            (None, 0) => return Ok(()),
+            (None, _) => "a shard that joined after the backup".into(),
+        };
+        Err(format!(
+            "{shard} has not said what it holds, and may commit {key:?}; start it first or, if it can have no part of \
+             this, give --despite-silent-shards"
+        ))
     }
 
     pub(crate) fn apply_verdicts(&mut self, budget: &mut Budget) {

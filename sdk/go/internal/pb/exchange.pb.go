@@ -2015,6 +2015,7 @@ type Delivery struct {
 	// The transaction's W3C traceparent. Either valid or empty.
 	Traceparent string `protobuf:"bytes,7,opt,name=traceparent,proto3" json:"traceparent,omitempty"`
 	// The same in every copy of this delivery, and different if a cluster that has gone back gives the number out again.
+	// Save it whole. Only its low 42 bits are a time.
 	IssuedAtMs uint64 `protobuf:"varint,8,opt,name=issued_at_ms,json=issuedAtMs,proto3" json:"issued_at_ms,omitempty"`
 	// For a prepare: about how long remains until the transaction's vote timeout.
 	VoteWithinMs  uint64 `protobuf:"varint,9,opt,name=vote_within_ms,json=voteWithinMs,proto3" json:"vote_within_ms,omitempty"`
