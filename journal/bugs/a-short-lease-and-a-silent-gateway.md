@@ -31,7 +31,8 @@ With a short lease, a dead worker's jobs wait up to 4 s after the failure of any
 ## What is left
 
 A worker whose own path fails, to a gateway that the replicas still hear, looks exactly like a dead one. Its search can take as long as the table says.
-`known_issue_a_short_lease_runs_out_before_a_silent_gateway_is_left` is expected to fail.
+So the setting was not sound after all, and `--worker-lease` now refuses less than 4 s. The stretch stays for HTTP workers, who choose their own leases and their own timeouts, and for sessions that began with a shorter one.
+The marked test demanded a search within 2 s. It is now `the_shortest_lease_outlasts_the_search_from_a_silent_gateway`, and `bad_setup.rs` demands the refusal. The conformance suite's lease went from 2 s to 4 s, and its waits with it.
 
 ## Review of the tests that it touched
 

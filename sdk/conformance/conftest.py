@@ -18,12 +18,6 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
 
 
 @pytest.fixture
-def short_lease(cluster: Cluster) -> None:
-    """For a test that shows a lease to be kept. Soon after another test's failure, a silent worker keeps it too."""
-    cluster.until_leases_are_short()
-
-
-@pytest.fixture
 def name() -> str:
     """Unique to the test: its queue, its shard, its item of stock, and the start of its keys."""
     return f"t{secrets.token_hex(6)}"

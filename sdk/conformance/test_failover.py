@@ -41,7 +41,7 @@ def test_every_order_takes_effect_once(sdk: Sdk, cluster: Cluster, control: gave
         shard.kill()
         sdk.shard(endpoints=cluster.endpoints)
         order_for(1.25 * LEASE)
-        # The election has stretched its lease.
+        # The election has renewed its lease.
         give_up_at = time.monotonic() + PATIENCE
         while f"{name}-sleepy" in cluster.workers():
             assert time.monotonic() < give_up_at, "the pause must cost the worker its lease"

@@ -60,7 +60,6 @@ def running(source: str, cluster: Cluster) -> Iterator[subprocess.Popen[str]]:
             process.kill()
 
 
-@pytest.mark.usefixtures("short_lease")
 def test_a_coroutine_that_blocks_its_loop_keeps_the_lease(serve: Serve, control: gavel.Client, name: str) -> None:
     async def block(attempt: gavel.Attempt) -> bytes:
         time.sleep(1.25 * LEASE)
@@ -328,7 +327,6 @@ worker.run()
 """
 
 
-@pytest.mark.usefixtures("short_lease")
 def test_a_handler_that_keeps_the_interpreters_lock_keeps_the_lease(
     cluster: Cluster, control: gavel.Client, name: str
 ) -> None:

@@ -5,8 +5,6 @@ import signal
 import time
 from pathlib import Path
 
-import pytest
-
 import gavel
 from gavel.v1 import exchange_pb2 as pb
 from rig import GO_AWAY, LEASE, Cluster, Json, Proxy, Sdk, Stream, until
@@ -209,7 +207,6 @@ def test_what_is_left_of_an_old_session_does_not_touch_the_new_one(
     assert worker.said("started") == [old, new] and new not in worker.said("stopped")
 
 
-@pytest.mark.usefixtures("short_lease")
 def test_shutting_down_takes_no_new_job_and_keeps_the_lease_until_the_last_is_done(
     sdk: Sdk, control: gavel.Client, proxy: Proxy, name: str, tmp_path: Path
 ) -> None:

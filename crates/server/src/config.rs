@@ -98,8 +98,8 @@ pub struct Tuning {
     #[arg(long, default_value_t = KeySizes::default().settings.filter_bytes / MIB, value_parser = value_parser!(u64).range(1..=1 << 24))]
     pub key_filter_mib: u64,
 
-    /// How long a worker may be silent before its jobs are taken away. Just after a gateway or a replica has failed, it is 4s at least
-    #[arg(long, default_value_t = Settings::default().worker_lease.into(), value_parser = at_least("1s"))]
+    /// How long a worker may be silent before its jobs are taken away: at least the 4s that it can need to find another gateway
+    #[arg(long, default_value_t = Settings::default().worker_lease.into(), value_parser = at_least("4s"))]
     pub worker_lease: humantime::Duration,
 
     /// How long a leader may be silent before the others replace it, at least. It grows to 80ms in an idle cluster, and further while heartbeats come late

@@ -8,7 +8,6 @@ import shutil
 import signal
 import socket
 import subprocess
-import time
 import urllib.request
 from collections.abc import Iterator
 from pathlib import Path
@@ -16,9 +15,7 @@ from typing import Any
 
 from .waiting import PATIENCE, until
 
-LEASE = 2.0
-_STRETCHED_FOR = 5.0
-"""A lease this short is stretched for 4 s after a start or a failure, which the leader may hear of a little late."""
+LEASE = 4.0
 
 _http = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
@@ -40,7 +37,6 @@ class Cluster:
         self._replicas = {node["http"].partition("://")[2]: node for node in nodes if node["kind"] == "replica"}
         self._shards = {node["name"]: node for node in nodes if node["kind"] == "shard"}
         self.endpoints: list[str] = list(self._replicas)
-        self._whole_at = time.monotonic()
 
     def close(self) -> None:
         for process in self._processes:
@@ -67,9 +63,6 @@ class Cluster:
     def slots_of(self, worker: str) -> int:
         workers = _get(f"http://{self.leader()}/v1/workers")["workers"]
         return int(next(each["slots"] for each in workers if each["name"] == worker))
-
-    def until_leases_are_short(self) -> None:
-        time.sleep(max(0, self._whole_at + _STRETCHED_FOR - time.monotonic()))
 
     @contextlib.contextmanager
     def paused(self, *endpoints: str) -> Iterator[None]:
@@ -126,7 +119,6 @@ class Cluster:
             return serving and len({(status["epoch"], status["leader"]) for status in statuses}) == 1
 
         until("every replica serves", agree)
-        self._whole_at = time.monotonic()
 
     def start(self, argv: list[str]) -> subprocess.Popen[bytes]:
         """Starts a process that ends with the cluster."""

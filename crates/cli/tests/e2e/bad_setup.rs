@@ -44,6 +44,7 @@ async fn bad_server_settings_are_named() {
     let cases = [
         (format!("{good} --key-retention soon"), "--key-retention"),
         (format!("{good} --worker-lease 0s"), "--worker-lease"),
+        (format!("{good} --worker-lease 3999ms"), "--worker-lease"),
         (format!("{good} --shard-backlog 0"), "--shard-backlog"),
         (format!("{good},a={}", site.address(2)), "--peers"),
         (good.replace("--peers a=", "--peers b="), "--peers"),

@@ -146,7 +146,7 @@ async fn the_log_tells_a_failover_by_name_in_json() {
 
 #[tokio::test]
 async fn many_workers_lost_at_once_take_a_few_lines() {
-    let cluster = Cluster::start("--replicas 1 --shards 0 --workers 0 -- --log-format json --worker-lease 2s").await;
+    let cluster = Cluster::start("--replicas 1 --shards 0 --workers 0 -- --log-format json").await;
     let connection = cluster.connect();
     let workers: Vec<_> = (0..200).map(|_| ManualWorker::start(&connection, &["q"], 1)).collect();
     cluster.until_status("replica-1", "has the workers", |status| status.workers == 200).await;

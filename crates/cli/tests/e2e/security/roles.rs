@@ -246,7 +246,7 @@ async fn a_worker_cannot_complete_anothers_job_with_a_transaction() {
 
 #[tokio::test]
 async fn a_worker_cannot_keep_a_dead_ones_lease_going() {
-    let cluster = Cluster::start("--secure --replicas 1 --shards 0 --workers 0 -- --worker-lease 1s").await;
+    let cluster = Cluster::start("--secure --replicas 1 --shards 0 --workers 0").await;
     let opened = first_answer(&cluster, &cluster.token(Worker, "dead"), vec![open_worker(claim("dead"))]).await;
     let reply::Body::SessionOpened(SessionOpened { session, .. }) = opened else { panic!("{opened:?}") };
     let resume = open_worker(Some(Claim { intent: Some(claim::Intent::Resume(session)), ..claim("thief").unwrap() }));

@@ -78,10 +78,9 @@ fn after_a_silence_just_after_an_outage() {
     assert!(worst(Need::Answers, story) <= 1900 + 2250);
 }
 
-/// A lease can be as short as 1 s. It is stretched only if the replicas, too, see the gateway fail.
+/// The replicas cannot tell this worker from a dead one, so they refuse a lease of under 4 s.
 #[test]
-#[should_panic(expected = "it must have found another within its lease")]
-fn known_issue_a_short_lease_runs_out_before_a_silent_gateway_is_left() {
+fn the_shortest_lease_outlasts_the_search_from_a_silent_gateway() {
     let story = |mut scene: Scene, _| {
         scene.rig.planner.hear(&unavailable(100));
         scene.rig.pass(ms(20_000));
@@ -89,7 +88,10 @@ fn known_issue_a_short_lease_runs_out_before_a_silent_gateway_is_left() {
         scene.search(Duration::ZERO, false)
     };
     let took = worst(Need::Deliveries, story);
-    assert!(took <= 2000, "it must have found another within its lease of 2 s, not after {took} ms");
+    assert!(
+        took + 800 <= 4000,
+        "a heartbeat's interval and the search must fit in a lease of 4 s, not after {took} ms"
+    );
 }
 
 #[test]
