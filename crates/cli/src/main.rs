@@ -199,6 +199,8 @@ fn show(help: &clap::Error) -> ExitCode {
 }
 
 fn main() -> ExitCode {
+    // The mask is inherited, and a blocked SIGCHLD or SIGTERM would never be seen.
+    nix::sys::signal::SigSet::empty().thread_set_mask().expect("the mask is valid");
     if let Some(code) = nodes::program::supervisor::run_if_asked() {
         return code;
     }
