@@ -27,6 +27,8 @@ type Disk struct {
 	// Held through a write, in which the file is ahead of the index for a moment.
 	writing sync.Mutex
 	sum     uint64
+	// A commit has failed, and may have left the file ahead of the index.
+	isInDoubt bool
 
 	// Never held during I/O. For readers, a write happens when it changes these.
 	mutex sync.Mutex
@@ -51,8 +53,16 @@ func OpenDisk(path string) (*Disk, error) {
 		return nil, fmt.Errorf("gavel: opening %s: %w", path, err)
 	}
 	d := &Disk{db: db, scans: map[*scan]struct{}{}}
-	// This also syncs whatever a killed process had written and not yet synced, before any answer can rest on it.
-	err = db.Update(func(tx *bbolt.Tx) error {
+	if err = errors.Join(d.load(), syncDirectory(filepath.Dir(path))); err != nil {
+		return nil, errors.Join(fmt.Errorf("gavel: opening %s: %w", path, err), db.Close())
+	}
+	return d, nil
+}
+
+// load builds the index. It also syncs whatever had been written and not yet synced, before any answer can rest on it.
+func (d *Disk) load() error {
+	var spans []span
+	err := d.db.Update(func(tx *bbolt.Tx) error {
 		if err := verifyPages(tx); err != nil {
 			return err
 		}
@@ -60,14 +70,24 @@ func OpenDisk(path string) (*Disk, error) {
 		if err != nil {
 			return err
 		}
-		spans, err := verify(data)
-		d.index, d.sum = newIndex(spans), sumOf(spans)
+		spans, err = verify(data)
 		return err
 	})
-	if err = errors.Join(err, syncDirectory(filepath.Dir(path))); err != nil {
-		return nil, errors.Join(fmt.Errorf("gavel: opening %s: %w", path, err), db.Close())
+	if err != nil {
+		return err
 	}
-	return d, nil
+	d.sum, d.isInDoubt = sumOf(spans), false
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.index = newIndex(spans)
+	return nil
+}
+
+func (d *Disk) loadIfInDoubt() error {
+	if !d.isInDoubt {
+		return nil
+	}
+	return d.load()
 }
 
 // syncDirectory makes a new file survive a power cut, which bbolt leaves to its caller.
@@ -97,7 +117,9 @@ func (d *Disk) read(key string) (s span, entries []entry, err error) {
 		// Or a write has just changed it.
 		d.writing.Lock()
 		defer d.writing.Unlock()
-		err = try()
+		if err = d.loadIfInDoubt(); err == nil {
+			err = try()
+		}
 	}
 	return s, entries, err
 }
@@ -152,6 +174,9 @@ func (d *Disk) Write(changes map[string][]byte) error {
 	}
 	d.writing.Lock()
 	defer d.writing.Unlock()
+	if err := d.loadIfInDoubt(); err != nil {
+		return err
+	}
 	w := write{sum: d.sum}
 	err := d.db.Update(func(tx *bbolt.Tx) error {
 		for rest := sorted; len(rest) > 0; {
@@ -162,19 +187,20 @@ func (d *Disk) Write(changes map[string][]byte) error {
 				return err
 			}
 		}
+		d.isInDoubt = true
 		return saveChecksum(tx, w.sum)
 	})
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for progress := range d.scans {
+		progress.keep(w.replaced)
+	}
 	if err != nil {
 		return err
 	}
-	d.sum = w.sum
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
+	d.sum, d.isInDoubt = w.sum, false
 	for _, changed := range w.spans {
 		d.index = d.index.replace(changed.start, changed.successors)
-	}
-	for progress := range d.scans {
-		progress.keep(w.replaced)
 	}
 	return nil
 }
