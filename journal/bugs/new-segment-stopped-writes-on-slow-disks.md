@@ -10,6 +10,10 @@
 The first write of a new segment is thus acknowledged before the old one says that it has a successor. So the old one's record says meanwhile that the log is in doubt, and the loss of the new file is still noticed.
 A disk that syncs twice for each write closes the old segment with the second sync, and is never in doubt.
 
+That left six failovers under a load of 4 MB a second at 4.6 to 6.1 s. The first guess was the leader's send window, which was not tried.
+An acknowledgement brings a burst of appends, and the log began its next sync before they had come. So after a sync of 300 ms or more, it now waits 20 ms (a group commit delay). Six failovers then took 3.6 to 4.3 s.
+With `--trust-disk`, one still took 6.9 s.
+
 **Not chosen.**
 - *Report the write first.* The next one then waits for the same four syncs.
 - *Make the next segment in the background.* Its preamble holds the checksum of the last write, and 0.2.0 takes a large newest file with no preamble for damage.
@@ -21,4 +25,4 @@ A power cut amid a segment's first sync can leave the log [in doubt](../decision
 **Other syncs in a row.** A lasting witness and `--trust-disk` each add one to every write, and neither may come sooner.
 Saving the generations adds two to one write, when some replica has started with no witness. So does the note that a replica has become indispensable, in a group of one or two.
 
-**Tests.** `new_segment_stops_writes_on_slow_disks`, `no_write_waits_for_more_syncs_because_a_segment_ends` and `the_syncs_of_a_rotation_may_end_in_any_order`.
+**Tests.** `new_segment_stops_writes_on_slow_disks`, `after_a_slow_sync_the_next_waits_for_more_writes`, `no_write_waits_for_more_syncs_because_a_segment_ends` and `the_syncs_of_a_rotation_may_end_in_any_order`.

@@ -1,6 +1,9 @@
 //! The log's threads: one that writes and syncs, in order, and one for slow chores that must not delay it.
 
-use std::{thread, time::Duration};
+use std::{
+    thread,
+    time::{Duration, Instant},
+};
 
 use crossbeam_channel::{Receiver, Sender};
 use gavel_core::{
@@ -21,6 +24,10 @@ use crate::{
 
 /// After each piece of a spare segment. Zeros then come at some 70 MB a second, and the log's syncs hardly meet them.
 const FILLING_PAUSE: Duration = Duration::from_millis(3);
+/// After a sync that took this long, the next waits a moment for more writes. An acknowledgement brings a burst of them,
+/// and all but the first would otherwise miss a whole sync.
+const SLOW_SYNC: Duration = Duration::from_millis(300);
+const GROUP_COMMIT_DELAY: Duration = Duration::from_millis(20);
 
 #[expect(clippy::large_enum_variant, reason = "writes are common, and a box would cost each an allocation")]
 pub(crate) enum Task {
@@ -87,7 +94,11 @@ fn write(
     hurry();
     // The last write that has been synced, while it waits for its persist record to be.
     let mut unrecorded = None;
+    let mut last_sync = Duration::ZERO;
     while let Ok(first) = if unrecorded.is_some() { Ok(None) } else { tasks.recv().map(Some) } {
+        if last_sync >= SLOW_SYNC {
+            thread::sleep(GROUP_COMMIT_DELAY);
+        }
         // Whatever queued up during the last sync shares the next.
         let (mut unsynced, mut unsaved) = (None, None);
         for task in first.into_iter().chain(tasks.try_iter().take(tasks.len())) {
@@ -118,11 +129,13 @@ fn write(
             generations::save(root, &newest)?;
         }
         log.set_intents(!is_believed_alone());
+        let began = Instant::now();
         match (unsynced, unrecorded) {
             (Some(_), _) => METERS.log_syncs.time(|| log.sync())?,
             (None, Some(_)) => log.sync_persist_record()?,
             (None, None) => continue,
         }
+        last_sync = began.elapsed();
 
         let recorded = std::mem::replace(&mut unrecorded, unsynced);
         if let Some(number) = unrecorded.take_if(|_| !log.owes_record()).or(recorded) {

@@ -155,3 +155,23 @@ fn the_very_next_write_follows_a_change_between_the_two() {
     assert_nothing_acknowledged_is_lost_silently(&history);
     assert_eq!(acknowledged(&history), [1, 0, 2, 4, 5]);
 }
+
+#[test]
+fn after_a_slow_sync_the_next_waits_for_more_writes() {
+    let directory = tempfile::tempdir().unwrap();
+    let folder = Folder::new(directory.path().into());
+    let disk = Watched(folder.clone(), Rc::new(RefCell::new(Box::new(|| ()))));
+    let witness = WitnessFile::open(&folder.path.join("witness"), "").unwrap();
+    let log = recover(disk.clone(), witness, LIMITS, None, &Start::default()).unwrap().log;
+
+    let ((core, _events), (tasks, queued)) = (Handle::new(), crossbeam_channel::unbounded());
+    tasks.send(nth_write(1)).unwrap();
+    let (mut tasks, mut first_ended) = (Some(tasks), Instant::now());
+    *disk.1.borrow_mut() = Box::new(move || {
+        let Some(tasks) = tasks.take() else { return assert!(first_ended.elapsed() >= GROUP_COMMIT_DELAY) };
+        tasks.send(nth_write(2)).unwrap();
+        thread::sleep(SLOW_SYNC);
+        first_ended = Instant::now();
+    });
+    write(log, &folder, || false, &queued, &crossbeam_channel::unbounded().0, &core).unwrap();
+}
