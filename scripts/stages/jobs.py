@@ -145,7 +145,7 @@ def preparations(stages: list[str]) -> list[Job]:
         jobs.append(Job("build", ["cargo", "build", "--workspace", "--locked", "--bins", "--tests"]))
     if {"fixtures", "upgrade"} & set(stages):
         jobs.append(Job("build-next-release", ["python3", "fixtures/next_release.py"]))
-    if "upgrade" in stages:
+    if {"upgrade", "regressions"} & set(stages):
         jobs.append(Job("build-last-release", ["fixtures/build-release"]))
     if "lint" in stages:
         # A folder of its own, since cargo locks one for as long as it builds there.

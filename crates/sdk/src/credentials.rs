@@ -165,7 +165,9 @@ fn header(token: &[u8]) -> Option<AsciiMetadataValue> {
 }
 
 fn authorities(pem: &[u8]) -> Option<Arc<Authorities>> {
-    let certificates: Vec<_> = CertificateDer::pem_slice_iter(pem).collect::<Result<_, _>>().ok()?;
+    // The parser would pass over the certificate that follows a byte order mark.
+    let pem = String::from_utf8_lossy(pem).replace('\u{feff}', "");
+    let certificates: Vec<_> = CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<_, _>>().ok()?;
     let mut roots = RootCertStore::empty();
     for ca in &certificates {
         roots.add(ca.clone()).ok()?;

@@ -22,8 +22,8 @@ use gavel_storage::{
     backup::{Backup, Destination},
 };
 
+use chain::read_chain;
 pub use chain::{Base, Contents, verify_backup, verify_increment};
-use chain::{read_chain, second_clock};
 
 use crate::{
     config::{Peer, check_name, default_witness, listed_group},
@@ -209,10 +209,11 @@ impl Restore {
 
         let others = listed.members.into_iter().filter(|member| member.id != first.id).collect();
         let (rerun_jobs, epoch_above) = (self.rerun_jobs, self.epoch_above.map(Epoch));
+        // One clock may have been fast by any amount that no client's has confirmed.
+        let earliest = Some(image.time_by_clients().unwrap_or_default());
         let plan = RestorePlan {
             now: machine::wall_clock() + slow_by,
-            // One clock may have been fast by any amount.
-            backup_time_by_caller: second_clock(&label, &image).or((!self.trust_backup_time).then_some(UnixMillis(0))),
+            backup_time_by_caller: label.time_by_caller.or(earliest.filter(|_| !self.trust_backup_time)),
             is_time_checked: self.now.is_some(),
             first,
             others,

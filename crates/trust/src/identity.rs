@@ -152,7 +152,10 @@ fn is_made_out_to(certificate: &CertificateDer, name: &ServerName) -> bool {
 
 /// At least one. The parser's own words could quote a key, so they are left out.
 fn blocks<T: PemObject>(pem: &[u8], file: &str, what: &str) -> Result<Vec<T>> {
-    let blocks = T::pem_slice_iter(pem).collect::<Result<Vec<_>, _>>().ok().filter(|blocks| !blocks.is_empty());
+    // The parser would pass over the block that follows a byte order mark, as where two files have been joined.
+    let pem = String::from_utf8_lossy(pem).replace('\u{feff}', "");
+    let blocks =
+        T::pem_slice_iter(pem.as_bytes()).collect::<Result<Vec<_>, _>>().ok().filter(|blocks| !blocks.is_empty());
     blocks.ok_or_else(|| anyhow!("{file} is damaged, or holds no {what}"))
 }
 

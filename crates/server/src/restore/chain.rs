@@ -10,7 +10,7 @@ use anyhow::{Context, ensure};
 use gavel_core::{
     Position, UnixMillis,
     consensus::Member,
-    state::{Image, State},
+    state::{Restoration, State},
 };
 use gavel_storage::{
     Marks,
@@ -50,8 +50,9 @@ pub struct Contents {
 
 impl Contents {
     pub(super) fn of(Backup { header, label, snapshot, keys, damaged_pages, .. }: Backup) -> Self {
-        let has_second_clock = second_clock(&label, &snapshot.image).is_some();
+        let by_clients = snapshot.image.time_by_clients();
         let state = State::restore(snapshot.image);
+        let has_second_clock = has_second_clock(&label, by_clients, state.wall());
         Self {
             cluster: label.cluster,
             time_ms: state.wall().0,
@@ -73,9 +74,11 @@ impl Contents {
     }
 }
 
-/// The time of a backup's last entry, by the machine that took it or, failing that, by the cluster's clients.
-pub(super) fn second_clock(label: &Label, image: &Image) -> Option<UnixMillis> {
-    label.time_by_caller.or(image.time_by_clients())
+/// Whether the machine that took a backup has dated it, or else the cluster's clients. Their time stands still in an
+/// outage, until the next timed key, and then dates nothing.
+fn has_second_clock(label: &Label, by_clients: Option<UnixMillis>, by_replicas: UnixMillis) -> bool {
+    let agrees = |time| by_replicas.since(time) <= Restoration::CLOCK_TOLERANCE;
+    label.time_by_caller.is_some() || by_clients.is_some_and(agrees)
 }
 
 fn read(path: &Path, into: Option<Destination>) -> anyhow::Result<Backup> {

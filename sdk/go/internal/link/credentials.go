@@ -104,6 +104,8 @@ var errDistrusted = errors.New("a CA has left the CA file since this connection 
 type authorities []*x509.Certificate
 
 func parseCA(text []byte) (cas authorities, ok bool) {
+	// The parser would pass over the certificate that follows a byte order mark.
+	text = bytes.ReplaceAll(text, []byte("\ufeff"), nil)
 	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
 		if ca, err := x509.ParseCertificate(block.Bytes); err == nil {
 			cas = append(cas, ca)
