@@ -100,6 +100,27 @@ fn a_timers_page_is_read_shortly_before_it_is_due_so_that_the_job_starts_on_time
 }
 
 #[test]
+fn on_full_disks_jobs_that_fall_due_stay_on_the_shelf_until_a_worker_needs_them() {
+    let read_pages = |log: &mut Log| {
+        let mut started = log.started();
+        loop {
+            let Some((number, _)) = log.state.pages_to_read(true).next() else { return started };
+            log.entry(vec![Directive::Unshelve(log.pages[number.0 as usize].clone())], &[]);
+            started.extend(log.started());
+        }
+    };
+    let mut log = backlog(100, |number| JobSpec { delay: seconds(10 + number as u64), ..job_in("q") });
+    let shelved = log.state.shelved_jobs();
+    for _ in 0..120 {
+        log.wait(seconds(1));
+        read_pages(&mut log);
+        assert_eq!(log.state.shelved_jobs(), shelved);
+    }
+    log.worker("w", &["q"], 100);
+    assert_eq!(read_pages(&mut log), names(0..100));
+}
+
+#[test]
 fn a_late_page_holds_up_only_its_own_queue() {
     let mut log = backlog(100, |_| JobSpec { delay: HOUR, ..job_in("q") });
     log.worker("w", &["p", "q"], 200);

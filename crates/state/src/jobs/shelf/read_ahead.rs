@@ -13,7 +13,7 @@ use super::PageRow;
 use crate::{
     ROW_BYTES, State,
     collections::Rank,
-    queues::{Clock, LaneKind, QueueId},
+    queues::{Class, Clock, LaneKind, QueueId},
 };
 
 /// A timer's page is read this long before it is due, which covers a slow disk and a failover.
@@ -78,6 +78,11 @@ impl State {
     /// The pages that the leader should put in the log, with their sizes, the most urgent first. Each is listed until
     /// that has been applied.
     pub fn wanted_pages(&mut self) -> impl Iterator<Item = (PageNumber, usize)> {
+        self.pages_to_read(false)
+    }
+
+    /// The same. While disks are full, it leaves out pages that can wait, since their jobs would be in every snapshot.
+    pub fn pages_to_read(&mut self, are_disks_full: bool) -> impl Iterator<Item = (PageNumber, usize)> {
         if self.time().since(self.jobs.shelf.wanted.timers_checked) >= TIMER_CHECK_INTERVAL {
             self.check_shelved_timers();
         }
@@ -91,7 +96,7 @@ impl State {
         let pages = wanted.map(|&(_, number)| (number, &shelf.pages.rows[&number]));
         let mut coming_bytes = 0;
         pages.filter_map(move |(number, page)| {
-            if !state.has_room_for(page, coming_bytes) {
+            if !state.has_room_for(page, coming_bytes) || (are_disks_full && state.can_page_wait(page)) {
                 return None;
             }
             coming_bytes += page.loaded_bytes();
@@ -101,6 +106,22 @@ impl State {
 
     pub(crate) fn loaded_bytes(&self, page: PageNumber) -> usize {
         self.jobs.shelf.pages.rows[&page].loaded_bytes()
+    }
+
+    /// Whether its queue has jobs in memory to run first. A page with no jobs left is read so that it is freed.
+    fn can_page_wait(&self, page: &PageRow) -> bool {
+        let queue = self.queue_of(page);
+        let first_in_memory = self.jobs.lanes.iter(self.queues.lane(queue, page.lane)).next();
+        let is_behind = first_in_memory.is_some_and(|(rank, _)| rank < page.first);
+        let is_early = match page.lane {
+            LaneKind::Ready(_) => is_behind,
+            LaneKind::Timers(_) => {
+                let has_jobs = |&class| !self.queues.lane(queue, LaneKind::Ready(class)).is_empty();
+                is_behind || Class::ORDINARY.iter().any(has_jobs)
+            }
+            LaneKind::Blocked | LaneKind::Restored | LaneKind::Lost => false,
+        };
+        is_early && page.usage().jobs > 0
     }
 
     /// No sweep can shelve a job that has started, so a queue with many slots could run its shelf into memory until every
