@@ -1,4 +1,4 @@
-"""While the token key is rotated, `token-keys.pem` has two keys. It is copied by a tool that begins it with a byte order
+"""While the token key is rotated, `token-keys.pem` has two keys. A tool that copies it begins it with a byte order
 mark. The replica must read both keys, or keep its old files, so the old key's tokens stay good and the worker runs on.
 
 The control copies it with Windows' line endings alone."""

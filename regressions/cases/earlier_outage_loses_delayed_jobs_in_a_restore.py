@@ -4,9 +4,9 @@ no time. A power cut then destroys a majority, and the cluster is restored from 
 
 The two days pass because everything before the outage runs under `faketime`. The control never took a timed key."""
 
-import glob
 import os
 import time
+from pathlib import Path
 from unittest.mock import patch
 
 from ..rig import Cluster, expect, gavel, need, until
@@ -16,7 +16,7 @@ DAY_S = 86_400
 
 
 def states_after_restoring(has_timed_key):
-    library = need(glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1"), "faketime is not installed")[0]
+    library = need(sorted(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")), "faketime is not installed")[0]
     with patch.dict(os.environ, LD_PRELOAD=library, FAKETIME="-2d", FAKETIME_DONT_FAKE_MONOTONIC="1"):
         cluster = Cluster(3)
         if has_timed_key:
