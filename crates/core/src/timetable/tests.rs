@@ -1,13 +1,13 @@
 //! A leader's ticker and a state, with no consensus between them, and a clock that the test sets.
 
-use std::time::Duration;
+use std::{cell::Cell, time::Duration};
 
 use jiff::Timestamp;
 
 use super::*;
 use crate::{
-    BootId, ClusterSettings, Entry, Epoch, JobSpec, JobState, KeyId, Kind, LogTime, Member, Position, Record,
-    ReplicaId, Retries, Status,
+    BootId, ClusterSettings, ClusterVersion, Entry, Epoch, JobSpec, JobState, KeyId, Kind, LogTime, Member, Position,
+    Record, ReplicaId, Retries, Status,
     applier::ticker::Ticker,
     state::{
         Applied, Batch, Directive, Effect, Image, Order, Outgoing, ParcelWriter, RestorePlan, ScheduleChange, Verdict,
@@ -20,6 +20,10 @@ const MINUTE: Duration = Duration::from_secs(60);
 const HOUR: Duration = Duration::from_secs(3600);
 const DAY: Duration = Duration::from_secs(86_400);
 const HOURLY: &str = "0 * * * *";
+
+thread_local! {
+    static VERSION: Cell<ClusterVersion> = const { Cell::new(ClusterVersion::NEWEST) };
+}
 
 fn time(text: &str) -> UnixMillis {
     UnixMillis(text.parse::<Timestamp>().unwrap().as_millisecond() as u64)
@@ -63,7 +67,7 @@ impl Cluster {
             finished: Vec::new(),
         };
         cluster.elect();
-        cluster.apply(cluster.state.epoch(), crate::state::Upgrade(crate::ClusterVersion::NEWEST).encode());
+        cluster.apply(cluster.state.epoch(), crate::state::Upgrade(VERSION.get()).encode());
         cluster.change("s", Some(spec), None);
         cluster
     }
@@ -305,6 +309,28 @@ fn edits_are_refused_only_while_many_earlier_expressions_may_have_ticks_due() {
         cluster.settle();
         assert_eq!((cluster.state.schedule("s").unwrap().last_skipped, cluster.made.len()), (None, 0));
     }
+}
+
+#[test]
+fn what_release_0_2_0_kept_holds_before_the_raise() {
+    VERSION.set(ClusterVersion::FIRST);
+    a_failover_misses_no_tick_and_a_copy_of_one_makes_no_second_job();
+    the_policy_says_which_ticks_of_an_outage_get_jobs();
+    only_the_last_thousand_are_made_up();
+    a_clock_that_steps_back_repeats_no_tick_even_of_a_schedule_that_is_made_again();
+    a_clock_that_leaps_ahead_and_returns_neither_floods_nor_silences_a_schedule();
+    a_tick_that_was_skipped_in_a_leap_still_runs_at_its_real_time();
+    a_schedule_that_was_made_under_a_fast_clock_makes_up_for_a_later_outage();
+    a_clock_that_visits_the_time_before_a_restore_makes_no_flood_of_lost_jobs();
+    ticks_from_before_a_schedule_was_made_are_never_made_up();
+    ticks_between_a_backup_and_its_restore_are_lost_whatever_the_restoring_machines_clock();
+    a_tick_waits_while_its_queue_is_full();
+    a_tick_that_is_due_survives_a_change_of_the_job_but_not_a_deletion();
+    a_late_copy_of_a_put_does_not_undo_a_deletion();
+    every_copy_of_a_deletion_that_found_nothing_says_so();
+    keys_expire_without_any_clients_and_a_leap_does_not_hurry_that();
+    the_most_schedules_that_there_may_be_all_tick_at_once_in_bounded_entries();
+    VERSION.set(ClusterVersion::NEWEST);
 }
 
 #[test]

@@ -30,8 +30,7 @@ struct Fleet {
 
 impl Fleet {
     fn new(workers: &[(&'static [&'static str], u32)], jobs: usize, spec: &JobSpec) -> Self {
-        let mut log = Log::new();
-        log.raise_to(ClusterVersion::NEWEST);
+        let mut log = Log::raised();
         log.keeps_restoring = false;
         let start = |(n, &(queues, slots))| (log.worker(&format!("w{n}"), queues, slots), queues, slots);
         let workers = workers.iter().enumerate().map(start).collect();
@@ -74,6 +73,26 @@ impl Fleet {
 
 fn succeed_after(takes: u64, age: Duration) -> Step {
     if age >= seconds(takes) { Step::End(success()) } else { Step::Wait }
+}
+
+#[test]
+fn what_release_0_2_0_kept_holds_before_the_raise() {
+    run_at_version_5(&[
+        no_job_fails_while_a_sound_worker_serves_its_queue,
+        a_retry_avoids_a_worker_that_fails_only_some_jobs,
+        a_broken_worker_gets_few_of_the_jobs_that_have_one_attempt,
+        a_worker_that_has_recovered_gets_its_share_again,
+        jobs_that_fail_everywhere_use_up_their_attempts_without_waiting,
+        a_retry_does_not_wait_without_end_behind_another_workers_long_job,
+        a_job_that_kills_its_worker_fails_alone,
+        a_worker_that_dies_at_every_job_and_returns_under_a_new_name_fails_none,
+        nor_does_it_under_a_long_backlog_or_make_the_sound_worker_run_jobs_one_by_one,
+        a_job_that_kills_newcomers_lets_its_neighbours_finish_while_the_only_other_worker_is_busy,
+        a_job_that_kills_workers_with_one_slot_has_just_its_attempts_once_all_are_newcomers,
+        several_jobs_that_kill_their_workers_fail_alone,
+        workers_that_are_slow_to_fail_do_not_pass_jobs_to_each_other,
+        a_few_sound_workers_are_found_in_a_crowd_of_broken_ones,
+    ]);
 }
 
 #[test]

@@ -8,14 +8,24 @@ const MONTH: u64 = 30 * 86_400_000;
 const LEAD: Duration = Duration::from_secs(10);
 
 fn with_usual_lead() -> Log {
-    let mut log = Log::new();
-    log.raise_to(ClusterVersion::SIXTH);
+    let mut log = Log::raised();
     log.configure(|settings| settings.key_lead = LEAD);
     log
 }
 
 fn submit(log: &mut Log, made: u64) -> Verdict {
     log.enqueue(&key_made_at(UnixMillis(made)), job_in("q"))
+}
+
+#[test]
+fn what_release_0_2_0_kept_holds_before_the_raise() {
+    run_at_version_5(&[
+        no_key_that_a_fast_client_can_use_runs_again_after_a_restore,
+        a_restore_goes_by_the_new_replicas_clocks_and_not_by_the_restoring_machines,
+        a_lone_restored_replica_with_a_slow_clock_takes_no_key_again,
+        || drop(restored_after_fast_clocks()),
+        keys_that_are_made_for_the_call_are_taken_whichever_clocks_are_wrong,
+    ]);
 }
 
 #[test]
@@ -314,6 +324,17 @@ fn a_job_that_may_have_run_is_lost_if_either_of_a_backups_clocks_was_fast() {
         log.restore(RestorePlan { now, backup_time_by_caller, is_time_checked: true, ..plan(&log) });
         assert!(matches!(log.job("job"), Some(JobState::Lost(_))), "a job that may have run must be lost");
     }
+}
+
+#[test]
+#[should_panic(expected = "a job that may have run must be lost")]
+fn known_issue_a_backup_whose_every_clock_was_fast_keeps_a_job_that_has_run() {
+    let fast = START + seconds(65);
+    let mut log = Log::at(fast);
+    log.enqueue("job", JobSpec { delay: seconds(64), retries: Retries::AtMostOnce, ..job_in("q") });
+    let (now, backup_time_by_caller) = (START + seconds(70), Some(fast));
+    log.restore(RestorePlan { now, backup_time_by_caller, is_time_checked: true, ..plan(&log) });
+    assert!(matches!(log.job("job"), Some(JobState::Lost(_))), "a job that may have run must be lost");
 }
 
 #[test]

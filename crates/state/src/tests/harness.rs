@@ -1,5 +1,7 @@
 //! A log with no consensus under it, and short ways to say what goes into it.
 
+use std::cell::Cell;
+
 use super::*;
 
 /// The wall clock when a log starts: 2030.
@@ -8,6 +10,17 @@ pub(super) const RETENTION: Duration = Duration::from_secs(3600);
 pub(super) const VOTE_TIMEOUT: Duration = Duration::from_secs(30);
 pub(super) const VERSIONS: [ClusterVersion; 2] = [ClusterVersion::FIRST, ClusterVersion::NEWEST];
 const HANDLER: BootId = BootId(1);
+
+thread_local! {
+    static VERSION: Cell<ClusterVersion> = const { Cell::new(ClusterVersion::NEWEST) };
+}
+
+/// Runs tests of [`Log::raised`] again, on a cluster that has not been raised.
+pub(super) fn run_at_version_5(tests: &[fn()]) {
+    VERSION.set(ClusterVersion::FIRST);
+    tests.iter().for_each(|test| test());
+    VERSION.set(ClusterVersion::NEWEST);
+}
 
 /// Feeds entries to a state, and checks at each one that a state restored from its image does just the same.
 pub(super) struct Log {
@@ -29,6 +42,8 @@ pub(super) struct Log {
     pub(super) restores_read_pages: bool,
     /// The order of the records since the latest restore began.
     pub(super) finished: Vec<KeyId>,
+    /// Each accepted transaction that would complete an attempt, with that attempt.
+    pub(super) completions: Vec<(Key, Token)>,
     twin: State,
     time: LogTime,
 }
@@ -41,6 +56,11 @@ pub(super) struct Backup {
 impl Log {
     pub(super) fn new() -> Self {
         Self::at(START)
+    }
+
+    /// At the newest version, except under [`run_at_version_5`].
+    pub(super) fn raised() -> Self {
+        Self::at_version(VERSION.get())
     }
 
     pub(super) fn at_version(version: ClusterVersion) -> Self {
@@ -62,6 +82,7 @@ impl Log {
             keeps_restoring: true,
             restores_read_pages: true,
             finished: Vec::new(),
+            completions: Vec::new(),
             twin: State::default(),
             time: LogTime(0),
         };
@@ -132,7 +153,13 @@ impl Log {
         let decoded = Vec::from_iter(parcel.commands().map(Result::unwrap));
         assert_eq!(postcard::to_stdvec(&decoded), postcard::to_stdvec(commands), "encoding must lose nothing");
         let batch = Batch { time: self.time, wall: self.wall, directives, parcels: vec![parcel] };
-        self.apply(self.state.epoch(), batch.encode().into())
+        let verdicts = self.apply(self.state.epoch(), batch.encode().into());
+        for pair in commands.iter().zip(&verdicts) {
+            if let (Command::Begin(begun, _), Verdict::Accepted) = pair {
+                self.completions.extend(begun.spec.completes.as_ref().map(|it| (begun.key.clone(), it.token)));
+            }
+        }
+        verdicts
     }
 
     pub(super) fn run(&mut self, command: Command) -> Verdict {

@@ -139,6 +139,30 @@ proptest! {
     }
 }
 
+/// Every busy queue must yield its slot to the one whose rate is about to allow a start.
+#[test]
+fn queues_that_yield_do_not_each_walk_all_the_limited_ones() {
+    const COUNT: usize = 400;
+    let mut fleet = Fleet::new();
+    let [busy, paced] = ["busy", "paced"].map(|kind| Vec::from_iter((0..COUNT).map(|n| format!("{kind}-{n}"))));
+    let queues = Vec::from_iter(busy.iter().chain(&paced).map(String::as_str));
+    let worker = fleet.log.worker("w", &queues, 3 * COUNT as u32 / 2);
+    paced.iter().for_each(|queue| fleet.limit(queue, per_second(1.0 / 60.0)));
+    fleet.limit(&paced[0], per_second(5.0));
+    fleet.log.enqueue_many("short", 3 * COUNT, |n| lasting(1, &paced[if n < 2 * COUNT { n / 2 } else { 0 }]));
+    for tick in 0..30 {
+        if tick == 10 {
+            fleet.log.enqueue_many("long", 3 * COUNT, |n| lasting(100, &busy[n % COUNT]));
+        }
+        let short = fleet.log.state.dispatches(worker).1.into_iter().filter(|it| it.payload.len() == 1);
+        let endings = short.map(|it| (it.number, success())).collect();
+        fleet.log.run(Command::WorkerReport(worker, WorkerReport { endings, goodbye: false }));
+        fleet.log.wait(TICK);
+        let steps = fleet.log.steps;
+        assert!(steps <= usual_settings().steps_per_entry + 2 * queues.len(), "an entry must not take {steps} steps");
+    }
+}
+
 #[test]
 fn a_limited_queues_jobs_are_spread_over_workers_with_different_lists() {
     let mut fleet = Fleet::new();

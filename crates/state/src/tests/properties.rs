@@ -365,6 +365,12 @@ fn play(moments: Vec<Moment>, raise_at: usize) -> (Log, Told) {
     (log, told)
 }
 
+/// The attempts that undecided transactions would complete.
+fn undecided_completions(log: &Log) -> Vec<Token> {
+    let undecided = log.completions.iter().filter(|(key, _)| log.transaction(key).decision.is_none());
+    undecided.map(|&(_, token)| token).collect()
+}
+
 proptest! {
     #[test]
     fn any_log_tells_one_story_and_leaves_nothing_stuck(moments in vec(moment(), 0..60), raise_at in raise()) {
@@ -399,6 +405,7 @@ proptest! {
         if is_raised {
             log.raise_to(ClusterVersion::NEWEST);
         }
+        let pinned = undecided_completions(&log);
         log.keeps_restoring = true;
         log.restore(RestorePlan { rerun_jobs, ..restores::plan(&log) });
         for (id, name) in SHARDS.into_iter().enumerate() {
@@ -420,8 +427,11 @@ proptest! {
         for (_, dispatch) in last_attempts {
             // From version 6 on, a doubt that is settled as committed completes its job.
             let job = log.job(&dispatch.job);
-            let is_completed = is_raised && commit && job == Some(JobState::Succeeded("by transaction".into()));
-            prop_assert!(is_completed || matches!(job, Some(JobState::Lost(_))), "{job:?}");
+            if is_raised && commit && pinned.contains(&dispatch.token) {
+                prop_assert_eq!(job, Some(JobState::Succeeded("by transaction".into())));
+            } else {
+                prop_assert!(matches!(job, Some(JobState::Lost(_))), "{job:?}");
+            }
         }
         for (key, step) in told.decisions {
             prop_assert_eq!(log.transaction(&key).decision == Some(Decision::Commit), step == Step::Commit);

@@ -5,9 +5,7 @@ mod offers;
 use super::*;
 
 fn newest_log() -> Log {
-    let mut log = Log::new();
-    log.raise_to(ClusterVersion::NEWEST);
-    log
+    Log::raised()
 }
 
 fn id_of(worker: &str, request: &str) -> TakeId {
@@ -69,6 +67,21 @@ impl Log {
     fn let_leases_lapse(&mut self) {
         self.entry(self.state.lease_ids().map(Directive::ExpireWorker).collect(), &[]);
     }
+}
+
+#[test]
+fn what_release_0_2_0_kept_holds_before_the_raise() {
+    run_at_version_5(&[
+        a_request_has_one_attempt_and_an_attempt_has_one_ending,
+        a_worker_that_has_seen_a_newer_epoch_is_given_nothing,
+        an_expiry_that_a_heartbeat_has_overtaken_changes_nothing,
+        an_attempt_goes_back_only_if_no_other_copy_may_have_been_told_of_it,
+        a_retry_waits_for_a_sound_worker_that_is_between_two_takes,
+        a_worker_that_dies_at_every_job_and_keeps_its_name_does_not_use_up_a_job,
+        jobs_whose_leases_lapse_one_after_another_were_lost_together_whatever_their_queues,
+        a_transaction_holds_an_attempt_back_and_its_commit_is_the_workers_own_ending,
+        a_worker_that_stops_polling_serves_its_queue_for_a_minute_and_never_takes_a_streams_name,
+    ]);
 }
 
 #[test]
