@@ -180,3 +180,26 @@ fn a_key_that_is_written_often_spills_over_many_buckets_and_the_newest_wins() {
     assert_eq!(replica.archive.get(key(0, None)).unwrap().unwrap().0, 2998);
     assert!((1..3000).all(|n| replica.archive.get(key(n, None)).unwrap().is_some() == (n % 2 == 1)));
 }
+
+/// One key in 200 finishes three retention periods after its time, and is then kept for a period like any other.
+#[test]
+fn the_disk_stays_level_with_keys_that_finish_late_and_across_restarts() {
+    const PERIOD: u64 = 2000;
+    let mut replica = empty(TINY, Settings { run_pages: 60, ..SMALL });
+    let late_key = |now: u64| key(1_000_000 + now, Some(now - 3 * PERIOD));
+    let mut used = Vec::new();
+    for now in (3 * PERIOD..14 * PERIOD).step_by(200) {
+        replica.writer.expire(now - PERIOD).unwrap();
+        replica.writer.append(&[Entry { key: late_key(now), expires: Some(now), record: (now, Vec::new()) }]).unwrap();
+        append(&mut replica, now..now + 200, true);
+        replica.settle().unwrap();
+        if now.is_multiple_of(PERIOD) {
+            replica = replica.restart_on(replica.disk.after_kill());
+            replica.settle().unwrap();
+        }
+        used.push(replica.disk.state().used());
+    }
+    assert!(used.iter().all(|&bytes| bytes < used[10] * 2), "the disk must stay level: {used:?}");
+    assert_eq!(replica.archive.get(late_key(12 * PERIOD)).unwrap(), None);
+    assert!((13 * PERIOD..14 * PERIOD).step_by(200).all(|now| replica.archive.get(late_key(now)).unwrap().is_some()));
+}

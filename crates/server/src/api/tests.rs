@@ -1,5 +1,7 @@
 //! How much the API asks of a core that never answers.
 
+mod stopping;
+
 use std::{
     pin::Pin,
     task::{Context, Waker},
