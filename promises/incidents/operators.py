@@ -48,8 +48,12 @@ async def group_changes_as_leaders_stall(cluster, load):
         cluster[newcomer].peers, cluster[newcomer].may_exit = [*names, newcomer], True
         await cluster.start(newcomer)
         await need(f"{newcomer} to answer", partial(cluster.status, newcomer))
-        # The first needs every voter to be up. The rest are repeats, which would add it anew once it has been removed.
-        await cluster.insist("cluster", "add", site.peer(newcomer))
+        # The first needs every voter to be up, so it must succeed once the leader that it met has woken.
+        with cluster.paused(await cluster.leader()):
+            first = asyncio.ensure_future(cluster.admin("cluster", "add", site.peer(newcomer), "--timeout", "20s"))
+            await asyncio.sleep(2)
+        site.trial("commands", "a first `add` outlasts its leader's stall", await first, True)
+        # The rest are repeats, which would add it anew once it has been removed.
         leader, adds = await cluster.leader(), asyncio.gather(*(add(newcomer, n / 200) for n in range(40)))
         await asyncio.sleep(0.1)
         with cluster.paused(leader):

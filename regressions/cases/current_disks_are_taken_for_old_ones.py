@@ -1,12 +1,13 @@
 """The replicas were started on old copies of their disks, and a shard says that the cluster has lost work. The runbook
 says to stop every replica, to delete its witness, and to start them on their current disks. The cluster must then
-serve, with that work."""
+serve, with that work. If the witnesses are kept, it must refuse until the operator accepts the loss of what the old
+disks took, and must then have that work all the same."""
 
 import shutil
 
 from ..rig import Cluster, expect, gavel, need, until, within
 
-CORES, SECONDS = 1, 18
+CORES, SECONDS = 1, 30
 PARTS = {"stock": {"item": "a", "add": 1}}
 
 
@@ -28,7 +29,7 @@ def swap(data):
     shutil.move(f"{data}.aside", f"{data}.other")
 
 
-def serves_again():
+def serves_again(keeps_witnesses: bool) -> bool:
     with Cluster(3) as cluster:
         node, shard = cluster.replicas[0], cluster.shard("stock")
         restart(cluster, lambda data: shutil.copytree(data, f"{data}.other"))
@@ -38,9 +39,15 @@ def serves_again():
         until("the shard to exit", lambda: shard.poll() is not None)
         need("the cluster has lost work" in gavel("cluster", "shards", *cluster.reach()).stdout, "no loss was noticed")
 
-        restart(cluster, swap, reboots=True)
+        restart(cluster, swap, reboots=not keeps_witnesses)
+        if keeps_witnesses:
+            expect(not within(3, node.is_ready), "the witnesses did not object to disks that lack their marks")
+            for replica in cluster.replicas:
+                trust = "cluster", "trust-disk", replica.name, "--accept-data-loss", *cluster.reach()
+                until("its trust", lambda it=replica, trust=trust: it.is_ready() or not gavel(*trust, check=False).returncode)
         return within(10, node.is_ready) and node.read("/v1/transactions/saved").get("state") == "committed"
 
 
 def test():
-    expect(serves_again(), "the replicas do not serve on their current disks")
+    expect(serves_again(keeps_witnesses=False), "the replicas do not serve on their current disks")
+    expect(serves_again(keeps_witnesses=True), "trusting the current disks does not bring the work back")

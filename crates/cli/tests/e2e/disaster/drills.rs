@@ -62,7 +62,12 @@ async fn a_drill_at_a_replicas_address_serves_only_those_who_were_given_no_other
     cluster.until_status("replica-1", "has no majority", |status| status.unavailable.is_some()).await;
     cluster.restart("gateway-1");
     until("the new gateway has met it", async || gateway_has_said(&cluster, "not every address")).await;
-    until("the live cluster is down", async || cluster.cli("cluster status").await.code != Some(0)).await;
+    let is_down = async || {
+        let status = cluster.cli("cluster status").await;
+        assert!(!status.stdout.contains("spare"), "the drill answered for the live cluster: {}", status.stdout);
+        status.code != Some(0)
+    };
+    until("the live cluster is down", is_down).await;
     for command in ["job submit --queue q".into(), format!("cluster backup {backup}")] {
         cluster.cli(&format!("{command} --retry-for 1s")).await.exits(6);
     }
