@@ -6,8 +6,9 @@ disks took, and must then have that work all the same."""
 import shutil
 
 from ..rig import Cluster, expect, gavel, need, until, within
+from ..rig.cluster import Node
 
-CORES, SECONDS = 1, 30
+CORES, SECONDS = 1, 18
 PARTS = {"stock": {"item": "a", "add": 1}}
 
 
@@ -29,6 +30,11 @@ def swap(data):
     shutil.move(f"{data}.aside", f"{data}.other")
 
 
+def trust(node: Node) -> None:
+    command = "cluster", "trust-disk", node.name, "--accept-data-loss", *node.cluster.reach()
+    until("its disk to be trusted", lambda: node.is_ready() or not gavel(*command, check=False).returncode)
+
+
 def serves_again(keeps_witnesses: bool) -> bool:
     with Cluster(3) as cluster:
         node, shard = cluster.replicas[0], cluster.shard("stock")
@@ -43,8 +49,7 @@ def serves_again(keeps_witnesses: bool) -> bool:
         if keeps_witnesses:
             expect(not within(3, node.is_ready), "the witnesses did not object to disks that lack their marks")
             for replica in cluster.replicas:
-                trust = "cluster", "trust-disk", replica.name, "--accept-data-loss", *cluster.reach()
-                until("its trust", lambda it=replica, trust=trust: it.is_ready() or not gavel(*trust, check=False).returncode)
+                trust(replica)
         return within(10, node.is_ready) and node.read("/v1/transactions/saved").get("state") == "committed"
 
 

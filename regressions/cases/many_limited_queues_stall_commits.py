@@ -18,7 +18,8 @@ BUSY, PACED = ([f"{kind}-{n}" for n in range(500)] for kind in ("busy", "paced")
 
 def work_per_entry(node: Node, name: str) -> float:
     """The applying thread's processor time for each entry, in ms, which leaves out any wait for a processor."""
-    (thread,) = (it for it in Path(f"/proc/{node.process.pid}/task").iterdir() if (it / "comm").read_text() == "apply\n")
+    threads = Path(f"/proc/{node.process.pid}/task").iterdir()
+    (thread,) = (it for it in threads if (it / "comm").read_text() == "apply\n")
 
     def totals() -> tuple[int, int]:
         return node.read("/v1/status")["commit_index"], int((thread / "schedstat").read_text().split()[0])
