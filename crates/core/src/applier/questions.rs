@@ -31,6 +31,10 @@ pub(super) fn answer(question: Question, state: &State, as_of: Index) -> Outcome
             // Other refusals only put the call off, and a replica that lags must not make them final.
             let is_refused = admission.as_ref().is_err_and(|refusal| refusal.code == crate::Code::Invalid);
             let keys = if has_keys_to_screen || is_refused { screen_keys(&action, origin, state) } else { Ok(()) };
+            // The cluster may have been reopened.
+            if is_refused && keys.is_err() && !has_caught_up {
+                return Outcome::MayBeBehind;
+            }
             Outcome::Screened { refusal: is_allowed.and(keys).and(admission).err(), imported_job, as_of }
         }
     }
