@@ -31,6 +31,10 @@ pub const REGROUPING_SEEDS: u64 = 1_000_000_000;
 pub const GATEWAY_SEEDS: u64 = 2_000_000_000;
 /// From this seed on, the whole cluster is instead lost, and restored from a backup.
 pub const RESTORING_SEEDS: u64 = 3_000_000_000;
+/// From this seed on, links instead lose large frames, syncs take nearly 1 s and disks fill, beside workers that poll.
+pub const GREY_FAULT_SEEDS: u64 = 4_000_000_000;
+/// From this seed on, an operator instead cancels schedules' jobs in bulk, and both removes a shard and restores a backup.
+pub const BULK_SEEDS: u64 = 5_000_000_000;
 /// From this seed on, some workers take their jobs over HTTP. The even ones are otherwise like [`JOB_CONTROL_SEEDS`].
 pub const HTTP_WORKER_SEEDS: u64 = 6_000_000_000;
 /// From this seed on, an operator keeps schedules, aborts transactions, and either removes a shard or restores a backup.
@@ -83,9 +87,17 @@ pub fn run_seed(seed: u64) -> Result<Tally, Failure> {
     }
     let mut profile = Profile::draw(&mut random);
     profile.has_interventions = (INTERVENING_SEEDS..JOB_CONTROL_SEEDS).contains(&seed);
-    let has_http_workers = (HTTP_WORKER_SEEDS..INTERVENING_SEEDS).contains(&seed);
-    if profile.has_interventions && seed.is_multiple_of(2) {
+    let has_grey_faults = (GREY_FAULT_SEEDS..BULK_SEEDS).contains(&seed);
+    let has_http_workers = has_grey_faults || (HTTP_WORKER_SEEDS..INTERVENING_SEEDS).contains(&seed);
+    if has_grey_faults {
+        profile.add_grey_faults(&mut random);
+    } else if (BULK_SEEDS..HTTP_WORKER_SEEDS).contains(&seed) {
+        profile.add_restores(&mut random);
+        let shards = profile.shards.max(2);
+        profile = Profile { shards, has_interventions: true, removes_shard: true, cancels_in_bulk: true, ..profile };
+    } else if profile.has_interventions && seed.is_multiple_of(2) {
         profile.shards = profile.shards.max(2);
+        profile.removes_shard = true;
     } else if seed >= JOB_CONTROL_SEEDS || (has_http_workers && seed.is_multiple_of(2)) {
         profile.add_job_controls(&mut random);
     } else if has_http_workers {
@@ -235,6 +247,10 @@ impl World {
         self.env.end_slow_transfers();
         self.env.profile.calm_down();
         self.env.cut.clear();
+        self.env.loses_large_frames = None;
+        if self.env.profile.faults.contains(&Kind::FullDisk) {
+            self.report_room(false);
+        }
         self.env.held_until.fill(Duration::ZERO);
         self.parties.iter_mut().for_each(|party| party.paused_until = Duration::ZERO);
         (0..self.env.profile.nodes()).for_each(|node| self.speed_up(node));
@@ -244,6 +260,7 @@ impl World {
         }
         for machine in &mut self.machines {
             machine.fuse.set(None);
+            machine.fuse.set_full(false);
             machine.wall_error_ms = 0;
             machine.paused_until = Duration::ZERO;
             machine.end_disk_stalls();

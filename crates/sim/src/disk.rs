@@ -58,9 +58,12 @@ struct Directory {
     durable: Names,
 }
 
-/// Counts down the disk operations of one machine, and fails the last.
+/// Counts down the disk operations of one machine, and fails the last. It also fails those that a full disk would.
 #[derive(Clone, Default)]
-pub(crate) struct Fuse(Arc<Guarded<Option<(u32, Blow)>>>);
+pub(crate) struct Fuse {
+    countdown: Arc<Guarded<Option<(u32, Blow)>>>,
+    is_full: Arc<Guarded<bool>>,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Blow {
@@ -72,11 +75,15 @@ pub(crate) enum Blow {
 
 impl Fuse {
     pub(crate) fn set(&self, fuse: Option<(u32, Blow)>) {
-        *self.0.lock() = fuse;
+        *self.countdown.lock() = fuse;
+    }
+
+    pub(crate) fn set_full(&self, is_full: bool) {
+        *self.is_full.lock() = is_full;
     }
 
     fn burn(&self) -> Result<(), Blow> {
-        let fuse = self.0.lock().take();
+        let fuse = self.countdown.lock().take();
         match fuse {
             Some((0, blow)) => return Err(blow),
             fuse => self.set(fuse.map(|(left, blow)| (left - 1, blow))),
@@ -220,11 +227,16 @@ impl DiskFile for SimFile {
         let blown = self.fuse.burn();
         let bytes = if blown.is_ok() { bytes } else { &bytes[..bytes.len() / 2] };
         let inode = &mut *self.inode.lock();
-        let range = offset as usize..offset as usize + bytes.len();
-        inode.cached.resize(inode.cached.len().max(range.end), 0);
-        inode.cached[range.clone()].copy_from_slice(bytes);
-        inode.dirty.push(range);
-        Ok(blown?)
+        let room =
+            if *self.fuse.is_full.lock() { inode.cached.len().saturating_sub(offset as usize) } else { usize::MAX };
+        let range = offset as usize..offset as usize + bytes.len().min(room);
+        if room > 0 {
+            inode.cached.resize(inode.cached.len().max(range.end), 0);
+            inode.cached[range.clone()].copy_from_slice(&bytes[..range.len()]);
+            inode.dirty.push(range);
+        }
+        blown?;
+        if room < bytes.len() { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
 
     fn truncate(&mut self, length: u64) -> io::Result<()> {

@@ -10,10 +10,13 @@ use gavel_core::{Envelope, StreamId};
 use crate::{
     clock::ms,
     fault::Fault,
-    network::{Connection, Interface, Packet},
+    network::{Connection, Interface, PACKET_BYTES, Packet},
     profile::Profile,
     referee::Referee,
 };
+
+/// How long the server keeps a connection to a peer that acknowledges nothing.
+const UNACKNOWLEDGED_FOR: Duration = ms(2000);
 
 pub(crate) enum Event {
     Peer {
@@ -58,6 +61,8 @@ pub(crate) struct Env {
     /// The nodes that a party cannot reach, as (party, node).
     pub(crate) out_of_reach: BTreeSet<(usize, usize)>,
     pub(crate) loses_large_frames: Option<usize>,
+    /// Until when each connection between replicas is stuck behind a frame that was lost for its size.
+    stuck_until: BTreeMap<(usize, usize), Duration>,
     /// A replica whose messages keep turning up again long afterwards.
     pub(crate) echoing: Option<usize>,
     /// For each node, until when the connections that were opened to it are held back.
@@ -87,6 +92,7 @@ impl Env {
             cut: BTreeSet::new(),
             out_of_reach: BTreeSet::new(),
             loses_large_frames: None,
+            stuck_until: BTreeMap::new(),
             echoing: None,
             held_until: vec![Duration::ZERO; profile.nodes()],
             runs: vec![0; profile.nodes()],
@@ -158,7 +164,15 @@ impl Env {
 
     /// The messages share one packet.
     pub(crate) fn send_to_peer(&mut self, from: usize, to: usize, envelopes: Vec<Envelope>) {
+        if self.loses_large_frames == Some(to) && gavel_storage::frame::body_bytes(&envelopes) > PACKET_BYTES {
+            let until = self.stuck_until.entry((from, to)).or_default();
+            if *until <= self.now {
+                *until = self.now + UNACKNOWLEDGED_FOR;
+                self.referee.count("peers' connections stuck behind large frames");
+            }
+        }
         if !self.cut.contains(&(from, to))
+            && self.stuck_until.get(&(from, to)).is_none_or(|&until| until <= self.now)
             && let Some(delay) = self.pass_interfaces([from, to])
         {
             let delay = delay + self.profile.zones.delay(Some(from), to);

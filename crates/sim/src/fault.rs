@@ -90,6 +90,10 @@ pub enum Fault {
     /// The process dies at its disk's operation after this many more.
     CrashAtDiskOperation(usize, u32),
     FailDiskOperation(usize, u32),
+    /// Whether the disk is full, so that no file can grow.
+    FillDisk(usize, bool),
+    /// Every replica is told whether the disks are all in their reserve, with no room for a result.
+    RunShortOfRoom(bool),
     StallLog(usize, Duration),
     StallKeys(usize, Duration),
     /// One part of the core does not run for this long, and the others do.
@@ -104,7 +108,8 @@ pub enum Fault {
     Partition(Vec<usize>),
     /// Messages from the first to the second are lost.
     Cut(usize, usize),
-    /// Until the next heal, frames that fill a packet are lost on this gateway's links, as behind a wrong MTU.
+    /// Until the next heal, frames that fill a packet are lost on this gateway's links, or on their way to this
+    /// replica, as behind a wrong MTU.
     LoseLargeFrames(usize),
     /// Until the next partition, each message that it sends to a replica is repeated ten times a second for 8 s.
     Echo(usize),
@@ -137,7 +142,7 @@ pub enum Part {
 macro_rules! kinds {
     ($($kind:ident)*) => {
         #[derive(Clone, Copy, Debug, PartialEq)]
-        pub(crate) enum Kind { $($kind,)* Regroup, Gateway, Link }
+        pub(crate) enum Kind { $($kind,)* Regroup, Gateway, Link, LargeFrames, SlowSyncs, FullDisk }
 
         impl Kind {
             /// Those that any seed may draw.

@@ -6,8 +6,9 @@ use std::{
     time::Duration,
 };
 
+use gavel_core::state::TakeId;
 use gavel_gateway::{Gateway, HomePolicy, LinkId, Settings, StreamId, TICK};
-use gavel_proto::{LinkReplies, Request};
+use gavel_proto::{LinkReplies, Request, request::Body};
 
 use crate::{
     clock::ms,
@@ -29,6 +30,16 @@ struct Stream {
     connection: ConnectionId,
     /// Frames that are not read while the stream's replies pile up.
     unread: VecDeque<Vec<Request>>,
+    /// The take that it carries, while that is open.
+    take: Option<TakeId>,
+}
+
+impl Stream {
+    fn end_take(&mut self, env: &mut Env) {
+        if let Some(take) = self.take.take() {
+            env.referee.takes.note_closed(take, env.now);
+        }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -116,7 +127,7 @@ impl GatewayProcess {
         }
         while let Some((connection, payload)) = self.inbox.pop_front() {
             match env.connection(connection).caller {
-                Caller::Party(_) => self.take_from_stream(connection, payload),
+                Caller::Party(_) => self.take_from_stream(connection, payload, env),
                 Caller::Gateway(_) => self.take_from_link(connection, payload, env),
             }
         }
@@ -196,27 +207,33 @@ impl GatewayProcess {
         }
     }
 
-    fn take_from_stream(&mut self, connection: ConnectionId, payload: Payload) {
+    fn take_from_stream(&mut self, connection: ConnectionId, payload: Payload, env: &mut Env) {
         let Payload::Requests(requests) = payload else {
             // What came before the end of the stream is still read.
             self.read_streams();
-            return self.close_stream(connection);
+            return self.close_stream(connection, env);
         };
         let id = *self.stream_ids.entry(connection).or_insert_with(|| {
             let id = self.gateway.open_stream(None);
-            self.streams.insert(id, Stream { connection, unread: VecDeque::new() });
+            self.streams.insert(id, Stream { connection, unread: VecDeque::new(), take: None });
             self.referee.note_stream(id);
             id
         });
         if let Some(stream) = self.streams.get_mut(&id) {
+            if let [Request { body: Some(Body::TakeJob(take)), .. }] = &requests[..] {
+                let take = TakeId::new(&take.queue, &take.worker, &take.request);
+                env.referee.takes.note_opened(*stream.take.insert(take));
+            }
             stream.unread.push_back(requests);
             self.readable.insert(id);
         }
     }
 
-    fn close_stream(&mut self, connection: ConnectionId) {
+    fn close_stream(&mut self, connection: ConnectionId, env: &mut Env) {
         if let Some(id) = self.stream_ids.remove(&connection) {
-            self.streams.remove(&id);
+            if let Some(mut stream) = self.streams.remove(&id) {
+                stream.end_take(env);
+            }
             self.gateway.close_stream(id);
         }
     }
@@ -244,12 +261,17 @@ impl GatewayProcess {
     fn write_streams(&mut self, env: &mut Env) {
         self.writable.extend(self.gateway.take_ready_streams());
         for id in std::mem::take(&mut self.writable) {
-            while let Some(&Stream { connection, .. }) = self.streams.get(&id) {
+            while let Some(stream) = self.streams.get_mut(&id) {
+                let connection = stream.connection;
                 if !env.is_writable(connection) {
                     self.writable.insert(id);
                     break;
                 }
-                match self.gateway.poll_stream(id) {
+                let polled = self.gateway.poll_stream(id);
+                if polled.is_ready() {
+                    stream.end_take(env);
+                }
+                match polled {
                     Poll::Pending => break,
                     Poll::Ready(Ok(frame)) => {
                         let frame = frame.decoded().expect("a gateway must send only frames that can be read");
@@ -281,6 +303,7 @@ impl GatewayProcess {
 
     /// The kernel closes a dead process's sockets, unless it has gone too.
     pub(crate) fn close_sockets(self, loss: Loss, env: &mut Env) {
+        self.streams.into_values().for_each(|mut stream| stream.end_take(env));
         for link in self.links.into_values() {
             if let Link::Open(_, connection) = link {
                 if loss == Loss::Power {

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use gavel_core::{
     JobSpec, MissedTicks, Name, Retries, ScheduleSpec, Sequence, StreamId,
-    state::{Order, ScheduleChange},
+    state::{BulkId, Order, ScheduleChange},
 };
 
-use crate::{clock::ms, env::Event, fault::Fault, world::World};
+use crate::{bulk, clock::ms, env::Event, fault::Fault, work::TICK_QUEUE, world::World};
 
 const INTERVENE_EVERY: Duration = ms(100);
 const SCHEDULES: usize = 3;
@@ -22,9 +22,11 @@ pub(crate) struct Interventions {
     pub(crate) is_calm: bool,
     is_tidying_up: bool,
     /// It is given some time after its listing was made, as a person's would be.
-    removal: Option<Order>,
+    pub(crate) removal: Option<Order>,
     /// When to hang up on each cancellation, with its machine.
     cancelling: Vec<(Duration, usize, StreamId)>,
+    /// Each with its time.
+    pub(crate) bulk_steps: Vec<(Duration, bulk::Step)>,
 }
 
 impl World {
@@ -47,8 +49,10 @@ impl World {
         let serving = Vec::from_iter((0..self.machines.len()).filter(|&machine| self.is_serving(machine)));
         let Some(machine) = self.env.random.choice(serving) else { return };
 
-        for key in self.env.referee.open_tick_jobs() {
-            self.cancel_tick_job(machine, key);
+        if self.env.profile.cancels_in_bulk {
+            self.cancel_in_bulk(machine);
+        } else {
+            self.env.referee.open_tick_jobs().into_iter().for_each(|key| self.cancel_tick_job(machine, key, None));
         }
         let first = self.env.referee.log.model.schedules_from(Name::default()).next().map(|it| it.name.clone());
         if let Some(name) = first.filter(|_| self.interventions.is_tidying_up) {
@@ -70,16 +74,17 @@ impl World {
         if let Some(transaction) = self.env.random.choice(open).filter(|_| self.env.chance(0.3)) {
             self.give_order(machine, Order::Abort(transaction, Some("operator".into())));
         }
-        if self.env.profile.restores == 0 {
+        if self.env.profile.removes_shard {
             self.work_towards_removal(machine);
         }
     }
 
-    fn cancel_tick_job(&mut self, machine: usize, key: String) {
+    pub(crate) fn cancel_tick_job(&mut self, machine: usize, key: String, bulk: Option<BulkId>) {
         let body = gavel_proto::request::Body::CancelJob(gavel_proto::CancelJobRequest { key });
         let mut request = gavel_server::wire::request(Some(body), "").expect("a tick's key is valid");
         if let gavel_core::handler::Request::Call(call) = &mut request {
             call.set_actor(Some("operator".into()));
+            bulk.into_iter().for_each(|id| call.count_in(id));
         }
         if let Some(process) = &mut self.machines[machine].process {
             let stream = process.ask(request, &mut self.env);
@@ -103,7 +108,7 @@ impl World {
     fn draw_schedule(&mut self) -> ScheduleSpec {
         let random = &mut self.env.random;
         let job = JobSpec {
-            queue: "ticks".into(),
+            queue: TICK_QUEUE.into(),
             payload: Default::default(),
             priority: 0,
             delay: Duration::ZERO,

@@ -9,9 +9,10 @@
 //! Each module uses only those before it: `clock`, `disk`, `group`, `work`, `zones` and `fault` (the vocabulary), `profile` (a
 //! seed's settings), `referee`, `env` (the agenda) and `network`, `gateway`, `machine` and `party` (the actors), `world`
 //! (the loop), `scripting` (for scenarios), `saboteur` (which faults come), `burst` (load that comes all at once),
-//! `operator` and `restore` (going back to a backup), `interventions` and `campaign` (one seed's run). `divergence` is a smaller world
+//! `operator` and `restore` (going back to a backup), `interventions`, `bulk` and `campaign` (one seed's run). `divergence` is a smaller world
 //! of its own, for a cluster and a shard whose pasts differ. `history` is no simulation: it prepares real replicas.
 
+mod bulk;
 mod burst;
 mod campaign;
 mod clock;
@@ -38,8 +39,8 @@ mod world;
 mod zones;
 
 pub use campaign::{
-    DIVERGING_SEEDS, Failure, GATEWAY_SEEDS, HTTP_WORKER_SEEDS, INTERVENING_SEEDS, JOB_CONTROL_SEEDS, REGROUPING_SEEDS,
-    RESTORING_SEEDS, Tally, run_seed, run_seeds, run_seeds_while,
+    BULK_SEEDS, DIVERGING_SEEDS, Failure, GATEWAY_SEEDS, GREY_FAULT_SEEDS, HTTP_WORKER_SEEDS, INTERVENING_SEEDS,
+    JOB_CONTROL_SEEDS, REGROUPING_SEEDS, RESTORING_SEEDS, Tally, run_seed, run_seeds, run_seeds_while,
 };
 pub use clock::ms;
 pub use fault::{Fault, File, Loss, Move, Part, Slowness, Substitute};

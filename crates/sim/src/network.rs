@@ -14,7 +14,7 @@ use crate::{
 
 /// How long TCP waits, at least, before it sends a lost packet again.
 const RETRANSMIT_AFTER: Duration = ms(200);
-const PACKET_BYTES: usize = 1400;
+pub(crate) const PACKET_BYTES: usize = 1400;
 /// How many packets may wait for a node's network interface. Any more are dropped.
 const QUEUED_PACKETS: u32 = 256;
 /// How much a party's socket takes in while the party is not reading.
@@ -202,7 +202,8 @@ impl Env {
             let at = self.now + RETRANSMIT_AFTER * (1 << packet.misses.min(9));
             return self.schedule(at, Event::Retransmit(Packet { misses: packet.misses + 1, ..packet }));
         }
-        let is_too_large = gateway.is_some() && gateway == self.loses_large_frames && packet.payload.fills_a_packet();
+        let is_narrow = |at| Some(at) == gateway || (at == node && packet.direction == Direction::FromCaller);
+        let is_too_large = self.loses_large_frames.is_some_and(is_narrow) && packet.payload.fills_a_packet();
         let delay = if is_cut || is_too_large { None } else { self.pass_interfaces(gateway.into_iter().chain([node])) };
         let Some(delay) = delay else {
             return self.schedule(self.now + RETRANSMIT_AFTER, Event::Retransmit(packet));

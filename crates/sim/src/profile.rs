@@ -17,6 +17,8 @@ pub(crate) struct Profile {
     pub(crate) format_4_founders: Option<usize>,
     /// Every replica is also told of one that never joins.
     pub(crate) lists_stranger: bool,
+    /// Witnesses outlive a power cut.
+    pub(crate) has_lasting_witnesses: bool,
     /// Machines with empty disks, which can be added.
     pub(crate) spares: usize,
     pub(crate) fewest_voters: usize,
@@ -68,6 +70,8 @@ pub(crate) struct Profile {
     /// How often the whole cluster is lost, and restored from a backup.
     pub(crate) restores: usize,
     pub(crate) has_interventions: bool,
+    pub(crate) removes_shard: bool,
+    pub(crate) cancels_in_bulk: bool,
     /// How many keys jobs share. With zero, no job has a key or a `run_at`.
     pub(crate) concurrency_keys: usize,
     /// An operator keeps pausing the queues, and changing their limits.
@@ -120,6 +124,7 @@ impl Profile {
             founders: replicas,
             format_4_founders: None,
             lists_stranger: false,
+            has_lasting_witnesses: false,
             spares: 0,
             fewest_voters: replicas,
             shards: 2,
@@ -151,6 +156,8 @@ impl Profile {
             fault_every: ms(1000),
             restores: 0,
             has_interventions: false,
+            removes_shard: false,
+            cancels_in_bulk: false,
             concurrency_keys: 0,
             limits_queues: false,
         }
@@ -173,6 +180,7 @@ impl Profile {
             founders: replicas,
             format_4_founders: None,
             lists_stranger: false,
+            has_lasting_witnesses: false,
             spares: 0,
             fewest_voters: replicas,
             shards: random.usize(1..=3),
@@ -203,6 +211,8 @@ impl Profile {
             fault_every: pick(random, &[ms(100), ms(300), ms(900)]),
             restores: 0,
             has_interventions: false,
+            removes_shard: false,
+            cancels_in_bulk: false,
             concurrency_keys: 0,
             limits_queues: false,
         }
@@ -250,6 +260,14 @@ impl Profile {
         self.faults.extend(vec![Kind::SlowNode; 1 + self.faults.len() / 4]);
         self.add_gateways(random.usize(1..=3), random);
         self.idle_clients = self.gateways * pick(random, &[120, 400, 1500]);
+    }
+
+    /// Faults that leave a machine half working.
+    pub(crate) fn add_grey_faults(&mut self, random: &mut fastrand::Rng) {
+        for kind in [Kind::LargeFrames, Kind::SlowSyncs, Kind::FullDisk] {
+            self.faults.extend(vec![kind; 1 + self.faults.len() / random.usize(2..=8)]);
+        }
+        self.has_lasting_witnesses = random.bool();
     }
 
     pub(crate) fn add_restores(&mut self, random: &mut fastrand::Rng) {

@@ -199,6 +199,8 @@ impl World {
         finished.extend(losses.iter().flat_map(Finished::records));
         self.env.referee.note_restore(image, &plan, &snapshot, finished, self.env.now);
         self.operator = Operator::default();
+        // A replica lists and removes within one call, which no restore can come between.
+        self.interventions.removal = None;
         self.drop_lost_requests();
 
         self.machines[first] = Machine::restored(first, &backup.files, &snapshot, &losses, &mut self.env);

@@ -151,6 +151,22 @@ impl World {
             Kind::SlowNode => self.draw_slowness(target, a_while),
             Kind::Gateway => self.draw_gateway_fault(a_while),
             Kind::Link => self.draw_link_fault(a_while),
+            Kind::LargeFrames => {
+                let node = if env.random.bool() { target } else { env.random.usize(..env.profile.nodes()) };
+                vec![(NOW, Fault::LoseLargeFrames(node)), (env.up_to(ms(5000)), Fault::Heal)]
+            }
+            Kind::SlowSyncs => {
+                let slow = if env.random.bool() { target..target + 1 } else { 0..replicas };
+                let (syncs, span) = (Slowness::Syncs(ms(900) + env.up_to(ms(99))), env.up_to(ms(5000)));
+                slow.flat_map(|it| [(NOW, Fault::SlowDown(it, syncs)), (span, Fault::SpeedUp(it))]).collect()
+            }
+            Kind::FullDisk if env.random.bool() => {
+                vec![(NOW, Fault::RunShortOfRoom(true)), (2 * a_while, Fault::RunShortOfRoom(false))]
+            }
+            Kind::FullDisk => {
+                let full = if env.random.bool() { target..target + 1 } else { 0..replicas };
+                full.flat_map(|it| [(NOW, Fault::FillDisk(it, true)), (a_while, Fault::FillDisk(it, false))]).collect()
+            }
             Kind::Regroup => self.draw_change(target).into_iter().map(|fault| (NOW, fault)).collect(),
         }
     }

@@ -32,6 +32,11 @@ impl World {
         self.env.profile.fewest_voters = self.voters().len();
     }
 
+    /// From now on, witnesses outlive a power cut.
+    pub fn make_witnesses_last(&mut self) {
+        self.env.profile.has_lasting_witnesses = true;
+    }
+
     /// A message takes about `network` to arrive.
     pub fn calm_with_latency(replicas: usize, network: Duration, seed: u64) -> Self {
         Self::settled(seed, Profile { network, ..Profile::calm(replicas) })

@@ -9,6 +9,8 @@ use gavel_proto::{
 };
 
 pub(crate) const QUEUES: [&str; 2] = ["a", "b"];
+/// That of the schedules' jobs, which no worker serves.
+pub(crate) const TICK_QUEUE: &str = "ticks";
 /// In a part's payload, this makes the shard vote no.
 pub(crate) const REFUSE: &str = " refuse";
 /// In a part's payload, this makes the shard give the longest detail that a vote may have.

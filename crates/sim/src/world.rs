@@ -7,7 +7,7 @@ use std::{
 };
 
 use gavel_core::{
-    Input,
+    Input, Room,
     consensus::{Assurance, Standing},
     handler::Request,
     state,
@@ -111,7 +111,7 @@ impl World {
     }
 
     /// Adds workers that poll over HTTP. The first two share a name, as two threads of one process would.
-    pub(crate) fn add_http_workers(&mut self) {
+    pub fn add_http_workers(&mut self) {
         for name in ["http-a", "http-a", "http-b"] {
             let worker = HttpWorker::new(name.into(), &mut self.env);
             self.parties.push(Party::polling(self.parties.len(), worker, draw_endpoints(&mut self.env), ms(500)));
@@ -272,6 +272,12 @@ impl World {
         self.env.interfaces[node].set_packet_limit(self.env.profile.packets_per_second);
     }
 
+    pub(crate) fn report_room(&mut self, is_short: bool) {
+        let result_bytes = Some(if is_short { 0 } else { 1 << 40 });
+        let room = Room { free_bytes: Some(1 << 30), is_in_reserve: is_short, are_disks_full: is_short, result_bytes };
+        (0..self.machines.len()).for_each(|machine| self.post(machine, Input::Room(room)));
+    }
+
     /// Whether a connection between them would hang, rather than fail.
     pub(crate) fn is_silent(&self, from: usize, to: usize) -> bool {
         let (source, env) = (&self.machines[from], &self.env);
@@ -359,6 +365,8 @@ impl World {
             Fault::BackUp(machine) => self.machines[machine].back_up(),
             Fault::CrashAtDiskOperation(machine, after) => self.machines[machine].fuse.set(Some((after, Blow::Crash))),
             Fault::FailDiskOperation(machine, after) => self.machines[machine].fuse.set(Some((after, Blow::Error))),
+            Fault::FillDisk(machine, is_full) => self.machines[machine].fuse.set_full(is_full),
+            Fault::RunShortOfRoom(is_short) => self.report_room(is_short),
             Fault::StallLog(machine, span) => self.machines[machine].stall_log(now + span),
             Fault::StallKeys(machine, span) => self.machines[machine].stall_keys(now + span),
             Fault::StallThread(machine, part, span) => self.machines[machine].stall_thread(part, now + span),
@@ -371,7 +379,7 @@ impl World {
             }
             Fault::Echo(machine) => env.echoing = Some(machine),
             Fault::Cut(from, to) => _ = env.cut.insert((from, to)),
-            Fault::LoseLargeFrames(gateway) => env.loses_large_frames = Some(gateway),
+            Fault::LoseLargeFrames(node) => env.loses_large_frames = Some(node),
             Fault::Heal => (env.cut, env.loses_large_frames) = Default::default(),
             Fault::Strand(machine, span) => env.held_until[machine] = now + span,
             Fault::SlowDown(node, slowness) => self.slow_down(node, slowness),

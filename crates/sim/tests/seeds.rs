@@ -93,6 +93,7 @@ fn restoring_a_backup_breaks_none() {
     for what in [
         "acts for lost clusters",
         "chains of backups restored",
+        "attempts completed while closed",
         "clusters reopened",
         "delayed jobs kept by restores",
         "delayed jobs started after restores",
@@ -126,6 +127,7 @@ fn schedules_aborts_and_removals_break_none() {
     for what in [
         "ticks lost by restores",
         "ticks made",
+        "ticks made after an edit",
         "ticks missed",
         "transactions aborted by removals",
         "transactions aborted by the operator",
@@ -156,8 +158,41 @@ fn ordering_and_limiting_jobs_breaks_none() {
 fn workers_that_poll_over_http_break_none() {
     let first = gavel_sim::HTTP_WORKER_SEEDS;
     let tally = run_seeds(first..first + 200, || {}).unwrap_or_else(|failure| panic!("{failure:?}"));
-    for what in ["endings repeated over HTTP", "jobs taken over HTTP", "leases of takes lapsed", "takes repeated"] {
+    for what in [
+        "endings repeated over HTTP",
+        "jobs offered to takes that had closed",
+        "jobs taken over HTTP",
+        "leases of takes lapsed",
+        "takes repeated",
+    ] {
         assert!(tally.counts.get(what) >= Some(&10), "too few {what}: {tally:?}");
+    }
+}
+
+#[test]
+fn machines_that_half_work_break_none() {
+    let first = gavel_sim::GREY_FAULT_SEEDS;
+    let tally = run_seeds(first..first + 100, || {}).unwrap_or_else(|failure| panic!("{failure:?}"));
+    for what in [
+        "jobs offered to takes that had closed",
+        "peers' connections stuck behind large frames",
+        "replicas stopped by full disks",
+    ] {
+        assert!(tally.counts.get(what) >= Some(&20), "too few {what}: {tally:?}");
+    }
+}
+
+#[test]
+fn bulk_changes_and_removals_around_restores_break_none() {
+    let first = gavel_sim::BULK_SEEDS;
+    let tally = run_seeds(first..first + 100, || {}).unwrap_or_else(|failure| panic!("{failure:?}"));
+    for what in [
+        "copies of bulk changes that came late",
+        "first restores",
+        "jobs cancelled in bulk",
+        "transactions written off",
+    ] {
+        assert!(tally.counts.get(what) >= Some(&20), "too few {what}: {tally:?}");
     }
 }
 

@@ -314,6 +314,9 @@ impl Machine {
             env.referee.count("damage found");
             self.come_back_soon(Loss::Disk, env);
         } else {
+            if matches!(error, Error::Io(error) if error.kind() == std::io::ErrorKind::StorageFull) {
+                env.referee.count("replicas stopped by full disks");
+            }
             let loss = if env.profile.faults.is_empty() || env.random.bool() { Loss::Nothing } else { Loss::Power };
             self.come_back_soon(loss, env);
         }
@@ -337,7 +340,10 @@ impl Machine {
                 self.storage.log.lose_power(&mut env.random);
                 self.storage.root.lose_power(&mut env.random);
                 self.storage.keys.lose_power(&mut env.random);
-                return self.witness.forget();
+                if !env.profile.has_lasting_witnesses {
+                    self.witness.forget();
+                }
+                return;
             }
             Loss::Disk => {
                 let place = self.storage.place;

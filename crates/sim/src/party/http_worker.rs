@@ -73,11 +73,19 @@ impl HttpWorker {
     pub(super) fn hear(&mut self, news: News, env: &mut Env) {
         match news {
             News::Reply(id, answer) if id == self.last_call => self.take_answer(answer, env),
-            News::Lost(id) if id == self.last_call => self.open = None,
+            News::Lost(id) if id == self.last_call => self.hang_up(env),
             News::LostThrough(_) => self.open = None,
             _ => return,
         }
         self.next_call_at = self.next_call_at.max(env.now + env.up_to(ms(60)));
+    }
+
+    /// Some takes are never sent again.
+    fn hang_up(&mut self, env: &mut Env) {
+        self.open = None;
+        if self.attempt.is_none() && env.chance(0.3) {
+            self.move_on(env);
+        }
     }
 
     fn take_answer(&mut self, answer: reply::Body, env: &mut Env) {

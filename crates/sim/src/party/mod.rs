@@ -194,6 +194,9 @@ impl Party {
     pub(crate) fn wake(&mut self, env: &mut Env) {
         let mut heard = Vec::new();
         for news in self.read(env) {
+            if let (News::Reply(id, answer), Role::Worker(worker)) = (&news, &mut self.role) {
+                worker.judge_any_answer(*id, answer, env);
+            }
             match (news, &self.role) {
                 (news, Role::Client(_) | Role::HttpWorker(_)) => self.tell_client(news, env),
                 (News::Welcome, _) => heard.push(Heard::Connected),

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use gavel_core::Lineage;
 use gavel_proto::{Completion, Dispatch, limits, reply, worker_report::ending::Outcome};
 use gavel_sdk::{
     participant::{Event as Heard, Stopped},
@@ -12,10 +13,11 @@ use super::{Transport, ideas};
 use crate::{
     clock::ms,
     env::Env,
+    referee::Sent,
     work::{LONG_ERROR, QUEUES, SLOW},
 };
 
-/// Its own id on its stream is 1, and the answers to its transactions are of no interest.
+/// Its own id on its stream is 1, and the answers to most of its transactions are of no interest.
 const IGNORED: u64 = 2;
 
 pub(crate) struct WorkerHost {
@@ -25,6 +27,8 @@ pub(crate) struct WorkerHost {
     running: BTreeMap<u64, (Duration, Outcome)>,
     heartbeat_at: Duration,
     newest_epoch: u64,
+    /// The transactions that it has sent to a closed cluster, each with that cluster's lineage, until they are answered.
+    while_closed: Vec<Option<(Sent, Lineage)>>,
     received: Vec<reply::Body>,
     repeats: Vec<Heard>,
     /// If set, every job takes this long and succeeds.
@@ -62,6 +66,7 @@ impl WorkerHost {
             running: BTreeMap::new(),
             heartbeat_at: Duration::ZERO,
             newest_epoch: 0,
+            while_closed: Vec::new(),
             received: Vec::new(),
             repeats: Vec::new(),
             steady: env.profile.faults.is_empty().then(|| ms(10)),
@@ -112,6 +117,25 @@ impl WorkerHost {
         Ok(())
     }
 
+    /// A closed cluster takes few keys but these, so its answer is judged.
+    fn complete(&mut self, completion: Completion, transport: &mut Transport, env: &mut Env) {
+        let order = ideas::completing(completion, env);
+        let request = order.request(Duration::ZERO);
+        let (sent, mut id) = (env.referee.note_sent(order, env.now), IGNORED);
+        if env.referee.log.model.is_closed() {
+            self.while_closed.push(Some((sent, env.referee.log.model.lineage())));
+            id += self.while_closed.len() as u64;
+        }
+        transport.send(id, [request], env);
+    }
+
+    pub(super) fn judge_any_answer(&mut self, id: u64, answer: &reply::Body, env: &mut Env) {
+        let call = id.checked_sub(IGNORED + 1).and_then(|nth| self.while_closed[nth as usize].take());
+        if let Some((sent, _)) = call.filter(|&(_, lineage)| lineage == env.referee.log.model.lineage()) {
+            env.referee.note_answer(&sent, answer, env.now);
+        }
+    }
+
     fn start(&mut self, dispatch: &Dispatch, epoch: u64, transport: &mut Transport, env: &mut Env) {
         let is_free_to_choose =
             self.steady.is_none() && ![SLOW, LONG_ERROR].iter().any(|it| dispatch.payload.ends_with(it.as_bytes()));
@@ -136,9 +160,7 @@ impl WorkerHost {
             (None, 2 | 3) if transport.is_ready() => {
                 let completion =
                     Completion { job_key: dispatch.job_key.clone(), token: dispatch.token, result: result.into() };
-                let order = ideas::completing(completion, env);
-                transport.send(IGNORED, [order.request(Duration::ZERO)], env);
-                env.referee.note_sent(order, env.now);
+                self.complete(completion, transport, env);
                 (env.up_to(ms(200)), Outcome::Error("its transaction did not commit in time".into()))
             }
             (None, _) => (env.up_to(ms(50)), Outcome::Result(result.into())),

@@ -73,6 +73,14 @@ impl AttemptReferee {
         }
     }
 
+    pub(super) fn is_polling(&self, session: SessionId) -> bool {
+        self.polling.contains(&session)
+    }
+
+    pub(super) fn token(&self, job: KeyId, attempt: u32) -> Option<Token> {
+        Some(self.jobs.get(&job)?.get(&attempt)?.token)
+    }
+
     /// Whether the job's worker has said that it interrupted the latest attempt, or cannot tell what that did.
     pub(super) fn was_given_up(&self, job: KeyId) -> bool {
         let latest = self.jobs.get(&job).and_then(|attempts| attempts.values().next_back());

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use gavel_core::{
-    AbortCause, Actor, Decision, KeyId, Kind, Status, TransactionStatus,
+    AbortCause, Actor, Decision, Fingerprint, KeyId, Kind, Status, TransactionStatus,
     state::{Command, Order, UnappliedPart},
 };
 
@@ -33,16 +33,23 @@ impl Referee {
         }
         for (id, record) in applied.finished.records() {
             if let Status::Transaction(status) = &record.status {
-                self.check_ending(id, status);
+                // A part that only its shard knew of is on record under an id of its own.
+                self.check_ending(id, record.fingerprint == Fingerprint::NONE, status);
             }
         }
     }
 
-    fn check_ending(&mut self, id: KeyId, TransactionStatus { decision, parts, written_off, .. }: &TransactionStatus) {
+    fn check_ending(
+        &mut self,
+        id: KeyId,
+        is_stray: bool,
+        TransactionStatus { decision, parts, written_off, .. }: &TransactionStatus,
+    ) {
         let removal = parts.iter().find_map(|(shard, _)| self.log.model.shard_removal(shard));
         let listing = removal.and_then(|removal| self.interventions.listings.get(removal.act.by.as_ref()?));
         if *written_off != 0 {
-            assert!(listing.is_some_and(|it| it.contains(&id)), "only a part that was listed must be written off");
+            let is_its = |listed: &KeyId| if is_stray { self.log.lost_keys.contains(listed) } else { *listed == id };
+            assert!(listing.is_some_and(|it| it.iter().any(is_its)), "only a part that was listed must be written off");
             self.count("transactions written off");
         } else if *decision == Some(Decision::Abort(AbortCause::ShardRemoved)) {
             assert!(removal.is_some(), "a shard must have been removed");

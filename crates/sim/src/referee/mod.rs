@@ -1,6 +1,7 @@
 //! Checks every promise as the run goes, and panics with the first that is broken.
 
 mod attempts;
+mod bulk;
 mod cancellations;
 mod closing;
 mod controls;
@@ -16,6 +17,7 @@ mod restores;
 mod retention;
 mod schedules;
 mod shelf;
+mod takes;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -66,9 +68,11 @@ pub(crate) struct Referee {
     pub(crate) leases: leases::LeaseReferee,
     pub(crate) restores: restores::RestoreReferee,
     pub(crate) retention: retention::RetentionReferee,
+    pub(crate) takes: takes::TakeReferee,
     attempts: attempts::AttemptReferee,
     /// The payloads of the parts that shards have committed.
     committed_parts: BTreeSet<Bytes>,
+    bulk: bulk::BulkReferee,
     cancellations: cancellations::CancellationReferee,
     controls: controls::ControlReferee,
     cost: cost::CostReferee,
@@ -90,8 +94,10 @@ impl Referee {
             leases: Default::default(),
             restores: Default::default(),
             retention: Default::default(),
+            takes: Default::default(),
             attempts: Default::default(),
             committed_parts: BTreeSet::new(),
+            bulk: Default::default(),
             cancellations: Default::default(),
             controls: Default::default(),
             cost: Default::default(),
@@ -131,12 +137,14 @@ impl Referee {
         applied.applied.finished.pages().iter().for_each(|_| self.count("pages shelved"));
         self.check_cost(&applied);
         self.check_attempts(&applied);
+        self.check_takes(&applied, now);
         self.check_controls(&applied);
         self.check_leases(&applied);
         self.check_retention(&applied, now);
         self.check_reopening(&applied, now);
         self.check_schedules(&applied);
         self.check_interventions(&applied);
+        self.check_bulk_changes(&applied);
         self.cancellations.note_batch(&applied, &self.log.model);
         self.restores.note_batch(&applied, &self.log.model);
         self.quarantines.check(&applied, &self.log.model);

@@ -109,6 +109,10 @@ impl Referee {
 
     /// Whether the request's key has been too far ahead of the cluster's time since it was sent, and is no hash.
     pub(super) fn may_be_dated_ahead(&self, sent: &Sent) -> bool {
+        // Its maker keeps such a key to one lineage, so it is taken whatever its date.
+        if self.lineage_of_new_key(&sent.order).is_some() {
+            return false;
+        }
         let latest_keys = &self.reopening.latest_keys;
         // At version 5 a handler judges it, by a state that may be older than the request.
         let since = latest_keys.partition_point(|&(at, _)| at + ms(1000) < sent.at).saturating_sub(1);

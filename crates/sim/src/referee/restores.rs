@@ -130,6 +130,7 @@ impl Referee {
         self.restores.lost = self.restores.issued;
         let backup = State::restore(backup);
         self.cancellations.note_restore(backup.applied());
+        self.bulk.note_restore(&backup);
         self.controls.note_restore(backup.applied());
         self.retention.note_restore(&backup, &finished, now);
         self.reopening.note_restore(&backup, plan, now);
@@ -184,7 +185,7 @@ impl Referee {
                 story.progress = SAVED;
                 story.ending = None;
                 story.attempts.retain(|&attempt, _| attempt <= status.attempts);
-                self.check_restored_job(&key, &status, plan, now);
+                self.check_restored_job(&key, &status, backup, plan, now);
             }
             Some(Status::Resolution(_)) => unreachable!("a resolution is never open"),
             None if self.log.has(transaction) || self.log.has(job) => {}
@@ -204,7 +205,14 @@ impl Referee {
         }
     }
 
-    fn check_restored_job(&mut self, key: &str, in_backup: &JobStatus, plan: &RestorePlan, now: Duration) {
+    fn check_restored_job(
+        &mut self,
+        key: &str,
+        in_backup: &JobStatus,
+        backup: &State,
+        plan: &RestorePlan,
+        now: Duration,
+    ) {
         let id = KeyId::new(Kind::Job, key);
         // Only of a job that was submitted alone, and has had no attempt, does the referee know that it is delayed.
         let own = self.keys.stories[key].winner.as_ref().filter(|origin| origin.key == key && in_backup.attempts == 0);
@@ -215,6 +223,7 @@ impl Referee {
         let shelved = self.log.shelf.find(model, id);
         let is_doomed = shelved.is_some_and(|(_, whereabouts)| whereabouts == Whereabouts::Doomed);
         let awaited = shelved.map(|(job, _)| model.shelved_progress(job).waits_for);
+        self.check_wait_for_verdict(key, in_backup, model.awaits_verdict(id), backup);
         if record.is_some() || is_doomed {
             let is_lost =
                 |it: &Record| matches!(&it.status, Status::Job(job) if matches!(job.state, JobState::Lost(_)));
@@ -223,7 +232,6 @@ impl Referee {
             assert!(!(is_delayed && self.reopening.knows_the_time()), "{key} is not due yet, and must go on waiting");
             self.count("jobs lost by restores");
         } else if model.awaits_verdict(id) {
-            assert!(in_backup.attempts > 0, "{key} had not started in the backup, so no doubt can complete it");
             self.count("jobs held for verdicts");
         } else if model.is_held(id) || matches!(awaited, Some(Awaited::Reopening(_))) {
             assert_eq!(in_backup.state, JobState::Waiting, "{key} was running in the backup, and must be lost");
@@ -240,6 +248,22 @@ impl Referee {
         awaited.inspect(|_| self.count("shelved jobs restored"));
     }
 
+    /// A job waits for a verdict just if a transaction that would complete its attempt was undecided in the backup.
+    fn check_wait_for_verdict(&self, key: &str, in_backup: &JobStatus, waits: bool, backup: &State) {
+        let token = self.attempts.token(KeyId::new(Kind::Job, key), in_backup.attempts);
+        let doubts = self.keys.by_origin.iter().filter(|(origin, submission)| {
+            let completion = submission.transaction().and_then(|spec| spec.completes.as_ref());
+            completion.is_some_and(|it| it.job_key == key && Some(Token(it.token)) == token)
+                && matches!(backup.status(KeyId::new(Kind::Transaction, &origin.key)),
+                    Some(Status::Transaction(status)) if status.decision.is_none())
+        });
+        let doubts = Vec::from_iter(doubts.map(|(origin, _)| origin));
+        assert!(!waits || !doubts.is_empty(), "no doubt can complete {key}, so it must not wait for one");
+        // Another body may have won the transaction's key.
+        let has_won = |origin: &&Origin| self.keys.stories[&origin.key].winner.as_ref() == Some(origin);
+        assert!(waits || !doubts.iter().any(has_won), "a doubt may complete {key}, so it must wait for the verdict");
+    }
+
     pub(super) fn note_act_for_lost_cluster(&mut self, origin: &Origin) {
         self.count("acts for lost clusters");
         if !self.keys.by_origin[origin].is_lost {
@@ -251,7 +275,7 @@ impl Referee {
     pub(super) fn check_lost_transactions(&mut self, diaries: &mut BTreeMap<Vec<u8>, Deed>) {
         let lost = self.keys.by_origin.iter().filter(|(_, submission)| submission.is_lost);
         for origin in Vec::from_iter(lost.map(|(origin, _)| origin.clone())) {
-            self.check_atomic(&origin, diaries);
+            self.check_atomic(&origin, false, diaries);
         }
     }
 
@@ -263,7 +287,7 @@ impl Referee {
         diaries: &mut BTreeMap<Vec<u8>, Deed>,
     ) {
         let winner = self.keys.stories[key].winner.clone();
-        let shards_committed = winner.as_ref().is_some_and(|origin| self.check_atomic(origin, diaries));
+        let shards_committed = winner.as_ref().is_some_and(|origin| self.check_atomic(origin, committed, diaries));
         assert_eq!(committed, shards_committed, "{key} must be on record as its shards have it");
 
         let Some(origin) = winner.filter(|_| committed) else { return };
@@ -275,9 +299,22 @@ impl Referee {
     }
 
     /// Returns whether the shards have committed the transaction.
-    fn check_atomic(&mut self, origin: &Origin, diaries: &mut BTreeMap<Vec<u8>, Deed>) -> bool {
+    fn check_atomic(
+        &mut self,
+        origin: &Origin,
+        is_commit_on_record: bool,
+        diaries: &mut BTreeMap<Vec<u8>, Deed>,
+    ) -> bool {
         let Some(spec) = self.keys.by_origin[origin].transaction() else { return false };
-        let deeds: Vec<_> = spec.parts.iter().map(|part| diaries.remove(&part.payload[..])).collect();
+        let mut deeds: Vec<_> = spec.parts.iter().map(|part| diaries.remove(&part.payload[..])).collect();
+        // A removed shard never hears of the outcome.
+        let outcome =
+            if is_commit_on_record || deeds.contains(&Some(Deed::Commit)) { Deed::Commit } else { Deed::Abort };
+        for (part, deed) in spec.parts.iter().zip(&mut deeds) {
+            if *deed == Some(Deed::Prepare) && self.log.model.shard_removal(&part.shard).is_some() {
+                *deed = Some(outcome);
+            }
+        }
         assert!(!deeds.contains(&Some(Deed::Prepare)), "no shard may hold {origin} for good: {deeds:?}");
         let committed = deeds.contains(&Some(Deed::Commit));
         let is_atomic = deeds.iter().all(|&deed| (deed == Some(Deed::Commit)) == committed);

@@ -2,11 +2,12 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
 use gavel_core::{
-    JobState, KeyId, Kind, MissedTicks, Name, Status, UnixMillis,
+    JobState, KeyId, Kind, MissedTicks, Name, ScheduleSpec, Status, UnixMillis,
     state::{Directive, Schedule},
 };
 
@@ -26,15 +27,37 @@ pub(super) struct ScheduleReferee {
     made: BTreeMap<(Name, UnixMillis), String>,
     /// Those that a lost cluster made after its backup, and whose time had truly come.
     made_by_lost_clusters: BTreeSet<(Name, UnixMillis)>,
-    /// The latest tick of each revision of each schedule, if the cluster's time has been right ever since.
-    latest: BTreeMap<(u64, u64), UnixMillis>,
+    /// The latest tick of each schedule, by its number, if the cluster's time has been right ever since. With it
+    /// are the schedule's revision, and whether the tick was of an expression that had been replaced.
+    latest: BTreeMap<u64, (UnixMillis, u64, bool)>,
+    /// Likewise the specs that each has had, oldest first, with the time after which each held.
+    specs: BTreeMap<u64, Vec<(UnixMillis, Arc<ScheduleSpec>)>>,
+    /// The latest wrong time on any entry. Up to it, a stretch may have been done ahead of time, by another expression.
+    furthest_wrong: UnixMillis,
     /// The true time at which the cluster's was last far out. An earlier tick may have been passed over by a leap.
     wrong_at: UnixMillis,
 }
 
 /// The simulator's expressions all begin `*/N`, for a number of seconds that divides a minute.
-fn period(cron: &str) -> Duration {
-    Duration::from_secs(cron[2..3].parse().expect("it has that form"))
+fn matches(cron: &str, instant: UnixMillis) -> bool {
+    instant.0.is_multiple_of(1000 * cron[2..3].parse::<u64>().expect("it has that form"))
+}
+
+impl ScheduleReferee {
+    /// Whether an instant is a tick of the expression that then held, if the referee knows which did.
+    fn is_tick(&self, schedule: u64, instant: UnixMillis) -> Option<bool> {
+        let (_, spec) = self.specs.get(&schedule)?.iter().rfind(|(since, _)| *since < instant)?;
+        Some(matches(&spec.cron, instant))
+    }
+
+    /// Whether any spec that has held since a tick fell due allowed it to be missed.
+    fn may_miss(&self, schedule: u64, tick: UnixMillis, now: UnixMillis) -> bool {
+        let specs = &self.specs[&schedule];
+        let ends = specs.iter().skip(1).map(|(since, _)| *since).chain([now]);
+        specs.iter().zip(ends).any(|((_, spec), end)| {
+            (spec.missed != MissedTicks::All || tick <= self.wrong_at) && tick + spec.missed_after <= end
+        })
+    }
 }
 
 impl Referee {
@@ -51,9 +74,21 @@ impl Referee {
             self.schedules.wrong_at = true_time;
         }
         if batch.wall != true_time {
+            self.schedules.furthest_wrong = self.schedules.furthest_wrong.max(batch.wall);
+        }
+        // An edit in a closed cluster drops the ticks that are due, since it may repeat one that was lost.
+        if batch.wall != true_time || self.log.model.is_closed() {
             self.schedules.latest.clear();
+            self.schedules.specs.clear();
         }
         self.note_schedules();
+        for Schedule { number, spec, updated, .. } in self.schedules.schedules.values() {
+            let specs = self.schedules.specs.entry(*number).or_default();
+            if specs.last().is_none_or(|(_, last)| last != spec) {
+                // An edit that was made under a fast clock holds by its date at the latest.
+                specs.push((true_time.max(updated.at), spec.clone()));
+            }
+        }
     }
 
     fn note_schedules(&mut self) {
@@ -70,8 +105,8 @@ impl Referee {
         assert_eq!(self.schedules.made.insert(tick.clone(), key.clone()), None, "a tick must make one job");
         assert!(instant <= now, "{key} must not be made early");
         let replaced = schedule.earlier.iter().find(|times| instant <= times.through);
-        let period = period(replaced.map_or(&schedule.spec.cron, |times| &times.cron));
-        assert!(u128::from(instant.0).is_multiple_of(period.as_millis()), "{key} must be at a tick");
+        let is_tick = matches(replaced.map_or(&schedule.spec.cron, |times| &times.cron), instant);
+        assert!(is_tick && self.schedules.is_tick(schedule.number, instant) != Some(false), "{key} must be at a tick");
 
         let status = self.log.finished.get(&id).map(|record| &record.status);
         if matches!(status, Some(Status::Job(job)) if matches!(job.state, JobState::Lost(_))) {
@@ -85,13 +120,21 @@ impl Referee {
         }
 
         if replaced.is_some() {
-            return;
+            self.count("ticks made after an edit");
         }
-        let earlier = self.schedules.latest.insert((schedule.number, schedule.revision), instant);
-        let before = instant.saturating_sub(period);
-        if earlier.is_some_and(|earlier| earlier < before) && schedule.done_through(before).is_none() {
-            let may_skip = schedule.spec.missed != MissedTicks::All || before <= self.schedules.wrong_at;
-            assert!(may_skip && before + schedule.spec.missed_after <= now, "the tick before {key} must have a job");
+        let latest = self.schedules.latest.insert(schedule.number, (instant, schedule.revision, replaced.is_some()));
+        let Some((earlier, revision, was_replaced)) = latest else { return };
+        let is_unedited = revision == schedule.revision && !was_replaced && replaced.is_none();
+        let referee = &self.schedules;
+        let is_tick = |&it: &UnixMillis| {
+            referee.is_tick(schedule.number, it).unwrap_or(is_unedited && matches(&schedule.spec.cron, it))
+        };
+        let between = (earlier.0 / 1000 + 1..instant.0 / 1000).map(|second| UnixMillis(1000 * second));
+        let Some(before) = between.rev().take(60).find(is_tick) else { return };
+        let is_done = referee.made.contains_key(&(schedule.name.clone(), before))
+            || (before <= referee.furthest_wrong && schedule.done_through(before).is_some());
+        if !is_done {
+            assert!(referee.may_miss(schedule.number, before, now), "the tick before {key} must have a job");
             self.count("ticks missed");
         }
     }
@@ -101,6 +144,7 @@ impl Referee {
         let timely = lost.map(|(tick, _)| tick).filter(|&(_, instant)| instant <= true_wall(now));
         self.schedules.made_by_lost_clusters.extend(timely);
         self.schedules.latest.clear();
+        self.schedules.specs.clear();
         self.note_schedules();
     }
 

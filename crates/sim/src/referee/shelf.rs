@@ -63,8 +63,12 @@ impl ShelfReferee {
             assert_eq!(self.places.insert(job.id(), job.page), None, "a job must be in one place");
         }
         for command in commands(batch) {
+            // One of a bulk change that has ended is refused, which the referee of those judges.
+            let may_be_refused = matches!(command, Command::InBulk(..));
+            let command = if let Command::InBulk(_, command) = command { *command } else { command };
             if let Command::Recall(job) | Command::CancelShelved(job) | Command::CancelBy(_, Some(job), _) = command
                 && self.places.get(&job.id()) == Some(&job.page)
+                && (!may_be_refused || finished.contains_key(&job.id()))
             {
                 self.places.remove(&job.id());
             }

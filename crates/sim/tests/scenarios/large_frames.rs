@@ -8,7 +8,7 @@ use gavel_sim::{Fault::*, Order, Slowness, World, ms};
 use crate::{GATEWAY, OTHER_GATEWAY, SHARD, Script, WORKER, code, gateway_story, progress};
 
 /// Neither it nor what its shard is sent fits a packet.
-fn large(key: &str) -> Order {
+pub fn large(key: &str) -> Order {
     let parts = (0..60).map(|part| format!("{key} 0 {part} with-a-few-more-bytes"));
     let spec = parts.fold(TransactionSpec::default().key(key), |spec, part| spec.part("shard-0", part));
     Order::Transaction(spec, TransactionWait::Decided)

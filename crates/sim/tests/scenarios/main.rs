@@ -4,6 +4,7 @@ mod budgets;
 mod cancellation;
 mod congestion;
 mod disks;
+mod grey_faults;
 mod hung_threads;
 mod large_frames;
 mod leadership;

@@ -11,7 +11,7 @@ use crate::{Script, code, story};
 const FOR_GOOD: Duration = ms(600_000);
 
 /// Sends a job to each of these in turn, five a second. Returns the longest time in which none was saved.
-fn longest_gap(world: &mut World, replicas: &[usize], span: Duration) -> Duration {
+pub fn longest_gap(world: &mut World, replicas: &[usize], span: Duration) -> Duration {
     let (mut saved_at, mut longest, mut waiting) = (world.now(), Duration::ZERO, Vec::new());
     for nth in 0..span.as_millis() as usize / 200 {
         let key = format!("key-{}", world.now().as_micros());
