@@ -2,7 +2,7 @@
 
 use gavel_gateway::HomePolicy;
 use gavel_proto::reply::Body;
-use gavel_sim::{Fault, Fault::*, Loss, Order, Slowness, World, ms};
+use gavel_sim::{Fault, Fault::*, Loss, Slowness, World, ms};
 
 use crate::{GATEWAY, Script, WORKER, large_frames::large, sick_disks::longest_gap, story};
 
