@@ -289,6 +289,17 @@ fn staged_keys_are_deleted_only_once_a_later_snapshot_is_saved() {
     assert!(!is_there());
 }
 
+/// No look-up is answered until the entry has been stored.
+#[test]
+#[should_panic(expected = "one entry must not import every key")]
+fn known_issue_the_upgrade_imports_every_key_at_once() {
+    let (_directory, store) = store_with(KeySizes::default().layout);
+    store.append((0..20_000).map(|nth| finished(nth, job(JobState::Cancelled))), None).unwrap();
+    store.append([], Some(FORMAT)).unwrap();
+    let marks = store.pin_current().unwrap().marks;
+    assert!(marks.set.is_provisional || marks.keys() < 20_000, "one entry must not import every key");
+}
+
 #[test]
 fn damage_to_staged_keys_calls_for_a_rebuild() {
     let (directory, store) = store_with(TINY);

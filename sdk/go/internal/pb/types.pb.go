@@ -775,7 +775,7 @@ type JobSpec struct {
 	MaxAttempts *uint32 `protobuf:"varint,7,opt,name=max_attempts,json=maxAttempts,proto3,oneof" json:"max_attempts,omitempty"`
 	// The wait after the first failure, doubled after each later one. 1 s if absent.
 	BackoffMs *uint64 `protobuf:"varint,8,opt,name=backoff_ms,json=backoffMs,proto3,oneof" json:"backoff_ms,omitempty"`
-	// Never start the job a second time, even if its worker vanishes.
+	// Never start the job a second time unless it snoozes, even if its worker vanishes.
 	AtMostOnce bool `protobuf:"varint,9,opt,name=at_most_once,json=atMostOnce,proto3" json:"at_most_once,omitempty"`
 	// Like that of a transaction, and given to every attempt. A transaction's job that has none takes the transaction's.
 	Traceparent string `protobuf:"bytes,10,opt,name=traceparent,proto3" json:"traceparent,omitempty"`

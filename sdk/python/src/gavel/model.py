@@ -54,7 +54,7 @@ class JobSpec:
     backoff: Seconds | None = None
     """The wait after the first failure, doubled after each later one. 1 s by default."""
     at_most_once: bool = False
-    """Never start the job a second time. If its worker vanishes, it ends as lost."""
+    """Never start the job a second time unless it snoozes. If its worker vanishes, it ends as lost."""
     traceparent: str | None = None
     """A W3C traceparent for every attempt. Without one, a transaction's job has the transaction's."""
 
