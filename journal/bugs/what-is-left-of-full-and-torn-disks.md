@@ -1,6 +1,6 @@
 # Three bugs that the fixes to disks left open
 
-**Found by** the model that made those fixes, and a review of the log. No fix has been tried.
+**Found by** the model that made those fixes, and a review of the log.
 
 | bug | cause |
 | --- | --- |
