@@ -67,26 +67,13 @@ impl Pipes {
         *stdin = None;
         let _ = timeout(GRACE, async { tokio::join!(stdout.fill(), stderr.fill()) }).await;
         if !status.success() {
+            if !was_killed(status) {
+                wait_for_filters(stderr, stdout, family, *stdin_inode).await;
+            }
             return failure(status, String::from_utf8_lossy(&stderr.bytes).trim());
         }
         let printed_in_time = stdout.bytes.len();
-        if !stdout.has_ended {
-            // Again and again, since a loop in the background passes for a filter while it runs a pipeline.
-            let kill_holders = async {
-                loop {
-                    family.kill_all_but_filters(*stdin_inode);
-                    sleep(LOOK_AGAIN_AFTER).await;
-                }
-            };
-            let rest = async {
-                tokio::select! {
-                    () = kill_holders => {}
-                    () = stdout.fill() => {}
-                    () = stderr.fill() => stdout.fill().await,
-                }
-            };
-            let _ = timeout(FILTER_GRACE, rest).await;
-        }
+        wait_for_filters(stdout, stderr, family, *stdin_inode).await;
         if !stdout.has_ended {
             let advice = format!(
                 "{:?} after it exited; have it wait for what it starts, or redirect their output",
@@ -107,11 +94,37 @@ impl Pipes {
     }
 }
 
+/// Reads `wanted` to its end, if that comes in time. The `other` is read meanwhile, so that it blocks no filter.
+async fn wait_for_filters(wanted: &mut Tail, other: &mut Tail, family: &mut Family, stdin_inode: u64) {
+    if wanted.has_ended {
+        return;
+    }
+    // Again and again, since a loop in the background passes for a filter while it runs a pipeline.
+    let kill_holders = async {
+        loop {
+            family.kill_all_but_filters(stdin_inode);
+            sleep(LOOK_AGAIN_AFTER).await;
+        }
+    };
+    let rest = async {
+        tokio::select! {
+            () = kill_holders => {}
+            () = wanted.fill() => {}
+            () = other.fill() => wanted.fill().await,
+        }
+    };
+    let _ = timeout(FILTER_GRACE, rest).await;
+}
+
+fn was_killed(status: ExitStatus) -> bool {
+    status.signal().is_some() || status.code().is_some_and(|code| EXITS_AFTER_A_SIGNAL.contains(&code))
+}
+
 /// How an attempt ends whose program did not exit with 0. The last line of its standard error may ask for an ending.
 fn failure(status: ExitStatus, complaint: &str) -> Ending {
     let why = if complaint.is_empty() { status.to_string() } else { format!("{status}: {complaint}") };
     let last_line = complaint.lines().last().unwrap_or_default();
-    if status.signal().is_some() || status.code().is_some_and(|code| EXITS_AFTER_A_SIGNAL.contains(&code)) {
+    if was_killed(status) {
         return Ending::Killed(why);
     }
     match last_line.strip_prefix(SNOOZE).map(humantime::parse_duration) {
