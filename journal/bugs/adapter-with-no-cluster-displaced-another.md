@@ -11,3 +11,5 @@ Left open by [two](an-adapter-for-another-cluster-ended-the-sound-one.md) [fixes
 **Cost.** In an outage, the takeover comes after the cluster's return.
 
 **Test.** `adapter_with_no_cluster_displaces_another`. `the_database_alone_stops_an_adapter_that_the_cluster_still_trusts` rested on the bug, and now calls `gavel.take_over` itself.
+
+**Its regression.** A model attacking this fix found that an adapter whose token was refused then waited for ever, since the wait dropped the refusal. It exits with the reason again. Test: `adapter_with_a_refused_token_waits_for_ever`.

@@ -15,3 +15,5 @@ Waiting for `pg_restore` at every step would have let a load of unrelated tables
 Matching its last statement, or waiting for the catalogue to be quiet, would pass `adapter_spoils_a_load_through_psql`, but not a load by another role or one that pauses. Neither was built.
 
 **Tests.** `relay_starts_jobs_before_their_rows_are_loaded`, and `an_adapter_waits_for_the_rest_of_a_dump_that_any_program_loads`.
+
+A model attacking this fix found that a relay still exited if the load had yet to bring the row of `gavel.outbox_relay`. It now waits there too. Test: `relay_exits_under_a_load`.

@@ -9,3 +9,4 @@ Found by a model testing the clients and connectors.
 **Fix.** It draws a new one.
 
 **Test.** `resent_row_goes_ahead_of_its_line`.
+`a_refused_row_is_marked_and_counted_and_blocks_no_other` lists rows by `id`, and now expects the resent one last.

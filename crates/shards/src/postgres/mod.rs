@@ -129,8 +129,10 @@ async fn keep_serving(connection: &Connection, settings: Settings, trouble: Trou
     };
     let mut quiet_until = Instant::now();
     loop {
-        if !adapter.is_holder {
-            _ = timeout(WELCOME_WITHIN, connection.ready()).await;
+        if !adapter.is_holder
+            && let Ok(Err(refusal)) = timeout(WELCOME_WITHIN, connection.ready()).await
+        {
+            return Error::Cluster(refusal.into());
         }
         let Err(error) = adapter.hold_database().await;
         if !error.may_pass() {

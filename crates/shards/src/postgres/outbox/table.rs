@@ -139,7 +139,7 @@ impl Table {
         match self.transact(&prepare, "SELECT format FROM gavel.outbox_relay").await? {
             Some(FORMAT) => Ok(()),
             Some(_) => Err(Error::Setup("gavel.outbox was made by another version of the relay; run that".into())),
-            None => Err(Error::Setup("the outbox is only partly loaded from a dump; let the load finish".into())),
+            None => Err(Error::StartOver("the outbox is only partly loaded from a dump")),
         }
     }
 

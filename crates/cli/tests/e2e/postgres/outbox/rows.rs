@@ -138,7 +138,7 @@ async fn a_refused_row_is_marked_and_counted_and_blocks_no_other() {
     drop(relay);
     bank.execute("SELECT gavel.resend('foreign')").await;
     bank.until_waiting(0, &mut bank.relay(&cluster, "")).await;
-    assert_eq!(bank.keys("relayed").await, ["first", "foreign", "last"]);
+    assert_eq!(bank.keys("relayed").await, ["first", "last", "foreign"]);
 }
 
 #[tokio::test]
