@@ -23,14 +23,6 @@ async def _group(load: Load, queue: str, prefix: str) -> list[Work]:
     return jobs
 
 
-async def _await_empty(load: Load, queue: str) -> None:
-    async def is_empty() -> bool:
-        counts = await queues.over_http(load, "GET", f"/v1/queues/{queue}")
-        return not any(counts[state] for state in ("ready", "delayed", "running"))
-
-    await need(f"{queue} to empty", is_empty, 60)
-
-
 async def _change(load: Load, via: str, action: str, query: Json) -> list[Work]:
     """Gives the jobs that matched too late to be taken. Only HTTP shows when that is."""
     if via in SDKS:
@@ -55,7 +47,7 @@ async def bulk_changes_across_failovers(cluster: Cluster, load: Load) -> None:
     jobs: dict[str, list[Work]] = {action: [] for action in filters}
     for turn, (action, query) in itertools.product(range(len(turns)), filters.items()):
         jobs[action] += await _group(load, query["queue"], f"{action}-{turn}-")
-    await _await_empty(load, "failing")
+    await queues.await_empty(load, "failing")
     await queues.need_shelved(cluster, len(jobs["cancel"]))
     for turn, (via, harm) in enumerate(turns):
         queries = {each: filters[each] | {"prefix": f"{each}-{turn}-"} for each in ("retry", "dismiss", "cancel")}
@@ -65,7 +57,7 @@ async def bulk_changes_across_failovers(cluster: Cluster, load: Load) -> None:
             site.trial("filters", f"what a dry run would {action}", counted["matched"], GROUP)
         changes = (_change(load, via, action, query) for action, query in queries.items())
         jobs["keep"] += itertools.chain(*await failovers.amid(cluster, harm, *changes))
-    await _await_empty(load, "failing")
+    await queues.await_empty(load, "failing")
     for action, wanted in ("retry", 2), ("dismiss", 1), ("leave", 1):
         wrong = {job.key: count for job in jobs[action] if (count := queues.starts_of(workers, job)) != wanted}
         site.trial("filters", f"jobs to {action} that did not start {wanted} times", wrong, {})
@@ -125,7 +117,7 @@ async def plain_bulk_calls_repeat_and_overlap(cluster: Cluster, load: Load) -> N
         begun = await queues.over_http(load, "POST", "/v1/bulk/retry", query | {"limit": 0})
         query = query | {"page": begun["next_page"]}
         await asyncio.gather(*(to_the_end("retry", query, late_s) for late_s in (0, 0.01, 0.03, 0.1)))
-        await _await_empty(load, "failing")
+        await queues.await_empty(load, "failing")
         await to_the_end("retry", query)
 
     async def with_no_page(harm: failovers.Harm, query: Json) -> None:
@@ -133,9 +125,9 @@ async def plain_bulk_calls_repeat_and_overlap(cluster: Cluster, load: Load) -> N
 
     for turn, retry in enumerate([overlapping] * 3 + [partial(with_no_page, harm) for harm in failovers.HARMS]):
         jobs = [job for _ in range(5) for job in await _group(load, "failing", f"turn-{turn}-")]
-        await _await_empty(load, "failing")
+        await queues.await_empty(load, "failing")
         await retry({"state": "failed", "queue": "failing", "prefix": f"turn-{turn}-"})
-        await _await_empty(load, "failing")
+        await queues.await_empty(load, "failing")
         most = max(queues.starts_of(workers, job) for job in jobs)
         # The one try of a call with no page may have been refused.
         site.trial("filters", f"the most starts of a job in turn {turn}", most, 2, *[1] * (retry is not overlapping))

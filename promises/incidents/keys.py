@@ -148,6 +148,8 @@ async def keys_that_sdks_make_under_wrong_clocks(cluster, load):
     """Every replica's clock is behind the clients', by more and more. An empty key is refused, and not replaced."""
     site = cluster.site
     names = await cluster.found(3)
+    # A timed key that its caller made would rightly be refused, as dated ahead.
+    load.uses_timed_keys = False
     await load.start()
     for behind_s in 20, 300, 2 * 3600:
         for name in names:
@@ -156,6 +158,8 @@ async def keys_that_sdks_make_under_wrong_clocks(cluster, load):
         for name in names:
             cluster[name].set_clock(-behind_s)
         await asyncio.sleep(2)
+        ahead = load.job(key=timed_key(time.time() + 11, load.rng), declared=False)
+        site.trial("forms", "a caller's key, dated ahead", (await load.try_at(cluster.door, ahead))["code"], "conflict")
         for sdk in SDKS:
             work = load.transaction(declared=False)
             order = {"do": "transact", "deadline_ms": 5000, "wait": "applied"} | work.body

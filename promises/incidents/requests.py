@@ -97,6 +97,8 @@ async def _follow_ups(cluster, load, shelf, size):
     argv += ["sh", Path(__file__).with_name("follow_up.sh"), site.options.gavel, site.out / "effects.jsonl"]
     await Node(site, "follow-up", argv).start()
     await asyncio.sleep(5)
+    if shelf is queues.SMALLEST_SHELF:
+        await queues.await_empty(load, "full")
 
 
 async def many_waiters(cluster, load):

@@ -87,6 +87,14 @@ async def listing(load: Load, via: str, state: str, queue: str, prefix: str = ""
     return keys
 
 
+async def await_empty(load: Load, queue: str) -> None:
+    async def is_empty() -> bool:
+        counts = await over_http(load, "GET", f"/v1/queues/{queue}")
+        return not any(counts[state] for state in ("ready", "delayed", "running"))
+
+    await need(f"{queue} to empty", is_empty, 60)
+
+
 async def note_lull(load: Load, queue: str) -> None:
     """For a queue that is paused or unserved: every attempt that it has started is now in the record."""
 
