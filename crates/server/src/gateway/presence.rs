@@ -21,8 +21,11 @@ pub(crate) struct Presence {
 pub(crate) struct Questions(mpsc::Sender<oneshot::Sender<()>>);
 
 impl Questions {
+    /// So many can share one look at a busy connection. Any more wait their turn.
+    pub(crate) const AT_ONCE: usize = 256;
+
     pub(crate) fn new() -> (Self, mpsc::Receiver<oneshot::Sender<()>>) {
-        let (questions, asked) = mpsc::channel(1);
+        let (questions, asked) = mpsc::channel(Self::AT_ONCE);
         (Self(questions), asked)
     }
 

@@ -20,11 +20,12 @@ pub(super) type Asked = mpsc::Receiver<oneshot::Sender<()>>;
 
 /// Must run in the connection's own task. Between two polls, that has acted on all that it has read.
 pub(super) async fn answer_for_connection<'a>(mut asked: Asked, socket: impl Fn() -> BorrowedFd<'a>) {
-    while let Some(answer) = asked.recv().await {
+    let mut answers = Vec::new();
+    while asked.recv_many(&mut answers, Questions::AT_ONCE).await > 0 {
         while rustix::io::ioctl_fionread(socket()).is_ok_and(|unread| unread > 0) {
             sleep(LOOK_EVERY).await;
         }
-        _ = answer.send(());
+        answers.drain(..).for_each(|answer| _ = answer.send(()));
     }
 }
 
