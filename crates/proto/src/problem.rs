@@ -63,9 +63,10 @@ impl Problem {
         Self::new(Code::TooLarge, format!("a read may be {most} bytes at most; send only its key and its wait"))
     }
 
+    /// Such a take has a name that is too long, and those are invalid.
     pub fn take_too_large() -> Self {
         let most = crate::limits::TAKE_BYTES;
-        Self::new(Code::TooLarge, format!("a take may be {most} bytes at most; shorten its queue, worker or request"))
+        Self::new(Code::Invalid, format!("a take may be {most} bytes at most; shorten its queue, worker or request"))
     }
 }
 
