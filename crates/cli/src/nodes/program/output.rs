@@ -67,10 +67,11 @@ impl Pipes {
         *stdin = None;
         let _ = timeout(GRACE, async { tokio::join!(stdout.fill(), stderr.fill()) }).await;
         if !status.success() {
-            if !was_killed(status) {
+            // A line that has come in time stands, whatever a process in the background prints later.
+            if matches!(failure(status, &stderr.bytes), Ending::Failed(_)) {
                 wait_for_filters(stderr, stdout, family, *stdin_inode).await;
             }
-            return failure(status, String::from_utf8_lossy(&stderr.bytes).trim());
+            return failure(status, &stderr.bytes);
         }
         let printed_in_time = stdout.bytes.len();
         wait_for_filters(stdout, stderr, family, *stdin_inode).await;
@@ -116,15 +117,13 @@ async fn wait_for_filters(wanted: &mut Tail, other: &mut Tail, family: &mut Fami
     let _ = timeout(FILTER_GRACE, rest).await;
 }
 
-fn was_killed(status: ExitStatus) -> bool {
-    status.signal().is_some() || status.code().is_some_and(|code| EXITS_AFTER_A_SIGNAL.contains(&code))
-}
-
 /// How an attempt ends whose program did not exit with 0. The last line of its standard error may ask for an ending.
-fn failure(status: ExitStatus, complaint: &str) -> Ending {
+fn failure(status: ExitStatus, stderr: &[u8]) -> Ending {
+    let stderr = String::from_utf8_lossy(stderr);
+    let complaint = stderr.trim();
     let why = if complaint.is_empty() { status.to_string() } else { format!("{status}: {complaint}") };
     let last_line = complaint.lines().last().unwrap_or_default();
-    if was_killed(status) {
+    if status.signal().is_some() || status.code().is_some_and(|code| EXITS_AFTER_A_SIGNAL.contains(&code)) {
         return Ending::Killed(why);
     }
     match last_line.strip_prefix(SNOOZE).map(humantime::parse_duration) {
