@@ -8,4 +8,4 @@ Found by the outside check, before any release had it.
 
 **Fix.** That bound says `invalid` too.
 
-**Test.** The gateway's test of that bound, and the outside check.
+**Test.** `padded_takes_that_wait_leave_room_for_other_calls`, and the outside check.

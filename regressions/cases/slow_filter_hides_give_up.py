@@ -14,7 +14,7 @@ def test() -> None:
     cluster = Cluster(1)
     (node,) = cluster.replicas
     for name, beginning in BEGINNINGS.items():
-        cluster.participant(name, "worker", "--queue", name, "--", "bash", "-c", f"{beginning} {GIVE_UP}")
+        cluster.participant("worker", name, "--queue", name, "--", "bash", "-c", f"{beginning} {GIVE_UP}")
         node.save(name, queue=name)
         until("an ending", lambda key=name: (job := node.job(key))["state"] == "failed" or job["attempts"] > 1)
         expect(node.job(name)["attempts"] == 1, f"a job whose last line was {name} was run again")

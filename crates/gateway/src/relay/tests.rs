@@ -215,6 +215,7 @@ fn padded_takes_that_wait_leave_room_for_other_calls() {
             fixture.frame();
         }
     }
+    assert_eq!(fixture.gateway.take_refusals().next().map(|why| why.code()), Some(Code::Invalid));
     for kind in [RequestKind::AttemptReport, RequestKind::Write, RequestKind::Take] {
         fixture.send(other, kind, limits::TAKE_BYTES);
         assert_eq!(fixture.answer_frame(), [limits::TAKE_BYTES]);
