@@ -369,3 +369,15 @@ fn a_start_trims_no_segment_that_the_next_needs_to_find_the_witnesses_mark() {
         assert_eq!(start(Some(&snapshot)).contents.hard.standing, Standing::Confirmed);
     }
 }
+
+#[test]
+#[should_panic(expected = "a write must not wait for syncs in a row")]
+fn known_issue_a_write_waits_for_three_syncs_when_the_generations_change() {
+    let disk = CachedDisk::default();
+    let mut log = recover(disk.clone(), MemoryWitness::default(), LIMITS, None, &Start::default()).unwrap().log;
+    disk.0.borrow_mut().waits = 0;
+    gavel_storage::generations::save(&disk, &Default::default()).unwrap();
+    log.append(&samples::write(1..=1));
+    log.sync().unwrap();
+    assert_eq!(disk.0.borrow().waits, 1, "a write must not wait for syncs in a row");
+}
