@@ -121,6 +121,21 @@ fn on_full_disks_jobs_that_fall_due_stay_on_the_shelf_until_a_worker_needs_them(
 }
 
 #[test]
+fn on_full_disks_jobs_that_fall_due_behind_a_held_key_stay_on_the_shelf() {
+    let spec = |number| JobSpec { delay: seconds(10 + number as u64), concurrency: sharing("key", 1), ..job_in("q") };
+    let mut log = backlog(100, spec);
+    log.enqueue("holder", JobSpec { concurrency: sharing("key", 1), ..job_in("other") });
+    let shelved = log.state.shelved_jobs();
+    for _ in 0..120 {
+        log.wait(seconds(1));
+        let wanted = log.state.pages_to_read(true).next();
+        let page = wanted.map(|(number, _)| Directive::Unshelve(log.pages[number.0 as usize].clone()));
+        log.entry(Vec::from_iter(page), &[]);
+        assert!(log.state.shelved_jobs() + HOT_JOBS / 4 >= shelved);
+    }
+}
+
+#[test]
 fn a_late_page_holds_up_only_its_own_queue() {
     let mut log = backlog(100, |_| JobSpec { delay: HOUR, ..job_in("q") });
     log.worker("w", &["p", "q"], 200);

@@ -117,7 +117,10 @@ impl State {
             LaneKind::Ready(_) => is_behind,
             LaneKind::Timers(_) => {
                 let has_jobs = |&class| !self.queues.lane(queue, LaneKind::Ready(class)).is_empty();
-                is_behind || Class::ORDINARY.iter().any(has_jobs)
+                // Those that wait for their keys are taken to be as large as the page's.
+                let blocked = self.queues.lane(queue, LaneKind::Blocked).len();
+                let blocked_bytes = blocked * page.loaded_bytes() / usize::from(page.rows);
+                is_behind || Class::ORDINARY.iter().any(has_jobs) || blocked_bytes > self.front_bytes()
             }
             LaneKind::Blocked | LaneKind::Restored | LaneKind::Lost => false,
         };
