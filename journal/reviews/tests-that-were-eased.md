@@ -41,7 +41,8 @@ Checked by a model that wrote none of the easings. It wrote the replacements, an
 | the drill's test | Each answer before the failure is checked not to be the drill's |
 | `many_limited_queues_stall_commits` | It compares the applying thread's processor time for an entry: 0.5 ms with the fix, and 39 to 84 without, in four runs each. `queues_that_yield_do_not_each_walk…` counts steps, and fails with 10,801 |
 | `early_claims_flood_the_log` | It waits for jobs and not seconds, and pauses twice: 4 entries a job with the fix, and 248 to 277 without, in four runs each. Slow commits would still hide the flood, so `offers_lose_the_lead…` is the guard |
-| `retiring_a_ca_cuts_a_gateway_off`, `test_it_soon_leaves_a_gateway…`, `a_call_whose_look_ups…` | **Unchanged,** and looser for [the reasons given](tests-made-independent-of-speed.md) |
+| `retiring_a_ca_cuts_a_gateway_off` | A slow call excuses a refusal only if a sleeping thread saw the machine stall too |
+| `test_it_soon_leaves_a_gateway…`, `a_call_whose_look_ups…` | **Unchanged,** and looser for [the reasons given](tests-made-independent-of-speed.md) |
 | a known issue may say that no test shows it | **Unchanged** |
 
 ## Checks that were missing
