@@ -60,4 +60,6 @@ Checked by a model that wrote none of the easings. It wrote the replacements, an
 | a removal and a restore in one seed | on [a bug](../bugs/a-lagging-replica-called-a-reopened-cluster-closed.md) |
 | lasting witnesses | not seen to |
 
+Since `settle` counts shards (1474d9e1), four seeds of 800 never ended. The simulated operator now gives `--despite-silent-shards` where the runbook says to: once all have reported, if one that joined after the backup has no part.
+
 The simulator still has no two lineages at once, and has its own repair loop. A bulk call's cut-off and the accounts of room on disks are drawn in the server's tasks, which it does not run, so only tests on real processes cover them.

@@ -26,9 +26,20 @@ pub(crate) struct Operator {
     verdicts: BTreeMap<Key, bool>,
     /// Since when no client has had anything left to send, with every replica serving.
     quiet_since: Option<Duration>,
+    /// A shard joined after a backup and never had a part, so the cluster cannot tell that it has returned.
+    must_vouch_for_shards: bool,
 }
 
 impl World {
+    pub(crate) fn tell_operator_of_restore(&mut self) {
+        let mut must_vouch_for_shards = self.operator.must_vouch_for_shards;
+        for party in 0..self.env.profile.shards {
+            let is_in_backup = self.env.referee.log.model.removal_mark(&format!("shard-{party}")).is_ok();
+            must_vouch_for_shards |= !is_in_backup && self.parties[party].shard().diary().next().is_none();
+        }
+        self.operator = Operator { must_vouch_for_shards, ..Operator::default() };
+    }
+
     pub(crate) fn review_doubts(&mut self) {
         self.env.schedule(self.env.now + REVIEW_EVERY, Event::ReviewDoubts);
         let serving: Vec<_> = (0..self.machines.len()).filter(|&machine| self.is_serving(machine)).collect();
@@ -46,7 +57,8 @@ impl World {
             }
             let earlier = self.operator.verdicts.get(&doubt.key).copied();
             let Some(commit) = earlier.or_else(|| self.reach_verdict(&doubt)) else { continue };
-            self.give_order(machine, Order::Settle { key: doubt.key, commit, despite_silent_shards: false });
+            let despite_silent_shards = self.operator.must_vouch_for_shards && !self.awaits_inventories();
+            self.give_order(machine, Order::Settle { key: doubt.key, commit, despite_silent_shards });
         }
     }
 

@@ -17,7 +17,6 @@ use crate::{
     fault::{Fault, Loss},
     group,
     machine::Machine,
-    operator::Operator,
     world::World,
 };
 
@@ -198,7 +197,7 @@ impl World {
         let mut finished = backup.expected.clone();
         finished.extend(losses.iter().flat_map(Finished::records));
         self.env.referee.note_restore(image, &plan, &snapshot, finished, self.env.now);
-        self.operator = Operator::default();
+        self.tell_operator_of_restore();
         // A replica lists and removes within one call, which no restore can come between.
         self.interventions.removal = None;
         self.drop_lost_requests();
