@@ -73,7 +73,7 @@ async fn a_mistake_in_the_file_is_refused_with_its_line() {
         ("check = true", "no setting"),
         ("log-mib = 0", "1..="),
         ("log-mib = [1]", "one value"),
-        ("worker-lease = 5", "write it like 1s"),
+        ("worker-lease = 5", "write it like 4s"),
         ("worker-lease = 5s", "in quotes"),
         ("trust-disk = 'maybe'", "true or false"),
         ("advertise = 'no-port'", "HOST:PORT"),
