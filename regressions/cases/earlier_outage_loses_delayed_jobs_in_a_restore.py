@@ -17,7 +17,7 @@ DAY_S = 86_400
 
 def states_after_restoring(has_timed_key):
     library = need(sorted(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")), "faketime is not installed")[0]
-    with patch.dict(os.environ, LD_PRELOAD=library, FAKETIME="-2d", FAKETIME_DONT_FAKE_MONOTONIC="1"):
+    with patch.dict(os.environ, LD_PRELOAD=str(library), FAKETIME="-2d", FAKETIME_DONT_FAKE_MONOTONIC="1"):
         cluster = Cluster(3)
         if has_timed_key:
             gavel("job", "submit", "--queue", "trial", *cluster.reach())
