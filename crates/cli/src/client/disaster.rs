@@ -1,6 +1,7 @@
 //! The commands of `gavel cluster` that prepare for losing a majority, and recover from it.
 
 use std::{
+    collections::HashMap,
     fmt::Display,
     fs, mem,
     path::{Path, PathBuf},
@@ -301,6 +302,14 @@ impl Settle {
             _ => Err(Problem::new(Code::Invalid, format!("{line:?} is neither `commit KEY` nor `abort KEY`"))),
         };
         let requests: Vec<_> = text.lines().filter(|line| !line.is_empty()).map(request).collect::<Result<_, _>>()?;
+        let mut first_of_key = HashMap::new();
+        for request in &requests {
+            if *first_of_key.entry(&request.key).or_insert(request) != request {
+                let detail = format!("the file both commits and aborts {:?}; remove one line", request.key);
+                return Err(Problem::new(Code::Invalid, detail).into());
+            }
+        }
+
         let (admin, mut refused) = (self.common.admin().await?, 0);
         for some in requests.chunks(SETTLED_AT_ONCE) {
             let calls = some.iter().cloned().map(|request| {

@@ -236,6 +236,11 @@ async fn thousands_of_doubts_are_listed_and_settled_in_bulk() {
         listed["doubts"].as_array().unwrap().iter().map(|doubt| format!("abort {}\n", doubt["key"].as_str().unwrap()));
     fs::write(cluster.site.path("verdicts"), String::from_iter(lines)).unwrap();
 
+    let key = listed["doubts"][0]["key"].as_str().unwrap();
+    fs::write(cluster.site.path("both"), format!("abort {key}\ncommit {key}\n")).unwrap();
+    let both = format!("cluster settle --from {}", cluster.site.arg("both"));
+    cluster.cli(&both).await.complains(2, &["both commits and aborts"]);
+
     let settle = format!("cluster settle --from {} --json", cluster.site.arg("verdicts"));
     assert_eq!(cluster.cli(&settle).await.exits(3).json()["refused"], DOUBTS, "shard-1 is silent");
     for _ in 0..2 {
