@@ -27,3 +27,5 @@ If a shard joined after the backup and never had a part, such aborts need `--des
 ## Tests
 
 `settle_misses_a_shard_that_joined_after_the_backup` needs no race, since it is the abort's success that is wrong. See also `a_stray_is_not_aborted_until_the_shards_that_joined_after_the_backup_have_returned`.
+
+A model attacking the fix found that a restore from the restored cluster's own backup forgot that a shard was missing. The gap now carries over: `second_restore_forgets_a_missing_shard`. By reading, a shard that joined after that second backup can still stand in for it.

@@ -31,9 +31,10 @@ impl State {
         UnixMillis(count << TIME_BITS | without_count(issued_at).0)
     }
 
-    /// Part of a restore.
+    /// Part of a restore. Shards that were missing after an earlier one still are.
     pub(crate) fn begin_census(&mut self) {
-        let census = Census { expected: 0, found: self.shards.rows.len() as u64 };
+        let found = self.shards.rows.len() as u64;
+        let census = Census { expected: found + self.missing_shards(), found };
         self.set_census(Some(census).filter(|_| self.versions().current >= ClusterVersion::SIXTH));
     }
 
