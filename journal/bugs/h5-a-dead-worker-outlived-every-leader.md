@@ -57,3 +57,10 @@ That was sought in 150 simulated runs of 14 outages each: all replicas or a majo
 **The simulator's checker was too lenient,** and had been before this fix. It allowed an expiry after a silence of two fifths of a lease, at any time in that leader's term. It also counted outages towards the two leases, though by reading no seed needed that:
 with a lease of 1 s the other rule sufficed, and the faults end before two longer ones have passed. It now demands a whole lease of silence, less 150 ms, just when the leader gave the worker up.
 Failing that, it demands one heartbeat's silence, and two leases of service with no heartbeat that a leader lived to log. With leases cut to three fifths, seed 3 fails it.
+
+## A closed stream as evidence
+
+A killed worker's stream closes, and the log says so. A healthy one claims again through the log, which does not depend on when its heartbeats fall. So a trial counted a detached worker that the present leader has not heard as missed at once.
+It gave no result: it panicked on `silence - beat`, and there was no time for another build. Without it, with a leader killed every 0.5 or 0.8 s, no lease ended in 12 runs of 20 s. No healthy worker lost one in 32 runs of 60 outages, with 0.3 to 0.9 s between them, which is what such a rule must be tried against.
+
+It would not help with a machine that vanishes. Nor would it while homes keep failing, since a worker that has left a sound gateway may be behind one of those.

@@ -37,6 +37,15 @@ Each needs a second look: is it the price of a fix, or can the promise be kept?
 - Slots can be kept for a suspect for over a minute.
 - By reading, a stale disk needs a majority of the whole group, where guarantees.md says one of the others. They differ in a group of even size.
 
+A later model compared the first four with 0.2.0's documents, by reading, and changed none:
+
+| narrower | why it stays |
+| --- | --- |
+| 15 s for a busy HTTP worker | Its leases are as they were. This is only how long a retry waits for it, which in 0.2.0 was really for as long as it held a job. The guide's worker calls every 5 s, so with 4 s a broken worker would get last attempts |
+| a backup with one clock | Nothing shows whether that clock was fast, and if it was, an at-most-once job runs twice. A lost job can be retried. A job that a doubt would complete could otherwise have its effect twice |
+| a 17th edit | 0.2.0 took it by dropping the ticks that were due. Keeping them takes an expression for each edit, which needs a bound, and the refusal has no effect |
+| a suspect's slots | A job that kills its worker after more than a minute cannot be told from its neighbours within one. Either it is kept apart for longer, or they are charged, or it runs for ever |
+
 ## Fixes that nobody else has tried to break
 
 Those to HTTP takes, blame and schedules (c1b6f3c3, 4cced3b2, 432d0a1e), to keys across a restore (455b1434), to hand-overs (e781afc9) and to operators' answers (96a0b32f). Nor the fixes to the regressions that were found in the others.
