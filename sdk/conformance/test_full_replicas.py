@@ -7,7 +7,7 @@ from collections.abc import Iterator
 import pytest
 
 import gavel
-from rig import BUILT, Cluster, Proxy, Sdk, until
+from rig import BUILT, PATIENCE, Cluster, Proxy, Sdk, until
 
 
 @pytest.fixture(scope="module")
@@ -15,6 +15,13 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
     cluster = Cluster(BUILT / "gavel", tmp_path_factory.mktemp("full"), server_flags="--max-embedded-streams 6")
     yield cluster
     cluster.close()
+
+
+@pytest.fixture(scope="module")
+def control(cluster: Cluster) -> Iterator[gavel.Client]:
+    """The test's own client may connect while the replicas still count an earlier test's crowd."""
+    with gavel.Client(cluster.endpoints, deadline=PATIENCE, skip_stream_limit=True) as client:
+        yield client
 
 
 @contextlib.contextmanager

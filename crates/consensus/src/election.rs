@@ -6,9 +6,7 @@ use gavel_types::{BootId, Epoch, Index, Position, ReplicaId};
 use raft::StateRole;
 
 use super::{Consensus, Standing};
-use crate::tuning::{
-    CAMPAIGN_STAGGER, COMMIT_STALL, DISK_HUNG, ELECTION_TIMEOUT, HEARTBEAT_EVERY, HOLD, LONGEST_FAILURE_TIMEOUT,
-};
+use crate::tuning::{CAMPAIGN_STAGGER, COMMIT_STALL, DISK_HUNG, ELECTION_TIMEOUT, HEARTBEAT_EVERY, HOLD};
 
 /// No network's distance is longer, so a longer least round trip was measured through a queue.
 const LONGEST_DISTANCE: Duration = Duration::from_millis(250);
@@ -240,14 +238,10 @@ impl Consensus {
 
     fn watch_commits(&mut self) {
         let (commit, has_moved) = (self.commit(), self.commit() > self.timers.commit.0);
-        // A commit needs only half of the copies.
-        if commit < self.last_oversized {
-            self.sends_oversized_until = self.now + LONGEST_FAILURE_TIMEOUT;
-        }
         if has_moved {
             self.timers.fruitless_terms = 0;
         }
-        if has_moved || !self.is_leader() || commit == self.last().index || self.is_next_entry_arriving() {
+        if has_moved || !self.is_leader() || commit == self.last().index {
             self.timers.commit = (commit, self.now);
         }
     }

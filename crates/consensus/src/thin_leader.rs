@@ -10,7 +10,7 @@ use bytes::Bytes;
 use gavel_types::ReplicaId;
 
 use super::{Action, Consensus, RaftBody, RaftMessage};
-use crate::tuning::{COMMIT_STALL, LONG_MESSAGE, LONGEST_FAILURE_TIMEOUT};
+use crate::tuning::{COMMIT_STALL, LONG_MESSAGE};
 
 /// A sample has one part in this many of the message's length.
 const SAMPLE_DIVISOR: u32 = 8;
@@ -30,19 +30,6 @@ pub(super) struct ThinLeaders {
 }
 
 impl Consensus {
-    /// On the leader, whether the next commit waits only for a message whose bytes are still arriving. Then it is for the
-    /// followers to say whether another leader would do better.
-    pub(super) fn is_next_entry_arriving(&self) -> bool {
-        // It hears this replica, although it has had no recent message whole, and it has no older entry to catch up on.
-        let is_receiving = |id| {
-            self.peers.get(&id).is_some_and(|peer| peer.deaf_for > LONGEST_FAILURE_TIMEOUT)
-                && self.is_present(id)
-                && self.pulse_of(id).is_some_and(|pulse| pulse.last.index >= self.commit())
-        };
-        self.followers().any(is_receiving)
-            && self.roster().has_majority(|id| self.matched(id) > self.commit() || is_receiving(id))
-    }
-
     pub(super) fn watch_long_message(&mut self, leader: ReplicaId) {
         let waited = self.time_since_message(leader);
         // A sample holds up this replica's heartbeats, so none is sent while the leader might well commit.

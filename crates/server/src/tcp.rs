@@ -52,17 +52,6 @@ pub(crate) fn round_trip(socket: SockRef) -> Option<Duration> {
     (info.tcpi_rtt > 0).then(|| Duration::from_micros(info.tcpi_rtt.into()))
 }
 
-/// How much has been written that the other machine has not acknowledged. It fails once the connection has.
-#[allow(unsafe_code)]
-pub(crate) fn unacknowledged_bytes(socket: SockRef) -> io::Result<usize> {
-    // A connection that has been reset, or has timed out, keeps its count for ever, but has no peer.
-    socket.peer_addr()?;
-    let mut bytes: libc::c_int = 0;
-    // SAFETY: the socket is open, and the kernel writes one integer.
-    let outcome = unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) };
-    if outcome == 0 { Ok(bytes as usize) } else { Err(io::Error::last_os_error()) }
-}
-
 /// Another listener on the same address, which answers none of the dials that [`divert_dials`] gives it.
 ///
 /// It asks for a time to live that no packet has (RFC 5082), which needs no privilege. Handshakes that have begun are

@@ -305,69 +305,6 @@ fn a_thin_leader_is_given_up_only_once_its_followers_could_have_done_twice_as_we
     }
 }
 
-/// As [`receive_long_message`] from A, which only `receivers` hear, and with links too thin for any sample.
-fn receive_on_thin_links(cluster: &mut Cluster, receivers: &[ReplicaId], bytes: usize, millis: u64) {
-    cluster.delay_if(|packet| packet.header.from == A);
-    cluster.drop_if(|packet| matches!(packet.raft(), Some(RaftBody::Sample { .. })));
-    cluster[A].propose("long".into());
-    for _ in 0..millis / 20 {
-        cluster.run(20);
-        receivers.iter().for_each(|&id| cluster[id].hear_bytes(A, bytes));
-    }
-}
-
-#[test]
-fn a_leader_does_not_step_down_while_its_entry_is_arriving_at_a_majority() {
-    let mut cluster = Cluster::new(5);
-    receive_on_thin_links(&mut cluster, &[B, C], 1 << 20, 10_000);
-    cluster.delay_if(|_| false);
-    cluster.run(1000);
-    assert!(cluster.is_committed("long") && cluster[A].is_leader() && cluster[A].term() == Epoch(1));
-}
-
-#[test]
-fn a_leader_is_patient_with_its_followers_only_while_its_link_may_be_full_of_an_oversized_entry() {
-    let mut cluster = Cluster::new(3);
-    cluster[A].propose(vec![0; 1 << 20].into());
-    cluster.delay_if(|packet| packet.to == A);
-    cluster.run(500);
-    assert!(cluster[A].is_leader());
-
-    for (rest, stays) in [(500, true), (1200, false)] {
-        let mut cluster = Cluster::new(3);
-        cluster.commit(A, vec![0; 1 << 20]);
-        cluster.run(rest);
-        cluster.delay_if(|packet| packet.to == A);
-        cluster.run(100);
-        assert_eq!(cluster[A].is_leader(), stays);
-    }
-}
-
-#[test]
-fn a_leader_steps_down_if_its_entry_is_arriving_only_at_a_minority() {
-    let mut cluster = Cluster::new(5);
-    let is_append = |packet: &Packet| matches!(packet.raft(), Some(RaftBody::Append { .. }));
-    cluster.drop_if(move |packet| packet.goes(A, B) || is_append(packet));
-    cluster[A].propose("long".into());
-    for _ in 0..130 {
-        cluster.run(20);
-        cluster[B].hear_bytes(A, 1 << 20);
-    }
-    assert!(!cluster[A].is_leader());
-}
-
-/// A heavy load makes messages as long, and a leader whose link cannot carry that must be replaced.
-#[test]
-#[should_panic(expected = "a payload must cost no election")]
-fn known_issue_a_payload_of_a_few_hundred_kilobytes_on_thin_links_costs_an_election() {
-    let mut cluster = Cluster::new(3);
-    receive_on_thin_links(&mut cluster, &[B, C], 400_000, 1300);
-    cluster.delay_if(|_| false);
-    cluster.run(1000);
-    assert!(cluster.is_committed("long"));
-    assert_eq!(cluster[A].term(), Epoch(1), "a payload must cost no election");
-}
-
 #[test]
 fn a_sample_that_was_unlucky_is_sent_again() {
     let waited = wait_for_a_thin_leader(&mut Cluster::new(3), |sent_at| if sent_at < 3000 { 1000 } else { 0 });

@@ -10,7 +10,6 @@ use std::{
     net::{IpAddr, Ipv4Addr, SocketAddr, TcpStream, ToSocketAddrs},
     ops::RangeInclusive,
     sync::Arc,
-    thread,
     time::{Duration, Instant},
 };
 
@@ -22,10 +21,7 @@ use gavel_storage::frame;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 
-use super::{
-    pacer::{Pacer, Reading, Step},
-    pipe::Pipe,
-};
+use super::pipe::Pipe;
 use crate::{
     group::{self, Group},
     meters::{METERS, Source},
@@ -37,8 +33,6 @@ const VERSIONS: RangeInclusive<u32> = 11..=11;
 const FRAME_BYTES: usize = 32 << 20;
 /// The room for a frame starts at this, and doubles as it is filled. So a length alone takes no memory.
 const FIRST_ROOM_BYTES: usize = 4 << 10;
-/// A write of more than this is paced.
-const LONG_WRITE_BYTES: usize = 32 << 10;
 /// So that a long frame on a thin link is not taken for silence.
 const PROGRESS_EVERY: Duration = Duration::from_millis(5);
 /// A full network can take most of this over a round trip, and that is no time to be without a link.
@@ -81,22 +75,13 @@ pub(super) struct Link {
     pub(super) pipe: Pipe,
     incoming: Vec<u8>,
     outgoing: Vec<u8>,
-    pacer: Pacer,
-    opened_at: Instant,
     /// Whoever has asked for a transfer. It is sent no more once it has left the group.
     reader: Option<(ReplicaId, Arc<Group>)>,
 }
 
 impl Link {
     pub(super) fn new(pipe: Pipe) -> Self {
-        Self {
-            pipe,
-            incoming: vec![0; FIRST_ROOM_BYTES],
-            outgoing: Vec::new(),
-            pacer: Pacer::default(),
-            opened_at: Instant::now(),
-            reader: None,
-        }
+        Self { pipe, incoming: vec![0; FIRST_ROOM_BYTES], outgoing: Vec::new(), reader: None }
     }
 
     /// Fails with [`io::ErrorKind::InvalidInput`] if the two replicas are not set up to work together.
@@ -211,34 +196,6 @@ impl Link {
         self.pipe.write_all(&self.outgoing)?;
         self.outgoing.clear();
         Ok(())
-    }
-
-    /// Flushes no faster than the network carries the bytes away.
-    pub(super) fn flush_paced(&mut self) -> io::Result<()> {
-        if self.outgoing.len() <= LONG_WRITE_BYTES {
-            return self.flush();
-        }
-        self.pacer.begin(self.reading()?);
-        let mut written = 0;
-        while written < self.outgoing.len() {
-            match self.pacer.step(self.reading()?, self.outgoing.len() - written) {
-                Step::Wait(span) => thread::sleep(span),
-                Step::Write(bytes) => {
-                    self.pipe.write_all(&self.outgoing[written..written + bytes])?;
-                    written += bytes;
-                }
-            }
-        }
-        self.outgoing.clear();
-        Ok(())
-    }
-
-    fn reading(&self) -> io::Result<Reading> {
-        Ok(Reading {
-            at: self.opened_at.elapsed(),
-            unacknowledged: tcp::unacknowledged_bytes(self.socket().into())?,
-            round_trip: tcp::round_trip(self.socket().into()).unwrap_or_default(),
-        })
     }
 
     /// Sends what it can without waiting. Unless that was all, [`Link::flush`] must follow.

@@ -2,7 +2,6 @@
 
 mod link;
 mod outbound;
-mod pacer;
 mod pipe;
 mod porch;
 mod repair;
@@ -22,10 +21,7 @@ use std::{
 };
 
 use anyhow::Context;
-use gavel_core::{
-    Envelope, Input, Message, Need, ReplicaId,
-    consensus::{Member, RaftBody, RaftMessage},
-};
+use gavel_core::{Envelope, Input, Message, Need, ReplicaId, consensus::Member};
 use tokio::sync::Semaphore;
 
 use crate::{
@@ -73,10 +69,6 @@ pub(crate) fn is_spare(group: &Group) -> bool {
     others.any(|member| matches!(ask(member), Ok(transfer::Reply::End)))
 }
 
-fn is_heartbeat(envelope: &Envelope) -> bool {
-    matches!(envelope.message, Message::Pulse(..) | Message::Raft(RaftMessage { body: RaftBody::Heartbeat { .. }, .. }))
-}
-
 struct Shared {
     group: Arc<Group>,
     core: Handle,
@@ -113,7 +105,7 @@ impl Peers {
         }
         let outbound = self.outbound.entry(to).or_default();
         let live = outbound.upgrade().unwrap_or_else(|| {
-            let (shared, new) = (self.shared.clone(), Arc::new(Outbound::new(is_heartbeat)));
+            let (shared, new) = (self.shared.clone(), Arc::new(Outbound::new()));
             *outbound = Arc::downgrade(&new);
             let served = new.clone();
             spawn("peer-out", move || shared.keep_sending(to, &served));

@@ -15,10 +15,7 @@ use std::{
 
 use gavel_core::{
     Lineage,
-    consensus::{
-        OVERSIZED_BYTES,
-        tuning::{KEEPALIVE_AFTER, KEEPALIVES_FOR},
-    },
+    consensus::tuning::{KEEPALIVE_AFTER, KEEPALIVES_FOR},
 };
 use gavel_storage::frame;
 use serde::Serialize;
@@ -30,13 +27,10 @@ const QUEUED_BATCHES: usize = 4096;
 const WRITE_BYTES: usize = 256 << 10;
 /// Copying more than this for every peer in turn would take longer than waking their threads.
 const SHORT_BYTES: usize = 32 << 10;
-/// Heartbeats that have waited behind an oversized message for this long are dropped.
-const STALE_AFTER: Duration = Duration::from_secs(1);
 
 pub(super) struct Outbound<T> {
     state: Mutex<State<T>>,
     has_work: Condvar,
-    is_heartbeat: fn(&T) -> bool,
 }
 
 struct State<T> {
@@ -48,10 +42,10 @@ struct State<T> {
 }
 
 impl<T: Serialize> Outbound<T> {
-    pub(super) fn new(is_heartbeat: fn(&T) -> bool) -> Self {
+    pub(super) fn new() -> Self {
         let now = Instant::now();
         let state = State { queued: VecDeque::new(), idle: None, used_at: now, keepalives_until: now };
-        Self { state: Mutex::new(state), has_work: Condvar::new(), is_heartbeat }
+        Self { state: Mutex::new(state), has_work: Condvar::new() }
     }
 
     fn state(&self) -> MutexGuard<'_, State<T>> {
@@ -142,33 +136,15 @@ impl<T: Serialize> Outbound<T> {
             drop(state);
 
             let next = || self.state().queued.pop_front();
-            let mut has_oversized = false;
             while link.queued_bytes() < WRITE_BYTES
                 && let Some(messages) = next()
             {
-                for message in &messages {
-                    let before = link.queued_bytes();
-                    link.queue(message);
-                    has_oversized |= link.queued_bytes() - before > OVERSIZED_BYTES;
-                }
+                messages.iter().for_each(|message| link.queue(message));
             }
             if lineage() != greeted_with {
                 return Err(io::Error::other("this replica has learned its lineage, and greets the others again"));
             }
-            let began = Instant::now();
-            link.flush_paced()?;
-            if has_oversized && began.elapsed() > STALE_AFTER {
-                self.drop_superseded_heartbeats();
-            }
-        }
-    }
-
-    /// On a thin link they would hold the log up for seconds more, and make their sender seem slow.
-    fn drop_superseded_heartbeats(&self) {
-        let queued = &mut self.state().queued;
-        let latest = queued.iter().rposition(|messages| messages.iter().any(self.is_heartbeat)).unwrap_or(0);
-        for messages in queued.range_mut(..latest) {
-            messages.retain(|message| !(self.is_heartbeat)(message));
+            link.flush()?;
         }
     }
 }
@@ -212,7 +188,7 @@ mod tests {
             let answering = scope.spawn(|| link(Pipe::answer(listener.accept().unwrap().0, trust)));
             (link(Pipe::dial(socket, trust, "a")), answering.join().unwrap())
         });
-        let outbound = Arc::new(Outbound::new(|(_, bytes): &Numbered| bytes.is_empty()));
+        let outbound = Arc::new(Outbound::new());
         let served = outbound.clone();
         let thread = thread::spawn(move || served.serve(sending, None, || None, PATIENCE));
         while outbound.state().idle.is_none() {
@@ -277,32 +253,6 @@ mod tests {
         outbound.send(vec![(0, Bytes::new())], None);
         let further = (0..).take_while(|_| receiving.receive_if_known::<Numbered>(drop).unwrap().is_none()).count();
         assert!(further <= most, "a thread that has hung must be missed");
-    }
-
-    #[test]
-    fn of_the_heartbeats_that_waited_behind_an_oversized_message_only_the_last_is_sent() {
-        let (outbound, mut receiving, _) = connect(None);
-        outbound.send(vec![(0, Bytes::from(vec![0; 30 << 20]))], None);
-        receiving.socket().peek(&mut [0]).unwrap();
-        for number in [1, 3, 5] {
-            outbound.send(vec![(number, Bytes::new()), (number + 1, Bytes::from("entry"))], None);
-        }
-        thread::sleep(STALE_AFTER);
-        assert_eq!([(); 5].map(|()| receiving.receive::<Numbered>().unwrap().0), [0, 2, 4, 5, 6]);
-    }
-
-    #[test]
-    fn a_long_write_ends_when_its_connection_does() {
-        let (outbound, receiving, thread) = connect(None);
-        outbound.send(vec![(0, Bytes::from(vec![0; 30 << 20]))], None);
-        receiving.socket().peek(&mut [0]).unwrap();
-        thread::sleep(Duration::from_millis(100));
-        drop(receiving);
-        let started = Instant::now();
-        while !thread.is_finished() {
-            assert!(started.elapsed() < PATIENCE, "it still waits for acknowledgements");
-            thread::sleep(KEEPALIVE_AFTER);
-        }
     }
 
     #[test]
