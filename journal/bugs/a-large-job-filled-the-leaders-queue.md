@@ -43,3 +43,7 @@ Followers could try their own links first, as they do for a longer message. That
 ## Cost
 
 A long write takes more system calls. A connection's first has a slow start of up to about ten round trips. Around an oversized entry, a leader that is cut off takes 1.1 s to step down.
+
+## Undone
+
+The pacer deposed leaders between regions, so it [was taken out](../reviews/the-third-fixes-after-0-2-0.md), and the bug is open.
