@@ -116,6 +116,7 @@ Measurements and checks, as they came.
 - [Every run on one machine: `11416dc`, and the baseline `a1ec60c`](runs/benchmarks.md)
 - [Checks after the shelf, the job controls and the new election](runs/checks-after-the-shelf.md)
 - [The clients and connectors after the fixes to 0.2.0](runs/clients-and-connectors-after-the-fixes.md)
+- [The clients and connectors after the second fixes](runs/clients-and-connectors-after-the-second-fixes.md)
 - [The clients and connectors of 0.2.0 under faults](runs/clients-and-connectors-of-0-2-0.md)
 - [What the fixes of 8 January 2027 cost](runs/cost-of-closing-the-wrong-answers.md)
 - [What the first fixes after 0.2.0 cost](runs/cost-of-the-first-fixes-after-0-2-0.md)
@@ -135,6 +136,7 @@ Measurements and checks, as they came.
 - [Fresh seeds over the old-disk families](runs/fresh-seeds.md)
 - [Gateways and clients after their fixes](runs/gateways-and-clients-after-their-fixes.md)
 - [What the lab found when it first ran gateways](runs/gateways-in-the-lab.md)
+- [Incidents for the kinds of bug that 0.2.0 had](runs/incidents-for-the-bugs-of-0-2-0.md)
 - [Jobs through a rolling upgrade and a restore](runs/jobs-through-an-upgrade-and-a-restore.md)
 - [The lab: what it found, and what it got wrong](runs/lab-findings.md)
 - [Leads in the SDKs and the command line](runs/leads-in-the-sdks.md)
@@ -167,7 +169,9 @@ Measurements and checks, as they came.
 - [Testing the first fixes after 0.2.0](runs/testing-the-first-fixes-after-0-2-0.md)
 - [Tests without their fixes](runs/tests-without-their-fixes.md)
 - [The core's record after the first fixes](runs/the-cores-record-after-the-first-fixes.md)
+- [The core's record after the second fixes](runs/the-cores-record-after-the-second-fixes.md)
 - [The log's path, change by change](runs/the-logs-path.md)
+- [The operator's tools after the second fixes](runs/the-operators-tools-after-the-second-fixes.md)
 - [The redesign against 0.1.0](runs/the-redesign-against-0-1-0.md)
 - [The redesign, merged](runs/the-redesign-merged.md)
 - [The simulator on the merge of the shelf, schedules, the succession and zones](runs/the-simulator-on-the-merge.md)
@@ -181,6 +185,7 @@ Measurements and checks, as they came.
 
 Reviews of the code, and of tests that were changed.
 
+- [Attacks on the fixes to storage and consensus](reviews/attacks-on-the-fixes-to-storage-and-consensus.md)
 - [Tests changed with the gateway itself](reviews/changed-tests-gateways-core.md)
 - [Tests that changed with the rule for packets](reviews/changed-tests-gateways-fix.md)
 - [Tests that changed when the lab gained gateways](reviews/changed-tests-gateways-lab2.md)
@@ -216,13 +221,17 @@ Reviews of the code, and of tests that were changed.
 - [Are nine changed tests as strict as they were?](reviews/tests-made-independent-of-speed.md)
 - [Which test passes each bound](reviews/tests-of-the-bounds.md)
 - [The tests that went with the old key store](reviews/tests-removed-with-the-key-store.md)
+- [Tests that were eased, or checked nothing](reviews/tests-that-were-eased.md)
 - [Review of the archive](reviews/the-archive.md)
 - [Checks of the first fixes after 0.2.0](reviews/the-first-fixes-after-0-2-0.md)
 - [The fixes to disks, removals and tokens](reviews/the-fixes-to-disks-removals-and-tokens.md)
 - [The fixes to gateways, clients and connectors](reviews/the-fixes-to-gateways-and-clients.md)
 - [An attack on the last fixes after 0.2.0](reviews/the-last-fixes-after-0-2-0.md)
+- [The last fixes to the state machine, the connectors and the gateways](reviews/the-last-fixes-to-state-and-links.md)
+- [The late fixes after 0.2.0, and the tests that changed with them](reviews/the-late-fixes-and-their-changed-tests.md)
 - [Checks of the second fixes after 0.2.0](reviews/the-second-fixes-after-0-2-0.md)
 - [The shelf, and order by key](reviews/the-shelf-and-order-by-key.md)
+- [Checks of the third fixes after 0.2.0](reviews/the-third-fixes-after-0-2-0.md)
 - [The trimmed hot path, and the tests that changed with it](reviews/the-trimmed-hot-path.md)
 - [Review: the three threads, and the log](reviews/three-threads-and-the-log.md)
 - [Review: what becomes of a job](reviews/what-becomes-of-a-job.md)
@@ -242,11 +251,13 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [The lab's burst left only when all of it had been made](bugs/a-burst-left-only-when-it-was-whole.md)
 - [A burst, or a cancellation, ran through the disks' reserve](bugs/a-burst-ran-through-the-reserve.md)
 - [A healthy PostgreSQL shard passed for gone](bugs/a-busy-shard-passed-for-gone.md)
+- [A byte order mark retired a token key](bugs/a-byte-order-mark-retired-a-token-key.md)
 - [A caller that alone could reach a gateway heard no news of it](bugs/a-caller-that-alone-can-reach-a-gateway.md)
 - [A Python worker started jobs that had been cancelled seconds before](bugs/a-cancelled-python-job-starts.md)
 - [A chain broke when a retry with a timed key expired](bugs/a-chain-broke-when-a-timed-retry-expired.md)
 - [A take that was over was given a job, which was lost](bugs/a-closed-take-was-given-a-job.md)
 - [A command waited for a stalled replica until its timeout](bugs/a-command-stays-with-a-stalled-replica.md)
+- [A congested gateway slowed its workers' search](bugs/a-congested-gateway-slowed-its-workers-search.md)
 - [A copy of a schedule's put was new to the next release](bugs/a-copy-of-a-put-was-new-to-the-next-release.md)
 - [A crowd passed the limit on embedded streams](bugs/a-crowd-passed-the-limit.md)
 - [A gateway that was cut off passed for congested](bugs/a-cut-passes-for-congestion.md)
@@ -260,6 +271,7 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [A slow download held up a Python worker's heartbeats](bugs/a-download-held-up-heartbeats.md)
 - [A due job was overtaken within its concurrency key](bugs/a-due-job-was-overtaken.md)
 - [A dump that was restored under a running adapter went unnoticed](bugs/a-dump-restored-under-the-adapter.md)
+- [A failed sync made a Go shard's file look damaged](bugs/a-failed-sync-made-a-go-shards-file-look-damaged.md)
 - [In reserve mode, a failed try ran again behind a later one](bugs/a-failed-try-ran-again-out-of-turn.md)
 - [A failing confirm kept a shard from all work after a restore](bugs/a-failing-confirm-kept-a-shard-from-reporting.md)
 - [A first timed key under fast clocks got right keys refused](bugs/a-first-timed-key-moves-the-horizon.md)
@@ -270,6 +282,7 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [A forked child that left its Python handler went on as the worker](bugs/a-forked-child-goes-on-as-the-worker.md)
 - [A full cluster stayed shut after its keys had expired](bugs/a-full-cluster-stayed-shut.md)
 - [A gateway kept returning to a home that could not forward](bugs/a-gateway-returned-to-a-bad-home.md)
+- [A gateway that only greeted held a caller](bugs/a-gateway-that-only-greets-held-a-caller.md)
 - [A gateway took large frames for a dead replica](bugs/a-gateway-took-large-frames-for-silence.md)
 - [A long greeting in pieces was never taken](bugs/a-greeting-in-pieces.md)
 - [A hand-over does not allow for slow disks](bugs/a-hand-over-ignores-slow-disks.md)
@@ -277,9 +290,13 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [A job was charged for its neighbour's crash](bugs/a-job-was-charged-for-its-neighbours-crash.md)
 - [A key from a fast clock ran again after a restore](bugs/a-key-from-a-fast-clock-runs-again.md)
 - [A key that began with `-h` made a job succeed without its work](bugs/a-key-that-begins-with-a-hyphen.md)
+- [A lagging replica called a reopened cluster closed](bugs/a-lagging-replica-called-a-reopened-cluster-closed.md)
+- [A large job filled the leader's queue](bugs/a-large-job-filled-the-leaders-queue.md)
 - [A large result over HTTP ran a finished job again](bugs/a-large-result-over-http-ran-the-job-again.md)
 - [A lasting witness stopped a restored cluster](bugs/a-lasting-witness-stops-a-restore.md)
+- [A leader that awaited room kept leading](bugs/a-leader-that-awaited-room-kept-leading.md)
 - [A leader that received no full packets kept leading](bugs/a-leader-that-received-no-full-packets.md)
+- [A leader whose reads hung kept leading](bugs/a-leader-whose-reads-hung-kept-leading.md)
 - [A directory that was left made up a majority](bugs/a-left-directory-made-up-a-majority.md)
 - [On a limited queue, a last attempt or a suspect never started](bugs/a-limited-queue-starved-a-job.md)
 - [A worker with a limited token was forbidden its own attempt](bugs/a-limited-worker-was-forbidden-its-own-attempt.md)
@@ -297,12 +314,14 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [A Python spec that was made with a generator committed without its parts](bugs/a-python-spec-lost-its-parts.md)
 - [A Python worker failed or lost jobs that it should have handed back](bugs/a-python-worker-did-not-hand-back.md)
 - [A Python worker whose queues were an enum did not start](bugs/a-python-workers-own-types.md)
+- [A queue's name was split at its commas](bugs/a-queue-was-split-at-its-commas.md)
 - [A rate idled the workers that its queue shared, or was far from reached](bugs/a-rate-wasted-shared-workers.md)
 - [A read error in the log stopped every start](bugs/a-read-error-stopped-every-start.md)
 - [A removed shard counted as unused only on some replicas](bugs/a-removed-shard-was-unused-on-some-replicas.md)
 - [Renewing certificates as root locked Compose's replicas out](bugs/a-renewal-locked-replicas-out.md)
 - [A transaction named after a job was refused when repeated in another case](bugs/a-repeat-in-another-case-was-refused.md)
 - [A repeated shard removal gives a running count as its total](bugs/a-repeated-shard-removal-gives-a-running-count.md)
+- [A replaced replica helped two old disks of five to pass for three](bugs/a-replaced-replica-beside-old-disks.md)
 - [A replacement by a voter shrinks the group](bugs/a-replacement-by-a-voter-shrinks-the-group.md)
 - [A replica needed room for two copies of itself](bugs/a-replica-needed-room-for-two-copies.md)
 - [A schedule's put that is resent with a new token counts as new](bugs/a-resent-put-with-a-new-token-counts-as-new.md)
@@ -318,6 +337,7 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [Under `gavel worker`, a silent filter shortened a result](bugs/a-silent-filter-shortened-a-result.md)
 - [A silent stream hid the only gateway that served](bugs/a-silent-stream-hides-its-gateway.md)
 - [A restoring machine that was slightly slow ran a delayed job again](bugs/a-slightly-slow-restoring-machine-reruns-a-job.md)
+- [A slow filter hid `gavel: give up`](bugs/a-slow-filter-hid-give-up.md)
 - [A snapshot that was ahead of the simulator's keys](bugs/a-snapshot-ahead-of-the-simulators-keys.md)
 - [The wide fleet collapsed on a full machine](bugs/a-starved-gateway-kept-to-one-loop.md)
 - [A starved replica sat on its workers' heartbeats](bugs/a-starved-replica-sat-on-heartbeats.md)
@@ -325,27 +345,34 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [A test killed a restored cluster's newcomer before it had its vote](bugs/a-test-killed-a-newcomer-before-its-vote.md)
 - [A test read one replica's view after waiting for another's](bugs/a-test-waits-for-the-wrong-view.md)
 - [A timeout charged a job for a crash that closed no stream](bugs/a-timeout-charged-a-job-for-a-silent-crash.md)
+- [A torn persist record cost a rebuild](bugs/a-torn-persist-record-cost-a-rebuild.md)
 - [A trusted disk was taken for stale](bugs/a-trusted-disk-under-a-slow-clock.md)
 - [A database's URL led to another server than it does for psql](bugs/a-url-led-to-another-server.md)
 - [A wait outlived its link, and panicked the replica](bugs/a-wait-outlived-its-link.md)
+- [A worker hung with SIGCHLD blocked](bugs/a-worker-hung-with-sigchld-blocked.md)
 - [A worker that woke stopped its successor for good](bugs/a-worker-that-woke-stopped-its-successor.md)
 - [A worker's programs were refused at the limit on streams](bugs/a-workers-programs-were-refused-at-the-limit.md)
 - [A prepared transaction that was missing still counted as a yes, or as applied](bugs/a-yes-for-a-missing-prepared-transaction.md)
 - [The adapter and the relay checked PostgreSQL's certificate less often than psql does](bugs/adapter-checked-less-than-psql.md)
 - [The adapter forgot `--accept-data-loss` when it reconnected](bugs/adapter-forgot-an-accepted-loss.md)
 - [An adapter installed its tables under a running pg_restore](bugs/adapter-installed-under-a-load.md)
+- [An adapter that reached no cluster displaced the live one](bugs/adapter-with-no-cluster-displaced-another.md)
 - [An adapter with the wrong endpoints ended the sound one](bugs/an-adapter-for-another-cluster-ended-the-sound-one.md)
 - [A replica that was behind refused a sound `add`](bugs/an-add-refused-by-a-replica-that-is-behind.md)
+- [An earlier outage made a restore lose delayed jobs](bugs/an-earlier-outage-lost-delayed-jobs-in-a-restore.md)
 - [Editing a schedule dropped the ticks that were due](bugs/an-edit-dropped-due-ticks.md)
 - [An election beside a hung disk took 3 s](bugs/an-election-beside-a-hung-disk.md)
 - [An election brought back a shard that was gone](bugs/an-election-brought-back-a-gone-shard.md)
 - [An election changed how long a lease waits for a replica](bugs/an-election-changed-the-wait-for-a-replica.md)
 - [A row with an expired key waited for ever, with no error](bugs/an-expired-key-waited-in-the-outbox.md)
+- [An idle crowd kept shards from a gateway that had just started](bugs/an-idle-crowd-kept-shards-from-a-new-gateway.md)
 - [An offer that nobody claimed counted as an attempt](bugs/an-offer-counted-as-an-attempt.md)
 - [The outbox failed on a schema dump, on pasted names and in one driver](bugs/an-outbox-from-a-schema-dump.md)
 - [An outdated shard could commit the wrong payload from its queue](bugs/an-outdated-shard-claimed-before-its-queue-was-empty.md)
 - [An overdue job overtook others under a drifting clock](bugs/an-overdue-job-overtook-under-a-drifting-clock.md)
+- [An overlong take changed its error's code](bugs/an-overlong-take-changed-its-code.md)
 - [A snapshot that did not decode passed for damage](bugs/an-undecodable-snapshot-passed-for-damage.md)
+- [An unreadable witness let an old disk count](bugs/an-unreadable-witness-let-an-old-disk-count.md)
 - [An unseated replica hid its log from a roll call](bugs/an-unseated-replica-hid-its-log.md)
 - [Another database's CA in the environment stops the outbox's relay](bugs/another-databases-ca-stops-the-relay.md)
 - [Overlapping attempts starved each other](bugs/attempts-starve-each-other.md)
@@ -429,6 +456,7 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [A job that waits for room on the disks is said to wait for a worker](bugs/job-held-back-by-disks-blames-workers.md)
 - [After a restore, a job can be cancelled although the transaction that completes it commits](bugs/job-is-cancelled-although-its-doubt-commits.md)
 - [With `--completes` and `--wait saved`, a job succeeds although its transaction aborts](bugs/job-succeeds-although-its-transaction-aborts.md)
+- [Jobs that fell due filled the disks](bugs/jobs-that-fell-due-filled-the-disks.md)
 - [Joined backups restored only the first](bugs/joined-backups-restore-only-the-first.md)
 - [During the upgrade from 0.2.0, a key in the query can be answered `not_found`](bugs/key-in-the-query-is-not-found-during-an-upgrade.md)
 - [The key `-help` prints the help, and exits with 0](bugs/key-spelled-help-is-not-saved.md)
@@ -445,6 +473,8 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [L8: the last replica set aside the only copy](bugs/l8-the-only-copy-set-aside.md)
 - [A lapsed lease hides a worker's other jobs](bugs/lapsed-lease-hides-a-workers-other-jobs.md)
 - [A large job on a gateway's thin link delays its errors](bugs/large-job-delays-a-gateways-errors.md)
+- [A large write got a late error on a gateway's thin link](bugs/large-write-got-a-late-error.md)
+- [Late errors under congestion: two more looks](bugs/late-errors-under-congestion.md)
 - [The simulator's lease checker counted heartbeats from a stream that the worker had left](bugs/lease-checker-counted-stale-heartbeats.md)
 - [Healthy workers lost their leases while their homes could not reach the leader](bugs/leases-ended-behind-a-wedged-home.md)
 - [A token for some queues can hold up other queues' jobs](bugs/limited-token-shares-concurrency-keys.md)
@@ -461,7 +491,9 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [In Go and Python, a `Finish` that reaches another cluster fails its job for good](bugs/misdirected-finish-fails-the-job-for-good.md)
 - [A relay that reaches another cluster can mark sound rows as `refused`](bugs/misdirected-relay-refuses-sound-rows.md)
 - [`gavel token revoke` reported success for a mistyped id](bugs/mistyped-token-is-called-revoked.md)
+- [The new command could not back up a replica of 0.2.0](bugs/new-command-could-not-back-up-the-last-release.md)
 - [In a closed cluster, a new job overtakes an overdue one with its concurrency key](bugs/new-job-overtakes-a-held-job.md)
+- [Each new segment of the log stopped writes on slow disks](bugs/new-segment-stopped-writes-on-slow-disks.md)
 - [Nine replicas were offered, and could neither start nor follow the runbooks](bugs/nine-replicas-could-not-start.md)
 - [After a restore, notes of keys knew one spelling, one place and one gateway](bugs/notes-of-keys-knew-one-spelling.md)
 - [The `gavel` of 0.2.0 can back up a drill in place of the live cluster](bugs/old-command-backs-up-a-drill.md)
@@ -475,6 +507,7 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [After a restart, the only good copy of a page was deleted](bugs/only-good-copy-of-a-page-was-deleted.md)
 - [Only root can replace a token's file that another user wrote](bugs/only-root-replaces-anothers-token.md)
 - [An open DELETE of deferred rows held up their queue's others](bugs/open-delete-held-up-deferred-rows.md)
+- [An open `DELETE` let an outbox's row overtake another](bugs/open-delete-let-a-row-overtake.md)
 - [Why `orphan-suffix` stopped making its 12,000 orphans](bugs/orphans-at-full-size.md)
 - [The outbox can finish its check with a lost row unlisted](bugs/outbox-list-of-doubts-is-not-whole.md)
 - [Commands exited with 0 when their output could not be written](bugs/output-that-could-not-be-written.md)
@@ -518,6 +551,8 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [In a group of nine, a replacement that is refused still removes the old replica](bugs/refused-replacement-removes-a-replica.md)
 - [A relay that meets a database before its dump is loaded hides lost jobs](bugs/relay-installs-over-a-database-being-restored.md)
 - [After a restore, a relay can miss lost jobs whose rows come from a dump](bugs/relay-misses-rows-of-a-dump.md)
+- [A relay with nothing to check never said that it had checked](bugs/relay-never-said-that-it-had-checked.md)
+- [A relay started jobs before their rows were loaded](bugs/relay-ran-under-a-load.md)
 - [A relay spoils a dump that is being loaded](bugs/relay-spoils-a-dump-that-is-being-loaded.md)
 - [Removals are checked outside the log](bugs/removals-are-checked-outside-the-log.md)
 - [A removed replica's key could fetch everything](bugs/removed-replica-fetches-snapshots.md)
@@ -525,6 +560,8 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [A repeated take can be given an attempt that has passed its timeout](bugs/repeated-take-gets-a-timed-out-attempt.md)
 - [Replacing a gateway's token cut it off](bugs/replacing-a-gateways-token-cuts-it-off.md)
 - [After a restore, a resent retry ran its job again](bugs/resent-retry-runs-again-after-a-restore.md)
+- [A resent row went ahead of its line](bugs/resent-row-went-first.md)
+- [Takes that had been reset were given jobs](bugs/reset-takes-were-given-jobs.md)
 - [After a restore, a replica that restarts can run a key that a gateway still remembers](bugs/restarted-replica-runs-a-lost-key-again.md)
 - [A restore shuffles the lost jobs of a concurrency key if some were on the shelf](bugs/restore-shuffles-a-keys-lost-jobs.md)
 - [A schedule that is put again after a restore runs its new job at its old times](bugs/restored-schedule-ticks-by-its-replaced-times.md)
@@ -547,11 +584,14 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [S9: calls that only waited got all other work refused](bugs/s9-waits-refuse-all-work.md)
 - [Some set times ticked twice, or never, when the clocks changed](bugs/set-times-and-daylight-saving.md)
 - [`settle` does not wait for a shard that joined after the backup](bugs/settle-misses-a-shard-that-joined-after-the-backup.md)
+- [`settle --from` raced two verdicts for one key](bugs/settle-raced-two-verdicts.md)
 - [A shard or worker that has seen a higher epoch than its cluster's ignores all work, and nothing says so](bugs/shard-with-a-higher-fence-hangs-in-silence.md)
 - [Cancel, retry, dismiss and abort ignored `dry_run`](bugs/single-changes-ignored-dry-run.md)
 - [A slash in a password gets a URL refused](bugs/slash-in-a-password-is-refused.md)
 - [A stranger's slow handshakes shut out new connections](bugs/slow-handshakes-shut-the-door.md)
 - [Slow prepares held back the votes before them](bugs/slow-prepares-held-back-votes.md)
+- [Slow reads on every disk pass the leadership round](bugs/slow-reads-pass-the-leadership-round.md)
+- [A smaller disk fills, and its replica stops](bugs/smaller-disk-fills-and-stops.md)
 - [A snapshot that is meant to free room can stop every replica](bugs/snapshot-for-room-stops-every-replica.md)
 - [Sound replicas were shown as dead, and lists needed a majority](bugs/sound-replicas-were-shown-as-dead.md)
 - [A second `@-` got an empty payload](bugs/standard-input-named-twice.md)
@@ -559,6 +599,7 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [Suspected: stock did not add up in two collapsed runs](bugs/stock-did-not-add-up-in-collapsed-runs.md)
 - [The stock shard's --http answered any web page](bugs/stock-shard-answered-any-web-page.md)
 - [A Rust shard that had been quarantined or replaced went on answering reads](bugs/stopped-rust-shard-answered-reads.md)
+- [Stopping a leader on slow disks takes longer than killing it](bugs/stopping-a-leader-on-slow-disks.md)
 - [A restore from a survivor's backup loses delayed jobs that are not due](bugs/survivors-backup-loses-delayed-jobs.md)
 - [T1: the promise check excused broken promises](bugs/t1-a-verdict-that-excused-a-gap.md)
 - [T2: fault tests that had been eased](bugs/t2-eased-tests.md)
@@ -578,6 +619,7 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [The alert for a queue with no workers stayed silent](bugs/the-alert-for-no-workers-stayed-silent.md)
 - [The promise check could take a shard's current disk for its old one](bugs/the-check-swaps-in-a-current-disk.md)
 - [The promise check's own faults came late, or were made milder](bugs/the-checks-faults-come-late.md)
+- [The console's key for a change had no time](bugs/the-consoles-key-had-no-time.md)
 - [The end of an outage moved streams](bugs/the-end-of-an-outage-moves-streams.md)
 - [The outbox missed rows whose jobs were lost](bugs/the-outbox-missed-lost-rows.md)
 - [The simulator's referee counted a superseded heartbeat](bugs/the-referee-counted-a-superseded-heartbeat.md)
@@ -591,13 +633,16 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [A second restore under a slow clock reused fencing tokens](bugs/tokens-after-a-second-restore.md)
 - [`orphan-suffix` made too few orphans at full size](bugs/too-few-orphans-at-full-size.md)
 - [Keys in a query that are not UTF-8 can become one key](bugs/two-keys-in-the-query-become-one.md)
+- [Two incidents filled no queue](bugs/two-outside-checks-filled-nothing.md)
 - [Two restores shared a lineage](bugs/two-restores-shared-a-lineage.md)
 - [Two restores with the same `--epoch-above` got the same epoch and tokens](bugs/two-restores-with-one-epoch.md)
 - [Two lab runs that began together shared their witnesses](bugs/two-runs-with-one-name.md)
 - [An error came after 2 s when a link fell silent late in a replica's hold](bugs/two-waits-add-up.md)
 - [Any token could hold many times the memory that was counted](bugs/uncounted-memory.md)
+- [The upgrade from 0.1.0 holds up requests](bugs/upgrade-from-0-1-0-holds-up-requests.md)
 - [An upload over a gateway's thin link costs its workers their leases](bugs/upload-costs-other-workers-leases.md)
 - [Voters depose the distant replica that they have just elected](bugs/voters-depose-a-distant-winner.md)
+- [Votes' details filled the disks](bugs/votes-filled-the-disks.md)
 - [W1: a cancellation that was answered `not_found` ended a later job](bugs/w1-late-cancellation.md)
 - [W10: `gavel worker` failed jobs unrun when it was short of open files](bugs/w10-short-of-open-files.md)
 - [W11: jobs went to a worker whose connection had closed](bugs/w11-jobs-for-a-closed-worker.md)
