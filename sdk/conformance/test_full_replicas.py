@@ -7,7 +7,7 @@ from collections.abc import Iterator
 import pytest
 
 import gavel
-from rig import BUILT, PATIENCE, Cluster, Proxy, Sdk, until
+from rig import BUILT, Cluster, Proxy, Sdk, until
 
 
 @pytest.fixture(scope="module")
@@ -17,28 +17,32 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
     cluster.close()
 
 
-@pytest.fixture(scope="module")
-def control(cluster: Cluster) -> Iterator[gavel.Client]:
-    """The test's own client may connect while the replicas still count an earlier test's crowd."""
-    with gavel.Client(cluster.endpoints, deadline=PATIENCE, skip_stream_limit=True) as client:
-        yield client
+def ask_as_newcomer(endpoint: str) -> gavel.Error:
+    with gavel.Client(endpoint, fixed_endpoints=True) as client, pytest.raises(gavel.Error) as caught:
+        client.get_job("none")
+    return caught.value
+
+
+def is_full(endpoint: str) -> bool:
+    return "--max-embedded-streams" in ask_as_newcomer(endpoint).detail
+
+
+def has_room(endpoint: str) -> bool:
+    return ask_as_newcomer(endpoint).code == "not_found"
 
 
 @contextlib.contextmanager
 def filled(cluster: Cluster) -> Iterator[None]:
-    def is_refused(endpoint: str) -> bool:
-        with pytest.raises(gavel.Error) as caught:
-            crowd.enter_context(gavel.Client(endpoint, fixed_endpoints=True)).get_job("none")
-        return "--max-embedded-streams" in caught.value.detail
-
     with contextlib.ExitStack() as crowd:
         # Each replica is beyond the limit by itself, whatever it has yet heard of the others.
         for endpoint in cluster.endpoints * 7:
             client = gavel.AsyncClient(endpoint, fixed_endpoints=True, skip_stream_limit=True)
             crowd.callback(asyncio.run, client.close())
             asyncio.run(client.list_schedules())
-        until("newcomers are refused", lambda: all(map(is_refused, cluster.endpoints)))
+        until("newcomers are refused", lambda: all(map(is_full, cluster.endpoints)))
         yield
+    # Each replica counts these streams until it has heard from the others that they have closed.
+    until("newcomers are let in again", lambda: all(map(has_room, cluster.endpoints)))
 
 
 def test_a_caller_is_told_to_try_later_and_a_worker_waits_for_room(

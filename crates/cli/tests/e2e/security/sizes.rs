@@ -72,18 +72,19 @@ async fn reads_takes_and_listings_on_a_stream_have_small_bounds_of_their_own() {
     let take = TakeJob { queue: "q".into(), worker: "w".into(), request: "x".repeat(1024), ..Default::default() };
     let listing = UnaryCall { method: "GetSchedule".into(), request: vec![0; 16 << 10].into(), ..Default::default() };
     let bounds = [
-        (Body::GetJob(GetJobRequest { key: "x".repeat(512), ..Default::default() }), "512"),
-        (Body::TakeJob(take), "1024"),
-        (Body::Unary(listing), "16384"),
+        (Body::GetJob(GetJobRequest { key: "x".repeat(512), ..Default::default() }), Code::TooLarge, "512"),
+        // Only an overlong name makes a take this large, and such names are invalid.
+        (Body::TakeJob(take), Code::Invalid, "1024"),
+        (Body::Unary(listing), Code::TooLarge, "16384"),
     ];
     assert_is_harmless(&cluster, async || {
-        for (node, (body, most)) in NODES.into_iter().flat_map(|node| bounds.clone().map(|bound| (node, bound))) {
+        for (node, (body, code, most)) in NODES.into_iter().flat_map(|node| bounds.clone().map(|bound| (node, bound))) {
             let frame = Requests { items: vec![Request { id: 1, body: Some(body), ..Default::default() }] };
             let frames = tokio_stream::once(frame).chain(tokio_stream::pending());
             let mut grpc = options.grpc(&cluster.http(node).0, PATIENCE).unwrap();
             let replies = grpc.exchange(frames).await.unwrap().into_inner();
             match replies.filter_map(|frame| frame.unwrap().items.pop()?.body).next().await {
-                Some(reply::Body::Problem(problem)) => assert_problem(&problem, Code::TooLarge, &[most]),
+                Some(reply::Body::Problem(problem)) => assert_problem(&problem, code, &[most]),
                 other => panic!("{node} answered {other:?}"),
             }
         }
