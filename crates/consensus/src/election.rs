@@ -6,14 +6,12 @@ use gavel_types::{BootId, Epoch, Index, Position, ReplicaId};
 use raft::StateRole;
 
 use super::{Consensus, Standing};
-use crate::tuning::{CAMPAIGN_STAGGER, COMMIT_STALL, DISK_HUNG, ELECTION_TIMEOUT, HEARTBEAT_EVERY, HOLD};
+use crate::tuning::{CAMPAIGN_STAGGER, COMMIT_STALL, DISK_HUNG, DISK_STALL, ELECTION_TIMEOUT, HEARTBEAT_EVERY, HOLD};
 
 /// No network's distance is longer, so a longer least round trip was measured through a queue.
 const LONGEST_DISTANCE: Duration = Duration::from_millis(250);
 /// On a full network, an election takes two round trips of half a second.
 const MOST_DOUBLINGS: u32 = 4;
-/// A leader whose own disk is this much later than a majority's makes way.
-const DISK_STALL: Duration = Duration::from_secs(1);
 
 pub(super) struct Timers {
     pub(super) failure_timeout: Duration,
@@ -32,8 +30,6 @@ pub(super) struct Timers {
     /// Terms that it has given up since that index moved. Each makes it more patient, as a successor did no better.
     fruitless_terms: u32,
     handover_until: Duration,
-    /// When it last could do all of a leader's work, or tried to hand that over.
-    unhindered_at: Duration,
     /// It hands over whenever it leads.
     making_way: bool,
     retiring: bool,
@@ -58,7 +54,6 @@ impl Timers {
             commit: Default::default(),
             fruitless_terms: 0,
             handover_until: Duration::ZERO,
-            unhindered_at: Duration::ZERO,
             making_way: false,
             retiring: false,
             leavers: Vec::new(),
@@ -104,7 +99,7 @@ impl Consensus {
     pub fn tick(&mut self) -> bool {
         self.watch_commits();
         if !self.is_hindered() {
-            self.timers.unhindered_at = self.now;
+            self.hindrance.free_at = self.now;
         }
         match self.leader() {
             Some(_) if self.is_leader() => self.check_fitness(),
@@ -128,6 +123,7 @@ impl Consensus {
             self.timers.travel = 2 * self.majority_distance().unwrap_or_default().min(LONGEST_DISTANCE);
             self.note_level_followers();
             self.review_placement();
+            self.count_unfit_leaders();
             self.review_flow();
             if self.followers().any(|id| self.needs_heartbeat(id)) {
                 self.node.ping();
@@ -302,27 +298,12 @@ impl Consensus {
         }
     }
 
-    /// Whether its disk would keep it from proposing work. What it has proposed still commits, so nothing else shows that.
-    pub(super) fn is_hindered(&self) -> bool {
-        self.awaits_room || self.have_reads_hung
-    }
-
-    /// If every replica is as hindered, the leadership stays where it is.
-    fn unhindered_successor(&self) -> Option<ReplicaId> {
-        let hindered_for = self.now - self.timers.unhindered_at;
-        if hindered_for <= DISK_STALL || hindered_for <= DISK_STALL + self.cost_of_a_change() {
-            return None;
-        }
-        let is_fit = |&id: &ReplicaId| id != self.id && self.is_ready(id) && !self.candidacy_of(id).is_unfit;
-        self.roster().voters().filter(is_fit).min_by_key(|&id| self.rank_of(id))
-    }
-
     /// Nothing is appended meanwhile, so it is tried only for a moment.
     pub fn hand_over(&mut self, successor: ReplicaId) {
         self.timers.handover_until = self.now
             + (2 * ELECTION_TIMEOUT).max(3 * self.distance_to(successor).min(LONGEST_DISTANCE))
             + self.cost_of_a_change();
-        self.timers.unhindered_at = self.now;
+        self.hindrance.free_at = self.now;
         self.note_transfer();
         self.node.transfer_leader(successor.0);
     }

@@ -28,6 +28,7 @@ mod durable;
 mod election;
 mod flow;
 mod generation;
+mod hindered_leader;
 mod log;
 mod membership;
 mod message;
@@ -131,6 +132,7 @@ pub struct Consensus {
     succession: succession::Succession,
     leader_record: Option<slow_leader::LeaderRecord>,
     thin_leaders: thin_leader::ThinLeaders,
+    hindrance: hindered_leader::Hindrance,
     /// When an unheard follower was last probed.
     probed_at: Option<Duration>,
     shares_a_crowd: bool,
@@ -218,6 +220,7 @@ impl Consensus {
             succession: Default::default(),
             leader_record: None,
             thin_leaders: Default::default(),
+            hindrance: Default::default(),
             probed_at: None,
             shares_a_crowd: false,
             last_write_took: Duration::ZERO,

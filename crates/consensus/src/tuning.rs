@@ -49,6 +49,9 @@ pub const SLOW_SUCCESSOR_FOR: Duration = Duration::from_secs(3);
 /// what makes a replica slow. Metric: `gavel_epoch`.
 pub const SLOW_LEADER_RETRY: Duration = Duration::from_secs(30);
 
+/// A leader whose own disk is this much later than a majority's makes way. Metric: `gavel_epoch`.
+pub const DISK_STALL: Duration = Duration::from_secs(1);
+
 /// A replica that has finished none of its writes for this long is counted out of the majority. Metric: `gavel_serving`.
 pub const DISK_HUNG: Duration = Duration::from_secs(3);
 

@@ -126,3 +126,40 @@ fn a_leader_stays_if_every_disk_would_hold_up_work() {
         assert!(cluster[A].is_leader() && cluster[A].term() == Epoch(1));
     }
 }
+
+/// Hangs the leader's reads until it has handed over. Returns how many whole seconds that took.
+fn hang_reads(cluster: &mut Cluster) -> u64 {
+    let leader = cluster.leader().unwrap();
+    cluster[leader].set_reads_hung(true);
+    let seconds = (0..100).find(|_| {
+        cluster.run(500);
+        let is_over = !cluster[leader].is_leader();
+        cluster.run(if is_over { 0 } else { 500 });
+        is_over
+    });
+    cluster[leader].set_reads_hung(false);
+    cluster.run(2000);
+    seconds.unwrap()
+}
+
+#[test]
+fn the_leadership_comes_to_rest_if_every_disk_reads_slowly() {
+    let mut cluster = Cluster::new(3);
+    assert_eq!([(); 4].map(|()| hang_reads(&mut cluster)), [1, 8, 64, 64]);
+}
+
+#[test]
+fn slow_reads_are_forgotten_after_half_a_minute() {
+    let mut cluster = Cluster::new(3);
+    assert_eq!([(); 2].map(|()| hang_reads(&mut cluster)), [1, 8]);
+    cluster.run(30_000);
+    assert_eq!(hang_reads(&mut cluster), 1);
+}
+
+#[test]
+fn a_leader_that_was_stopped_makes_its_successor_no_more_patient() {
+    let mut cluster = Cluster::new(3);
+    cluster[A].retire();
+    cluster.run(1000);
+    assert_eq!(hang_reads(&mut cluster), 1);
+}
