@@ -9,7 +9,7 @@ from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
-from ..record import ending
+from ..record import ballast, ending
 from ..record.load import Work, timed_key
 from ..record.site import command
 from .clocks import serve_again
@@ -154,14 +154,13 @@ async def every_disk_is_nearly_full(cluster: Cluster, load: Load) -> None:
 
     async with load.at_rest():
         await load.call("submit", waiting := load.job("later"))
-        for disk in disks:
-            await command("fallocate", "--length", shutil.disk_usage(disk).free - 22 * MIB, disk / "ballast")
+        fillers = [await asyncio.to_thread(ballast.fill, disk, 22 * MIB) for disk in disks]
         site.trial("room", "new work is refused", await until(lambda: new_work_gets("overloaded"), 10), True)
         await _send_again(load, jobs)
         await load.worker("go", "later")
         site.trial("room", "the end of an open job", (await load.await_end(waiting)).get("state"), "succeeded")
-        for disk in disks:
-            (disk / "ballast").unlink()
+        for filler in fillers:
+            filler.unlink()
         site.trial("room", "new work is taken again", await until(lambda: new_work_gets("ok"), 10), True)
 
 

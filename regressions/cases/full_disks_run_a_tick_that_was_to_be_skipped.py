@@ -6,7 +6,7 @@ Once there is room again, no tick that was missed may get a job. The control is 
 import time
 from datetime import datetime
 
-from ..rig import Cluster, expect, need, shell, timed_key, until
+from ..rig import MIB, Cluster, expect, fill, need, timed_key, until
 
 CORES, SECONDS = 1, 15
 
@@ -24,9 +24,7 @@ def test():
 
     time.sleep(3)
     need(worst_lateness() < 2, "a tick was late although the disks had room")
-    fillers = [replica.data.parent / "other" for replica in cluster.replicas]
-    for filler in fillers:
-        shell(f"fallocate -l $(($(df -BM --output=avail {filler.parent} | tr -dc 0-9) - 15))M {filler}")
+    fillers = [fill(replica.data.parent, 15 * MIB) for replica in cluster.replicas]
     until("a refusal", lambda: "disks" in leader.submit(timed_key())[1].get("detail", ""), 8)
     time.sleep(8)
     for filler in fillers:

@@ -2,7 +2,7 @@
 
 import time
 
-from ..rig import Cluster, disk_mib, expect, in_parallel, need, shell, timed_key, until, within
+from ..rig import MIB, Cluster, disk_mib, expect, fill, in_parallel, need, timed_key, until, within
 
 CORES, SECONDS = 3, 30
 
@@ -21,8 +21,7 @@ def test():
     in_parallel(finish, range(1900))
     need(disk_mib(leader.data / "keys") > 100, "the keys take too little room")
     for replica in cluster.replicas:
-        disk = replica.data.parent
-        shell(f"fallocate -l $(($(df -BM --output=avail {disk} | tr -dc 0-9) - 30))M {disk}/other")
+        fill(replica.data.parent, 30 * MIB)
     until("a refusal", lambda: "disks" in leader.submit(timed_key())[1].get("detail", ""))
 
     def is_taken():

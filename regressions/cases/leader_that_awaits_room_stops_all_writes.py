@@ -6,11 +6,10 @@ The other two are a sound majority, so writes must go on within 5 s. In the cont
 import base64
 import itertools
 import random
-import shutil
 import time
 from pathlib import Path
 
-from ..rig import Cluster, disks, expect, need, now, shell
+from ..rig import Cluster, disks, expect, fill, need, now, shell
 
 CORES, SECONDS = 2, 50
 PAYLOAD = base64.b64encode(random.Random(1).randbytes(37_500)).decode()
@@ -28,7 +27,7 @@ def longest_gap(free_mib):
         time.sleep(2)
         thin.touch()
         if free_mib:
-            shell(f"fallocate -l {shutil.disk_usage(leader.data).free - (free_mib << 20)} {leader.data.parent}/other")
+            fill(leader.data.parent, free_mib << 20)
         times, numbers = [now()], itertools.count()
         while now() < times[0] + 20:
             key = f"brief-{next(numbers)}"

@@ -5,7 +5,7 @@ New work must be refused, and no replica may stop. The control has no schedules.
 
 import time
 
-from ..rig import Cluster, expect, need, shell
+from ..rig import Cluster, expect, fill, need, shell
 
 CORES, SECONDS = 1, 20
 
@@ -17,7 +17,7 @@ def keeps_running(schedules):
             need(leader.call("PUT", f"/v1/schedules/s{number}", spec)[0] == 200, "a schedule was refused")
         disks = [replica.data.parent for replica in cluster.replicas]
         for disk in disks:
-            shell(f"fallocate -l $(($(df -BK --output=avail {disk} | tr -dc 0-9) - 6000))K {disk}/other")
+            fill(disk, 6000 << 10)
         time.sleep(7)
         all_run = all(replica.is_running() for replica in cluster.replicas)
         for disk in disks:
