@@ -22,7 +22,7 @@ Only a shard that brings a count is counted. Otherwise a new shard, or a later o
 
 ## Cost
 
-If a shard joined after the backup and never had a part, such aborts need `--despite-silent-shards`. So they do if a shard lies about the count. The backup must be of cluster version 6, and a shard on 0.1.0's SDK brings no count. Shards forget theirs once a restored cluster has asked for their inventories, so a second restore from the same backup lacks them.
+If a shard joined after the backup and never had a part, such aborts need `--despite-silent-shards`. So they do if a shard lies about the count. The backup must be of cluster version 6, and a shard on 0.1.0's SDK brings no count.
 
 ## Tests
 

@@ -12,7 +12,7 @@ from ..rig.restores import back_up
 CORES, SECONDS = 1, 8
 
 
-def aborts_after_restoring(backup: str, lost: Cluster) -> bool:
+def aborts_after_restoring(backup: str, lost: Cluster, next_backup: str | None = None) -> bool:
     with Cluster(1, backup=[backup]) as cluster:
 
         def is_listed() -> bool:
@@ -22,25 +22,29 @@ def aborts_after_restoring(backup: str, lost: Cluster) -> bool:
         for name in ("early", "slow"):
             cluster.participant("shard", name, "--data", lost.folder / name)
         until("the doubt, with no shard named as silent", is_listed)
-        back_up(cluster, f"{backup}-again")
+        if next_backup:
+            back_up(cluster, next_backup)
         return gavel("cluster", "settle", "order", "abort", *cluster.reach(), check=False).returncode == 0
+
+
+def lose_with_a_late_shard_paused(lost: Cluster) -> None:
+    node, _, slow = lost.replicas[0], lost.shard("early"), lost.shard("slow")
+    back_up(lost)
+    late = lost.shard("late")
+    slow.send_signal(signal.SIGSTOP)
+    node.transact("order", {name: {"item": "a", "add": 1} for name in ("early", "late", "slow")}, "saved")
+
+    def have_voted() -> bool:
+        return [part.get("vote") for part in node.read("/v1/transactions/order")["parts"]].count("yes") == 2
+
+    until("two votes", have_voted)
+    late.send_signal(signal.SIGSTOP)
+    for process in node, *lost.others[:2]:
+        process.kill()
 
 
 def test() -> None:
     with Cluster(1) as lost:
-        node, _, slow = lost.replicas[0], lost.shard("early"), lost.shard("slow")
-        back_up(lost)
-        late = lost.shard("late")
-        slow.send_signal(signal.SIGSTOP)
-        node.transact("order", {name: {"item": "a", "add": 1} for name in ("early", "late", "slow")}, "saved")
-
-        def have_voted() -> bool:
-            return [part.get("vote") for part in node.read("/v1/transactions/order")["parts"]].count("yes") == 2
-
-        until("two votes", have_voted)
-        late.send_signal(signal.SIGSTOP)
-        for process in node, *lost.others[:2]:
-            process.kill()
-
-        need(not aborts_after_restoring("backup", lost), "the first restored cluster aborted it")
+        lose_with_a_late_shard_paused(lost)
+        need(not aborts_after_restoring("backup", lost, "backup-again"), "the first restored cluster aborted it")
         expect(not aborts_after_restoring("backup-again", lost), "a second restore forgot that a shard is missing")

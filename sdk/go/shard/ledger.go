@@ -76,7 +76,8 @@ func (r *receipts) noteOpened(opened *pb.SessionOpened) {
 		r.Session, r.Serial = opened.Session, opened.Serial
 	}
 	if opened.WantsInventory {
-		r.Delivery, r.IssuedAtMs = 0, 0
+		// IssuedAtMs stays, since it tells how many shards to wait for if the restore has to be repeated.
+		r.Delivery = 0
 	}
 }
 

@@ -20,9 +20,10 @@ pub struct Receipts {
 impl Receipts {
     pub fn note_opened(&mut self, opened: &SessionOpened) {
         self.claim = self.claim.max((opened.session, opened.serial));
-        // A restored cluster goes on from the shard's inventory, and may issue any higher number again.
+        // A restored cluster goes on from the shard's inventory, and may issue any higher number again. The other
+        // half stays, since it tells how many shards to wait for if the restore has to be repeated.
         if opened.wants_inventory {
-            self.delivery = (0, 0);
+            self.delivery.0 = 0;
         }
     }
 

@@ -7,7 +7,7 @@
 use gavel_types::{ClusterVersion, Tag, UnixMillis};
 use serde::{Deserialize, Serialize};
 
-use crate::{OpenShard, ShardId, State};
+use crate::{OpenShard, ShardId, State, limits};
 
 /// Enough until the year 2109.
 const TIME_BITS: u32 = 42;
@@ -27,14 +27,18 @@ pub(super) fn without_count(issued_at: UnixMillis) -> UnixMillis {
 
 impl State {
     pub(super) fn with_count(&self, issued_at: UnixMillis) -> UnixMillis {
-        let count = if self.versions().current >= ClusterVersion::SIXTH { self.shards.rows.len() as u64 } else { 0 };
+        let count = if self.versions().current >= ClusterVersion::SIXTH { self.shards_to_count() } else { 0 };
         UnixMillis(count << TIME_BITS | without_count(issued_at).0)
     }
 
-    /// Part of a restore. Shards that were missing after an earlier one still are.
+    /// Includes those that have been missing since a restore, which the next one must wait for too.
+    fn shards_to_count(&self) -> u64 {
+        (self.shards.rows.len() as u64 + self.missing_shards()).min(limits::SHARDS as u64)
+    }
+
+    /// Part of a restore.
     pub(crate) fn begin_census(&mut self) {
-        let found = self.shards.rows.len() as u64;
-        let census = Census { expected: found + self.missing_shards(), found };
+        let census = Census { expected: self.shards_to_count(), found: self.shards.rows.len() as u64 };
         self.set_census(Some(census).filter(|_| self.versions().current >= ClusterVersion::SIXTH));
     }
 

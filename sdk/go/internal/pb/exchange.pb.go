@@ -1618,7 +1618,7 @@ type Receipts struct {
 	// From the SessionOpened with the highest session, and of those the highest serial.
 	Session uint64 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
 	Serial  uint64 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
-	// From the Delivery with the highest number that it has taken. Both go back to 0 with an Inventory.
+	// From the Delivery with the highest number that it has taken. Only `delivery` goes back to 0 with an Inventory.
 	Delivery      uint64 `protobuf:"varint,3,opt,name=delivery,proto3" json:"delivery,omitempty"`
 	IssuedAtMs    uint64 `protobuf:"varint,4,opt,name=issued_at_ms,json=issuedAtMs,proto3" json:"issued_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2014,8 +2014,8 @@ type Delivery struct {
 	Step isDelivery_Step `protobuf_oneof:"step"`
 	// The transaction's W3C traceparent. Either valid or empty.
 	Traceparent string `protobuf:"bytes,7,opt,name=traceparent,proto3" json:"traceparent,omitempty"`
-	// The same in every copy of this delivery, and different if a cluster that has gone back gives the number out again.
-	// Save it whole. Only its low 42 bits are a time.
+	// Save it whole. Its low 42 bits are a time, which is the same in every copy of this delivery, and different if a
+	// cluster that has gone back gives the number out again. The bits above may differ between copies.
 	IssuedAtMs uint64 `protobuf:"varint,8,opt,name=issued_at_ms,json=issuedAtMs,proto3" json:"issued_at_ms,omitempty"`
 	// For a prepare: about how long remains until the transaction's vote timeout.
 	VoteWithinMs  uint64 `protobuf:"varint,9,opt,name=vote_within_ms,json=voteWithinMs,proto3" json:"vote_within_ms,omitempty"`
