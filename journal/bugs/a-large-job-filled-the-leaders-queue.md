@@ -47,3 +47,19 @@ A long write takes more system calls. A connection's first has a slow start of u
 ## Undone
 
 The pacer deposed leaders between regions, so it [was taken out](../reviews/the-third-fixes-after-0-2-0.md), and the bug is open.
+
+## A second trial
+
+The mended pacer (`journal/unmerged/pacer.patch`, then `pacer-mended.patch`) paces only links whose handshake took under 5 ms. It ran beside a build without it: debug builds, three replicas, a busy machine, and a route that delays packets.
+
+| round trip, rate, losses | no pacer | the pacer |
+| --- | --- | --- |
+| 12 routes, of 0 to 150 ms, 20 Mbit/s or more, and up to 1%; jobs of 10 KB to 1 MB, one run each | 4 elections | 4 elections, and like times |
+| 2 ms; eight callers with jobs of 200 KB, three runs | 232 to 269 a second | 231 to 268 |
+| the same, with up to 5 ms of jitter each way | 213 to 234 | 209 to 227 |
+| the same, with up to 30 ms | 95 to 99, and no election | 38 to 44, and an election in each run |
+
+A pacer that goes by delay takes jitter for its own queue. So it stays out, and the bug is open for links of under 13 Mbit/s.
+
+**The third fix is merged by itself,** since it is what a starved machine needs. With replicas stopped at random, at 100 Mbit/s, 2 runs of 8 had an election without it, each by the leader's stepping down, and none of 16 with it.
+Its test is `a_leader_is_patient_with_its_followers_only_while_its_link_may_be_full_of_an_oversized_entry`.

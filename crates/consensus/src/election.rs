@@ -6,7 +6,10 @@ use gavel_types::{BootId, Epoch, Index, Position, ReplicaId};
 use raft::StateRole;
 
 use super::{Consensus, Standing};
-use crate::tuning::{CAMPAIGN_STAGGER, COMMIT_STALL, DISK_HUNG, DISK_STALL, ELECTION_TIMEOUT, HEARTBEAT_EVERY, HOLD};
+use crate::tuning::{
+    CAMPAIGN_STAGGER, COMMIT_STALL, DISK_HUNG, DISK_STALL, ELECTION_TIMEOUT, HEARTBEAT_EVERY, HOLD,
+    LONGEST_FAILURE_TIMEOUT,
+};
 
 /// No network's distance is longer, so a longer least round trip was measured through a queue.
 const LONGEST_DISTANCE: Duration = Duration::from_millis(250);
@@ -234,6 +237,11 @@ impl Consensus {
 
     fn watch_commits(&mut self) {
         let (commit, has_moved) = (self.commit(), self.commit() > self.timers.commit.0);
+        // A commit needs only half of the copies. The entry may also have been cut.
+        self.last_oversized = self.last_oversized.min(self.last().index);
+        if commit < self.last_oversized {
+            self.sends_oversized_until = self.now + LONGEST_FAILURE_TIMEOUT;
+        }
         if has_moved {
             self.timers.fruitless_terms = 0;
         }

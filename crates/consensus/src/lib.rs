@@ -133,6 +133,9 @@ pub struct Consensus {
     leader_record: Option<slow_leader::LeaderRecord>,
     thin_leaders: thin_leader::ThinLeaders,
     hindrance: hindered_leader::Hindrance,
+    /// The last entry of over [`OVERSIZED_BYTES`] that this run has appended, and until when its copies may fill the link.
+    last_oversized: Index,
+    sends_oversized_until: Duration,
     /// When an unheard follower was last probed.
     probed_at: Option<Duration>,
     shares_a_crowd: bool,
@@ -221,6 +224,8 @@ impl Consensus {
             leader_record: None,
             thin_leaders: Default::default(),
             hindrance: Default::default(),
+            last_oversized: Index(0),
+            sends_oversized_until: Duration::ZERO,
             probed_at: None,
             shares_a_crowd: false,
             last_write_took: Duration::ZERO,

@@ -263,8 +263,11 @@ impl Consensus {
     pub(super) fn failure_timeout_of(&self, id: ReplicaId) -> Duration {
         // One whose connection has closed is not merely late.
         let peer = self.peers.get(&id).filter(|peer| !peer.has_hung_up);
-        let allowance =
-            |peer: &Peer| if self.has_full_link(id) { LONGEST_FAILURE_TIMEOUT } else { peer.earned_timeout() };
+        // Followers' heartbeats then wait for TCP's acknowledgements from this replica.
+        let is_sending_oversized = self.is_leader() && self.now < self.sends_oversized_until;
+        let allowance = |peer: &Peer| {
+            if is_sending_oversized || self.has_full_link(id) { LONGEST_FAILURE_TIMEOUT } else { peer.earned_timeout() }
+        };
         self.timers.failure_timeout.max(peer.map_or(Duration::ZERO, allowance))
     }
 

@@ -11,7 +11,7 @@ use raft::{
     },
 };
 
-use super::{Action, Caveats, Consensus, Entry, HardState, RaftBody, RaftMessage, Standing, Write};
+use super::{Action, Caveats, Consensus, Entry, HardState, OVERSIZED_BYTES, RaftBody, RaftMessage, Standing, Write};
 
 /// A write in progress, and what waits for it.
 pub(super) struct Unwritten {
@@ -128,6 +128,9 @@ impl Consensus {
         let mut cut = Vec::new();
         for entry in &entries {
             self.node.mut_store().append(entry.clone(), &mut cut);
+            if entry.bytes() > OVERSIZED_BYTES {
+                self.last_oversized = entry.position.index;
+            }
         }
         if !cut.is_empty() {
             self.actions.push(Action::Cut(cut));

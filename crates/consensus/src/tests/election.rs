@@ -306,6 +306,24 @@ fn a_thin_leader_is_given_up_only_once_its_followers_could_have_done_twice_as_we
 }
 
 #[test]
+fn a_leader_is_patient_with_its_followers_only_while_its_link_may_be_full_of_an_oversized_entry() {
+    let mut cluster = Cluster::new(3);
+    cluster[A].propose(vec![0; 1 << 20].into());
+    cluster.delay_if(|packet| packet.to == A);
+    cluster.run(500);
+    assert!(cluster[A].is_leader());
+
+    for (rest, stays) in [(500, true), (1200, false)] {
+        let mut cluster = Cluster::new(3);
+        cluster.commit(A, vec![0; 1 << 20]);
+        cluster.run(rest);
+        cluster.delay_if(|packet| packet.to == A);
+        cluster.run(100);
+        assert_eq!(cluster[A].is_leader(), stays);
+    }
+}
+
+#[test]
 fn a_sample_that_was_unlucky_is_sent_again() {
     let waited = wait_for_a_thin_leader(&mut Cluster::new(3), |sent_at| if sent_at < 3000 { 1000 } else { 0 });
     assert!((4900..5100).contains(&waited), "it waited for {waited}");
