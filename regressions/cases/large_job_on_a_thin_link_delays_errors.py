@@ -4,13 +4,18 @@ The control has the same link, and a small job.
 """
 
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 from ..rig import Cluster, expect, heal, limit, need, now, until
+from ..rig.cluster import Node
 
 CORES, SECONDS = 1, 22
 
 
-def seconds_to_a_refusal(job_bytes, write_bytes=1):
+@contextmanager
+def job_on_a_thin_link(job_bytes: int) -> Iterator[tuple[Cluster, Node]]:
+    """A group, and the gateway to which it has begun to send the job."""
     heal()
     with Cluster(3, gateways=1) as cluster:
         node, (gateway,) = cluster.replicas[0], cluster.gateways
@@ -21,6 +26,11 @@ def seconds_to_a_refusal(job_bytes, write_bytes=1):
         limit("1mbit", f"ip saddr {{{replicas}}} ip daddr {gateway.ip}", queue_packets=30)
         node.save("job", "x" * job_bytes)
         time.sleep(0.3)
+        yield cluster, gateway
+
+
+def seconds_to_a_refusal(job_bytes, write_bytes=1):
+    with job_on_a_thin_link(job_bytes) as (cluster, gateway):
         for replica in cluster.without(cluster.home(gateway)):
             replica.kill()
         sent_at = now()

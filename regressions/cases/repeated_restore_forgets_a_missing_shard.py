@@ -5,7 +5,8 @@ The shard has still said nothing, so the abort must still be refused. The first 
 """
 
 from ..rig import Cluster, expect, need
-from .second_restore_forgets_a_missing_shard import aborts_after_restoring, lose_with_a_late_shard_paused
+from .second_restore_forgets_a_missing_shard import aborts_after_restoring
+from .settle_misses_a_shard_that_joined_after_the_backup import lose_with_a_late_shard_paused
 
 CORES, SECONDS = 1, 8
 

@@ -3,24 +3,14 @@
 The control has the same link, and a small job.
 """
 
-import time
-
-from ..rig import Cluster, expect, heal, limit, need, now, until
+from ..rig import expect, need, now, until
+from .large_job_on_a_thin_link_delays_errors import job_on_a_thin_link
 
 CORES, SECONDS = 1, 16
 
 
 def seconds_to_save(job_bytes: int) -> float:
-    heal()
-    with Cluster(3, gateways=1) as cluster:
-        node, (gateway,) = cluster.replicas[0], cluster.gateways
-        cluster.participant("worker", "worker", "--queue", "default", "--", "wc", "-c", through=[gateway])
-        until("the worker", lambda: node.status().get("workers"))
-        time.sleep(2)  # For the gateway to settle on a follower.
-        replicas = ",".join(replica.ip for replica in cluster.replicas)
-        limit("1mbit", f"ip saddr {{{replicas}}} ip daddr {gateway.ip}", queue_packets=30)
-        node.save("job", "x" * job_bytes)
-        time.sleep(0.3)
+    with job_on_a_thin_link(job_bytes) as (_, gateway):
         sent_at = now()
         until("the write", lambda: gateway.submit("write", "x", timeout=30)[0] in (200, 201, 202))
         return now() - sent_at
