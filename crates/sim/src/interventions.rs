@@ -155,7 +155,7 @@ impl World {
         if self.env.chance(0.8) {
             self.inject(Fault::CrashParty(party, ms(1000)));
         }
-        let actor = self.env.referee.note_listing(listed);
+        let actor = self.env.referee.note_listing(&shard, listed);
         self.interventions.removal = Some(Order::RemoveShard(shard.into(), mark, Some(actor)));
     }
 }

@@ -52,7 +52,7 @@ impl Referee {
         let committed = decision == Some(Decision::Commit);
         self.keys.note_decision(key, committed);
         if self.restores.was_in_doubt(key) {
-            return self.check_settled_transaction(key, committed, diaries);
+            return self.check_settled_transaction(key, status, diaries);
         }
         if decision == Some(Decision::Abort(AbortCause::StaleAttempt)) {
             return self.count("stale attempts refused");

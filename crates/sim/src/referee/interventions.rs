@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use gavel_core::{
-    AbortCause, Actor, Decision, Fingerprint, KeyId, Kind, Status, TransactionStatus,
+    AbortCause, Actor, Decision, Key, KeyId, Status, TransactionStatus, UnixMillis,
     state::{Command, Order, UnappliedPart},
 };
 
@@ -12,17 +12,34 @@ use super::{Referee, cost::commands, log::AppliedBatch};
 #[derive(Default)]
 pub(super) struct InterventionReferee {
     aborts: BTreeSet<KeyId>,
-    /// The transactions in each listing of a shard's parts, by the actor that its removal names.
-    listings: BTreeMap<Actor, BTreeSet<KeyId>>,
+    /// By the actor that the removal names.
+    listings: BTreeMap<Actor, Listing>,
+}
+
+/// What an operator saw of a shard's parts before removing it.
+pub(super) struct Listing {
+    pub(super) keys: BTreeSet<Key>,
+    /// Their rows. A part that only its shard knew of has an id of its own, and not its key's.
+    rows: BTreeSet<KeyId>,
+    /// The shard had not said what it holds since a restore.
+    pub(super) lacks_inventory: bool,
 }
 
 impl Referee {
     /// Returns the actor for a removal that rests on this listing.
-    pub(crate) fn note_listing(&mut self, parts: Vec<UnappliedPart>) -> Actor {
+    pub(crate) fn note_listing(&mut self, shard: &str, parts: Vec<UnappliedPart>) -> Actor {
         let actor = Actor::from(format!("operator {}", self.interventions.listings.len()));
-        let ids = parts.iter().map(|part| KeyId::new(Kind::Transaction, &part.transaction));
-        self.interventions.listings.insert(actor.clone(), ids.collect());
+        let keys = BTreeSet::from_iter(parts.into_iter().map(|part| part.transaction));
+        let open = self.log.model.open_transactions_by_age(Some(shard), UnixMillis(u64::MAX));
+        let rows = open.filter(|row| keys.contains(&row.key)).map(|row| row.id).collect();
+        let lacks_inventory = self.log.model.shards_owing_inventories().any(|name| name == shard);
+        self.interventions.listings.insert(actor.clone(), Listing { keys, rows, lacks_inventory });
         actor
+    }
+
+    /// The one on which the shard was removed, if it was.
+    pub(super) fn listing_of(&self, shard: &str) -> Option<&Listing> {
+        self.interventions.listings.get(self.log.model.shard_removal(shard)?.act.by.as_ref()?)
     }
 
     pub(super) fn check_interventions(&mut self, AppliedBatch { batch, applied, .. }: &AppliedBatch) {
@@ -33,26 +50,18 @@ impl Referee {
         }
         for (id, record) in applied.finished.records() {
             if let Status::Transaction(status) = &record.status {
-                // A part that only its shard knew of is on record under an id of its own.
-                self.check_ending(id, record.fingerprint == Fingerprint::NONE, status);
+                self.check_ending(id, status);
             }
         }
     }
 
-    fn check_ending(
-        &mut self,
-        id: KeyId,
-        is_stray: bool,
-        TransactionStatus { decision, parts, written_off, .. }: &TransactionStatus,
-    ) {
-        let removal = parts.iter().find_map(|(shard, _)| self.log.model.shard_removal(shard));
-        let listing = removal.and_then(|removal| self.interventions.listings.get(removal.act.by.as_ref()?));
+    fn check_ending(&mut self, id: KeyId, TransactionStatus { decision, parts, written_off, .. }: &TransactionStatus) {
+        let listing = parts.iter().find_map(|(shard, _)| self.listing_of(shard));
         if *written_off != 0 {
-            let is_its = |listed: &KeyId| if is_stray { self.log.lost_keys.contains(listed) } else { *listed == id };
-            assert!(listing.is_some_and(|it| it.iter().any(is_its)), "only a part that was listed must be written off");
+            assert!(listing.is_some_and(|it| it.rows.contains(&id)), "only a part that was listed must be written off");
             self.count("transactions written off");
         } else if *decision == Some(Decision::Abort(AbortCause::ShardRemoved)) {
-            assert!(removal.is_some(), "a shard must have been removed");
+            assert!(listing.is_some(), "a shard must have been removed");
             self.count("transactions aborted by removals");
         } else if *decision == Some(Decision::Abort(AbortCause::Operator)) {
             assert!(self.interventions.aborts.contains(&id), "an operator must have asked for the abort");

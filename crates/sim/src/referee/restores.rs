@@ -9,7 +9,8 @@ use std::{
 };
 
 use gavel_core::{
-    Epoch, JobState, JobStatus, KeyId, Kind, Lineage, Record, SessionId, Snapshot, Status, Token,
+    Decision, Epoch, JobState, JobStatus, KeyId, Kind, Lineage, Record, SessionId, Snapshot, Status, Token,
+    TransactionStatus,
     state::{Awaited, Dispatch, Effect, Image, RestorePlan, State, Whereabouts},
 };
 
@@ -275,7 +276,7 @@ impl Referee {
     pub(super) fn check_lost_transactions(&mut self, diaries: &mut BTreeMap<Vec<u8>, Deed>) {
         let lost = self.keys.by_origin.iter().filter(|(_, submission)| submission.is_lost);
         for origin in Vec::from_iter(lost.map(|(origin, _)| origin.clone())) {
-            self.check_atomic(&origin, false, diaries);
+            self.check_atomic(&origin, None, diaries);
         }
     }
 
@@ -283,11 +284,12 @@ impl Referee {
     pub(super) fn check_settled_transaction(
         &mut self,
         key: &str,
-        committed: bool,
+        status: &TransactionStatus,
         diaries: &mut BTreeMap<Vec<u8>, Deed>,
     ) {
+        let committed = status.decision == Some(Decision::Commit);
         let winner = self.keys.stories[key].winner.clone();
-        let shards_committed = winner.as_ref().is_some_and(|origin| self.check_atomic(origin, committed, diaries));
+        let shards_committed = winner.as_ref().is_some_and(|origin| self.check_atomic(origin, Some(status), diaries));
         assert_eq!(committed, shards_committed, "{key} must be on record as its shards have it");
 
         let Some(origin) = winner.filter(|_| committed) else { return };
@@ -298,22 +300,30 @@ impl Referee {
         }
     }
 
-    /// Returns whether the shards have committed the transaction.
+    /// Returns whether the shards have committed the transaction. One from after the backup has no `record`.
     fn check_atomic(
         &mut self,
         origin: &Origin,
-        is_commit_on_record: bool,
+        record: Option<&TransactionStatus>,
         diaries: &mut BTreeMap<Vec<u8>, Deed>,
     ) -> bool {
         let Some(spec) = self.keys.by_origin[origin].transaction() else { return false };
         let mut deeds: Vec<_> = spec.parts.iter().map(|part| diaries.remove(&part.payload[..])).collect();
-        // A removed shard never hears of the outcome.
-        let outcome =
-            if is_commit_on_record || deeds.contains(&Some(Deed::Commit)) { Deed::Commit } else { Deed::Abort };
-        for (part, deed) in spec.parts.iter().zip(&mut deeds) {
-            if *deed == Some(Deed::Prepare) && self.log.model.shard_removal(&part.shard).is_some() {
-                *deed = Some(outcome);
-            }
+        let is_commit =
+            record.is_some_and(|it| it.decision == Some(Decision::Commit)) || deeds.contains(&Some(Deed::Commit));
+        for (position, (part, deed)) in spec.parts.iter().zip(&mut deeds).enumerate() {
+            // A removed shard never hears of the outcome, so the operator must hear of a commit that it still holds.
+            let Some(listing) = self.listing_of(&part.shard).filter(|_| *deed == Some(Deed::Prepare)) else { continue };
+            let is_listed = listing.keys.contains(origin.key.as_str());
+            let is_told = match record {
+                Some(status) => is_listed && status.written_off >> position & 1 == 1 && !status.applied,
+                None => is_listed || listing.lacks_inventory,
+            };
+            assert!(
+                is_told || !is_commit,
+                "{origin} has committed, so its part on a removed shard must be written off"
+            );
+            *deed = Some(if is_commit { Deed::Commit } else { Deed::Abort });
         }
         assert!(!deeds.contains(&Some(Deed::Prepare)), "no shard may hold {origin} for good: {deeds:?}");
         let committed = deeds.contains(&Some(Deed::Commit));

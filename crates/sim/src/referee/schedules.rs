@@ -8,7 +8,7 @@ use std::{
 
 use gavel_core::{
     JobState, KeyId, Kind, MissedTicks, Name, ScheduleSpec, Status, UnixMillis,
-    state::{Directive, Schedule},
+    state::{Directive, Schedule, TickKind},
 };
 
 use super::{Referee, log::AppliedBatch};
@@ -18,6 +18,8 @@ use crate::clock::true_wall;
 const MOST_CANCELLED: usize = 6;
 /// A leap is a step of over 10 s, so the clock is wrong by more than this on one side of it.
 const HALF_A_LEAP_MS: u64 = 5000;
+/// Longer than any outage in a seed. It bounds the walk over a leap of a year.
+const SECONDS_CHECKED: usize = 120;
 
 #[derive(Default)]
 pub(super) struct ScheduleReferee {
@@ -27,15 +29,37 @@ pub(super) struct ScheduleReferee {
     made: BTreeMap<(Name, UnixMillis), String>,
     /// Those that a lost cluster made after its backup, and whose time had truly come.
     made_by_lost_clusters: BTreeSet<(Name, UnixMillis)>,
-    /// The latest tick of each schedule, by its number, if the cluster's time has been right ever since. With it
-    /// are the schedule's revision, and whether the tick was of an expression that had been replaced.
-    latest: BTreeMap<u64, (UnixMillis, u64, bool)>,
-    /// Likewise the specs that each has had, oldest first, with the time after which each held.
-    specs: BTreeMap<u64, Vec<(UnixMillis, Arc<ScheduleSpec>)>>,
+    /// By the schedules' numbers, and only since the cluster's time was last wrong.
+    pasts: BTreeMap<u64, Past>,
+    /// As of the last batch.
+    is_closed: bool,
+    /// Whether any has made a job since the cluster was last closed, or its time wrong.
+    has_ticked: bool,
     /// The latest wrong time on any entry. Up to it, a stretch may have been done ahead of time, by another expression.
     furthest_wrong: UnixMillis,
+    /// The true time at which the cluster's was last wrong at all.
+    off_at: UnixMillis,
     /// The true time at which the cluster's was last far out. An earlier tick may have been passed over by a leap.
     wrong_at: UnixMillis,
+}
+
+/// The referee's own record of one schedule.
+#[derive(Default)]
+struct Past {
+    /// Oldest first, each with the time after which it held, and its revision.
+    specs: Vec<(UnixMillis, u64, Arc<ScheduleSpec>)>,
+    /// Oldest first.
+    ticks: Vec<MadeTick>,
+    /// The seconds at which a tick may go without a job.
+    excused: BTreeSet<UnixMillis>,
+}
+
+#[derive(Clone, Copy)]
+struct MadeTick {
+    id: KeyId,
+    instant: UnixMillis,
+    revision: u64,
+    is_of_replaced_times: bool,
 }
 
 /// The simulator's expressions all begin `*/N`, for a number of seconds that divides a minute.
@@ -43,20 +67,16 @@ fn matches(cron: &str, instant: UnixMillis) -> bool {
     instant.0.is_multiple_of(1000 * cron[2..3].parse::<u64>().expect("it has that form"))
 }
 
-impl ScheduleReferee {
-    /// Whether an instant is a tick of the expression that then held, if the referee knows which did.
-    fn is_tick(&self, schedule: u64, instant: UnixMillis) -> Option<bool> {
-        let (_, spec) = self.specs.get(&schedule)?.iter().rfind(|(since, _)| *since < instant)?;
-        Some(matches(&spec.cron, instant))
-    }
+/// The whole seconds after one time and up to another, latest first, for as far back as the referee looks.
+fn seconds(after: UnixMillis, through: UnixMillis) -> impl Iterator<Item = UnixMillis> {
+    (after.0 / 1000 + 1..=through.0 / 1000).rev().take(SECONDS_CHECKED).map(|second| UnixMillis(1000 * second))
+}
 
-    /// Whether any spec that has held since a tick fell due allowed it to be missed.
-    fn may_miss(&self, schedule: u64, tick: UnixMillis, now: UnixMillis) -> bool {
-        let specs = &self.specs[&schedule];
-        let ends = specs.iter().skip(1).map(|(since, _)| *since).chain([now]);
-        specs.iter().zip(ends).any(|((_, spec), end)| {
-            (spec.missed != MissedTicks::All || tick <= self.wrong_at) && tick + spec.missed_after <= end
-        })
+impl Past {
+    /// Whether an instant is a tick of the expression that then held, if the referee knows which did.
+    fn is_tick(&self, instant: UnixMillis) -> Option<bool> {
+        let (.., spec) = self.specs.iter().rfind(|(since, ..)| *since < instant)?;
+        Some(matches(&spec.cron, instant))
     }
 }
 
@@ -66,6 +86,10 @@ impl Referee {
             if let Directive::Tick(tick) = directive
                 && let Some(schedule) = self.schedules.schedules.get(&tick.schedule).cloned()
             {
+                let skips = |&kind: &TickKind| **tick == schedule.tick(tick.instant, kind);
+                if [TickKind::Skip, TickKind::AfterSkipping].iter().any(skips) {
+                    self.note_skip(&schedule, tick.instant, batch.wall);
+                }
                 self.check_tick(&schedule, tick.instant, batch.wall);
             }
         }
@@ -73,20 +97,42 @@ impl Referee {
         if batch.wall.0.abs_diff(true_time.0) > HALF_A_LEAP_MS {
             self.schedules.wrong_at = true_time;
         }
+        if self.schedules.is_closed {
+            self.note_edits_while_closed(batch.wall);
+        }
         if batch.wall != true_time {
             self.schedules.furthest_wrong = self.schedules.furthest_wrong.max(batch.wall);
-        }
-        // An edit in a closed cluster drops the ticks that are due, since it may repeat one that was lost.
-        if batch.wall != true_time || self.log.model.is_closed() {
-            self.schedules.latest.clear();
-            self.schedules.specs.clear();
+            self.schedules.off_at = true_time;
+            self.schedules.pasts.clear();
         }
         self.note_schedules();
-        for Schedule { number, spec, updated, .. } in self.schedules.schedules.values() {
-            let specs = self.schedules.specs.entry(*number).or_default();
-            if specs.last().is_none_or(|(_, last)| last != spec) {
+        self.schedules.has_ticked &= batch.wall == true_time && !self.schedules.is_closed;
+        for Schedule { number, spec, revision, updated, .. } in self.schedules.schedules.values() {
+            let specs = &mut self.schedules.pasts.entry(*number).or_default().specs;
+            if specs.last().is_none_or(|(_, last, _)| last != revision) {
                 // An edit that was made under a fast clock holds by its date at the latest.
-                specs.push((true_time.max(updated.at), spec.clone()));
+                specs.push((true_time.max(updated.at), *revision, spec.clone()));
+            }
+        }
+    }
+
+    /// Only the spec that holds as ticks are passed over can excuse that, and none does for those that a restore lost.
+    fn note_skip(&mut self, Schedule { number, spec, cursor, .. }: &Schedule, through: UnixMillis, now: UnixMillis) {
+        let (lost_through, wrong_at) = (self.log.model.ticks_lost_through(), self.schedules.wrong_at);
+        let missed = seconds(*cursor, through.min(now.saturating_sub(spec.missed_after)));
+        let may_skip =
+            |&tick: &UnixMillis| tick <= wrong_at || (spec.missed != MissedTicks::All && Some(tick) > lost_through);
+        self.schedules.pasts.entry(*number).or_default().excused.extend(missed.filter(may_skip));
+    }
+
+    /// New times in a closed cluster drop the ticks that are due, since the edit may repeat one that was lost.
+    fn note_edits_while_closed(&mut self, now: UnixMillis) {
+        for before in self.schedules.schedules.values() {
+            let Ok(Schedule { spec, revision, .. }) = self.log.model.schedule(&before.name) else { continue };
+            let has_new_times = (&spec.cron, &spec.timezone) != (&before.spec.cron, &before.spec.timezone);
+            // Of two edits in one batch, the second may put the times back.
+            if has_new_times || *revision > before.revision + 1 {
+                self.schedules.pasts.entry(before.number).or_default().excused.extend(seconds(before.cursor, now));
             }
         }
     }
@@ -94,6 +140,7 @@ impl Referee {
     fn note_schedules(&mut self) {
         let schedules = self.log.model.schedules_from(Name::default());
         self.schedules.schedules = schedules.map(|schedule| (schedule.name.clone(), schedule.clone())).collect();
+        self.schedules.is_closed = self.log.model.is_closed();
     }
 
     fn check_tick(&mut self, schedule: &Schedule, instant: UnixMillis, now: UnixMillis) {
@@ -106,7 +153,8 @@ impl Referee {
         assert!(instant <= now, "{key} must not be made early");
         let replaced = schedule.earlier.iter().find(|times| instant <= times.through);
         let is_tick = matches(replaced.map_or(&schedule.spec.cron, |times| &times.cron), instant);
-        assert!(is_tick && self.schedules.is_tick(schedule.number, instant) != Some(false), "{key} must be at a tick");
+        let by_own_record = self.schedules.pasts.get(&schedule.number).and_then(|past| past.is_tick(instant));
+        assert!(is_tick && by_own_record != Some(false), "{key} must be at a tick");
 
         let status = self.log.finished.get(&id).map(|record| &record.status);
         if matches!(status, Some(Status::Job(job)) if matches!(job.state, JobState::Lost(_))) {
@@ -122,19 +170,32 @@ impl Referee {
         if replaced.is_some() {
             self.count("ticks made after an edit");
         }
-        let latest = self.schedules.latest.insert(schedule.number, (instant, schedule.revision, replaced.is_some()));
-        let Some((earlier, revision, was_replaced)) = latest else { return };
-        let is_unedited = revision == schedule.revision && !was_replaced && replaced.is_none();
+        let made = MadeTick { id, instant, revision: schedule.revision, is_of_replaced_times: replaced.is_some() };
+        self.check_ticks_before(schedule, made);
+        self.schedules.pasts.entry(schedule.number).or_default().ticks.push(made);
+        self.schedules.has_ticked = true;
+    }
+
+    /// Each tick since the last that had a job must have been excused.
+    fn check_ticks_before(&mut self, schedule: &Schedule, made: MadeTick) {
         let referee = &self.schedules;
-        let is_tick = |&it: &UnixMillis| {
-            referee.is_tick(schedule.number, it).unwrap_or(is_unedited && matches(&schedule.spec.cron, it))
+        let Some(past) = referee.pasts.get(&schedule.number) else { return };
+        let Some(earlier) = past.ticks.last() else { return };
+        let is_unedited =
+            earlier.revision == made.revision && !earlier.is_of_replaced_times && !made.is_of_replaced_times;
+        let is_tick = |&it: &UnixMillis| past.is_tick(it).unwrap_or(is_unedited && matches(&schedule.spec.cron, it));
+        let is_done = |tick| {
+            referee.made.contains_key(&(schedule.name.clone(), tick))
+                || (tick <= referee.furthest_wrong && schedule.done_through(tick).is_some())
         };
-        let between = (earlier.0 / 1000 + 1..instant.0 / 1000).map(|second| UnixMillis(1000 * second));
-        let Some(before) = between.rev().take(60).find(is_tick) else { return };
-        let is_done = referee.made.contains_key(&(schedule.name.clone(), before))
-            || (before <= referee.furthest_wrong && schedule.done_through(before).is_some());
-        if !is_done {
-            assert!(referee.may_miss(schedule.number, before, now), "the tick before {key} must have a job");
+        let mut between = seconds(earlier.instant, made.instant).skip(1).filter(is_tick);
+        let last = between.next();
+        // A wrong clock has a schedule go over times at which it had another expression, or did not exist.
+        let others = between.take_while(|&tick| tick > referee.furthest_wrong.max(referee.off_at));
+        let missed = Vec::from_iter(last.into_iter().chain(others).filter(|&tick| !is_done(tick)));
+        let unexcused = missed.iter().find(|tick| !past.excused.contains(tick));
+        assert_eq!(unexcused, None, "each tick before {} must have a job", schedule.job_key(made.instant));
+        if !missed.is_empty() {
             self.count("ticks missed");
         }
     }
@@ -143,16 +204,23 @@ impl Referee {
         let lost = self.schedules.made.extract_if(.., |_, key| !self.log.has(KeyId::new(Kind::Job, key)));
         let timely = lost.map(|(tick, _)| tick).filter(|&(_, instant)| instant <= true_wall(now));
         self.schedules.made_by_lost_clusters.extend(timely);
-        self.schedules.latest.clear();
-        self.schedules.specs.clear();
         self.note_schedules();
+        let ScheduleReferee { schedules, pasts, has_ticked, .. } = &mut self.schedules;
+        *has_ticked = false;
+        pasts.retain(|number, past| {
+            let Some(restored) = schedules.values().find(|it| it.number == *number) else { return false };
+            past.specs.retain(|(_, revision, _)| *revision <= restored.revision);
+            past.ticks.retain(|tick| self.log.has(tick.id));
+            past.excused.retain(|&second| second <= restored.cursor);
+            true
+        });
     }
 
     /// One that has no job for the latest even second, although that is a tick of every schedule.
     pub(crate) fn silent_schedule(&self) -> Option<&Name> {
         let tick = UnixMillis(self.log.model.wall().0 / 2000 * 2000);
         let mut names = self.schedules.schedules.keys().filter(|_| !self.log.model.is_closed());
-        names.find(|&name| self.schedules.latest.is_empty() || !self.schedules.made.contains_key(&(name.clone(), tick)))
+        names.find(|&name| !self.schedules.has_ticked || !self.schedules.made.contains_key(&(name.clone(), tick)))
     }
 
     pub(crate) fn open_tick_jobs(&self) -> Vec<String> {
