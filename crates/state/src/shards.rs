@@ -16,7 +16,7 @@ use std::{
     time::Duration,
 };
 
-use gavel_types::{Code, Epoch, LogTime, Name, Refusal, Sequence, SessionId, UnixMillis};
+use gavel_types::{ClusterVersion, Code, Epoch, LogTime, Name, Refusal, Sequence, SessionId, UnixMillis};
 use serde::{Deserialize, Serialize};
 
 use backlog::Backlog;
@@ -404,6 +404,11 @@ impl State {
         }
         if let Some(id) = known {
             self.replace_shard(id, has_lost_data);
+            // A backup from before the shard's first report cannot show that an empty disk is behind.
+            if open.accept_data_loss && open.position == Sequence(0) && self.versions().current >= ClusterVersion::SIXTH
+            {
+                self.restart_inventory(id, true);
+            }
         }
         Ok(self.start_session(&open.claim))
     }

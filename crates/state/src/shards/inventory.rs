@@ -141,6 +141,7 @@ impl Listing {
                 self.next_parts.insert_mut(KeyId::as_written(Kind::Transaction, key), is_stray.then(|| number.next()));
                 Finding::Held { voted_yes }
             }
+            None if number > highest && self.has_lost_data => Finding::BeyondLostData,
             None if number > highest => Finding::NeverAsked,
             None if self.has_lost_data => Finding::MayBeForgotten,
             // An earlier restore may have given the number to another transaction.

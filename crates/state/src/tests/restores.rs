@@ -153,6 +153,31 @@ fn a_shard_that_has_lost_data_too_is_owed_nothing_among_what_it_writes_off() {
 }
 
 #[test]
+fn an_emptied_shard_is_no_proof_that_it_was_never_asked() {
+    for earlier_parts in [0, 1] {
+        let mut log = Log::at_version(ClusterVersion::SIXTH);
+        let old = log.shard("a");
+        for part in 1..=earlier_parts {
+            log.begin("earlier", across(&["a"]));
+            log.vote(old, part, true);
+            log.acknowledge(old, part);
+        }
+        log.shard("b");
+        log.begin("t", across(&["a", "b"]));
+        log.restore(plan(&log));
+        let claim = claim("a", 2, 1, Intent::StartIfFree);
+        let open = OpenShard { claim, position: Sequence(0), accept_data_loss: true, receipts: None };
+        let a = granted(log.run(Command::OpenShard(open)));
+        list(&mut log, a, 2 * earlier_parts, &[], 0);
+        let b = report(&mut log, "b", 1, &[(1, "t", true)]);
+        assert_eq!(in_doubt(&log), ["t"]);
+
+        assert_eq!(settle(&mut log, "t", true), Verdict::Done);
+        assert_eq!((log.owed(a), log.owed(b)), (vec![], vec![(2, 1, Step::Commit)]));
+    }
+}
+
+#[test]
 fn a_list_counts_only_when_all_of_it_has_come_from_one_process() {
     let mut log = Log::new();
     log.shard("a");

@@ -32,7 +32,7 @@ pub enum Evidence {
     NotReported,
     /// It voted yes, and has had no decision.
     Held,
-    /// It has applied a decision, and does not remember which.
+    /// It has applied a decision and does not remember which, or has lost data and may have.
     Finished,
     /// It voted no, or was never asked.
     NotPrepared,
@@ -50,6 +50,8 @@ pub(crate) enum Finding {
     Gone,
     /// It is gone from a shard that has lost data.
     MayBeForgotten,
+    /// A shard that has lost data has not got as far, which is no proof that it never had.
+    BeyondLostData,
 }
 
 /// The rows that are in doubt, by their transactions' keys, oldest first.
@@ -232,11 +234,15 @@ impl State {
             Finding::Held { .. } | Finding::MayBeForgotten => {
                 part.set_decision(self.shards.issue_decision(part.shard(), at));
             }
-            Finding::NeverAsked | Finding::Gone => self.finish_decided_part(at),
+            Finding::NeverAsked | Finding::BeyondLostData | Finding::Gone => self.finish_decided_part(at),
         }
     }
 
     fn weigh_undecided_part(&mut self, at: PartRef, finding: Finding) {
+        let finding = match finding {
+            Finding::BeyondLostData if self.versions().current < ClusterVersion::SIXTH => Finding::NeverAsked,
+            finding => finding,
+        };
         let transaction = &mut self.transactions.rows[at.slot];
         let is_stray = transaction.is_stray();
         let part = &mut transaction.parts[usize::from(at.position)];
@@ -256,7 +262,7 @@ impl State {
                 part.vote = vote(false);
                 part.stage = Stage::Applied;
             }
-            Finding::Gone | Finding::MayBeForgotten => part.stage = Stage::Applied,
+            Finding::Gone | Finding::MayBeForgotten | Finding::BeyondLostData => part.stage = Stage::Applied,
         }
         counts.count(part, is_stray, 1);
         if part.is_applied() {
