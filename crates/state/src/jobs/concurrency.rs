@@ -17,8 +17,9 @@ use super::{
 };
 use crate::{
     State,
-    collections::{Row, Rows, Slot, Table},
+    collections::{Rank, Row, Rows, Slot, Table},
     encoding::JobView,
+    queues::Clock,
     restoration::NEVER,
 };
 
@@ -53,6 +54,8 @@ pub(crate) struct ConcurrencyKeys {
     pub(super) in_line: BTreeMap<Place, Slot>,
     /// Those among them that a restore holds, again, by when they are due.
     pub(super) held_in_line: BTreeSet<Place>,
+    /// By [`Clock`], the timers of the jobs in memory that hold keys.
+    pub(super) holders_timers: [BTreeMap<Rank, Slot>; 2],
 }
 
 /// What a job is to its key.
@@ -73,7 +76,7 @@ impl ConcurrencyRows {
 
 impl ConcurrencyKeys {
     pub(crate) fn rows(&self) -> ConcurrencyRows {
-        let Self { keys, lines_begun, unapplied, in_line: _, held_in_line: _ } = self;
+        let Self { keys, lines_begun, unapplied, in_line: _, held_in_line: _, holders_timers: _ } = self;
         ConcurrencyRows { keys: keys.table().clone(), lines_begun: *lines_begun, unapplied: unapplied.clone() }
     }
 
@@ -109,6 +112,8 @@ impl ConcurrencyKeys {
     pub(super) fn enter_line(&mut self, job: &Job, slot: Slot) {
         if let Some(place) = self.place_of(job) {
             self.in_line.insert(place, slot);
+        } else if let Some((clock, rank)) = job.timer_as_holder() {
+            self.holders_timers[clock as usize].insert(rank, slot);
         }
     }
 
@@ -116,6 +121,8 @@ impl ConcurrencyKeys {
     pub(super) fn leave_line(&mut self, job: &Job) {
         if let Some(place) = self.place_of(job) {
             self.in_line.remove(&place);
+        } else if let Some((clock, rank)) = job.timer_as_holder() {
+            self.holders_timers[clock as usize].remove(&rank);
         }
     }
 
@@ -165,6 +172,17 @@ impl Job {
                 KeyUse::Waiting
             },
         ))
+    }
+
+    /// For a job that is in no line: the timer that it waits for while it holds a key.
+    #[inline]
+    fn timer_as_holder(&self) -> Option<(Clock, Rank)> {
+        self.concurrency_id()?;
+        match self.phase {
+            Phase::Delayed { until } if until != NEVER => Some((Clock::Log, Rank::by_time(until, self.serial))),
+            Phase::Scheduled { at } => Some((Clock::Wall, Rank::by_wall(at, self.serial))),
+            _ => None,
+        }
     }
 
     /// The key in whose line it is.

@@ -12,7 +12,7 @@ mod ripening;
 mod sweep;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     ops::{AddAssign, Range, SubAssign},
 };
 
@@ -91,6 +91,8 @@ pub(crate) struct Shelf {
     /// The `lines` of all the pages, each with its position there.
     lines: BTreeMap<(Place, PageNumber), u8>,
     ripening: ripening::RipeningPages,
+    /// By [`Clock`], the pages of timers on which some job holds a concurrency key.
+    with_holders: [BTreeSet<(Rank, PageNumber)>; 2],
     wanted: read_ahead::Wanted,
 }
 
@@ -168,7 +170,7 @@ impl Shelf {
     }
 
     pub(super) fn note_indexes(&self, indexes: &mut Indexes) {
-        indexes.note("shelf", (self.usage, &self.lines, &self.ripening));
+        indexes.note("shelf", (self.usage, &self.lines, &self.ripening, &self.with_holders));
     }
 
     /// The job as it is now, to be looked at and left on the shelf.
@@ -238,6 +240,9 @@ impl State {
         if let Some((clock, last)) = page.ripens_at() {
             shelf.ripening[clock as usize].insert((last, number));
         }
+        if let (LaneKind::Timers(clock), 1..) = (page.lane, page.key_holders) {
+            shelf.with_holders[clock as usize].insert((page.first, number));
+        }
         // Lines may wait for it all the same, and only its bytes tell whose they are.
         if page.usage().jobs == 0 {
             shelf.wanted.add(number, read_ahead::WHEN_IDLE);
@@ -256,6 +261,9 @@ impl State {
         shelf.usage -= page.usage();
         if let Some((clock, last)) = page.ripens_at() {
             shelf.ripening[clock as usize].remove(&(last, number));
+        }
+        if let LaneKind::Timers(clock) = page.lane {
+            shelf.with_holders[clock as usize].remove(&(page.first, number));
         }
         for member in &page.lines {
             shelf.lines.remove(&(member.place, number));

@@ -68,21 +68,28 @@ impl State {
         }
     }
 
+    /// Timers wait for the pages ahead of them. From cluster version 6 on a key's holder does not, because on full disks
+    /// those pages wait for the key.
+    fn first_timer(&self, clock: Clock) -> Option<(Rank, Slot)> {
+        let of_holder = self.jobs.concurrency.holders_timers[clock as usize].first_key_value();
+        let of_holder = of_holder.filter(|_| self.versions().current >= ClusterVersion::SIXTH);
+        self.queues.first_timer(clock).into_iter().chain(of_holder.map(|(&rank, &slot)| (rank, slot))).min()
+    }
+
     fn first_log_timer(&self) -> Option<(Rank, Slot)> {
-        self.jobs.lanes.first(&self.jobs.deadlines).into_iter().chain(self.queues.first_timer(Clock::Log)).min()
+        self.jobs.lanes.first(&self.jobs.deadlines).into_iter().chain(self.first_timer(Clock::Log)).min()
     }
 
     pub(crate) fn next_job_timer(&self) -> Option<LogTime> {
         let by_log = self.first_log_timer().map(|(rank, _)| rank.due());
-        let by_wall =
-            self.queues.first_timer(Clock::Wall).map(|(rank, _)| self.time() + rank.wall().since(self.wall()));
+        let by_wall = self.first_timer(Clock::Wall).map(|(rank, _)| self.time() + rank.wall().since(self.wall()));
         let by_page = self.next_to_ripen().map(|(due, _)| due);
         [by_log, by_wall, by_page, self.queues.next_slot()].into_iter().flatten().min()
     }
 
     pub(crate) fn run_wall_timers(&mut self, budget: &mut Budget) {
         while budget.has_room()
-            && let Some((rank, slot)) = self.queues.first_timer(Clock::Wall)
+            && let Some((rank, slot)) = self.first_timer(Clock::Wall)
             && rank.wall() <= self.wall()
         {
             budget.spend(1);

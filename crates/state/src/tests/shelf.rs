@@ -136,6 +136,40 @@ fn on_full_disks_jobs_that_fall_due_behind_a_held_key_stay_on_the_shelf() {
 }
 
 #[test]
+fn on_full_disks_a_keys_holder_is_retried_from_behind_the_pages_that_wait_for_it() {
+    for is_shelved in [false, true] {
+        let spec = |delay| JobSpec { delay, concurrency: sharing("key", 1), ..job_in("q") };
+        let mut log = shelving();
+        log.raise_to(ClusterVersion::NEWEST);
+        let worker = log.worker("w", &["q"], 1);
+        let add_backlog = |log: &mut Log| {
+            log.enqueue_many("job", 100, |_| spec(seconds(10)));
+            log.wait(Duration::ZERO);
+            log.finish_due_work();
+        };
+        log.enqueue("holder", spec(Duration::ZERO));
+        if !is_shelved {
+            add_backlog(&mut log);
+        }
+        log.end(worker, 1, Ending::Snoozed(seconds(30)));
+        if is_shelved {
+            add_backlog(&mut log);
+        }
+        assert_eq!(locate(&log, "holder"), if is_shelved { Whereabouts::Shelved } else { Whereabouts::InMemory });
+
+        let shelved = log.state.shelved_jobs();
+        for _ in 0..35 {
+            log.wait(seconds(1));
+            let wanted = log.state.pages_to_read(true).next();
+            let page = wanted.map(|(number, _)| Directive::Unshelve(log.pages[number.0 as usize].clone()));
+            log.entry(Vec::from_iter(page), &[]);
+        }
+        assert_eq!(log.job("holder"), Some(JobState::Running));
+        assert!(log.state.shelved_jobs() + HOT_JOBS / 4 >= shelved);
+    }
+}
+
+#[test]
 fn a_late_page_holds_up_only_its_own_queue() {
     let mut log = backlog(100, |_| JobSpec { delay: HOUR, ..job_in("q") });
     log.worker("w", &["p", "q"], 200);

@@ -7,7 +7,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use gavel_types::{HashMap, LogTime, PageNumber};
+use gavel_types::{ClusterVersion, HashMap, LogTime, PageNumber};
 
 use super::PageRow;
 use crate::{
@@ -85,6 +85,9 @@ impl State {
     pub fn pages_to_read(&mut self, are_disks_full: bool) -> impl Iterator<Item = (PageNumber, usize)> {
         if self.time().since(self.jobs.shelf.wanted.timers_checked) >= TIMER_CHECK_INTERVAL {
             self.check_shelved_timers();
+            if are_disks_full && self.versions().current >= ClusterVersion::SIXTH {
+                self.want_due_holders();
+            }
         }
         while let Some((queue, kind)) = self.queues.next_to_plan() {
             self.plan_reads(queue, kind);
@@ -120,7 +123,9 @@ impl State {
                 // Those that wait for their keys are taken to be as large as the page's.
                 let blocked = self.queues.lane(queue, LaneKind::Blocked).len();
                 let blocked_bytes = blocked * page.loaded_bytes() / usize::from(page.rows);
-                is_behind || Class::ORDINARY.iter().any(has_jobs) || blocked_bytes > self.front_bytes()
+                let may_free_keys = page.key_holders > 0 && self.versions().current >= ClusterVersion::SIXTH;
+                Class::ORDINARY.iter().any(has_jobs)
+                    || (!may_free_keys && (is_behind || blocked_bytes > self.front_bytes()))
             }
             LaneKind::Blocked | LaneKind::Restored | LaneKind::Lost => false,
         };
@@ -153,6 +158,17 @@ impl State {
         let lanes = self.queues.with_pages().flat_map(|queue| kinds.map(|kind| (queue, kind)));
         for (queue, kind) in Vec::from_iter(lanes.filter(|&(queue, kind)| self.lacks_plan(queue, kind))) {
             self.queues.plan_later(queue, kind);
+        }
+    }
+
+    /// Asks for them out of turn, since the pages ahead may wait for their keys.
+    fn want_due_holders(&mut self) {
+        for clock in [Clock::Log, Clock::Wall] {
+            let pages = self.jobs.shelf.with_holders[clock as usize].iter();
+            let due = pages.take_while(|&&(first, _)| self.may_read(LaneKind::Timers(clock), first));
+            for number in Vec::from_iter(due.map(|&(_, number)| number)) {
+                self.jobs.shelf.wanted.add(number, WHEN_IDLE);
+            }
         }
     }
 
