@@ -33,4 +33,9 @@ The bulk retry's own disorder had been mended already (`independent_retries`).
 
 Tests: the case above, and `crates/state/src/tests/restored_order.rs`.
 
-Not tried: [jobs that are found to be lost only at the reopening](../../docs/known-issues/late-losses-are-out-of-order.md). Each could be lost as it reaches the front of its line.
+## Jobs that are lost at the reopening
+
+Without `--now`, jobs that fall due before the restored cluster starts are lost only at the reopening: those in memory first, and the others as their pages were read.
+From cluster version 6, one that has a concurrency key is held when it comes back. Held jobs are lost by due time, and each waits for any page that is ahead of it in its line. Taking them by serial would have let one late job draw the whole shelf into memory.
+
+Cost: if such a page cannot be read, the held jobs after it wait too. One that is cancelled before its turn is `cancelled`, as it already was in memory. Tests: the last two in `restored_order.rs`.
