@@ -15,10 +15,13 @@ At the deadline, nothing tells a dead worker from a slow job.
 From cluster version 6, the attempt of an HTTP worker that has several jobs is only *overdue* at its deadline (`crates/state/src/takes/timeouts.rs`). The worker's next call about it gets the same refusal as before, and that charges the job. If no call comes, the worker is lost.
 A worker with a stream is waited for once the log says that it has been missed.
 
-## What is left
+## Streams
 
-A stream's heartbeats are not in the log, so its worker is missed only after two, and a timeout in that time is still charged. Waiting that long at every deadline would tell every handler to stop late, and would take results that came after the timeout.
+A stream's heartbeats are not in the log, so its worker is missed only after two, and a timeout in that time was still charged. Waiting that long at every deadline would tell every handler to stop late, and would take results that came after the timeout.
 Refunding the charge later cannot help a last attempt, since a final state never changes. A neighbour's crash is not in this case, because that closes the stream.
+
+A later fix split the stop from the charge (`crates/state/src/workers/timeouts.rs`). At the deadline the dispatch is revoked, and no result or completion is taken. The leader logs the worker's next heartbeat, and that, a report or a claim charges the job.
+On an otherwise quiet worker, the slot and the retry now wait up to one heartbeat, 0.8 s by default. Tests: `a_timeout_just_after_a_machine_vanishes_charges_no_job`, which was marked, and the one after it.
 
 ## Cost
 

@@ -11,7 +11,7 @@ use super::{
     restoration::LostKeys,
     schedules::EditRows,
     takes::{OfferRows, Offers, Overdue, Revived},
-    workers::{Ages, Drains},
+    workers::{Ages, Drains, OverdueDispatches},
 };
 
 const SCHEDULE_EDITS: Tag<EditRows> = Tag::new(ClusterVersion::SIXTH, 20);
@@ -22,6 +22,7 @@ const OVERDUE: Tag<Overdue> = Tag::new(ClusterVersion::SIXTH, 72);
 const REVIVED: Tag<Revived> = Tag::new(ClusterVersion::SIXTH, 73);
 const LOST_KEYS: Tag<LostKeys> = Tag::new(ClusterVersion::SIXTH, 95);
 const AGES: Tag<Ages> = Tag::new(ClusterVersion::SIXTH, 110);
+const OVERDUE_DISPATCHES: Tag<OverdueDispatches> = Tag::new(ClusterVersion::SIXTH, 112);
 
 impl State {
     pub(super) fn all_additions(&self) -> Tagged {
@@ -33,6 +34,7 @@ impl State {
         let revived = Some(self.takes.revived.clone()).filter(|rows| !rows.is_empty());
         let drains = Some(self.workers.drains.clone()).filter(|rows| !rows.is_empty());
         let ages = Some(self.workers.ages.clone()).filter(|rows| !rows.is_empty());
+        let dispatches = Some(self.workers.overdue.clone()).filter(|rows| !rows.is_empty());
         self.head
             .additions
             .clone()
@@ -40,6 +42,7 @@ impl State {
             .with(&OFFERS, offers)
             .with(&DRAINS, drains)
             .with(&AGES, ages)
+            .with(&OVERDUE_DISPATCHES, dispatches)
             .with(&PACES, paces)
             .with(&OVERDUE, overdue)
             .with(&REVIVED, revived)
@@ -56,6 +59,7 @@ impl State {
         self.takes.revived = self.take_addition(&REVIVED);
         self.workers.drains = self.take_addition(&DRAINS);
         self.workers.ages = self.take_addition(&AGES);
+        self.workers.overdue = self.take_addition(&OVERDUE_DISPATCHES);
     }
 
     fn take_addition<T: Default + Serialize + DeserializeOwned>(&mut self, tag: &Tag<T>) -> T {

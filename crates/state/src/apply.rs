@@ -157,6 +157,7 @@ impl State {
     }
 
     fn take_worker_report(&mut self, report: WorkerReportView, ahead: &mut Lookahead) -> Verdict {
+        self.workers.overdue.note_life(report.session);
         for ending in report.endings.iter() {
             ahead.next_attempt(self);
             // Only the current attempt is here to be found, so a late or repeated ending changes nothing.

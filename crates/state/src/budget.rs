@@ -46,6 +46,7 @@ impl State {
             Self::resume_returned_shards,
             Self::apply_verdicts,
             Self::decide_due_transactions,
+            Self::end_overdue_dispatches,
             Self::release_ended_workers,
             Self::release_held_jobs,
             Self::end_holds,
@@ -78,6 +79,7 @@ impl State {
             || !self.head.job_releases.is_empty()
             || self.is_sweeping()
             || self.workers.has_ended_sessions()
+            || self.workers.overdue.has_due_work()
             || self.takes.first_doubted_wait().is_some()
             || (self.workers.pools().has_pending() && !self.is_regrowing() && !self.is_at_attempt_limit())
             || self.next_timer().is_some_and(|due| due <= self.time())

@@ -39,6 +39,8 @@ pub enum Effect {
     Settle(SessionId, Sequence),
     /// The attempt was ended for the worker, which should stop it.
     Revoke(SessionId, Sequence),
+    /// The worker must stop likewise, but the attempt has yet to end.
+    Overdue(SessionId, Sequence),
     /// The worker must claim again, which makes it report all the endings that it holds.
     RepeatEndings(SessionId),
     /// The session has made a new claim, so the stream of its earlier one no longer speaks for it.

@@ -63,6 +63,7 @@ enum News {
     /// It has been heard, so any mark that it has in the log is wrong.
     Heard,
     MarkProposed,
+    /// Its latest heartbeat has been proposed for the log.
     UnmarkProposed,
 }
 
@@ -74,8 +75,7 @@ impl Leases {
     pub fn hear(&mut self, session: SessionId, time: LogTime) {
         match self.sessions.get_mut(&session) {
             Some(Some(lease)) => {
-                let news = if lease.news == News::UnmarkProposed { lease.news } else { News::Heard };
-                *lease = Lease { since: time, is_heard: true, news, ..*lease };
+                *lease = Lease { since: time, is_heard: true, news: News::Heard, ..*lease };
             }
             Some(None) => {}
             None => _ = self.heard_early.insert(session),
@@ -166,6 +166,9 @@ impl Leases {
         let is_missed = silence > if lease.is_heard { 2 * beat } else { beat };
         let is_forfeit =
             |span| span > length * LEASES_ACROSS_LEADERS && !is_excused(self.deaf_to_a_follower_at, beat + span);
+        if lease.news == News::Heard && state.workers.overdue.since(session).is_some_and(|since| since < lease.since) {
+            return Some(Directive::HearWorker(session));
+        }
         match state.worker_missed_for(session) {
             Some(_) if lease.news == News::Heard => Some(Directive::HearWorker(session)),
             Some(span) if is_missed && is_forfeit(span) => Some(Directive::ExpireWorker(session)),

@@ -4,6 +4,7 @@ mod health;
 mod isolation;
 mod polling;
 mod seniority;
+mod timeouts;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -21,6 +22,7 @@ use isolation::Isolation;
 pub(super) use seniority::Ages;
 #[cfg(test)]
 pub(super) use seniority::SERIAL_AT_AGE_ZERO;
+pub(super) use timeouts::OverdueDispatches;
 
 use super::{
     Dismissal, Dispatch, Effect, Ending, OpenWorker, Participant, State, Verdict, WorkerReview,
@@ -101,6 +103,7 @@ pub(super) struct Workers {
     pools: Pools,
     pub(super) drains: Drains,
     pub(super) ages: Ages,
+    pub(super) overdue: OverdueDispatches,
 }
 
 impl Worker {
@@ -276,7 +279,7 @@ impl Workers {
 
     /// The job of an open session's dispatch, if that still stands.
     pub(super) fn job_of(&self, session: SessionId, dispatch: Sequence) -> Option<Slot> {
-        self.open(session)?.running.get(dispatch)
+        self.open(session)?.running.get(dispatch).filter(|_| !self.overdue.contains(session, dispatch))
     }
 
     pub(super) fn place_of(&self, session: SessionId) -> Option<usize> {
@@ -439,6 +442,7 @@ impl State {
                     entry.worker.missed_at = None;
                     entry.worker.left_after = None;
                 });
+                self.workers.overdue.note_life(holder.session);
                 self.note_moved(holder);
                 holder
             }
@@ -478,6 +482,7 @@ impl State {
 
     pub(super) fn hear_worker(&mut self, session: SessionId) {
         self.workers.change(session, |entry| entry.worker.missed_at = None);
+        self.workers.overdue.note_life(session);
     }
 
     /// Ends the session at once. Its attempts, of which there may be thousands, are ended as due work.
@@ -517,7 +522,8 @@ impl State {
         first: Sequence,
     ) -> (Sequence, impl Iterator<Item = Sequence>) {
         let entry = self.workers.entry(session);
-        (entry.worker.issued, entry.running.iter_from(first).map(|(number, _)| number))
+        let running = entry.running.iter_from(first).map(|(number, _)| number);
+        (entry.worker.issued, running.filter(move |&number| !self.workers.overdue.contains(session, number)))
     }
 
     #[cfg(test)]

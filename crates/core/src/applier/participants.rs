@@ -303,7 +303,7 @@ impl Applier {
                 }
             }
             Effect::Dispatch(session, _) => _ = participants.wake(session),
-            Effect::Revoke(session, dispatch) => {
+            Effect::Revoke(session, dispatch) | Effect::Overdue(session, dispatch) => {
                 if let Some(line) = participants.wake(session) {
                     line.revoke(dispatch);
                 }

@@ -176,6 +176,7 @@ impl State {
             return self.end_taken_attempt(attempt.token, job.id, slot, ending);
         }
         let worker = attempt.worker;
+        self.workers.overdue.remove(worker, attempt.dispatch);
         let notice = if ending.is_workers_own() { Effect::Settle } else { Effect::Revoke };
         self.out.effects.push(notice(worker, attempt.dispatch));
         let is_repeat = job.has_failed_on(worker);
@@ -282,7 +283,7 @@ impl State {
         if by.is_some_and(|by| !self.workers.is_among(attempt.worker, by)) {
             return Pinning::Foreign;
         }
-        if self.end_if_overdue(completion.token) {
+        if self.workers.overdue.contains(attempt.worker, attempt.dispatch) || self.end_if_overdue(completion.token) {
             return Pinning::Stale;
         }
         self.change_attempt(slot, |attempt| attempt.pin = Some(Box::default()));

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use gavel_types::{ClusterVersion, LogTime, SessionId, Token, UnixMillis};
+use gavel_types::{ClusterVersion, LogTime, UnixMillis};
 
 use super::{Attempt, Phase};
 use crate::{
@@ -104,13 +104,13 @@ impl State {
         {
             budget.spend(1);
             let job = &self.jobs.rows[slot];
-            let Some(&Attempt { deadline: Some(deadline), worker, token, .. }) = job.attempt() else {
+            let Some(&Attempt { deadline: Some(deadline), token, .. }) = job.attempt() else {
                 self.end_wait(slot);
                 continue;
             };
             let grace = job.timeout.unwrap_or_default().min(GRACE);
             let later = self.head.outages.put_back(deadline, grace).or_else(|| {
-                let wait = self.wait_for_worker(worker, token)?;
+                let wait = self.wait_for_worker(slot)?;
                 Some(self.head.outages.deadline(self.time() + wait))
             });
             // A pinned attempt outlives its deadline, which must not fire again.
@@ -123,13 +123,16 @@ impl State {
     }
 
     /// If a neighbour has killed the worker, a timeout would charge the job for that, as at cluster version 5 it does.
-    fn wait_for_worker(&mut self, worker: SessionId, token: Token) -> Option<Duration> {
+    fn wait_for_worker(&mut self, slot: Slot) -> Option<Duration> {
+        let &Attempt { worker, dispatch, token, .. } = self.jobs.rows[slot].attempt()?;
         if self.versions().current < ClusterVersion::SIXTH {
-            None
-        } else if self.workers.entry_if_kept(worker).is_some_and(|entry| entry.may_be_lost_in_company()) {
-            Some(AWAIT_WORKER)
-        } else {
-            self.make_overdue(token)
+            return None;
         }
+        if !self.jobs.is_pinned(slot)
+            && let Some(wait) = self.make_overdue(token).or_else(|| self.make_dispatch_overdue(worker, dispatch))
+        {
+            return Some(wait);
+        }
+        self.workers.entry_if_kept(worker)?.may_be_lost_in_company().then_some(AWAIT_WORKER)
     }
 }

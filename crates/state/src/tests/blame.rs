@@ -414,11 +414,26 @@ fn a_timeout_waits_for_a_worker_that_has_been_missed() {
 }
 
 #[test]
-#[should_panic(expected = "a job was charged for a crash that it shared")]
-fn known_issue_a_timeout_just_after_a_machine_vanishes_charges_the_job() {
-    assert_eq!(
-        after_a_machine_vanishes(false),
-        Some(JobState::Waiting),
-        "a job was charged for a crash that it shared"
-    );
+fn a_timeout_just_after_a_machine_vanishes_charges_no_job() {
+    assert_eq!(after_a_machine_vanishes(false), Some(JobState::Waiting));
+}
+
+#[test]
+fn an_overdue_attempt_is_revoked_at_once_and_charged_at_any_sign_of_life() {
+    let signs: [fn(&mut Log, SessionId); 3] = [
+        |log, worker| log.direct(Directive::HearWorker(worker)),
+        |log, worker| log.end(worker, 1, success()),
+        |log, worker| log.end(worker, 2, success()),
+    ];
+    for show_life in signs {
+        let mut log = Log::at_version(ClusterVersion::NEWEST);
+        let worker = log.worker("w", &["q"], 2);
+        log.enqueue("timed", JobSpec { timeout: Some(seconds(1)), ..with_attempts(1) });
+        log.enqueue("untimed", with_attempts(1));
+        log.wait(seconds(2));
+        assert_eq!(log.effects, [Effect::Overdue(worker, Sequence(1))]);
+        assert_eq!(log.state.dispatches(worker).1.len(), 1);
+        show_life(&mut log, worker);
+        assert!(matches!(log.job("timed"), Some(JobState::Failed(_))));
+    }
 }
