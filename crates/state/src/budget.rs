@@ -47,6 +47,7 @@ impl State {
             Self::apply_verdicts,
             Self::decide_due_transactions,
             Self::end_overdue_dispatches,
+            Self::end_overdue_takes,
             Self::release_ended_workers,
             Self::release_held_jobs,
             Self::end_holds,
@@ -80,6 +81,7 @@ impl State {
             || self.is_sweeping()
             || self.workers.has_ended_sessions()
             || self.workers.overdue.has_due_work()
+            || self.takes.overdue.has_due_work()
             || self.takes.first_doubted_wait().is_some()
             || (self.workers.pools().has_pending() && !self.is_regrowing() && !self.is_at_attempt_limit())
             || self.next_timer().is_some_and(|due| due <= self.time())

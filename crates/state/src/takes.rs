@@ -452,7 +452,7 @@ impl State {
     #[cold]
     pub(crate) fn end_taken_attempt(&mut self, token: Token, job: KeyId, slot: Slot, ending: Ending) {
         let Held { taken, session, claims, .. } = self.takes.remove_held(token);
-        self.takes.overdue.remove(&token);
+        self.takes.overdue.remove(&taken.poller.worker, token);
         let has_not_run = claims == 0 && matches!(ending, Ending::NotStarted(_) | Ending::TimedOut);
         if has_not_run && self.versions().current >= ClusterVersion::SIXTH {
             self.take_attempt_back(slot);

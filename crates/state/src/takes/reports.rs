@@ -67,6 +67,7 @@ impl State {
             self.check_unpinned(report.token)?;
         }
 
+        self.takes.overdue.note_call(&held.taken.poller.worker, report.token);
         self.revive_if_retired(held.taken.poller.worker.clone(), session);
         self.hear_poller(session);
         if self.end_if_overdue(report.token) {

@@ -276,6 +276,20 @@ fn a_live_workers_next_call_finds_its_attempt_timed_out_and_charged() {
 }
 
 #[test]
+fn so_does_a_call_about_its_neighbour_but_not_about_an_attempt_that_a_successor_may_have_taken() {
+    let mut log = Log::at_version(ClusterVersion::NEWEST);
+    log.enqueue("slow", JobSpec { timeout: Some(seconds(1)), ..with_attempts(1) });
+    log.enqueue_many("other", 2, |_| with_attempts(1));
+    let (_, neighbour) = log.take("w", "1").zip(log.take("w", "2")).unwrap();
+    log.wait(seconds(2));
+    let later = log.take("w", "3").unwrap();
+    log.report(&later, None).unwrap();
+    assert_eq!(log.job("slow"), Some(JobState::Running));
+    log.report(&neighbour, None).unwrap();
+    assert!(matches!(log.job("slow"), Some(JobState::Failed(_))));
+}
+
+#[test]
 fn an_overdue_attempt_waits_only_a_minute_for_a_silent_worker_and_its_neighbour_is_not_lost_alone() {
     let mut log = newest_log();
     log.enqueue("timed", JobSpec { timeout: Some(seconds(1)), ..with_attempts(1) });
