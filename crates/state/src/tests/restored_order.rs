@@ -140,7 +140,7 @@ fn so_are_those_of_many_keys_that_fall_due_in_reverse_even_if_one_is_read() {
     log.wait(seconds(1));
     let all = ids(names(0..300));
     let read = log.shelved(all[150]).expect("it is on the shelf");
-    log.run(Command::Recall(read.into()));
+    log.run(Command::Recall(read));
     log.reopen();
     settle(&mut log);
     assert_eq!(log.state.jobs_lost_by_restore(), 300);
