@@ -228,3 +228,69 @@ fn a_roster_keeps_its_members_in_the_order_of_their_names() {
     let roster = Roster::default().with(member(B, true)).with(member(A, false));
     assert!(roster.ids().eq([A, B]));
 }
+
+#[test]
+fn the_roll_drops_a_member_as_soon_as_its_removal_is_committed() {
+    let mut cluster = with_learner();
+    cluster.propose_roster(A, |roster| roster.without(D));
+    cluster.run_until(|cluster| cluster[A].commit() == cluster[A].last().index);
+    assert!(cluster[A].roll().iter().map(|member| member.id).eq([A, B, C]));
+}
+
+#[test]
+fn a_roster_is_stored_by_every_voter_only_once_the_last_has_it() {
+    let mut cluster = Cluster::new(3);
+    cluster.node(C).is_disk_stalled = true;
+    cluster.propose_roster(A, |roster| roster.with(member(D, false)));
+    cluster.run(50);
+    assert!(!cluster[A].has_every_voter_stored_roster());
+    cluster.node(C).is_disk_stalled = false;
+    cluster.run_until(|cluster| cluster[A].has_every_voter_stored_roster());
+}
+
+#[test]
+fn a_change_relies_on_no_follower_that_is_lost_or_deaf() {
+    let relies_on_b = |cluster: &Cluster| {
+        let without_c = cluster[A].roster().without(C);
+        [cluster[A].is_ready(B), cluster[A].is_keeping_up(B), cluster[A].has_level_majority(&without_c)]
+    };
+    let mut cluster = Cluster::new(3);
+    assert_eq!(relies_on_b(&cluster), [true; 3]);
+    cluster[A].lose(B);
+    assert_eq!(relies_on_b(&cluster), [false; 3]);
+    cluster.drop_if(|packet| packet.goes(A, B));
+    cluster.run(300);
+    assert_eq!(relies_on_b(&cluster), [false; 3]);
+}
+
+#[test]
+fn a_follower_that_stores_nothing_is_not_level_and_after_half_a_second_is_not_keeping_up() {
+    let mut cluster = Cluster::new(3);
+    cluster.run(1000);
+    cluster.node(B).is_disk_stalled = true;
+    cluster[A].propose("x".into());
+    assert!(cluster[A].is_keeping_up(A));
+    cluster.run(400);
+    assert!(cluster[A].is_keeping_up(B) && !cluster[A].has_level_majority(&cluster[A].roster().without(C)));
+    cluster.run(200);
+    assert!(!cluster[A].is_keeping_up(B));
+}
+
+#[test]
+fn only_the_newcomers_own_message_shows_that_it_is_still_there() {
+    let mut cluster = with_learner();
+    let (roster, moment) = (cluster[A].roster().with(member(D, true)), cluster[A].now() + ms(1));
+    cluster.partition(&[D]);
+    cluster.run(50);
+    assert!(!cluster[A].has_heard_newcomer_since(&roster, moment));
+    cluster.partition(&[]);
+    cluster.run_until(|cluster| cluster[A].has_heard_newcomer_since(&roster, moment));
+}
+
+#[test]
+fn a_lone_voter_does_not_take_a_removed_voter_for_a_sign_of_a_fork() {
+    let mut cluster = Cluster::new(2);
+    cluster.propose_roster(A, |roster| roster.without(B));
+    cluster.run(100);
+    assert!(cluster[B].pulse(A).votes && !cluster[A].has_forked());
+}
