@@ -415,3 +415,17 @@ fn known_issue_a_disk_from_a_group_of_one_that_is_told_of_nobody_and_hears_nobod
     cluster.start(A, backup, Standing::Unvouched);
     cluster.run(600);
 }
+
+#[test]
+fn an_empty_disk_is_admitted_while_only_a_minority_is_at_fault_and_not_otherwise() {
+    for size in 3..=6 {
+        let mut cluster = Cluster::new(size);
+        let away = Vec::from_iter((3..=size).rev().map(ReplicaId).take((size as usize - 1) / 2));
+        cluster.partition(&away);
+        cluster.start(B, Disk::empty(), Standing::Stale);
+        cluster.run(1000);
+        assert!(!cluster[B].counts());
+        cluster.partition(&away[1..]);
+        cluster.run_until(|cluster| cluster[B].durable_standing() == Standing::Confirmed);
+    }
+}
