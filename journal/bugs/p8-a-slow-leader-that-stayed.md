@@ -38,3 +38,7 @@ A hand-over that could never succeed would stop commits for as long as the leade
 No request failed, and the longest took 0.20 s, against 0.13 s. It was left so: to wait longer would keep a successor that is really slow, which is this bug.
 
 The rule for a dead predecessor was read, and both scripts still hold. A predecessor that is only out of touch for a moment counts as gone too, which can cost one more hand-over.
+
+## The slow successor, again
+
+`journal/unmerged/slow-successor.patch` replaces a slow successor once before it blames the load. It stays out: the marked test and `the_leadership_does_not_go_round...` are the same run with opposite demands, so no fix passes both, and the patch eases the second.
