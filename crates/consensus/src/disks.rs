@@ -6,7 +6,7 @@ use gavel_types::ReplicaId;
 use serde::{Deserialize, Serialize};
 
 use super::Consensus;
-use crate::tuning::{DISK_HUNG, HEARTBEAT_EVERY, SYNC_OVERDUE};
+use crate::tuning::{DISK_HUNG, ELECTION_TIMEOUT, HEARTBEAT_EVERY, SYNC_OVERDUE};
 
 /// What a replica says of its log's disk in each pulse.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -106,6 +106,15 @@ impl Consensus {
         self.of_best_majority(DiskReport::is_overdue) == Some(true)
     }
 
+    /// Whether that replica's disk is slow, but is keeping to its usual pace, and no voter's is twice as quick.
+    pub(super) fn is_every_disk_as_slow_as(&self, id: ReplicaId) -> bool {
+        let DiskReport { sync_time, stuck_for, .. } = self.disk_of(id);
+        let mut usable = self.roster().voters().filter(|&id| self.is_present(id) && !self.is_lost(id));
+        sync_time > ELECTION_TIMEOUT
+            && stuck_for <= sync_time
+            && usable.all(|other| 2 * self.disk_of(other).last_sync > sync_time)
+    }
+
     /// Whether the election is waiting for a disk, so that another campaign could only spoil it.
     pub(super) fn is_election_waiting_for_disks(&self, has_begun: bool) -> bool {
         // One that no majority needs may be the candidate's. It gets as long as a change of leader would take without it,
@@ -115,6 +124,7 @@ impl Consensus {
             let disk = self.disk_of(id);
             self.is_present(id) && !self.is_lost(id) && disk.is_busy() && disk.stuck_for <= patience
         };
-        self.disk_of(self.id).is_busy() || (has_begun && self.roster().voters().any(is_worth_waiting_for))
+        (self.disk_of(self.id).is_busy() && !self.may_stand_while_writing())
+            || (has_begun && self.roster().voters().any(is_worth_waiting_for))
     }
 }

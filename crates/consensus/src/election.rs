@@ -5,7 +5,7 @@ use std::{cmp::Reverse, time::Duration};
 use gavel_types::{BootId, Epoch, Index, Position, ReplicaId};
 use raft::StateRole;
 
-use super::{Consensus, Standing};
+use super::{Consensus, RaftBody, Standing};
 use crate::tuning::{
     CAMPAIGN_STAGGER, COMMIT_STALL, DISK_HUNG, DISK_STALL, ELECTION_TIMEOUT, HEARTBEAT_EVERY, HOLD,
     LONGEST_FAILURE_TIMEOUT,
@@ -128,6 +128,7 @@ impl Consensus {
             self.review_placement();
             self.count_unfit_leaders();
             self.review_flow();
+            self.hasten_transfer();
             if self.followers().any(|id| self.needs_heartbeat(id)) {
                 self.node.ping();
             }
@@ -176,7 +177,13 @@ impl Consensus {
     }
 
     pub(super) fn is_fit_to_campaign(&self) -> bool {
-        self.unwritten.is_empty() && self.is_willing_to_lead()
+        (self.unwritten.is_empty() || self.may_stand_while_writing()) && self.is_willing_to_lead()
+    }
+
+    /// Whether its vote should share a sync with the entries that it has yet to store, since nobody could stand sooner.
+    /// It counts no vote before its own is durable, and so those entries too.
+    pub(super) fn may_stand_while_writing(&self) -> bool {
+        !self.timers.has_election_begun && !self.is_alone() && self.is_every_disk_as_slow_as(self.id)
     }
 
     fn campaign(&mut self) {
@@ -314,6 +321,17 @@ impl Consensus {
         self.hindrance.free_at = self.now;
         self.note_transfer();
         self.node.transfer_leader(successor.0);
+    }
+
+    /// The library waits until the successor has stored every entry, but its vote can share their sync.
+    fn hasten_transfer(&mut self) {
+        if let Some(successor) = self.node.raft.lead_transferee.map(ReplicaId)
+            && self.pulse_of(successor).is_some_and(|pulse| pulse.last == self.last())
+            && !self.has_yet_to_keep_promise(successor)
+            && self.is_every_disk_as_slow_as(successor)
+        {
+            self.send_now(successor, RaftBody::TakeOver);
+        }
     }
 
     fn successor(&mut self) -> Option<ReplicaId> {

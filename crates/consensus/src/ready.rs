@@ -7,7 +7,7 @@ use raft::{
     SnapshotStatus,
     eraftpb::{
         self,
-        MessageType::{MsgRequestPreVoteResponse, MsgRequestVote},
+        MessageType::{MsgRequestPreVote, MsgRequestPreVoteResponse, MsgRequestVote},
     },
 };
 
@@ -114,8 +114,9 @@ impl Consensus {
         // A leader's appends need not wait for its own disk: it is only one of the majority.
         let (mut at_once, mut once_written) = (ready.take_messages(), ready.take_persisted_messages());
         // Nor need a pre-vote or a request for votes, which promise nothing.
-        let promises_nothing =
-            |it: &mut eraftpb::Message| matches!(it.get_msg_type(), MsgRequestPreVoteResponse | MsgRequestVote);
+        let promises_nothing = |it: &mut eraftpb::Message| {
+            matches!(it.get_msg_type(), MsgRequestPreVote | MsgRequestPreVoteResponse | MsgRequestVote)
+        };
         at_once.extend(once_written.extract_if(.., promises_nothing));
         let committed = ready.take_committed_entries();
         let entries: Vec<Entry> = ready.take_entries().into_iter().map(super::log::from_library).collect();

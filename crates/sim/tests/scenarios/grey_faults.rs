@@ -44,8 +44,7 @@ fn so_does_any_after_a_failure_while_every_disk_has_such_syncs() {
 }
 
 #[test]
-#[should_panic(expected = "service must resume within 5 s")]
-fn known_issue_stopping_a_leader_takes_over_five_seconds_while_every_sync_takes_nearly_one() {
+fn so_does_stopping_the_leader_while_every_disk_has_such_syncs() {
     expect_a_failover_in_time(true, Stop);
 }
 

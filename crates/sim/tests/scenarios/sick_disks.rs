@@ -99,6 +99,19 @@ fn an_election_waits_for_four_slow_syncs_and_no_fifth() {
     }
 }
 
+/// Each disk has one sync under way, and entries waiting for the next, which the votes must share. The callers are not at
+/// the successor, so they miss its first entry.
+#[test]
+fn an_election_while_every_disk_is_slow_does_not_wait_for_the_writes_in_hand() {
+    story(|world, replicas @ [a, _, c, d, _]| {
+        world.all(replicas.map(|replica| SlowDown(replica, Slowness::Syncs(ms(990)))));
+        world.run(ms(6200));
+        world.inject(Crash(a, Loss::Nothing));
+        let gap = longest_gap(world, &[c, d], ms(6000));
+        assert!(gap <= ms(5000), "service must resume within 5 s, not after {gap:?}");
+    });
+}
+
 #[test]
 #[should_panic(expected = "service must resume within 5 s")]
 fn known_issue_an_election_that_needs_a_very_slow_disk_takes_over_five_seconds() {
