@@ -101,6 +101,8 @@ class Crew:
             task.cancel()
 
     async def _run(self, dispatch: int, attempt: Attempt) -> None:
+        if attempt not in self._wanted:
+            await asyncio.sleep(0)  # An eager task begins within `create_task`, before `_start` has recorded it.
         self._begun.add(attempt)
         try:
             ending = Ending(dispatch=dispatch, result=await self._result(attempt))
