@@ -551,3 +551,20 @@ def test_whole_milliseconds_are_sent_as_they_are_and_others_rounded_up(proxy: Pr
         keys = [client.enqueue(name, timeout=each, backoff=each).key for each in times]
     sent = {it.job.key: (it.job.timeout_ms, it.job.backoff_ms) for it in proxy.sent("submit_job")}
     assert [sent[key] for key in keys] == [(millis, millis) for millis in (16100, 16100, 2007, 2008)]
+
+
+@pytest.mark.parametrize(
+    "bad", [{"payload": float("nan")}, {"max_attempts": -1}, {"delay": float("inf")}, {"key": "\udcff"}]
+)
+def test_a_value_that_cannot_be_encoded_fails_alone_in_a_batch(control: gavel.Client, name: str, bad: Any) -> None:
+    jobs = [gavel.JobSpec(name), gavel.JobSpec(name, **bad), gavel.JobSpec(name)]
+    with pytest.raises(gavel.BatchError) as caught:
+        control.enqueue_many(jobs)
+    assert {index: type(error) for index, error in caught.value.failed.items()} == {1: gavel.Invalid}
+    assert len(list(control.iter_jobs("waiting", queue=name))) == 2
+
+
+def test_a_value_of_the_wrong_type_keeps_a_whole_batch_from_being_sent(control: gavel.Client, name: str) -> None:
+    with pytest.raises(TypeError):
+        control.enqueue_many([gavel.JobSpec(name), gavel.JobSpec(name, object())])
+    assert not list(control.iter_jobs("waiting", queue=name))

@@ -17,7 +17,7 @@ from ._client_process import RemoteCaller
 from ._link import Link, Options
 from ._queue_calls import QueueCalls
 from .credentials import Credentials
-from .errors import BatchError, Error
+from .errors import BatchError, Error, Invalid
 from .model import (
     Completion,
     Job,
@@ -180,8 +180,8 @@ class AsyncClient(QueueCalls):
         """Submits many jobs at once, with one deadline, and returns them in order.
 
         They are independent: each has its own key, retries and result, as with `enqueue`. For all or nothing, put them
-        in one transaction. If any fails, `BatchError` is raised once all have ended. After a `TypeError` or a
-        `ValueError` from a value that cannot be encoded, nothing has been sent.
+        in one transaction. If any fails, `BatchError` is raised once all have ended. After a `TypeError`, from a
+        value of the wrong type, nothing has been sent.
 
         Args:
             on_result: A plain function, called with each job's place in the batch and its result as that comes.
@@ -349,6 +349,8 @@ class AsyncClient(QueueCalls):
                 calls[index] = encode(subject)
             except Error as error:
                 refused.append((index, error))
+            except (ValueError, OverflowError, RecursionError) as error:
+                refused.append((index, Invalid("invalid", f"it cannot be encoded: {error}")))
         answers: list[Any] = [None] * (len(calls) + len(refused))
 
         def take(results: Results) -> None:
