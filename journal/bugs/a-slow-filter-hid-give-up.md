@@ -9,6 +9,6 @@ Found by a model testing the clients.
 **Fix.** After a failure, those on standard error have the same, unless the last line already asks for an ending.
 The first version always waited, and a model reading it saw that a later line from the background could then hide one that had come in time.
 
-**Cost.** A program that fails, and leaves what looks like a filter running, has its failure reported up to 10 s later.
+**Cost.** A program that fails, and leaves what looks like a filter running, has its failure reported up to 10 s later. That [could cost it a timeout](an-exited-program-was-timed-out.md).
 
 **Test.** `slow_filter_hides_give_up`.

@@ -40,6 +40,11 @@ impl Outages {
         Deadline { at, allows_for: self.total, has_had_grace: false }
     }
 
+    /// How long a deadline has to run, if no further outage comes.
+    pub(super) fn time_left(&self, deadline: Deadline, now: LogTime) -> Duration {
+        self.put_back(deadline, Duration::ZERO).unwrap_or(deadline).at.since(now)
+    }
+
     /// For a deadline that nothing acts on when it comes up. Once it has passed, no outage puts it back.
     pub(super) fn has_passed(&self, deadline: Deadline, grace: Duration, now: LogTime) -> bool {
         let paused = deadline.at + (self.total - deadline.allows_for);

@@ -90,6 +90,8 @@ pub struct Dispatch {
     pub attempt: u32,
     pub token: Token,
     pub trace: Option<Box<Trace>>,
+    /// How long remains until the attempt's timeout, which an outage may yet put back.
+    pub end_within: Option<Duration>,
 }
 
 /// Why a claim failed or a session ended.

@@ -512,7 +512,7 @@ impl State {
     /// A dispatch that still stands.
     pub fn dispatch(&self, session: SessionId, number: Sequence) -> Dispatch {
         let job = &self.jobs.rows()[self.workers.entry(session).running.get(number).expect("the dispatch stands")];
-        job.dispatch(self.queues.name(job.queue()))
+        job.dispatch(self.queues.name(job.queue()), &self.head.outages, self.time())
     }
 
     /// The number of an open session's latest dispatch, and of those from `first` on that still stand, in order.

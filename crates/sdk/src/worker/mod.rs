@@ -27,6 +27,7 @@ use std::{future, time::Duration};
 
 use bytes::Bytes;
 use gavel_proto::Completion;
+use tokio::time::Instant;
 
 pub use desk::Desk;
 pub use docket::Orders;
@@ -64,6 +65,16 @@ impl Attempt {
     pub fn completion(&self, result: impl Into<Bytes>) -> Completion {
         Completion { job_key: self.key.clone(), token: self.token, result: fit_result(result.into()) }
     }
+}
+
+tokio::task_local! {
+    static DEADLINE: Option<Instant>;
+}
+
+/// In a handler's task: about when its attempt times out, if the cluster has said. An outage may make that later.
+#[doc(hidden)]
+pub fn deadline() -> Option<Instant> {
+    DEADLINE.try_get().ok()?
 }
 
 /// A worker that has not started yet.

@@ -137,7 +137,10 @@ where
                 epoch,
                 traceparent: dispatch.traceparent,
             };
-            let task = self.tasks.spawn(Running::new(&attempt).conclude((self.handler)(attempt)));
+            let time_left = (dispatch.end_within_ms > 0).then(|| Duration::from_millis(dispatch.end_within_ms));
+            let deadline = time_left.and_then(|left| Instant::now().checked_add(left));
+            let handling = Running::new(&attempt).conclude((self.handler)(attempt));
+            let task = self.tasks.spawn(super::DEADLINE.scope(deadline, handling));
             self.dispatch_of.insert(task.id(), dispatch.number);
             // A handler that settled its job by a transaction can outlive its session, whose numbers are then reused.
             if let Some(survivor) = self.task_of.insert(dispatch.number, task) {

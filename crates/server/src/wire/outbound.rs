@@ -92,7 +92,7 @@ impl Sender {
                     out.text(1, &self.cluster);
                     out.number(2, epoch.0);
                     out.number(3, session.0);
-                    dispatches.iter().for_each(|item| out.message(4, |out| write_dispatch(out, item)));
+                    dispatches.iter().for_each(|item| out.message(4, |out| write_assigned(out, item)));
                     out.numbers(5, numbers(settled));
                     out.numbers(6, numbers(revoked));
                 });
@@ -311,6 +311,12 @@ fn write_dispatch(out: &mut Writer, dispatch: &Dispatch) {
     if dispatch.first_job.is_some() {
         out.text(8, &dispatch.job);
     }
+}
+
+/// Only a stream's worker is told the time left, since a repeated take must get the same answer.
+fn write_assigned(out: &mut Writer, dispatch: &Dispatch) {
+    write_dispatch(out, dispatch);
+    out.number(9, dispatch.end_within.map_or(0, |left| left.as_millis().max(1) as u64));
 }
 
 #[cfg(test)]

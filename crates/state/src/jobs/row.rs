@@ -18,7 +18,7 @@ use super::{
 use crate::{
     Dispatch, OfferId, Open, ROW_BYTES, Saved,
     collections::{Rank, Row},
-    deadline::Deadline,
+    deadline::{Deadline, Outages},
     encoding::{JobView, READABLE, Section},
     key_bytes,
     queues::QueueId,
@@ -241,7 +241,7 @@ impl Job {
         Box::new(Keyed { trace: None, ..self.view().into_owned(keep).expect(READABLE) })
     }
 
-    pub(crate) fn dispatch(&self, queue: &Name) -> Dispatch {
+    pub(crate) fn dispatch(&self, queue: &Name, outages: &Outages, now: LogTime) -> Dispatch {
         let Phase::Running(attempt) = &self.phase else { unreachable!("only a running job is dispatched") };
         let JobView { header, payload, .. } = self.view();
         let chain = self.chain.as_deref();
@@ -254,6 +254,7 @@ impl Job {
             attempt: self.attempts.saturating_add(chain.map_or(0, |chain| chain.earlier_attempts)),
             token: attempt.token,
             trace: header.trace.map(Box::new).or_else(|| self.inherited_trace.clone()),
+            end_within: attempt.deadline.map(|deadline| outages.time_left(deadline, now)),
         }
     }
 }

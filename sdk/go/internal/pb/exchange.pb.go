@@ -2400,7 +2400,10 @@ type Dispatch struct {
 	// The job's W3C traceparent. Either valid or empty.
 	Traceparent string `protobuf:"bytes,7,opt,name=traceparent,proto3" json:"traceparent,omitempty"`
 	// If the job is a retry, the key under which clients read or cancel it. Otherwise empty.
-	RetryKey      string `protobuf:"bytes,8,opt,name=retry_key,json=retryKey,proto3" json:"retry_key,omitempty"`
+	RetryKey string `protobuf:"bytes,8,opt,name=retry_key,json=retryKey,proto3" json:"retry_key,omitempty"`
+	// About how long remains until the attempt's timeout, and at least 1. It is 0 if there is none, in a TakenJob,
+	// and from replicas of 0.2.0.
+	EndWithinMs   uint64 `protobuf:"varint,9,opt,name=end_within_ms,json=endWithinMs,proto3" json:"end_within_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2489,6 +2492,13 @@ func (x *Dispatch) GetRetryKey() string {
 		return x.RetryKey
 	}
 	return ""
+}
+
+func (x *Dispatch) GetEndWithinMs() uint64 {
+	if x != nil {
+		return x.EndWithinMs
+	}
+	return 0
 }
 
 // Every report renews the worker's lease, so an empty one is a heartbeat.
@@ -3375,7 +3385,7 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"dispatches\x18\x04 \x03(\v2\x12.gavel.v1.DispatchR\n" +
 	"dispatches\x12\x18\n" +
 	"\asettled\x18\x05 \x03(\x04R\asettled\x12\x18\n" +
-	"\arevoked\x18\x06 \x03(\x04R\arevoked\"\xda\x01\n" +
+	"\arevoked\x18\x06 \x03(\x04R\arevoked\"\xfe\x01\n" +
 	"\bDispatch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x17\n" +
 	"\ajob_key\x18\x02 \x01(\tR\x06jobKey\x12\x14\n" +
@@ -3384,7 +3394,8 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\aattempt\x18\x05 \x01(\rR\aattempt\x12\x14\n" +
 	"\x05token\x18\x06 \x01(\x04R\x05token\x12 \n" +
 	"\vtraceparent\x18\a \x01(\tR\vtraceparent\x12\x1b\n" +
-	"\tretry_key\x18\b \x01(\tR\bretryKey\"\xf1\x02\n" +
+	"\tretry_key\x18\b \x01(\tR\bretryKey\x12\"\n" +
+	"\rend_within_ms\x18\t \x01(\x04R\vendWithinMs\"\xf1\x02\n" +
 	"\fWorkerReport\x127\n" +
 	"\aendings\x18\x01 \x03(\v2\x1d.gavel.v1.WorkerReport.EndingR\aendings\x12\x18\n" +
 	"\agoodbye\x18\x02 \x01(\bR\agoodbye\x1a\x8d\x02\n" +

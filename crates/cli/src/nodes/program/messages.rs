@@ -19,6 +19,8 @@ pub struct Order {
     /// What the program's environment has, besides the supervisor's.
     pub variables: Vec<(String, String)>,
     pub payload: Bytes,
+    /// Until the attempt's timeout, if it has one.
+    pub time_left: Option<Duration>,
 }
 
 /// Sent once the program, and all that it started, is gone.

@@ -23,13 +23,14 @@ use std::{
 use anyhow::{anyhow, ensure};
 use gavel_sdk::{
     Bytes, Connection,
-    worker::{Attempt, Failure},
+    worker::{Attempt, Failure, deadline},
 };
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     process::Command,
     sync::watch,
+    time::Instant,
 };
 
 use crate::{
@@ -98,7 +99,7 @@ impl Program {
         connection: &Connection,
         phase: watch::Receiver<Phase>,
     ) -> Result<Bytes, Failure> {
-        let ending = self.carry_out(&messages::encode(&order(&attempt, connection)), &phase).await;
+        let ending = self.carry_out(&attempt, connection, &phase).await;
         let (what, why, failure): (_, _, fn(String) -> Failure) = match ending {
             Ending::Succeeded(result) => return Ok(result),
             Ending::Snoozed(delay) => return Err(Failure::snooze(delay)),
@@ -114,7 +115,7 @@ impl Program {
     }
 
     /// Finds a supervisor that takes the order.
-    async fn carry_out(&self, order: &[u8], phase: &watch::Receiver<Phase>) -> Ending {
+    async fn carry_out(&self, attempt: &Attempt, connection: &Connection, phase: &watch::Receiver<Phase>) -> Ending {
         loop {
             let (mut supervisor, is_new) = match self.pool.take_idle() {
                 Some(idle) => (idle, false),
@@ -128,7 +129,7 @@ impl Program {
             }
 
             // If it has gone, its output says so too.
-            let _ = supervisor.lifeline.write_all(order).await;
+            let _ = supervisor.lifeline.write_all(&messages::encode(&order(attempt, connection))).await;
             if supervisor.output.read_u8().await.is_ok_and(|byte| byte == TAKEN) {
                 return self.supervise(supervisor, phase.clone()).await;
             }
@@ -196,7 +197,8 @@ fn order(attempt: &Attempt, connection: &Connection) -> Order {
     let trace = (!attempt.traceparent.is_empty()).then(|| (TRACE_VARIABLE, attempt.traceparent.clone()));
     let cluster = connection.cluster().map(|id| ("GAVEL_CLUSTER", id.to_owned()));
     let variables = variables.into_iter().chain(trace).chain(cluster).map(|(name, value)| (name.into(), value));
-    Order { variables: variables.collect(), payload: attempt.payload.clone() }
+    let time_left = deadline().map(|deadline| deadline.saturating_duration_since(Instant::now()));
+    Order { variables: variables.collect(), payload: attempt.payload.clone(), time_left }
 }
 
 /// Returns the soft limit on open files as it was.

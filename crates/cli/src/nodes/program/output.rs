@@ -15,7 +15,7 @@ use gavel_sdk::{proto::limits, worker::dropped_result};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::unix::pipe::{self, Receiver, Sender},
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout, timeout_at},
 };
 
 use super::{GIVE_UP, SNOOZE, family::Family, messages::Ending};
@@ -26,6 +26,10 @@ const STDERR_TAIL_BYTES: usize = limits::DETAIL_BYTES / 2;
 const GRACE: Duration = Duration::from_secs(1);
 const FILTER_GRACE: Duration = Duration::from_secs(10);
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(100);
+/// How long before the attempt's timeout its ending is reported, so that the cluster has it in time.
+const REPORT_MARGIN: Duration = Duration::from_secs(1);
+/// However near the timeout is, what the program itself has printed must be read.
+const SHORTEST_WAIT: Duration = Duration::from_millis(50);
 /// How a shell or a JVM says that SIGKILL or SIGTERM has ended the work: with 128 and the signal's number.
 const EXITS_AFTER_A_SIGNAL: [i32; 2] = [128 + 9, 128 + 15];
 
@@ -53,7 +57,8 @@ impl Pipes {
         program.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null());
     }
 
-    pub async fn collect(&mut self, payload: &[u8], family: &mut Family) -> Ending {
+    /// The `deadline` is the attempt's timeout.
+    pub async fn collect(&mut self, payload: &[u8], family: &mut Family, deadline: Option<Instant>) -> Ending {
         let Self { stdin, stdin_inode, stdout, stderr } = self;
         let feed = async {
             // A program is free not to read its input.
@@ -65,21 +70,22 @@ impl Pipes {
             _ = async { tokio::join!(feed, stdout.fill(), stderr.fill()) } => family.exit().await,
         };
         *stdin = None;
-        let _ = timeout(GRACE, async { tokio::join!(stdout.fill(), stderr.fill()) }).await;
+        let exited = Instant::now();
+        let wait = wait_after_exit(deadline.map(|deadline| deadline.saturating_duration_since(exited)));
+        // Some of even a short wait is kept for reading what is left once the other processes have been killed.
+        let _ = timeout(GRACE.min(wait * 3 / 4), async { tokio::join!(stdout.fill(), stderr.fill()) }).await;
         if !status.success() {
             // A line that has come in time stands, whatever a process in the background prints later.
             if matches!(failure(status, &stderr.bytes), Ending::Failed(_)) {
-                wait_for_filters(stderr, stdout, family, *stdin_inode).await;
+                wait_for_filters(stderr, stdout, family, *stdin_inode, exited + wait).await;
             }
             return failure(status, &stderr.bytes);
         }
         let printed_in_time = stdout.bytes.len();
-        wait_for_filters(stdout, stderr, family, *stdin_inode).await;
+        wait_for_filters(stdout, stderr, family, *stdin_inode, exited + wait).await;
         if !stdout.has_ended {
-            let advice = format!(
-                "{:?} after it exited; have it wait for what it starts, or redirect their output",
-                GRACE + FILTER_GRACE
-            );
+            let advice =
+                format!("{wait:.0?} after it exited; have it wait for what it starts, or redirect their output");
             let is_unfinished = printed_in_time == 0 || stdout.bytes.len() > printed_in_time;
             if is_unfinished && family.has_busy_filter(*stdin_inode) {
                 // For good, since another attempt would repeat the program's effects.
@@ -95,8 +101,19 @@ impl Pipes {
     }
 }
 
+/// How long a program's output is waited for, given the `time_left` to its attempt's timeout when it exited.
+fn wait_after_exit(time_left: Option<Duration>) -> Duration {
+    let longest = GRACE + FILTER_GRACE;
+    match time_left {
+        None => longest,
+        // The attempt has not been stopped, so an outage may have put its timeout back. That leaves time to report.
+        Some(Duration::ZERO) => GRACE,
+        Some(left) => (left - REPORT_MARGIN.min(left / 4)).clamp(SHORTEST_WAIT, longest),
+    }
+}
+
 /// Reads `wanted` to its end, if that comes in time. The `other` is read meanwhile, so that it blocks no filter.
-async fn wait_for_filters(wanted: &mut Tail, other: &mut Tail, family: &mut Family, stdin_inode: u64) {
+async fn wait_for_filters(wanted: &mut Tail, other: &mut Tail, family: &mut Family, stdin_inode: u64, until: Instant) {
     if wanted.has_ended {
         return;
     }
@@ -114,7 +131,7 @@ async fn wait_for_filters(wanted: &mut Tail, other: &mut Tail, family: &mut Fami
             () = other.fill() => wanted.fill().await,
         }
     };
-    let _ = timeout(FILTER_GRACE, rest).await;
+    let _ = timeout_at(until, rest).await;
 }
 
 /// How an attempt ends whose program did not exit with 0. The last line of its standard error may ask for an ending.

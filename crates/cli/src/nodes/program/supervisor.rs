@@ -18,6 +18,7 @@ use tokio::{
     net::unix::pipe,
     process::Command,
     runtime,
+    time::Instant,
 };
 
 use super::{
@@ -85,13 +86,15 @@ impl Supervision {
         self.worker.write_all(&[READY])?;
         let mut takes_another = true;
         while takes_another {
-            let Order { variables, payload } = messages::receive(&mut self.lifeline).await?;
+            let Order { variables, payload, time_left } = messages::receive(&mut self.lifeline).await?;
+            let deadline = time_left.and_then(|left| Instant::now().checked_add(left));
             if !self.family.is_as_new() {
                 break;
             }
             self.worker.write_all(&[TAKEN])?;
 
-            let report = self.attempt(process::Command::new(name).args(arguments).envs(variables), &payload).await;
+            let mut program = process::Command::new(name);
+            let report = self.attempt(program.args(arguments).envs(variables), &payload, deadline).await;
             let report = report.unwrap_or_else(|why| Report {
                 ending: Ending::NotStarted(format!("cannot run {}: {why}", name.display())),
                 takes_another: false,
@@ -103,13 +106,18 @@ impl Supervision {
     }
 
     /// An error means that the program was not started.
-    async fn attempt(&mut self, program: &mut process::Command, payload: &[u8]) -> io::Result<Report> {
+    async fn attempt(
+        &mut self,
+        program: &mut process::Command,
+        payload: &[u8],
+        deadline: Option<Instant>,
+    ) -> io::Result<Report> {
         // They outlast the family, which must not take a closed input for the end of the payload.
         let mut pipes = Pipes::attach(program)?;
         self.family.start(program)?;
         Pipes::detach(program);
         let ending = tokio::select! {
-            ending = pipes.collect(payload, &mut self.family) => ending,
+            ending = pipes.collect(payload, &mut self.family, deadline) => ending,
             _ = self.lifeline.read_u8() => Ending::Killed("the worker was stopping".into()),
         };
         // A signal to the program's group may have yet to end the guard that leads it.

@@ -74,6 +74,7 @@ fn assignments_are_written_as_the_protocol_has_them() {
             attempt: 2,
             token: Token(3),
             trace: traceparent::parse(TRACE),
+            end_within: is_retry.then_some(Duration::ZERO),
         };
         let sent = proto::Dispatch {
             number: 1,
@@ -84,6 +85,7 @@ fn assignments_are_written_as_the_protocol_has_them() {
             token: 3,
             traceparent: TRACE.into(),
             retry_key: if is_retry { "own" } else { "" }.into(),
+            end_within_ms: is_retry.into(),
         };
         let (settled, revoked) = if is_retry { (Vec::from_iter(0..200), vec![]) } else { (vec![], vec![9]) };
         let work = Assignments {

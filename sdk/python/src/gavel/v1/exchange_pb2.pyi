@@ -389,7 +389,7 @@ class Assignments(_message.Message):
     def __init__(self, cluster: _Optional[str] = ..., epoch: _Optional[int] = ..., session: _Optional[int] = ..., dispatches: _Optional[_Iterable[_Union[Dispatch, _Mapping]]] = ..., settled: _Optional[_Iterable[int]] = ..., revoked: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Dispatch(_message.Message):
-    __slots__ = ("number", "job_key", "queue", "payload", "attempt", "token", "traceparent", "retry_key")
+    __slots__ = ("number", "job_key", "queue", "payload", "attempt", "token", "traceparent", "retry_key", "end_within_ms")
     NUMBER_FIELD_NUMBER: _ClassVar[int]
     JOB_KEY_FIELD_NUMBER: _ClassVar[int]
     QUEUE_FIELD_NUMBER: _ClassVar[int]
@@ -398,6 +398,7 @@ class Dispatch(_message.Message):
     TOKEN_FIELD_NUMBER: _ClassVar[int]
     TRACEPARENT_FIELD_NUMBER: _ClassVar[int]
     RETRY_KEY_FIELD_NUMBER: _ClassVar[int]
+    END_WITHIN_MS_FIELD_NUMBER: _ClassVar[int]
     number: int
     job_key: str
     queue: str
@@ -406,7 +407,8 @@ class Dispatch(_message.Message):
     token: int
     traceparent: str
     retry_key: str
-    def __init__(self, number: _Optional[int] = ..., job_key: _Optional[str] = ..., queue: _Optional[str] = ..., payload: _Optional[bytes] = ..., attempt: _Optional[int] = ..., token: _Optional[int] = ..., traceparent: _Optional[str] = ..., retry_key: _Optional[str] = ...) -> None: ...
+    end_within_ms: int
+    def __init__(self, number: _Optional[int] = ..., job_key: _Optional[str] = ..., queue: _Optional[str] = ..., payload: _Optional[bytes] = ..., attempt: _Optional[int] = ..., token: _Optional[int] = ..., traceparent: _Optional[str] = ..., retry_key: _Optional[str] = ..., end_within_ms: _Optional[int] = ...) -> None: ...
 
 class WorkerReport(_message.Message):
     __slots__ = ("endings", "goodbye")
