@@ -13,6 +13,11 @@ use serde_json::value::RawValue;
 
 use crate::{Code, Problem};
 
+/// Editors on Windows begin a file with one, and RFC 8259 lets a parser ignore it.
+pub fn without_byte_order_mark(text: &[u8]) -> &[u8] {
+    text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text)
+}
+
 /// The bytes that a participant receives for a JSON payload: no white space, and keys in order.
 pub fn payload(value: &RawValue) -> Result<Bytes, Problem> {
     let text = gavel_canonical_json::canonical(value)

@@ -10,7 +10,10 @@ use std::{
     thread,
 };
 
-use gavel_sdk::{Answer, Batch, Call, Code, Problem, proto::limits};
+use gavel_sdk::{
+    Answer, Batch, Call, Code, Problem,
+    proto::{json::without_byte_order_mark, limits},
+};
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::json;
 use tokio::sync::mpsc;
@@ -26,7 +29,6 @@ Each result is printed as it comes, as a line of JSON with the number of its \"l
 would have exited with 0 for every line, and otherwise 1.";
 
 const LINES_READ_AHEAD: usize = 256;
-const UTF_8_MARK: &[u8] = b"\xef\xbb\xbf";
 const UTF_16_MARKS: [&[u8]; 2] = [b"\xff\xfe", b"\xfe\xff"];
 
 #[derive(clap::Args)]
@@ -135,7 +137,7 @@ fn read(
             return Err(io::Error::other("it is in UTF-16; save it as UTF-8"));
         }
 
-        let text = line.strip_prefix(UTF_8_MARK).unwrap_or(&line).trim_ascii();
+        let text = without_byte_order_mark(&line).trim_ascii();
         let call = if line.len() == limits::FRAME_BYTES && !line.ends_with(b"\n") {
             source.skip_until(b'\n')?;
             Err(Problem::new(Code::TooLarge, format!("a line may have {} bytes; send less", limits::FRAME_BYTES)))

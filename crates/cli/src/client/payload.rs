@@ -33,7 +33,7 @@ impl Encoding {
         if self.raw {
             return Ok(bytes.into());
         }
-        let value = serde_json::from_slice(&bytes).map_err(|error| {
+        let value = serde_json::from_slice(json::without_byte_order_mark(&bytes)).map_err(|error| {
             let detail = format!("a payload is not JSON ({error}); check its quotes, or pass --raw");
             let problem = anyhow::Error::new(Problem::new(Code::Invalid, detail));
             // Whatever was writing it may have been killed.

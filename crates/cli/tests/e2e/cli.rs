@@ -84,6 +84,20 @@ async fn a_payload_is_json_unless_raw_and_may_come_from_a_file() {
 }
 
 #[tokio::test]
+async fn a_byte_order_mark_is_no_part_of_json_but_is_kept_in_a_raw_payload() {
+    let cluster = Cluster::start("--replicas 1 --shards 0 --workers 1").await;
+    let (file, marked) = (cluster.site.arg("payload"), "\u{feff}[1]\r\n");
+    fs::write(&file, marked).unwrap();
+    for (key, flag, payload) in [("json", "", "[1]"), ("raw", "--raw", marked)] {
+        cluster.cli(&format!("job submit {key} --payload @{file} --wait finished {flag}")).await.exits(0);
+        assert_eq!(cluster.client().get_job(key).await.unwrap().result, payload.as_bytes());
+    }
+
+    let body = "\u{feff}{\"queue\": \"default\", \"payload\": [1]}";
+    assert_eq!(cluster.http("replica-1").put("/v1/jobs/json", body).await.with_status(200)["duplicate"], true);
+}
+
+#[tokio::test]
 async fn cluster_status_shows_who_leads_who_is_missing_and_whether_writes_are_taken() {
     let cluster = Cluster::start("--replicas 3 --shards 0 --workers 0").await;
     let (leader, followers) = cluster.roles().await;

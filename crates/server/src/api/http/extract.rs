@@ -7,7 +7,7 @@ use axum::{
     http::request::Parts,
 };
 use bytes::BytesMut;
-use gavel_proto::{Code, Problem, limits};
+use gavel_proto::{Code, Problem, json::without_byte_order_mark, limits};
 use percent_encoding::percent_decode_str;
 use serde::{Deserialize, de::DeserializeOwned};
 
@@ -79,7 +79,7 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for JsonBody<T> {
     type Rejection = Failure;
 
     async fn from_request(request: Request, _: &S) -> Result<Self, Failure> {
-        parse(&read(request).await?).map(Self)
+        parse(without_byte_order_mark(&read(request).await?)).map(Self)
     }
 }
 
