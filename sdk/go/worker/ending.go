@@ -43,6 +43,12 @@ const (
 
 func (m marked) Unwrap() error { return m.error }
 
+// find is errors.AsType for a handler's error, whose own Unwrap or As may panic, as those of a nil pointer do.
+func find[T error](err error) (found T, ok bool) {
+	defer func() { _ = recover() }()
+	return errors.AsType[T](err)
+}
+
 var errStopping = errors.New("the worker was stopping")
 
 // encodeResult never fails, since the job's work is done. In place of a result that cannot be kept it puts a note,
@@ -70,7 +76,7 @@ func ending(dispatch uint64, result []byte, err error) *pb.WorkerReport_Ending {
 		ending.Outcome = &pb.WorkerReport_Ending_Result{Result: result}
 		return ending
 	}
-	if delay, ok := errors.AsType[snooze](err); ok {
+	if delay, ok := find[snooze](err); ok {
 		// Rounded up, so that the job never starts early.
 		millis := (uint64(max(delay, 0)) + uint64(time.Millisecond) - 1) / uint64(time.Millisecond)
 		ending.Outcome = &pb.WorkerReport_Ending_SnoozeMs{SnoozeMs: millis}
@@ -78,7 +84,7 @@ func ending(dispatch uint64, result []byte, err error) *pb.WorkerReport_Ending {
 	}
 	text := fmt.Sprint(err)
 	text = strings.ToValidUTF8(text[:min(len(text), pb.DetailBytes)], "?")
-	switch found, _ := errors.AsType[marked](err); found.mark {
+	switch found, _ := find[marked](err); found.mark {
 	case permanent:
 		ending.Outcome = &pb.WorkerReport_Ending_PermanentError{PermanentError: text}
 	case notStarted:

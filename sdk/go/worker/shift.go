@@ -242,7 +242,7 @@ func (s *shift) start(t *task) {
 				// Whatever it returns, it may have left its work half done.
 				err = marked{errStopping, handedBack}
 			}
-			_, isSnoozed := errors.AsType[snooze](err)
+			_, isSnoozed := find[snooze](err)
 			hasFailed := err != nil && !isSnoozed && ctx.Err() == nil
 			cancel()
 			s.finished <- finished{t, ending(t.Number, result, err)}
