@@ -21,7 +21,7 @@ use crate::{
     machine::Machine,
     party::Role,
     profile::Profile,
-    referee::SINGLE_STEP_ENTRIES,
+    referee::{SINGLE_STEP_ENTRIES, TAKES_BESIDE_FAILING_WORKERS},
     world::World,
 };
 
@@ -50,6 +50,8 @@ const BURSTS: u32 = 2;
 const STEPS_PER_BURST_ITEM: u32 = 5;
 const RESUME_WITHIN: Duration = ms(5000);
 const FINISH_WITHIN: Duration = ms(60_000);
+/// The workers that poll take about two jobs a second between them.
+const TIME_PER_TAKE: Duration = ms(1000);
 
 /// What happened in the runs that kept every promise.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -329,7 +331,12 @@ impl World {
                 client.next_idea_at = None;
             }
         }
-        let deadline = self.env.now + FINISH_WITHIN;
+        // A burst that times out on every stream rightly waits for the few workers that poll, on which it succeeds.
+        let (healed_at, takes_before) = (self.env.now, self.count(TAKES_BESIDE_FAILING_WORKERS));
+        let deadline = |world: &Self| {
+            let takes = (world.count(TAKES_BESIDE_FAILING_WORKERS) - takes_before) as u32;
+            healed_at + FINISH_WITHIN + TIME_PER_TAKE * takes.min(BURSTS * world.env.profile.burst_size as u32)
+        };
         self.await_quiet(deadline);
         while !self.mend_archives().expect("every archive must be readable") {
             self.await_quiet(deadline);
@@ -347,11 +354,11 @@ impl World {
         self.env.referee.close(diaries);
     }
 
-    fn await_quiet(&mut self, deadline: Duration) {
+    fn await_quiet(&mut self, deadline: impl Fn(&Self) -> Duration) {
         // Long enough for whatever is still in the network to land.
         let mut quiet_for = Duration::ZERO;
         while quiet_for < ms(500) {
-            assert!(self.env.now < deadline, "all work must finish: {}", self.describe());
+            assert!(self.env.now < deadline(self), "all work must finish: {}", self.describe());
             let operations = self.env.referee.log.model.operations();
             self.run(ms(50));
             let is_quiet = self.is_idle() && operations == self.env.referee.log.model.operations();

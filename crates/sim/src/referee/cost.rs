@@ -18,6 +18,8 @@ const KINDS_OF_DUE_WORK: usize = 7;
 const FIXED_BYTES: usize = 8 << 10;
 /// The digest of a recently finished key, or a verdict on a doubt. One key may have both.
 const BYTES_PER_FINISHED_KEY: usize = KeyId::BYTES + 2;
+/// How a take's attempt ended: two keys, the take's id, two short names and some numbers. No seed reaches their bound.
+const BYTES_PER_TAKE: usize = 2 * KeyId::BYTES + 48;
 /// An inventory of this many parts is counted as big.
 const BIG_INVENTORY_PARTS: usize = 40;
 /// The name under which the entries that used up a budget of one step are counted.
@@ -99,7 +101,9 @@ impl Referee {
         let encoded = postcard::experimental::serialized_size(&model.image()).expect("a state always encodes");
         let counted = model.transaction_bytes() + model.job_bytes() + model.shelf_memory_bytes();
         let verdicts = model.restoration().map_or(0, |restoration| restoration.doubts_remembered());
-        let allowance = FIXED_BYTES + BYTES_PER_FINISHED_KEY * (self.log.finished.len() + verdicts);
+        let allowance = FIXED_BYTES
+            + BYTES_PER_FINISHED_KEY * (self.log.finished.len() + verdicts)
+            + BYTES_PER_TAKE * self.takes.attempts;
         assert!(
             encoded <= counted + allowance,
             "the backlog must count what the state holds, and counts {counted} of {encoded} bytes"
