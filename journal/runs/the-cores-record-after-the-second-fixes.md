@@ -14,7 +14,7 @@ All three came from reading. Each has a case in `regressions/cases`.
 
 | checker | keys | offered a second | |
 | --- | --: | --- | --- |
-| `scripts/core-record`, 8 runs | 2.2 million | 800 to 5,000 | three or five replicas in three zones; 426 faults; 316 shards removed; four runs beside 0.2.0, with rollbacks, of which three raised the version as the leader failed |
+| [the checker](../unmerged/core-record.patch), 8 runs | 2.2 million | 800 to 5,000 | three or five replicas in three zones; 426 faults; 316 shards removed; four runs beside 0.2.0, with rollbacks, of which three raised the version as the leader failed |
 | the lab's `leader-stall` | 1.03 million | 45,000, of which it did 29,000 | 7,474 undelivered decisions |
 | the lab's `orphan-suffix` | 0.47 million | 15,000 | 20,005 orphans |
 | the lab's `zone-loss`, shortened | 0.90 million | 15,000 | 1,000 clients; also a wiped leader, and three replicas killed |

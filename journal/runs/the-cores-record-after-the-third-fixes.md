@@ -12,7 +12,7 @@ All came from reading, and all need disks that are in their reserve. Each has a 
 
 ## Runs
 
-| in `scripts/core-record` | runs | |
+| in [the checker](../unmerged/core-record.patch) | runs | |
 | --- | --: | --- |
 | `run.py` | 11 | 1.9 million keys, at 400 to 1,500 calls a second; about 580 faults; one, three, five or seven replicas |
 | `drain.py` | 76 | random backlogs on the shelf, with restarts. All 39 with room drained. Of 37 on a full disk, 7 stalled, each with keys, delays and failures, as in the first bug |
