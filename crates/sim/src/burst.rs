@@ -13,6 +13,8 @@ use crate::{
 
 /// The most long errors or votes in a burst. More would only slow the run.
 const MOST_LONG_DETAILS: usize = 20;
+/// The name under which the bursts are counted whose jobs time out on every worker with a stream.
+pub(crate) const BURSTS_THAT_TIME_OUT: &str = "bursts of jobs that time out";
 
 #[derive(Clone, Copy, Debug)]
 enum Burst {
@@ -90,7 +92,9 @@ impl World {
     fn start_job_burst(&mut self) {
         let burst = JOB_BURSTS[self.env.random.usize(..JOB_BURSTS.len())];
         self.submit_burst(burst);
-        if matches!(burst, Burst::JobsOfADyingWorker) {
+        if matches!(burst, Burst::JobsThatTimeOut) {
+            self.env.referee.count(BURSTS_THAT_TIME_OUT);
+        } else if matches!(burst, Burst::JobsOfADyingWorker) {
             let first_worker = self.env.profile.shards;
             // It comes back at once and replaces its session, or so late that a short lease has run out.
             let down_for = if self.env.random.bool() { ms(10) } else { ms(1500) };

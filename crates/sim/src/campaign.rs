@@ -14,6 +14,7 @@ use std::{
 };
 
 use crate::{
+    burst::BURSTS_THAT_TIME_OUT,
     clock::ms,
     divergence,
     fault::{Fault, Kind, Loss},
@@ -21,7 +22,7 @@ use crate::{
     machine::Machine,
     party::Role,
     profile::Profile,
-    referee::{SINGLE_STEP_ENTRIES, TAKES_BESIDE_FAILING_WORKERS},
+    referee::SINGLE_STEP_ENTRIES,
     world::World,
 };
 
@@ -332,10 +333,12 @@ impl World {
             }
         }
         // A burst that times out on every stream rightly waits for the few workers that poll, on which it succeeds.
-        let (healed_at, takes_before) = (self.env.now, self.count(TAKES_BESIDE_FAILING_WORKERS));
+        let (healed_at, takes_before) = (self.env.now, self.env.referee.takes.attempts);
+        let most_takes =
+            if self.count(BURSTS_THAT_TIME_OUT) > 0 { BURSTS * self.env.profile.burst_size as u32 } else { 0 };
         let deadline = |world: &Self| {
-            let takes = (world.count(TAKES_BESIDE_FAILING_WORKERS) - takes_before) as u32;
-            healed_at + FINISH_WITHIN + TIME_PER_TAKE * takes.min(BURSTS * world.env.profile.burst_size as u32)
+            let takes = (world.env.referee.takes.attempts - takes_before) as u32;
+            healed_at + FINISH_WITHIN + TIME_PER_TAKE * takes.min(most_takes)
         };
         self.await_quiet(deadline);
         while !self.mend_archives().expect("every archive must be readable") {

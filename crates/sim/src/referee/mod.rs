@@ -35,7 +35,6 @@ use gavel_sdk::Bytes;
 pub(crate) use cost::SINGLE_STEP_ENTRIES;
 pub(crate) use keys::Sent;
 pub(crate) use relay::RelayReferee;
-pub(crate) use takes::TAKES_BESIDE_FAILING_WORKERS;
 
 use crate::{
     profile::Profile,

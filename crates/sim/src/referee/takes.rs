@@ -6,13 +6,10 @@ use gavel_core::state::{Command, Effect, OfferId, TakeId, TakeProgress};
 
 use super::{Referee, cost::commands, log::AppliedBatch};
 
-/// The name under which takes are counted that got a job while every worker with a stream was failing.
-pub(crate) const TAKES_BESIDE_FAILING_WORKERS: &str = "takes beside workers that were all failing";
-
 #[derive(Default)]
 pub(crate) struct TakeReferee {
     /// How many attempts takes have started.
-    pub(super) attempts: usize,
+    pub(crate) attempts: usize,
     callers: BTreeMap<TakeId, Callers>,
     offered_at: BTreeMap<OfferId, Duration>,
 }
@@ -62,19 +59,10 @@ impl Referee {
                 Effect::Dispatch(session, _) if self.attempts.is_polling(session) => {
                     assert!(claims > 0, "only a claim must start a take's attempt");
                     claims -= 1;
-                    self.note_taken_attempt();
+                    self.takes.attempts += 1;
                 }
                 _ => {}
             }
-        }
-    }
-
-    fn note_taken_attempt(&mut self) {
-        self.takes.attempts += 1;
-        let mut with_streams = self.log.model.review_workers();
-        with_streams.retain(|worker| !worker.name.starts_with("http-"));
-        if !with_streams.is_empty() && with_streams.iter().all(|worker| !worker.failing_queues.is_empty()) {
-            self.count(TAKES_BESIDE_FAILING_WORKERS);
         }
     }
 
