@@ -9,7 +9,7 @@ use super::{
     State,
     queues::Paces,
     restoration::LostKeys,
-    schedules::EditRows,
+    schedules::{EditRows, OwnChanges},
     takes::{OfferRows, Offers, Overdue, Revived},
     workers::{Ages, Drains, OverdueDispatches},
 };
@@ -23,11 +23,13 @@ const REVIVED: Tag<Revived> = Tag::new(ClusterVersion::SIXTH, 73);
 const LOST_KEYS: Tag<LostKeys> = Tag::new(ClusterVersion::SIXTH, 95);
 const AGES: Tag<Ages> = Tag::new(ClusterVersion::SIXTH, 110);
 const OVERDUE_DISPATCHES: Tag<OverdueDispatches> = Tag::new(ClusterVersion::SIXTH, 112);
+const OWN_CHANGES: Tag<OwnChanges> = Tag::new(ClusterVersion::SIXTH, 113);
 
 impl State {
     pub(super) fn all_additions(&self) -> Tagged {
         let lost_keys = Some(self.lost_keys.clone()).filter(|keys| !keys.is_empty());
         let edits = Some(self.head.schedules.edit_rows()).filter(|rows| !rows.is_empty());
+        let own_changes = Some(self.head.schedules.own_changes.clone()).filter(|rows| !rows.is_empty());
         let offers = Some(self.takes.offers.rows.clone()).filter(|rows| !rows.is_empty());
         let paces = Some(self.queues.paces.clone()).filter(|rows| !rows.is_empty());
         let overdue = Some(self.takes.overdue.clone()).filter(|rows| !rows.is_empty());
@@ -39,6 +41,7 @@ impl State {
             .additions
             .clone()
             .with(&SCHEDULE_EDITS, edits)
+            .with(&OWN_CHANGES, own_changes)
             .with(&OFFERS, offers)
             .with(&DRAINS, drains)
             .with(&AGES, ages)
@@ -53,6 +56,7 @@ impl State {
         self.lost_keys = self.take_addition(&LOST_KEYS);
         let edits = self.take_addition(&SCHEDULE_EDITS);
         self.head.schedules.restore_edits(edits);
+        self.head.schedules.own_changes = self.take_addition(&OWN_CHANGES);
         self.takes.offers = Offers::restore(self.take_addition(&OFFERS));
         self.queues.paces = self.take_addition(&PACES);
         self.takes.overdue = self.take_addition(&OVERDUE);

@@ -26,6 +26,8 @@ pub(super) const REMOVED_SHARDS: usize = 1 << 16;
 pub(super) const SCHEDULES: usize = 10_000;
 /// How many deleted schedules are remembered, and how many requests that changed one.
 pub(super) const SCHEDULE_CHANGES: usize = 4096;
+/// How many of its own changes each schedule remembers besides.
+pub(super) const CHANGES_OF_ONE_SCHEDULE: usize = 32;
 /// How many earlier expressions of one schedule may still have ticks that are due.
 pub(super) const EARLIER_EXPRESSIONS: usize = 16;
 /// The takes that wait for a job, or hold one.

@@ -34,6 +34,25 @@ pub(super) struct Schedules {
     /// Those of the latest changes, oldest first. A stalled replica's late copy of one must not undo a later change.
     /// Each has whether it took effect, which a deletion that found nothing did not.
     request_ids: VecDeque<(u64, bool)>,
+    /// A snapshot has them among its additions.
+    #[serde(skip)]
+    pub(super) own_changes: OwnChanges,
+}
+
+/// The digests of the latest changes to each schedule that exists or is in `deleted`, oldest first. Changes to other
+/// schedules cannot push them out. From cluster version 6 on.
+pub(crate) type OwnChanges = RedBlackTreeMapSync<Name, VecDeque<u64>>;
+
+impl Schedules {
+    fn has_obeyed(&self, name: &Name, digest: u64) -> bool {
+        self.own_changes.get(name).is_some_and(|digests| digests.contains(&digest))
+    }
+
+    fn note_obeyed(&mut self, name: &Name, digest: u64) {
+        let mut digests = self.own_changes.get(name).cloned().unwrap_or_default();
+        remember(&mut digests, digest, limits::CHANGES_OF_ONE_SCHEDULE);
+        self.own_changes.insert_mut(name.clone(), digests);
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -160,6 +179,9 @@ impl State {
         {
             return if took_effect { Ok(()) } else { Err(no_such_schedule(&name)) };
         }
+        if digest.is_some_and(|digest| self.head.schedules.has_obeyed(&name, digest)) {
+            return Ok(());
+        }
 
         let act = Act { at: self.wall(), by };
         let is_deletion = spec.is_none();
@@ -167,6 +189,9 @@ impl State {
             Some(spec) => self.put_schedule(&name, spec, act),
             None => self.delete_schedule(&name, act),
         };
+        if let (Ok(()), Some(digest)) = (&outcome, digest) {
+            self.head.schedules.note_obeyed(&name, digest);
+        }
         // A deletion that finds nothing is over too, and its caller may go on to put the schedule.
         if outcome.is_ok() || is_deletion {
             let ids_each = if self.head.versions.current >= ClusterVersion::SIXTH { ids.len() } else { 1 };
@@ -225,7 +250,9 @@ impl State {
         let done = self.schedule(name)?.done.clone();
         self.head.schedules.by_name.remove_mut(name);
         let deleted = Deleted { name: name.clone(), act, done };
-        remember(&mut self.head.schedules.deleted, deleted, limits::SCHEDULE_CHANGES);
+        if let Some(forgotten) = remember(&mut self.head.schedules.deleted, deleted, limits::SCHEDULE_CHANGES) {
+            self.head.schedules.own_changes.remove_mut(&forgotten.name);
+        }
         Ok(())
     }
 
@@ -308,9 +335,9 @@ fn no_such_schedule(name: &str) -> Refusal {
     Refusal::new(Code::NotFound, format!("there is no schedule {name:?}; see `gavel schedule list`"))
 }
 
-fn remember<T>(latest: &mut VecDeque<T>, item: T, most: usize) {
-    if latest.len() >= most {
-        latest.pop_front();
-    }
+/// Returns the item that has made way, if any.
+fn remember<T>(latest: &mut VecDeque<T>, item: T, most: usize) -> Option<T> {
+    let forgotten = if latest.len() >= most { latest.pop_front() } else { None };
     latest.push_back(item);
+    forgotten
 }

@@ -565,6 +565,23 @@ fn a_late_copy_of_a_put_does_not_undo_a_deletion() {
 }
 
 #[test]
+fn nor_does_it_after_thousands_of_puts_of_another_schedule() {
+    let mut cluster = Cluster::with(spec(HOURLY, MissedTicks::Skip));
+    let change_once = |cluster: &mut Cluster, name: &str, is_put: bool, digest| {
+        let spec = is_put.then(|| spec(HOURLY, MissedTicks::All));
+        let change = ScheduleChange { name: name.into(), spec, by: None, request_id: Some(digest) };
+        let order = Order::Once(digest, Box::new(Order::Schedule(Box::new(change))));
+        assert_eq!(cluster.entry(Vec::new(), Some(Outgoing::Order(order))), Some(Verdict::Done));
+    };
+    change_once(&mut cluster, "s", true, 1);
+    change_once(&mut cluster, "s", false, 2);
+    (3..5000).for_each(|digest| change_once(&mut cluster, "other", true, digest));
+    cluster.elect();
+    change_once(&mut cluster, "s", true, 1);
+    assert!(cluster.state.schedule("s").is_err());
+}
+
+#[test]
 fn every_copy_of_a_deletion_that_found_nothing_says_so() {
     let mut cluster = Cluster::with(spec(HOURLY, MissedTicks::Skip));
     let first = cluster.change("other", None, Some(1));
