@@ -61,6 +61,7 @@ END $$;
 
 -- The oldest deferred rows of up to 16 queues, in equal shares, so that one which stays full holds up no other.
 -- It passes over rows that are locked, or wait for one that is or for another queue's, or they could fill their own queue's share.
+-- A concurrency key's rows for other queues go in the share of its first, or a line of several queues would go a row at a time.
 CREATE OR REPLACE FUNCTION gavel.outbox_oldest_deferred(most_rows integer, most_bytes integer) RETURNS text[] LANGUAGE plpgsql AS $$
 DECLARE
     queues text[] := ARRAY(
@@ -69,18 +70,29 @@ DECLARE
             UNION ALL
             SELECT (SELECT min(queue) FROM gavel.outbox WHERE is_deferred AND queue > name) FROM found WHERE name IS NOT NULL
         ) SELECT name FROM found WHERE name IS NOT NULL ORDER BY random() LIMIT 16);
+    share integer := most_rows / greatest(cardinality(queues), 1);
 BEGIN
     RETURN ARRAY(
         SELECT key FROM unnest(queues) name, LATERAL (
-            SELECT key, payload_bytes, sum(payload_bytes) OVER (ORDER BY id) AS total FROM (
-                SELECT id, key, payload_bytes FROM gavel.outbox o
+            WITH free AS MATERIALIZED (
+                SELECT id, key, payload_bytes, concurrency_key FROM gavel.outbox o
                 WHERE is_deferred AND queue = name AND (concurrency_key IS NULL OR queue = (
                     SELECT queue FROM gavel.outbox WHERE key = (
                         SELECT key FROM gavel.outbox ahead
                         WHERE ahead.is_deferred AND ahead.concurrency_key = o.concurrency_key ORDER BY ahead.id LIMIT 1)
                     FOR NO KEY UPDATE SKIP LOCKED))
-                ORDER BY id LIMIT most_rows / greatest(cardinality(queues), 1) FOR NO KEY UPDATE SKIP LOCKED
-            ) free
+                ORDER BY id LIMIT share FOR NO KEY UPDATE SKIP LOCKED
+            ), lines AS MATERIALIZED (
+                SELECT concurrency_key, max(id) AS last_id, share / count(*) OVER () + 1 AS most
+                FROM free WHERE concurrency_key IS NOT NULL GROUP BY 1 HAVING count(*) > 1
+            ) SELECT key, payload_bytes, sum(payload_bytes) OVER (ORDER BY id) AS total FROM (
+                SELECT id, key, payload_bytes FROM free
+                UNION ALL SELECT other.* FROM lines, LATERAL (
+                    SELECT id, key, payload_bytes FROM gavel.outbox o
+                    WHERE is_deferred AND o.concurrency_key = lines.concurrency_key AND id < last_id AND queue <> name
+                    ORDER BY id LIMIT most) other
+                ORDER BY id LIMIT share
+            ) chosen
         ) oldest WHERE total <= greatest(most_bytes / greatest(cardinality(queues), 1), payload_bytes));
 END $$;
 
