@@ -8,6 +8,8 @@ Found by a model testing the core, as a regression of [the fix that leaves due j
 
 **Fix.** From cluster version 6, the timer of a job that holds a key fires whatever pages are ahead. If that job is itself on the shelf, the leader reads its page out of turn while the disks are full.
 
+**A second way.** The finder's random drain still stalled, with one key in two queues and on both clocks. The blocked jobs waited for an earlier one of their line, whose page waited for them. A page that has the first job of a line is now read, at any cluster version.
+
 **Not chosen.** Reading every page ahead of the timer would work at version 5 too. But one backoff would then bring back the first bug, which stops whole replicas.
 
-**Tests.** `backoff_on_a_full_disk_stops_its_queue`, and `on_full_disks_a_keys_holder_is_retried_from_behind_the_pages_that_wait_for_it`.
+**Tests.** `backoff_on_a_full_disk_stops_its_queue`, and `on_full_disks_a_keys_holder_is_retried_from_behind_the_pages_that_wait_for_it` with the one after it.

@@ -223,6 +223,11 @@ impl State {
         true
     }
 
+    /// Whether this job is due, and no other in its line is ahead of it.
+    pub(super) fn is_first_in_line(&self, member: &Member) -> bool {
+        self.first_in_line(member.place.line).is_some_and(|first| first.member.place == member.place)
+    }
+
     pub(super) fn first_in_line(&self, line: u64) -> Option<First> {
         let by_log = self.first_of_strand(line, Strand::Log).filter(|first| first.member.place.time() <= self.time().0);
         let is_reopened = self.restoration().is_some() && !self.is_closed();

@@ -170,6 +170,26 @@ fn on_full_disks_a_keys_holder_is_retried_from_behind_the_pages_that_wait_for_it
 }
 
 #[test]
+fn on_full_disks_a_line_whose_jobs_go_by_both_clocks_in_two_queues_drains() {
+    let mut log = backlog(200, |number| {
+        let spec = JobSpec { concurrency: sharing("key", 1), ..job_in(["a", "b"][number % 2]) };
+        let wait = seconds(10 + number as u64);
+        if number % 3 == 0 { JobSpec { run_at: Some(START + wait), ..spec } } else { JobSpec { delay: wait, ..spec } }
+    });
+    log.wait(HOUR);
+    let worker = log.worker("w", &["a", "b"], 1);
+    for (dispatch, key) in (1..).zip(names(0..200)) {
+        log.wait(seconds(1));
+        loop {
+            let Some((number, _)) = log.state.pages_to_read(true).next() else { break };
+            log.entry(vec![Directive::Unshelve(log.pages[number.0 as usize].clone())], &[]);
+        }
+        assert_eq!(log.job(&key), Some(JobState::Running), "{key}");
+        log.end(worker, dispatch, success());
+    }
+}
+
+#[test]
 fn a_late_page_holds_up_only_its_own_queue() {
     let mut log = backlog(100, |_| JobSpec { delay: HOUR, ..job_in("q") });
     log.worker("w", &["p", "q"], 200);

@@ -123,13 +123,18 @@ impl State {
                 // Those that wait for their keys are taken to be as large as the page's.
                 let blocked = self.queues.lane(queue, LaneKind::Blocked).len();
                 let blocked_bytes = blocked * page.loaded_bytes() / usize::from(page.rows);
-                let may_free_keys = page.key_holders > 0 && self.versions().current >= ClusterVersion::SIXTH;
                 Class::ORDINARY.iter().any(has_jobs)
-                    || (!may_free_keys && (is_behind || blocked_bytes > self.front_bytes()))
+                    || ((is_behind || blocked_bytes > self.front_bytes()) && !self.holds_up_a_line(page))
             }
             LaneKind::Blocked | LaneKind::Restored | LaneKind::Lost => false,
         };
         is_early && page.usage().jobs > 0
+    }
+
+    /// Whether jobs in memory may be waiting for one on this page of timers.
+    fn holds_up_a_line(&self, page: &PageRow) -> bool {
+        (page.key_holders > 0 && self.versions().current >= ClusterVersion::SIXTH)
+            || page.lines.iter().any(|member| self.is_first_in_line(member))
     }
 
     /// No sweep can shelve a job that has started, so a queue with many slots could run its shelf into memory until every
