@@ -1,7 +1,7 @@
 """A schedule's put is held up by a cut. It is resent elsewhere with its key, and the schedule is then deleted.
 
-A service now puts another schedule 4,200 times, which changes nothing. When the first copy arrives, the deleted schedule
-must make no job. In the control there are 100 such puts.
+A service now puts another schedule 4,200 times, which changes nothing. When the first copy arrives, the deleted
+schedule must make no job. In the control there are 100 such puts.
 """
 
 import http.client
