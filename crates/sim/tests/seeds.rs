@@ -1,12 +1,20 @@
 //! Random faults, from many seeds.
 
+use std::ops::Range;
+
 use gavel_sim::{GATEWAY_SEEDS, JOB_CONTROL_SEEDS, REGROUPING_SEEDS, RESTORING_SEEDS, run_seed, run_seeds};
+
+/// Passing means little unless each of the hard things happened `least` times.
+fn pass(seeds: Range<u64>, least: u64, hard_things: &[&str]) {
+    let tally = run_seeds(seeds, || {}).unwrap_or_else(|failure| panic!("{failure:?}"));
+    for what in hard_things {
+        assert!(tally.counts.get(what) >= Some(&least), "too few {what}: {tally:?}");
+    }
+}
 
 #[test]
 fn random_faults_break_no_promise() {
-    let tally = run_seeds(0..2000, || {}).unwrap_or_else(|failure| panic!("{failure:?}"));
-    // Passing means little unless the hard things happened.
-    for what in [
+    let hard_things = [
         "answers over HTTP",
         "bare majorities healed",
         "bare majorities beside hung disks",
@@ -56,41 +64,32 @@ fn random_faults_break_no_promise() {
         "transfers broken",
         "votes timed out",
         "waits interrupted",
-    ] {
-        assert!(tally.counts.get(what).is_some_and(|&count| count >= 100), "too few {what}: {tally:?}");
-    }
+    ];
+    pass(0..2000, 100, &hard_things);
 }
 
 #[test]
 fn changing_the_group_meanwhile_breaks_none() {
-    let tally =
-        run_seeds(REGROUPING_SEEDS..REGROUPING_SEEDS + 1000, || {}).unwrap_or_else(|failure| panic!("{failure:?}"));
-    for what in
-        ["bare majorities healed", "replicas added", "replicas removed", "snapshots fetched", "stale disks repaired"]
-    {
-        assert!(tally.counts.get(what).is_some_and(|&count| count >= 100), "too few {what}: {tally:?}");
-    }
+    let hard_things =
+        ["bare majorities healed", "replicas added", "replicas removed", "snapshots fetched", "stale disks repaired"];
+    pass(REGROUPING_SEEDS..REGROUPING_SEEDS + 1000, 100, &hard_things);
 }
 
 #[test]
 fn congested_gateways_break_none() {
-    let tally = run_seeds(GATEWAY_SEEDS..GATEWAY_SEEDS + 200, || {}).unwrap_or_else(|failure| panic!("{failure:?}"));
-    for what in [
+    let hard_things = [
         "bare majorities healed",
         "calls left in doubt by gateways",
         "calls shed by gateways",
         "packets dropped by full queues",
         "requests held back for congestion",
-    ] {
-        assert!(tally.counts.get(what).is_some_and(|&count| count >= 100), "too few {what}: {tally:?}");
-    }
+    ];
+    pass(GATEWAY_SEEDS..GATEWAY_SEEDS + 200, 100, &hard_things);
 }
 
 #[test]
 fn restoring_a_backup_breaks_none() {
-    let tally =
-        run_seeds(RESTORING_SEEDS..RESTORING_SEEDS + 1200, || {}).unwrap_or_else(|failure| panic!("{failure:?}"));
-    for what in [
+    let hard_things = [
         "acts for lost clusters",
         "chains of backups restored",
         "attempts completed while closed",
@@ -115,16 +114,14 @@ fn restoring_a_backup_breaks_none() {
         "parts from after a backup settled",
         "second restores",
         "shelved jobs restored",
-    ] {
-        assert!(tally.counts.get(what).is_some_and(|&count| count >= 100), "too few {what}: {tally:?}");
-    }
+    ];
+    pass(RESTORING_SEEDS..RESTORING_SEEDS + 1200, 100, &hard_things);
 }
 
 #[test]
 fn schedules_aborts_and_removals_break_none() {
     let first = gavel_sim::INTERVENING_SEEDS;
-    let tally = run_seeds(first..first + 800, || {}).unwrap_or_else(|failure| panic!("{failure:?}"));
-    for what in [
+    let hard_things = [
         "ticks lost by restores",
         "ticks made",
         "ticks made after an edit",
@@ -132,16 +129,13 @@ fn schedules_aborts_and_removals_break_none() {
         "transactions aborted by removals",
         "transactions aborted by the operator",
         "transactions written off",
-    ] {
-        assert!(tally.counts.get(what).is_some_and(|&count| count >= 20), "too few {what}: {tally:?}");
-    }
+    ];
+    pass(first..first + 800, 20, &hard_things);
 }
 
 #[test]
 fn ordering_and_limiting_jobs_breaks_none() {
-    let tally =
-        run_seeds(JOB_CONTROL_SEEDS..JOB_CONTROL_SEEDS + 500, || {}).unwrap_or_else(|failure| panic!("{failure:?}"));
-    for what in [
+    let hard_things = [
         "first restores",
         "jobs completed by transactions",
         "jobs started after their run_at",
@@ -149,51 +143,44 @@ fn ordering_and_limiting_jobs_breaks_none() {
         "pages shelved",
         "starts that reached a max_running",
         "starts under a max_per_s",
-    ] {
-        assert!(tally.counts.get(what).is_some_and(|&count| count >= 100), "too few {what}: {tally:?}");
-    }
+    ];
+    pass(JOB_CONTROL_SEEDS..JOB_CONTROL_SEEDS + 500, 100, &hard_things);
 }
 
 #[test]
 fn workers_that_poll_over_http_break_none() {
     let first = gavel_sim::HTTP_WORKER_SEEDS;
-    let tally = run_seeds(first..first + 200, || {}).unwrap_or_else(|failure| panic!("{failure:?}"));
-    for what in [
+    let hard_things = [
         "endings repeated over HTTP",
         "jobs offered to takes that had closed",
         "jobs taken over HTTP",
         "leases of takes lapsed",
         "takes repeated",
-    ] {
-        assert!(tally.counts.get(what) >= Some(&10), "too few {what}: {tally:?}");
-    }
+    ];
+    pass(first..first + 200, 10, &hard_things);
 }
 
 #[test]
 fn machines_that_half_work_break_none() {
     let first = gavel_sim::GREY_FAULT_SEEDS;
-    let tally = run_seeds(first..first + 100, || {}).unwrap_or_else(|failure| panic!("{failure:?}"));
-    for what in [
+    let hard_things = [
         "jobs offered to takes that had closed",
         "peers' connections stuck behind large frames",
         "replicas stopped by full disks",
-    ] {
-        assert!(tally.counts.get(what) >= Some(&20), "too few {what}: {tally:?}");
-    }
+    ];
+    pass(first..first + 100, 20, &hard_things);
 }
 
 #[test]
 fn bulk_changes_and_removals_around_restores_break_none() {
     let first = gavel_sim::BULK_SEEDS;
-    let tally = run_seeds(first..first + 100, || {}).unwrap_or_else(|failure| panic!("{failure:?}"));
-    for what in [
+    let hard_things = [
         "copies of bulk changes that came late",
         "first restores",
         "jobs cancelled in bulk",
         "transactions written off",
-    ] {
-        assert!(tally.counts.get(what) >= Some(&20), "too few {what}: {tally:?}");
-    }
+    ];
+    pass(first..first + 100, 20, &hard_things);
 }
 
 /// What a seed does changes whenever the core does, so each bug also has a scenario of its own.
@@ -227,8 +214,6 @@ fn the_same_seed_gives_the_same_trace() {
 #[test]
 fn a_shard_serves_only_while_its_past_is_the_clusters() {
     let first = gavel_sim::DIVERGING_SEEDS;
-    let tally = run_seeds(first..first + 1000, || {}).unwrap();
-    for what in ["shards ahead of the cluster", "left copies refused", "other disks accepted", "parts committed"] {
-        assert!(tally.counts.get(what) >= Some(&20), "too few {what}: {:?}", tally.counts);
-    }
+    let hard_things = ["shards ahead of the cluster", "left copies refused", "other disks accepted", "parts committed"];
+    pass(first..first + 1000, 20, &hard_things);
 }

@@ -74,16 +74,21 @@ fn nth_write(index: u64) -> Task {
     Task::Write(WriteNumber(index), Write { hard, restart_after: None, entries: vec![entry] })
 }
 
-/// The segment as each sync left it, and the last write that had been acknowledged before the next one began.
-type History = Vec<(Vec<u8>, u64)>;
-
-/// Makes five writes, each of which arrives during the sync of the one before. The argument is given the count of syncs.
-fn run(is_believed_alone: impl Fn(usize) -> bool) -> History {
+fn empty_log() -> (tempfile::TempDir, Watched, gavel_storage::log::Log<Watched, WitnessFile>) {
     let directory = tempfile::tempdir().unwrap();
     let folder = Folder::new(directory.path().into());
     let disk = Watched(folder.clone(), Rc::new(RefCell::new(Box::new(|| ()))));
     let witness = WitnessFile::open(&folder.path.join("witness"), "").unwrap();
     let log = recover(disk.clone(), witness, LIMITS, None, &Start::default()).unwrap().log;
+    (directory, disk, log)
+}
+
+/// The segment as each sync left it, and the last write that had been acknowledged before the next one began.
+type History = Vec<(Vec<u8>, u64)>;
+
+/// Makes five writes, each of which arrives during the sync of the one before. The argument is given the count of syncs.
+fn run(is_believed_alone: impl Fn(usize) -> bool) -> History {
+    let (_directory, disk, log) = empty_log();
 
     let ((core, events), (tasks, queued)) = (Handle::new(), crossbeam_channel::unbounded());
     let history = Rc::new(RefCell::new(History::new()));
@@ -100,7 +105,7 @@ fn run(is_believed_alone: impl Fn(usize) -> bool) -> History {
     let mut later = Vec::from_iter((2..=5).map(|index| (tasks.clone(), nth_write(index)))).into_iter();
     drop(tasks);
     *disk.1.borrow_mut() = Box::new({
-        let (history, path, note) = (history.clone(), folder.path.join(SEGMENT), note_acknowledgements.clone());
+        let (history, path, note) = (history.clone(), disk.0.path.join(SEGMENT), note_acknowledgements.clone());
         move || {
             note();
             history.borrow_mut().push((fs::read(&path).unwrap(), 0));
@@ -108,7 +113,7 @@ fn run(is_believed_alone: impl Fn(usize) -> bool) -> History {
         }
     });
     let is_believed_alone = || is_believed_alone(history.borrow().len());
-    write(log, &folder, is_believed_alone, &queued, &crossbeam_channel::unbounded().0, &core).unwrap();
+    write(log, &disk.0, is_believed_alone, &queued, &crossbeam_channel::unbounded().0, &core).unwrap();
     note_acknowledgements();
     history.take()
 }
@@ -158,11 +163,7 @@ fn the_very_next_write_follows_a_change_between_the_two() {
 
 #[test]
 fn after_a_slow_sync_the_next_waits_for_more_writes() {
-    let directory = tempfile::tempdir().unwrap();
-    let folder = Folder::new(directory.path().into());
-    let disk = Watched(folder.clone(), Rc::new(RefCell::new(Box::new(|| ()))));
-    let witness = WitnessFile::open(&folder.path.join("witness"), "").unwrap();
-    let log = recover(disk.clone(), witness, LIMITS, None, &Start::default()).unwrap().log;
+    let (_directory, disk, log) = empty_log();
 
     let ((core, _events), (tasks, queued)) = (Handle::new(), crossbeam_channel::unbounded());
     tasks.send(nth_write(1)).unwrap();
@@ -173,5 +174,5 @@ fn after_a_slow_sync_the_next_waits_for_more_writes() {
         thread::sleep(SLOW_SYNC);
         first_ended = Instant::now();
     });
-    write(log, &folder, || false, &queued, &crossbeam_channel::unbounded().0, &core).unwrap();
+    write(log, &disk.0, || false, &queued, &crossbeam_channel::unbounded().0, &core).unwrap();
 }
