@@ -108,7 +108,7 @@ pub use maintainer::Maintainer;
 pub use mark::{Layout, Mark};
 pub use reclaim::free_all_but;
 pub use sparse::FoundBlock;
-pub use stand_in::count_stand_ins;
+pub use stand_in::{checksum_before, count_stand_ins};
 pub use writer::Writer;
 
 /// The version of pages, marks and index files. Records have their own: see [`Codec`].

@@ -6,7 +6,7 @@
 
 use crate::{
     Layout,
-    pages::{HEADER_BYTES, is_intact, put_checksum, seed, word},
+    pages::{HEADER_BYTES, is_intact, previous_checksum, put_checksum, seed, word},
 };
 
 const HASH_BYTES: usize = 5;
@@ -25,6 +25,11 @@ pub fn is_stand_in(layout: &Layout, page: u64, bytes: &[u8]) -> bool {
 pub fn count_stand_ins(layout: Layout, first: u64, bytes: &[u8]) -> u64 {
     let pages = (first..=u64::MAX).zip(bytes.chunks_exact(layout.page_bytes));
     pages.filter(|&(page, bytes)| is_stand_in(&layout, page, bytes)).count() as u64
+}
+
+/// The checksum of the page that the first of these, from a copy, was written after. A stand-in does not say.
+pub fn checksum_before(layout: Layout, first: u64, bytes: &[u8]) -> Option<u64> {
+    bytes.get(..layout.page_bytes).filter(|page| !is_stand_in(&layout, first, page)).map(previous_checksum)
 }
 
 impl StandIn {

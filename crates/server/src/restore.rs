@@ -237,8 +237,15 @@ impl Restore {
             fs::remove_file(&witness).with_context(|| format!("cannot delete the witness {}", witness.display()))?;
         }
         directory.format_from(&snapshot, &keys)?;
-        let restored =
-            Contents::of(Backup { header: None, label, snapshot, keys: count, spans: Vec::new(), damaged_pages });
+        let restored = Contents::of(Backup {
+            header: None,
+            label,
+            snapshot,
+            keys: count,
+            spans: Vec::new(),
+            damaged_pages,
+            seams: Vec::new(),
+        });
         let has_second_clock = verified.has_second_clock || self.trust_backup_time;
         Ok(Contents { time_ms: verified.time_ms, has_second_clock, lost_jobs, ..restored })
     }

@@ -6,11 +6,11 @@
 use std::io::{self, Read, Write};
 
 use bytes::Bytes;
-use gavel_archive::count_stand_ins;
+use gavel_archive::{checksum_before, count_stand_ins};
 use gavel_core::{ClusterVersion, KeyId, Snapshot, UnixMillis, state::convert_record};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Error, Extent, KeyStore, Marks, Result, Span, damaged, frame, snapshot};
+use crate::{Error, Extent, KeyStore, Marks, Part, Result, Span, damaged, frame, snapshot};
 
 const MAGIC: &[u8] = b"gavel backup\n";
 const PIECE_BYTES: usize = 1 << 20;
@@ -61,6 +61,24 @@ pub struct Backup {
     pub spans: Vec<Span>,
     /// How many of those are stand-ins, for pages that no replica had intact.
     pub damaged_pages: u64,
+    /// The checksum of the page before each span, where that is known.
+    pub seams: Vec<(Span, u64)>,
+}
+
+impl Backup {
+    /// Whether its pages show that those which it needs from `base` were written in another history. The replica that
+    /// gave it cannot always tell, since a shelf's history is renamed only by a restore, and not by a return to old disks.
+    pub fn contradicts(&self, base: &Marks) -> bool {
+        let Some(Header { marks, .. }) = &self.header else { return false };
+        Part::ALL.into_iter().any(|part| {
+            let (own, base) = (marks.of(part), base.of(part));
+            let end = base.pages().end;
+            let seam = self.seams.iter().find(|(span, _)| span.part == part && span.pages.start == end);
+            let checksum = if own.pages().end == end { Some(own.checksum()) } else { seam.map(|&(_, it)| it) };
+            let needs_base = own.runs(0).next().is_some_and(|first| first.start < end);
+            needs_base && checksum.is_some_and(|checksum| checksum != base.checksum())
+        })
+    }
 }
 
 /// Where a restore puts a backup's keys.
@@ -164,11 +182,14 @@ pub fn read(from: impl Read, into: Option<Destination>) -> Result<Backup> {
     let Some(header) = header else { return read_format4(reader, into.map(|into| into.store)) };
     let incoming = into.map(|into| into.store.expect(into.newest.unwrap_or(&header.marks).clone())).transpose()?;
     let (mut encoded, mut spans, mut damaged_pages) = (Vec::new(), Vec::new(), 0);
+    let mut seams = Vec::new();
     loop {
         match reader.take()? {
             Piece::Pages(span, bytes) => {
                 incoming.iter().try_for_each(|incoming| incoming.receive(&span, &bytes))?;
-                damaged_pages += count_stand_ins(header.marks.of(span.part).layout(), span.pages.start, &bytes);
+                let layout = header.marks.of(span.part).layout();
+                damaged_pages += count_stand_ins(layout, span.pages.start, &bytes);
+                seams.extend(checksum_before(layout, span.pages.start, &bytes).map(|it| (span.clone(), it)));
                 spans.push(span);
             }
             Piece::Snapshot(more) => encoded.extend_from_slice(&more),
@@ -182,6 +203,7 @@ pub fn read(from: impl Read, into: Option<Destination>) -> Result<Backup> {
                     keys: marks.keys(),
                     spans,
                     damaged_pages,
+                    seams,
                 });
             }
         }
@@ -212,6 +234,7 @@ fn read_format4(mut reader: Reader<impl Read>, into: Option<&KeyStore>) -> Resul
                     keys,
                     spans: Vec::new(),
                     damaged_pages: 0,
+                    seams: Vec::new(),
                 });
             }
         }

@@ -120,11 +120,16 @@ impl Base {
         postcard::to_stdvec(&self.marks.as_base()).expect("numbers always encode")
     }
 
-    fn check_next(&self, path: &Path, Backup { header, snapshot, .. }: &Backup) -> anyhow::Result<()> {
+    fn check_next(&self, path: &Path, backup: &Backup) -> anyhow::Result<()> {
+        let Backup { header, snapshot, .. } = backup;
         let (next, earlier) = (path.display(), self.path.display());
         ensure!(
             header.as_ref().is_some_and(|header| header.base == Some(self.marks.extent())),
             "{next} was not made with --since {earlier}; give every backup of one chain, oldest first"
+        );
+        ensure!(
+            !backup.contradicts(&self.marks),
+            "the cluster has gone back in time since {earlier} was taken, so no backup can continue that; take a whole one"
         );
         ensure!(snapshot.image.identity().is_drill == self.is_drill, "only one of {earlier} and {next} is a drill's");
         ensure!(
