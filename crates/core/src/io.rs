@@ -69,6 +69,8 @@ pub struct Room {
     pub are_disks_full: bool,
     /// How much more log the disks can take, if it is all results that must be kept.
     pub result_bytes: Option<u64>,
+    /// How much they can take of failed jobs' payloads, if they may have no room for those of all open jobs.
+    pub dead_letter_bytes: Option<u64>,
 }
 
 /// They are performed in order.

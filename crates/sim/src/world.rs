@@ -274,7 +274,13 @@ impl World {
 
     pub(crate) fn report_room(&mut self, is_short: bool) {
         let result_bytes = Some(if is_short { 0 } else { 1 << 40 });
-        let room = Room { free_bytes: Some(1 << 30), is_in_reserve: is_short, are_disks_full: is_short, result_bytes };
+        let room = Room {
+            free_bytes: Some(1 << 30),
+            is_in_reserve: is_short,
+            are_disks_full: is_short,
+            result_bytes,
+            dead_letter_bytes: None,
+        };
         (0..self.machines.len()).for_each(|machine| self.post(machine, Input::Room(room)));
     }
 

@@ -111,6 +111,7 @@ impl Replica {
         if view.versions().current > self.view.versions().current {
             tracing::info!(version = view.versions().current.0, "the cluster version has been raised");
         }
+        self.snapshots.note_jobs_ended(self.view.job_bytes.saturating_sub(view.job_bytes));
         self.view = view;
 
         self.snapshots.note_applied(cost_bytes);

@@ -206,7 +206,7 @@ impl Replica {
             Input::VersionMarked(version) => self.versions.note_mark(version),
             Input::Announce(contents) => self.announce(&contents),
             Input::Room(room) => {
-                if std::mem::replace(&mut self.snapshots.room, room).are_disks_full != room.are_disks_full {
+                if self.snapshots.replace_room(room).are_disks_full != room.are_disks_full {
                     self.intake.to_applier.push(ReplicaToApplier::DisksFull(room.are_disks_full));
                 }
             }
@@ -336,7 +336,7 @@ impl Replica {
         if let Some(mut sequencer) = self.sequencer.take() {
             let now = Now { wall: self.cluster_time(), ..self.now };
             let is_majority_serving = self.is_majority_serving();
-            if let Some(room) = self.snapshots.room.result_bytes {
+            if let Some(room) = self.snapshots.room_for_results() {
                 sequencer.limit_attempts(room, &self.view);
             }
             while sequencer.propose(&mut self.consensus, &self.view, now, is_majority_serving) {}

@@ -29,9 +29,17 @@ const LEAST_LOG_BYTES: usize = 4 << 20;
 const IN_RESERVE_EVERY: Duration = Duration::from_secs(3);
 const IN_RESERVE_BYTES_PER_S: usize = 8 << 20;
 
+/// A dead letter's payload can be 16 times the largest result. Each attempt has room for four such, since a slot is
+/// filled again several times before a lower limit is applied.
+const RESULTS_PER_DEAD_LETTER: u64 = 16 * 4;
+/// A reading of the room may miss what was stored since this many readings ago.
+const READINGS_MISSED: usize = 5;
+
 #[derive(Default)]
 pub(super) struct Snapshots {
     pub(super) room: Room,
+    /// The memory of the jobs that ended after each of the last readings, newest first. All may be dead letters.
+    ended_job_bytes: [u64; READINGS_MISSED],
     /// The last entry of the newest snapshot on disk that this replica's log continues from.
     pub(super) saved: Index,
     /// What the others are told of it. See [`PeerReport`](crate::PeerReport).
@@ -63,6 +71,23 @@ impl Snapshots {
     pub(super) fn note_applied(&mut self, bytes: usize) {
         self.applied_bytes += bytes;
         self.room.result_bytes = self.room.result_bytes.map(|room| room.saturating_sub(bytes as u64));
+    }
+
+    pub(super) fn note_jobs_ended(&mut self, bytes: usize) {
+        self.ended_job_bytes[0] += bytes as u64;
+    }
+
+    pub(super) fn replace_room(&mut self, room: Room) -> Room {
+        self.ended_job_bytes.rotate_right(1);
+        self.ended_job_bytes[0] = 0;
+        std::mem::replace(&mut self.room, room)
+    }
+
+    /// It is less where the attempts that would take it could instead leave dead letters that do not fit.
+    pub(super) fn room_for_results(&self) -> Option<u64> {
+        let ended = self.ended_job_bytes.iter().sum();
+        let allowed = |room: u64| room.saturating_sub(ended) / RESULTS_PER_DEAD_LETTER;
+        Some(self.room.result_bytes?.min(self.room.dead_letter_bytes.map_or(u64::MAX, allowed)))
     }
 
     fn note_taken(&mut self, now: Duration) {

@@ -17,6 +17,8 @@ const LARGEST_PART: u64 = 4 << 30;
 const LOG_RESERVE: u64 = 128 << 20;
 /// New work is stored in the log, and then on the shelf or in two snapshots.
 const COPIES: u64 = 3;
+/// A vote is in the log and in two snapshots, and then with its key before any of those is deleted.
+const VOTE_COPIES: u64 = 4;
 /// A result is stored in the log, and then with its key.
 const RESULT_COPIES: u64 = 2;
 /// Results leave room for one snapshot and this much log, so that cancellations and expiry can still free room.
@@ -36,10 +38,25 @@ pub(super) struct Accounts {
     held_jobs_back: bool,
 }
 
+/// What the open work takes.
+#[derive(Clone, Copy, Default)]
+pub(super) struct OpenWork {
+    pub(super) snapshot_bytes: u64,
+    /// With room for the longest votes.
+    pub(super) transaction_bytes: u64,
+}
+
+impl OpenWork {
+    /// Two snapshots, and the other copies of votes, which may come long after their parts were admitted.
+    fn reserved_bytes(self) -> u64 {
+        2 * self.snapshot_bytes + (VOTE_COPIES - 2) * self.transaction_bytes
+    }
+}
+
 /// How much must be written before less than the reserve is free.
-fn spare_bytes(Space { free_bytes, size_bytes }: Space, snapshot_bytes: u64) -> u64 {
+fn spare_bytes(Space { free_bytes, size_bytes }: Space, open: OpenWork) -> u64 {
     (free_bytes + 1)
-        .saturating_sub((size_bytes / RESERVE_DIVISOR).min(LARGEST_PART).max(LOG_RESERVE + 2 * snapshot_bytes))
+        .saturating_sub((size_bytes / RESERVE_DIVISOR).min(LARGEST_PART).max(LOG_RESERVE + open.reserved_bytes()))
 }
 
 /// Each voter's disk by this measure, best first.
@@ -73,7 +90,7 @@ impl Accounts {
         allowance: &Allowance,
         own: Option<Space>,
         replicas: &[ReplicaView],
-        snapshot_bytes: u64,
+        open: OpenWork,
         backlog_limit: u64,
     ) -> Room {
         if self.logged.len() == READING_AGE {
@@ -82,21 +99,22 @@ impl Accounts {
         }
         self.promised.push_back(allowance.votes.spent());
         self.logged.push_back(allowance.log.spent());
-        let (spare, free) =
-            (in_majority(replicas, |space| spare_bytes(space, snapshot_bytes)), least_free_bytes(replicas));
+        let (spare, free) = (in_majority(replicas, |space| spare_bytes(space, open)), least_free_bytes(replicas));
         // They are refused while jobs still start, so that those which wait can finish and free their room.
-        let for_follow_ups = spare.max(free.saturating_sub(LOG_RESERVE / 2 + 2 * snapshot_bytes));
+        let for_follow_ups = spare.max(free.saturating_sub(LOG_RESERVE / 2 + open.reserved_bytes()));
         let until = |bytes: u64| self.logged[0] + bytes.div_ceil(COPIES);
         allowance.log.grant_until(until(spare), until(for_follow_ups));
         // Each replica admits its own share, unless the backlog's limit would stop them all first.
-        let until = |bytes: u64| match bytes.div_ceil(COPIES) {
+        let until = |bytes: u64| match bytes.div_ceil(VOTE_COPIES) {
             room if room > backlog_limit => u64::MAX,
             room => self.promised[0] + room.div_ceil(replicas.len().max(1) as u64),
         };
         allowance.votes.grant_until(until(spare), until(for_follow_ups));
         // If no snapshot fits as it is, only finishing jobs can make one smaller.
-        let for_results =
-            free.checked_sub(snapshot_bytes).unwrap_or(free).saturating_sub(LAST_LOG_BYTES) / RESULT_COPIES;
+        let beyond_snapshot = free.checked_sub(open.snapshot_bytes);
+        let for_results = beyond_snapshot.unwrap_or(free).saturating_sub(LAST_LOG_BYTES) / RESULT_COPIES;
+        // Room for a snapshot is room for every open job's payload.
+        let dead_letter_bytes = beyond_snapshot.is_none().then_some(free.saturating_sub(LAST_LOG_BYTES));
         let result_bytes = Some(for_results.saturating_sub(allowance.log.spent() - self.logged[0]));
         let holds_jobs_back = for_results < gavel_proto::limits::RESULT_BYTES as u64;
         if !std::mem::replace(&mut self.held_jobs_back, holds_jobs_back) && holds_jobs_back {
@@ -107,8 +125,9 @@ impl Accounts {
             tracing::warn!(are_disks_full, "the room on the replicas' disks has changed whether new work is taken");
         }
         // Near enough, since the allowance runs out a little before the reserve is reached.
-        let is_in_reserve = own.is_some_and(|space| spare_bytes(space, snapshot_bytes) < LOG_RESERVE / 8);
-        Room { free_bytes: own.map(|space| space.free_bytes), is_in_reserve, are_disks_full, result_bytes }
+        let is_in_reserve = own.is_some_and(|space| spare_bytes(space, open) < LOG_RESERVE / 8);
+        let free_bytes = own.map(|space| space.free_bytes);
+        Room { free_bytes, is_in_reserve, are_disks_full, result_bytes, dead_letter_bytes }
     }
 }
 
@@ -130,7 +149,8 @@ mod tests {
     }
 
     fn are_full(replicas: &[ReplicaView], snapshot_bytes: u64) -> bool {
-        Accounts::default().review(&Allowance::default(), None, replicas, snapshot_bytes, 0).are_disks_full
+        let open = OpenWork { snapshot_bytes, transaction_bytes: 0 };
+        Accounts::default().review(&Allowance::default(), None, replicas, open, 0).are_disks_full
     }
 
     #[test]
@@ -143,15 +163,23 @@ mod tests {
     }
 
     #[test]
+    fn open_transactions_keep_room_for_every_copy_of_their_votes() {
+        let open = OpenWork { snapshot_bytes: 2 << 30, transaction_bytes: 2 << 30 };
+        let are_full =
+            |free| Accounts::default().review(&Allowance::default(), None, &[replica(free)], open, 0).are_disks_full;
+        assert_eq!([8, 9].map(are_full), [true, false]);
+    }
+
+    #[test]
     fn a_burst_is_refused_before_any_reading_shows_it() {
         let (mut accounts, allowance, replicas) = (Accounts::default(), Allowance::default(), [5; 3].map(replica));
-        accounts.review(&allowance, None, &replicas, 0, 0);
+        accounts.review(&allowance, None, &replicas, OpenWork::default(), 0);
         allowance.spend(300 << 20);
         assert!(!allowance.is_spent());
         allowance.spend(100 << 20);
         assert!(allowance.is_spent());
         assert!(
-            accounts.review(&allowance, None, &replicas, 0, 0).are_disks_full,
+            accounts.review(&allowance, None, &replicas, OpenWork::default(), 0).are_disks_full,
             "an old reading grants nothing more"
         );
     }

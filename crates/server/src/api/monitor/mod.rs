@@ -213,7 +213,8 @@ impl Monitor {
         let space = self.memory().space;
         let snapshot_bytes = self.memory().snapshot_bytes.max(glance.backlog_bytes.iter().sum::<usize>() as u64);
         let allowance = self.service.keys.allowance();
-        let room = self.memory().disks.review(allowance, space, &replicas, snapshot_bytes, glance.backlog_limit);
+        let open = disks::OpenWork { snapshot_bytes, transaction_bytes: glance.backlog_bytes[0] as u64 };
+        let room = self.memory().disks.review(allowance, space, &replicas, open, glance.backlog_limit);
         self.service.core.send(Input::Room(room));
         let peers = heard[1..].iter().filter(|peer| peer.is_in_touch);
         self.memory().gateways_elsewhere = peers.flat_map(|peer| peer.bulletin.gateways.clone()).collect();
