@@ -333,8 +333,10 @@ mod tests {
             frame::append(&mut written, 0, &value);
             assert_eq!(written, before[..before.len() - frames.len()], "see fixtures/README.md");
         }
-        let read =
-            |name| std::fs::read(format!("{}/../../fixtures/format-5/{name}", env!("CARGO_MANIFEST_DIR"))).unwrap();
+        let read = |name| {
+            let path = |format| format!("{}/../../fixtures/format-{format}/{name}", env!("CARGO_MANIFEST_DIR"));
+            [5, 6].map(|format| std::fs::read(path(format)).unwrap()).concat()
+        };
         let [greetings, messages] = ["greetings", "messages"].map(read);
         let (mut greetings, mut messages) = (&greetings[..], &messages[..]);
         assert!(!greetings.is_empty() && !messages.is_empty());
