@@ -23,6 +23,8 @@ const VOTE_COPIES: u64 = 4;
 const RESULT_COPIES: u64 = 2;
 /// Results leave room for one snapshot and this much log, so that cancellations and expiry can still free room.
 const LAST_LOG_BYTES: u64 = 16 << 20;
+/// If all jobs' payloads would leave results under one part in this many, more attempts run when each is charged for one.
+const LEAST_RESULT_SHARE: u64 = 32;
 /// Disks of one size differ by up to this much when nearly full, since replicas trim their logs in turn.
 const ALIKE_WITHIN: u64 = 48 << 20;
 /// A peer's reading can be this many glances old.
@@ -44,12 +46,23 @@ pub(super) struct OpenWork {
     pub(super) snapshot_bytes: u64,
     /// With room for the longest votes.
     pub(super) transaction_bytes: u64,
+    pub(super) job_bytes: u64,
 }
 
 impl OpenWork {
     /// Two snapshots, and the other copies of votes, which may come long after their parts were admitted.
     fn reserved_bytes(self) -> u64 {
         2 * self.snapshot_bytes + (VOTE_COPIES - 2) * self.transaction_bytes
+    }
+
+    /// The log that results may take, and the room for dead letters, unless there is enough for every job to be one.
+    fn room_for_endings(self, free: u64) -> (u64, Option<u64>) {
+        // If no snapshot fits as it is, only finishing jobs can make one smaller.
+        let room = free.checked_sub(self.snapshot_bytes).unwrap_or(free).saturating_sub(LAST_LOG_BYTES);
+        match room.checked_sub(self.job_bytes) {
+            Some(rest) if rest >= room / LEAST_RESULT_SHARE => (rest / RESULT_COPIES, None),
+            _ => (room / RESULT_COPIES, Some(room)),
+        }
     }
 }
 
@@ -110,11 +123,7 @@ impl Accounts {
             room => self.promised[0] + room.div_ceil(replicas.len().max(1) as u64),
         };
         allowance.votes.grant_until(until(spare), until(for_follow_ups));
-        // If no snapshot fits as it is, only finishing jobs can make one smaller.
-        let beyond_snapshot = free.checked_sub(open.snapshot_bytes);
-        let for_results = beyond_snapshot.unwrap_or(free).saturating_sub(LAST_LOG_BYTES) / RESULT_COPIES;
-        // Room for a snapshot is room for every open job's payload.
-        let dead_letter_bytes = beyond_snapshot.is_none().then_some(free.saturating_sub(LAST_LOG_BYTES));
+        let (for_results, dead_letter_bytes) = open.room_for_endings(free);
         let result_bytes = Some(for_results.saturating_sub(allowance.log.spent() - self.logged[0]));
         let holds_jobs_back = for_results < gavel_proto::limits::RESULT_BYTES as u64;
         if !std::mem::replace(&mut self.held_jobs_back, holds_jobs_back) && holds_jobs_back {
@@ -149,7 +158,7 @@ mod tests {
     }
 
     fn are_full(replicas: &[ReplicaView], snapshot_bytes: u64) -> bool {
-        let open = OpenWork { snapshot_bytes, transaction_bytes: 0 };
+        let open = OpenWork { snapshot_bytes, ..OpenWork::default() };
         Accounts::default().review(&Allowance::default(), None, replicas, open, 0).are_disks_full
     }
 
@@ -164,10 +173,17 @@ mod tests {
 
     #[test]
     fn open_transactions_keep_room_for_every_copy_of_their_votes() {
-        let open = OpenWork { snapshot_bytes: 2 << 30, transaction_bytes: 2 << 30 };
+        let open = OpenWork { snapshot_bytes: 2 << 30, transaction_bytes: 2 << 30, job_bytes: 0 };
         let are_full =
             |free| Accounts::default().review(&Allowance::default(), None, &[replica(free)], open, 0).are_disks_full;
         assert_eq!([8, 9].map(are_full), [true, false]);
+    }
+
+    #[test]
+    fn results_leave_room_for_dead_letters_beside_a_snapshot() {
+        let open = OpenWork { snapshot_bytes: 100 << 20, transaction_bytes: 0, job_bytes: 100 << 20 };
+        let rooms = [316, 156, 56].map(|free_mib| open.room_for_endings(free_mib << 20));
+        assert_eq!(rooms, [(50 << 20, None), (20 << 20, Some(40 << 20)), (20 << 20, Some(40 << 20))]);
     }
 
     #[test]

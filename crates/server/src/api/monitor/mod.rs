@@ -213,7 +213,8 @@ impl Monitor {
         let space = self.memory().space;
         let snapshot_bytes = self.memory().snapshot_bytes.max(glance.backlog_bytes.iter().sum::<usize>() as u64);
         let allowance = self.service.keys.allowance();
-        let open = disks::OpenWork { snapshot_bytes, transaction_bytes: glance.backlog_bytes[0] as u64 };
+        let [transaction_bytes, job_bytes, _] = glance.backlog_bytes.map(|bytes| bytes as u64);
+        let open = disks::OpenWork { snapshot_bytes, transaction_bytes, job_bytes };
         let room = self.memory().disks.review(allowance, space, &replicas, open, glance.backlog_limit);
         self.service.core.send(Input::Room(room));
         let peers = heard[1..].iter().filter(|peer| peer.is_in_touch);
