@@ -5,7 +5,7 @@ Open work must go on, so that job must start again after its backoff, and the re
 
 import time
 
-from ..rig import Cluster, expect, need, shell, timed_key, until, within
+from ..rig import Cluster, expect, fill, need, timed_key, until, within
 from ..rig.restores import take
 
 CORES, SECONDS = 1, 50
@@ -20,7 +20,7 @@ def is_retried(are_disks_full):
         batch = [job | {"key": f"j{n}"} for n in range(first, first + 20)]
         until("a batch", lambda n=first, jobs=batch: leader.transact(f"b{n}", {}, jobs=jobs)[0] == 200)
     for disk in [replica.data.parent for replica in cluster.replicas] * are_disks_full:
-        shell(f"fallocate -l $(($(df -BM --output=avail {disk} | tr -dc 0-9) - {FREE_MIB}))M {disk}/other")
+        fill(disk, FREE_MIB << 20)
     if are_disks_full:
         until("a refusal", lambda: "disks" in leader.submit(timed_key())[1].get("detail", ""), 5)
     need(leader.job("j0")["wait_reason"] == "time", "the set-up outlasted the delay")
