@@ -1,7 +1,7 @@
 """A group of one is backed up, and is then put back on an earlier copy of its disk, as by a virtual machine's snapshot.
 It saves other jobs, which wait on the shelf, and the next backup is taken with `--since` as usual.
 
-That must be refused, or else a chain that `verify` passes must be one that can be restored. The control never goes back.
+That must be refused, or else a chain that `verify` passes must be restorable. The control never goes back.
 """
 
 import shutil
