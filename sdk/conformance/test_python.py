@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import dataclasses
 import gc
+import logging
 import os
 import pickle
 import signal
@@ -13,7 +14,7 @@ import sys
 import tempfile
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from datetime import datetime, timedelta
 from decimal import Decimal
 from pathlib import Path
@@ -73,9 +74,11 @@ def test_a_coroutine_that_blocks_its_loop_keeps_the_lease(serve: Serve, control:
 def test_no_exception_or_result_leaves_a_job_running(serve: Serve, control: gavel.Client, name: str) -> None:
     errors = {"StopIteration": StopIteration(), "Cancelled": asyncio.CancelledError(), "?": OSError("\udcff")}
     errors["must be a time"] = gavel.Snooze(float("nan"))
+    errors["not None"] = gavel.Snooze.__new__(gavel.Snooze)  # As from a subclass that does not pass a delay on.
     endless: list[object] = []
     endless.append(endless)
     results = {"type object": object(), "float": float("nan"), "surrogates": "\udcff", "recursion": endless}
+    results["type generator"] = (word for word in errors)
 
     def misbehave(attempt: gavel.Attempt) -> object:
         if attempt.json() in errors:
@@ -90,6 +93,36 @@ def test_no_exception_or_result_leaves_a_job_running(serve: Serve, control: gave
         job = control.enqueue(name, words, wait="finished")
         assert (job.state, job.attempts) == ("succeeded", 1)
         assert job.result.startswith(b"gavel: result dropped") and words.encode() in job.result
+
+
+def generator(_: gavel.Attempt) -> Iterator[None]:
+    yield
+
+
+async def async_generator(_: gavel.Attempt) -> AsyncIterator[None]:
+    yield
+
+
+@pytest.mark.parametrize("handler", [generator, async_generator, lambda attempt: generator(attempt)])
+def test_a_generator_whose_body_has_not_run_is_no_success(
+    serve: Serve, control: gavel.Client, name: str, handler: Callable[[gavel.Attempt], object]
+) -> None:
+    serve(handler)
+    job = control.enqueue(name, wait="finished")
+    assert (job.state, job.attempts) == ("failed", 1) and "generator" in job.error
+
+
+def test_a_failure_is_reported_although_it_cannot_be_logged(serve: Serve, control: gavel.Client, name: str) -> None:
+    def fail(*_: object, **__: object) -> Any:
+        raise LookupError("no request is in hand")
+
+    factory = logging.getLogRecordFactory()
+    logging.setLogRecordFactory(fail)
+    try:
+        serve(fail)
+        assert control.enqueue(name, max_attempts=1, wait="finished").state == "failed"
+    finally:
+        logging.setLogRecordFactory(factory)
 
 
 def test_cancelling_serve_lets_a_handler_clean_up_and_reports_nothing(

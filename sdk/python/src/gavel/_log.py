@@ -24,7 +24,8 @@ def log(level: int, message: str, *arguments: object, error: BaseException | Non
     if not logger.isEnabledFor(level):
         return
     details = None if error is None else (type(error), error, error.__traceback__)
-    with _lock, contextlib.suppress(queue.Full, RuntimeError):  # There may be no room for a thread.
+    # The queue may be full, there may be no room for a thread, and the program's record factory may raise.
+    with _lock, contextlib.suppress(Exception):
         _lines.put_nowait(logger.makeRecord(logger.name, level, __file__, 0, message, arguments, details))
         if not _writer_pid:
             threading.Thread(target=_write_lines, name="gavel-log", daemon=True).start()

@@ -133,6 +133,8 @@ class Crew:
                 result = await result
         if isinstance(result, Finish):
             return await self._finish(attempt, result)
+        if _is_from_a_generator_function(result):
+            raise PermanentFailure("the handler gave a generator, whose body was not run; use return, not yield")
         return encode_result(result)
 
     async def _finish(self, attempt: Attempt, finish: Finish) -> bytes:
@@ -170,6 +172,11 @@ async def wait_despite_cancellation(is_done: Callable[[], bool], within: float) 
             cancellation = error
     if cancellation:
         raise cancellation
+
+
+def _is_from_a_generator_function(result: object) -> bool:
+    """A generator expression is only a result that cannot be encoded, from a handler that has run."""
+    return inspect.isasyncgen(result) or (inspect.isgenerator(result) and result.gi_code.co_name != "<genexpr>")
 
 
 def _call(handler: Handler, attempt: Attempt) -> object:

@@ -1,6 +1,7 @@
 """The ways in which a handler can end, and what is reported for each."""
 
 import traceback
+from typing import Any
 
 from .. import _wire
 from ._docket import Ending
@@ -37,12 +38,11 @@ def encode_result(result: object) -> bytes:
 def after_error(dispatch: int, error: BaseException) -> Ending:
     match error:
         case Snooze():
+            delay: Any = getattr(error, "delay", None)  # A subclass may not have set it.
             try:
-                return Ending(
-                    dispatch=dispatch, snooze_ms=_wire.millis(min(_wire.in_seconds(error.delay), _LONGEST_SNOOZE))
-                )
+                return Ending(dispatch=dispatch, snooze_ms=_wire.millis(min(_wire.in_seconds(delay), _LONGEST_SNOOZE)))
             except (TypeError, ValueError, OverflowError):
-                return Ending(dispatch=dispatch, error=f"a snooze's delay must be a time, not {error.delay!a:.100}")
+                return Ending(dispatch=dispatch, error=f"a snooze's delay must be a time, not {delay!a:.100}")
         case PermanentFailure():
             return Ending(dispatch=dispatch, permanent_error=_describe(error))
         case NotStarted():
