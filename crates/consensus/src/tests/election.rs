@@ -3,7 +3,7 @@
 use super::{cluster::Packet, node::Disk, *};
 
 /// When `from` sent each of its requests for a pre-vote to `to`, by its own clock.
-fn campaigns(cluster: &Cluster, from: ReplicaId, to: ReplicaId) -> Vec<Duration> {
+pub(super) fn campaigns(cluster: &Cluster, from: ReplicaId, to: ReplicaId) -> Vec<Duration> {
     let sent = cluster.sent.iter().filter(|packet| packet.goes(from, to));
     let requests = sent.filter(|packet| matches!(packet.raft(), Some(RaftBody::AskVote { ballot: Ballot::Pre, .. })));
     requests.map(|packet| packet.header.written_at).collect()

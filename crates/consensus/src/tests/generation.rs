@@ -268,3 +268,33 @@ fn a_log_takes_only_its_own_file_of_generations_or_a_later_one_of_its_last_run()
     assert_eq!(taken((2, 5)), [(2, 5), (3, 0), (3, 1), (3, 2)]);
     assert_eq!(taken((3, 1)), [(3, 1), (3, 2)]);
 }
+
+/// Boot ids are random, so they cannot be what orders two runs.
+#[test]
+fn a_run_that_no_witness_vouches_for_claims_a_higher_number() {
+    let mut cluster = Cluster::new(3);
+    let before = cluster[B].generation();
+    cluster.restart(B, Standing::Unvouched);
+    assert!(cluster[B].generation().number > before.number);
+}
+
+#[test]
+fn a_leader_or_a_candidate_that_learns_of_its_own_newer_generation_gives_up_at_once() {
+    let mut cluster = Cluster::new(3);
+    cluster.drop_if(|packet| packet.goes(A, B));
+    cluster.run_until(|cluster| cluster[B].is_candidate());
+    for id in [A, B] {
+        let newer = Generation { number: 9, ..cluster[id].generation() };
+        cluster[id].learn_generations(&Generations([(id, newer)].into()));
+        assert!(!cluster[id].is_leader() && !cluster[id].is_candidate());
+    }
+}
+
+#[test]
+fn the_generation_that_a_replica_claims_when_it_gives_way_is_saved() {
+    let mut cluster = Cluster::new(3);
+    cluster.partition(&[B]);
+    cluster[B].give_way("a test says so");
+    cluster.run(5);
+    assert_eq!(cluster.backup(B).generations.of(B), Some(cluster[B].generation()));
+}

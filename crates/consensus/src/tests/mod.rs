@@ -1,5 +1,6 @@
 //! Exact schedules, played on several `Consensus` values with no state machine above them.
 
+mod campaigns;
 mod cluster;
 mod election;
 mod generation;

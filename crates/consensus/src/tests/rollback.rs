@@ -199,3 +199,15 @@ fn a_replica_remembers_that_its_log_is_short_when_it_is_started_again_on_trust()
     cluster.restart(C, Standing::Confirmed);
     assert!(!cluster[C].counts());
 }
+
+#[test]
+fn a_replica_that_went_back_is_found_out_by_a_member_that_its_disk_has_never_heard_of() {
+    let mut cluster = Cluster::new(3);
+    let backup = cluster.backup(B);
+    cluster.start(D, super::node::Disk::empty(), Standing::Stale);
+    cluster.propose_roster(A, |roster| roster.with(member(D, false)));
+    cluster.run(300);
+    cluster.partition(&[B, D]);
+    cluster.start(B, backup, Standing::Confirmed);
+    cluster.run_until(|cluster| cluster[B].durable_standing() == Standing::Stale);
+}

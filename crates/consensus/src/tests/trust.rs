@@ -38,3 +38,17 @@ fn a_copy_that_has_been_admitted_is_trusted_after_the_next_power_cut() {
     cluster.restart(C, Standing::Unvouched);
     assert!(cluster[C].trust(Assurance::DiskIsCurrent));
 }
+
+#[test]
+fn a_disk_whose_loss_is_accepted_goes_on_from_the_latest_epoch_that_anybody_is_known_to_have_stored() {
+    let mut cluster = Cluster::new(3);
+    let backup = cluster.backup(C);
+    cluster[A].hand_over(B);
+    cluster.run(100);
+    cluster.drop_if(|packet| packet.raft().is_some() || packet.header.from == B);
+    cluster.start(C, backup, Standing::Unvouched);
+    cluster.run(50);
+    assert_eq!(cluster[C].term(), Epoch(1));
+    assert!(!cluster[C].trust(Assurance::OriginalIsGone) && cluster[C].trust(Assurance::AcceptDataLoss));
+    assert_eq!(cluster[C].term(), Epoch(2));
+}
