@@ -292,7 +292,7 @@ groups:
       - alert: GavelWaitingJobsDamaged
         expr: gavel_shelf_pages_damaged > 0
         for: 1m
-        labels: {severity: critical}
+        labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} has damaged pages of waiting jobs, and no replica has given a good copy"
           description: "Their queues start no job that is behind those pages."

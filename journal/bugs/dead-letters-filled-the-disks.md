@@ -10,8 +10,13 @@
 
 **Fix.** Results leave room for the payloads of all jobs in memory, beside a snapshot. Where those do not fit, each attempt needs 4 MiB. The leader also charges the memory of every job that ends, until a reading must have shown it, because a quick worker can fail many jobs between two readings.
 
+**A third way,** from a model that attacked the fixes. While a snapshot was being saved, less than a whole one was free. That passed for a disk on which none fits, so jobs were given the room that the rest of it needed.
+A replica now reports the room of the snapshot that it is saving as free.
+
 **Not chosen.** Starting no attempt while no snapshot fits. Finishing jobs is the only way to make one smaller.
 
 **Cost.** On such disks, about 250 attempts run for each GiB that is free.
 
-**Tests.** `dead_letters_fill_the_disks`, and `results_leave_room_for_dead_letters_beside_a_snapshot`. The finder's second case takes 130 s, and was not kept.
+**Tests.** `dead_letters_fill_the_disks`, `snapshot_lets_jobs_into_its_own_room`, and `results_leave_room_for_dead_letters_beside_a_snapshot`. The finder's second case takes 130 s, and was not kept. With the fix its results stop before the disk is as full as it waits for; with that mark raised from 150 to 230 MiB, it passed.
+
+**Not tried.** By reading, removing a shard, and releasing held jobs to the shelf, write payloads whatever the room.

@@ -46,6 +46,11 @@ pub fn bytes_in(data: &std::path::Path) -> u64 {
     crate::bytes_under(&data.join(NAME))
 }
 
+/// The room that one which is being saved has taken so far.
+pub fn draft_bytes_in(data: &std::path::Path) -> u64 {
+    crate::bytes_under(&data.join(disk::draft_of(NAME)))
+}
+
 /// A snapshot of format 4 has no marks.
 pub fn load(disk: &impl Disk) -> Result<(Option<Snapshot>, Option<Marks>)> {
     // A killed process may have renamed it into place without making that durable.

@@ -60,7 +60,10 @@ impl Bulletin {
             Role::Candidate => Condition::Candidate,
             Role::Follower | Role::Unspecified => Condition::Follower,
         };
-        let space = monitor.memory().space;
+        let (space, draft_bytes) = {
+            let memory = monitor.memory();
+            (memory.space, memory.draft_bytes)
+        };
         let replica = ReplicaView {
             name: status.name.clone(),
             address: Some(monitor.address.clone()),
@@ -74,7 +77,8 @@ impl Bulletin {
             version: Some(env!("CARGO_PKG_VERSION").into()),
             newest_cluster_version: Some(status.newest_cluster_version),
             started_at_ms: Some(monitor.started_at_ms),
-            disk_free_bytes: space.map(|space| space.free_bytes),
+            // Room is kept for a whole snapshot. Counting one twice would make it seem that none fits, and give its room away.
+            disk_free_bytes: space.map(|space| space.free_bytes + draft_bytes),
             disk_size_bytes: space.map(|space| space.size_bytes),
             disk_hung_for_ms: load.disk_hung_for.map(|time| time.as_millis() as u64),
             shedding: METERS.shedding(),

@@ -2,13 +2,17 @@
 //!
 //! Every replica stores the same log, so what this one has logged since a reading is charged against all of them.
 
-use std::{cmp::Reverse, collections::VecDeque};
+use std::{cmp::Reverse, collections::VecDeque, path::Path};
 
 use gavel_core::Room;
 use gavel_proto::ReplicaView;
+use gavel_storage::snapshot::draft_bytes_in;
 
 use super::words::{self, Quorum};
-use crate::{disk::Allowance, meters::system::Space};
+use crate::{
+    disk::Allowance,
+    meters::system::{self, Space},
+};
 
 /// The reserve is at least one part in this many of a disk. An alert fires at twice that.
 const RESERVE_DIVISOR: u64 = 20;
@@ -38,6 +42,18 @@ pub(super) struct Accounts {
     promised: VecDeque<u64>,
     were_full: bool,
     held_jobs_back: bool,
+}
+
+/// The disk's space, and what a snapshot that is being saved had taken of it at that moment.
+pub(super) fn measure(data: &Path) -> (Option<Space>, u64) {
+    loop {
+        let draft_bytes = draft_bytes_in(data);
+        let space = system::space(data);
+        // Otherwise it has replaced the last one meanwhile.
+        if draft_bytes_in(data) >= draft_bytes {
+            return (space, draft_bytes);
+        }
+    }
 }
 
 /// What the open work takes.

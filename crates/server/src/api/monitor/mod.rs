@@ -30,10 +30,7 @@ use prost::Message;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use super::service::{Result, Service, stopped};
-use crate::{
-    gateway::GatewayHandle,
-    meters::system::{self, Space},
-};
+use crate::{gateway::GatewayHandle, meters::system::Space};
 use bulletin::{Bulletin, Heard};
 use survey::Survey;
 
@@ -66,6 +63,8 @@ struct Memory {
     shard_warnings: words::ShardWarnings,
     space: Option<Space>,
     snapshot_bytes: u64,
+    /// Of a snapshot that is being saved.
+    draft_bytes: u64,
     disks: disks::Accounts,
     /// Failed ones and lost ones.
     listed_jobs: [usize; 2],
@@ -184,10 +183,15 @@ impl Monitor {
         let watch_disk = async {
             loop {
                 let data = self.data.clone();
-                let look = move || (system::space(&data), gavel_storage::snapshot::bytes_in(&data));
-                let (space, snapshot_bytes) = tokio::task::spawn_blocking(look).await.unwrap_or_default();
-                self.memory().space = space;
-                self.memory().snapshot_bytes = snapshot_bytes;
+                let look = move || (disks::measure(&data), gavel_storage::snapshot::bytes_in(&data));
+                let ((space, draft_bytes), snapshot_bytes) =
+                    tokio::task::spawn_blocking(look).await.unwrap_or_default();
+                {
+                    let mut memory = self.memory();
+                    memory.space = space;
+                    memory.draft_bytes = draft_bytes;
+                    memory.snapshot_bytes = snapshot_bytes;
+                }
                 sleep(GLANCE_EVERY).await;
             }
         };
