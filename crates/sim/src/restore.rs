@@ -173,6 +173,13 @@ impl World {
         let replicas = self.env.profile.replicas;
         let first = self.env.random.usize(..replicas);
         let others: Vec<_> = (0..replicas).filter(|&machine| machine != first).collect();
+        // The runbook's step for going back past a restore that was made under a fast clock.
+        let log = &self.env.referee.log;
+        let is_from_before = image.position().epoch.0 < log.model.lineage().0;
+        let epoch_above = Some(log.latest_epoch()).filter(|epoch| is_from_before && epoch.0 > right_clock);
+        if epoch_above.is_some() {
+            self.env.referee.count("restores above an epoch");
+        }
         let plan = RestorePlan {
             backup_time_by_caller: None,
             now,
@@ -181,7 +188,7 @@ impl World {
             others: others.iter().copied().map(group::member).collect(),
             horizon: image.horizon(),
             rerun_jobs: self.env.random.bool(),
-            epoch_above: None,
+            epoch_above,
         };
         tracing::info!(?plan, "restoring");
         // Release 0.2.0's restore read none, and the states that it left must carry on.
