@@ -60,3 +60,15 @@ All 99, on a release build, seven at a time. The same rig was given `--alone`, a
 | every row that has scripts, but for those below | all 95 hold | only what is left of some, which these scripts do not reach |
 | P15 | **both stand:** nothing was saved for 8.8 s, and for 5.3 s | yes |
 | P16 | **both stand** | yes |
+
+## On a0f2cf02
+
+The 136 scripts of the bugs that were found in 0.2.0, by a model that wrote none of their fixes. A release build, two scripts at a time on five cores of a busy machine, in 17 minutes.
+
+| scripts | result |
+| --- | --- |
+| all but those below | all 134 hold, at the first try |
+| `repeated-schedule-put-undoes-a-later-one` | It gave no result without the stand-in for the next release. With that of c3091d61 it holds |
+| `returning-replica-needs-room-for-two-shelves` | The disks' reserve refused its burst, which ended its set-up. It now pours on through that refusal. It then saves about as many jobs as on 0.2.0, holds, and still stands on 0.2.0. Another model checked that |
+
+So none of them reaches a known issue. Only the last was run on 0.2.0 beside these.
