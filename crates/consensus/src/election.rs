@@ -126,7 +126,7 @@ impl Consensus {
             self.timers.travel = 2 * self.majority_distance().unwrap_or_default().min(LONGEST_DISTANCE);
             self.note_level_followers();
             self.review_placement();
-            self.count_unfit_leaders();
+            self.note_unfit_leaders();
             self.review_flow();
             self.hasten_transfer();
             if self.followers().any(|id| self.needs_heartbeat(id)) {

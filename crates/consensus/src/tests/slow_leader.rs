@@ -145,14 +145,14 @@ fn hang_reads(cluster: &mut Cluster) -> u64 {
 #[test]
 fn the_leadership_comes_to_rest_if_every_disk_reads_slowly() {
     let mut cluster = Cluster::new(3);
-    assert_eq!([(); 4].map(|()| hang_reads(&mut cluster)), [1, 8, 64, 64]);
+    assert_eq!([(); 3].map(|()| hang_reads(&mut cluster)), [1, 8, 64]);
 }
 
 #[test]
-fn slow_reads_are_forgotten_after_half_a_minute() {
+fn slow_reads_are_forgotten_after_two_minutes() {
     let mut cluster = Cluster::new(3);
     assert_eq!([(); 2].map(|()| hang_reads(&mut cluster)), [1, 8]);
-    cluster.run(30_000);
+    cluster.run(120_000);
     assert_eq!(hang_reads(&mut cluster), 1);
 }
 
@@ -162,4 +162,23 @@ fn a_leader_that_was_stopped_makes_its_successor_no_more_patient() {
     cluster[A].retire();
     cluster.run(1000);
     assert_eq!(hang_reads(&mut cluster), 1);
+}
+
+#[test]
+fn it_comes_to_rest_too_if_only_two_replicas_can_lead() {
+    let mut cluster = Cluster::new(3);
+    cluster.partition(&[C]);
+    assert_eq!([(); 3].map(|()| hang_reads(&mut cluster)), [1, 64, 64]);
+}
+
+#[test]
+fn a_leaders_own_slow_reads_make_it_no_more_patient() {
+    let mut cluster = Cluster::new(3);
+    for _ in 0..3 {
+        assert_eq!(hang_reads(&mut cluster), 1);
+        let successor = cluster.leader().unwrap();
+        cluster[successor].hand_over(A);
+        cluster.run(100);
+        assert_eq!(cluster.leader(), Some(A));
+    }
 }
