@@ -6,7 +6,7 @@ Found by a model reading [the wait for a failed program's filters](a-slow-filter
 
 **Cause.** `gavel worker` waits 11 s for what passes for a filter, and did not know the attempt's timeout.
 
-**Fix.** A `Dispatch` says how long is left. The waits end 1 s before that, or after three quarters of what was left at the exit if that is later. The ending is then judged as it would be after 11 s.
+**Fix.** A `Dispatch` says how long is left. The waits end 0.5 s before that, or after seven eighths of what was left at the exit if that is later. The ending is then judged as it would be after 11 s.
 The first version told takes too, and the simulator failed because a repeated take got a different answer.
 
 | not chosen | why |
@@ -16,7 +16,11 @@ The first version told takes too, and the simulator failed because a repeated ta
 | report the exit, to stop the timeout | a change to the log, for the same result |
 | a field in the Rust SDK's `Attempt` | programs that build or destructure one would no longer compile |
 
-**Cost.** A new field in the protocol, which 0.2.0 neither sends nor reads. A filter that needs the last second before the timeout loses its output. A program that outlasts its timeout only because an outage put that back gives its filters 1 s.
+**Cost.** A new field in the protocol, which 0.2.0 neither sends nor reads. A filter that needs that margin [loses its output](../../docs/known-issues/filter-is-cut-short-before-a-timeout.md). A program that outlasts its timeout only because an outage put that back gives its filters 1.5 s.
 The worker counts from when the dispatch arrives, so one that took longer than the margin on its way can still time out. So can a program that leaves a process running and exits within 50 ms of its timeout.
 
-**Test.** `exited_program_times_out`.
+**Attack.** The margin was at first 1 s, or a quarter. A model attacking the fix showed that a filter which needed 3.3 s of 4 s then failed its job for good, where 0.2.0 succeeded.
+And under a timeout of 600 ms, `(sleep .5; echo hi) &` was killed early, and the job succeeded with an empty result. The margin is now half of that, and nothing is killed before its second is over: the result is dropped, and says so.
+The attacker's script passes, but with only 0.2 s to spare, so a unit test stands in for it.
+
+**Tests.** `exited_program_times_out`, and `output_is_waited_for_until_shortly_before_the_timeout`.

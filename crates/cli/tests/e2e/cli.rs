@@ -95,6 +95,8 @@ async fn a_byte_order_mark_is_no_part_of_json_but_is_kept_in_a_raw_payload() {
 
     let body = "\u{feff}{\"queue\": \"default\", \"payload\": [1]}";
     assert_eq!(cluster.http("replica-1").put("/v1/jobs/json", body).await.with_status(200)["duplicate"], true);
+    let cancel = cluster.http("replica-1").send(reqwest::Method::POST, "/v1/jobs/json/cancel", "\u{feff}{}").await;
+    assert_eq!(cancel.with_status(200)["state"], "succeeded");
 }
 
 #[tokio::test]

@@ -93,8 +93,9 @@ impl<S: Send + Sync> FromRequest<S> for NoFields {
 
     async fn from_request(request: Request, _: &S) -> Result<Self, Failure> {
         let body = read(request).await?;
+        let body = without_byte_order_mark(&body);
         if !body.trim_ascii().is_empty() {
-            parse::<Option<Self>>(&body)?;
+            parse::<Option<Self>>(body)?;
         }
         Ok(Self {})
     }
