@@ -133,7 +133,7 @@ class Crew:
                 result = await result
         if isinstance(result, Finish):
             return await self._finish(attempt, result)
-        if _is_from_a_generator_function(result):
+        if _is_unrun_handler(result, handler, attempt):
             raise PermanentFailure("the handler gave a generator, whose body was not run; use return, not yield")
         return encode_result(result)
 
@@ -174,9 +174,19 @@ async def wait_despite_cancellation(is_done: Callable[[], bool], within: float) 
         raise cancellation
 
 
-def _is_from_a_generator_function(result: object) -> bool:
-    """A generator expression is only a result that cannot be encoded, from a handler that has run."""
-    return inspect.isasyncgen(result) or (inspect.isgenerator(result) and result.gi_code.co_name != "<genexpr>")
+def _is_unrun_handler(result: object, handler: Handler, attempt: Attempt) -> bool:
+    """Any other generator, such as `Path.glob`'s, is only a result that cannot be encoded, from a handler that ran."""
+    if inspect.isgenerator(result):
+        frame = result.gi_frame
+    elif inspect.isasyncgen(result):
+        frame = result.ag_frame
+    else:
+        return False
+    if frame is None or frame.f_code.co_name == "<genexpr>":
+        return False
+    # Behind a decorator that cannot be unwrapped, the handler shows only by having been given the attempt.
+    is_handlers_code = frame.f_code is getattr(inspect.unwrap(handler), "__code__", None)
+    return is_handlers_code or any(value is attempt for value in frame.f_locals.values())
 
 
 def _call(handler: Handler, attempt: Attempt) -> object:
