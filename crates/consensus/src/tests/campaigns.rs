@@ -164,3 +164,16 @@ fn a_leader_that_needs_a_stalled_disk_steps_down_early_if_a_follower_would_not()
     let took = cluster.run_until(|cluster| !cluster[A].is_leader());
     assert!((1200..1210).contains(&took), "{took}");
 }
+
+#[test]
+#[should_panic(expected = "a hand-over must end with its successor")]
+fn known_issue_a_leader_on_slow_disks_waits_for_a_successor_that_has_died() {
+    let mut cluster = writing_after_syncs_of(900);
+    stall_disks(&mut cluster, false);
+    cluster.partition(&[B]);
+    cluster[A].hand_over(B);
+    cluster[A].lose(B);
+    cluster.run(1000);
+    assert!(cluster[A].is_leader());
+    assert!(cluster[A].can_propose(), "a hand-over must end with its successor");
+}
