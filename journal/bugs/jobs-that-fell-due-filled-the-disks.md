@@ -17,4 +17,4 @@ The test is `on_full_disks_jobs_that_fall_due_behind_a_held_key_stay_on_the_shel
 
 **Cost.** On full disks a shelved queue drains with no read-ahead, and its shelved timers can wait for other keys' blocked jobs.
 
-**Test.** `on_full_disks_jobs_that_fall_due_stay_on_the_shelf_until_a_worker_needs_them`. The finder's two cases take 80 and 130 s, and their set-up races the jobs' delays, so they were not kept.
+**Test.** `on_full_disks_jobs_that_fall_due_stay_on_the_shelf_until_a_worker_needs_them`. The finder's two cases take 80 and 130 s, and their set-up races the jobs' delays, so they were not kept. Long delays and a restart under a later clock do not help: no job then fell due.

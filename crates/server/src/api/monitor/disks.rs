@@ -203,6 +203,15 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "jobs are given the room of a snapshot")]
+    fn known_issue_dead_letters_take_the_room_of_a_snapshot_that_is_smaller_than_the_last() {
+        let open = OpenWork { snapshot_bytes: 100 << 20, transaction_bytes: 0, job_bytes: 60 << 20 };
+        let free = 92 << 20;
+        let room = open.room_for_endings(free).1.unwrap_or(open.job_bytes);
+        assert!(room + open.job_bytes <= free, "jobs are given the room of a snapshot");
+    }
+
+    #[test]
     fn a_burst_is_refused_before_any_reading_shows_it() {
         let (mut accounts, allowance, replicas) = (Accounts::default(), Allowance::default(), [5; 3].map(replica));
         accounts.review(&allowance, None, &replicas, OpenWork::default(), 0);
