@@ -72,7 +72,7 @@ impl Pipes {
         *stdin = None;
         let exited = Instant::now();
         let wait = wait_after_exit(deadline.map(|deadline| deadline.saturating_duration_since(exited)));
-        let _ = timeout(GRACE.min(wait), async { tokio::join!(stdout.fill(), stderr.fill()) }).await;
+        let _ = timeout(grace_within(wait), async { tokio::join!(stdout.fill(), stderr.fill()) }).await;
         if !status.success() {
             // A line that has come in time stands, whatever a process in the background prints later.
             if matches!(failure(status, &stderr.bytes), Ending::Failed(_)) {
@@ -107,14 +107,18 @@ fn wait_after_exit(time_left: Option<Duration>) -> Duration {
         None => longest,
         // The attempt has not been stopped, so an outage may have put its timeout back. That leaves time to report.
         Some(Duration::ZERO) => GRACE + REPORT_MARGIN,
-        Some(left) => (left - REPORT_MARGIN.min(left / 8)).clamp(SHORTEST_WAIT, longest),
+        Some(left) => (left - REPORT_MARGIN.min(left / 4)).clamp(SHORTEST_WAIT, longest),
     }
+}
+
+/// Some of even a short `wait` is kept for reading to the end, once processes in the background have been killed.
+fn grace_within(wait: Duration) -> Duration {
+    GRACE.min(wait * 3 / 4)
 }
 
 /// Reads `wanted` to its end, if that comes in time. The `other` is read meanwhile, so that it blocks no filter.
 async fn wait_for_filters(wanted: &mut Tail, other: &mut Tail, family: &mut Family, stdin_inode: u64, until: Instant) {
-    // To kill a process before its grace is over would make what it has yet to print pass for nothing.
-    if wanted.has_ended || Instant::now() >= until {
+    if wanted.has_ended {
         return;
     }
     // Again and again, since a loop in the background passes for a filter while it runs a pipeline.
@@ -188,7 +192,12 @@ mod tests {
 
     #[test]
     fn output_is_waited_for_until_shortly_before_the_timeout() {
-        assert_eq!([600, 4_000, 10_000, 60_000].map(wait_ms), [525, 3_500, 9_500, 11_000]);
+        assert_eq!([600, 4_000, 10_000, 60_000].map(wait_ms), [450, 3_500, 9_500, 11_000]);
+    }
+
+    #[test]
+    fn a_short_wait_leaves_time_to_kill_what_holds_the_output() {
+        assert_eq!([800, 11_000].map(|ms| grace_within(Duration::from_millis(ms)).as_millis()), [600, 1_000]);
     }
 
     #[test]
