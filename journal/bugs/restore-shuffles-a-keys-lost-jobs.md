@@ -33,9 +33,8 @@ The bulk retry's own disorder had been mended already (`independent_retries`).
 
 Tests: the case above, and `crates/state/src/tests/restored_order.rs`.
 
-## Jobs that are lost at the reopening
+## Tried and undone
 
-Without `--now`, jobs that fall due before the restored cluster starts are lost only at the reopening: those in memory first, and the others as their pages were read.
-From cluster version 6, one that has a concurrency key is held when it comes back. Held jobs are lost by due time, and each waits for any page that is ahead of it in its line. Taking them by serial would have let one late job draw the whole shelf into memory.
-
-Cost: if such a page cannot be read, the held jobs after it wait too. One that is cancelled before its turn is `cancelled`, as it already was in memory. Tests: the last two in `restored_order.rs`.
+For [jobs that are found to be lost only at the reopening](../../docs/known-issues/late-losses-are-out-of-order.md), `journal/unmerged/late-losses-in-order.patch` holds each job that has a key until no page is ahead of it in its line. That gave the right order.
+But a model that attacked it found a hang, in 3 runs of 3. With a key over two queues and one long job running, the awaited page was refused for want of memory, while the other queue's shelf was read in and held. 400 of 4,000 jobs were lost, no held job was released, and new jobs got 429.
+That is worse than the disorder. A next try must bound what is held, and pass `running_job_stalls_the_reopening`.

@@ -16,7 +16,7 @@ They are in `journal/unmerged`. None has had the full tests, or an attack by som
 | `votes-share-a-sync` | With syncs of 0.99 s, the worst simulated failover falls from 5.8 to 4.8 s. A crash takes that long too, and not only SIGTERM |
 | `slow-successor` | It eases `the_leadership_does_not_go_round…` by one election |
 | `tests-for-mutants` | Never compiled. 47 of 271 mutants had survived; `election.rs` was not mutated |
-| `late-losses-in-order`, `timeouts-wait-for-life`, `http-timeout-at-any-call` | Merged since. Each mended a known issue |
+| `late-losses-in-order`, `timeouts-wait-for-life`, `http-timeout-at-any-call` | The first was merged, and [undone](../bugs/restore-shuffles-a-keys-lost-jobs.md). The others are merged |
 
 A trial hand-over did not cure the slow leader under congestion. The proofs for a trusted copy, a smaller group's disk, a rebooted majority, a rebuild under a slow clock and a laggard were reread, and no fault was found.
 

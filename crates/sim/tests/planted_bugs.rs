@@ -489,8 +489,8 @@ const BUGS: &[Bug] = &[
     Bug {
         name: "delayed jobs that start before the reopening",
         file: "state/src/restoration/reopening.rs",
-        sound: "restoration.cut_off.is_some())?",
-        broken: "restoration.cut_off.is_some() || PLANTED)?",
+        sound: "restoration.cut_off.is_some() &&",
+        broken: "(restoration.cut_off.is_some() || PLANTED) &&",
         caught_by: RESTORES,
     },
     Bug {

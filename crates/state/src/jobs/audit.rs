@@ -17,7 +17,7 @@ impl Jobs {
         indexes.note("jobs' bytes", (bytes, error_bytes));
         indexes.note("attempts' deadlines", Vec::from_iter(lanes.iter(deadlines)));
         indexes.note("attempts by token", BTreeMap::from_iter(by_token));
-        indexes.note("lines", (&concurrency.in_line, &concurrency.held_in_line, &concurrency.held_by_time));
+        indexes.note("lines", (&concurrency.in_line, &concurrency.held_in_line));
         indexes.note("holders' timers", &concurrency.holders_timers);
         for (transaction, lane) in holds.iter() {
             indexes.note(("held jobs", transaction), Vec::from_iter(lanes.iter(lane)));

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use gavel_types::{KeyId, Kind, UnixMillis};
+use gavel_types::{KeyId, Kind};
 use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 
@@ -54,8 +54,6 @@ pub(crate) struct ConcurrencyKeys {
     pub(super) in_line: BTreeMap<Place, Slot>,
     /// Those among them that a restore holds, again, by when they are due.
     pub(super) held_in_line: BTreeSet<Place>,
-    /// The same jobs' serials, by the soonest that each can be due.
-    pub(super) held_by_time: BTreeSet<(UnixMillis, u64)>,
     /// By [`Clock`], the timers of the jobs in memory that hold keys.
     pub(super) holders_timers: [BTreeMap<Rank, Slot>; 2],
 }
@@ -78,8 +76,7 @@ impl ConcurrencyRows {
 
 impl ConcurrencyKeys {
     pub(crate) fn rows(&self) -> ConcurrencyRows {
-        let Self { keys, lines_begun, unapplied, in_line: _, held_in_line: _, held_by_time: _, holders_timers: _ } =
-            self;
+        let Self { keys, lines_begun, unapplied, in_line: _, held_in_line: _, holders_timers: _ } = self;
         ConcurrencyRows { keys: keys.table().clone(), lines_begun: *lines_begun, unapplied: unapplied.clone() }
     }
 

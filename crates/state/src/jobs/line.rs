@@ -169,42 +169,22 @@ impl State {
         Some(First { member, location, is_urgent: false })
     }
 
-    fn place_as_held(&self, slot: Slot) -> Option<(Place, UnixMillis)> {
+    fn place_as_held(&self, slot: Slot) -> Option<Place> {
         let job = &self.jobs.rows[slot];
-        let held = self.held_job(job.serial)?;
-        let line = self.jobs.concurrency.line_of(job.awaited_key()?);
-        Some((Place::new(line, Strand::Restored, held.due().0, job.serial), held.times.soonest))
+        let due = self.due_after_reopening(job.serial)?;
+        Some(Place::new(self.jobs.concurrency.line_of(job.awaited_key()?), Strand::Restored, due.0, job.serial))
     }
 
     /// Does nothing unless a restore holds the job, and it has yet to take its key.
     pub(crate) fn enter_line_as_held(&mut self, slot: Slot) {
-        if let Some((place, soonest)) = self.place_as_held(slot) {
-            self.jobs.concurrency.held_in_line.insert(place);
-            self.jobs.concurrency.held_by_time.insert((soonest, place.serial));
-        }
+        let place = self.place_as_held(slot);
+        self.jobs.concurrency.held_in_line.extend(place);
     }
 
     pub(crate) fn leave_line_as_held(&mut self, slot: Slot) {
-        if let Some((place, soonest)) = self.place_as_held(slot) {
+        if let Some(place) = self.place_as_held(slot) {
             self.jobs.concurrency.held_in_line.remove(&place);
-            self.jobs.concurrency.held_by_time.remove(&(soonest, place.serial));
         }
-    }
-
-    /// Of the held jobs that are in any line, the serial of the one that can be due soonest.
-    pub(crate) fn soonest_held_in_line(&self) -> Option<u64> {
-        self.jobs.concurrency.held_by_time.first().map(|&(_, serial)| serial)
-    }
-
-    /// A page of the backup that is ahead of this held job in its line.
-    pub(crate) fn page_ahead_of_held(&self, slot: Slot) -> Option<PageNumber> {
-        let (place, soonest) = self.place_as_held(slot)?;
-        let ahead = Place::new(place.line, Strand::Restored, 0, 0)..place.restored(soonest);
-        self.jobs.shelf.first_among(ahead).map(|(_, page)| page)
-    }
-
-    pub(crate) fn want_page_for_line(&mut self, page: PageNumber) {
-        self.jobs.shelf.want_for_line(page, true);
     }
 
     /// Whether a closed cluster holds a job that fell due before this one, which is otherwise the first of its line.

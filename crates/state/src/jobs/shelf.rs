@@ -102,7 +102,7 @@ pub enum Whereabouts {
     InMemory,
     /// The row that was found is the job.
     Shelved,
-    /// Likewise, but a restore has lost it. Recalling it makes its record, or holds it for its turn to be lost.
+    /// Likewise, but a restore has lost it. Recalling it makes its record.
     Doomed,
     /// It may have left memory since the look-up, which must be repeated.
     Moved,
@@ -282,8 +282,7 @@ impl State {
         self.note_read(contents.number, &page);
 
         let jobs = contents.jobs().filter(|job| page.has(job.row));
-        let mut slots = Vec::from_iter(jobs.map(|job| self.add_row(page.update(job.to_row(queue)))));
-        slots.retain(|&slot| !self.hold_for_its_turn(contents.number, slot));
+        let slots = Vec::from_iter(jobs.map(|job| self.add_row(page.update(job.to_row(queue)))));
         // Only now that all are back, or a line could advance past one of them.
         self.catch_up_with_restores(contents.number, slots);
         if !page.lines.is_empty() {
@@ -315,9 +314,7 @@ impl State {
         }
 
         let slot = self.add_row(row);
-        if !self.hold_for_its_turn(job.page, slot) {
-            self.catch_up_with_restores(job.page, vec![slot]);
-        }
+        self.catch_up_with_restores(job.page, vec![slot]);
         true
     }
 

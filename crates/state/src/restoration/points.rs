@@ -98,21 +98,10 @@ impl Restoration {
         Some(HeldJob { id: job.id(), times, restored: point.restored(), may_rerun: self.points.last()?.may_rerun(job) })
     }
 
-    /// Whether the job is lost only because the latest restore's replicas started after it had fallen due.
-    pub(crate) fn has_lost_late(&self, page: PageNumber, job: &Job) -> bool {
-        let Some(held) = self.hold_on(page, job) else { return false };
-        let is_latest = |point| self.points.last().is_some_and(|last| std::ptr::eq(point, last));
-        self.point_of_loss(page, job).is_some_and(|point| is_latest(point) && point.keeps(held.times.soonest, false))
-    }
-
     /// Whether some restore since this page was written has lost the job.
     pub(crate) fn has_lost(&self, page: PageNumber, job: &Job) -> bool {
-        self.point_of_loss(page, job).is_some()
-    }
-
-    fn point_of_loss(&self, page: PageNumber, job: &Job) -> Option<&RestorePoint> {
         let soonest = self.hold_on(page, job).map(|held| held.times.soonest);
-        self.points_since(page).find(|point| {
+        self.points_since(page).any(|point| {
             let cannot_have_run = soonest.is_some_and(|soonest| point.keeps(soonest, false) && soonest > point.lost_by);
             !cannot_have_run && !point.may_rerun(job)
         })

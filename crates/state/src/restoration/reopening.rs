@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use gavel_types::{ClusterVersion, Code, KeyId, LogTime, PageNumber, Refusal, UnixMillis};
+use gavel_types::{Code, KeyId, LogTime, PageNumber, Refusal, UnixMillis};
 use serde::{Deserialize, Serialize};
 
 use super::{Restoration, RestorePoint, points::DueTimes};
@@ -32,7 +32,7 @@ pub(crate) struct HeldJob {
 }
 
 impl HeldJob {
-    pub(crate) fn due(&self) -> UnixMillis {
+    fn due(&self) -> UnixMillis {
         self.times.given(self.restored)
     }
 }
@@ -70,11 +70,7 @@ impl State {
 
     /// When a job is due, if it is held. Its phase does not say.
     pub(crate) fn due_after_reopening(&self, serial: u64) -> Option<UnixMillis> {
-        self.held_job(serial).map(HeldJob::due)
-    }
-
-    pub(crate) fn held_job(&self, serial: u64) -> Option<&HeldJob> {
-        self.restoration()?.held.get(&serial)
+        self.restoration()?.held.get(&serial).map(HeldJob::due)
     }
 
     /// What a delayed job from a backup waits for, unless its phase says so again. It is in memory, or on a `page`.
@@ -84,7 +80,7 @@ impl State {
         Some(if self.is_closed() { Awaited::Reopening(due) } else { Awaited::Time(due) })
     }
 
-    pub(crate) fn hold_until_reopening(&mut self, slot: Slot, held: HeldJob) {
+    fn hold_until_reopening(&mut self, slot: Slot, held: HeldJob) {
         let serial = self.jobs.rows()[slot].serial();
         self.restoration_mut().held.insert_mut(serial, held);
         self.delay_until(slot, NEVER);
@@ -173,33 +169,14 @@ impl State {
     }
 
     pub(crate) fn has_jobs_to_release(&self) -> bool {
-        matches!(self.next_to_release(), Some((_, None)))
-    }
-
-    /// The next held job to release, and any page that must be read first. A bulk retry runs lost jobs in the order of
-    /// their loss, so from cluster version 6 on, those that share a concurrency key are lost in the order of its line.
-    fn next_to_release(&self) -> Option<(HeldJob, Option<PageNumber>)> {
-        let restoration = self.restoration().filter(|restoration| restoration.cut_off.is_some())?;
-        if let Some(&held) = self.soonest_held_in_line().and_then(|serial| self.held_job(serial))
-            && held.times.soonest <= restoration.lost_by
-            && self.versions().current >= ClusterVersion::SIXTH
-        {
-            let slot = self.jobs.rows().find(held.id).expect("a held job is open");
-            return Some((held, self.page_ahead_of_held(slot).filter(|_| !held.may_rerun)));
-        }
-        restoration.held.first().map(|(_, &held)| (held, None))
+        self.restoration().is_some_and(|restoration| restoration.cut_off.is_some() && !restoration.held.is_empty())
     }
 
     pub(crate) fn release_held_jobs(&mut self, budget: &mut Budget) {
-        while budget.has_room()
-            && let Some((HeldJob { id, times, restored, may_rerun }, page_ahead)) = self.next_to_release()
-        {
-            if let Some(page) = page_ahead {
-                return self.want_page_for_line(page);
-            }
-
+        while budget.has_room() && self.has_jobs_to_release() {
             budget.spend(2);
             let restoration = self.restoration().expect("it holds a job");
+            let (_, &HeldJob { id, times, restored, may_rerun }) = restoration.held.first().expect("there is one");
             let may_have_run = times.soonest <= restoration.lost_by;
             let due = times.given(restoration.points.last().map_or(restored, |point| point.restored().max(restored)));
 

@@ -3,7 +3,7 @@
 //! It may also prove to be lost then, if it was due before the restored cluster started. The restore itself loses the
 //! rest (`losses`), but release 0.2.0's left them all to be found here.
 
-use gavel_types::{ClusterVersion, PageNumber};
+use gavel_types::PageNumber;
 
 use crate::{
     State,
@@ -54,19 +54,6 @@ impl State {
             }
             self.add_page(number, page);
         }
-    }
-
-    /// Holds a job that is back from this page, if it is to be lost in its turn in its concurrency key's line.
-    pub(super) fn hold_for_its_turn(&mut self, page: PageNumber, slot: Slot) -> bool {
-        let job = &self.jobs.rows[slot];
-        let Some(restoration) = self.restoration() else { return false };
-        let has_turn = self.versions().current >= ClusterVersion::SIXTH
-            && job.awaited_key().is_some()
-            && restoration.has_lost_late(page, job);
-        if let Some(held) = restoration.hold_on(page, job).filter(|_| has_turn) {
-            self.hold_until_reopening(slot, held);
-        }
-        has_turn
     }
 
     /// Does to jobs that are back from this page what the restores since would have done to them in memory.
