@@ -404,9 +404,8 @@ impl State {
         }
         if let Some(id) = known {
             self.replace_shard(id, has_lost_data);
-            // A backup from before the shard's first report cannot show that an empty disk is behind.
-            if open.accept_data_loss && open.position == Sequence(0) && self.versions().current >= ClusterVersion::SIXTH
-            {
+            // A backup cannot show that a disk has lost what came after it.
+            if open.accept_data_loss && self.versions().current >= ClusterVersion::SIXTH {
                 self.restart_inventory(id, true);
             }
         }
