@@ -128,11 +128,13 @@ impl State {
         if self.versions().current < ClusterVersion::SIXTH {
             return None;
         }
-        if !self.jobs.is_pinned(slot)
-            && let Some(wait) = self.make_overdue(token).or_else(|| self.make_dispatch_overdue(worker, dispatch))
-        {
-            return Some(wait);
+        // A worker that is cut off may have finished in time, and an overdue attempt's result is refused.
+        if self.workers.entry_if_kept(worker).is_some_and(|entry| entry.may_be_lost_in_company()) {
+            return Some(AWAIT_WORKER);
         }
-        self.workers.entry_if_kept(worker)?.may_be_lost_in_company().then_some(AWAIT_WORKER)
+        if self.jobs.is_pinned(slot) {
+            return None;
+        }
+        self.make_overdue(token).or_else(|| self.make_dispatch_overdue(worker, dispatch))
     }
 }
