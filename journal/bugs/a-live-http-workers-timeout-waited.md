@@ -6,6 +6,11 @@ Found by the outside check, as a regression of [the wait for a sign of life](a-t
 
 **Cause.** Only a call about the overdue attempt itself counted, since one under the worker's name could be its successor's.
 
-**Fix.** A call about any attempt that the worker had at the deadline counts too.
+**Fix.** A call about an older attempt counts too.
 
-**Tests.** `http_workers_keep_to_the_rules`, and `so_does_a_call_about_its_neighbour_but_not_about_an_attempt_that_a_successor_may_have_taken`.
+**A wrong guess.** At first any attempt from before the deadline counted. A model that attacked this restarted a worker under its name before a bystander's timeout, and the successor's heartbeat failed that job for good: `successors_call_charges_a_timeout`.
+Nothing in a call tells a successor from a live worker that has dropped one attempt, so [newer attempts still do not count](../../docs/known-issues/http-timeout-is-late.md).
+
+With the wrong guess `http_workers_keep_to_the_rules` passed, and now it fails again. A late timeout was judged less bad than a job that fails for another's crash. A full cure needs takes to name their process.
+
+**Test.** `so_does_a_call_about_an_older_neighbour`.

@@ -2,7 +2,7 @@
 //!
 //! A worker that polls dies in silence. If it has several jobs, any may have killed it, and none must be charged. So such
 //! an attempt is only *overdue* at first. The worker's next call about it finds it timed out, as it would have anyway.
-//! A call about any other attempt that it had then does as well, since a successor would know of none.
+//! A call about an older attempt does as well. One about a newer attempt could come from a successor under its name.
 //! If no call comes, the worker is lost.
 
 use std::{
@@ -21,17 +21,15 @@ const LONGEST_WAIT: Duration = Duration::from_secs(60);
 /// From cluster version 6 on.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Overdue {
-    /// For each attempt, the newest token of any job at its deadline.
-    newest: BTreeMap<Token, Token>,
-    /// Each one's worker, that token, and its own.
-    by_worker: BTreeSet<(Name, Token, Token)>,
+    tokens: BTreeSet<Token>,
+    by_worker: BTreeSet<(Name, Token)>,
     /// The oldest attempt that each of those workers has called about since. Ending its others is due work.
     calls: BTreeMap<Name, Token>,
 }
 
 impl Overdue {
     pub(crate) fn is_empty(&self) -> bool {
-        self.newest.is_empty() && self.calls.is_empty()
+        self.tokens.is_empty() && self.calls.is_empty()
     }
 
     pub(crate) fn has_due_work(&self) -> bool {
@@ -39,19 +37,19 @@ impl Overdue {
     }
 
     fn contains(&self, token: Token) -> bool {
-        self.newest.contains_key(&token)
+        self.tokens.contains(&token)
     }
 
     pub(super) fn remove(&mut self, worker: &Name, token: Token) {
-        if let Some(newest) = self.newest.remove(&token) {
-            self.by_worker.remove(&(worker.clone(), newest, token));
+        if self.tokens.remove(&token) {
+            self.by_worker.remove(&(worker.clone(), token));
         }
     }
 
-    /// An attempt whose deadline came while its worker had this `other`.
+    /// An overdue attempt that its worker took while it had this `other`.
     fn first_beside(&self, worker: &Name, other: Token) -> Option<Token> {
-        let first = self.by_worker.range((worker.clone(), other, Token(0))..).next();
-        first.filter(|(name, ..)| name == worker).map(|&(.., token)| token)
+        let first = self.by_worker.range((worker.clone(), other)..).next();
+        first.filter(|(name, _)| name == worker).map(|&(_, token)| token)
     }
 
     pub(super) fn note_call(&mut self, worker: &Name, about: Token) {
@@ -70,9 +68,8 @@ impl State {
         if !is_in_company || self.check_unpinned(token).is_err() || self.takes.overdue.contains(token) {
             return None;
         }
-        let newest = self.head.counters.token;
-        self.takes.overdue.by_worker.insert((held.taken.poller.worker.clone(), newest, token));
-        self.takes.overdue.newest.insert(token, newest);
+        self.takes.overdue.by_worker.insert((held.taken.poller.worker.clone(), token));
+        self.takes.overdue.tokens.insert(token);
         Some(LONGEST_WAIT)
     }
 

@@ -275,18 +275,27 @@ fn a_live_workers_next_call_finds_its_attempt_timed_out_and_charged() {
     }
 }
 
-#[test]
-fn so_does_a_call_about_its_neighbour_but_not_about_an_attempt_that_a_successor_may_have_taken() {
+/// The state of an overdue attempt's job, after a call about a neighbour that was taken before it, or after it.
+fn after_a_call_about_a_neighbour(is_older: bool) -> Option<JobState> {
     let mut log = Log::at_version(ClusterVersion::NEWEST);
+    log.enqueue("older", with_attempts(1));
     log.enqueue("slow", JobSpec { timeout: Some(seconds(1)), ..with_attempts(1) });
-    log.enqueue_many("other", 2, |_| with_attempts(1));
-    let (_, neighbour) = log.take("w", "1").zip(log.take("w", "2")).unwrap();
+    log.enqueue("newer", with_attempts(1));
+    let [older, _, newer] = ["1", "2", "3"].map(|request| log.take("w", request).unwrap());
     log.wait(seconds(2));
-    let later = log.take("w", "3").unwrap();
-    log.report(&later, None).unwrap();
-    assert_eq!(log.job("slow"), Some(JobState::Running));
-    log.report(&neighbour, None).unwrap();
-    assert!(matches!(log.job("slow"), Some(JobState::Failed(_))));
+    log.report(if is_older { &older } else { &newer }, None).unwrap();
+    log.job("slow")
+}
+
+#[test]
+fn so_does_a_call_about_an_older_neighbour() {
+    assert!(matches!(after_a_call_about_a_neighbour(true), Some(JobState::Failed(_))));
+}
+
+#[test]
+#[should_panic(expected = "an attempt runs on after its timeout")]
+fn known_issue_a_call_about_a_newer_neighbour_does_not_time_an_attempt_out() {
+    assert!(after_a_call_about_a_neighbour(false) != Some(JobState::Running), "an attempt runs on after its timeout");
 }
 
 #[test]
