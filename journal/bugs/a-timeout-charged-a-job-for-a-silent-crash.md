@@ -23,7 +23,8 @@ Refunding the charge later cannot help a last attempt, since a final state never
 A later fix split the stop from the charge (`crates/state/src/workers/timeouts.rs`). At the deadline the dispatch is revoked, and no result or completion is taken. The leader logs the worker's next heartbeat, and that, a report or a claim charges the job.
 On an otherwise quiet worker, the slot and the retry now wait up to one heartbeat, 0.8 s by default. Tests: `a_timeout_just_after_a_machine_vanishes_charges_no_job`, which was marked, and the one after it.
 
-That fix at first made an attempt overdue even if its worker had no stream, and so refused a result that was in time and had waited for a gateway. A model that attacked it found that: `gateway_restart_times_out_a_finished_job`. Such a worker is waited for, as before.
+That fix at first made an attempt overdue even if its worker had no stream, and so refused a result that was in time and had waited for a gateway. A model that attacked it found that: `gateway_restart_times_out_a_finished_job`. Such a worker is waited for, as before. Once it is back, the charge waits for its next heartbeat.
+The same model found that a leader's stall passed for a heartbeat: `a_leaders_stall_is_no_sign_of_a_workers_life`.
 
 ## Cost
 

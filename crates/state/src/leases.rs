@@ -166,7 +166,10 @@ impl Leases {
         let is_missed = silence > if lease.is_heard { 2 * beat } else { beat };
         let is_forfeit =
             |span| span > length * LEASES_ACROSS_LEADERS && !is_excused(self.deaf_to_a_follower_at, beat + span);
-        if lease.news == News::Heard && state.workers.overdue.since(session).is_some_and(|since| since < lease.since) {
+        if lease.news == News::Heard
+            && lease.is_heard
+            && state.workers.overdue.since(session).is_some_and(|since| since < lease.since)
+        {
             return Some(Directive::HearWorker(session));
         }
         match state.worker_missed_for(session) {

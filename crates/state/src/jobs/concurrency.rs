@@ -98,6 +98,10 @@ impl ConcurrencyKeys {
         self.keys.get(id).expect("a key that is in use has a row").line
     }
 
+    pub(super) fn has_room(&self, id: KeyId, limit: u32) -> bool {
+        self.keys.get(id).is_some_and(|key| !key.has_unstarted && key.holders < limit)
+    }
+
     /// `None` unless the job has a key, and has yet to take it.
     #[inline]
     pub(super) fn place_of(&self, job: &Job) -> Option<Place> {

@@ -203,9 +203,14 @@ impl State {
         true
     }
 
-    /// Whether this job is due, and no other in its line is ahead of it.
-    pub(super) fn is_first_in_line(&self, member: &Member) -> bool {
-        self.first_in_line(member.place.line).is_some_and(|first| first.member.place == member.place)
+    /// Whether this shelved job could take its key now, and a job in memory is behind it.
+    pub(super) fn holds_up_its_line(&self, member: &Member) -> bool {
+        let line = member.place.line;
+        let places = Place::all_of(line, Strand::Log).start..Place::all_of(line, Strand::Restored).end;
+        let in_memory = self.jobs.concurrency.in_line.range(places).next();
+        let key = in_memory.and_then(|(_, &slot)| self.jobs.rows[slot].awaited_key());
+        key.is_some_and(|key| self.jobs.concurrency.has_room(key, member.limit))
+            && self.first_in_line(line).is_some_and(|first| first.member.place == member.place)
     }
 
     pub(super) fn first_in_line(&self, line: u64) -> Option<First> {

@@ -334,6 +334,8 @@ fn a_timeout_that_falls_between_a_crash_and_the_end_of_the_lease_charges_no_job(
         if comes_back {
             granted(log.run(open_worker(claim("w", 1, 2, Intent::Resume(worker)), &["q"], 2)));
             log.wait(TICK);
+            assert_eq!(log.state.dispatches(worker).1.len(), 1, "it is revoked at once");
+            log.direct(Directive::HearWorker(worker));
             assert!(matches!(log.job("timed"), Some(JobState::Failed(_))));
         } else {
             log.direct(Directive::ExpireWorker(worker));
@@ -416,6 +418,26 @@ fn a_timeout_waits_for_a_worker_that_has_been_missed() {
 #[test]
 fn a_timeout_just_after_a_machine_vanishes_charges_no_job() {
     assert_eq!(after_a_machine_vanishes(false), Some(JobState::Waiting));
+}
+
+#[test]
+fn a_leaders_stall_is_no_sign_of_a_workers_life() {
+    let mut log = Log::at_version(ClusterVersion::NEWEST);
+    let worker = log.worker("w", &["q"], 2);
+    log.enqueue("timed", JobSpec { timeout: Some(seconds(1)), ..with_attempts(1) });
+    log.enqueue("untimed", with_attempts(1));
+    let (mut leases, mut directives) = (crate::leases::Leases::new(Duration::ZERO), Vec::new());
+    leases.check(&log.state, log.state.time(), &mut directives);
+    leases.hear(worker, log.state.time());
+    log.wait(seconds(2));
+    log.wait(TICK);
+    leases.restart(log.state.time());
+    leases.check(&log.state, log.state.time(), &mut directives);
+    assert!(directives.is_empty());
+
+    leases.hear(worker, log.state.time());
+    leases.check(&log.state, log.state.time(), &mut directives);
+    assert!(matches!(directives[..], [Directive::HearWorker(_)]));
 }
 
 #[test]

@@ -136,6 +136,24 @@ fn on_full_disks_jobs_that_fall_due_behind_a_held_key_stay_on_the_shelf() {
 }
 
 #[test]
+fn on_full_disks_jobs_that_fall_due_behind_many_held_keys_stay_on_the_shelf() {
+    let spec = |queue, number: usize| JobSpec { concurrency: sharing(&number.to_string(), 1), ..job_in(queue) };
+    let mut log = backlog(100, |number| JobSpec { delay: HOUR, ..spec("q", number) });
+    log.enqueue_many("holder", 100, |number| spec("other", number));
+    log.wait(HOUR);
+    log.finish_due_work();
+    let mut pages_read = 0;
+    for _ in 0..40 {
+        log.wait(seconds(1));
+        let wanted = log.state.pages_to_read(true).next();
+        let page = wanted.map(|(number, _)| Directive::Unshelve(log.pages[number.0 as usize].clone()));
+        pages_read += usize::from(page.is_some());
+        log.entry(Vec::from_iter(page), &[]);
+    }
+    assert!(pages_read <= 4, "{pages_read} pages were read");
+}
+
+#[test]
 fn on_full_disks_a_keys_holder_is_retried_from_behind_the_pages_that_wait_for_it() {
     for is_shelved in [false, true] {
         let spec = |delay| JobSpec { delay, concurrency: sharing("key", 1), ..job_in("q") };

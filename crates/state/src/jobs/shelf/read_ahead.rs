@@ -134,7 +134,7 @@ impl State {
     /// Whether jobs in memory may be waiting for one on this page of timers.
     fn holds_up_a_line(&self, page: &PageRow) -> bool {
         (page.key_holders > 0 && self.versions().current >= ClusterVersion::SIXTH)
-            || page.lines.iter().any(|member| self.is_first_in_line(member))
+            || page.lines.iter().any(|member| self.holds_up_its_line(member))
     }
 
     /// No sweep can shelve a job that has started, so a queue with many slots could run its shelf into memory until every
