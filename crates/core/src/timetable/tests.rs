@@ -564,7 +564,8 @@ fn a_late_copy_of_a_put_does_not_undo_a_deletion() {
     assert_eq!(detail, r#"the schedule "s" was deleted at 2030-06-01T12:30:00Z by ann"#);
 }
 
-/// Puts and deletes a schedule, with thousands of puts of `busy` between. Then a copy of the first put arrives.
+/// Puts and deletes a schedule, with thousands of puts of `busy` between, and of another schedule after.
+/// Then a copy of the first put arrives.
 fn is_revived_after_puts_of(busy: &str) -> bool {
     let mut cluster = Cluster::with(spec(HOURLY, MissedTicks::Skip));
     let change_once = |cluster: &mut Cluster, name: &str, is_put: bool, digest| {
@@ -576,6 +577,7 @@ fn is_revived_after_puts_of(busy: &str) -> bool {
     change_once(&mut cluster, "s", true, 1);
     (2..5000).for_each(|digest| change_once(&mut cluster, busy, true, digest));
     change_once(&mut cluster, "s", false, 5000);
+    (5001..10_000).for_each(|digest| change_once(&mut cluster, "other", true, digest));
     cluster.elect();
     change_once(&mut cluster, "s", true, 1);
     cluster.state.schedule("s").is_ok()
