@@ -50,6 +50,7 @@ const BURSTS: u32 = 2;
 /// The due work that each transaction or job of a burst is allowed.
 const STEPS_PER_BURST_ITEM: u32 = 5;
 const RESUME_WITHIN: Duration = ms(5000);
+const INSIST_ON_FULL_QUEUES_FOR: Duration = ms(3000);
 const FINISH_WITHIN: Duration = ms(60_000);
 /// The workers that poll take about two jobs a second between them.
 const TIME_PER_TAKE: Duration = ms(1000);
@@ -288,7 +289,7 @@ impl World {
         let healed_at = self.env.now;
         let undone_before = self.count(SINGLE_STEP_ENTRIES);
         let unfinished = self.env.referee.open_transactions();
-        let has_resumed = self.run_until(RESUME_WITHIN, |world| world.env.referee.last_new_work > healed_at);
+        let has_resumed = self.await_new_work();
         assert!(has_resumed, "with a majority, service must resume within 5 s: {}", self.describe());
         let resumption = self.env.now - healed_at;
         let is_open = |world: &Self, &id| world.env.referee.log.model.open(id).is_some();
@@ -302,6 +303,19 @@ impl World {
         self.run_until(FINISH_WITHIN, |world| have_finished(world) || is_late(world));
         assert!(have_finished(self), "with a majority, open transactions must finish within 5 s: {}", self.describe());
         resumption
+    }
+
+    /// A full queue rightly refuses its own jobs, so clients that have nothing else to send must think of other work.
+    fn await_new_work(&mut self) -> bool {
+        let healed_at = self.env.now;
+        let has_resumed = |world: &Self| world.env.referee.last_new_work > healed_at;
+        if self.run_until(INSIST_ON_FULL_QUEUES_FOR, has_resumed) {
+            return true;
+        }
+        for client in self.parties.iter_mut().filter_map(|party| party.client()) {
+            client.gives_up_on_full_queues = true;
+        }
+        self.run_until((healed_at + RESUME_WITHIN).saturating_sub(self.env.now), has_resumed)
     }
 
     /// The rest are cut off; or else one keeps its links with a hung disk, and the leader reaches too few without it.

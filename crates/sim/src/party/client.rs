@@ -33,6 +33,8 @@ pub(crate) struct Client {
     last_id: u64,
     /// It sends nothing before this, having been told of an overload.
     retry_at: Duration,
+    /// Orders that a full queue refuses would otherwise take all its room for new ones.
+    pub(crate) gives_up_on_full_queues: bool,
     pub(crate) answers: Vec<Answer>,
 }
 
@@ -94,6 +96,7 @@ impl Client {
         } else if let reply::Body::Problem(problem) = &answer
             && persists
             && problem.code().is_retryable()
+            && !(self.gives_up_on_full_queues && problem.detail.contains("which has used its share"))
             && !self.would_hold_up_the_reopening(problem, &sent.order, env)
         {
             if problem.code() == Code::Overloaded && self.retry_at <= env.now {
