@@ -72,3 +72,5 @@ The 136 scripts of the bugs that were found in 0.2.0, by a model that wrote none
 | `returning-replica-needs-room-for-two-shelves` | The disks' reserve refused its burst, which ended its set-up. It now pours on through that refusal. It then saves about as many jobs as on 0.2.0, holds, and still stands on 0.2.0. Another model checked that |
 
 So none of them reaches a known issue. Only the last was run on 0.2.0 beside these.
+
+The 95 that take up to 16 s were run again on a debug build of 7033febc, and all hold.
