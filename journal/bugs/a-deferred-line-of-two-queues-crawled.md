@@ -6,8 +6,10 @@ Found by a model testing the clients and connectors. Release 0.2.0 has it too.
 
 **Cause.** A step took only the rows of the queue that the line's first row is in. The check against overtaking then left one of them.
 
-**Fix.** The line's rows for other queues go in that queue's share. A model attacking that found that a line of over 16 queues still crawled, since a step draws 16. It now draws only those that have a row to send.
+**Fix.** The line's rows for other queues go in that queue's share. A model attacking that found that [a line of over 16 queues still crawls](../../docs/known-issues/deferred-line-of-many-queues-crawls.md), since a step draws 16.
+
+**Tried and undone.** Drawing only queues that have a row to send cured that. But each step then probed every deferred row, and another model measured that unrelated rows waited 2 to 7 s behind 200,000 of them.
 
 **What is left.** Each step still passes over the other queue's rows to find that none of them is first, so a very long line drains more slowly than fresh rows.
 
-**Test.** `deferred_line_of_two_queues_crawls` and `deferred_line_of_many_queues_crawls`.
+**Test.** `deferred_line_of_two_queues_crawls`.

@@ -69,14 +69,7 @@ DECLARE
             SELECT min(queue) FROM gavel.outbox WHERE is_deferred
             UNION ALL
             SELECT (SELECT min(queue) FROM gavel.outbox WHERE is_deferred AND queue > name) FROM found WHERE name IS NOT NULL
-        ) SELECT name FROM (SELECT name FROM found WHERE name IS NOT NULL ORDER BY random() OFFSET 0) drawn
-        -- A queue whose rows all wait for other queues' would waste its turn.
-        WHERE (
-            SELECT true FROM gavel.outbox o WHERE is_deferred AND queue = name AND (concurrency_key IS NULL OR queue = (
-                SELECT queue FROM gavel.outbox ahead
-                WHERE ahead.is_deferred AND ahead.concurrency_key = o.concurrency_key ORDER BY ahead.id LIMIT 1))
-            ORDER BY id LIMIT 1)
-        LIMIT 16);
+        ) SELECT name FROM found WHERE name IS NOT NULL ORDER BY random() LIMIT 16);
     share integer := most_rows / greatest(cardinality(queues), 1);
 BEGIN
     RETURN ARRAY(
