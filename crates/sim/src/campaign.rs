@@ -312,10 +312,16 @@ impl World {
         if self.run_until(INSIST_ON_FULL_QUEUES_FOR, has_resumed) {
             return true;
         }
+        self.let_clients_give_up_on_full_queues(true);
+        let is_in_time = self.run_until((healed_at + RESUME_WITHIN).saturating_sub(self.env.now), has_resumed);
+        self.let_clients_give_up_on_full_queues(false);
+        is_in_time
+    }
+
+    fn let_clients_give_up_on_full_queues(&mut self, may: bool) {
         for client in self.parties.iter_mut().filter_map(|party| party.client()) {
-            client.gives_up_on_full_queues = true;
+            client.gives_up_on_full_queues = may;
         }
-        self.run_until((healed_at + RESUME_WITHIN).saturating_sub(self.env.now), has_resumed)
     }
 
     /// The rest are cut off; or else one keeps its links with a hung disk, and the leader reaches too few without it.
