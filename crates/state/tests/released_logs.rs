@@ -1,13 +1,11 @@
-//! Until the cluster version is raised, this build shares a cluster with 0.2.0, and must apply each entry as that does.
+//! Until the cluster version is raised, this build shares a cluster with a release, and must apply each entry as that does.
 //!
 //! `fixtures/README.md` says where the logs and their digests come from.
 
-use std::{fs, path::Path, process::Command};
+use std::{fs, panic::catch_unwind, path::Path, process::Command};
 
 use gavel_state::{Applied, Image, State};
 use gavel_types::{BootId, Entry};
-
-const LOGS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures/format-5/logs.tar.xz");
 
 /// Covers the state after each entry, all that is stored beside it, and the length of the last snapshot.
 fn digest_of_replay(log: &[u8]) -> String {
@@ -24,17 +22,28 @@ fn digest_of_replay(log: &[u8]) -> String {
     format!("{:.16} {}", hasher.finalize().to_hex(), postcard::to_stdvec(&state.image()).unwrap().len())
 }
 
-#[test]
-fn logs_of_cluster_version_5_are_applied_as_their_release_applied_them() {
+fn check_logs(format: &str) {
+    let logs = format!("{}/../../fixtures/{format}/logs.tar.xz", env!("CARGO_MANIFEST_DIR"));
     let folder = tempfile::tempdir().unwrap();
-    assert!(Command::new("tar").args(["-xf", LOGS, "-C"]).arg(folder.path()).status().unwrap().success());
+    assert!(Command::new("tar").args(["-xf", &logs, "-C"]).arg(folder.path()).status().unwrap().success());
     let expected = fs::read_to_string(folder.path().join("digests")).unwrap();
     let replay = |line: &str| {
         let name = line.split(' ').next().unwrap();
-        format!("{name} {}\n", digest_of_replay(&fs::read(folder.path().join(name)).unwrap()))
+        let log = fs::read(folder.path().join(name)).unwrap();
+        format!("{name} {}\n", catch_unwind(|| digest_of_replay(&log)).as_deref().unwrap_or("panicked"))
     };
     let found = String::from_iter(expected.lines().map(replay));
-    fs::write(Path::new(env!("CARGO_TARGET_TMPDIR")).join("digests"), &found).unwrap();
+    fs::write(Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("digests-{format}")), &found).unwrap();
     let differences = Vec::from_iter(expected.lines().zip(found.lines()).filter(|(expected, found)| expected != found));
     assert!(differences.is_empty() && !found.is_empty(), "{differences:#?}");
+}
+
+#[test]
+fn logs_of_cluster_version_5_are_applied_as_their_release_applied_them() {
+    check_logs("format-5");
+}
+
+#[test]
+fn logs_of_cluster_version_6_are_applied_as_their_release_applied_them() {
+    check_logs("format-6");
 }
