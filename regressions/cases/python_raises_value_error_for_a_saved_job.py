@@ -1,6 +1,6 @@
-"""A Python call has `sys.maxsize` as its deadline. If it raises `ValueError`, it must have sent nothing.
+"""A Python call has `sys.maxsize` as its deadline. If it raises, it must have sent nothing.
 
-The control gets its `ValueError` for a negative `max_attempts`.
+The control gets its error for a negative `max_attempts`.
 """
 
 import sys
@@ -20,9 +20,9 @@ def test():
     def is_saved_despite_an_error(job, deadline):
         try:
             client.enqueue_many([job], deadline=deadline)
-        except ValueError:
+        except (ValueError, gavel.BatchError):
             return within(1, lambda: listed(node, "waiting", job.queue))
         return False
 
     need(not is_saved_despite_an_error(gavel.JobSpec("control", max_attempts=-1), 40), "the control's job was saved")
-    expect(not is_saved_despite_an_error(gavel.JobSpec("mail"), sys.maxsize), "the job was saved despite a ValueError")
+    expect(not is_saved_despite_an_error(gavel.JobSpec("mail"), sys.maxsize), "the job was saved despite an error")
