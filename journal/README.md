@@ -117,7 +117,9 @@ Measurements and checks, as they came.
 - [Checks after the shelf, the job controls and the new election](runs/checks-after-the-shelf.md)
 - [The clients and connectors after the fixes to 0.2.0](runs/clients-and-connectors-after-the-fixes.md)
 - [The clients and connectors after the second fixes](runs/clients-and-connectors-after-the-second-fixes.md)
+- [The clients and connectors after the third fixes](runs/clients-and-connectors-after-the-third-fixes.md)
 - [The clients and connectors of 0.2.0 under faults](runs/clients-and-connectors-of-0-2-0.md)
+- [What the fixes of 0.3.0 cost](runs/cost-of-0-3-0.md)
 - [What the fixes of 8 January 2027 cost](runs/cost-of-closing-the-wrong-answers.md)
 - [What the first fixes after 0.2.0 cost](runs/cost-of-the-first-fixes-after-0-2-0.md)
 - [What the fixes cost, and how they did at full size](runs/cost-of-the-fixes.md)
@@ -132,6 +134,7 @@ Measurements and checks, as they came.
 - [Testing the fixes to the SDKs, the command line and keys at the edge](runs/fixes-to-the-sdks-and-the-edge.md)
 - [Fresh seeds after the changes to old disks, restores, shards and jobs](runs/fresh-seeds-after-format-4.md)
 - [The simulator and its planted bugs after the redesign](runs/fresh-seeds-after-the-redesign.md)
+- [Fresh seeds before 0.3.0](runs/fresh-seeds-before-0-3-0.md)
 - [20,000 fresh seeds before 0.2.0](runs/fresh-seeds-of-0-2-0.md)
 - [Fresh seeds over the old-disk families](runs/fresh-seeds.md)
 - [Gateways and clients after their fixes](runs/gateways-and-clients-after-their-fixes.md)
@@ -140,11 +143,13 @@ Measurements and checks, as they came.
 - [Jobs through a rolling upgrade and a restore](runs/jobs-through-an-upgrade-and-a-restore.md)
 - [The lab: what it found, and what it got wrong](runs/lab-findings.md)
 - [Leads in the SDKs and the command line](runs/leads-in-the-sdks.md)
+- [Three leads of lost work](runs/leads-of-lost-work.md)
 - [Leads on the PostgreSQL shard and the outbox](runs/leads-on-the-postgres-shard.md)
 - [Marking the open bugs](runs/marking-the-open-bugs.md)
 - [Merging the fixes for wrong answers](runs/merging-the-fixes.md)
 - [The tests, after the redesign was merged](runs/merging-the-redesign.md)
 - [Mutating consensus before 0.2.0](runs/mutating-consensus-before-0-2-0.md)
+- [Mutating elections, generations and rollback](runs/mutating-elections.md)
 - [Mutation testing of consensus, the key store and the state machine](runs/mutation-testing.md)
 - [Trying the runbooks](runs/operations.md)
 - [The scripts that first showed the bugs](runs/original-scripts.md)
@@ -170,8 +175,10 @@ Measurements and checks, as they came.
 - [Tests without their fixes](runs/tests-without-their-fixes.md)
 - [The core's record after the first fixes](runs/the-cores-record-after-the-first-fixes.md)
 - [The core's record after the second fixes](runs/the-cores-record-after-the-second-fixes.md)
+- [The core's record after the third fixes](runs/the-cores-record-after-the-third-fixes.md)
 - [The log's path, change by change](runs/the-logs-path.md)
 - [The operator's tools after the second fixes](runs/the-operators-tools-after-the-second-fixes.md)
+- [The operator's tools after the third fixes](runs/the-operators-tools-after-the-third-fixes.md)
 - [The redesign against 0.1.0](runs/the-redesign-against-0-1-0.md)
 - [The redesign, merged](runs/the-redesign-merged.md)
 - [The simulator on the merge of the shelf, schedules, the succession and zones](runs/the-simulator-on-the-merge.md)
@@ -185,6 +192,7 @@ Measurements and checks, as they came.
 
 Reviews of the code, and of tests that were changed.
 
+- [Attacks on the core's fourth fixes](reviews/attacks-on-the-cores-fourth-fixes.md)
 - [Attacks on the fixes to storage and consensus](reviews/attacks-on-the-fixes-to-storage-and-consensus.md)
 - [Tests changed with the gateway itself](reviews/changed-tests-gateways-core.md)
 - [Tests that changed with the rule for packets](reviews/changed-tests-gateways-fix.md)
@@ -198,9 +206,12 @@ Reviews of the code, and of tests that were changed.
 - [Checking the gateways from outside](reviews/checking-gateways.md)
 - [Review of the succession, the server's threads, zones, and the rules for crowds](reviews/elections-threads-and-zones.md)
 - [Trying to break the fixes to the state machine](reviews/fixes-to-the-state-machine.md)
+- [The fixes to timeouts, restores, the SDKs and the outbox](reviews/fixes-to-timeouts-restores-and-the-outbox.md)
+- [Two changes to seeds after they failed](reviews/full-queues-and-epoch-above-in-seeds.md)
 - [Holes in the archive, ripening pages and the order of due jobs](reviews/holes-in-the-archive-and-ripening-pages.md)
 - [Review of workers over HTTP](reviews/http-workers.md)
 - [Leads on bulk changes and resent calls](reviews/leads-on-bulk-changes-and-resent-calls.md)
+- [Looser tests, made strict again](reviews/looser-tests-made-strict-again.md)
 - [Review of the fixes for old disks, and of the upgrade from format 4](reviews/old-disks-and-the-upgrade.md)
 - [Review of the outbox](reviews/outbox.md)
 - [Checking the promises from outside](reviews/release-check.md)
@@ -216,8 +227,10 @@ Reviews of the code, and of tests that were changed.
 - [Review of the changed checks](reviews/review-of-the-changed-checks.md)
 - [Review of rolling upgrades](reviews/rolling-upgrades.md)
 - [Review of schedules, stuck transactions and the queues' controls](reviews/schedules-and-queue-controls.md)
+- [Two tests that were changed after they failed](reviews/seeds-with-polling-workers-and-a-slower-fill.md)
 - [Review of the shards' receipts, the PostgreSQL shard, and what surrounds a node](reviews/shards-and-edges.md)
 - [Review of the state's rewrite, of two fixes, and of the SDKs' batches](reviews/state-and-batches.md)
+- [Tests that changed between a0f2cf02 and 89804475](reviews/tests-changed-before-0-3-0.md)
 - [Are nine changed tests as strict as they were?](reviews/tests-made-independent-of-speed.md)
 - [Which test passes each bound](reviews/tests-of-the-bounds.md)
 - [The tests that went with the old key store](reviews/tests-removed-with-the-key-store.md)
@@ -227,6 +240,7 @@ Reviews of the code, and of tests that were changed.
 - [The fixes to disks, removals and tokens](reviews/the-fixes-to-disks-removals-and-tokens.md)
 - [The fixes to gateways, clients and connectors](reviews/the-fixes-to-gateways-and-clients.md)
 - [An attack on the last fixes after 0.2.0](reviews/the-last-fixes-after-0-2-0.md)
+- [The last fixes before 0.3.0](reviews/the-last-fixes-before-0-3-0.md)
 - [The last fixes to the state machine, the connectors and the gateways](reviews/the-last-fixes-to-state-and-links.md)
 - [The late fixes after 0.2.0, and the tests that changed with them](reviews/the-late-fixes-and-their-changed-tests.md)
 - [Checks of the second fixes after 0.2.0](reviews/the-second-fixes-after-0-2-0.md)
@@ -242,6 +256,7 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 
 - [Under `gavel worker`, a background process failed a job that exited with 0](bugs/a-background-process-failed-the-job.md)
 - [A backlog of refused calls outlasts a seed](bugs/a-backlog-outlasts-a-seed.md)
+- [A backoff on full disks stopped its queue](bugs/a-backoff-on-full-disks-stopped-its-queue.md)
 - [A backup to a pipe wrote nothing](bugs/a-backup-to-a-pipe-writes-nothing.md)
 - [A backup with one clock ran a delayed job again](bugs/a-backup-with-one-clock-reruns-a-job.md)
 - [On a terminal, a bulk command began only after its count](bugs/a-bulk-command-began-after-its-count.md)
@@ -252,6 +267,7 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [A burst, or a cancellation, ran through the disks' reserve](bugs/a-burst-ran-through-the-reserve.md)
 - [A healthy PostgreSQL shard passed for gone](bugs/a-busy-shard-passed-for-gone.md)
 - [A byte order mark retired a token key](bugs/a-byte-order-mark-retired-a-token-key.md)
+- [A payload with a byte order mark was not JSON](bugs/a-byte-order-mark-was-not-json.md)
 - [A caller that alone could reach a gateway heard no news of it](bugs/a-caller-that-alone-can-reach-a-gateway.md)
 - [A Python worker started jobs that had been cancelled seconds before](bugs/a-cancelled-python-job-starts.md)
 - [A chain broke when a retry with a timed key expired](bugs/a-chain-broke-when-a-timed-retry-expired.md)
@@ -265,6 +281,7 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [A database that went back with both the cluster and its adapter was served](bugs/a-database-that-went-back-with-cluster-and-adapter.md)
 - [A database that went back together with the cluster was served](bugs/a-database-that-went-back-with-the-cluster.md)
 - [A dead run's claim unseated a sound replica](bugs/a-dead-claim-unseats-a-sound-replica.md)
+- [A deferred line of two queues crawled](bugs/a-deferred-line-of-two-queues-crawled.md)
 - [A deferred trigger ran as the adapter's role](bugs/a-deferred-trigger-ran-as-the-adapter.md)
 - [A disk of unknown size was taken for full](bugs/a-disk-of-unknown-size-was-taken-for-full.md)
 - [A job that was "dismissed" still ran](bugs/a-dismissed-job-still-ran.md)
@@ -284,8 +301,11 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [A gateway kept returning to a home that could not forward](bugs/a-gateway-returned-to-a-bad-home.md)
 - [A gateway that only greeted held a caller](bugs/a-gateway-that-only-greets-held-a-caller.md)
 - [A gateway took large frames for a dead replica](bugs/a-gateway-took-large-frames-for-silence.md)
+- [A gateway's failure times out a result that was in time](bugs/a-gateways-failure-times-out-a-result.md)
+- [A Python handler with `yield` succeeded without running](bugs/a-generator-handler-succeeded-without-running.md)
 - [A long greeting in pieces was never taken](bugs/a-greeting-in-pieces.md)
 - [A hand-over does not allow for slow disks](bugs/a-hand-over-ignores-slow-disks.md)
+- [A held key holds up other due jobs on a full disk](bugs/a-held-key-holds-up-due-jobs-on-a-full-disk.md)
 - [A job that 0.1.0 had retried by name ran again](bugs/a-job-that-0-1-0-retried-by-name-ran-again.md)
 - [A job was charged for its neighbour's crash](bugs/a-job-was-charged-for-its-neighbours-crash.md)
 - [A key from a fast clock ran again after a restore](bugs/a-key-from-a-fast-clock-runs-again.md)
@@ -294,6 +314,7 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [A large job filled the leader's queue](bugs/a-large-job-filled-the-leaders-queue.md)
 - [A large result over HTTP ran a finished job again](bugs/a-large-result-over-http-ran-the-job-again.md)
 - [A lasting witness stopped a restored cluster](bugs/a-lasting-witness-stops-a-restore.md)
+- [A late put revived a deleted schedule](bugs/a-late-put-revived-a-deleted-schedule.md)
 - [A leader that awaited room kept leading](bugs/a-leader-that-awaited-room-kept-leading.md)
 - [A leader that received no full packets kept leading](bugs/a-leader-that-received-no-full-packets.md)
 - [A leader whose reads hung kept leading](bugs/a-leader-whose-reads-hung-kept-leading.md)
@@ -302,6 +323,7 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [A worker with a limited token was forbidden its own attempt](bugs/a-limited-worker-was-forbidden-its-own-attempt.md)
 - [After a restore, one shard's list got every transaction refused for good](bugs/a-list-fills-the-backlog.md)
 - [A live gateway moved to a drill](bugs/a-live-gateway-moves-to-a-drill.md)
+- [A live HTTP worker's attempt ran on for a minute after its timeout](bugs/a-live-http-workers-timeout-waited.md)
 - [A token file that was briefly empty failed sound jobs for good](bugs/a-local-fault-failed-jobs-for-good.md)
 - [A thin leader's long message stopped all writes](bugs/a-long-message-stopped-all-writes.md)
 - [A gateway that loses 30% of its packets can hold clients for over 5 s](bugs/a-lossy-gateway-holds-clients.md)
@@ -309,6 +331,7 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [A function's migration cut values, or aborted a sound transaction](bugs/a-migration-during-a-first-call.md)
 - [A new leader dropped the heartbeats that came before it had applied its opening entry](bugs/a-new-leader-dropped-heartbeats.md)
 - [A newcomer's queue stopped all writes](bugs/a-newcomers-queue-stopped-writes.md)
+- [A nil pointer as an error ended a Go worker](bugs/a-nil-pointer-error-ended-a-go-worker.md)
 - [A paused relay, or an open DELETE, stopped the outbox](bugs/a-paused-relay-or-an-open-delete-stopped-the-outbox.md)
 - [After a power cut just after `replace`, the group waited for the removed replica](bugs/a-power-cut-after-a-replace.md)
 - [A Python spec that was made with a generator committed without its parts](bugs/a-python-spec-lost-its-parts.md)
@@ -341,8 +364,10 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [A snapshot that was ahead of the simulator's keys](bugs/a-snapshot-ahead-of-the-simulators-keys.md)
 - [The wide fleet collapsed on a full machine](bugs/a-starved-gateway-kept-to-one-loop.md)
 - [A starved replica sat on its workers' heartbeats](bugs/a-starved-replica-sat-on-heartbeats.md)
+- [A successor died in a hand-over, on slow disks](bugs/a-successor-died-in-a-hand-over.md)
 - [A test's listener outlived its test step, now and then](bugs/a-test-keeps-a-port.md)
 - [A test killed a restored cluster's newcomer before it had its vote](bugs/a-test-killed-a-newcomer-before-its-vote.md)
+- [A test's set-up raced the snapshot that it provoked](bugs/a-test-raced-the-snapshot-it-provoked.md)
 - [A test read one replica's view after waiting for another's](bugs/a-test-waits-for-the-wrong-view.md)
 - [A timeout charged a job for a crash that closed no stream](bugs/a-timeout-charged-a-job-for-a-silent-crash.md)
 - [A torn persist record cost a rebuild](bugs/a-torn-persist-record-cost-a-rebuild.md)
@@ -364,8 +389,13 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [An election beside a hung disk took 3 s](bugs/an-election-beside-a-hung-disk.md)
 - [An election brought back a shard that was gone](bugs/an-election-brought-back-a-gone-shard.md)
 - [An election changed how long a lease waits for a replica](bugs/an-election-changed-the-wait-for-a-replica.md)
+- [An election waited for the writes in hand](bugs/an-election-waited-for-the-writes-in-hand.md)
+- [An emptied shard aborted a transaction that had been committed](bugs/an-emptied-shard-aborted-a-doubt.md)
+- [An exited program times out on slow disks](bugs/an-exited-program-times-out-on-slow-disks.md)
+- [A program that had exited was timed out](bugs/an-exited-program-was-timed-out.md)
 - [A row with an expired key waited for ever, with no error](bugs/an-expired-key-waited-in-the-outbox.md)
 - [An idle crowd kept shards from a gateway that had just started](bugs/an-idle-crowd-kept-shards-from-a-new-gateway.md)
+- [An incremental backup continued another history](bugs/an-increment-continued-another-history.md)
 - [An offer that nobody claimed counted as an attempt](bugs/an-offer-counted-as-an-attempt.md)
 - [The outbox failed on a schema dump, on pasted names and in one driver](bugs/an-outbox-from-a-schema-dump.md)
 - [An outdated shard could commit the wrong payload from its queue](bugs/an-outdated-shard-claimed-before-its-queue-was-empty.md)
@@ -396,12 +426,14 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [An adapter that never reached its database displaces its replacement](bugs/cut-off-adapter-displaces-its-replacement.md)
 - [A worker that has never reached the cluster can stop its successor](bugs/cut-off-worker-replaces-its-successor.md)
 - [One damaged page can stop the lists of failed and lost jobs for good](bugs/damaged-page-stops-the-lists-of-failed-jobs.md)
+- [Dead letters filled the disks](bugs/dead-letters-filled-the-disks.md)
 - [Dead shards got plain jobs refused, and stalled a shelved queue](bugs/dead-shards-filled-queues.md)
 - [A deeply nested payload made takes and listings unreadable](bugs/deep-payload-breaks-listings.md)
 - [The new search filled gateways' networks during an outage](bugs/dials-fill-an-outage.md)
 - [A transaction in doubt does not hold the concurrency key of the job that it completes](bugs/doubt-gives-up-its-concurrency-key.md)
 - [An adapter that reached a drill took the live database](bugs/drills-adapter-displaced-the-live-one.md)
 - [A pg_dump left a shard with no adapter during an upgrade](bugs/dump-stopped-an-upgrading-shard.md)
+- [Eager tasks hid a Python handler's end](bugs/eager-tasks-hid-a-handlers-end.md)
 - [After a pause, HTTP takes on a queue with a rate flood the log](bugs/early-claims-flood-the-log.md)
 - [Replicas that were started early refused the restored cluster](bugs/early-replicas-refuse-a-restored-cluster.md)
 - [An emptied replica took revoked tokens](bugs/emptied-replica-takes-revoked-tokens.md)
@@ -498,6 +530,7 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [After a restore, notes of keys knew one spelling, one place and one gateway](bugs/notes-of-keys-knew-one-spelling.md)
 - [The `gavel` of 0.2.0 can back up a drill in place of the live cluster](bugs/old-command-backs-up-a-drill.md)
 - [A backup that lacks a page can pass for a sound one](bugs/old-command-takes-a-partial-backup-for-sound.md)
+- [One bad value failed a whole Python batch](bugs/one-bad-value-failed-a-python-batch.md)
 - [One payload can stop every relay of an outbox](bugs/one-payload-stops-the-outbox.md)
 - [A worker took one signal from `timeout` for two](bugs/one-signal-counted-as-two.md)
 - [After a restore, one token could use up the room for lists](bugs/one-token-takes-the-room-for-lists.md)
@@ -557,6 +590,7 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [Removals are checked outside the log](bugs/removals-are-checked-outside-the-log.md)
 - [A removed replica's key could fetch everything](bugs/removed-replica-fetches-snapshots.md)
 - [Repeating the key of a large record held up every write](bugs/repeated-keys-hold-up-writes.md)
+- [A repeated restore forgets how many shards there were](bugs/repeated-restore-forgets-a-missing-shard.md)
 - [A repeated take can be given an attempt that has passed its timeout](bugs/repeated-take-gets-a-timed-out-attempt.md)
 - [Replacing a gateway's token cut it off](bugs/replacing-a-gateways-token-cuts-it-off.md)
 - [After a restore, a resent retry ran its job again](bugs/resent-retry-runs-again-after-a-restore.md)
@@ -582,15 +616,18 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [S7: a viewer kept every shard and worker from attaching](bugs/s7-a-viewer-locks-out-participants.md)
 - [S8: unread answers piled up](bugs/s8-unread-answers.md)
 - [S9: calls that only waited got all other work refused](bugs/s9-waits-refuse-all-work.md)
+- [Seeds with workers that poll failed on documented behaviour](bugs/seeds-with-polling-workers-failed-on-documented-behaviour.md)
 - [Some set times ticked twice, or never, when the clocks changed](bugs/set-times-and-daylight-saving.md)
 - [`settle` does not wait for a shard that joined after the backup](bugs/settle-misses-a-shard-that-joined-after-the-backup.md)
 - [`settle --from` raced two verdicts for one key](bugs/settle-raced-two-verdicts.md)
 - [A shard or worker that has seen a higher epoch than its cluster's ignores all work, and nothing says so](bugs/shard-with-a-higher-fence-hangs-in-silence.md)
+- [The simulator's clients insisted on a full queue](bugs/simulated-clients-insisted-on-a-full-queue.md)
 - [Cancel, retry, dismiss and abort ignored `dry_run`](bugs/single-changes-ignored-dry-run.md)
 - [A slash in a password gets a URL refused](bugs/slash-in-a-password-is-refused.md)
 - [A stranger's slow handshakes shut out new connections](bugs/slow-handshakes-shut-the-door.md)
 - [Slow prepares held back the votes before them](bugs/slow-prepares-held-back-votes.md)
 - [Slow reads on every disk pass the leadership round](bugs/slow-reads-pass-the-leadership-round.md)
+- [Slow reads passed the leadership round](bugs/slow-reads-passed-the-leadership-round.md)
 - [A smaller disk fills, and its replica stops](bugs/smaller-disk-fills-and-stops.md)
 - [A snapshot that is meant to free room can stop every replica](bugs/snapshot-for-room-stops-every-replica.md)
 - [Sound replicas were shown as dead, and lists needed a majority](bugs/sound-replicas-were-shown-as-dead.md)
@@ -630,6 +667,7 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [The upgrade from 0.1.0 passed its check, and filled the disk](bugs/the-upgrade-passed-its-check-and-filled-the-disk.md)
 - [Three workloads miss their own limits at full size](bugs/three-workloads-miss-their-limits.md)
 - [Ticks from after a restored cluster's start are lost if it was down before the reopening](bugs/ticks-after-a-restore-are-lost.md)
+- [Timers and a key's line wait for each other on a full disk](bugs/timers-and-a-line-deadlock-on-a-full-disk.md)
 - [A second restore under a slow clock reused fencing tokens](bugs/tokens-after-a-second-restore.md)
 - [`orphan-suffix` made too few orphans at full size](bugs/too-few-orphans-at-full-size.md)
 - [Keys in a query that are not UTF-8 can become one key](bugs/two-keys-in-the-query-become-one.md)
@@ -663,6 +701,7 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [Callers that left, or claimed again, left things behind](bugs/what-callers-leave-behind.md)
 - [Idle streams kept a slow leader, and four more faults of the crowd's fixes](bugs/what-congestion-excused.md)
 - [Three bugs that the fixes to disks left open](bugs/what-is-left-of-full-and-torn-disks.md)
+- [Two rules for who admits a replica](bugs/who-admits-a-replica.md)
 - [A worker kept its revoked token's queues](bugs/worker-keeps-a-revoked-tokens-queues.md)
 - [X1: a witness that is restored together with its disk](bugs/x1-a-witness-restored-with-its-disk.md)
 - [X2: what a restore cannot know](bugs/x2-what-a-restore-cannot-know.md)
