@@ -70,7 +70,9 @@ async def _shard(impostor, gavel, folder):
     """Each bad message is followed by a good one with the same numbers, so that only one of them can take effect."""
     with socket.create_server(("127.0.0.1", 0)) as spare:
         address = spare.getsockname()
-    http, argv = Http(address), [gavel, "shard", "--data", folder / "shard", "--http", "{}:{}".format(*address)]
+    http = Http(address)
+    # `--insecure` lets the shard answer to the name that `Http` calls it by.
+    argv = [gavel, "shard", "--data", folder / "shard", "--insecure", "--http", "{}:{}".format(*address)]
 
     def deliver(item, number, epoch, **options):
         prepare = {"number": number, "part": number, "prepare": json.dumps({"item": item, "add": 1}).encode()}
@@ -87,6 +89,9 @@ async def _shard(impostor, gavel, folder):
         await _until(lambda: count(f"good-{number}"))
         return [await count(item), await count(f"good-{number}")]
 
+    async def has_exited():
+        return impostor.process.returncode is not None
+
     await impostor.start(*argv)
     deliver("twice", 1, 6)
     deliver("twice", 1, 6)
@@ -96,6 +101,13 @@ async def _shard(impostor, gavel, folder):
     deliver("foreign", 7, 6, cluster="b")
     yield "a shard is sent another cluster's work", [0, 1], await outcome("foreign", 7)
     await impostor.stop()
+    # Only the fence on its disk can tell it that this grant is old.
+    await impostor.start(*argv)
+    deliver("late", 9, 5)
+    await _until(has_exited)
+    yield "a restarted shard is granted its claim in an older epoch", 1, impostor.process.returncode
+    await impostor.stop()
+    impostor.epoch = 6
     await impostor.start(*argv)
     deliver("late", 9, 5)
     yield "a restarted shard is sent an older epoch", [0, 1], await outcome("late", 9)
