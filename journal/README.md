@@ -176,6 +176,7 @@ Measurements and checks, as they came.
 - [The core's record after the first fixes](runs/the-cores-record-after-the-first-fixes.md)
 - [The core's record after the second fixes](runs/the-cores-record-after-the-second-fixes.md)
 - [The core's record after the third fixes](runs/the-cores-record-after-the-third-fixes.md)
+- [The last check of 0.3.0](runs/the-last-check-of-0-3-0.md)
 - [The log's path, change by change](runs/the-logs-path.md)
 - [The operator's tools after the second fixes](runs/the-operators-tools-after-the-second-fixes.md)
 - [The operator's tools after the third fixes](runs/the-operators-tools-after-the-third-fixes.md)
@@ -239,6 +240,7 @@ Reviews of the code, and of tests that were changed.
 - [Checks of the first fixes after 0.2.0](reviews/the-first-fixes-after-0-2-0.md)
 - [The fixes to disks, removals and tokens](reviews/the-fixes-to-disks-removals-and-tokens.md)
 - [The fixes to gateways, clients and connectors](reviews/the-fixes-to-gateways-and-clients.md)
+- [Checks of the fourth fixes after 0.2.0](reviews/the-fourth-fixes-after-0-2-0.md)
 - [An attack on the last fixes after 0.2.0](reviews/the-last-fixes-after-0-2-0.md)
 - [The last fixes before 0.3.0](reviews/the-last-fixes-before-0-3-0.md)
 - [The last fixes to the state machine, the connectors and the gateways](reviews/the-last-fixes-to-state-and-links.md)
@@ -362,6 +364,7 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [A restoring machine that was slightly slow ran a delayed job again](bugs/a-slightly-slow-restoring-machine-reruns-a-job.md)
 - [A slow filter hid `gavel: give up`](bugs/a-slow-filter-hid-give-up.md)
 - [A snapshot that was ahead of the simulator's keys](bugs/a-snapshot-ahead-of-the-simulators-keys.md)
+- [A stalled replica forgot its shards, and they were not told](bugs/a-stalled-replica-forgot-its-shards.md)
 - [The wide fleet collapsed on a full machine](bugs/a-starved-gateway-kept-to-one-loop.md)
 - [A starved replica sat on its workers' heartbeats](bugs/a-starved-replica-sat-on-heartbeats.md)
 - [A successor died in a hand-over, on slow disks](bugs/a-successor-died-in-a-hand-over.md)

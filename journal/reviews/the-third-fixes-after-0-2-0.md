@@ -8,7 +8,7 @@ These are the fixes after e6e396f9, mostly to the 5 s, leases and eased tests. T
 
 ## Fixes that are written and not merged
 
-They are in `journal/unmerged`. None has had the full tests, or an attack by somebody else.
+None had had the full tests, or an attack by somebody else. Most were [merged later](the-fourth-fixes-after-0-2-0.md), and the rest are in `journal/unmerged`.
 
 | patch | |
 | --- | --- |

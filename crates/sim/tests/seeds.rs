@@ -203,6 +203,12 @@ fn a_new_cluster_with_fast_clocks_refuses_no_key_early() {
 }
 
 #[test]
+#[should_panic(expected = "open transactions must finish within 5 s")]
+fn known_issue_shards_are_not_told_that_a_stalled_replica_has_forgotten_them() {
+    run_seed(8600000554).unwrap();
+}
+
+#[test]
 fn the_same_seed_gives_the_same_trace() {
     for seed in (0..20).chain(GATEWAY_SEEDS..GATEWAY_SEEDS + 5).chain(RESTORING_SEEDS..RESTORING_SEEDS + 5) {
         let on_another_thread = std::thread::spawn(move || run_seed(seed).unwrap()).join().unwrap();
