@@ -6,7 +6,7 @@ These are the fixes after a0f2cf02. Three models found ten bugs in that commit. 
 - **A timeout cannot be both prompt and never charged for a neighbour's crash.** Charging nobody wrongly won, so an HTTP worker's timeout can be late.
 - **Undone:** the ordering of late losses, and a wider draw of the outbox's deferred queues. The pacer stays out. `journal/unmerged` keeps those that are worth another try.
 
-## Worse than 0.2.0
+## What got worse
 
 Each was kept because the bug that it replaced is worse, and each is a known issue.
 
