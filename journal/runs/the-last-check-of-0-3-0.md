@@ -33,6 +33,12 @@ It then passed 10 of 10. Another model read the change and found it as strict, e
 - `returning-replica-needs-room-for-two-shelves` holds in its adapted form.
 - `partial-copy-blocks-the-next-start` was run twice more: it held once, and was once refused again, after 56 jobs. Two of its three disks had about 2 GiB free, so that refusal may be a bug. It was not traced.
 
+## Every test
+
+- 7033febc, on a busy machine, failed in three ways: seed 1000000534, whose check was then changed; a case that still expected `ValueError` from a Python batch; and `retry_storm`, with a gap of 120 ms against 99, beside a release build.
+- f1a406a1 passed in 33 minutes, with `retry_storm` unchanged. Later commits change only documents, `fences` and one marked seed, and those two were run by themselves.
+- In a fresh clone, the README's `gavel dev` and its examples work as printed.
+
 ## Full size
 
-Not yet run.
+No result is recorded.
