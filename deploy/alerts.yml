@@ -192,6 +192,15 @@ groups:
           description: "`gavel cluster status` quotes the reason."
           runbook_url: docs/operations.md#it-is-slow-or-overloaded
 
+      - alert: GavelCallsQueueing
+        expr: max by (job) (min_over_time(gavel_gateway_queue_delay_seconds[2m])) > 0.5
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "Calls wait {{ $value | humanizeDuration }} or more at a gateway"
+          description: "Work is arriving as fast as the cluster can save it, or faster."
+          runbook_url: docs/operations.md#it-is-slow-or-overloaded
+
       - alert: GavelSlowDecisions
         expr: |
           histogram_quantile(0.99,

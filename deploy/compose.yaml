@@ -12,8 +12,10 @@ x-replica: &replica
     GAVEL_LISTEN: 0.0.0.0:7401
     GAVEL_PEER_LISTEN: 0.0.0.0:7501
     GAVEL_PEERS: replica-1=replica-1:7501,replica-2=replica-2:7501,replica-3=replica-3:7501
-    # In the container's memory, so each restart counts as a reboot.
-    GAVEL_WITNESS: /dev/shm/witness
+    # It is mounted from outside this folder, so that a copy of the folder does not hold it.
+    GAVEL_WITNESS: /witness/witness
+    GAVEL_LASTING_WITNESS: ${GAVEL_LASTING_WITNESS:-true}
+    GAVEL_WITNESS_SHARES_DEVICE: "true"
   healthcheck:
     test: [CMD, gavel, cluster, status, "--endpoints=127.0.0.1:7401", --ca-file=/etc/gavel/ca.pem, --token-file=/etc/gavel/probe.token]
     interval: 5s
@@ -30,16 +32,25 @@ services:
     hostname: replica-1
     command: [server, --name=replica-1]
     ports: ["127.0.0.1:7401:7401"]
-    volumes: ["./data/replica-1:/var/lib/gavel", "./gavel-authority/replica-1:/etc/gavel:ro"]
+    volumes:
+      - ./data/replica-1:/var/lib/gavel
+      - ./gavel-authority/replica-1:/etc/gavel:ro
+      - ${GAVEL_WITNESSES:?see docs/containers.md}/replica-1:/witness
   replica-2:
     <<: *replica
     hostname: replica-2
     command: [server, --name=replica-2]
     ports: ["127.0.0.1:7402:7401"]
-    volumes: ["./data/replica-2:/var/lib/gavel", "./gavel-authority/replica-2:/etc/gavel:ro"]
+    volumes:
+      - ./data/replica-2:/var/lib/gavel
+      - ./gavel-authority/replica-2:/etc/gavel:ro
+      - ${GAVEL_WITNESSES:?see docs/containers.md}/replica-2:/witness
   replica-3:
     <<: *replica
     hostname: replica-3
     command: [server, --name=replica-3]
     ports: ["127.0.0.1:7403:7401"]
-    volumes: ["./data/replica-3:/var/lib/gavel", "./gavel-authority/replica-3:/etc/gavel:ro"]
+    volumes:
+      - ./data/replica-3:/var/lib/gavel
+      - ./gavel-authority/replica-3:/etc/gavel:ro
+      - ${GAVEL_WITNESSES:?see docs/containers.md}/replica-3:/witness

@@ -13,11 +13,17 @@ with `*Superseded` or `*Partly superseded`, and link to what replaced it.
 | --- | --- |
 | [A lab that leaves the cores to Gavel](decisions/a-cheap-lab.md) | current |
 | [A hundred machines](decisions/a-hundred-machines.md) | partly superseded |
+| [A lane for bulk data, within the one connection](decisions/a-lane-for-bulk-data.md) | current |
+| [The witness lasts by default, and a stopping replica leaves no mark with its peers](decisions/a-lasting-witness-by-default.md) | current |
 | [A second clock in a backup](decisions/a-second-clock-in-a-backup.md) | current |
 | [A shorter failure timeout under load, and keepalives](decisions/a-shorter-timeout-under-load.md) | current |
+| [A standby](decisions/a-standby.md) | current |
 | [A thin leader: votes, reads and time all go through the log](decisions/a-thin-leader.md) | current |
+| [A thread for Rust workers' sessions](decisions/a-thread-for-sessions.md) | current |
 | [The promise check's timetable waits for whatever is late](decisions/a-timetable-that-waits.md) | current |
+| [`--accept-data-loss` names one loss](decisions/accepting-one-loss.md) | current |
 | [An outage in a crowd](decisions/an-outage-in-a-crowd.md) | partly superseded |
+| [How a relay knows that a job is its row's own](decisions/an-outbox-row-owns-its-job.md) | current |
 | [The archive as the replica's store of keys](decisions/archive-in-the-replica.md) | current |
 | [The archive: finished keys in blocks that are the same on every replica](decisions/archive.md) | current |
 | [Auditing the state](decisions/auditing-the-state.md) | current |
@@ -26,14 +32,19 @@ with `*Superseded` or `*Partly superseded`, and link to what replaced it.
 | [One entry must not be able to stop the cluster](decisions/bounded-entries.md) | current |
 | [Bounding a group's growth](decisions/bounding-growth.md) | current |
 | [Bounds: what one bad neighbour can take](decisions/bounds.md) | current |
+| [Branches on MySQL](decisions/branches-on-mysql.md) | current |
+| [Branches: the submission is the decision, and the caller commits in order](decisions/branches.md) | current |
 | [Catching up](decisions/catching-up.md) | current |
+| [A change's id is remembered as a key is](decisions/changes-are-remembered-as-keys.md) | current |
 | [Changing the group](decisions/changing-the-group.md) | current |
 | [What it costs to check a request](decisions/checking-a-request.md) | current |
 | [Checking keys, limits and schedules on a real cluster](decisions/checking-job-controls.md) | current |
 | [What clients, shards and workers cost](decisions/client-cost.md) | current |
 | [A restored cluster is closed until it is reopened](decisions/closed-after-a-restore.md) | current |
+| [Compressing entries](decisions/compressing-entries.md) | current |
 | [Congestion control](decisions/congestion-control.md) | current |
 | [In containers, a script founds the cluster, and no pod that serves can](decisions/containers.md) | current |
+| [The lab sets cores aside](decisions/cores-set-aside.md) | current |
 | [Three narrower rules for crowds](decisions/crowds-tokens-and-leases.md) | current |
 | [As few event loops as keep up, and fewer hand-offs](decisions/event-loops.md) | current |
 | [Failures by error, and what the console can show of an order](decisions/failures-by-error.md) | current |
@@ -47,14 +58,22 @@ with `*Superseded` or `*Partly superseded`, and link to what replaced it.
 | [How workers end attempts](decisions/how-workers-end-attempts.md) | current |
 | [Workers over HTTP](decisions/http-workers.md) | current |
 | [Ignoring dials](decisions/ignoring-dials.md) | superseded |
+| [The Java SDK](decisions/java-sdk.md) | current |
+| [Keeping less log](decisions/keeping-less-log.md) | current |
 | [Keeping supervisors between attempts](decisions/keeping-supervisors.md) | current |
 | [Idempotency keys](decisions/keys.md) | current |
 | [The lab across machines](decisions/lab-across-machines.md) | current |
 | [The lab: how to record a history that can be believed](decisions/lab-design.md) | current |
+| [A lean applying thread](decisions/lean-applier.md) | current |
+| [What the replicas' loops cost, and how little of it would go](decisions/lean-edges.md) | current |
 | [Learning addresses](decisions/learning-addresses.md) | partly superseded |
 | [A MySQL shard and a TypeScript SDK were left out of 0.2.0](decisions/left-out-of-0-2-0.md) | current |
+| [Losing a region](decisions/losing-a-region.md) | current |
+| [Naps, and three trials that gained nothing](decisions/napping.md) | current |
 | [Nothing is dropped at the edge](decisions/nothing-is-dropped-at-the-edge.md) | current |
+| [`--now` is no second clock](decisions/now-is-no-second-clock.md) | current |
 | [Old and empty disks](decisions/old-disks.md) | current |
+| [One control loop for overload](decisions/one-control-loop.md) | current |
 | [One outlier detector, and followers that depose a slow leader](decisions/one-outlier-detector.md) | current |
 | [One sync for each write](decisions/one-sync.md) | current |
 | [Opening format 4](decisions/opening-format-4.md) | current |
@@ -62,16 +81,21 @@ with `*Superseded` or `*Partly superseded`, and link to what replaced it.
 | [Order by key, queues' limits and `run_at`](decisions/order-and-limits.md) | current |
 | [An outbox in PostgreSQL](decisions/outbox.md) | current |
 | [Overload](decisions/overload.md) | partly superseded |
-| [Overloads that end, and that do not lower the rate](decisions/overloads-that-end.md) | current |
+| [Overloads that end, and that do not lower the rate](decisions/overloads-that-end.md) | partly superseded |
 | [Pacing the shelf](decisions/pacing-the-shelf.md) | current |
 | [A gateway that moves in vain moves less](decisions/patience-with-homes.md) | current |
 | [The PostgreSQL shard: poolers, silent servers and passing errors](decisions/postgres-connections-and-conflicts.md) | current |
+| [Three defaults of the PostgreSQL adapter](decisions/postgres-safe-defaults.md) | current |
 | [The PostgreSQL shard](decisions/postgres.md) | current |
+| [Each prepare names its transaction's shards](decisions/prepares-name-their-shards.md) | current |
 | [Python's calls where gRPC cannot run](decisions/python-calls-where-grpc-cannot-run.md) | current |
+| [A Python worker's session shares nothing with its handlers](decisions/python-session-apart-from-handlers.md) | current |
+| [What a Python handler's value means](decisions/python-what-a-handlers-value-means.md) | current |
 | [Raising the cluster version](decisions/raising-the-cluster-version.md) | current |
 | [Remembering what each replica has stored](decisions/remembering-what-each-replica-stored.md) | current |
 | [Stuck transactions, and removing a shard](decisions/removing-a-shard.md) | current |
 | [A retry budget that binds](decisions/retry-budget.md) | partly superseded |
+| [Room on full disks](decisions/room-on-full-disks.md) | current |
 | [Running a queue from outside](decisions/running-a-queue-from-outside.md) | current |
 | [Schedules](decisions/schedules.md) | current |
 | [SDKs for Python and Go](decisions/sdks.md) | current |
@@ -83,26 +107,33 @@ with `*Superseded` or `*Partly superseded`, and link to what replaced it.
 | [A shard's storage](decisions/shard-storage.md) | current |
 | [The simulator's blind spots](decisions/simulator-blind-spots.md) | current |
 | [Spacing entries by time](decisions/spacing-entries.md) | current |
+| [Spreading shards, workers and clients over the replicas](decisions/spreading-participants.md) | current |
 | [The state's layout](decisions/state-layout.md) | current |
 | [The released binary is linked statically with glibc](decisions/static-binary.md) | current |
 | [An order of succession](decisions/succession.md) | current |
 | [Carrying the peak through a failover](decisions/surviving-a-failover.md) | partly superseded |
+| [Scheduling each test by itself](decisions/tests-as-jobs.md) | current |
 | [Running the tests in lanes](decisions/tests-in-lanes.md) | current |
 | [Following the bottleneck](decisions/the-bottleneck.md) | current |
 | [Which jobs go on the shelf, and how they come back](decisions/the-shelf-in-the-state.md) | current |
 | [The shelf on disk, and finding a job that moves](decisions/the-shelf-on-disk.md) | current |
+| [When a program is done](decisions/the-shells-rule.md) | current |
+| [A wide fleet's packets go round the HTTP/2 library](decisions/the-wide-fleets-packets.md) | current |
 | [The SDKs' rules for gateways](decisions/thin-sdks.md) | current |
 | [Calls, consensus and applying on threads of their own](decisions/three-threads.md) | current |
 | [Carrying a trace](decisions/traces.md) | current |
 | [Two trade-offs: where to connect, and how soon to give up on a replica](decisions/trade-offs.md) | current |
 | [Trimming the hot path](decisions/trimming-the-hot-path.md) | current |
+| [Trimming the state for many queues and deep backlogs](decisions/trimming-the-state.md) | current |
 | [Truncation](decisions/truncation.md) | current |
 | [Trusting only the original](decisions/trusting-only-the-original.md) | current |
 | [Tying every file to the log](decisions/tying-files-to-the-log.md) | current |
+| [The TypeScript SDK](decisions/typescript-sdk.md) | current |
 | [Measuring against etcd](decisions/versus-etcd.md) | current |
 | [What a key's shape means](decisions/what-a-keys-shape-means.md) | current |
 | [What becomes of a job](decisions/what-becomes-of-a-job.md) | current |
 | [What surrounds a node cannot stop it](decisions/what-surrounds-a-node-cannot-stop-it.md) | current |
+| [An attempt ends when its worker says so, or is given up](decisions/who-ends-an-attempt.md) | current |
 | [Writing the log](decisions/writing-the-log.md) | current |
 | [Keeping traffic within zones](decisions/zones.md) | current |
 
@@ -110,6 +141,10 @@ with `*Superseded` or `*Partly superseded`, and link to what replaced it.
 
 Measurements and checks, as they came.
 
+- [450,000 a second, on separate machines](runs/450000-on-separate-machines.md)
+- [A wide fleet, on separate machines](runs/a-wide-fleet-on-separate-machines.md)
+- [Against 0.3.0, after the control loop](runs/against-0-3-0-after-the-control-loop.md)
+- [Against 0.3.0, after the windows of work](runs/against-0-3-0-after-the-windows.md)
 - [Against the baseline](runs/against-the-baseline.md)
 - [The baseline](runs/baseline.md)
 - [The release's runs on one machine](runs/benchmarks-release.md)
@@ -158,10 +193,13 @@ Measurements and checks, as they came.
 - [The promise check after the redesign for speed](runs/promise-check-after-the-redesign.md)
 - [The promise check before the redesign for speed](runs/promise-check-before-the-redesign.md)
 - [The outside check of 0.2.0](runs/promise-check-of-0-2-0.md)
+- [The outside check of attempts that workers end](runs/promise-check-of-attempts.md)
+- [The outside check of branches and confirming takes](runs/promise-check-of-branches.md)
 - [Every incident, on the redesign](runs/promise-check-of-every-incident.md)
 - [The outside check on the shelf, the job controls and the new failover](runs/promise-check-of-the-job-queue.md)
 - [The outside check on zones, tokens, missed ticks and a full shelf](runs/promise-check-of-zones-and-tokens.md)
 - [The promise check on 1ceb87d, before the fixes to wrong answers](runs/promise-check-on-1ceb87d.md)
+- [`faults` on 46f420c0, on a starved machine](runs/promise-check-on-46f420c0.md)
 - [The promise check on the fixes to wrong answers](runs/promise-check-on-the-fixes.md)
 - [Every run of the promise check](runs/promise-check-runs.md)
 - [The promises, checked by someone who did not write the code](runs/promise-check.md)
@@ -186,15 +224,21 @@ Measurements and checks, as they came.
 - [Timing the queues' controls](runs/timing-the-queues-controls.md)
 - [Runs while trimming the hot path](runs/trimming-the-hot-path.md)
 - [Upgrades and restores after 0.2.0](runs/upgrades-and-restores-after-0-2-0.md)
+- [What attempts and contexts cost](runs/what-attempts-and-contexts-cost.md)
 - [Where the redesign spends its time](runs/where-the-redesign-spends-its-time.md)
+- [Where the time goes in 0.3.0](runs/where-the-time-goes-in-0-3-0.md)
 - [The wide fleet, a flood, a slow link and the storm](runs/wide-flood-and-storm.md)
 
 ## Reviews
 
 Reviews of the code, and of tests that were changed.
 
+- [An attack on the short log, compression, full disks and spreading](reviews/attack-on-the-log-and-spreading.md)
 - [Attacks on the core's fourth fixes](reviews/attacks-on-the-cores-fourth-fixes.md)
 - [Attacks on the fixes to storage and consensus](reviews/attacks-on-the-fixes-to-storage-and-consensus.md)
+- [An attack on branches on MySQL](reviews/branches-on-mysql.md)
+- [An attack on branches](reviews/branches.md)
+- [Chains of retries, recorded changes, and the oldest version served](reviews/chains-changes-and-the-oldest-version.md)
 - [Tests changed with the gateway itself](reviews/changed-tests-gateways-core.md)
 - [Tests that changed with the rule for packets](reviews/changed-tests-gateways-fix.md)
 - [Tests that changed when the lab gained gateways](reviews/changed-tests-gateways-lab2.md)
@@ -205,18 +249,25 @@ Reviews of the code, and of tests that were changed.
 - [Fault tests that were changed after failing](reviews/changed-tests.md)
 - [Four changes to the outside check](reviews/changes-to-the-outside-check.md)
 - [Checking the gateways from outside](reviews/checking-gateways.md)
+- [An attack on confirming takes, reported lapses, the Welcome's invitation and slower sweeps](reviews/confirming-takes-lapses-and-sweeps.md)
 - [Review of the succession, the server's threads, zones, and the rules for crowds](reviews/elections-threads-and-zones.md)
 - [Trying to break the fixes to the state machine](reviews/fixes-to-the-state-machine.md)
 - [The fixes to timeouts, restores, the SDKs and the outbox](reviews/fixes-to-timeouts-restores-and-the-outbox.md)
 - [Two changes to seeds after they failed](reviews/full-queues-and-epoch-above-in-seeds.md)
+- [An attack on the growing windows of work](reviews/growing-windows-of-work.md)
 - [Holes in the archive, ripening pages and the order of due jobs](reviews/holes-in-the-archive-and-ripening-pages.md)
+- [Attacks on how attempts end](reviews/how-attempts-end.md)
 - [Review of workers over HTTP](reviews/http-workers.md)
+- [An attack on the Java SDK](reviews/java-sdk.md)
 - [Leads on bulk changes and resent calls](reviews/leads-on-bulk-changes-and-resent-calls.md)
 - [Looser tests, made strict again](reviews/looser-tests-made-strict-again.md)
+- [Review: losing a region](reviews/losing-a-region.md)
 - [Review of the fixes for old disks, and of the upgrade from format 4](reviews/old-disks-and-the-upgrade.md)
 - [Review of the outbox](reviews/outbox.md)
+- [Attacks on PostgreSQL's defaults and the outbox's proof](reviews/postgres-defaults-and-the-outboxs-proof.md)
 - [Checking the promises from outside](reviews/release-check.md)
 - [A review of restores, reopening and keys](reviews/reopen.md)
+- [An attack on `--now`, prepares' contexts, growth after a replacement, and receipts](reviews/restores-contexts-and-growth.md)
 - [A review of bounded entries](reviews/review-of-bounded-entries.md)
 - [A review of shortcuts, moving streams and the SDKs](reviews/review-of-catching-up.md)
 - [Review of the changed tests](reviews/review-of-changed-tests.md)
@@ -226,17 +277,21 @@ Reviews of the code, and of tests that were changed.
 - [Review of pacing and balance](reviews/review-of-pacing.md)
 - [A review of backup and restore](reviews/review-of-restore.md)
 - [Review of the changed checks](reviews/review-of-the-changed-checks.md)
+- [A review of the standby](reviews/review-of-the-standby.md)
 - [Review of rolling upgrades](reviews/rolling-upgrades.md)
 - [Review of schedules, stuck transactions and the queues' controls](reviews/schedules-and-queue-controls.md)
 - [Two tests that were changed after they failed](reviews/seeds-with-polling-workers-and-a-slower-fill.md)
 - [Review of the shards' receipts, the PostgreSQL shard, and what surrounds a node](reviews/shards-and-edges.md)
 - [Review of the state's rewrite, of two fixes, and of the SDKs' batches](reviews/state-and-batches.md)
+- [Review of the runner that schedules each test](reviews/tests-as-jobs.md)
 - [Tests that changed between a0f2cf02 and 89804475](reviews/tests-changed-before-0-3-0.md)
+- [Tests that were changed with cluster version 7](reviews/tests-changed-with-version-7.md)
 - [Are nine changed tests as strict as they were?](reviews/tests-made-independent-of-speed.md)
 - [Which test passes each bound](reviews/tests-of-the-bounds.md)
 - [The tests that went with the old key store](reviews/tests-removed-with-the-key-store.md)
 - [Tests that were eased, or checked nothing](reviews/tests-that-were-eased.md)
 - [Review of the archive](reviews/the-archive.md)
+- [An attack on the bypass, and on gathering](reviews/the-bypass.md)
 - [Checks of the first fixes after 0.2.0](reviews/the-first-fixes-after-0-2-0.md)
 - [The fixes to disks, removals and tokens](reviews/the-fixes-to-disks-removals-and-tokens.md)
 - [The fixes to gateways, clients and connectors](reviews/the-fixes-to-gateways-and-clients.md)
@@ -244,13 +299,19 @@ Reviews of the code, and of tests that were changed.
 - [An attack on the last fixes after 0.2.0](reviews/the-last-fixes-after-0-2-0.md)
 - [The last fixes before 0.3.0](reviews/the-last-fixes-before-0-3-0.md)
 - [The last fixes to the state machine, the connectors and the gateways](reviews/the-last-fixes-to-state-and-links.md)
+- [An attack on the last wrong endings](reviews/the-last-wrong-endings.md)
 - [The late fixes after 0.2.0, and the tests that changed with them](reviews/the-late-fixes-and-their-changed-tests.md)
+- [Review: the ordered backlog](reviews/the-ordered-backlog.md)
+- [Review of the Python worker](reviews/the-python-worker.md)
 - [Checks of the second fixes after 0.2.0](reviews/the-second-fixes-after-0-2-0.md)
 - [The shelf, and order by key](reviews/the-shelf-and-order-by-key.md)
 - [Checks of the third fixes after 0.2.0](reviews/the-third-fixes-after-0-2-0.md)
 - [The trimmed hot path, and the tests that changed with it](reviews/the-trimmed-hot-path.md)
 - [Review: the three threads, and the log](reviews/three-threads-and-the-log.md)
+- [A first user's review of the TypeScript SDK](reviews/typescript-sdk.md)
 - [Review: what becomes of a job](reviews/what-becomes-of-a-job.md)
+- [Review: lasting witnesses by default, the lane for bulk data, and the stop that waits](reviews/witnesses-and-the-bulk-lane.md)
+- [An attack on workers that end their own attempts](reviews/workers-that-end-their-own-attempts.md)
 
 ## Bugs
 
@@ -293,6 +354,7 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [A failed sync made a Go shard's file look damaged](bugs/a-failed-sync-made-a-go-shards-file-look-damaged.md)
 - [In reserve mode, a failed try ran again behind a later one](bugs/a-failed-try-ran-again-out-of-turn.md)
 - [A failing confirm kept a shard from all work after a restore](bugs/a-failing-confirm-kept-a-shard-from-reporting.md)
+- [A completing transaction gave up in an outage](bugs/a-finish-gave-up-in-an-outage.md)
 - [A first timed key under fast clocks got right keys refused](bugs/a-first-timed-key-moves-the-horizon.md)
 - [A worker's flood of reports stopped its replica from serving](bugs/a-flood-of-reports.md)
 - [Sorting the admission queue made a flood take more memory](bugs/a-flood-took-more-memory.md)
@@ -342,6 +404,7 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [A queue's name was split at its commas](bugs/a-queue-was-split-at-its-commas.md)
 - [A rate idled the workers that its queue shared, or was far from reached](bugs/a-rate-wasted-shared-workers.md)
 - [A read error in the log stopped every start](bugs/a-read-error-stopped-every-start.md)
+- [A refused candidate held up the election](bugs/a-refused-candidate-held-up-the-election.md)
 - [A removed shard counted as unused only on some replicas](bugs/a-removed-shard-was-unused-on-some-replicas.md)
 - [Renewing certificates as root locked Compose's replicas out](bugs/a-renewal-locked-replicas-out.md)
 - [A transaction named after a job was refused when repeated in another case](bugs/a-repeat-in-another-case-was-refused.md)
@@ -349,6 +412,7 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [A replaced replica helped two old disks of five to pass for three](bugs/a-replaced-replica-beside-old-disks.md)
 - [A replacement by a voter shrinks the group](bugs/a-replacement-by-a-voter-shrinks-the-group.md)
 - [A replica needed room for two copies of itself](bugs/a-replica-needed-room-for-two-copies.md)
+- [An attempt stood again after its worker had reported it](bugs/a-reported-attempt-stood-again.md)
 - [A schedule's put that is resent with a new token counts as new](bugs/a-resent-put-with-a-new-token-counts-as-new.md)
 - [A restarted replica obeyed a revoked token](bugs/a-restarted-replica-obeyed-a-revoked-token.md)
 - [A restore missed replicas that were running at its own addresses](bugs/a-restore-misses-running-replicas.md)
@@ -368,10 +432,13 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [The wide fleet collapsed on a full machine](bugs/a-starved-gateway-kept-to-one-loop.md)
 - [A starved replica sat on its workers' heartbeats](bugs/a-starved-replica-sat-on-heartbeats.md)
 - [A successor died in a hand-over, on slow disks](bugs/a-successor-died-in-a-hand-over.md)
+- [A take outlived its worker behind a balancer](bugs/a-take-outlived-its-worker-behind-a-balancer.md)
+- [A conformance test dropped a dispatch twice](bugs/a-test-dropped-a-dispatch-twice.md)
 - [A test's listener outlived its test step, now and then](bugs/a-test-keeps-a-port.md)
 - [A test killed a restored cluster's newcomer before it had its vote](bugs/a-test-killed-a-newcomer-before-its-vote.md)
 - [A test's set-up raced the snapshot that it provoked](bugs/a-test-raced-the-snapshot-it-provoked.md)
 - [A test read one replica's view after waiting for another's](bugs/a-test-waits-for-the-wrong-view.md)
+- [A tick could not name its follow-ups](bugs/a-tick-could-not-name-its-follow-ups.md)
 - [A timeout charged a job for a crash that closed no stream](bugs/a-timeout-charged-a-job-for-a-silent-crash.md)
 - [A torn persist record cost a rebuild](bugs/a-torn-persist-record-cost-a-rebuild.md)
 - [A trusted disk was taken for stale](bugs/a-trusted-disk-under-a-slow-clock.md)
@@ -385,6 +452,7 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [The adapter forgot `--accept-data-loss` when it reconnected](bugs/adapter-forgot-an-accepted-loss.md)
 - [An adapter installed its tables under a running pg_restore](bugs/adapter-installed-under-a-load.md)
 - [An adapter that reached no cluster displaced the live one](bugs/adapter-with-no-cluster-displaced-another.md)
+- [Allocating a snapshot let jobs into its room](bugs/allocating-a-snapshot-let-jobs-in.md)
 - [An adapter with the wrong endpoints ended the sound one](bugs/an-adapter-for-another-cluster-ended-the-sound-one.md)
 - [A replica that was behind refused a sound `add`](bugs/an-add-refused-by-a-replica-that-is-behind.md)
 - [An earlier outage made a restore lose delayed jobs](bugs/an-earlier-outage-lost-delayed-jobs-in-a-restore.md)
@@ -412,15 +480,18 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [Replicas that were cut off from a living leader were slow to replace it](bugs/backoff-beside-a-living-leader.md)
 - [Being level is counted in entries](bugs/being-level-is-counted-in-entries.md)
 - [A bulk retry shuffles delayed jobs](bugs/bulk-retry-shuffles-delayed-jobs.md)
+- [Busy replicas starved their shards](bugs/busy-replicas-starved-their-shards.md)
 - [Bytes after a take's body hid that its caller had gone](bugs/bytes-after-a-take-hid-a-hang-up.md)
 - [Callers with no token filled a node's memory](bugs/callers-with-no-token-filled-memory.md)
 - [Three wrong answers: a cancellation, a lease and a clock](bugs/cancellation-leases-and-clocks.md)
+- [Cancelling a job missed its retry](bugs/cancelling-missed-the-retry.md)
 - [Cancelling the running jobs emptied the queue](bugs/cancelling-the-running-jobs-emptied-the-queue.md)
 - [Broken chains of backups passed until the restore](bugs/chains-pass-until-the-restore.md)
 - [Every change before the first release](bugs/changes-before-the-first-release.md)
 - [A step of the cluster's clock lets a worker replace its successor](bugs/clock-step-lets-a-worker-replace-its-successor.md)
 - [A leader whose clock is about 5 ms off makes the cluster's time flutter](bugs/close-clock-makes-the-time-flutter.md)
 - [A command gave up with no retry if its node went 1.5 to 3 s into a wait](bugs/command-gave-up-without-a-retry.md)
+- [`committed`, beside a write that had committed alone](bugs/committed-after-a-rollback.md)
 - [Completing an attempt let a chosen key run again](bugs/completing-an-attempt-reruns-a-chosen-key.md)
 - [Transactions that complete jobs can fill the disks with their parts](bugs/completions-parts-fill-the-disks.md)
 - [Copies of a bulk call drew their own cut-offs](bugs/copies-of-a-bulk-call-drew-their-own-cut-offs.md)
@@ -441,6 +512,7 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [Replicas that were started early refused the restored cluster](bugs/early-replicas-refuse-a-restored-cluster.md)
 - [An emptied replica took revoked tokens](bugs/emptied-replica-takes-revoked-tokens.md)
 - [An empty replica could join a drill that had its name and address](bugs/empty-replica-joins-a-drill.md)
+- [End-to-end tests failed by chance](bugs/end-to-end-tests-failed-by-chance.md)
 - [An event trigger can stop the PostgreSQL adapter](bugs/event-trigger-stops-the-adapter.md)
 - [An expired key is called invalid](bugs/expired-key-is-called-invalid.md)
 - [A dead worker's fast clock can stop its successor](bugs/fast-clock-stops-a-workers-successor.md)
@@ -492,6 +564,7 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [After a restore, a job can be cancelled although the transaction that completes it commits](bugs/job-is-cancelled-although-its-doubt-commits.md)
 - [With `--completes` and `--wait saved`, a job succeeds although its transaction aborts](bugs/job-succeeds-although-its-transaction-aborts.md)
 - [Jobs that fell due filled the disks](bugs/jobs-that-fell-due-filled-the-disks.md)
+- [Jobs were "never read back"](bugs/jobs-were-never-read-back.md)
 - [Joined backups restored only the first](bugs/joined-backups-restore-only-the-first.md)
 - [During the upgrade from 0.2.0, a key in the query can be answered `not_found`](bugs/key-in-the-query-is-not-found-during-an-upgrade.md)
 - [The key `-help` prints the help, and exits with 0](bugs/key-spelled-help-is-not-saved.md)
@@ -579,6 +652,7 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [Python added a millisecond, so the same job got `key_reused`](bugs/python-added-a-millisecond.md)
 - [A Python worker's `Finish` can join a drill, and then fails every job](bugs/python-finish-joins-a-drill.md)
 - [With a huge deadline, a Python call raises `ValueError` although its work is saved](bugs/python-huge-deadline-hides-a-saved-job.md)
+- [The Python SDK failed in forks, pools and servers](bugs/python-in-forks-pools-and-servers.md)
 - [A Python `TransactionSpec` ignores what is added to its lists later](bugs/python-spec-drops-jobs-added-to-its-list.md)
 - [A rate limit falls short over HTTP](bugs/rate-limit-falls-short-over-http.md)
 - [Reading one queue piled up memory](bugs/reading-one-queue-piles-up-memory.md)
@@ -661,6 +735,7 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [The promise check's own faults came late, or were made milder](bugs/the-checks-faults-come-late.md)
 - [The console's key for a change had no time](bugs/the-consoles-key-had-no-time.md)
 - [The end of an outage moved streams](bugs/the-end-of-an-outage-moves-streams.md)
+- [The last wrong endings](bugs/the-last-wrong-endings.md)
 - [The outbox missed rows whose jobs were lost](bugs/the-outbox-missed-lost-rows.md)
 - [The simulator's referee counted a superseded heartbeat](bugs/the-referee-counted-a-superseded-heartbeat.md)
 - [The scrub never reached the keys that are kept for good](bugs/the-scrub-never-reached-kept-keys.md)
@@ -668,6 +743,7 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - ["It can lose 2 more", with two hung disks](bugs/the-status-counted-hung-disks.md)
 - [The throttle took a starved applier for a full one](bugs/the-throttle-took-a-starved-applier-for-a-full-one.md)
 - [The upgrade from 0.1.0 passed its check, and filled the disk](bugs/the-upgrade-passed-its-check-and-filled-the-disk.md)
+- [Three tests failed by chance](bugs/three-tests-failed-by-chance.md)
 - [Three workloads miss their own limits at full size](bugs/three-workloads-miss-their-limits.md)
 - [Ticks from after a restored cluster's start are lost if it was down before the reopening](bugs/ticks-after-a-restore-are-lost.md)
 - [Timers and a key's line wait for each other on a full disk](bugs/timers-and-a-line-deadlock-on-a-full-disk.md)

@@ -2,6 +2,8 @@
 
 import argparse
 import importlib
+import inspect
+import json
 import os
 import re
 import subprocess
@@ -14,10 +16,29 @@ from . import marks, sandbox
 
 # Far more than any case takes. Each has deadlines of its own, so this only ends one that hangs.
 TIME_LIMIT_S = 300
+# A pause of the machine could fail a case that reads a clock, itself or through the rig's load, that allows under 10 s,
+# or that counts on a leader or a lease.
+TIMED = re.compile(
+    r"\bnow\(\)|monotonic|\.time\(\)|Writers|steady|within\(\s*\d(\.\d+)?,|\bepoch\b|election|leader|(?<![a-z])lease"
+)
 
 
 def load(name):
     return importlib.import_module(f"regressions.cases.{name}")
+
+
+def source_of(module):
+    """With that of the cases that it borrows from."""
+    borrowed = {inspect.getmodule(value) for value in vars(module).values()} - {module, None}
+    cases = (other for other in borrowed if other.__name__.startswith("regressions.cases."))
+    return "".join([inspect.getsource(module), *map(source_of, cases)])
+
+
+def describe(name):
+    case = load(name)
+    source = source_of(case)
+    is_timed = bool(TIMED.search(source))
+    return {"name": name, "cores": case.CORES, "seconds": case.SECONDS, "is_timed": is_timed, "source": source}
 
 
 def judge(code, last_line, mark):
@@ -79,11 +100,16 @@ def main():
     parser = argparse.ArgumentParser(prog="regressions/run", description=__doc__)
     parser.add_argument("names", nargs="*", metavar="CASE", help="files in cases/, without .py; by default all")
     parser.add_argument("--check", action="store_true", help="only compare the marks with the known issues and limits")
+    parser.add_argument("--list", action="store_true", help="only describe the cases, in JSON, for scripts/test")
     parser.add_argument("--repeat", type=int, default=1, metavar="N", help="run each N times; every run must be right")
     parser.add_argument("--verbose", action="store_true", help="show all that each case prints")
     options = parser.parse_args()
     if unknown := set(options.names) - set(marks.CASES):
         parser.error(f"no such case: {', '.join(sorted(unknown))}")
+
+    if options.list:
+        print(json.dumps([describe(name) for name in options.names or marks.CASES]))
+        return False
 
     problems = [] if options.names else list(marks.disagreements())
     if options.check:

@@ -18,6 +18,7 @@ UNSHARE = ["unshare", *(["--map-root-user"] if os.geteuid() else []), "--net", "
 # Python and unshare exit with 1 or 2 when they fail by themselves, so neither is a verdict.
 HELD, BROKEN, NO_RESULT = 10, 11, 12
 MEMORY_LIMIT_MIB = DISK_LIMIT_MIB = 6144
+NICE = -15
 
 
 def end(code, line):
@@ -25,9 +26,23 @@ def end(code, line):
     os._exit(code)
 
 
-def watch_limits():
+def processes():
+    return [path.name for path in Path("/proc").glob("[0-9]*")]
+
+
+def raise_sessions():
+    """A priority counts only within a session. Linux shares a core among sessions by priorities of their own."""
+    for pid in processes():
+        with contextlib.suppress(OSError):
+            if os.getsid(int(pid)) == int(pid):
+                Path(f"/proc/{pid}/autogroup").write_text(str(NICE))
+
+
+def watch():
     while True:
-        if resident_mib(path.name for path in Path("/proc").glob("[0-9]*")) > MEMORY_LIMIT_MIB:
+        # PostgreSQL and the Python SDK start sessions, which the case's own must not starve.
+        raise_sessions()
+        if resident_mib(processes()) > MEMORY_LIMIT_MIB:
             end(NO_RESULT, f"its processes took over {MEMORY_LIMIT_MIB} MiB of memory")
         if os.statvfs(".").f_bavail == 0:
             end(NO_RESULT, f"its files took {DISK_LIMIT_MIB} MiB")
@@ -40,13 +55,14 @@ def enter(scratch):
     os.chdir(scratch)
     # Its cores are its own only if other programs give way.
     with contextlib.suppress(PermissionError):
-        os.setpriority(os.PRIO_PROCESS, 0, -15)
+        os.setpriority(os.PRIO_PROCESS, 0, NICE)
+    os.setsid()
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     for name in list(os.environ):
         if name.startswith(("GAVEL_", "GRPC_")) or name.lower().endswith("_proxy"):
             del os.environ[name]
-    threading.Thread(target=watch_limits, daemon=True).start()
+    threading.Thread(target=watch, daemon=True).start()
 
 
 def show_logs():

@@ -10,11 +10,21 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[1]
 EXEMPT = ROOT / "scripts/lint-exempt.txt"
-BY_SUFFIX = {".py": "python", ".sh": "shell", ".bash": "shell", ".c": "c", ".go": "go", ".js": "javascript"}
+BY_SUFFIX = {
+    ".py": "python",
+    ".sh": "shell",
+    ".bash": "shell",
+    ".c": "c",
+    ".go": "go",
+    ".js": "javascript",
+    ".java": "java",
+}
 # Languages that no new file has needed yet. The first must bring its linter, or it would go unchecked.
-WITHOUT_A_LINTER = {".mjs", ".cjs", ".jsx", ".ts", ".tsx", ".java", ".kt", ".rb", ".pl", ".cc", ".cpp", ".lua"}
+WITHOUT_A_LINTER = {".mjs", ".cjs", ".jsx", ".ts", ".tsx", ".kt", ".rb", ".pl", ".cc", ".cpp", ".lua"}
 # sdk/lint checks the Python in these, types and all.
-CHECKED_BY_SDK_LINT = ("sdk/python/src/", "sdk/conformance/", "examples/")
+CHECKED_BY_SDK_LINT = ("sdk/python/src/", "sdk/conformance/", "sdk/benchmarks/", "examples/")
+# It checks the TypeScript here too.
+TYPESCRIPT_SDK = "sdk/typescript"
 TEST_FOLDERS = {"tests", "cases", "incidents"}
 # It is run for each top folder, since two may have modules of one name. New modules may call older, untyped ones.
 MYPY = ["mypy", "--strict", "--allow-untyped-calls", "--no-warn-return-any", "--follow-imports=silent"]
@@ -24,10 +34,14 @@ BIOME += ["--indent-style=space", "--line-width=120"]
 # It checks the files that begin with TYPED, by their JSDoc. They too may call older, untyped ones.
 TSC = ["npx", "--yes", "--package=typescript@5.9.3", "tsc", "--noEmit", "--strict", "--allowJs"]
 TSC += ["--target", "es2024", "--module", "preserve"]
+# Only the syntax, since the types need libraries that only a benchmark fetches.
+JAVAC = ["javac", "-Werror", "-proc:none", "--should-stop=ifError=PARSE", "--should-stop=ifNoError=PARSE"]
 TYPED = "// @ts-check"
 
 
 def language(path: Path) -> str | None:
+    if path.suffix in (".ts", ".cts") and path.is_relative_to(TYPESCRIPT_SDK):
+        return "typescript"
     if path.suffix:
         return "unlinted" if path.suffix in WITHOUT_A_LINTER else BY_SUFFIX.get(path.suffix)
     first_line = path.read_bytes().partition(b"\n")[0]
@@ -60,6 +74,7 @@ def commands(files: list[Path]) -> list[list[str]]:
         (["shellcheck", "--external-sources"], written_in("shell")),
         (["cc", "-fsyntax-only", "-Wall", "-Wextra", "-Werror"], written_in("c")),
         (["gofmt", "-d"], written_in("go")),
+        (JAVAC, written_in("java")),
         (BIOME, javascript),
         (TSC, [name for name in javascript if not is_test(Path(name))]),
     ]

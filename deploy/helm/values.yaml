@@ -22,11 +22,12 @@ replicas:
     className: ""
   # The witness shows that a replica's volume has not gone back in time.
   witness:
-    # If empty, it is in the pod's memory, and replacing the pod counts as a reboot: the new pod has no vote until a
-    # majority of the others, or all of them after a full stop, vouch for it.
-    # With a class, it is on a second volume, and the new pod votes at once. Each write then waits for one more sync.
-    # NEVER SNAPSHOT OR RESTORE THAT VOLUME WITH THE DATA: saved work could be lost. Backup tools do so by default,
-    # which is why this is off. Turn it on for groups that span zones. See journal/decisions/containers.md.
+    # On a second volume, so that a replaced pod votes at once. Each write waits for one more sync.
+    # NEVER RESTORE A SNAPSHOT OF THAT VOLUME WITH THE DATA'S: saved work could be lost.
+    # If false, it is in the pod's memory, and replacing one pod while another is down can stop writes.
+    # Unless it is set, it is true for a new release, and an upgrade keeps what the release has.
+    #lasting: true
+    # The data's class, if empty. Where a class gives small volumes few writes a second, raise the size.
     className: ""
     size: 1Gi
   # More flags for `gavel server`, such as --key-retention=7d or --leader-zones=eu-1a,eu-1b.

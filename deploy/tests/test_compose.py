@@ -59,6 +59,11 @@ def test_it_keeps_its_work_through_restarts_and_wipes_and_never_founds_itself(so
             project.kill(*names)
             project.start(*names)
             until_all_serve()
+            project.kill(*names[1:])
+            project.start(names[1])
+            caller.until_more_is_saved()
+            project.start(names[2])
+            until_all_serve()
             for name in names:
                 project.kill(name)
                 run("find", f"data/{name}", "-mindepth", "1", "-delete")

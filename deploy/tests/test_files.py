@@ -23,6 +23,13 @@ def test_a_compose_folder_is_never_founded_twice():
     assert (again.returncode, "exists" in again.stderr, Path("my cluster/data").exists()) == (1, True, False)
 
 
+def test_a_copy_of_a_compose_folder_does_not_hold_its_witnesses():
+    run(ROOT / "deploy/found-compose", "my cluster")
+    witnesses = Path(run("sh", "-c", '. ./.env && printf %s "$GAVEL_WITNESSES"', cwd="my cluster"))
+    assert not witnesses.resolve().is_relative_to(Path("my cluster").resolve())
+    assert sorted(it.name for it in witnesses.iterdir()) == ["replica-1", "replica-2", "replica-3"]
+
+
 @pytest.mark.release
 def test_the_checksums_cover_every_file():
     checked = run("sha256sum", "--check", "SHA256SUMS", cwd=RELEASE).splitlines()

@@ -13,7 +13,8 @@ from traffic import Caller, call
 
 pytestmark = pytest.mark.release
 SERVICE = "gavel.shop.svc.cluster.local:7400"
-LASTING = "--set=replicas.witness.className=second-device"
+SECOND_DEVICE = "--set=replicas.witness.className=second-device"
+IN_MEMORY = "--set=replicas.witness.lasting=false"
 THREE = "--set=replicas.count=3"
 
 
@@ -71,7 +72,7 @@ def gavel(*argv, at):
     return run("gavel", *argv, env=os.environ | files | {"GAVEL_ENDPOINTS": at})
 
 
-@pytest.mark.parametrize("values", [[], [LASTING, THREE], ["--set=founding=id"]])
+@pytest.mark.parametrize("values", [[], [SECOND_DEVICE, THREE], [IN_MEMORY], ["--set=founding=id"]])
 def test_it_lints(chart, values):
     run("helm", "lint", "--strict", chart, *values)
 
@@ -127,7 +128,7 @@ def test_nothing_founds_it_again_when_every_volume_is_lost(chart, nodes):
 
 @pytest.mark.parametrize("is_lasting", [False, True])
 def test_with_one_of_three_down_a_replaced_pod_votes_only_if_its_witness_is_lasting(chart, nodes, is_lasting):
-    caller = install(chart, THREE, *[LASTING] * is_lasting)
+    caller = install(chart, THREE, *[IN_MEMORY] * (not is_lasting))
     with caller:
         caller.until_more_is_saved()
         replace(nodes, "gavel-2")
@@ -146,3 +147,24 @@ def test_with_one_of_three_down_a_replaced_pod_votes_only_if_its_witness_is_last
         until_ready(caller, "gavel-1")
         caller.until_more_is_saved()
     caller.assert_nothing_is_lost(caller.saved)
+
+
+def test_an_upgrade_keeps_witnesses_in_memory_until_they_are_switched_as_the_guide_says(chart, nodes):
+    caller, pods = install(chart, THREE, IN_MEMORY), [f"gavel-{n}" for n in range(3)]
+    with caller:
+        caller.until_more_is_saved()
+        run("helm", "upgrade", "gavel", chart, THREE)
+        until_rolled_out()
+        assert "witness" not in run("kubectl", "get", "pvc")
+
+        run("kubectl", "delete", "statefulset", "gavel", "--cascade=orphan")
+        run("helm", "upgrade", "gavel", chart, THREE, "--set=replicas.witness.lasting=true")
+        for pod in pods:
+            run("kubectl", "delete", "pod", pod)
+            run("kubectl", "wait", f"pod/{pod}", "--for=create", "--timeout=2m")
+            run("kubectl", "wait", f"pod/{pod}", "--for=condition=Ready", "--timeout=2m")
+            caller.until_more_is_saved()
+        run("helm", "upgrade", "gavel", chart, THREE)
+        until_rolled_out()
+    caller.assert_nothing_is_lost(caller.saved)
+    assert "no lasting witness" not in gavel("cluster", "status", at=address(pods[0]))

@@ -5,6 +5,7 @@ import os
 import shutil
 import sys
 from contextlib import closing
+from pathlib import Path
 from urllib.request import urlopen
 
 import pytest
@@ -38,6 +39,19 @@ def test_python(origin, source, places_an_order):
     places_an_order("venv/bin/python", shutil.copy(PROGRAMS / "order.py", "."))
 
 
+def test_typescript(origin, source, places_an_order):
+    packed = f"./gavel-sdk-{VERSION}.tgz"
+    Path("package.json").write_text('{"type": "module"}')
+    if origin == "git":
+        run("npm", "pack", source / "sdk/typescript")
+    else:
+        shutil.copy(RELEASE / packed, ".")
+    run("npm", "install", "--no-audit", packed)
+    installed = Path("node_modules/gavel-sdk")
+    assert [name for name in ("LICENSE", "dist/src/index.d.ts") if not (installed / name).exists()] == []
+    places_an_order("node", shutil.copy(PROGRAMS / "order.js", "."))
+
+
 def test_go(origin, source, places_an_order, tmp_path, monkeypatch):
     shutil.copy(PROGRAMS / "order.go", ".")
     run("go", "mod", "init", "shop")
@@ -52,6 +66,22 @@ def test_go(origin, source, places_an_order, tmp_path, monkeypatch):
     run("go", "vet")
     run("go", "build")
     places_an_order("./shop")
+
+
+@pytest.mark.release
+def test_java(origin, source, places_an_order, tmp_path):
+    """Maven starts with no repository, so that it cannot find an SDK that was installed earlier."""
+    (tmp_path / "repository").mkdir()
+    maven = ["mvn", "--batch-mode", "--quiet", f"-Dmaven.repo.local={tmp_path}/repository"]
+    if origin == "git":
+        run(*maven, "--file", source / "sdk/java", "-DskipTests", "install")
+    else:
+        run("tar", "-xf", RELEASE / f"gavel-sdk-{VERSION}-maven.tar.gz", "-C", "repository")
+    sdk = f"<groupId>example.gavel</groupId><artifactId>gavel-sdk</artifactId><version>{VERSION}</version>"
+    shop = "<modelVersion>4.0.0</modelVersion><groupId>shop</groupId><artifactId>shop</artifactId><version>1</version>"
+    Path("pom.xml").write_text(f"<project>{shop}<dependencies><dependency>{sdk}</dependency></dependencies></project>")
+    run(*maven, "org.apache.maven.plugins:maven-dependency-plugin:3.8.1:copy-dependencies", "-DoutputDirectory=lib")
+    places_an_order("java", "-cp", "lib/*", shutil.copy(PROGRAMS / "Order.java", "."))
 
 
 @pytest.mark.release

@@ -1,6 +1,6 @@
 -- Runs on the orders server, with copies of the other server's stock and of what the customers were told.
-CREATE TEMP TABLE stock (item text, delivered int, on_shelf int, reserved int);
-\copy stock FROM stock.csv CSV
+CREATE TEMP TABLE stock (item text, delivered int, on_shelf int);
+\copy stock FROM stock.tsv
 CREATE TEMP TABLE answers (order_id int, status int);
 \copy answers FROM answers.csv CSV
 
@@ -14,7 +14,7 @@ SELECT order_id, status,
 FROM answers;
 
 CREATE TEMP VIEW claims (claim, holds) AS VALUES
-    ('the stock adds up', (SELECT bool_and(on_shelf + sold = delivered AND reserved = 0) FROM by_item)),
+    ('the stock adds up', (SELECT bool_and(on_shelf + sold = delivered) FROM by_item)),
     ('each order has one record and one shipment',
         (SELECT bool_and(records = 1 AND shipments = 1) FROM by_order WHERE status = 201)),
     ('each parcel has its three events, in order',

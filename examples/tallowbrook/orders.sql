@@ -1,13 +1,11 @@
--- No table has a unique key, so anything that happened twice would show.
+-- On PostgreSQL. No table has a unique key, so anything that happened twice would show.
 CREATE TABLE orders (id int NOT NULL, item text NOT NULL, quantity int NOT NULL CHECK (quantity > 0));
 CREATE TABLE shipments (order_id int NOT NULL, attempt int NOT NULL);
 CREATE TABLE tracking (position serial, order_id int NOT NULL, event text NOT NULL);
 CREATE TABLE reports (tick text NOT NULL, shipments int NOT NULL);
 
+-- The shipper has no connection of its own. It has the shard call these.
 CREATE SCHEMA api;
-
-CREATE FUNCTION api.record_order(id int, item text, quantity int) RETURNS void LANGUAGE sql AS
-    'INSERT INTO orders VALUES (id, item, quantity)';
 
 CREATE FUNCTION api.record_shipment(order_id int, attempt int) RETURNS void LANGUAGE sql AS
     'INSERT INTO shipments VALUES (order_id, attempt)';

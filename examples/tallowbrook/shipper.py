@@ -34,4 +34,5 @@ def report(attempt: gavel.Attempt) -> gavel.Finish:
     return gavel.Finish(record("report", tick=attempt.key))
 
 
-worker.run()
+if __name__ == "__main__":
+    worker.run()

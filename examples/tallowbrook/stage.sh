@@ -75,6 +75,19 @@ start_postgres() {
   sql "$1" -f "$here/$1.sql"
 }
 
+mysql_sql() { "$mysql/bin/mysql" --no-defaults --user=root --socket="$scratch/$1/socket" --batch --skip-column-names "${@:2}"; }
+
+# start_mysql NAME: the same for MySQL, with the tables in a database of that name.
+start_mysql() {
+  mysql=$("$repository/sdk/install-mysql")
+  cp -r "$mysql/empty" "$1"
+  chmod 700 "$1"
+  start "$1" "$mysql/bin/mysqld" --no-defaults --user="$(id -un)" --datadir="$scratch/$1" --socket="$scratch/$1/socket" \
+    --skip-networking --mysqlx=0 --innodb-redo-log-capacity=8M --innodb-use-native-aio=off
+  eventually mysql_sql "$1" -e "CREATE DATABASE $1"
+  mysql_sql "$1" "$1" <"$here/$1.sql"
+}
+
 # Prints the first of a number of free ports in a row.
 free_ports() {
   local first=$((19000 + RANDOM % 900)) port

@@ -1,6 +1,6 @@
 # A held key holds up other due jobs on a full disk
 
-Open. Found by a model attacking the last fix to [the reading of pages on full disks](jobs-that-fell-due-filled-the-disks.md). Release 0.2.0 runs these jobs, since it reads every page that is due, whatever the room.
+[Fixed later](../decisions/room-on-full-disks.md). Found by a model attacking the last fix to [the reading of pages on full disks](jobs-that-fell-due-filled-the-disks.md). Release 0.2.0 runs these jobs, since it reads every page that is due, whatever the room.
 
 **How it showed.** 300 jobs waited behind a snoozed holder, with 100 MiB free. Then 100 delayed jobs of that queue fell due, each with a free key of its own. Three ran. Jobs with no key all ran.
 
@@ -10,4 +10,4 @@ Open. Found by a model attacking the last fix to [the reading of pages on full d
 
 **Not tried.** Reading a page if any job on it could take its key, whoever is behind it. It was found too late for this release.
 
-**Test.** `held_key_holds_up_due_jobs_on_a_full_disk`, which is marked.
+**Test.** `held_key_holds_up_due_jobs_on_a_full_disk`.

@@ -8,6 +8,6 @@ Found by a model testing the clients.
 
 **Fix.** From cluster version 6, each schedule also remembers its own last 32 changes, for as long as it or its deletion is remembered.
 
-**What is left.** A copy that outlasts both records [is obeyed](../../docs/known-issues/very-late-change-is-obeyed-again.md). An `Idempotency-Key` need not carry a time, so no bounded record can tell it from a new request. Keeping each key for good, as bulk changes do, was not tried. Queues' limits have only the shared record.
+**What is left.** A copy that outlasts both records was obeyed, [until cluster version 7](../decisions/changes-are-remembered-as-keys.md). An `Idempotency-Key` need not carry a time, so no bounded record can tell it from a new request. Keeping each key for good, as bulk changes do, was not tried. Queues' limits have only the shared record.
 
 **Tests.** `late_put_revives_a_deleted_schedule`, and `nor_does_it_after_thousands_of_puts_of_another_schedule`.

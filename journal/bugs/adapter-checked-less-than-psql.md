@@ -9,7 +9,7 @@ The guide admitted that no certificate is checked by default. The model that too
 **Fix.** Both forms now take `PGSSLMODE`, `PGSSLROOTCERT`, `PGCHANNELBINDING` and that file.
 
 **Why the default stays.** Refusing an unchecked server beyond loopback would stop every adapter whose URL follows 0.2.0's guide, such as `postgres://me@db-1,db-2/shop`, at its upgrade and with prepared transactions holding their locks. It would also give a URL another meaning than it has for `psql` and for the application beside it.
-Checking against the system's roots would refuse private and self-signed certificates, and under `prefer` anybody in between can avoid a check by offering no TLS. So that stays [a known issue](../../docs/known-issues/database-certificate-is-not-checked.md), which the log now names. It is not a fix.
+Checking against the system's roots would refuse private and self-signed certificates, and under `prefer` anybody in between can avoid a check by offering no TLS. So that stayed a known issue, until [a URL beyond loopback had to give an `sslmode`](../decisions/postgres-safe-defaults.md).
 
 **Cost.** An adapter whose environment asks for a check that its server fails no longer connects.
 

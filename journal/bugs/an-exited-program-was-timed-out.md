@@ -16,7 +16,7 @@ The first version told takes too, and the simulator failed because a repeated ta
 | report the exit, to stop the timeout | a change to the log, for the same result |
 | a field in the Rust SDK's `Attempt` | programs that build or destructure one would no longer compile |
 
-**Cost.** A new field in the protocol, which 0.2.0 neither sends nor reads. A filter that needs that margin [loses its output](../../docs/known-issues/filter-is-cut-short-before-a-timeout.md). A program that outlasts its timeout only because an outage put that back gives its filters 1.5 s.
+**Cost.** A new field in the protocol, which 0.2.0 neither sends nor reads. A filter that needs that margin loses its output. A program that outlasts its timeout only because an outage put that back gives its filters 1.5 s.
 The worker counts from when the dispatch arrives, so one that took longer than the margin on its way can still time out. So can a program that leaves a process running and exits within 50 ms of its timeout.
 
 **Attack.** The margin was at first 1 s, or a quarter. A model attacking the fix showed that a filter which needed 3.3 s of 4 s then failed its job for good, where 0.2.0 succeeded.

@@ -18,6 +18,7 @@ They read in order, so that claim's position covers the whole queue, and the exi
 
 **Cost.** Two more rounds of the log for those shards after each election.
 
-**What is left** is [a known issue](../../docs/known-issues/outdated-shard-beyond-its-position.md): work that no position shows. Only the first option would close it.
+**What was left** was work that no position shows. Only the first option closes it, and it was taken after 0.3.0: a replica refuses a claim without receipts before it reaches the log.
+That needs no cluster version, and holds from the first upgraded replica. The state's challenge and nonce stay only to replay stored logs. The test is `a_shard_without_receipts_is_refused_and_displaces_nobody`.
 
 **Tests.** `an_outdated_shard_that_takes_a_lost_delivery_after_it_has_claimed_is_quarantined` replaces the marked test of the state. The race was not staged on real processes.

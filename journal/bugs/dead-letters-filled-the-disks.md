@@ -19,7 +19,7 @@ A replica now reports the room of the snapshot that it is saving as free.
 
 **Tests.** `dead_letters_fill_the_disks`, `snapshot_lets_jobs_into_its_own_room`, and `results_leave_room_for_dead_letters_beside_a_snapshot`. The finder's second case takes 130 s, and was not kept. With the fix its results stop before the disk is as full as it waits for; with that mark raised from 150 to 230 MiB, it passed.
 
-**A fourth way is [open](../../docs/known-issues/smaller-snapshot-meets-dead-letters.md).** The same model left 92 MiB free beside a snapshot of 100 MB, cancelled 40 jobs, and failed the other 60 while a smaller snapshot was being saved. The replica stopped in three runs of three.
+**A fourth way was [fixed later](../decisions/room-on-full-disks.md).** The same model left 92 MiB free beside a snapshot of 100 MB, cancelled 40 jobs, and failed the other 60 while a smaller snapshot was being saved. The replica stopped in three runs of three.
 Two cures were weighed, and neither was built. Keeping room for the open work's size would stall a draining queue for good, at the point where that fits but a snapshot, which needs 8 MiB more, does not.
 Abandoning a snapshot once the rest of it no longer fits is safe, but comes too late near its end. A full cure has the snapshot allocate its file first, and withdraws the jobs' room before it does.
 

@@ -17,7 +17,7 @@ A shard set `issued_at_ms` to 0 when the first restored cluster asked for its in
 
 Only the delivery's number goes back to 0, in Rust's SDK, Go's and the adapter. No release compares the time beside a number of 0. A restored cluster's count includes the shards that it still misses.
 
-Shards on 0.2.0's SDK still forget the count. A model that attacked the fix found that [a new shard can stand in for a missing one](../../docs/known-issues/new-shard-stands-in-for-a-missing-one.md), since a count names nobody. No cure was tried.
+Shards on 0.2.0's SDK still forget the count. A model that attacked the fix found that a new shard can stand in for a missing one, since a count names nobody. From cluster version 7, [prepares name their shards](../decisions/prepares-name-their-shards.md) instead.
 
 ## Wrong guess
 

@@ -38,3 +38,5 @@ Tests: the case above, and `crates/state/src/tests/restored_order.rs`.
 For [jobs that are found to be lost only at the reopening](../../docs/known-issues/late-losses-are-out-of-order.md), `journal/unmerged/late-losses-in-order.patch` holds each job that has a key until no page is ahead of it in its line. That gave the right order.
 But a model that attacked it found a hang, in 3 runs of 3. With a key over two queues and one long job running, the awaited page was refused for want of memory, while the other queue's shelf was read in and held. 400 of 4,000 jobs were lost, no held job was released, and new jobs got 429.
 That is worse than the disorder. A next try must bound what is held, and pass the case in `journal/unmerged/running-job-stalls-the-reopening.patch`.
+
+Requiring `--now` closed it for an hour, and [was undone](../decisions/now-is-no-second-clock.md).

@@ -1,6 +1,6 @@
 # A smaller disk fills, and its replica stops
 
-**Found by** the model that made the first fixes to disks. It is open.
+**Found by** the model that made the first fixes to disks. It was [fixed later](../decisions/room-on-full-disks.md).
 
 **Cause.** New work is admitted by the room of the best majority, and every replica stores all of it.
 

@@ -1,6 +1,6 @@
 # Timers and a key's line wait for each other on a full disk
 
-Open. Found by a model that ran random backlogs against the last fix to [the reading of pages on full disks](jobs-that-fell-due-filled-the-disks.md). Release 0.2.0 runs these jobs, since it reads every page that is due.
+[Fixed later](../decisions/room-on-full-disks.md). Found by a model that ran random backlogs against the last fix to [the reading of pages on full disks](jobs-that-fell-due-filled-the-disks.md). Release 0.2.0 runs these jobs, since it reads every page that is due.
 
 **How it showed.** One mix of twelve had six queues, five keys, and both `delay_ms` and `run_at`. With 100 MiB free it stopped with about 200 of 1,500 jobs left, in 4 runs of 19, and in 1 of 4 before f4629c03. In the three that were then given room, all jobs ran.
 
@@ -11,4 +11,4 @@ The case itself passes before f4629c03, since its page has jobs that are first i
 
 **Not tried.** Letting the timer of a line's first job overtake pages, as a holder's does. It was found too late for this release.
 
-**Test.** `timers_and_a_line_deadlock_on_a_full_disk`, which is marked.
+**Test.** `timers_and_a_line_deadlock_on_a_full_disk`.

@@ -1,5 +1,7 @@
 # Overloads that end, and that do not lower the rate
 
+*Partly superseded:* [one control loop](one-control-loop.md) replaced the shedding, and changed the throttle.
+
 ## The problem
 
 Five replicas carried 300,000 operations a second for 5 s, and not for 60. One overload in three carried a third less than the others, and row C, with no gateways, carried less than row A.

@@ -1,5 +1,7 @@
 # Running the tests in lanes
 
+**[Replaced](tests-as-jobs.md).**
+
 **The problem.** CI took 23 minutes on 32 cores, in five stages in a row, and had no part that was short enough to run before each merge.
 The conformance suite used three processes while the other cores stood idle. But many tests hold a cluster to a deadline, so they cannot simply share the machine with a compiler or the simulator.
 

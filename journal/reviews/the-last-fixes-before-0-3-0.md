@@ -21,5 +21,5 @@ An earlier tester's load and checker also ran on f4629c03 for 100 s, with three 
 ## Leads
 
 - A Python handler that does its work and then returns a generator to which it gave its attempt still fails for good. One that only returns a generator of its own, without the attempt, succeeds with nothing run. Nothing tells these from their opposites.
-- By reading, 48c098a9 widens [the smaller snapshot's bug](../../docs/known-issues/smaller-snapshot-meets-dead-letters.md): where none seems to fit, jobs are also offered the room that the draft has taken already.
+- By reading, 48c098a9 widens [the smaller snapshot's bug](../decisions/room-on-full-disks.md): where none seems to fit, jobs are also offered the room that the draft has taken already.
 - By reading, with two slow readers in the preferred zone, reads of 8 s keep the second as the leader for two minutes, although a third is quick.

@@ -15,7 +15,7 @@ A release build, with seed 9401, by both routes. The runs shared the machine wit
 | runs | result |
 | --- | --- |
 | `faults`, `members`, `restore`, `overload`, `rolling` | all ten passed |
-| 136 incidents | 270 of 272 runs passed, and the longest wait for a save was 2.75 s. `http_workers_keep_to_the_rules` failed by both routes, on [the late timeout](../../docs/known-issues/http-timeout-is-late.md) |
+| 136 incidents | 270 of 272 runs passed, and the longest wait for a save was 2.75 s. `http_workers_keep_to_the_rules` failed by both routes, on the late timeout |
 | `fences` | It passed through a standalone gateway. The other route failed 5 of 9 trials, as below |
 | `upgrade`, and the four incidents that begin on 0.1.0 | **not run.** CI's fixtures and its roll from 0.2.0 stand in for them |
 

@@ -151,7 +151,12 @@ def may_have_lost_its_worker(history, start, following):
     """Such an attempt need not count against `max_attempts`. A lease can also run out with no fault on its worker.
     Only a probe records its sessions, so other workers are judged by the time."""
     if start["token"] in history.sessions.places:
-        return history.sessions.may_have_ended_under(start["token"], following["token"])
+        sessions, tokens = history.sessions, (start["token"], following["token"])
+        losses = (each["at"] for each in history.events["lease_lost"] if each["worker"] == start["worker"])
+        has_lost_lease = any(start["at"] - LEASE_S < at < following["at"] + SKEW_S for at in losses)
+        return sessions.may_have_ended_under(*tokens) or (
+            has_lost_lease and sessions.may_have_lapsed_under(*tokens, LEASE_S)
+        )
     begin, end = start["at"] - LEASE_S, following["at"] + SKEW_S
     ends = (e for e in history.events["exit"] if e["node"] == start["worker"])
     faults = (f for f in faults_on_workers(history) if f["machine"] == plan.number(start["worker"]))

@@ -6,7 +6,9 @@ Every call about a key comes from one machine, so their order is exact. Times fr
 import contextlib
 import gzip
 import json
+import re
 from collections import defaultdict
+from datetime import datetime
 from functools import cached_property
 
 from .. import plan
@@ -17,9 +19,14 @@ FINISHED = {"committed", "aborted", "succeeded", "failed", "cancelled", "lost"}
 # After any other code, a submission may have been saved.
 REFUSALS = {"unsent", "no_quorum", "recovering", "overloaded", "shard_unavailable", "invalid", "too_large"}
 REFUSALS |= {"conflict", "key_reused", "key_expired", "unauthenticated", "forbidden"}
+LEASE_LOST = re.compile(r'^(\S+) +WARN a worker has fallen silent, so its jobs move on worker="(.*)"$', re.MULTILINE)
 
 
 def read(folder):
+    # No message tells a worker that it has lost its lease and got it back. Only the leader's log says so.
+    for path in folder.rglob("replica-*.log"):
+        for time, worker in LEASE_LOST.findall(path.read_text(errors="replace")):
+            yield {"kind": "lease_lost", "machine": 0, "at": datetime.fromisoformat(time).timestamp(), "worker": worker}
     for path in sorted(folder.rglob("*.jsonl*")):
         # A recorder that was killed leaves a ragged end, and no word that it is done.
         with (gzip.open if path.suffix == ".gz" else open)(path, "rt") as lines, contextlib.suppress(EOFError):

@@ -5,7 +5,7 @@ A call here is an SDK's, with all of its own retries, so the checks of single tr
 
 from collections.abc import Callable
 
-from . import doctor, effects, http_workers, keys, outbox, queues
+from . import attempts, branches, doctor, effects, http_workers, keys, outbox, queues
 from .history import REFUSALS, History
 from .sessions import Event
 from .timing import REFUSE_S, RESUME_S
@@ -189,6 +189,8 @@ SAFETY_TRIALS = {
     "batches": "a_transaction_enqueues_all_its_jobs_or_none",
     "bulk": "each_call_of_a_batch_has_its_own_result",
     "chains": "a_chain_of_retries_has_one_key_and_one_open_job",
+    "completions": "only_the_attempt_that_stands_completes_its_job",
+    "confirmations": "only_a_confirmed_attempt_is_charged",
     "deployments": "a_deployment_costs_no_attempt",
     "durability": "no_save_outruns_its_sync",
     "endings": "an_attempt_counts_as_its_ending_says",
@@ -198,6 +200,7 @@ SAFETY_TRIALS = {
     "forms": "a_key_of_any_form_runs_once",
     "full shelf": "a_queue_gets_its_share_of_the_shelf",
     "group": "the_group_is_as_its_commands_said",
+    "ledgers": "a_branch_commits_all_of_its_sql",
     "operators": "an_abort_or_a_removal_changes_no_decision",
     "order": "jobs_keep_to_their_options",
     "payloads of others": "a_shard_applies_only_what_was_committed",
@@ -227,6 +230,7 @@ TIMING_TRIALS = {
     "gone": "a_shard_that_is_gone_locks_nothing",
     "names": "a_name_with_several_addresses_gives_failover",
     "newcomers": "an_sdk_is_let_in_or_promptly_refused",
+    "orphans": "no_branch_outlives_its_application_for_long",
     "payloads": "the_largest_payload_gets_through",
     "relays": "relaying_resumes_after_a_fault",
     "room": "full_disks_refuse_only_new_work",
@@ -255,7 +259,9 @@ GROUPS = {
     "safety": [
         *SHARED_CHECKS,
         *queues.CHECKS,
+        *attempts.CHECKS,
         *outbox.CHECKS,
+        *branches.CHECKS,
         *http_workers.CHECKS,
         a_job_ends_for_a_reason,
         a_job_waits_for_its_rows,
@@ -278,7 +284,7 @@ GROUPS = {
     ],
 }
 FORGERIES += [(check, forgery) for check, forgery in doctor.FORGERIES if check in SHARED_CHECKS]
-FORGERIES += queues.FORGERIES + outbox.FORGERIES + http_workers.FORGERIES
+FORGERIES += queues.FORGERIES + attempts.FORGERIES + outbox.FORGERIES + http_workers.FORGERIES + branches.FORGERIES
 
 
 def _ran_once(h):

@@ -1,5 +1,6 @@
-"""What became of the probe workers' sessions. No clock is read, since a worker can hear of its loss much later."""
+"""What became of the probe workers' sessions. A worker can hear of its loss any time later."""
 
+import math
 from typing import Any
 
 Event = dict[str, Any]
@@ -12,6 +13,32 @@ class Sessions:
         self.last_tokens = {place[:2]: token for token, place in sorted(self.places.items())}
         self.settled = {(each["worker"], each["session"], n) for each in events["settled"] for n in each["numbers"]}
         self.ended = {(each["node"], each["session"]) for each in events["session_ended"]}
+        self.events = events
+
+    def may_have_lapsed_under(self, token: int, next_token: int, lease_s: float) -> bool:
+        """Whether its worker may have come back from a lost lease, to find that the job's next attempt had been sent.
+        A lapsed session is sent nothing until it is opened again, and the cluster has not heard it for a lease."""
+        worker, session, _ = place = self.places[token]
+        if place in self.settled:
+            return False
+        heard: dict[int, Event] = {}
+        for each in self.events["dispatch"]:
+            if (each["worker"], each["place"][0]) == (worker, session):
+                heard.setdefault(each["place"][1], each)
+        until = min((each["at"] for each in heard.values() if each["token"] >= next_token), default=math.inf)
+        # The cluster heard the worker at some time between each of these two.
+        answers = [
+            (heard[number]["at"], each["at"])
+            for each in self.events["settled"]
+            if (each["worker"], each["session"]) == (worker, session)
+            for number in each["numbers"]
+            if number in heard
+        ]
+        return any(
+            not any(opened["at"] - lease_s < first and last < opened["at"] for first, last in answers)
+            for opened in self.events["session"]
+            if opened["probe"] == worker and heard[place[2]]["at"] < opened["at"] < until
+        )
 
     def may_have_ended_under(self, token: int, next_token: int) -> bool:
         """Whether the attempt may have ended with its session, before the job's next attempt was sent.

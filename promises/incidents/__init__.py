@@ -6,7 +6,9 @@ An incident is a function of a `Cluster` and a `Load`. It only acts and records:
 from . import (
     aborts,
     archives,
+    attempts,
     batches,
+    branches,
     bulk,
     clocks,
     combined,
@@ -42,7 +44,7 @@ from . import (
 )
 
 # The longest come first, so that the others run beside them.
-SUBJECTS = [combined, power, reopening, upgrades, restores, reverts, workers, retries, follow_ups, keys]
+SUBJECTS = [combined, branches, power, reopening, upgrades, restores, reverts, attempts, workers, retries, follow_ups, keys]
 SUBJECTS += [full_shelf, shelves, zones, tokens, limits, bulk, schedules, stuck, newcomers, outbox]
 SUBJECTS += [leases, clocks, disks, links, requests, jobs, participants, operators]
 SUBJECTS += [http_workers, archives, batches, aborts, endings, surroundings, newer_requests]

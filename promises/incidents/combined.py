@@ -147,9 +147,9 @@ async def elections_recur(cluster, load):
     await cluster.found()
     await load.start_everywhere()
     doomed = await load.worker("go", "doomed")
-    job = await load.hold(doomed, may_fail=True, max_attempts=1)
+    job = await load.hold(doomed, may_fail=True)
     await doomed.kill()
-    ended = asyncio.create_task(load.has_state(job, ["failed"], 15))
+    ended = asyncio.create_task(load.is_freed(job, 15))
     for harm in itertools.islice(_turns(site.rng, harms.DISABLING[:-1]), 10):
         async with AsyncExitStack() as stack:
             await _inflict(cluster, stack, harm, leader := await cluster.leader())

@@ -104,14 +104,12 @@ async def deadlines_on_slow_disks(cluster, load):
     names = await cluster.found(3)
     await load.start()
     doomed, stuck = [await load.worker("rust", queue) for queue in ("doomed", "stuck")]
-    jobs = {
-        "a dead worker's lease": await load.hold(doomed, may_fail=True, max_attempts=1),
-        "an attempt's timeout": await load.hold(stuck, may_fail=True, max_attempts=1, timeout_ms=4000),
-    }
+    orphan = await load.hold(doomed, may_fail=True)
+    overdue = await load.hold(stuck, may_fail=True, max_attempts=1, timeout_ms=4000)
     with cluster.slow_disks(300, *names):
         await doomed.kill()
-        ended = await asyncio.gather(*(load.has_state(job, ["failed"], 15) for job in jobs.values()))
-    for what, has_ended in zip(jobs, ended, strict=True):
+        ended = await asyncio.gather(load.is_freed(orphan, 15), load.has_state(overdue, ["failed"], 15))
+    for what, has_ended in zip(("a dead worker's lease", "an attempt's timeout"), ended, strict=True):
         cluster.site.trial("deadlines", f"{what} ended within 15 s", has_ended, True)
 
 

@@ -89,7 +89,8 @@ async def results_are_awkward(cluster, load):
         reads["HTTP"] = await load.ask("GET", f"/v1/jobs/{jobs[queue].key}")
         for way, job in reads.items():
             kept = str(job.get("result"))[: len(result)] if queue == "too-large" else job.get("result")
-            found = [job.get("state"), kept == result, job.get("result_encoding")]
+            is_right = kept == result and bool(job.get("result_dropped")) == (queue == "too-large")
+            found = [job.get("state"), is_right, job.get("result_encoding")]
             site.trial("results", f"{queue}, by {way}", found, ["succeeded", True, encoding])
 
 

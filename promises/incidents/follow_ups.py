@@ -132,7 +132,7 @@ async def jobs_of_a_shard_that_accepts_its_loss(cluster, load):
     async with unapplied(cluster, load, works, cut_off(cluster)):
         await cluster.kill(LATE)
     shutil.rmtree(cluster[LATE].data)
-    await load.shard(LATE, "--accept-data-loss").start()
+    await load.accept_loss(LATE)
     await asyncio.gather(*map(load.await_end, works))
     await cluster.fail_over()
     listed = await load.listed("lost", cluster.members[0])

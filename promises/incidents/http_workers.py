@@ -1,6 +1,7 @@
 """Workers that have no SDK, and take each job by a long poll."""
 
 import asyncio
+from collections import defaultdict
 from functools import partial
 from typing import Any
 
@@ -12,7 +13,7 @@ from .rig.cluster import Cluster
 from .rig.http_worker import HttpWorker
 from .rig.load import Load
 from .rig.queues import Json
-from .rig.scene import need
+from .rig.scene import need, until
 from .tokens import create_token
 
 LINES, LINE_LENGTH, WORKERS = 24, 40, 16
@@ -92,9 +93,13 @@ class Stories:
         self.expect("the take after a lapse", second, key=job.key, attempt=2)
         self.expect("a lapsed token", await self.worker.report("complete", first), code=OVER)
         self.expect("its successor", await self.worker.report("complete", second), state="succeeded")
-        job = await self.save("lapse", at_most_once=True)
-        await self.worker.take("lapse", lease_ms=300, wait_ms=30_000)
-        self.expect("an at-most-once job that lapsed", await self.load.await_end(job), state="lost")
+        await self.save("lapse", at_most_once=True)
+        attempt = await self.worker.take("lapse", lease_ms=300, wait_ms=30_000)
+        # Together they outlast any lease, and each ends before the recorder would hang up.
+        for _ in range(2):
+            answer = await self.worker.take("lapse", wait_ms=3000)
+            self.expect("a take while it has lapsed", answer, code="ok", key=None)
+        self.expect("its late result", await self.worker.report("complete", attempt), state="succeeded")
 
     async def hangs_up(self) -> None:
         await self.worker.hang_up("gone", "request", 0.5, wait_ms=4000)
@@ -108,6 +113,8 @@ class Stories:
     async def times_out_and_is_retried(self) -> None:
         job = await self.save("slow", timeout_ms=300, max_attempts=1)
         attempt = await self.worker.take("slow")
+        await asyncio.sleep(0.6)
+        self.expect("a heartbeat after the timeout", await self.worker.report("heartbeat", attempt), code=OVER)
         self.expect("a job that timed out", await self.load.await_end(job), state="failed")
         self.expect("its heartbeat", await self.worker.report("heartbeat", attempt), code=OVER)
         await self.order("retry", job)
@@ -225,7 +232,62 @@ async def _is_saved(load: Load, endpoint: str, job: Work) -> bool:
     return (await load.try_at(endpoint, job))["code"] == "ok"
 
 
+async def _take_and_confirm(load: Load, confirmed: dict[str, list[int]], vanished: list[Json]) -> None:
+    """One take by a new worker. It may vanish with the answer, or send its heartbeat around the lease's end."""
+    rng, worker = load.rng, HttpWorker(load)
+    if "token" not in (attempt := await worker.take("confirmed", confirms=True)):
+        return
+    fate = rng.choices(["prompt", "vanishes", "late"], [5, 4, 1])[0]
+    if fate == "vanishes":
+        vanished.append({"worker": worker, "attempt": attempt})
+        return
+    await asyncio.sleep(rng.uniform(3.5, 5.5) if fate == "late" else 0)
+    if (await worker.report("heartbeat", attempt))["code"] == "ok":
+        confirmed[attempt["key"]].append(attempt["token"])
+        load.site.note("start", worker=worker.name, **{it: attempt[it] for it in ("key", "attempt", "token", "epoch")})
+        await asyncio.sleep(rng.uniform(0, 0.1))
+        await worker.report("complete", attempt, result=attempt["token"])
+
+
+async def takers_vanish_before_they_confirm(cluster: Cluster, load: Load) -> None:
+    """Leaders fail, and all replicas crash. No job has an attempt to spare, and each take asks for a long lease."""
+    await cluster.found(3, "--snapshot-every-mib", 1)
+    await load.start()
+    site, is_over = cluster.site, asyncio.Event()
+    confirmed: dict[str, list[int]] = defaultdict(list)
+    vanished: list[Json] = []
+    options: list[Json] = [{"at_most_once": True}, {"max_attempts": 1}, {"at_most_once": True, "timeout_ms": 30_000}]
+    jobs = [load.job("confirmed", may_fail=True, **load.rng.choice(options)) for _ in range(150)]
+
+    async def serve() -> None:
+        while not is_over.is_set():
+            await _take_and_confirm(load, confirmed, vanished)
+
+    async def fill() -> None:
+        for job in jobs:
+            await asyncio.gather(queues.save(load, job), asyncio.sleep(0.08))
+
+    serving, filling = asyncio.gather(*(serve() for _ in range(WORKERS))), asyncio.create_task(fill())
+    async with failovers.recurring(cluster):
+        await asyncio.sleep(6)
+    await cluster.crash()
+    await filling
+    await until(lambda: len(confirmed) == len(jobs), 90)
+    is_over.set()
+    await serving
+    await need("workers to vanish", lambda: len(vanished) >= 20, 0)
+    for each in vanished:
+        if (key := each["attempt"]["key"]) in confirmed:
+            answer = await each["worker"].report("heartbeat", each["attempt"])
+            site.trial("confirmations", f"a heartbeat for {key}, which another has run", answer["code"], OVER)
+    for job in jobs:
+        found = await queues.over_http(load, "GET", f"/v1/jobs/{job.key}")
+        got = [found["state"], confirmed[job.key]]
+        site.trial("confirmations", f"{job.key}: its state and starts", got, ["succeeded", [found.get("result")]])
+
+
 INCIDENTS = [
+    takers_vanish_before_they_confirm,
     takes_close_behind_a_silent_link,
     http_workers_across_failovers,
     http_workers_keep_to_the_rules,

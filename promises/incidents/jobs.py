@@ -10,6 +10,7 @@ from ..check.timing import RESUME_S
 from ..record.nodes import Node
 from .rig import harms
 from .rig.cluster import HUNG_MS
+from .rig.load import DEADLINE_S
 from .rig.scene import need, until
 from .rig.sdks import SDKS
 
@@ -114,9 +115,8 @@ async def programs_end_with_their_attempts(cluster, load):
         argv = [site.options.gavel, "worker", "--queue", fate, *site.reach("worker", site.endpoints), "--"]
         workers[fate] = Node(site, fate, [*argv, "sh", Path(__file__).with_name("ticking.sh"), folder])
         await workers[fate].start()
-        jobs[fate] = load.job(
-            fate, declared=False, max_attempts=1, **({"timeout_ms": 2000} if fate == "timed-out" else {})
-        )
+        options = {"timeout_ms": 2000} if fate == "timed-out" else {}
+        jobs[fate] = load.job(fate, declared=False, max_attempts=2 if fate == "killed" else 1, **options)
         jobs[fate].body["payload"] = 6 if fate == "stopped" else 60
         await load.call("submit", jobs[fate])
     await need("the programs to start", lambda: all((folder / job.key).exists() for job in jobs.values()))
@@ -124,8 +124,10 @@ async def programs_end_with_their_attempts(cluster, load):
     workers["stopped"].is_stopping = True
     workers["stopped"].signal(signal.SIGTERM)
     await asyncio.gather(cluster.fail_over(), workers["killed"].kill(), load.call("cancel", jobs["cancelled"]))
+    freeing = asyncio.create_task(load.is_freed(jobs["killed"], DEADLINE_S))
     states = {fate: (await load.await_end(job)).get("state") for fate, job in jobs.items()}
-    wanted = {"cancelled": "cancelled", "timed-out": "failed", "killed": "failed", "stopped": "succeeded"}
+    site.trial("programs", "a killed worker's job is freed", await freeing, True)
+    wanted = {"cancelled": "cancelled", "timed-out": "failed", "killed": "cancelled", "stopped": "succeeded"}
     site.trial("programs", "how the jobs ended", states, wanted)
     await until(lambda: not workers["stopped"].running, 5)
     site.trial("stops", "the exit code of a worker", workers["stopped"].process.returncode, 0)

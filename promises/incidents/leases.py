@@ -42,12 +42,12 @@ async def workers_nap_through_elections(cluster, load):
 async def _kill_a_worker(load):
     """Gives a task that ends with the seconds for which it kept its job."""
     doomed = await load.worker("go", "doomed")
-    job = await load.hold(doomed, may_fail=True, max_attempts=1)
+    job = await load.hold(doomed, may_fail=True)
     await asyncio.sleep(1)
     await doomed.kill()
 
     async def wait(began):
-        await load.has_state(job, ["failed"], 40)
+        await load.is_freed(job, 40)
         return time.time() - began
 
     return asyncio.create_task(wait(time.time()))

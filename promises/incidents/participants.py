@@ -42,10 +42,7 @@ async def shard_accepts_its_loss(cluster, load):
     await forgetful.kill()
     shutil.rmtree(forgetful.data)
     old.rename(forgetful.data)
-    forgetful.may_exit = True
-    await forgetful.start()
-    await need("the shard to be turned away", lambda: not forgetful.running)
-    await load.shard(forgetful.name, "--accept-data-loss").start()
+    await load.accept_loss(forgetful.name)
     await load.await_shards(forgetful.name)
     await asyncio.sleep(1)
     await away.start()

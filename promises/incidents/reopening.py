@@ -160,6 +160,7 @@ async def restore_beside_a_running_cluster(cluster, load):
     async def expect_refusal(when, name):
         argv = ["cluster", "restore", site.data / "backup", "--data", cluster[name].data, "--name", name]
         argv += ["--witness", cluster[name].witness, "--peers", ",".join(map(site.peer, [*spare, "replica-0"]))]
+        argv += ["--now", time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())]
         code, output = await command(site.options.gavel, *argv, check=False)
         site.note("admin", command="cluster restore", ok=code == 0, output=output[:500])
         site.trial("restores", f"a restore succeeds {when}", code == 0, False)

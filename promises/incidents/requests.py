@@ -150,7 +150,7 @@ async def lost_job_outlives_its_retention(cluster, load):
     job = await load.hold(worker, key=timed_key(time.time(), load.rng), may_fail=True, at_most_once=True)
     load.saved.remove(job)
     await worker.kill()
-    await need("the job to be lost", lambda: load.has_state(job, ["lost"], 0))
+    await need("the job to be lost", lambda: load.has_state(job, ["lost"], 0), patience_s=140)
     await asyncio.sleep(8)
     # Expired keys are swept when the first snapshot has been saved.
     for _ in range(4):

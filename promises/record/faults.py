@@ -259,6 +259,7 @@ class Faults:
         async with self.lose_all(node):
             yield
             argv = ["--data", node.data, "--name", node.name, "--witness", node.witness, self.site.data / "backup"]
+            argv += ["--now", time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())]
             await command(
                 self.site.options.gavel, "cluster", "restore", "--peers", ",".join(map(self.site.peer, FOUNDERS)), *argv
             )

@@ -132,16 +132,18 @@ class ProbeShard(Probe):
     def __init__(self, site, load):
         super().__init__(site, load, f"probe-{site.index}")
         self.voted, self.counts = {}, Counter()
+        self.granted, self.last_delivery = {"session": 0, "serial": 0}, {}
 
     def stock(self):
         reserved = Counter(payload["item"] for payload in self.voted.values())
         return {item: (self.counts[item], reserved[item]) for item in self.counts | reserved}
 
     def opening(self, claim):
-        return {"open_shard": {"claim": claim, "position": self.position}}
+        return {"open_shard": {"claim": claim, "position": self.position, "receipts": self.granted | self.last_delivery}}
 
     def opened(self, opened):
-        pass
+        grant = {"session": opened["session"], "serial": opened["serial"]}
+        self.granted = max(self.granted, grant, key=lambda each: (each["session"], each["serial"]))
 
     def record(self, deliveries):
         for item in deliveries["items"]:
@@ -167,6 +169,7 @@ class ProbeShard(Probe):
                 break
             if item["number"] > self.position:
                 self.position += 1
+                self.last_delivery = {"delivery": item["number"], "issued_at_ms": item["issued_at_ms"]}
                 if "prepare" in item:
                     self.voted[item["part"]] = json.loads(item["prepare"])
             if "prepare" in item and item["part"] in self.voted:
@@ -182,7 +185,7 @@ class ProbeShard(Probe):
                 "votes": votes[first : first + 64],
                 "applied": [] if first else applied,
             }
-            self.stream.tell({"shard_report": report})
+            self.stream.tell({"shard_report": report | self.granted})
 
 
 class ProbeWorker(Probe):

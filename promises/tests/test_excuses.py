@@ -13,8 +13,16 @@ def is_breach(check, *events):
     return bool(verdict.run_check(check, History(record("members", [], *events)))[1])
 
 
-def dispatch(token, number):
-    return event("dispatch", worker=PROBE, token=token, place=[7, number])
+def dispatch(token, number, at=10):
+    return event("dispatch", at, worker=PROBE, token=token, place=[7, number])
+
+
+def reopened(at):
+    return event("session", at, probe=PROBE)
+
+
+def lease_lost(at=11):
+    return event("lease_lost", at, worker=PROBE)
 
 
 def ended(at, session=7):
@@ -57,6 +65,24 @@ class AnAttemptBeyondTheLimit(unittest.TestCase):
 
     def test_is_a_breach_if_the_session_ended_only_afterwards(self):
         self.assertTrue(self.is_breach(dispatch(250, 2), ended(13)))
+
+    def test_is_allowed_if_the_worker_came_back_from_a_lapse(self):
+        came_back = dispatch(150, 2), reopened(16), dispatch(250, 3, 17)
+        self.assertFalse(self.is_breach(*came_back, lease_lost()))
+        self.assertTrue(self.is_breach(*came_back))
+        self.assertTrue(self.is_breach(*came_back, lease_lost(15)))
+
+    def test_is_a_breach_if_the_worker_came_back_before_the_next_attempt(self):
+        self.assertTrue(self.is_breach(dispatch(150, 2), dispatch(250, 3, 13), reopened(20), lease_lost()))
+
+    def test_is_a_breach_if_the_worker_came_back_within_its_lease(self):
+        heard = dispatch(160, 3, 13), event("settled", 14, worker=PROBE, session=7, numbers=[3])
+        self.assertTrue(self.is_breach(dispatch(150, 2), *heard, reopened(16), lease_lost()))
+        self.assertFalse(self.is_breach(dispatch(150, 2), *heard, reopened(19), lease_lost()))
+
+    def test_is_a_breach_if_the_first_was_settled_after_a_lapse(self):
+        settled = event("settled", 17, worker=PROBE, session=7, numbers=[1])
+        self.assertTrue(self.is_breach(dispatch(150, 2), reopened(16), settled, lease_lost()))
 
 
 class ABadCallInDoubt(unittest.TestCase):

@@ -55,6 +55,8 @@ class Http:
             writer.transport.abort()
         try:
             name = "replica.gavel.internal" if self.tls else None
-            return await asyncio.wait_for(asyncio.open_connection(*self.address, ssl=self.tls, server_hostname=name), 2)
+            # Python 3.11's `wait_for` swallows a cancellation that comes as it connects, so a hang-up would not happen.
+            async with asyncio.timeout(2):
+                return await asyncio.open_connection(*self.address, ssl=self.tls, server_hostname=name)
         except OSError as error:
             raise Unsent from error

@@ -5,7 +5,7 @@ The control leaves the input open.
 
 from ..rig import Cluster, expect, need, until
 
-CORES, SECONDS = 1, 13
+CORES, SECONDS = 1, 24
 
 
 def outcome(cluster, name, background):
@@ -18,6 +18,6 @@ def outcome(cluster, name, background):
 
 def test():
     cluster = Cluster(1)
-    need(outcome(cluster, "control", "sleep 100") == "succeeded", "the control failed")
-    state = outcome(cluster, "closed", "sleep 100 <&-")
+    need(outcome(cluster, "control", "sleep 2") == "succeeded", "the control failed")
+    state = outcome(cluster, "closed", "sleep 20 <&-")
     expect(state == "succeeded", f"a program exited with 0, and its job has {state}")

@@ -7,12 +7,19 @@ caller. The control keeps the shard's disk.
 
 import shutil
 import signal
+from pathlib import Path
 
 from ..rig import Cluster, expect, gavel, need, until
 from ..rig.restores import back_up
 
 CORES, SECONDS = 1, 5
 PARTS = {"stock": {"item": "a", "add": 1}}
+
+
+def acceptance(cluster: Cluster, data: Path) -> list[str]:
+    """The option that a quarantined shard asks for."""
+    refused = gavel("shard", "--name", "stock", "--data", data, *cluster.reach(None, "shard"), check=False)
+    return list(refused.stderr.split()[-2:])
 
 
 def state_after_restoring(is_shard_lost: bool) -> str:
@@ -32,7 +39,7 @@ def state_after_restoring(is_shard_lost: bool) -> str:
             shutil.rmtree(data)
 
         with Cluster(1, backup=["backup"]) as cluster:
-            cluster.participant("shard", "stock", "--data", data, *["--accept-data-loss"] * is_shard_lost)
+            cluster.participant("shard", "stock", "--data", data, *(acceptance(cluster, data) if is_shard_lost else []))
             until("its report", lambda: "have not said" not in gavel("cluster", "doubts", *cluster.reach()).stdout)
             answer = cluster.replicas[0].read("/v1/transactions/order")
             print(answer, gavel("cluster", "settle", "order", "commit", *cluster.reach(), check=False).stderr)

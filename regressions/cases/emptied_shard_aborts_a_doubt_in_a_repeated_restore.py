@@ -10,14 +10,15 @@ from pathlib import Path
 
 from ..rig import Cluster, expect, gavel, need, until
 from ..rig.restores import back_up
-from .emptied_shard_aborts_a_doubt import PARTS
+from .emptied_shard_aborts_a_doubt import PARTS, acceptance
 
 CORES, SECONDS = 1, 5
 
 
-def state_after_restoring(data: Path) -> str:
+def state_after_restoring(data: Path, option: list[str]) -> str:
     with Cluster(1, backup=["backup"]) as cluster:
-        cluster.participant("shard", "stock", "--data", data, "--accept-data-loss")
+        option[:] = option or acceptance(cluster, data)
+        cluster.participant("shard", "stock", "--data", data, *option)
         until("its report", lambda: "have not said" not in gavel("cluster", "doubts", *cluster.reach()).stdout)
         return str(cluster.replicas[0].read("/v1/transactions/order")["state"])
 
@@ -32,6 +33,7 @@ def test() -> None:
         shard.send_signal(signal.SIGCONT)
         need(node.transact("order", PARTS, "applied")[1]["state"] == "committed", "the order was not committed")
 
-    need(state_after_restoring(Path("empty")) == "pending", "the first restore left no doubt")
-    state = state_after_restoring(Path("empty"))
+    option: list[str] = []
+    need(state_after_restoring(Path("empty"), option) == "pending", "the first restore left no doubt")
+    state = state_after_restoring(Path("empty"), option)
     expect(state == "pending", f"a transaction that was committed and applied is {state}, with no person's verdict")

@@ -1,9 +1,9 @@
-"""Programs exit at once, but leave what passes for a filter of their output. Waiting for it must cost no timeout."""
+"""Programs exit at once, but leave a filter that ends shortly before the timeout. Each must end as it said."""
 
 from ..rig import Cluster, expect, until
 
 CORES, SECONDS = 1, 7
-LEFT_BEHIND = "echo x | sleep 100 &"
+LEFT_BEHIND = "echo x | (sleep 4.6; echo late) &"
 PROGRAMS = {"failed": f"{LEFT_BEHIND} echo boom >&2; exit 1", "succeeded": f"{LEFT_BEHIND} echo done"}
 
 
@@ -18,3 +18,4 @@ def test() -> None:
     jobs = [node.job(key) for key in PROGRAMS]
     expect(all(job["state"] == job["key"] for job in jobs), f"a program that had exited was timed out: {jobs}")
     expect("boom" in node.job("failed")["error"], "the failure has lost its reason")
+    expect(node.job("succeeded")["result"] == "done\nlate\n", "the filter was cut short")

@@ -1,6 +1,6 @@
-"""A program exits with 0 at once, leaving an idle pipeline that has its output open. Each sync takes 0.7 s.
+"""A program leaves a pipeline that has its output open until 0.5 s before the timeout. Each sync takes 0.7 s.
 
-The job must succeed, with or without its result. The control's disk is quick.
+The job must succeed. The control's disk is quick.
 """
 
 from ..rig import Cluster, expect, need, until
@@ -11,7 +11,7 @@ CORES, SECONDS = 1, 16
 def test() -> None:
     cluster = Cluster(1, slow_disks=True)
     (node,) = cluster.replicas
-    cluster.participant("worker", "w", "--queue", "default", "--", "bash", "-c", "echo x | sleep 100 & echo whole")
+    cluster.participant("worker", "w", "--queue", "default", "--", "bash", "-c", "echo x | sleep 4.5 & echo whole")
 
     def job_with_syncs_of(ms: int) -> dict:
         node.slow_down("sync", ms)

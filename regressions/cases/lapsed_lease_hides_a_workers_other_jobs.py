@@ -23,11 +23,11 @@ def fate_of_the_bystander(node, queue, has_lapse):
         until("an attempt to end", lambda: node.job(job["key"])["state"] != "running")
         return node.job(job["key"])["state"]
 
-    long, third = start("long", 6000), start("third", 1000, at_most_once=True)
+    long, third = start("long", 6000), start("third", 1000)
     if not has_lapse:
         report("complete", third)
     end_of(third)
-    bystander = start("bystander", 2000, max_attempts=1)
+    bystander = start("bystander", 2000, max_attempts=1, priority=1)
     report("heartbeat", long)
     return end_of(bystander)
 

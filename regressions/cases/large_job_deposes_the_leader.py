@@ -17,3 +17,6 @@ def test(rate="100mbit"):
         node.submit(timed_key(), "x" * 1_000_000)
         time.sleep(0.5)
         expect(cluster.leader().read("/v1/status")["epoch"] == epoch, "a job of 1 MB cost an election")
+    for replica in cluster.replicas:
+        replica.save(f"after-{replica.name}")
+    expect(cluster.leader().read("/v1/status")["epoch"] == epoch, "a job of 1 MB cost an election")

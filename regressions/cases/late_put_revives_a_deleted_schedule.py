@@ -21,7 +21,9 @@ def jobs_after_the_deletion(other_puts):
     with Cluster(1, gateways=1) as cluster:
         (leader,), (gateway,) = cluster.replicas, cluster.gateways
         first_copy = http.client.HTTPConnection(gateway.address, timeout=120)
-        first_copy.connect()
+        # A connection that has made no request is closed after 10 s, and the cut may last longer.
+        first_copy.request("GET", "/v1/queues")
+        first_copy.getresponse().read()
         drop(f"ip daddr {gateway.ip} tcp dport 7401")
         first_copy.request("PUT", PATH, json.dumps(BODY), KEY)
 

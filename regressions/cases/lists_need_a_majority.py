@@ -12,6 +12,6 @@ def test():
     for node in others:
         node.kill()
     until("the survivor to notice", lambda: not survivor.is_ready())
-    need(survivor.read("/v1/queues")["queues"], "the control failed")
+    need(survivor.read("/v1/queues?stale=true")["queues"], "the control failed")
     listing = gavel("queue", "list", *cluster.reach(), check=False).stdout
     expect("shipping" in listing, "`gavel queue list` gives no list without a majority")

@@ -1,7 +1,7 @@
 """Thousands of jobs are saved through a gateway after the backup, and it stops soon after the restore. Each replica
 then loses its disk in turn, so that only the log can know their keys. The control is a key that was never used."""
 
-from ..rig import Cluster, expect, gavel, need
+from ..rig import Cluster, expect, gavel, need, stated_time
 from ..rig.restores import back_up, save_in_order
 
 CORES, SECONDS = 2, 25
@@ -18,7 +18,7 @@ def test():
     for replica in cluster.replicas:
         replica.wipe()
     place = ["--data", first.data, "--witness", first.witness, "--name", first.name, "--peers", cluster.peers]
-    gavel("cluster", "restore", "backup", *place)
+    gavel("cluster", "restore", "backup", *place, *stated_time())
     for replica in cluster.replicas:
         replica.start()
     cluster.await_ready([*cluster.replicas, gateway])

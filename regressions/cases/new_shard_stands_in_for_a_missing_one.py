@@ -1,7 +1,7 @@
 """A shard that joined after the backup is paused with its part of a transaction. A first restored cluster gives work
 to a new shard before any old one has returned. The restore is then repeated from the same backup.
 
-The paused shard has said nothing, so an abort must be refused. It is, in the control, until the new shard returns.
+The paused shard has said nothing, so an abort must be refused. It goes through once that shard has returned.
 """
 
 from ..rig import Cluster, expect, gavel, need, until
@@ -20,7 +20,7 @@ def aborts(cluster: Cluster, lost: Cluster, *shards: str) -> bool:
 
 def test() -> None:
     with Cluster(1) as lost:
-        lose_with_a_late_shard_paused(lost)
+        late = lose_with_a_late_shard_paused(lost)
         with Cluster(1, backup=["backup"]) as first:
             until("the reopening", lambda: gavel("cluster", "reopen", *first.reach(), check=False).returncode == 0)
             first.participant("shard", "new", "--data", lost.folder / "new")
@@ -30,3 +30,6 @@ def test() -> None:
         with Cluster(1, backup=["backup"]) as second:
             need(not aborts(second, lost, "early", "slow"), "the control aborted it")
             expect(not aborts(second, lost, "new"), "a new shard was counted in place of the missing one")
+            late.kill()
+            late.wait()
+            expect(aborts(second, lost, "late"), "the abort was refused although all of its shards had returned")

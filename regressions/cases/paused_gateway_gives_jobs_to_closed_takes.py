@@ -7,7 +7,7 @@ import json
 import socket
 import time
 
-from ..rig import API_PORT, Cluster, expect, need, until
+from ..rig import API_PORT, Cluster, expect, need
 from ..rig.restores import listed, save_in_order
 
 CORES, SECONDS = 2, 44
@@ -34,8 +34,8 @@ def lost_jobs(cluster, queue, pauses):
     save_in_order(replica, queue, [{"queue": queue, "payload": 0, "at_most_once": True}] * TAKES)
     gateway.resume()
     time.sleep(1.5)
-    until("any leases to run out", lambda: not listed(replica, "running", queue))
-    return len(listed(replica, "lost", queue))
+    # A job whose take has gone stays running until it is lost.
+    return len(listed(replica, "running", queue) + listed(replica, "lost", queue))
 
 
 def test():

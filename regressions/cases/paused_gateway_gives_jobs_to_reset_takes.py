@@ -45,10 +45,10 @@ def lost_jobs(cluster: Cluster, queue: str, pauses: bool) -> int:
     gateway.resume()
     time.sleep(1.5)
     until("the take that was not reset to get a job", lambda: b'"token"' in kept.recv(1 << 16, socket.MSG_PEEK))
-    until("any leases to run out", lambda: not listed(replica, "running", queue))
     for connection in kept, *connections:
         connection.close()
-    return len(listed(replica, "lost", queue)) - 1
+    # A job whose take has gone stays running until it is lost.
+    return len(listed(replica, "running", queue) + listed(replica, "lost", queue)) - 1
 
 
 def test() -> None:

@@ -28,6 +28,6 @@ def repeat_late(node, name, other_jobs):
 
 def test():
     (node,) = Cluster(1).replicas
-    need(repeat_late(node, "control", []) == (409, 409), "the control was given its attempt")
+    need(repeat_late(node, "control", []) == (200, 200), "the control was not given its attempt")
     taken, completed = repeat_late(node, "busy", ["other"])
     expect(taken == completed, f"a take got {taken} after its attempt's timeout, and the completion got {completed}")

@@ -7,7 +7,7 @@ import secrets
 import time
 import uuid
 
-from ..rig import Cluster, expect, gavel, need
+from ..rig import Cluster, expect, gavel, need, stated_time
 from ..rig.restores import back_up, listed, run_all, take
 
 CORES, SECONDS = 2, 20
@@ -42,7 +42,7 @@ def test():
     for replica in cluster.replicas:
         replica.wipe()
     place = ["--data", first.data, "--witness", first.witness, "--name", first.name, "--peers", cluster.peers]
-    gavel("cluster", "restore", "backup", *place)
+    gavel("cluster", "restore", "backup", *place, *stated_time())
     for replica in cluster.replicas:
         replica.start()
     cluster.await_ready(cluster.replicas)

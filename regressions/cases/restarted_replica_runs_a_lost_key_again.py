@@ -3,7 +3,7 @@ are then restarted in turn while a caller resends the job. The gateway runs thro
 
 The control resends it to every replica before any restart."""
 
-from ..rig import Cluster, expect, gavel, in_parallel, need, now, until
+from ..rig import Cluster, expect, gavel, in_parallel, need, now, stated_time, until
 from ..rig.restores import back_up, run_all
 
 CORES, SECONDS = 2, 22
@@ -32,7 +32,7 @@ def test():
     for replica in cluster.replicas:
         replica.wipe()
     place = ["--data", first.data, "--witness", first.witness, "--name", first.name, "--peers", cluster.peers]
-    gavel("cluster", "restore", "backup", *place)
+    gavel("cluster", "restore", "backup", *place, *stated_time())
     for replica in cluster.replicas:
         replica.start()
     cluster.await_ready(cluster.replicas)

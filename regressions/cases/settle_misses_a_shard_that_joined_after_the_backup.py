@@ -4,6 +4,7 @@ It may have a commit unread, so the doubt must not be aborted until it has said 
 """
 
 import signal
+from collections.abc import Callable
 
 from ..rig import Cluster, expect, gavel, until
 from ..rig.cluster import Node
@@ -12,7 +13,7 @@ from ..rig.restores import back_up
 CORES, SECONDS = 1, 5
 
 
-def lose_with_a_late_shard_paused(lost: Cluster) -> Node:
+def lose_with_a_late_shard_paused(lost: Cluster, back_up: Callable[[Cluster], None] = back_up) -> Node:
     """Backs the cluster up, and later kills all of it but that shard, which it returns."""
     node, early, slow = lost.replicas[0], lost.shard("early"), lost.shard("slow")
     back_up(lost)

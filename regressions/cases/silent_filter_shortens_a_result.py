@@ -21,4 +21,4 @@ def result(cluster, name, pause_s):
 def test():
     cluster = Cluster(1)
     need(result(cluster, "control", 0) == "first\nsecond\n", "the control's result is not whole")
-    expect(result(cluster, "silent", 600) != "first\n", "a job succeeded with half of its result")
+    expect(result(cluster, "silent", 12) == "first\nsecond\n", "a job ended without the whole of its result")

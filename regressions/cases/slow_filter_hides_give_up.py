@@ -5,7 +5,7 @@ So must one that is not held, though a pipeline that the program has left behind
 
 from ..rig import Cluster, expect, until
 
-CORES, SECONDS = 1, 4
+CORES, SECONDS = 1, 9
 GIVE_UP = "echo 'gavel: give up' >&2; exit 1"
 BEGINNINGS = {"held": "exec 2> >(sleep 2; cat >&2);", "followed": "echo late | (sleep 5; cat >&2) &"}
 

@@ -1,7 +1,7 @@
 """A restored cluster refuses all new work while it waits for a replica. `gavel cluster status` must not say that it
 takes writes. The control then starts that replica."""
 
-from ..rig import Cluster, expect, gavel, need, until
+from ..rig import Cluster, expect, gavel, need, stated_time, until
 from ..rig.restores import back_up
 
 CORES, SECONDS = 1, 5
@@ -14,7 +14,7 @@ def test():
     for node in cluster.replicas:
         node.wipe()
     place = ["--data", first.data, "--witness", first.witness, "--name", first.name, "--peers", cluster.peers]
-    gavel("cluster", "restore", "backup", *place)
+    gavel("cluster", "restore", "backup", *place, *stated_time())
     first.start()
     second.start()
 

@@ -10,8 +10,8 @@ from .cluster import API_PORT, Node
 class Balancer:
     """Set `node` to change where new connections go. Those that are open stay where they are."""
 
-    def __init__(self, node: Node) -> None:
-        self.node = node
+    def __init__(self, node: Node, passes_closes_on: bool = True) -> None:
+        self.node, self._passes_closes_on = node, passes_closes_on
         self._listener = socket.create_server(("127.0.0.1", 0))
         self.address = f"127.0.0.1:{self._listener.getsockname()[1]}"
         threading.Thread(target=self._accept, daemon=True).start()
@@ -24,13 +24,14 @@ class Balancer:
             except OSError:
                 near.close()
                 continue
-            for ends in (near, far), (far, near):
-                threading.Thread(target=_copy, args=ends, daemon=True).start()
+            for way in (near, far, self._passes_closes_on), (far, near, True):
+                threading.Thread(target=_copy, args=way, daemon=True).start()
 
 
-def _copy(source: socket.socket, sink: socket.socket) -> None:
+def _copy(source: socket.socket, sink: socket.socket, passes_close_on: bool) -> None:
     with contextlib.suppress(OSError):
         while data := source.recv(1 << 16):
             sink.sendall(data)
-    with contextlib.suppress(OSError):
-        sink.shutdown(socket.SHUT_RDWR)
+    if passes_close_on:
+        with contextlib.suppress(OSError):
+            sink.shutdown(socket.SHUT_RDWR)

@@ -50,7 +50,7 @@ class Writers:
 
     def __init__(self, nodes, payload=0, pause_s=0.05):
         self.nodes, self.payload, self.pause_s = nodes, payload, pause_s
-        self.saved, self.has_ended = [], threading.Event()
+        self.saved, self.keys, self.has_ended = [], [], threading.Event()
 
     def __enter__(self):
         for node in self.nodes:
@@ -62,8 +62,9 @@ class Writers:
 
     def _write(self, node):
         while not self.has_ended.wait(self.pause_s):
-            sent_at = now()
-            if node.submit(f"write-{next(self._numbers)}", self.payload, queue="unserved", timeout=5)[0] == 200:
+            sent_at, key = now(), f"write-{next(self._numbers)}"
+            if node.submit(key, self.payload, queue="unserved", timeout=5)[0] == 200:
+                self.keys.append(key)
                 self.saved.append((sent_at, now()))
 
     def have_saved(self, since):

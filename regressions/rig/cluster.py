@@ -21,6 +21,11 @@ API_PORT, PEER_PORT = 7401, 7501
 TLS_NAME = "replica.gavel.internal"
 
 
+def stated_time() -> list[str]:
+    """The time for `gavel cluster restore`, which a group of one needs."""
+    return ["--now", time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())]
+
+
 class Node:
     def __init__(self, cluster, name, ip):
         self.cluster, self.name, self.ip, self.address = cluster, name, ip, f"{ip}:{API_PORT}"
@@ -164,7 +169,7 @@ class Cluster:
     def _restore(self, arguments):
         first = self.replicas[0]
         place = ["--data", first.data, "--witness", first.witness, "--name", first.name, "--peers", self.peers]
-        place += ["--now", time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())]
+        place += stated_time()
         self.id = json.loads(gavel("cluster", "restore", *arguments, *place, "--json").stdout)["cluster"]
 
     def reopen(self):

@@ -1,24 +1,35 @@
-"""Builds what the chosen stages need, and runs them side by side, each on cores of its own."""
+"""Builds what the chosen stages need, and runs their tests side by side."""
 
 import argparse
+import re
+import shutil
 import signal
-import subprocess
 import sys
 import time
 
-from . import lanes, report
-from .jobs import GROUPS, STAGES, TARGET, Job, preparations
+from . import report, running
+from .jobs import LOGS
+from .load import Load
+from .plan import GROUPS, STAGES, plan
+from .schedule import divide
+from .times import Times
 
-LOGS = TARGET / "test-logs"
-# Several times what the longest job takes on a full lane, so this only ends one that hangs.
+# Several times what the longest job takes, so this only ends one that hangs.
 LIMIT_S = 30 * 60
-# One lane does all the work of a stage, perhaps on two cores.
+# All the builds and idle jobs may be sharing two cores.
 ONE_LANE_LIMIT_S = 4 * 60 * 60
 
 
-def chosen_stages() -> list[str]:
-    choices = [f"  {name:14}{stage.about}" for name, stage in STAGES.items()]
-    choices += [
+def pattern(text: str) -> re.Pattern[str]:
+    try:
+        return re.compile(text)
+    except re.error as error:
+        raise argparse.ArgumentTypeError(str(error)) from None
+
+
+def choices() -> tuple[list[str], re.Pattern[str]]:
+    listed = [f"  {name:14}{stage.about}" for name, stage in STAGES.items()]
+    listed += [
         f"  {'quick':14}{', '.join(GROUPS['quick'])}",
         f"  {'tests':14}all but lint and deny; the default",
         f"  {'all':14}what CI runs",
@@ -26,52 +37,54 @@ def chosen_stages() -> list[str]:
     parser = argparse.ArgumentParser(
         prog="scripts/test",
         description=__doc__,
-        epilog="\n".join(["stages:", *choices, "\nFor one Rust test, run `cargo test --workspace NAME`."]),
+        epilog="\n".join(["stages:", *listed]),
         formatter_class=argparse.RawDescriptionHelpFormatter,
     )
     parser.add_argument("names", nargs="*", metavar="STAGE", default=["tests"])
-    wanted = {stage for name in parser.parse_args().names for stage in GROUPS.get(name, [name])}
+    parser.add_argument("--only", type=pattern, default="", metavar="REGEX", help="only jobs whose names match")
+    options = parser.parse_args()
+    wanted = {stage for name in options.names for stage in GROUPS.get(name, [name])}
     if unknown := wanted - STAGES.keys():
         parser.error(f"no such stage: {', '.join(sorted(unknown))}; --help lists them")
-    return [name for name in STAGES if name in wanted]
+    return [name for name in STAGES if name in wanted], options.only
 
 
 def main() -> int:
-    stages = chosen_stages()
-    began = time.monotonic()
-    cores = lanes.usable_cores()
-    pinned = lanes.divide(cores)
-    LOGS.mkdir(parents=True, exist_ok=True)
+    stages, only = choices()
+    began, cores, memory = time.monotonic(), running.usable_cores(), running.usable_memory()
+    lanes = len(divide(cores))
+    shutil.rmtree(LOGS, ignore_errors=True)
+    LOGS.mkdir(parents=True)
     # As exceptions, so that the jobs are stopped too.
     for number in signal.SIGINT, signal.SIGTERM, signal.SIGHUP:
         signal.signal(number, lambda number, _frame: sys.exit(128 + number))
 
-    def run(jobs: list[Job], on: list[list[int]]) -> list[lanes.Result]:
-        if jobs:
-            print(f"Running {', '.join(job.name for job in jobs)}", flush=True)
-        failed = []
-        for result in lanes.run(jobs, on, LOGS, LIMIT_S if len(pinned) > 1 else ONE_LANE_LIMIT_S):
-            print(report.progress(result, time.monotonic() - began), flush=True)
-            if result.failure:
-                failed.append(result)
-        return failed
+    print(f"{len(cores)} cores in {lanes} lane(s). The logs are in {LOGS}.", flush=True)
+    if not memory:
+        print(f"{running.MEMORY} is small or cannot hold programs, so every cluster uses the disk.")
+    parts, load, results = plan(stages, Times(), only), Load(cores), []
+    for result in running.run(parts, cores, LOGS, memory, LIMIT_S if lanes > 1 else ONE_LANE_LIMIT_S):
+        print(report.progress(result), flush=True)
+        results.append(result)
 
-    print(f"{len(cores)} cores in {len(pinned)} lane(s). The logs are in {LOGS}.")
-    # These read no clock, so each may use every core.
-    failed = run(preparations(stages), [cores] * len(pinned))
-    if all(result.job.name in ("clippy", "install-deny") for result in failed):
-        # The kernel would write the build out half a minute later, ahead of the clusters' syncs.
-        subprocess.run(["sync", "--file-system", TARGET], check=True)
-        jobs = [job for name in stages for job in STAGES[name].jobs(len(pinned))]
-        failed += run([job for job in jobs if not job.alone], pinned)
-        failed += run([job for job in jobs if job.alone], [cores])
+    # A whole run forgets the tests that are gone.
+    times = Times([]) if stages == GROUPS["all"] and not only.pattern else Times()
+    for result in results:
+        times.record(result)
+    times.save()
 
-    for result in failed:
+    failed = [result for result in results if result.failure]
+    for result in failed[: report.MOST_OUTPUTS_SHOWN]:
         print(report.output(result))
-    print(f"\n{len(failed)} job(s) failed" if failed else "\nEverything passed", end=" ")
+    print(f"\n{report.timeline(results)}\n\n{load.table()}")
+    if only.pattern and not any(result.job.stage in stages for result in results):
+        print(f"\nNo job's name matches {only.pattern}")
+        return 1
+    print(f"\n{len(failed)} of {len(results)} jobs failed" if failed else "\nEverything passed", end=" ")
     print(f"in {report.duration(time.monotonic() - began)}.")
     for result in failed:
         print(report.failures(result, len(failed)))
+    print(report.total(results))
     return 1 if failed else 0
 
 

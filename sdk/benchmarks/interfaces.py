@@ -1,7 +1,7 @@
-"""Times Python, Go, the command line and `gavel worker`, against three replicas that it starts.
+"""Times Python, Go, Java, the command line and `gavel worker`, against three replicas that it starts.
 
 Usage: python sdk/benchmarks/interfaces.py GAVEL [ROW...], with a release build, after `source sdk/tools.sh`.
-PAYLOAD_BYTES sets the size of the jobs that Python and the command line submit.
+PAYLOAD_BYTES sets the size of the jobs that Python, Java and the command line submit. Java needs sdk/java/build.
 """
 
 import json
@@ -50,6 +50,33 @@ def python_batch(_: str) -> str:
         return f"{BATCH_CALLS / seconds_for(lambda: client.enqueue_many(jobs)):.0f} a second"
 
 
+def python_worker(_: str) -> str:
+    """Like Java's, it has 64 slots and works off a backlog."""
+    queue = gavel.new_key()
+    code = f"""if True:
+        import gavel
+        worker = gavel.Worker(slots=64)
+        @worker.handler({queue!r})
+        def measure(attempt): return len(attempt.json())
+        worker.run()"""
+    with gavel.Client(deadline=600) as client:
+        jobs = client.enqueue_many([gavel.JobSpec(queue, PAYLOAD)] * BATCH_CALLS)
+        with subprocess.Popen([sys.executable, "-c", code]) as process:
+            try:
+                client.get_job(jobs[0].key, wait="started")
+                took = seconds_for(lambda: client.get_job(jobs[-1].key, wait="finished"))
+            finally:
+                process.terminate()
+        assert client.get_job(jobs[-1].key).json() == len(PAYLOAD)
+    return f"{BATCH_CALLS / took:.0f} a second"
+
+
+def java(_: str) -> str:
+    jars = "sdk/java/conformance/target"
+    argv = ["java", "-cp", f"{jars}/conformance.jar:{jars}/dependency/*", "example.gavel.conformance.Benchmark"]
+    return run(*argv, str(len(PAYLOAD)), str(LONE_CALLS), str(BATCH_CALLS)).strip()
+
+
 def go(_: str) -> str:
     printed = run("go", "-C", "sdk/go", "test", "-tags=cluster", "-run=^$", "-bench=.", "-benchtime=1x", ".")
     return "; ".join(" ".join(line.split()[4:]) for line in printed.splitlines() if line.startswith("Benchmark"))
@@ -75,7 +102,7 @@ def worker(program: str) -> str:
     return f"{PROGRAMS / took:.0f} a second, {by_xargs / took:.0%} of xargs -P{SLOTS}"
 
 
-ROWS = {row.__name__: row for row in (python_lone, go, worker, python_batch, command_batch)}
+ROWS = {row.__name__: row for row in (python_lone, go, worker, python_batch, python_worker, java, command_batch)}
 
 
 def main(known: Mapping[str, Callable[[str], str]], program: str, *rows: str) -> None:

@@ -1,5 +1,6 @@
 """The cluster, the proxy and the SDK that each test is given."""
 
+import re
 import secrets
 from collections.abc import Iterator
 from pathlib import Path
@@ -8,6 +9,20 @@ import pytest
 
 import gavel
 from rig import AGENTS, BUILT, PATIENCE, Cluster, Proxy, Sdk
+
+NOT_IN_JAVA = {
+    "batches": r"test_batches\.py|test_a_batch_",
+    "operators' calls": r"test_(schedules|stuck)\.py|test_queues\.py::(?!test_(a_job_waits|a_thousand))",
+    "shard": r"\[java-shard\]|test_a_shard_that_has_joined",
+    "full search": r"test_search\.py|test_addresses_that_are_out_of_reach_cost_little",
+}
+
+
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    for item in items:
+        for what, tests in NOT_IN_JAVA.items():
+            if re.search(r"\bjava\b", item.nodeid) and re.search(tests, item.nodeid):
+                item.add_marker(pytest.mark.skip(reason=f"Java's SDK has no {what}"))
 
 
 @pytest.fixture(scope="session")

@@ -55,3 +55,35 @@ def test_none_is_sent_for_a_finished_job(sdk: Sdk, proxy: Proxy, control: gavel.
     control.cancel_job(name)
     assert sdk.client().call("cancel_job", key=name)["state"] == "cancelled"
     assert not proxy.sent("cancel_job")
+
+
+def test_a_cancellation_reaches_the_last_retry(sdk: Sdk, proxy: Proxy, control: gavel.Client, name: str) -> None:
+    sdk.worker()
+    control.enqueue(name, {"do": "give_up", "text": "no label"}, key=name, wait="finished")
+    control.pause_queue(name)
+    control.cancel_job(control.retry_job(name).key)
+    last = control.retry_job(name).key
+    assert control.get_job(name).retried_as == f"{name}.retry"
+    for _ in range(2):
+        answer = sdk.client().call("cancel_job", key=name)
+        assert (answer["key"], answer["state"]) == (last, "cancelled")
+    assert [request.key for request in proxy.sent("cancel_job")] == [last]
+
+
+def test_it_reaches_a_retry_that_was_made_after_its_read(
+    sdk: Sdk, proxy: Proxy, control: gavel.Client, name: str
+) -> None:
+    def fail_and_retry_first(_: Stream, request: pb.Request) -> bool:
+        if request.cancel_job.key == name:
+            control.resume_queue(name)
+            control.get_job(name, wait="finished")
+            control.pause_queue(name)
+            control.retry_job(name)
+        return True
+
+    sdk.worker()
+    control.pause_queue(name)
+    control.enqueue(name, {"do": "give_up", "text": "no label"}, key=name)
+    proxy.on_request = fail_and_retry_first
+    answer = sdk.client().call("cancel_job", key=name)
+    assert (answer["key"], answer["state"]) == (f"{name}.retry", "cancelled")

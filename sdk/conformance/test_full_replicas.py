@@ -33,6 +33,7 @@ def has_room(endpoint: str) -> bool:
 
 @contextlib.contextmanager
 def filled(cluster: Cluster) -> Iterator[None]:
+    # Timed: the limit is lifted while any replica seems slow.
     with contextlib.ExitStack() as crowd:
         # Each replica is beyond the limit by itself, whatever it has yet heard of the others.
         for endpoint in cluster.endpoints * 7:

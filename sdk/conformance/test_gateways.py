@@ -71,6 +71,7 @@ def test_a_change_of_home_moves_no_stream_and_reruns_no_job(
 ) -> None:
     sdk.learns = False
     worker = sdk.worker(endpoints=proxy.endpoints[:1])
+    proxy.until_declared()
     sdk.shard(endpoints=proxy.endpoints[:1])
     until("the shard has joined", lambda: add_one(control, name))
     started = [control.enqueue(name, {"text": "", "gate": str(tmp_path / "gate")}).key]

@@ -1,6 +1,7 @@
 """A client keeps to the cluster that first welcomed it, and joins a drill only if it was given nothing else."""
 
 import contextlib
+import time
 from collections.abc import Iterator
 
 import pytest
@@ -17,7 +18,8 @@ def drill(cluster: Cluster, tmp_path_factory: pytest.TempPathFactory) -> Iterato
     places = [f"--name d{n} --data {folder}/{n} --witness {folder}/{n}.w --peers {peers}".split() for n in range(3)]
     endpoints = [f"127.0.0.1:{port + n}" for n in range(3)]
     cluster.command("backup", str(folder / "backup"))
-    cluster.command("restore", str(folder / "backup"), "--drill", *places[0])
+    now = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
+    cluster.command("restore", str(folder / "backup"), "--drill", *places[0], "--now", now)
     server = [str(BUILT / "gavel"), "server", "--cluster", cluster.id(), "--listen"]
     with claim, contextlib.ExitStack() as running:
         for endpoint, place in zip(endpoints, places, strict=True):

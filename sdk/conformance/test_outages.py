@@ -41,6 +41,7 @@ def test_a_worker_probes_slowly_and_then_claims_again_on_the_same_stream(
     sdk: Sdk, proxy: Proxy, control: gavel.Client, name: str, tmp_path: Path
 ) -> None:
     worker = sdk.worker()
+    proxy.until_declared()
     held = control.enqueue(name, {"text": "", "gate": str(tmp_path / "gate")}).key
     worker.until_said("started", held)
     outage = Outage(proxy, "session_opened")

@@ -46,8 +46,8 @@ def serve(cluster: Cluster, name: str) -> Iterator[Serve]:
 
 def program(source: str, cluster: Cluster) -> subprocess.Popen[str]:
     env = os.environ | {"GAVEL_ENDPOINTS": ",".join(cluster.endpoints)}
-    env.pop("GRPC_ENABLE_FORK_SUPPORT", None)  # This process has it from its own import of the SDK.
-    argv = [sys.executable, "-c", source]
+    # From 3.12 on, Python's warning about a fork beside threads would join what the program prints.
+    argv = [sys.executable, "-W", "ignore:This process:DeprecationWarning", "-c", source]
     return subprocess.Popen(argv, env=env, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
 
 
@@ -92,7 +92,7 @@ def test_no_exception_or_result_leaves_a_job_running(serve: Serve, control: gave
     for words in results:
         job = control.enqueue(name, words, wait="finished")
         assert (job.state, job.attempts) == ("succeeded", 1)
-        assert job.result.startswith(b"gavel: result dropped") and words.encode() in job.result
+        assert job.result.startswith(b"gavel: result dropped") and words in (job.result_dropped or "")
 
 
 def generator(_: gavel.Attempt) -> Iterator[None]:
@@ -178,13 +178,14 @@ for call in lambda: client.enqueue({name!r}, key=key), lambda: own.get_job(key, 
     except gavel.Error as error:
         print(type(error).__name__, error.key == key, flush=True)
 worker = gavel.Worker()
-worker.handler({name!r})(print)
+worker.handler({name!r})(lambda _: worker.shutdown())
+key = client.enqueue({name!r}).key
 worker.run()
+print(client.get_job(key).state, flush=True)
 """
     with running(source, cluster) as caller:
         printed = caller.communicate(timeout=PATIENCE)[0]
-    assert printed.startswith("cancelled cancelled\n" * 3 + "KeyReused True\nInvalid True\n"), printed
-    assert "does not survive a fork" in printed
+    assert printed.startswith("cancelled cancelled\n" * 3 + "KeyReused True\nInvalid True\nsucceeded\n"), printed
 
 
 def test_under_gevent_calls_overlap_and_a_worker_says_that_it_cannot_run(cluster: Cluster, name: str) -> None:
@@ -242,16 +243,18 @@ def test_hung_handlers_keep_no_job_from_running_and_no_process_from_exiting(
 ) -> None:
     source = f"""
 import gavel, threading
-worker = gavel.Worker()
+worker = gavel.Worker(slots=3)
 worker.handler({name!r})(lambda attempt: attempt.json() == "hang" and threading.Event().wait())
 worker.run()
 """
     with running(source, cluster) as worker:
-        for _ in range(3):
-            assert control.enqueue(name, "hang", timeout=0.3, max_attempts=1, wait="finished").state == "failed"
-        assert control.enqueue(name, "return", wait="finished").state == "succeeded"
+        hang = gavel.JobSpec(name, "hang", timeout=0.3, max_attempts=1)
+        assert {job.state for job in control.enqueue_many([hang] * 3, wait="finished")} == {"failed"}
+        # Their slots are held for 30 s, and their threads for good.
+        assert control.enqueue(name, "return", wait="finished", deadline=30 + PATIENCE).state == "succeeded"
+        assert control.enqueue_many([hang], wait="finished")[0].state == "failed"
         worker.terminate()
-        assert "still running" in worker.communicate(timeout=PATIENCE)[0]
+        assert "still running" in worker.communicate(timeout=PATIENCE / 2)[0]
         assert worker.returncode == 0
 
 
@@ -447,7 +450,9 @@ def test_the_sessions_process_outlasts_sigterm_and_its_death_stops_the_worker(
         assert worker.returncode == 1
 
 
-@pytest.mark.parametrize("prelude", ["sys.frozen = True", "sys.executable = '/no/python'", "sys.path.clear()"])
+@pytest.mark.parametrize(
+    "prelude", ["sys.frozen = True", "sys.executable = '/no/python'", "import grpc; sys.path.clear()"]
+)
 def test_a_worker_that_can_start_no_process_holds_its_own_session(
     cluster: Cluster, control: gavel.Client, name: str, prelude: str
 ) -> None:
@@ -509,7 +514,7 @@ def test_a_job_that_is_cancelled_while_a_handler_keeps_the_lock_never_starts(
 ) -> None:
     source = f"""
 import ctypes, gavel, os
-worker = gavel.Worker(slots=9)
+worker = gavel.Worker(slots=17)
 
 @worker.handler({name!r})
 def hold(attempt):

@@ -8,7 +8,7 @@ from gavel.worker._docket import Docket, Ending
 class Worker:
     def __init__(self) -> None:
         self.started: list[Attempt] = []
-        self.docket = Docket(lambda _, attempt: self.started.append(attempt), lambda _: None)
+        self.docket = Docket(lambda _, attempt: self.started.append(attempt), lambda _: None, lambda _: None)
         self.open(1)
 
     def open(self, session: int) -> None:

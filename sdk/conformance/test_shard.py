@@ -138,6 +138,11 @@ def test_a_step_that_fails_saves_nothing_and_is_run_again(
     assert counter.read() == [1, 0]
 
 
+def word_of_loss(shard: Agent) -> str:
+    assert shard.exit() == "quarantined"
+    return str(shard.said("error")[0].split()[-1])
+
+
 def test_an_old_disk_is_quarantined_until_the_loss_is_accepted(
     sdk: Sdk, shard: Agent, counter: Counter, proxy: Proxy, tmp_path: Path
 ) -> None:
@@ -154,10 +159,15 @@ def test_an_old_disk_is_quarantined_until_the_loss_is_accepted(
     assert sdk.shard(disk="old").exit() == "quarantined"
     assert counter.read() == [11, 0]
 
-    sdk.shard("accept-data-loss", disk="old")
+    counter.add(0)
+    word = word_of_loss(sdk.shard("another-word", disk="old"))
+    accepting = sdk.shard(word, disk="old")
     assert current.exit() == "replaced"
     counter.add(0)
     assert counter.read() == [1, 0]
+
+    accepting.kill()
+    assert word_of_loss(sdk.shard(word, disk="empty")) != word
 
 
 def test_a_second_loss_is_noticed_although_it_took_only_a_repeated_decision(
@@ -176,9 +186,11 @@ def test_a_second_loss_is_noticed_although_it_took_only_a_repeated_decision(
     counter.add(0, wait="decided")
     current.kill()
 
+    word = word_of_loss(sdk.shard(disk="old"))
+
     # The second claim shows that the accepted loss is on the disk.
     proxy.on_reply = lambda stream, reply: [] if reply.deliveries.items else [reply]
-    old, accepting = proxy.until_stream_with("session_opened"), sdk.shard("accept-data-loss", disk="old")
+    old, accepting = proxy.until_stream_with("session_opened"), sdk.shard(word, disk="old")
     proxy.until_stream_with("session_opened", other_than=old)
     claims = len(proxy.sent("open_shard"))
     proxy.until_stream_with("session_opened").cut()

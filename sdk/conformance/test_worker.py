@@ -7,7 +7,7 @@ from pathlib import Path
 
 import gavel
 from gavel.v1 import exchange_pb2 as pb
-from rig import GO_AWAY, LEASE, Cluster, Json, Proxy, Sdk, Stream, until
+from rig import GO_AWAY, LEASE, Cluster, Json, Proxy, Sdk, Stream, state_after, until
 
 
 def run(control: gavel.Client, queue: str, order: Json) -> gavel.Job:
@@ -32,6 +32,7 @@ def test_each_way_for_a_handler_to_end(sdk: Sdk, control: gavel.Client, name: st
     huge = run(control, name, {"text": "x" * 70_000})
     assert (huge.state, huge.attempts) == ("succeeded", 1)
     assert huge.result == b"gavel: result dropped: it has 70002 bytes, and the limit is 65536"
+    assert huge.result_dropped == "it has 70002 bytes, and the limit is 65536"
 
     tokens = worker.said("token")
     assert tokens == sorted(set(tokens)) and worker.said("attempt")[:3] == [1, 1, 2]
@@ -77,6 +78,7 @@ def test_a_stale_epoch_is_rejected_on_the_current_stream_and_on_an_abandoned_one
     proxy.on_reply = lambda stream, reply: after_a_forgery(reply)
     sdk.keepalive_timeout = 2
     worker = sdk.worker()
+    proxy.until_declared()
     first = run(control, name, {"text": ""})
 
     old = proxy.until_stream_with("session_opened")
@@ -101,7 +103,7 @@ def test_a_dropped_dispatch_is_fetched_and_a_dropped_ending_is_sent_again(
     sdk: Sdk, control: gavel.Client, proxy: Proxy, name: str
 ) -> None:
     worker = sdk.worker()
-    stream = proxy.until_stream_with("session_opened")
+    stream = proxy.until_declared()
     proxy.on_reply = lambda stream, reply: [] if reply.assignments.dispatches else [reply]
     dropped = control.enqueue(name, {"text": "first"}).key
     until("the dispatch is dropped", lambda: any(reply.assignments.dispatches for reply in stream.replies))
@@ -109,10 +111,13 @@ def test_a_dropped_dispatch_is_fetched_and_a_dropped_ending_is_sent_again(
     proxy.on_reply = lambda stream, reply: [reply]
     proxy.on_request = lambda stream, request: not request.worker_report.endings
     next_one = control.enqueue(name, {"text": "second"}).key
-    until("both endings are dropped", lambda: sum(len(report.endings) for report in proxy.sent("worker_report")) >= 2)
+    until(
+        "both endings are dropped",
+        lambda: {ending.dispatch for report in stream.sent("worker_report") for ending in report.endings} == {1, 2},
+    )
 
     proxy.on_request = lambda stream, request: True
-    proxy.until_stream_with("session_opened").cut()
+    stream.cut()
     jobs = [control.get_job(key, wait="finished") for key in (dropped, next_one)]
     assert [(job.attempts, job.json()) for job in jobs] == [(1, "first"), (1, "second")]
     assert sorted(worker.said("started")) == sorted([dropped, next_one])
@@ -122,6 +127,7 @@ def test_cancelling_a_job_stops_its_handler_even_if_the_word_is_lost(
     sdk: Sdk, control: gavel.Client, proxy: Proxy, name: str
 ) -> None:
     worker = sdk.worker()
+    stream = proxy.until_declared()
     told, untold = (control.enqueue(name, {"gate": "/never"}).key for _ in range(2))
     for key in told, untold:
         worker.until_said("started", key)
@@ -129,9 +135,11 @@ def test_cancelling_a_job_stops_its_handler_even_if_the_word_is_lost(
     worker.until_said("stopped", told)
     assert worker.said("stopped") == [told]
 
-    proxy.on_reply = lambda stream, reply: [] if reply.assignments.revoked else [reply]
+    proxy.on_reply = lambda stream, reply: [] if reply.assignments.stop else [reply]
     control.cancel_job(untold)
-    proxy.until_stream_with("session_opened").cut()
+    until("the word is lost", lambda: sum(len(reply.assignments.stop) for reply in stream.replies) == 2)
+    assert worker.said("stopped") == [told]
+    stream.cut()
     worker.until_said("stopped", untold)
 
 
@@ -156,16 +164,18 @@ def test_a_worker_that_has_lost_its_lease_has_no_effect_and_starts_afresh(
     for key in shipment, endless:
         worker.until_said("started", key)
 
-    # The cluster hears no heartbeat, and the worker does not hear what comes of that.
-    proxy.on_request = lambda stream, request: not request.HasField("worker_report")
+    # The cluster hears no heartbeat or claim, and nothing is left for the worker to return to.
+    proxy.on_request = lambda stream, request: request.WhichOneof("body") not in ("worker_report", "open_worker")
     proxy.on_reply = lambda stream, reply: [] if reply.HasField("session_refused") else [reply]
-    assert control.get_job(endless, wait="finished").state == "lost"
+    sdk.worker("heir", cluster.endpoints).until_said("started", shipment)
+    assert control.cancel_job(endless).state == "cancelled"
     gate.touch()
     stale = until("the old attempt tries to finish", lambda: proxy.received("transaction"))[0].transaction
     assert control.get_transaction(stale.key).abort_cause == "stale_attempt"
 
     proxy.on_request, proxy.on_reply = lambda stream, request: True, lambda stream, reply: [reply]
-    proxy.until_stream_with("session_opened").cut()
+    for stream in list(proxy.streams):
+        stream.cut()
     worker.until_said("stopped", endless)
     job = control.get_job(shipment, wait="finished")
     assert (job.state, job.attempts) == ("succeeded", 2)
@@ -177,7 +187,7 @@ def test_what_is_left_of_an_old_session_does_not_touch_the_new_one(
     sdk: Sdk, control: gavel.Client, proxy: Proxy, name: str, tmp_path: Path
 ) -> None:
     worker = sdk.worker()
-    stream = proxy.until_stream_with("session_opened")
+    stream = proxy.until_declared()
     old = control.enqueue(name, {"text": "old", "gate": str(tmp_path / "old"), "stubborn": True}, at_most_once=True).key
     worker.until_said("started", old)
     dispatch = copy.deepcopy(next(reply for reply in proxy.received("assignments") if reply.assignments.dispatches))
@@ -199,7 +209,7 @@ def test_what_is_left_of_an_old_session_does_not_touch_the_new_one(
     dispatch.assignments.revoked.append(1)
     held = pb.Reply(id=dispatch.id, session_refused=pb.SessionRefused(reason="REASON_HELD"))
     stream.inject(dispatch, held, *proxy.received("session_refused"))
-    assert control.get_job(new, wait="finished", deadline=0.6).state == "running"
+    assert state_after(control, new, 0.6) == "running"
 
     (tmp_path / "new").touch()
     job = control.get_job(new, wait="finished")
@@ -214,7 +224,11 @@ def test_shutting_down_takes_no_new_job_and_keeps_the_lease_until_the_last_is_do
     slow = control.enqueue(name, {"text": "slow", "gate": str(tmp_path / "gate")}).key
     worker.until_said("started", slow)
     worker.process.send_signal(signal.SIGTERM)
-    until("it has asked for no more", lambda: len(proxy.received("session_opened")) > 1)
+    last = until("it has asked for no more", lambda: [sent for sent in proxy.sent("open_worker") if not sent.slots])[0]
+    until(
+        "that has been granted",
+        lambda: any(reply.session_opened.serial >= last.claim.serial for reply in proxy.received("session_opened")),
+    )
     unwanted = control.enqueue(name, {"text": ""}).key
     time.sleep(1.25 * LEASE)
     (tmp_path / "gate").touch()
@@ -269,12 +283,12 @@ def test_a_move_brings_only_the_payloads_that_the_worker_lacks(
     sdk: Sdk, control: gavel.Client, proxy: Proxy, name: str
 ) -> None:
     worker = sdk.worker()
+    old = proxy.until_declared()
     worker.until_said("started", control.enqueue(name, {"gate": "/never"}).key)
     proxy.on_reply = lambda stream, reply: [] if reply.assignments.dispatches else [reply]
     lacked = control.enqueue(name, {"gate": "/never"}, wait="started").key
 
     # It hears that the second is running, and moves again before that arrives.
-    old = proxy.until_stream_with("session_opened")
     old.cut()
     old = proxy.until_stream_with("session_opened", other_than=old)
     until("it is dropped again", lambda: any(reply.assignments.dispatches for reply in old.replies))
@@ -321,7 +335,7 @@ def test_a_worker_that_was_away_does_not_take_its_name_back_from_a_successor(
 ) -> None:
     sdk.keepalive_timeout = 600
     first = sdk.worker()
-    stream = proxy.until_stream_with("session_opened")
+    stream = proxy.until_declared()
     # Its heartbeats are lost, and the news that its lease has expired waits for it.
     stream.flowing.clear()
     proxy.on_request = lambda *_: False

@@ -87,7 +87,19 @@ func submission[M interface{ GetKey() string }](key *any, encode func() (M, erro
 }
 
 func submitTransaction(spec TransactionSpec, until TransactionWait) *call {
-	return submission(&spec.Key, spec.message, func(message *pb.TransactionSpec, waitMs *uint64) *pb.Request {
+	return submitBranches(spec, "", until)
+}
+
+// submitBranches sends a transaction whose parts have been prepared under that name, if there is one.
+func submitBranches(spec TransactionSpec, name string, until TransactionWait) *call {
+	encode := func() (*pb.TransactionSpec, error) {
+		message, err := spec.message()
+		if err == nil {
+			message.Branch = name
+		}
+		return message, err
+	}
+	return submission(&spec.Key, encode, func(message *pb.TransactionSpec, waitMs *uint64) *pb.Request {
 		submit := &pb.SubmitTransactionRequest{Transaction: message, Wait: pb.TransactionWait(until), WaitMs: waitMs}
 		return &pb.Request{Body: &pb.Request_SubmitTransaction{SubmitTransaction: submit}}
 	})

@@ -129,13 +129,21 @@ func (c *Client) WaitForJob(ctx context.Context, key string, until JobWait) (*Jo
 }
 
 // CancelJob cancels a job and returns its final state, which is another if it had already finished.
+// If a person has retried it, its last retry is cancelled instead, and returned.
 // After [NotFound], no cancellation is left on its way to a job that is submitted later.
 func (c *Client) CancelJob(ctx context.Context, key string) (*Job, error) {
 	ctx, cancel := withDeadline(ctx)
 	defer cancel()
 	// A copy of a request can arrive after its answer. A late read is harmless, and a late cancellation is not.
-	if job, err := c.Job(ctx, key); err != nil || (job.State != Waiting && job.State != Running) {
-		return job, err
+	job, err := c.Job(ctx, key)
+	for err == nil {
+		if job.RetriedAs != "" {
+			job, err = c.Job(ctx, job.RetriedAs)
+		} else if job.State == Waiting || job.State == Running {
+			job, err = callOne(ctx, c, jobIn, cancelJob(job.Key))
+		} else {
+			break
+		}
 	}
-	return callOne(ctx, c, jobIn, cancelJob(key))
+	return job, err
 }

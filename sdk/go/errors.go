@@ -32,6 +32,8 @@ const (
 	TooLarge         Code = "too_large"
 	Unauthenticated  Code = "unauthenticated"
 	Forbidden        Code = "forbidden"
+	// AttemptSuperseded means that the attempt which a transaction would complete is no longer its job's current one.
+	AttemptSuperseded Code = "attempt_superseded"
 )
 
 func (c Code) Error() string { return string(c) }
@@ -80,7 +82,7 @@ func (e *Error) orNil() error {
 func (e *Error) Is(target error) bool {
 	switch e.Code {
 	case NoQuorum, Recovering, ShardUnavailable, Overloaded, Conflict,
-		KeyReused, Invalid, TooLarge, Unauthenticated, Forbidden:
+		KeyReused, Invalid, TooLarge, Unauthenticated, Forbidden, AttemptSuperseded:
 		return target == e.Code || target == ErrRefused || (target == link.ErrRefused && e.holdsEverywhere)
 	}
 	return target == e.Code

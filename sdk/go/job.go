@@ -62,10 +62,14 @@ type Job struct {
 	Duplicate bool
 	// Result is set once the job has succeeded.
 	Result []byte
+	// ResultDropped says why, if the job has succeeded but its result could not be kept. Result is then a note of that.
+	ResultDropped string
 	// Error says why the latest attempt failed.
 	Error string
 	// RetryOf is the key of the job that a person has retried as this one.
 	RetryOf string
+	// RetriedAs is the key of the job that a person has retried this one as. That may have been retried in turn.
+	RetriedAs string
 	// WaitsFor names the shards that have yet to apply the transaction that enqueued it.
 	WaitsFor []string
 	// WaitReason is set while it is waiting, and DueAt if that is for a time.
@@ -157,16 +161,18 @@ func jobOf(message *pb.Job) *Job {
 		return nil
 	}
 	return &Job{
-		Key:        message.Key,
-		State:      JobState(pb.Name(message.State, "JOB_STATE_")),
-		Queue:      message.Queue,
-		Attempts:   message.Attempts,
-		Duplicate:  message.Duplicate,
-		Result:     message.Result,
-		Error:      message.Error,
-		RetryOf:    message.RetryOf,
-		WaitsFor:   message.WaitsFor,
-		WaitReason: WaitReason(pb.Name(message.WaitReason, "WAIT_REASON_")),
-		DueAt:      timeAt(message.DueAtMs),
+		Key:           message.Key,
+		State:         JobState(pb.Name(message.State, "JOB_STATE_")),
+		Queue:         message.Queue,
+		Attempts:      message.Attempts,
+		Duplicate:     message.Duplicate,
+		Result:        message.Result,
+		ResultDropped: message.ResultDropped,
+		Error:         message.Error,
+		RetryOf:       message.RetryOf,
+		RetriedAs:     message.RetriedAs,
+		WaitsFor:      message.WaitsFor,
+		WaitReason:    WaitReason(pb.Name(message.WaitReason, "WAIT_REASON_")),
+		DueAt:         timeAt(message.DueAtMs),
 	}
 }

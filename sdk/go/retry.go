@@ -124,7 +124,7 @@ func retryAfter(problem *pb.Problem) time.Duration {
 // holdsForEveryCopy reports whether a problem also speaks for the earlier tries that went unanswered.
 func holdsForEveryCopy(problem *pb.Problem, isRead bool) bool {
 	switch Code(problem.Name()) {
-	case OutcomeUnknown, KeyReused, TooLarge:
+	case OutcomeUnknown, KeyReused, TooLarge, AttemptSuperseded:
 		return true
 	case KeyExpired:
 		return isRead || !problem.EndsAtReopen

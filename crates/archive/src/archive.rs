@@ -98,7 +98,7 @@ impl Drop for Hold {
 
 impl Shared {
     pub fn open(disk: Arc<dyn Disk>, settings: Settings, mark: &Mark) -> Result<Self> {
-        let pages = Pages::open(disk, mark)?;
+        let pages = Pages::open(disk, mark, settings.has_outside_readers)?;
         let parts = index::open(&pages, mark)?;
         // What was deleted must not come back: after a restore, other records will take those pages' numbers.
         pages.disk.sync()?;

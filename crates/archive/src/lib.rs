@@ -146,12 +146,21 @@ pub struct Settings {
     pub run_pages: u64,
     /// About how many pages one step of the maintainer reads or writes.
     pub step_pages: u64,
+    /// Another process may be reading an older mark with [`read_pages`]. So opening the archive deletes no expired
+    /// page, and only [`Maintainer::step`] does.
+    pub has_outside_readers: bool,
 }
 
 impl Default for Settings {
     /// For keys that are kept for good.
     fn default() -> Self {
-        Self { table_keys: 1 << 20, filter_bytes: 8 << 30, run_pages: index::MAX_SPAN, step_pages: 256 }
+        Self {
+            table_keys: 1 << 20,
+            filter_bytes: 8 << 30,
+            run_pages: index::MAX_SPAN,
+            step_pages: 256,
+            has_outside_readers: false,
+        }
     }
 }
 
@@ -194,9 +203,24 @@ pub fn has_segments(disk: &dyn Disk, mark: &Mark) -> Result<bool> {
     Ok(segments.all(|segment| !is_needed(segment) || names.contains(&pages::segment_name(segment))))
 }
 
+/// Reads and checks pages of an archive that another process may have open. Any stand-in among them is given as it is.
+pub fn read_pages(disk: Arc<dyn Disk>, layout: Layout, pages: Range<u64>) -> Result<Vec<u8>> {
+    let store = pages::Pages::new(disk, layout);
+    let read_one = |page| match store.read(page..page + 1) {
+        Err(damaged @ Error::Damaged { .. }) => {
+            store.read_stand_in(page)?.and_then(|stand_in| stand_in.to_bytes(&layout, page)).ok_or(damaged)
+        }
+        read => read,
+    };
+    match store.read(pages.clone()) {
+        Err(Error::Damaged { .. }) => Ok(pages.map(read_one).collect::<Result<Vec<_>>>()?.concat()),
+        read => read,
+    }
+}
+
 /// Deletes the pages that came after `mark`, as [`open`] would. It needs no room.
 pub fn cut_back(disk: Arc<dyn Disk>, mark: &Mark) -> Result<()> {
-    pages::Pages::open(disk, mark).map(drop)
+    pages::Pages::open(disk, mark, false).map(drop)
 }
 
 /// Opens the archive as it was at `mark`, and deletes whatever came later. No other handle may be using the directory.

@@ -49,7 +49,8 @@ pub struct Maintainer {
 impl Maintainer {
     pub(crate) fn new(shared: Arc<Shared>) -> Self {
         let view = shared.view();
-        let released = (!view.live.may_have_holes()).then(|| view.saved.clone());
+        let is_tidy = !view.live.may_have_holes() && !shared.settings.has_outside_readers;
+        let released = is_tidy.then(|| view.saved.clone());
         drop(view);
         let (merges, garbage, holes, stale_runs, interim) = Default::default();
         Self {

@@ -83,17 +83,20 @@ pub struct Pages {
 }
 
 impl Pages {
+    pub fn new(disk: Arc<dyn Disk>, layout: Layout) -> Self {
+        Self { disk, layout, unsynced: Mutex::default(), syncing: Mutex::default(), sync_failed: false.into() }
+    }
+
     /// Cuts the segments back to the mark.
-    pub fn open(disk: Arc<dyn Disk>, mark: &Mark) -> Result<Self> {
+    pub fn open(disk: Arc<dyn Disk>, mark: &Mark, keeps_expired: bool) -> Result<Self> {
         let layout = mark.layout;
-        let pages =
-            Self { disk, layout, unsynced: Mutex::default(), syncing: Mutex::default(), sync_failed: false.into() };
+        let pages = Self::new(disk, layout);
         if !mark.pages.is_empty() {
             pages.check_history(mark.pages.end - 1, |page| checksum(page) == mark.checksum)?;
         }
 
         for (name, held) in pages.segments()? {
-            if held.end <= mark.pages.start || held.start >= mark.pages.end {
+            if (held.end <= mark.pages.start && !keeps_expired) || held.start >= mark.pages.end {
                 remove_if_present(&*pages.disk, &name)?;
             } else if held.end > mark.pages.end {
                 let file = pages.disk.create(&name)?;

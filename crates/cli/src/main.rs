@@ -52,6 +52,8 @@ enum Command {
     Server(Box<nodes::server::Args>),
     /// Run a gateway, which holds the connections of clients, shards and workers for the replicas
     Gateway(Box<nodes::gateway::Args>),
+    /// Keep a backup that is about a second old, in another region than the replicas
+    Standby(Box<nodes::standby::Args>),
     /// Run a shard that counts stock, or make a PostgreSQL database a shard
     Shard(Box<nodes::shard::Command>),
     /// Enqueue jobs from your own PostgreSQL transactions
@@ -91,7 +93,10 @@ enum Command {
 impl Command {
     /// Whether it is a part of a cluster, which runs until it is stopped.
     fn is_node(&self) -> bool {
-        matches!(self, Self::Server(_) | Self::Gateway(_) | Self::Shard(_) | Self::Outbox(_) | Self::Worker(_))
+        matches!(
+            self,
+            Self::Server(_) | Self::Gateway(_) | Self::Standby(_) | Self::Shard(_) | Self::Outbox(_) | Self::Worker(_)
+        )
     }
 
     async fn run(self) -> anyhow::Result<Exit> {
@@ -102,6 +107,7 @@ impl Command {
             Self::Dev(args) => dev::run(args).await?,
             Self::Server(args) => nodes::server::run(*args).await?,
             Self::Gateway(args) => nodes::gateway::run(*args).await?,
+            Self::Standby(args) => nodes::standby::run(*args).await?,
             Self::Shard(command) => command.run().await?,
             Self::Outbox(command) => command.run().await?,
             Self::Worker(args) => nodes::worker::run(args).await?,
@@ -157,7 +163,10 @@ fn run(command: Command, log_format: logging::Format) -> anyhow::Result<Exit> {
     process::abort_on_panic();
     process::die_with_parent_if_asked()?;
     // These store payloads. A worker does not, and its programs would inherit the mask.
-    if matches!(command, Command::Server(_) | Command::Shard(_) | Command::Cluster(_) | Command::Dev(_)) {
+    if matches!(
+        command,
+        Command::Server(_) | Command::Standby(_) | Command::Shard(_) | Command::Cluster(_) | Command::Dev(_)
+    ) {
         process::keep_files_private();
     }
     logging::start(log_format, matches!(command, Command::Server(_) | Command::Gateway(_)))?;

@@ -15,7 +15,7 @@ const QUEUE_BYTES: usize = 1 << 20;
 /// How long a process that is ending waits for its last lines to be read.
 pub const LAST_LINES_WITHIN: Duration = Duration::from_secs(1);
 
-static QUEUE: Mutex<Queue> = Mutex::new(Queue { lines: VecDeque::new(), bytes: 0, dropped: 0 });
+static QUEUE: Mutex<Queue> = Mutex::new(Queue { lines: VecDeque::new(), bytes: 0, dropped: 0, is_closed: false });
 static QUEUED: Condvar = Condvar::new();
 static DRAINED: Condvar = Condvar::new();
 
@@ -24,6 +24,8 @@ struct Queue {
     /// Of those, and of the line that is being written.
     bytes: usize,
     dropped: u64,
+    /// The last words have been queued. Tasks that are still running must not bury them.
+    is_closed: bool,
 }
 
 const NO_PANIC: &str = "nothing panics under this lock";
@@ -63,7 +65,9 @@ pub fn flush(within: Duration) {
 
 /// Queues one line, whatever room is left, for the message that says why the process is ending.
 pub fn last_words(text: String) {
-    push(queue(), (text + "\n").into());
+    let mut queue = queue();
+    queue.is_closed = true;
+    push(queue, (text + "\n").into());
 }
 
 fn push(mut queue: MutexGuard<'_, Queue>, line: Vec<u8>) {
@@ -78,6 +82,9 @@ pub struct Lossy;
 impl Write for Lossy {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
         let mut queue = queue();
+        if queue.is_closed {
+            return Ok(line.len());
+        }
         if queue.bytes < QUEUE_BYTES {
             push(queue, line.into());
         } else {

@@ -215,7 +215,13 @@ impl Consensus {
         }
         // The winner's first entry comes a round trip after the vote, however near a majority is.
         let to_winner = self.distance_to(ReplicaId(self.node.raft.vote)).min(LONGEST_DISTANCE);
+        let planned = self.timers.campaign_at;
         self.timers.wait_for_election(self.now + 2 * to_winner);
+        if self.leader().is_none() && self.node.raft.vote == raft::INVALID_ID {
+            // As in Raft, only a vote restarts the wait. Otherwise a candidate that cannot win keeps back one that could.
+            let rivals_turn = self.now + self.timers.travel + ELECTION_TIMEOUT * 3 / 2;
+            self.timers.campaign_at = self.timers.campaign_at.min(planned.max(rivals_turn));
+        }
         self.timers.pulse_now();
     }
 
@@ -252,9 +258,27 @@ impl Consensus {
         if has_moved {
             self.timers.fruitless_terms = 0;
         }
-        if has_moved || !self.is_leader() || commit == self.last().index {
+        if has_moved || !self.is_leader() || commit == self.last().index || self.is_waiting_for_transfer() {
             self.timers.commit = (commit, self.now);
         }
+    }
+
+    /// Whether the next commit only waits for bytes that are getting through, and that an election would start again.
+    fn is_waiting_for_transfer(&self) -> bool {
+        if self.now < self.timers.commit.1 + HOLD {
+            return false;
+        }
+        let commit = self.commit();
+        // One that hears this replica, but has long had no whole message, is in the middle of one. If another's link
+        // would carry it sooner, the followers find that out, in `thin_leader`.
+        let takes_payload = |id| commit < self.last_oversized && self.peers[&id].deaf_for > HOLD;
+        let could_win = |id| id != self.id && self.is_present(id) && self.matched(id) >= commit;
+        let has_rival = self.roster().voters().any(could_win);
+        let catches_up = |id| !has_rival && self.now < self.peers[&id].kept_up_at + HOLD;
+
+        let is_on_its_way = |id| id != self.id && self.is_present(id) && (takes_payload(id) || catches_up(id));
+        let has_it = |id| id == self.id || self.matched(id) > commit;
+        self.roster().voters().any(is_on_its_way) && self.roster().has_majority(|id| has_it(id) || is_on_its_way(id))
     }
 
     /// Whatever the cause. The followers would hear its heartbeats for ever, and never replace it.

@@ -5,9 +5,10 @@
 
 use std::time::Duration;
 
-use gavel_types::{Index, ReplicaId};
+use gavel_types::{Epoch, Index, Position, ReplicaId};
+use raft::ProgressState;
 
-use super::{BACKLOG_BYTES, Consensus};
+use super::{BACKLOG_BYTES, Consensus, RaftBody, RaftMessage};
 use crate::tuning::{HEARTBEAT_EVERY, LOG_CACHE_SPAN, SEND_WINDOW_SPAN};
 
 /// A send window is counted in appends, each of which has this much, or else one entry.
@@ -16,6 +17,9 @@ pub(super) const LEAST_WINDOW: usize = 32;
 const LARGEST_WINDOW: usize = 256;
 /// For a follower that cannot apply the log as fast as it comes. It would soon drop whatever it was sent.
 const BACKLOGGED_WINDOW: usize = 2;
+/// A window also covers two of the follower's syncs, up to this each: the one that an append misses, and its own.
+/// A disk that is short of bandwidth takes longer the more it is given, so there must be a limit.
+const LONGEST_COVERED_SYNC: Duration = Duration::from_millis(100);
 /// However slow the log, one part in this many of the cache is used.
 const LEAST_CACHE_DIVISOR: usize = 8;
 
@@ -49,6 +53,25 @@ impl Consensus {
         }
     }
 
+    /// A follower whose next entry has been trimmed needs no window, but word of that.
+    pub(super) fn has_full_window(&self, follower: ReplicaId) -> bool {
+        let is_full = |it: &raft::Progress| it.state == ProgressState::Replicate && it.ins.full();
+        self.is_leader()
+            && self.node.raft.prs().get(follower.0).is_some_and(is_full)
+            && self.next_for(follower) > self.base()
+    }
+
+    /// Finds out whether the appends in a full window were lost, by an empty one, as etcd does. The library would send
+    /// a further full one for each heartbeat, which is 50 Mbit/s beyond any window.
+    pub(super) fn probe_full_window(&mut self, follower: ReplicaId) {
+        let index = Index(self.next_for(follower).0 - 1);
+        let epoch = Epoch(self.node.raft.raft_log.term(index.0).expect("the log reaches back to it"));
+        let body = RaftBody::Append { after: Position { epoch, index }, entries: Vec::new(), commit: self.commit() };
+        // It must follow the appends that the library has yet to hand over.
+        let probe = RaftMessage { term: self.term(), body }.into_library(self.id, follower);
+        self.node.raft.msgs.push(probe);
+    }
+
     pub(super) fn review_flow(&mut self) {
         self.committed_lately.decay(LOG_CACHE_SPAN);
         for (id, peer) in &mut self.peers {
@@ -58,7 +81,8 @@ impl Consensus {
                 peer.acknowledged.within(LEAST_WINDOW, LARGEST_WINDOW)
             };
             self.node.raft.adjust_max_inflight_msgs(id.0, window);
-            peer.acknowledged.decay(SEND_WINDOW_SPAN + peer.distance.unwrap_or_default());
+            let sync = peer.pulse.as_ref().map_or(Duration::ZERO, |pulse| pulse.write_delay.min(LONGEST_COVERED_SYNC));
+            peer.acknowledged.decay(SEND_WINDOW_SPAN + 2 * sync + peer.distance.unwrap_or_default());
         }
     }
 

@@ -304,6 +304,9 @@ impl Consensus {
             }
             RaftBody::Append { .. } if self.is_backlogged() => return,
             _ if self.unwritten.back().is_some_and(|write| write.held.len() > HELD_REPLIES) => return,
+            RaftBody::HeartbeatReply if message.term == self.term() && self.has_full_window(header.from) => {
+                return self.probe_full_window(header.from);
+            }
             RaftBody::Appended { through } if message.term == self.term() => {
                 self.note_acknowledged(header.from, through)
             }

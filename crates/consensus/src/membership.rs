@@ -8,11 +8,13 @@
 //!    roster that it is counted under, and a log has at most one roster that it does not know to be committed.
 //! 3. A replica is a member before it is a voter, so that a roll call under the earlier roster asks it too.
 //!
-//! Two more keep a minority of old disks from passing for an earlier, smaller group. The steward and the state enforce them:
+//! Three more keep a minority of old disks from passing for an earlier, smaller group. The steward and the state enforce them:
 //!
 //! 4. A group grows by a voter only once every voter has stored the roster that names the newcomer. So any disk of
 //!    the earlier group that has not gone back names the newcomer, and passing for a group of n takes all n disks.
 //! 5. A group grows to at most 2n - 1 voters, where n is the fewest that it has had. So n disks are a majority.
+//! 6. A replacement need not wait as in 4. If a voter then leaves without having stored the roster, its disk counts as
+//!    gone back, so n in 5 is only a majority of the group, until an operator says that the disk is erased.
 //!
 //! A leader never removes itself, and never sends a replica its own removal. So none has to campaign outside its roster.
 
@@ -204,8 +206,12 @@ impl Consensus {
 
     /// On the leader: whether every voter has stored the latest roster.
     pub fn has_every_voter_stored_roster(&self) -> bool {
-        let latest = self.rosters.logged.last();
-        latest.is_some_and(|(at, roster)| roster.voters().all(|id| self.matched(id) >= at.index))
+        self.roster().voters().all(|id| self.has_stored_roster(id))
+    }
+
+    /// On the leader: whether the member `id` has stored the latest roster.
+    pub fn has_stored_roster(&self, id: ReplicaId) -> bool {
+        self.rosters.logged.last().is_some_and(|(at, _)| self.matched(id) >= at.index)
     }
 
     /// On the leader: whether a majority of `roster` has stored the latest entry. A roster binds once it is appended,

@@ -139,7 +139,34 @@ fn position(term: u64, index: u64) -> Position {
     Position { epoch: Epoch(term), index: Index(index) }
 }
 
+impl Pulse {
+    /// Keeps this true although it arrives before `append`, which was written earlier, and before those that follow that.
+    pub fn overtake(&mut self, append: &RaftMessage) {
+        if let RaftBody::Append { commit, .. } = append.body {
+            self.applied = self.applied.min(commit);
+        }
+    }
+}
+
 impl RaftMessage {
+    /// Whether it carries only entries that were committed without its receiver.
+    pub fn is_catch_up(&self) -> bool {
+        let RaftBody::Append { after, entries, commit } = &self.body else { return false };
+        !entries.is_empty() && after.index.0 + entries.len() as u64 <= commit.0
+    }
+
+    /// How much it has of entries.
+    pub fn entry_bytes(&self) -> usize {
+        let RaftBody::Append { entries, .. } = &self.body else { return 0 };
+        entries.iter().map(|(_, data)| data.len()).sum()
+    }
+
+    /// Whether it would be in vain, or have an append sent again, if it arrived before an earlier append.
+    pub fn follows_appends(&self) -> bool {
+        use RaftBody::{Append, Committed, Heartbeat, LogStartsAfter, TakeOver};
+        matches!(self.body, Append { .. } | Heartbeat { .. } | Committed { .. } | LogStartsAfter { .. } | TakeOver)
+    }
+
     pub(super) fn from_library(mut message: eraftpb::Message) -> Self {
         let at = position(message.log_term, message.index);
         let body = match message.get_msg_type() {

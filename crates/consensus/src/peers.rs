@@ -335,6 +335,12 @@ impl Consensus {
         }
     }
 
+    /// Whether its process and its disk answer, although it may not count yet.
+    pub fn is_up(&self, id: ReplicaId) -> bool {
+        let has_hung_up = self.peers.get(&id).is_some_and(|peer| peer.has_hung_up);
+        self.is_in_touch(id) && !has_hung_up && !self.has_hung_disk(id)
+    }
+
     /// Whether this replica, and those that it is in touch with, could make a quorum.
     pub fn has_majority(&self) -> bool {
         self.roster().has_majority(|voter| self.is_present(voter))

@@ -55,8 +55,8 @@ pub const DISK_STALL: Duration = Duration::from_secs(1);
 /// A replica that has finished none of its writes for this long is counted out of the majority. Metric: `gavel_serving`.
 pub const DISK_HUNG: Duration = Duration::from_secs(3);
 
-/// A leader that commits nothing for this long, beyond two of a majority's usual syncs, steps down. It doubles each time
-/// that this does not help. Metric: `gavel_epoch`.
+/// A leader that commits nothing for this long, beyond two of a majority's usual syncs, steps down, unless it only
+/// waits for its bytes to arrive. It doubles each time that this does not help. Metric: `gavel_epoch`.
 pub const COMMIT_STALL: Duration = Duration::from_millis(2500);
 
 /// Followers give up a leader whose one message has been arriving for this long, if their own links are better. It
@@ -76,8 +76,8 @@ pub const HOLD: Duration = Duration::from_millis(1200);
 /// Metric: `gavel_serving`.
 pub const SYNC_OVERDUE: Duration = Duration::from_millis(1450);
 
-/// A follower may have as many appends on their way as it has acknowledged in this time and one round trip. It covers a
-/// slow sync, and is the most that a laggard adds to a queue in the network. Metric: `gavel_peer_delay_seconds`.
+/// A follower may have as many appends on their way as it has acknowledged in this time, two of its syncs and one round
+/// trip. It covers a sync that is slower than usual. Metric: `gavel_peer_delay_seconds`.
 pub const SEND_WINDOW_SPAN: Duration = Duration::from_millis(80);
 
 /// How much of the log stays in memory, so that a failover or a short pause costs no read. Metric: `gavel_lag_seconds`.

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 
 use crate::{
     Name,
-    handler::{Directory, GatewayId},
+    handler::{Directory, GatewayId, Spread},
     state::View,
     tuning::PART_HUNG,
 };
@@ -56,6 +56,8 @@ pub struct Advice {
     pub(crate) outliers: Vec<GatewayId>,
     /// The gateways that should pass on streams, each with the address to pass them to.
     pub(crate) moves: Vec<(GatewayId, Name)>,
+    /// Likewise for those that have more than their share of the load.
+    pub(crate) spreads: Vec<(GatewayId, Spread)>,
     pub(crate) most_embedded_streams: Option<u32>,
 }
 

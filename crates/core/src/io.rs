@@ -96,11 +96,7 @@ pub enum Output {
         from: Position,
         through: Index,
     },
-    /// Entries up to `snapshot` may be deleted to make room. A follower would still like those after `wanted_after`.
-    Trim {
-        snapshot: Index,
-        wanted_after: Index,
-    },
+    Trim(Retention),
     /// Copy a peer's snapshot, and the finished keys that go with it.
     FetchSnapshot {
         from: ReplicaId,
@@ -138,6 +134,8 @@ pub struct LookUp {
 pub struct Found {
     pub ticket: Ticket,
     pub record: Option<Box<Record>>,
+    /// If the record is of a job that has been retried, the key of that retry.
+    pub retried_as: Option<Box<crate::Key>>,
     /// If there is no record, the key's newest row on the shelf. Only the state can tell whether the job is still there.
     pub shelved: Option<Box<ShelvedJob>>,
     /// The position of the first of the job keys that has a record, or a row on the shelf.
@@ -164,6 +162,8 @@ pub enum Message {
     Removed,
     /// What the sender's host says of itself.
     Bulletin(Bytes),
+    /// An append of this many bytes comes next. It is sent only to replicas that support cluster version 7.
+    OversizedFollows(u32),
 }
 
 /// What a replica tells the others of itself.
@@ -207,4 +207,24 @@ pub enum Relay {
     Alive(Vec<SessionId>),
     /// These workers are on congested gateways.
     Congested(Vec<SessionId>),
+}
+
+/// Which entries may be deleted, and which of those are worth their room.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Retention {
+    /// Entries up to this one may go.
+    pub snapshot: Index,
+    /// A follower is waiting for those after this one.
+    pub wanted_after: Index,
+    /// One may soon ask for those after this one.
+    pub useful_after: Index,
+    /// Open work needs the room, so only what a follower is waiting for is kept.
+    pub is_room_needed: bool,
+}
+
+impl Retention {
+    /// Nobody is waiting, and any entry may be asked for.
+    pub fn within_budget(snapshot: Index) -> Self {
+        Self { snapshot, wanted_after: snapshot, useful_after: Index(0), is_room_needed: false }
+    }
 }

@@ -10,15 +10,18 @@
 pub mod applier;
 mod board;
 mod clocks;
+pub mod compression;
 pub mod handler;
 mod io;
 mod mail;
+mod rate;
 mod replica;
 mod sequencer;
 mod spacing;
 mod steward;
 mod timetable;
 mod tuning;
+mod work_batch;
 
 pub use board::{Advice, Board, Notice, Usage};
 pub use gavel_consensus as consensus;
@@ -28,4 +31,4 @@ pub use gavel_types::*;
 pub use io::*;
 pub use mail::Mail;
 pub use replica::{Bulletin, LinkedGateway, Load, PeerTiming, Replica, ReplicaStatus, Role};
-pub use timetable::Timetable;
+pub use timetable::{Timetable, check_days_are_unambiguous};

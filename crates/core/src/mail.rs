@@ -18,6 +18,7 @@ use crate::{
         AttemptStatus, Directive, Grant, Image, KeyOrigin, Page, Parcel, PoolId, ShelvedJob, TakeId, TakeProgress,
         View, leases::Hearing,
     },
+    work_batch::WorkBatch,
 };
 
 /// The messages that one step of one part has for another.
@@ -165,8 +166,6 @@ pub enum Question {
         other_job_ids: Vec<(usize, KeyId)>,
         scope: Option<std::sync::Arc<crate::QueueScope>>,
         origin: KeyOrigin,
-        /// The keys are to be [screened](crate::state::State::screen_keys) even if the work would be admitted.
-        has_keys_to_screen: bool,
         /// The state has all that was acknowledged before the call came.
         has_caught_up: bool,
     },
@@ -200,6 +199,8 @@ pub enum ReplicaToApplier {
     TakeSnapshot(Epoch),
     /// Schedules' ticks are new work, and wait meanwhile.
     DisksFull(bool),
+    /// The disks have no room for jobs to come back from the shelf, unless their queue has no others to run.
+    PagesWait(bool),
     Serve(Service),
     /// Only the parcels below this number may still be applied.
     Close(Closing, u64),
@@ -270,8 +271,9 @@ pub enum ApplierToHandler {
     WorkerCall(u64, Epoch, WorkerOutcome),
     /// The participant with this id speaks under this grant from now on, or under none.
     Attached(u64, Option<Grant>),
-    /// For a participant, only while it is attached. With the bytes of work in it.
-    Work(u64, Reply, usize),
+    /// These two are passed on to a participant only while it is attached.
+    Opened(u64, Reply),
+    Work(WorkBatch),
     /// No more work is sent until the gateway has read some.
     WorkHeldUp,
     Reply(u64, Reply),
@@ -279,8 +281,8 @@ pub enum ApplierToHandler {
     Resuming(u64, SessionId),
     /// A worker has been told that this session is over, and the log has yet to be.
     EndSession(SessionId),
-    /// A worker must claim again.
-    RepeatEndings(u64),
+    /// A worker must claim again, for this reason.
+    CutOff(u64, &'static str),
     /// A departure has been checked, and has a grant if it counts.
     Departed(u64, CallerId, Option<Grant>),
     /// So many bytes were copied for large answers.

@@ -10,6 +10,7 @@ mod tests;
 use std::{iter, time::Duration};
 
 use expression::Expression;
+pub use expression::check_days_are_unambiguous;
 
 use crate::{
     MissedTicks, ScheduleSpec, UnixMillis,

@@ -26,6 +26,12 @@ pub(crate) const CROWDED_ENTRY_SPACING: Duration = Duration::from_millis(40);
 /// Metric: `gavel_lag_seconds`.
 pub(crate) const CATCHING_UP_LAG: Duration = Duration::from_millis(500);
 
+/// How long a replica that is asked to stop goes on serving, while the majority that it would leave needs one that is
+/// still catching up. Metric: `gavel_lag_seconds`.
+pub(crate) const WAIT_FOR_LAGGARDS: Duration = Duration::from_secs(20);
+/// The unit, Compose and Kubernetes kill a replica 30 s after they ask it to stop.
+const _: () = assert!(WAIT_FOR_LAGGARDS.as_millis() + 2 * LEAVE_WITHIN.as_millis() < 25_000);
+
 /// How long a stopping replica waits for its gateways and streams to move. Its last calls get as long again.
 pub(crate) const LEAVE_WITHIN: Duration = Duration::from_millis(1250);
 
@@ -48,8 +54,9 @@ pub(crate) const LARGEST_GROWN_WINDOW: usize = 32 << 20;
 /// The window narrows until entries wait no longer than this for any home's applier, so that an overload waits at the
 /// gateways, which can refuse it. Metric: `gavel_stage_seconds_bucket{stage="apply"}`.
 pub(crate) const APPLY_DELAY_TARGET: Duration = Duration::from_millis(25);
-/// A replica whose own applier is less busy than this ignores those delays. The home that lags is then at fault, not the load.
-pub(crate) const BUSY_APPLIER_SHARE: f64 = 0.6;
+/// Those delays are ignored while most appliers run for less of the time than this. The home that lags is then at fault,
+/// and not the load.
+pub(crate) const BUSY_APPLIER_PERCENT: u8 = 60;
 
 /// Reads of the shelf have hung once none has been answered for this long. A leader then hands over. Metric: `gavel_epoch`.
 pub(crate) const SHELF_READS_HUNG: Duration = Duration::from_secs(2);
@@ -85,13 +92,34 @@ pub(crate) const HEAVY_LOAD_SPACING: Duration = Duration::from_millis(1);
 /// pings, and far from what makes them give a replica up. Metric: `gavel_gateway_link_delay_seconds`.
 pub(crate) const LONGEST_FRAME_SPACING: Duration = Duration::from_millis(20);
 
-/// How much work a gateway's shards and workers are sent between two of its pings, and one item more at most. It pings
-/// only as fast as it reads the answers, so those never queue behind much. Metric: `gavel_gateway_link_delay_seconds`.
+/// How much work a gateway's shards and workers are sent between two of its pings, and one item more at most, unless it
+/// has lately read more in half a [`RATE_PERIOD`]. It pings only as fast as it reads the answers, so those never queue
+/// behind much. Metric: `gavel_gateway_link_delay_seconds`.
 pub(crate) const WORK_BYTES_PER_PING: usize = 512 << 10;
+/// A distant gateway pings this often without waiting for answers. A grown window sends no faster than those pings would.
+/// Metric: `gavel_gateway_link_delay_seconds`.
+pub(crate) const QUICKEST_BLIND_PINGS: Duration = Duration::from_millis(2);
+
+/// While the cluster issues more prepares than this in a second, they gather for up to this long. Each period is a
+/// multiple of the last, so replicas that differ on the rate still send together. Metric: `gavel_stage_seconds_bucket{stage="outcome"}`.
+pub(crate) const PREPARE_PERIODS: [(usize, Duration); 2] =
+    [(150_000, Duration::from_millis(4)), (350_000, Duration::from_millis(8))];
 
 /// The longest that a decision waits for a prepare to travel with, while shards are busy. Sharing saves a packet each
 /// way and one of the shard's syncs. Metric: `gavel_undelivered_decisions`.
 pub(crate) const DECISION_DELAY: Duration = Duration::from_millis(40);
+
+/// Streams are spread by their loads once the gateways of a zone have this much together, which is about 70,000
+/// operations a second. Below that no applier is near its limit. Metric: `gavel_gateway_streams`.
+pub(crate) const SPREAD_ABOVE_LOAD: u64 = 48 << 20;
+/// A gateway then keeps up to this much more than the mean. Metric: `gavel_gateway_streams`.
+pub(crate) const SPREAD_SURPLUS_PERCENT: u64 = 15;
+/// How long a replica must have served under one leader before load is moved from it, or to it.
+/// Metric: `gavel_gateway_streams`.
+pub(crate) const SPREAD_AFTER: Duration = Duration::from_secs(2);
+/// No load is moved to a replica whose state is older than the sender's by this much. It allows for a heartbeat's age.
+/// Metric: `gavel_lag_seconds`.
+pub(crate) const SPREAD_LAG: Duration = Duration::from_millis(100);
 
 /// The most jobs that one run of a schedule's missed or lost ticks makes. Earlier ticks are skipped.
 pub(crate) const MOST_TICKS_MADE_UP: usize = 1000;

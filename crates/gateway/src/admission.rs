@@ -1,17 +1,16 @@
 //! The admission queue, where calls wait for room in the home replica's window.
 //!
-//! It is managed by waiting time and not by length, as in CoDel (Nichols and Jacobson, 2012), with the change that
-//! servers usually make: in an overload the newest call goes first (Maurer, "Fail at Scale", 2015). A burst is absorbed
-//! in order. A queue that has not emptied for [`QUEUE_INTERVAL`] is an overload: then what is admitted is fresh, and
-//! what has waited for [`QUEUE_TARGET`] is refused.
+//! A backlog is served in order. Only what cannot be served in time is refused, and that as it arrives, so a caller
+//! either keeps its place or hears at once that it has none. `journal/decisions/one-control-loop.md` has the reasons.
 //!
-//! Each token has such a queue, and they take turns by deficit round robin (Shreedhar and Varghese, 1995), so only a
-//! token that offers more than its share is shed. Halfway to an overload, its reads, its transactions and its other writes
-//! get lines of their own, which take turns too. So a flood of jobs sheds no order, nor the read that begins a cancellation.
+//! Tokens take turns by deficit round robin (Shreedhar and Varghese, 1995). Once a token's queue has stood for a while, or is long,
+//! its calls are sorted into [`Line`]s, which take turns too: reads, transactions and other writes, each from streams and
+//! from unary calls. So a flood of jobs sheds no order, and a backlog on streams sheds no call over HTTP.
+
+mod line;
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    iter, mem,
     time::Duration,
 };
 
@@ -19,11 +18,14 @@ use gavel_proto::RequestKind;
 
 use crate::{
     call::Call,
-    tuning::{OVERDUE_AFTER, QUEUE_INTERVAL, QUEUE_TARGET},
+    tuning::{OVERDUE_AFTER, QUEUE_INTERVAL, QUEUE_REVIEW_EVERY},
 };
+use line::{DrainRate, Line};
 
 /// What a token may send in one turn.
 const QUANTUM_BYTES: isize = 16 << 10;
+/// Sorting or refusing so many calls takes a few milliseconds, for which everything else in the gateway waits.
+const CALLS_AT_ONCE: usize = 8192;
 /// Enough for a heartbeat with the longest key.
 const HEARTBEAT_BYTES: usize = 512;
 
@@ -74,40 +76,31 @@ type Calls = Vec<Box<Call>>;
 
 #[derive(Default)]
 pub(crate) struct AdmissionQueue {
-    /// An empty one stays until the next tick, so that a busy token keeps its buffers.
+    /// An empty one stays until the next review, so that a busy token keeps its buffers.
     tokens: BTreeMap<Flow, TokenQueue>,
     /// Exactly those that have calls. It is the first one's turn.
     turns: VecDeque<Flow>,
-    /// The one that held most bytes at the last tick, or has passed that one since.
+    /// The one that held most bytes at the last review, or has passed that one since.
     fullest: Flow,
     len: usize,
-    /// No call here has been unsaved for longer. One that was taken back from a replica is older than its place shows.
-    unsaved_since: Duration,
-    /// Added to the interval, because a window frees more slowly across a full network.
+    /// Of all tokens together. A new line starts from this, so that a stall or an outage is not taken for the rate to come.
+    rate: DrainRate,
+    reviewed_at: Duration,
+    /// Added to every call's time, because a window frees more slowly across a full network.
     pub(crate) slack: Duration,
 }
 
 #[derive(Default)]
 struct TokenQueue {
-    /// Every call, until they are sorted into the lines. It is not used again until those are empty.
-    unsorted: Line,
-    writes: Line,
-    transactions: Line,
-    reads: Line,
-    /// The `turn` at which the last call was admitted from those lines.
+    /// Every call, oldest first, until they are sorted into the lines. It is not used again until those are empty.
+    unsorted: VecDeque<Box<Call>>,
+    last_empty_at: Duration,
+    lines: [Line; 6],
+    /// The turn at which the last call was admitted from the lines.
     turn: u64,
     bytes: usize,
     /// What is left of its turn.
     deficit: isize,
-}
-
-#[derive(Default)]
-struct Line {
-    /// Oldest first, each with when it joined.
-    calls: VecDeque<(Duration, Box<Call>)>,
-    last_empty_at: Duration,
-    /// Of a token's lines, the lowest goes next. It rises by the bytes of each call that is admitted.
-    turn: u64,
 }
 
 impl AdmissionQueue {
@@ -115,35 +108,46 @@ impl AdmissionQueue {
         self.len
     }
 
-    pub(crate) fn push(&mut self, call: Box<Call>, now: Duration) {
-        self.unsaved_since = self.unsaved_since.min(call.unsaved_since);
-        self.len += 1;
-        let flow = call.flow;
+    /// Gives the call back if it would not be served in time.
+    pub(crate) fn push(&mut self, mut call: Box<Call>, now: Duration) -> Result<(), Box<Call>> {
+        call.queued_at = now;
+        let (flow, bytes) = (call.flow, call.bytes);
         let queue = self.tokens.entry(flow).or_default();
         if queue.bytes == 0 {
+            queue.last_empty_at = now;
             self.turns.push_back(flow);
         }
-        queue.push(call, now);
+        if queue.bytes > 0 && queue.unsorted.is_empty() {
+            let line = &mut queue.lines[line_of(&call)];
+            line.start_if_empty(now, self.rate);
+            line.offer(call, now, self.slack)?;
+        } else {
+            line::insert_in_order(&mut queue.unsorted, call);
+        }
+
+        queue.bytes += bytes;
+        self.len += 1;
         if flow != self.fullest && queue.bytes > self.bytes_of(self.fullest) {
             self.fullest = flow;
         }
+        Ok(())
     }
 
     fn bytes_of(&self, flow: Flow) -> usize {
         self.tokens.get(&flow).map_or(0, |queue| queue.bytes)
     }
 
-    fn lines(&self) -> impl Iterator<Item = &Line> {
-        self.tokens.values().flat_map(|queue| [&queue.unsorted, &queue.writes, &queue.transactions, &queue.reads])
-    }
-
+    /// Whether any line has stood for so long that it takes only what it can serve in time.
     pub(crate) fn is_shedding(&self, now: Duration) -> bool {
-        self.lines().any(|line| line.is_shedding(now, self.slack))
+        self.tokens.values().flat_map(|queue| &queue.lines).any(|line| line.is_standing(now, self.slack))
     }
 
     /// How long the oldest call has waited.
     pub(crate) fn delay(&self, now: Duration) -> Duration {
-        self.lines().map(|line| line.delay(now)).max().unwrap_or_default()
+        let firsts = self.tokens.values().flat_map(|queue| {
+            queue.unsorted.front().map(Box::as_ref).into_iter().chain(queue.lines.iter().flat_map(Line::firsts))
+        });
+        firsts.map(|call| now - call.queued_at).max().unwrap_or_default()
     }
 
     /// The first place in the turns whose lane has room.
@@ -152,7 +156,7 @@ impl AdmissionQueue {
     }
 
     /// The next call to forward. Those in lanes that have no room keep their places.
-    pub(crate) fn admit(&mut self, now: Duration, has_room: impl Fn(Lane) -> bool) -> Option<Box<Call>> {
+    pub(crate) fn admit(&mut self, has_room: impl Fn(Lane) -> bool) -> Option<Box<Call>> {
         loop {
             let place = self.next_turn(&has_room)?;
             let flow = self.turns[place];
@@ -163,10 +167,11 @@ impl AdmissionQueue {
                 self.turns.push_back(flow);
                 continue;
             }
-            let call = queue.admit(now, self.slack).expect("a token with a turn has a call");
+            let call = queue.admit().expect("a token with a turn has a call");
             queue.deficit -= call.bytes.cast_signed();
             queue.bytes -= call.bytes;
             self.len -= 1;
+            self.rate.add(call.bytes);
             if queue.bytes == 0 {
                 self.turns.remove(place);
             }
@@ -174,11 +179,22 @@ impl AdmissionQueue {
         }
     }
 
-    /// The oldest call of the token that has most waiting, if that would still be more than the newcomer's token has.
+    /// Empties the queue. These calls go to no replica, so they say nothing of its rate.
+    pub(crate) fn take_all(&mut self) -> Calls {
+        let rate = self.rate;
+        let calls = Vec::from_iter(std::iter::from_fn(|| self.admit(|_| true)));
+        self.rate = rate;
+        calls
+    }
+
+    /// One of the newest calls of the token that has most waiting, if that would still be more than the newcomer's has.
     pub(crate) fn make_way_for(&mut self, newcomer: &Call) -> Option<Box<Call>> {
         let own_bytes = self.bytes_of(newcomer.flow) + newcomer.bytes;
         let queue = self.tokens.get_mut(&self.fullest).filter(|queue| queue.bytes > own_bytes)?;
-        let (_, call) = queue.lines().into_iter().max_by_key(|line| line.calls.len())?.calls.pop_front()?;
+        let call = match queue.unsorted.pop_back() {
+            Some(call) => call,
+            None => queue.lines.iter_mut().max_by_key(|line| line.bytes())?.take_newest()?,
+        };
         queue.bytes -= call.bytes;
         self.len -= 1;
         if queue.bytes == 0 {
@@ -187,38 +203,35 @@ impl AdmissionQueue {
         Some(call)
     }
 
-    /// The calls to refuse for having waited too long.
+    /// The calls to refuse, because they have not been served in time or will not be.
     pub(crate) fn shed(&mut self, now: Duration) -> Calls {
-        let slack = self.slack;
-        self.tokens.values_mut().for_each(|queue| queue.sort_if_standing(now));
-        self.take_from_lines(|line, taken| taken.extend(iter::from_fn(|| line.shed(now, slack))))
-    }
-
-    /// Removes the calls that have been unsaved for [`OVERDUE_AFTER`], wherever they stand.
-    pub(crate) fn take_overdue(&mut self, now: Duration) -> Calls {
-        if now <= self.unsaved_since + OVERDUE_AFTER {
+        if now < self.reviewed_at + QUEUE_REVIEW_EVERY {
             return Vec::new();
         }
-        let mut unsaved_since = now;
-        let overdue = self.take_from_lines(|line, taken| {
-            for (joined_at, call) in mem::take(&mut line.calls) {
-                if now > call.unsaved_since + OVERDUE_AFTER {
-                    taken.push(call);
-                } else {
-                    unsaved_since = unsaved_since.min(call.unsaved_since);
-                    line.calls.push_back((joined_at, call));
-                }
-            }
-        });
-        self.unsaved_since = unsaved_since;
-        overdue
+        self.reviewed_at = now;
+        self.rate.advance_unless_idle(now);
+
+        let (rate, slack) = (self.rate, self.slack);
+        self.take_from_tokens(|queue, taken| {
+            queue.sort_if_standing(now, rate);
+            queue.lines.iter_mut().for_each(|line| line.shed(now, slack, taken));
+        })
     }
 
-    fn take_from_lines(&mut self, mut take: impl FnMut(&mut Line, &mut Calls)) -> Calls {
+    /// Removes the calls that have been unsaved for [`OVERDUE_AFTER`].
+    pub(crate) fn take_overdue(&mut self, now: Duration) -> Calls {
+        let is_overdue = |call: &Call| now > call.unsaved_since + OVERDUE_AFTER;
+        self.take_from_tokens(|queue, taken| {
+            line::take_oldest_while(&mut queue.unsorted, is_overdue, taken);
+            queue.lines.iter_mut().for_each(|line| line.take_oldest_while(is_overdue, taken));
+        })
+    }
+
+    fn take_from_tokens(&mut self, mut take: impl FnMut(&mut TokenQueue, &mut Calls)) -> Calls {
         let mut taken = Vec::new();
         for queue in self.tokens.values_mut() {
             let before = taken.len();
-            queue.lines().into_iter().for_each(|line| take(line, &mut taken));
+            take(queue, &mut taken);
             queue.bytes -= taken[before..].iter().map(|call| call.bytes).sum::<usize>();
         }
         self.len -= taken.len();
@@ -234,75 +247,33 @@ impl AdmissionQueue {
     }
 }
 
+/// The call's place in [`TokenQueue::lines`].
+fn line_of(call: &Call) -> usize {
+    let kind = if call.is_read { 2 } else { usize::from(call.is_transaction) };
+    2 * kind + usize::from(call.is_unary)
+}
+
 impl TokenQueue {
-    fn lines(&mut self) -> [&mut Line; 4] {
-        [&mut self.unsorted, &mut self.reads, &mut self.transactions, &mut self.writes]
-    }
-
-    fn push(&mut self, call: Box<Call>, now: Duration) {
-        let is_sorted = self.bytes > 0 && self.unsorted.calls.is_empty();
-        self.bytes += call.bytes;
-        let line = if is_sorted { self.line_of(&call) } else { &mut self.unsorted };
-        line.push((now, call), now);
-    }
-
-    fn line_of(&mut self, call: &Call) -> &mut Line {
-        if call.is_read {
-            &mut self.reads
-        } else if call.is_transaction {
-            &mut self.transactions
-        } else {
-            &mut self.writes
+    fn sort_if_standing(&mut self, now: Duration, rate: DrainRate) {
+        if now <= self.last_empty_at + QUEUE_INTERVAL / 2 && self.unsorted.len() < CALLS_AT_ONCE {
+            return;
+        }
+        for call in std::mem::take(&mut self.unsorted) {
+            let line = &mut self.lines[line_of(&call)];
+            line.start_if_empty(self.last_empty_at, rate);
+            line.push(call);
         }
     }
 
-    fn sort_if_standing(&mut self, now: Duration) {
-        let last_empty_at = self.unsorted.last_empty_at;
-        while now > last_empty_at + QUEUE_INTERVAL / 2
-            && let Some(waiting) = self.unsorted.calls.pop_front()
-        {
-            self.line_of(&waiting.1).push(waiting, last_empty_at);
-        }
-    }
-
-    fn admit(&mut self, now: Duration, slack: Duration) -> Option<Box<Call>> {
-        self.sort_if_standing(now);
-        if let Some((_, call)) = self.unsorted.calls.pop_front() {
+    fn admit(&mut self) -> Option<Box<Call>> {
+        if let Some(call) = self.unsorted.pop_front() {
             return Some(call);
         }
-        let lines = [&mut self.writes, &mut self.transactions, &mut self.reads];
-        let line = lines.into_iter().filter(|line| !line.calls.is_empty()).min_by_key(|line| line.turn)?;
-        let call = line.admit(now, slack)?;
+        let line = self.lines.iter_mut().filter(|line| line.bytes() > 0).min_by_key(|line| line.turn)?;
+        let call = line.admit()?;
         // A line earns nothing while it is empty.
         self.turn = self.turn.max(line.turn);
         line.turn = self.turn + call.bytes as u64;
         Some(call)
-    }
-}
-
-impl Line {
-    fn push(&mut self, waiting: (Duration, Box<Call>), last_empty_at: Duration) {
-        if self.calls.is_empty() {
-            self.last_empty_at = last_empty_at;
-        }
-        self.calls.push_back(waiting);
-    }
-
-    fn is_shedding(&self, now: Duration, slack: Duration) -> bool {
-        !self.calls.is_empty() && now > self.last_empty_at + QUEUE_INTERVAL + slack
-    }
-
-    fn delay(&self, now: Duration) -> Duration {
-        self.calls.front().map_or(Duration::ZERO, |&(joined_at, _)| now - joined_at)
-    }
-
-    fn admit(&mut self, now: Duration, slack: Duration) -> Option<Box<Call>> {
-        let next = if self.is_shedding(now, slack) { self.calls.pop_back() } else { self.calls.pop_front() };
-        next.map(|(_, call)| call)
-    }
-
-    fn shed(&mut self, now: Duration, slack: Duration) -> Option<Box<Call>> {
-        let is_overdue = self.is_shedding(now, slack) && self.delay(now) > QUEUE_TARGET;
-        self.calls.pop_front_if(|_| is_overdue).map(|(_, call)| call)
     }
 }

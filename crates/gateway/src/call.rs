@@ -8,6 +8,7 @@ use gavel_proto::{Code, EncodedRequest, Problem, RequestKind, reply};
 use crate::{
     StreamId,
     admission::{Flow, Lane, TokenDigest},
+    tuning::LONGEST_QUEUE_WAIT,
 };
 
 /// What a call is taken to cost besides its own bytes.
@@ -21,7 +22,12 @@ pub(crate) struct Call {
     pub(crate) request: Bytes,
     pub(crate) is_read: bool,
     pub(crate) is_transaction: bool,
+    /// It has a stream to itself, as over HTTP.
+    pub(crate) is_unary: bool,
     pub(crate) bytes: usize,
+    /// When it last joined the admission queue, and how long it may wait there. That is worked out only in a backlog.
+    pub(crate) queued_at: Duration,
+    pub(crate) patience: Duration,
     arrived_at: Duration,
     /// When it arrived, or was last known to be with a replica.
     pub(crate) undelivered_since: Duration,
@@ -54,6 +60,9 @@ impl Call {
             bytes: bytes.len() + OVERHEAD_BYTES,
             is_read: kind == RequestKind::Read,
             is_transaction: kind == RequestKind::Transaction,
+            is_unary: false,
+            queued_at: now,
+            patience: LONGEST_QUEUE_WAIT,
             arrived_at: now,
             undelivered_since: now,
             unsaved_since: now,
@@ -66,6 +75,14 @@ impl Call {
 
     pub(crate) fn waited(&self, now: Duration) -> Duration {
         now - self.arrived_at
+    }
+
+    pub(crate) fn runs_out_at(&self) -> Duration {
+        self.queued_at + self.patience
+    }
+
+    pub(crate) fn has_run_out(&self, now: Duration, slack: Duration) -> bool {
+        now > self.runs_out_at() + slack
     }
 
     /// Notes that a copy's fate is unknown. A read has no effect to be in doubt about.

@@ -16,6 +16,9 @@ use crate::{
     },
 };
 
+/// The cluster version from which a worker may declare that it ends its own attempts.
+const WORKERS_END_ATTEMPTS_FROM: u32 = 7;
+
 /// In an outage every stream tries the other gateways in vain, at a dozen packets a time, so it must do that seldom.
 const SEARCH_SPACING: Duration = MOVE_SPACING.saturating_mul(20);
 /// With the time to notice, this is what the promised 5 s leave for finding another gateway. A worker's lease leaves less.
@@ -138,6 +141,7 @@ impl Gateway {
     fn tell_state(&mut self, to: StreamId, id: u64, unavailable: Option<Problem>) {
         let (told, search) = (self.what_to_tell(unavailable.is_some()), self.search_terms_of(to));
         let (lineage, identity) = (self.lineage(), self.identity);
+        let cluster_version = self.home_link().map_or(0, |link| link.directory.cluster_version);
         let Some(stream) = self.streams.live(to) else { return };
         let Some(greeting) = stream.greeting.as_mut() else { return };
         (greeting.told, greeting.search, greeting.cluster) = (told, search, [lineage, identity.number]);
@@ -150,6 +154,7 @@ impl Gateway {
                 gateway: self.settings.name.clone(),
                 addresses: self.addresses.clone(),
                 lineage,
+                invites_to_end_attempts: cluster_version >= WORKERS_END_ATTEMPTS_FROM,
                 identity: identity.number,
                 is_drill: identity.is_drill,
             }),

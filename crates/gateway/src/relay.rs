@@ -21,7 +21,7 @@ use crate::{
     call::Call,
     link::{Frame, Link, Outgoing, Progress},
     retry_later, sorted,
-    tuning::{FAILOVER_DELAY, RESEND_WITHIN, STANDSTILL},
+    tuning::{FAILOVER_DELAY, LINK_TIMEOUT, RESEND_WITHIN, STANDSTILL},
 };
 
 /// The most memory that calls may hold, whether they are queued or forwarded.
@@ -85,17 +85,33 @@ impl Gateway {
             let may_oust = self.call_bytes.reads <= READ_BYTES;
             match may_oust.then(|| self.queue.make_way_for(&call)).flatten() {
                 Some(ousted) => self.refuse(ousted, why),
-                None => return self.refuse(call, why),
+                None => {
+                    self.floods.charge(&call, self.now);
+                    return self.refuse(call, why);
+                }
             }
         }
         self.enqueue(call);
     }
 
     fn enqueue(&mut self, call: Box<Call>) {
-        match self.unavailable() {
-            Some(why) => self.refuse(call, why),
-            None => self.queue.push(call, self.now),
+        if let Some(why) = self.unavailable() {
+            self.refuse(call, why);
+        } else if let Err(call) = self.queue.push(call, self.now) {
+            self.floods.charge(&call, self.now);
+            self.shed(call);
         }
+    }
+
+    /// Refuses a call that the admission queue cannot serve in time.
+    pub(crate) fn shed(&mut self, call: Box<Call>) {
+        // Calls also queue for a home that has fallen silent, and their callers must not be told to send less.
+        let why = if self.is_home_silent() {
+            crate::unreachable()
+        } else {
+            retry_later(Code::Overloaded, "work is arriving faster than it can be saved")
+        };
+        self.refuse(call, why);
     }
 
     /// Answers a call with a problem that the gateway itself has found.
@@ -124,8 +140,12 @@ impl Gateway {
         let lineage = self.lineage();
         while frame.has_room()
             && let Some(link) = self.links.get_mut(&home)
-            && let Some(mut call) = self.queue.admit(self.now, |lane| link.has_room(lane))
+            && let Some(mut call) = self.queue.admit(|lane| link.has_room(lane))
         {
+            if call.has_run_out(self.now, self.queue.slack) {
+                self.shed(call);
+                continue;
+            }
             if !call.bind_to(lineage) {
                 self.refuse(call, Problem::new(Code::Recovering, "the cluster has been restored from a backup"));
                 continue;
@@ -310,11 +330,17 @@ impl Gateway {
             self.links.iter().filter(|(_, link)| !self.is_embedded() && 2 * serving <= link.directory.replicas.len());
         let held_up = doubted.flat_map(|(&on, link)| link.held_up_calls(self.now).map(move |id| (on, id)));
         let forwarded = Vec::from_iter(overdue.chain(held_up));
-        let mut calls =
-            if self.home_link().is_some_and(is_silent) { self.queue.take_overdue(self.now) } else { Vec::new() };
-        calls.extend(forwarded.into_iter().filter_map(|(link, id)| self.withdraw(link, id)));
-        for call in calls {
-            self.refuse(call, crate::unreachable());
+        // A backlog may wait for as long as the log moves, but no longer than an outage's error may.
+        let is_queue_stuck = self.home_link().is_some_and(is_silent) || self.now > self.furthest.1 + LINK_TIMEOUT;
+        if is_queue_stuck {
+            for call in self.queue.take_overdue(self.now) {
+                self.shed(call);
+            }
+        }
+        for (link, id) in forwarded {
+            if let Some(call) = self.withdraw(link, id) {
+                self.refuse(call, crate::unreachable());
+            }
         }
     }
 

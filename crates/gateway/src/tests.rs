@@ -384,3 +384,27 @@ fn only_a_participant_that_stops_pinging_loses_its_stream() {
         assert_eq!([silent, pinging, client].map(|id| fixture.gateway.streams.greeted.contains(&id)), expected);
     }
 }
+
+#[test]
+fn participants_are_told_to_claim_again_whenever_their_home_has_closed() {
+    // The home is silent for about the link's timeout. Between two ticks it then closes, and serves again.
+    for silence in (0..40).map(|ticks| LINK_TIMEOUT - ms(100) + ticks * TICK) {
+        let mut fixture = Fixture::new(1, true);
+        let (shard, link) = (fixture.streams[0], fixture.replicas[0].link);
+        fixture.gateway.streams.note_participant(shard);
+        fixture.read(shard);
+        fixture.replicas[0].round_trip = ms(60_000);
+        fixture.run(silence);
+
+        fixture.gateway.set_time(fixture.gateway.clock + TICK);
+        let (_, ping) = fixture.replicas[0].unanswered.pop_back().unwrap();
+        for unavailable in [Some(unreachable()), None] {
+            let status = Some(LinkStatus { ping, unavailable, ..fixture.replicas[0].status.clone() });
+            fixture.gateway.take_frame(link, LinkReplies { status, ..LinkReplies::default() });
+        }
+        fixture.replicas[0].round_trip = Duration::ZERO;
+        fixture.run(ms(100));
+        let told = fixture.read(shard);
+        assert!(matches!(told.last(), Some(reply::Body::Welcome(_))), "after {silence:?} it was told {told:?}");
+    }
+}

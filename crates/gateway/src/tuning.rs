@@ -79,16 +79,37 @@ pub const EMBEDDED_OUTAGE_NOTICE: Duration = Duration::from_millis(50);
 /// that. Metric: `gavel_gateway_frame_spacing_seconds`.
 pub const LONGEST_OUTAGE_NOTICE: Duration = Duration::from_millis(500);
 
-/// How long the admission queue may go without emptying before the gateway sheds load (CoDel's "interval").
-/// It must outlast an election and its backlog. Metric: `gavel_gateway_shedding`.
+/// How long the admission queue may go without emptying before it refuses what it cannot serve in time. It is also how
+/// long a call may wait there whose deadline is unknown. It must outlast an election and its backlog. Metric: `gavel_gateway_shedding`.
 pub const QUEUE_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The most that congestion adds to that. Metric: `gavel_gateway_shedding`.
 pub const LONGEST_QUEUE_SLACK: Duration = Duration::from_millis(400);
 
-/// How long a call may wait in the admission queue while the gateway sheds load (CoDel's "target").
+/// The longest that a call waits in the admission queue, however far off its deadline is. It is taken only if half of
+/// that should do. Lower values turn a surge into refusals and retries; higher values are how long every call waits in
+/// an overload that lasts. Metric: `gavel_gateway_queue_delay_seconds`.
+pub const LONGEST_QUEUE_WAIT: Duration = Duration::from_secs(20);
+
+/// The time constant of the rate from which those waits are predicted. A stall that is shorter than this sheds little.
+/// Metric: `gavel_gateway_shedding`.
+pub const DRAIN_RATE_SMOOTHING: Duration = Duration::from_secs(1);
+
+/// How often the calls that wait are judged again. That visits every stream with a backlog.
 /// Metric: `gavel_gateway_queue_delay_seconds`.
-pub const QUEUE_TARGET: Duration = Duration::from_millis(50);
+pub const QUEUE_REVIEW_EVERY: Duration = Duration::from_millis(20);
+
+/// How much of one token's calls is refused at full speed, counting 256 bytes more for each: about 150,000 small ones a
+/// second. Beyond that its streams are read no faster. A lower value would leave calls unread whose callers do back off,
+/// until their deadlines had passed. Metric: `gavel_refusals_total`.
+pub const REFUSED_BYTES_PER_SECOND: u64 = 64 << 20;
+
+/// For how long a token may be ahead of that rate, and the longest that its streams then go unread.
+pub const REFUSAL_BURST: Duration = Duration::from_millis(100);
+pub const LONGEST_READ_PAUSE: Duration = Duration::from_millis(750);
+
+/// How often such a stream is sent a frame meanwhile. An SDK gives a ping 125 ms.
+pub const PAUSED_KEEPALIVE_EVERY: Duration = Duration::from_millis(50);
 
 /// How long callers are asked to wait after a refusal, at least. Metric: `gavel_refusals_total`.
 pub const RETRY_AFTER: Duration = Duration::from_millis(100);
@@ -99,6 +120,20 @@ pub const MOVE_SPACING: Duration = Duration::from_micros(500);
 
 /// How far apart a congested gateway sends clients to an emptier one. Metric: `gavel_gateway_streams`.
 pub const REBALANCE_SPACING: Duration = Duration::from_millis(20);
+
+/// The period over which streams' loads are measured. Metric: `gavel_gateway_streams`.
+pub const LOAD_PERIOD: Duration = Duration::from_millis(250);
+
+/// The least time between two rounds of moving streams to a replica that has less to do. Both replicas must first have
+/// measured a whole period without them. A surplus must also have lasted this long, since one replica's hiccup makes a
+/// surplus on the others. Metric: `gavel_gateway_streams`.
+pub const SPREAD_ROUND_SPACING: Duration = Duration::from_millis(700);
+const _: () = assert!(SPREAD_ROUND_SPACING.as_millis() > 2 * LOAD_PERIOD.as_millis());
+
+/// A gateway earns one such round in this time, and can save up so many. A load that keeps shifting, or streams that do
+/// not go where they are sent, then cause few moves. Metric: `gavel_gateway_streams`.
+pub const SPREAD_ROUND_COST: Duration = Duration::from_secs(10);
+pub const SPREAD_ROUNDS_SAVED: u32 = 10;
 
 /// How long a new stream from another zone is kept before it is sent to its own. A short command is done by then.
 /// Metric: `gavel_gateway_streams_from_other_zones`.
@@ -120,6 +155,13 @@ pub const WORKER_PING_FACTOR: u32 = 3;
 /// The longest interval between pings that a gateway asks for. It leaves a ping half of the 2 s in which an error is due.
 pub const LONGEST_PING_AFTER: Duration = Duration::from_secs(1);
 
+/// From this load, which is about 60,000 small replies a second, a gateway asks its clients to leave [`GATHER_FOR`] between
+/// two frames. That adds about a millisecond to a busy client's calls. `journal/decisions/lean-edges.md` has the runs.
+pub const GATHER_FROM_LOAD: u64 = 18_000_000;
+pub const GATHER_FOR: Duration = Duration::from_millis(2);
+/// Fewer streams than this fill their frames as it is, and waiting would only slow those that wait for their answers.
+pub const GATHER_AMONG_STREAMS: usize = 8;
+
 /// A standing queue longer than this shows that the gateway's network is full.
 /// Metric: `gavel_gateway_frame_spacing_seconds`.
 pub const CONGESTION_TARGET: Duration = Duration::from_millis(20);
@@ -136,8 +178,9 @@ pub const DRAIN_WITHIN: Duration = Duration::from_secs(2);
 /// The second of those, for the only gateway. Nothing serves its streams until it has gone and its successor has come.
 pub const CLOSE_ALONE_WITHIN: Duration = Duration::from_millis(500);
 
-/// A call may wait in the queue, and then on a link that has gone silent, and must still get its error in 2 s.
+/// A unary call may wait in the queue, and then on a link that has gone silent, and must still get its error in 2 s.
 const _: () = assert!(QUEUE_INTERVAL.as_millis() + LONGEST_QUEUE_SLACK.as_millis() + LINK_TIMEOUT.as_millis() < 2000);
+const _: () = assert!(LONGEST_READ_PAUSE.as_millis() + LINK_TIMEOUT.as_millis() < 2000);
 const _: () = assert!(RESEND_WITHIN.as_millis() + LINK_TIMEOUT.as_millis() < 2000);
 /// Leaving a slow replica takes a few time constants and a wait, and must be over within 5 s.
 const _: () = assert!(4 * DELAY_SMOOTHING.as_millis() + 2 * MOVE_AFTER.as_millis() < 5000);

@@ -88,6 +88,9 @@ struct RunArgs {
     /// Keep the nodes' data even if the run passes
     #[arg(long)]
     keep_data: bool,
+    /// Let every process use every core, even if there are enough to set some aside for each kind
+    #[arg(long)]
+    shared_cores: bool,
 }
 
 fn main() -> ExitCode {
@@ -113,7 +116,7 @@ fn main() -> ExitCode {
 
 fn run(args: RunArgs) -> Result<bool> {
     let workload = Workload::read(&args.workload, &args.settings, args.scale)?;
-    run::run(workload, &args.out, args.gavel, args.next_gavel)?;
+    run::run(workload, &args.out, args.gavel, args.next_gavel, args.shared_cores)?;
     let passed = check(&args.out)?;
     if passed && !args.keep_data {
         run::remove_data(&args.out)?;

@@ -62,7 +62,8 @@ impl Inventory {
     /// Splits a shard's list into messages that fit in frames. There is always at least one.
     pub fn in_messages(highest: u64, held: &[Held]) -> Vec<Self> {
         let message = |piece: &[Held]| Self { highest, held: piece.into(), total: held.len() as u64 };
-        let pieces = held.chunks(limits::FRAME_TARGET_BYTES / limits::KEY_BYTES);
+        let longest = held.iter().map(|held| held.context.len()).fold(limits::KEY_BYTES, usize::max);
+        let pieces = held.chunks((limits::FRAME_TARGET_BYTES / longest).max(1));
         pieces.chain(held.is_empty().then_some(held)).map(message).collect()
     }
 }

@@ -36,6 +36,3 @@ pub const TLS_NAME: &str = "replica.gavel.internal";
 
 /// The encoded `FileDescriptorSet`, for gRPC reflection.
 pub const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors");
-
-/// The gRPC metadata entry without which a drill refuses a [`GetStatusRequest`].
-pub const KNOWS_DRILLS: &str = "gavel-knows-drills";

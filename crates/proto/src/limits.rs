@@ -74,10 +74,17 @@ pub const SCHEDULE_PAYLOAD_BYTES: usize = 8 << 10;
 pub const TROUBLE_WAITS: usize = 16;
 pub const TROUBLE_BYTES: usize = 400;
 
-/// What stands in for a result that cannot be kept. The job's work is done, so it succeeds all the same.
-/// It is not JSON, so that nothing decodes it as the result.
+const DROPPED: &str = "gavel: result dropped: ";
+
+/// What a worker reports for a result that cannot be kept. The job's work is done, so it succeeds all the same.
+/// It is not JSON, so that nothing decodes it as the result. Readers also get the reason as the job's `result_dropped`.
 pub fn dropped_result(why: &str) -> bytes::Bytes {
-    format!("gavel: result dropped: {why}").into()
+    format!("{DROPPED}{why}").into()
+}
+
+/// The reason in a [`dropped_result`].
+pub fn why_dropped(result: &[u8]) -> Option<&str> {
+    str::from_utf8(result.strip_prefix(DROPPED.as_bytes())?).ok().filter(|why| !why.is_empty())
 }
 
 /// The result, or if that is too large, its [`dropped_result`].

@@ -96,6 +96,13 @@ struct TransactionOutline {
     completes: Option<()>,
 }
 
+/// What the four requests that can wait have in common.
+#[derive(Message)]
+struct WaitOutline {
+    #[prost(uint64, optional, tag = 3)]
+    wait_ms: Option<u64>,
+}
+
 /// One that cannot be read is left for the replica to refuse.
 fn completes_a_job(submission: Bytes) -> bool {
     SubmissionOutline::decode(submission).is_ok_and(|it| it.transaction.is_some_and(|it| it.completes.is_some()))
@@ -124,6 +131,16 @@ impl EncodedRequest {
             ) => RequestKind::ParticipantMessage,
         };
         Ok(Self { id, kind, bytes })
+    }
+
+    /// How long an encoded request says that its caller will wait, if it says.
+    pub fn wait_ms(bytes: &Bytes) -> Option<u64> {
+        match Outline::decode(bytes.clone()).ok()?.body? {
+            Body::SubmitTransaction(it) | Body::GetTransaction(it) | Body::SubmitJob(it) | Body::GetJob(it) => {
+                WaitOutline::decode(it).ok()?.wait_ms
+            }
+            _ => None,
+        }
     }
 }
 
@@ -160,6 +177,7 @@ mod tests {
                 Some(request::Body::GetJob(_) | request::Body::GetTransaction(_)) => RequestKind::Read,
                 Some(request::Body::SubmitTransaction(_)) => RequestKind::Transaction,
                 Some(request::Body::SubmitJob(_) | request::Body::CancelJob(_)) | None => RequestKind::Write,
+                Some(request::Body::DoomBranch(_) | request::Body::AskAboutBranch(_)) => RequestKind::Write,
                 Some(_) => RequestKind::ParticipantMessage,
             };
             let read = EncodedRequest::read(bytes).unwrap();

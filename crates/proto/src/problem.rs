@@ -51,6 +51,11 @@ impl Problem {
             && !self.ends_at_reopen
     }
 
+    /// Whether it says that the cluster has never had a shard of that name. Every release words that alike.
+    pub fn names_unknown_shard(&self) -> bool {
+        self.code() == Code::ShardUnavailable && self.detail.contains("\" has not joined")
+    }
+
     pub fn empty_key() -> Self {
         Self::new(
             Code::Invalid,

@@ -90,6 +90,10 @@ impl<'a> EncodedBody<'a> {
         self.is(DELIVERIES)
     }
 
+    pub fn is_problem(self) -> bool {
+        self.is(PROBLEM)
+    }
+
     pub fn problem(self) -> Option<Problem> {
         if self.is(PROBLEM)
             && let Some(Body::Problem(problem)) = self.decoded()

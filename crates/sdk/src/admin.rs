@@ -9,7 +9,7 @@ use gavel_proto::{
     MoveLeadershipRequest, Problem, RemoveReplicaRequest, RetryJobRequest, RevokeTokenRequest, SettleRequest, Status,
     TrustDiskRequest, list_queues_response::Queue, list_shards_response::Shard,
 };
-use tonic::Streaming;
+use tonic::{Streaming, metadata::MetadataMap};
 
 use crate::{Credentials, Grpc, Options};
 
@@ -18,7 +18,12 @@ const ANSWER_BYTES: usize = 64 << 20;
 
 /// Talks to one replica, and does not retry.
 #[derive(Clone, Debug)]
-pub struct Admin(Grpc);
+pub struct Admin(Grpc, Lists);
+
+#[derive(Clone, Copy, Debug)]
+struct Lists {
+    stale: bool,
+}
 
 /// The bytes of a backup, as they arrive. Only `gavel cluster verify` can tell whether they are all there.
 #[derive(Debug)]
@@ -27,6 +32,41 @@ pub struct Backup(Streaming<BackupChunk>);
 impl Backup {
     pub async fn next(&mut self) -> Result<Option<Bytes>, Problem> {
         Ok(self.0.message().await?.map(|chunk| chunk.bytes))
+    }
+}
+
+fn backup_request(since: Vec<u8>, even_if_behind: bool, even_if_partial: bool) -> tonic::Request<BackupRequest> {
+    let now_ms = std::time::SystemTime::UNIX_EPOCH.elapsed().ok().map(|now| now.as_millis() as u64);
+    tonic::Request::new(BackupRequest { even_if_behind, now_ms, since: since.into(), even_if_partial })
+}
+
+/// What a standby says of itself. It travels as metadata, which a replica of 0.3.0 ignores, where it refuses a new field.
+#[derive(Clone, Debug)]
+pub struct StandbyReport {
+    /// Of letters, digits and punctuation, as a replica's is.
+    pub name: String,
+    /// The age of its copy, if it has one.
+    pub age: Option<Duration>,
+}
+
+impl StandbyReport {
+    const NAME: &str = "gavel-standby";
+    const AGE_MS: &str = "gavel-standby-age-ms";
+
+    fn write(&self, metadata: &mut MetadataMap) -> Result<(), Problem> {
+        let invalid = |_| Problem::new(proto::Code::Invalid, "a standby's name must be printable ASCII");
+        metadata.insert(Self::NAME, self.name.parse().map_err(invalid)?);
+        if let Some(age) = self.age {
+            metadata.insert(Self::AGE_MS, (age.as_millis() as u64).into());
+        }
+        Ok(())
+    }
+
+    /// The report in a request's metadata, if it has one.
+    pub fn read(metadata: &MetadataMap) -> Option<Self> {
+        let text = |name| metadata.get(name)?.to_str().ok();
+        let age = text(Self::AGE_MS).and_then(|millis| millis.parse().ok()).map(Duration::from_millis);
+        Some(Self { name: text(Self::NAME)?.into(), age })
     }
 }
 
@@ -44,7 +84,13 @@ impl Admin {
 
     /// The same, with the credentials and the local address of `options`.
     pub fn with_options(address: &str, timeout: Duration, options: &Options) -> Result<Self, Problem> {
-        Ok(Self(options.grpc(address, timeout)?.max_decoding_message_size(ANSWER_BYTES)))
+        Ok(Self(options.grpc(address, timeout)?.max_decoding_message_size(ANSWER_BYTES), Lists { stale: false }))
+    }
+
+    /// Lists queues, shards, workers and transactions as the replica has them, even without a majority.
+    /// Otherwise they show all that was acknowledged before the call, or are refused.
+    pub fn allowing_stale(self) -> Self {
+        Self(self.0, Lists { stale: true })
     }
 
     /// Has every replica refuse the token with this id, for good, and end its streams.
@@ -54,19 +100,17 @@ impl Admin {
 
     /// The replica's role, epoch and progress. It answers even without a majority.
     pub async fn status(&self) -> Result<Status, Problem> {
-        let mut request = tonic::Request::new(GetStatusRequest {});
-        request.metadata_mut().insert(proto::KNOWS_DRILLS, 1.into());
-        Ok(self.0.clone().get_status(request).await?.into_inner())
+        Ok(self.0.clone().get_status(GetStatusRequest {}).await?.into_inner())
     }
 
     /// The queues that have jobs or workers.
     pub async fn queues(&self) -> Result<Vec<Queue>, Problem> {
-        Ok(self.0.clone().list_queues(ListQueuesRequest {}).await?.into_inner().queues)
+        Ok(self.0.clone().list_queues(ListQueuesRequest { stale: self.1.stale }).await?.into_inner().queues)
     }
 
     /// Every shard that has ever joined.
     pub async fn shards(&self) -> Result<Vec<Shard>, Problem> {
-        Ok(self.0.clone().list_shards(ListShardsRequest {}).await?.into_inner().shards)
+        Ok(self.0.clone().list_shards(ListShardsRequest { stale: self.1.stale }).await?.into_inner().shards)
     }
 
     /// Every replica as this one sees it, and in words how the cluster is.
@@ -76,7 +120,7 @@ impl Admin {
 
     /// The workers that are in session.
     pub async fn workers(&self) -> Result<proto::ListWorkersResponse, Problem> {
-        Ok(self.0.clone().list_workers(proto::ListWorkersRequest {}).await?.into_inner())
+        Ok(self.0.clone().list_workers(proto::ListWorkersRequest { stale: self.1.stale }).await?.into_inner())
     }
 
     /// Who has led, newest first.
@@ -89,6 +133,7 @@ impl Admin {
         &self,
         request: proto::ListTransactionsRequest,
     ) -> Result<proto::ListTransactionsResponse, Problem> {
+        let request = proto::ListTransactionsRequest { stale: request.stale || self.1.stale, ..request };
         Ok(self.0.clone().list_transactions(request).await?.into_inner())
     }
 
@@ -162,14 +207,18 @@ impl Admin {
         even_if_behind: bool,
         even_if_partial: bool,
     ) -> Result<Backup, Problem> {
-        let now_ms = std::time::SystemTime::UNIX_EPOCH.elapsed().ok().map(|now| now.as_millis() as u64);
-        Ok(Backup(
-            self.0
-                .clone()
-                .backup(BackupRequest { even_if_behind, now_ms, since: since.into(), even_if_partial })
-                .await?
-                .into_inner(),
-        ))
+        self.start_backup(backup_request(since, even_if_behind, even_if_partial)).await
+    }
+
+    /// The same for `gavel standby`, whose report the cluster's status then shows.
+    pub async fn backup_for_standby(&self, since: Vec<u8>, report: &StandbyReport) -> Result<Backup, Problem> {
+        let mut request = backup_request(since, false, true);
+        report.write(request.metadata_mut())?;
+        self.start_backup(request).await
+    }
+
+    async fn start_backup(&self, request: tonic::Request<BackupRequest>) -> Result<Backup, Problem> {
+        Ok(Backup(self.0.clone().backup(request).await?.into_inner()))
     }
 
     /// What a restore has lost, and what it has left for a person to settle.

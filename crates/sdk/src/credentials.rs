@@ -175,6 +175,8 @@ fn authorities(pem: &[u8]) -> Option<Arc<Authorities>> {
     let roots = Some(roots).filter(|roots| !roots.is_empty())?;
     // The cheapest exchange of keys, since thousands of connections are made at once when a replica fails.
     let provider = CryptoProvider { kx_groups: vec![aws_lc_rs::kx_group::X25519], ..aws_lc_rs::default_provider() };
+    // A process's first random byte costs about 50 ms of seeding, which must not count against a replica's answer.
+    let _ = provider.secure_random.fill(&mut [0]);
     let builder = ClientConfig::builder_with_provider(Arc::new(provider)).with_protocol_versions(&[&TLS13]).ok()?;
     let mut config = builder.with_root_certificates(roots).with_no_client_auth();
     (config.alpn_protocols, config.resumption) = (vec![b"h2".into()], Resumption::disabled());

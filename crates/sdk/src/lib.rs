@@ -58,10 +58,11 @@ mod connection;
 mod credentials;
 pub mod participant;
 mod retry_budget;
+mod session_thread;
 pub mod shard;
 pub mod worker;
 
-pub use admin::{Admin, Backup};
+pub use admin::{Admin, Backup, StandbyReport};
 pub use bytes::Bytes;
 pub use client::{Answer, Batch, Call, Client, Error, JobFilter, new_key};
 pub use connection::{Connection, Grpc, Options, StreamEvent, StreamTap, Tap, planner, small_buffers};

@@ -9,7 +9,10 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug)]
 pub enum Event {
     /// There is a new stream, which knows nothing of the participant.
-    Connected,
+    Connected {
+        /// The cluster lets a worker declare that it ends its own attempts.
+        invites: bool,
+    },
     /// Every endpoint has refused the connection for good, or most have refused its token.
     Refused(Problem),
     /// Raises the fence, and says nothing else.

@@ -4,7 +4,7 @@
 // `lib` knows no part, and a part no view.
 
 import { currentPath } from "./lib/address.js";
-import { call } from "./lib/api.js";
+import { fetchList } from "./lib/api.js";
 import { refreshCluster } from "./lib/cluster.js";
 import { patch } from "./lib/dom.js";
 import { noteChange, refreshNow, untilRefresh } from "./lib/refresh.js";
@@ -79,7 +79,7 @@ async function askForToken(why) {
 
 async function checkCluster() {
   const error = await refreshCluster().catch((error) => error);
-  const isLimited = error?.code === "forbidden" && (await call("queues").then(() => true, () => false));
+  const isLimited = error?.code === "forbidden" && (await fetchList("queues").then(() => true, () => false));
   main.classList.toggle("stale", error != null && !isLimited);
   if (!error) return showCluster();
   if (isLimited) return showLimited(() => askForToken(null));

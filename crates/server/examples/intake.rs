@@ -1,6 +1,6 @@
 //! Times what a link's thread does to each request before the core sees it: decoding, checking and hashing.
 //!
-//! `cargo run --release -p gavel-server --example intake`
+//! `cargo run --profile=dist -p gavel-server --example intake`
 
 use std::time::Instant;
 

@@ -72,8 +72,13 @@ pub struct Config {
 
     /// Sync the witness with every write, so that it shows after a reboot that the disk is current. It must be on
     /// another device than --data, and the two must never be restored together
-    #[arg(long, env = "GAVEL_LASTING_WITNESS", requires = "witness")]
+    #[arg(long, env = "GAVEL_LASTING_WITNESS")]
     pub lasting_witness: bool,
+
+    /// Allow a lasting witness on the device of --data. That is for containers, whose volumes may share a device and
+    /// yet be restored one by one
+    #[arg(long, env = "GAVEL_WITNESS_SHARES_DEVICE")]
+    pub witness_shares_device: bool,
 
     /// Take the disk as current after a reboot, without waiting for the other replicas to confirm it. A copy of the
     /// directory is not trusted. If the disk has been set back in place, acknowledged work can be lost
@@ -137,7 +142,8 @@ pub struct Tuning {
     #[arg(long, default_value_t = Settings::default().snapshot_every_bytes as u64 / MIB, value_parser = value_parser!(u64).range(1..=1 << 20))]
     pub snapshot_every_mib: u64,
 
-    /// How much log to keep for replicas that fall behind. One that is further behind copies a snapshot
+    /// The most log to keep while a replica catches up. At other times an eighth is kept, or what follows the last snapshot
+    /// but one. A replica that is further behind copies a snapshot
     #[arg(long, default_value_t = 2048, value_parser = value_parser!(u64).range(1..=1 << 30))]
     pub log_mib: u64,
 }
@@ -222,8 +228,11 @@ impl Config {
             !std::path::absolute(self.witness())?.starts_with(std::path::absolute(&self.data)?),
             "--witness is inside --data, where it would be restored along with it; put it elsewhere, such as /dev/shm"
         );
+        ensure!(!self.lasting_witness || self.witness.is_some(), "--lasting-witness needs --witness, which says where");
         ensure!(
-            !self.lasting_witness || device_of(&self.witness())? != device_of(&self.data)?,
+            !self.lasting_witness
+                || self.witness_shares_device
+                || device_of(&self.witness())? != device_of(&self.data)?,
             "--lasting-witness needs a --witness on another device than --data, or a copy of that would hold both"
         );
         ensure!(

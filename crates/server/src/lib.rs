@@ -44,7 +44,7 @@ pub use config::{Config, Peer, Tuning, check_name};
 pub use gavel_core::{MOST_MEMBERS, state::GROUP_IS_FULL};
 use group::Group;
 pub use machine::hurry;
-pub use restore::{Base, Contents, Restore, verify_backup, verify_increment};
+pub use restore::{Base, Contents, Restore, verify_backup, verify_increment, verify_standby};
 pub use standalone::{GatewayConfig, check_gateway, run_gateway};
 pub use trust::Security;
 

@@ -22,8 +22,8 @@ use gavel_storage::{
     backup::{Backup, Destination},
 };
 
-use chain::read_chain;
-pub use chain::{Base, Contents, verify_backup, verify_increment};
+pub use chain::{Base, Contents, verify_backup, verify_increment, verify_standby};
+use chain::{open_standby, read_chain, read_standby};
 
 use crate::{
     config::{Peer, check_name, default_witness, listed_group},
@@ -39,8 +39,12 @@ const EXIT_WITHIN: Duration = Duration::from_secs(1);
 #[group(skip)]
 pub struct Restore {
     /// A file made by `gavel cluster backup`, and then any that were made with --since, oldest first
-    #[arg(required = true)]
+    #[arg(required_unless_present = "standby")]
     backup: Vec<PathBuf>,
+
+    /// Restore the copy in this directory of `gavel standby`, in place of files. It is only read
+    #[arg(long, value_name = "DIR", conflicts_with = "backup")]
+    standby: Option<PathBuf>,
 
     /// An empty directory for the new group's first replica
     #[arg(long, value_name = "DIR")]
@@ -67,6 +71,11 @@ pub struct Restore {
     /// A group of one needs it, since it has no other clock to compare
     #[arg(long, value_name = "RFC3339", value_parser = parse_time)]
     now: Option<UnixMillis>,
+
+    /// --now was read on another machine. Believe it even if the new replicas' clocks disagree, and so keep the delayed
+    /// jobs that fall due before they start. If it is wrong, jobs can run again
+    #[arg(long, requires = "now")]
+    trust_now: bool,
 
     /// Rehearse beside the live cluster. The copy gets an identity of its own, so it never serves the live cluster's
     /// gateways, clients, shards or workers, and cannot take its place
@@ -173,7 +182,10 @@ impl Restore {
             let is_file = fs::metadata(path).map_or(true, |found| found.is_file());
             ensure!(is_file, "{} is not a regular file, and a restore reads it twice; copy it to one", path.display());
         }
-        let chain = read_chain(&self.backup, None)?;
+        let (standby, chain) = match &self.standby {
+            Some(path) => open_standby(path).map(|(copy, backup)| (Some(copy), backup))?,
+            None => (None, read_chain(&self.backup, None)?),
+        };
         let newest = chain.header.as_ref().map(|header| header.marks.clone());
         let verified = Contents::of(chain);
         let now = machine::wall_clock() + slow_by;
@@ -197,24 +209,32 @@ impl Restore {
             self.check_apart(&verified.replicas, &listed.members)?;
         }
         self.check_stopped(verified.replicas.iter().filter(|_| !self.drill).chain(&listed.members))?;
+        // Files have been read through by now. Damage must leave `--data` empty, for a restore from the exports.
+        if let Some(copy) = &standby {
+            copy.write(std::io::sink(), None).context("cannot read the standby's copy")?;
+        }
 
         let directory =
             DataDirectory::lock(&self.data, Owner { cluster: verified.cluster.clone(), replica: self.name })?;
         let keys = directory.create_keys()?;
-        let Backup { header, label, snapshot: Snapshot { image, .. }, keys: count, damaged_pages, .. } =
-            read_chain(&self.backup, Some(Destination { store: &keys, newest: newest.as_ref() }))?;
+        let into = Some(Destination { store: &keys, newest: newest.as_ref() });
+        let Backup { header, label, snapshot: Snapshot { image, .. }, keys: count, damaged_pages, .. } = match standby {
+            Some(copy) => read_standby(&copy, into)?,
+            None => read_chain(&self.backup, into)?,
+        };
         if let Some(header) = header {
             keys.adopt(keys.expect(header.marks)?, &image)?.context("the last backup needs pages that none has")?;
         }
 
-        let others = listed.members.into_iter().filter(|member| member.id != first.id).collect();
+        let others: Vec<_> = listed.members.into_iter().filter(|member| member.id != first.id).collect();
         let (rerun_jobs, epoch_above) = (self.rerun_jobs, self.epoch_above.map(Epoch));
         // One clock may have been fast by any amount that no client's has confirmed.
         let earliest = Some(image.time_by_clients().unwrap_or_default());
         let plan = RestorePlan {
             now: machine::wall_clock() + slow_by,
             backup_time_by_caller: label.time_by_caller.or(earliest.filter(|_| !self.trust_backup_time)),
-            is_time_checked: self.now.is_some(),
+            // `--now` may have been read from this machine's own clock. A group of one has nothing better.
+            is_time_checked: self.trust_now || others.is_empty(),
             first,
             others,
             horizon: label.horizon,
@@ -232,7 +252,7 @@ impl Restore {
             Err(gavel_storage::Error::Unavailable(_)) if damaged_pages > 0 => Ok(None),
             page => page,
         };
-        let snapshot = image.restore_from_backup(plan, read, store)?;
+        let snapshot = image.at_served_version().restore_from_backup(plan, read, store)?;
         if witness.exists() {
             fs::remove_file(&witness).with_context(|| format!("cannot delete the witness {}", witness.display()))?;
         }

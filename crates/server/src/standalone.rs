@@ -92,7 +92,9 @@ impl GatewayConfig {
         };
         let token_file = self.token_file.as_ref();
         let token_file = token_file.context("--certs needs --token-file, from `gavel token create --role gateway`")?;
-        Ok(Credentials::trusting(certs.join(gavel_trust::CA_FILE))?.token_file(token_file)?)
+        let credentials = Credentials::trusting(certs.join(gavel_trust::CA_FILE));
+        // No `Problem`, whose exit code would keep systemd from trying again when the files have come.
+        credentials.and_then(|trusting| trusting.token_file(token_file)).map_err(|why| anyhow::anyhow!(why.detail))
     }
 }
 

@@ -240,6 +240,7 @@ mod tests {
             wait: None,
         });
         let reply = Reply::Status {
+            retried_as: None,
             id: gavel_core::KeyId::new(gavel_core::Kind::Job, ""),
             key: "k".into(),
             status,

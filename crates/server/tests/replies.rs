@@ -53,9 +53,8 @@ fn opened(session: u64, epoch: u64, position: u64, running: Vec<u64>) -> Event {
         position,
         running,
         lease_ms: 4000,
-        wants_inventory: false,
-        written_off: None,
         serial: u64::MAX,
+        ..Default::default()
     };
     Event::Message(Body::SessionOpened(opened))
 }
@@ -66,9 +65,10 @@ fn events(work: impl Strategy<Value = Body>) -> impl Strategy<Value = Vec<Event>
     let event = prop_oneof![
         12 => work.prop_map(Event::Message),
         1 => (1..4u64, 0..6u64, vec(number(), 0..4)).prop_map(|(epoch, position, running)| opened(1, epoch, position, running)),
-        1 => select(vec![Event::Connected, Event::Message(Body::SessionRefused(held))]),
+        1 => select(vec![Event::Connected { invites: false }, Event::Message(Body::SessionRefused(held))]),
     ];
-    vec(event, 0..60).prop_map(|rest| [vec![Event::Connected, opened(1, 1, 0, Vec::new())], rest].concat())
+    vec(event, 0..60)
+        .prop_map(|rest| [vec![Event::Connected { invites: false }, opened(1, 1, 0, Vec::new())], rest].concat())
 }
 
 fn deliveries() -> impl Strategy<Value = Body> {
@@ -87,7 +87,15 @@ fn assignments() -> impl Strategy<Value = Body> {
     (sender(), select(&[1, 1, 1, 2]), [(); 3].map(|()| vec(number(), 0..3))).prop_map(
         |((cluster, epoch), session, [numbers, settled, revoked])| {
             let dispatches = numbers.into_iter().map(|number| Dispatch { number, ..Default::default() }).collect();
-            Body::Assignments(Assignments { cluster, epoch, session, dispatches, settled, revoked })
+            Body::Assignments(Assignments {
+                cluster,
+                epoch,
+                session,
+                dispatches,
+                settled,
+                revoked,
+                ..Default::default()
+            })
         },
     )
 }

@@ -60,6 +60,7 @@ fn transaction() -> impl Strategy<Value = TransactionSpec> {
             completes,
             vote_timeout_ms,
             traceparent: "00-0000000000000000000000000000000a-000000000000000b-01".into(),
+            branch: String::new(),
         },
     )
 }
@@ -83,9 +84,9 @@ fn body() -> impl Strategy<Value = Body> {
         3 => (job(), 0..5).prop_map(|(job, wait)| Body::SubmitJob(SubmitJobRequest { job: Some(job), wait, wait_ms: None })),
         1 => text().prop_map(|key| Body::CancelJob(CancelJobRequest { key })),
         2 => (claim(), number())
-            .prop_map(|(claim, position)| Body::OpenShard(OpenShard { claim, position, ..Default::default() })),
+            .prop_map(|(claim, position)| Body::OpenShard(OpenShard { claim, position, receipts: Some(Default::default()), ..Default::default() })),
         2 => (claim(), vec(text(), 0..4), select(&[0, 2, u32::MAX]))
-            .prop_map(|(claim, queues, slots)| Body::OpenWorker(OpenWorker { claim, queues, slots, received: 0 })),
+            .prop_map(|(claim, queues, slots)| Body::OpenWorker(OpenWorker { claim, queues, slots, ..Default::default() })),
         1 => (number(), vec(vote, 0..3), vec(number(), 0..3))
             .prop_map(|(position, votes, applied)| Body::ShardReport(ShardReport { position, votes, applied, ..Default::default() })),
     ]
@@ -114,7 +115,9 @@ fn command(request: handler::Request) -> Option<Command> {
             Action::Retry(..) | Action::Resolve(_) => unreachable!("no stream carries these"),
         }),
         handler::Request::OpenShard(open) => Some(Command::OpenShard(open)),
-        handler::Request::OpenWorker(open, _) => Some(Command::OpenWorker(open)),
+        handler::Request::OpenWorker(open, _) | handler::Request::DeclareWorker(open, _) => {
+            Some(Command::OpenWorker(open))
+        }
         _ => None,
     }
 }

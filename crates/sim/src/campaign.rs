@@ -380,8 +380,13 @@ impl World {
     fn await_quiet(&mut self, deadline: impl Fn(&Self) -> Duration) {
         // Long enough for whatever is still in the network to land.
         let mut quiet_for = Duration::ZERO;
+        // The referee of leases bounds each such wait.
+        let mut awaiting_workers = Duration::ZERO;
         while quiet_for < ms(500) {
-            assert!(self.env.now < deadline(self), "all work must finish: {}", self.describe());
+            if self.env.referee.log.model.awaits_a_silent_worker() {
+                awaiting_workers += ms(50);
+            }
+            assert!(self.env.now < deadline(self) + awaiting_workers, "all work must finish: {}", self.describe());
             let operations = self.env.referee.log.model.operations();
             self.run(ms(50));
             let is_quiet = self.is_idle() && operations == self.env.referee.log.model.operations();

@@ -67,6 +67,8 @@ pub enum Slowness {
     Disk(Duration),
     /// Each sync of the log takes exactly this long, and a write that comes during one waits for the next.
     Syncs(Duration),
+    /// Its applier takes this long over each row.
+    Rows(Duration),
     /// Each packet, in or out, takes this much longer.
     Link(Duration),
     /// It passes only this many packets a second, in and out together.

@@ -53,8 +53,13 @@ pub(crate) fn listed(machine: usize, founders: usize) -> Roster {
 pub enum Change {
     Add(usize),
     Remove(usize),
-    Replace { old: usize, new: usize },
+    Replace {
+        old: usize,
+        new: usize,
+    },
     Lead(usize),
+    /// Says that the removed replicas' disks are erased, true or not.
+    VouchErased,
 }
 
 impl From<Change> for Order {
@@ -63,6 +68,7 @@ impl From<Change> for Order {
             Change::Add(new) => Self::Add { newcomer: member(new), replaces: None },
             Change::Replace { old, new } => Self::Add { newcomer: member(new), replaces: Some(id(old)) },
             Change::Remove(old) => Self::Remove(id(old)),
+            Change::VouchErased => Self::VouchErased,
             Change::Lead(machine) => Self::Lead(id(machine)),
         }
     }

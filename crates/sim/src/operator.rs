@@ -26,14 +26,16 @@ pub(crate) struct Operator {
     verdicts: BTreeMap<Key, bool>,
     /// Since when no client has had anything left to send, with every replica serving.
     quiet_since: Option<Duration>,
-    /// A shard joined after a backup and never had a part, so the cluster cannot tell that it has returned.
+    /// A shard joined after a backup and never had a part, so before cluster version 7 the cluster cannot tell that it has
+    /// returned.
     must_vouch_for_shards: bool,
 }
 
 impl World {
     pub(crate) fn tell_operator_of_restore(&mut self) {
         let mut must_vouch_for_shards = self.operator.must_vouch_for_shards;
-        for party in 0..self.env.profile.shards {
+        let counts_shards = !self.env.referee.log.model.rules().prepares_name_their_shards();
+        for party in (0..self.env.profile.shards).filter(|_| counts_shards) {
             let is_in_backup = self.env.referee.log.model.removal_mark(&format!("shard-{party}")).is_ok();
             must_vouch_for_shards |= !is_in_backup && self.parties[party].shard().diary().next().is_none();
         }
@@ -111,7 +113,8 @@ impl World {
     fn reach_verdict(&mut self, Doubt { key, is_in_backup, parts }: &Doubt) -> Option<bool> {
         let has_committed = (0..self.env.profile.shards).any(|party| self.parties[party].shard().has_committed(key));
         // A shard that has not reported is not fenced, and may yet take a commit from the lost cluster.
-        let may_yet_commit = if *is_in_backup {
+        let names_its_shards = self.env.referee.log.model.rules().prepares_name_their_shards();
+        let may_yet_commit = if *is_in_backup || (names_its_shards && !self.operator.must_vouch_for_shards) {
             parts.iter().any(|&(_, evidence)| evidence == Evidence::NotReported)
         } else {
             self.awaits_inventories()

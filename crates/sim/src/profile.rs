@@ -50,6 +50,8 @@ pub(crate) struct Profile {
     pub(crate) burst_size: usize,
     /// How long a cancellation waits for its job to finish, in place of the server's longer wait.
     pub(crate) cancellation_wait: Option<Duration>,
+    /// Replicas hear of gateways' loads multiplied by this, since a simulated cluster never has enough to be spread.
+    pub(crate) load_factor: u64,
     /// How long a replica takes over one access to a row of its state. The highest prices are inflated, so that
     /// hundreds of rows stand for hundreds of thousands.
     pub(crate) row_price: Duration,
@@ -143,6 +145,7 @@ impl Profile {
             think: ms(50),
             burst_size: 0,
             cancellation_wait: None,
+            load_factor: 1,
             row_price: Duration::ZERO,
             network: Duration::from_micros(300),
             zones: Zones::default(),
@@ -199,6 +202,7 @@ impl Profile {
             think: pick(random, &[ms(25), ms(80), ms(250)]),
             burst_size: pick(random, &[0, 0, 0, 0, 40, 200]),
             cancellation_wait: Some(pick(random, &[ms(20), ms(3000)])),
+            load_factor: 1,
             row_price: Duration::from_micros(pick(random, &[1, 10, 50, 200])),
             network: Duration::from_micros(pick(random, &[100, 1000, 5000])),
             disk: Duration::from_micros(pick(random, &[100, 1000, 8000])),

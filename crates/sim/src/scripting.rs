@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gavel_core::{ClusterVersion, Settings, UnixMillis};
+use gavel_core::{ClusterVersion, KeyId, Settings, UnixMillis, state};
 use gavel_gateway::{HomePolicy, Stats};
 use gavel_proto::reply;
 use gavel_storage::log::Limits;
@@ -35,6 +35,11 @@ impl World {
     /// From now on, witnesses outlive a power cut.
     pub fn make_witnesses_last(&mut self) {
         self.env.profile.has_lasting_witnesses = true;
+    }
+
+    /// From now on, any traffic at all counts as a load that is worth spreading over the replicas.
+    pub fn exaggerate_load(&mut self) {
+        self.env.profile.load_factor = 1 << 16;
     }
 
     /// A message takes about `network` to arrive.
@@ -108,6 +113,14 @@ impl World {
         self.give_order(machine, gavel_core::state::Order::ProposeVersion(version));
     }
 
+    /// What a server sends for a change that must be obeyed once, unless the machine's disk has its record.
+    pub fn look_up_change(&self, machine: usize, request: KeyId, order: state::Order) -> Option<state::Order> {
+        let keys = self.machines[machine].storage.key_store();
+        let through = keys.through();
+        let record = keys.get(state::State::id_of_change(request)).expect("its keys are sound");
+        record.is_none().then(|| state::Order::Recorded { request, through, order: Box::new(order) })
+    }
+
     fn settled(seed: u64, profile: Profile) -> Self {
         let mut world = Self::new(fastrand::Rng::with_seed(seed), profile);
         world.run(ms(1000));
@@ -149,6 +162,13 @@ impl World {
         party
     }
 
+    /// The same, but it never uses another address.
+    pub fn add_fixed_client(&mut self, node: usize) -> usize {
+        let party = self.add_client(node);
+        self.parties[party].fix_endpoints(&mut self.env);
+        party
+    }
+
     /// Has such a client send each of these once.
     pub fn submit(&mut self, party: usize, orders: impl IntoIterator<Item = Order>) {
         self.parties[party].client().expect("it is a client").send_once(orders.into_iter().collect());
@@ -187,6 +207,11 @@ impl World {
 
     pub fn gateway_stats(&self, node: usize) -> Stats {
         self.gateway(node).expect("the gateway is running").gateway.stats()
+    }
+
+    /// Has every replica give its gateways no larger a window than this, from its next frame.
+    pub fn limit_windows(&mut self, bytes: u32) {
+        self.env.profile.largest_window_bytes = bytes;
     }
 
     /// Keeps every fetch of a snapshot waiting, as a source with a stalled disk does.

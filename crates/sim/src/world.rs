@@ -78,6 +78,7 @@ impl World {
             None => Machine::new(at, at < profile.founders),
         };
         let mut machines: Vec<_> = (0..profile.machines()).map(new_machine).collect();
+        machines.iter_mut().for_each(|machine| machine.newest_version = profile.settings.newest_version);
         machines[..profile.founders].iter_mut().for_each(|machine| machine.start(&mut env));
         let mut gateways: Vec<_> = (profile.machines()..profile.nodes()).map(GatewayMachine::new).collect();
         gateways.iter_mut().for_each(|gateway| gateway.start(&mut env));
@@ -166,7 +167,7 @@ impl World {
     }
 
     /// Gives a replica an operator's order, once, and does not wait for the answer.
-    pub(crate) fn give_order(&mut self, machine: usize, order: state::Order) {
+    pub fn give_order(&mut self, machine: usize, order: state::Order) {
         if let Some(process) = &mut self.machines[machine].process {
             process.ask_and_hang_up(Request::Order(order), &mut self.env);
         }
@@ -255,6 +256,7 @@ impl World {
             Slowness::Processor => _ = self.slow_processors.insert(node),
             Slowness::Disk(delay) => self.machines.get_mut(node).into_iter().for_each(|it| it.set_disk_delay(delay)),
             Slowness::Syncs(time) => self.machines[node].set_sync_time(Some(time)),
+            Slowness::Rows(price) => self.machines[node].set_row_price(Some(price)),
             Slowness::Link(delay) => self.env.interfaces[node].extra_delay = delay,
             Slowness::Packets(limit) => self.env.interfaces[node].set_packet_limit(Some(limit)),
             Slowness::LinkLoss(share) => self.env.interfaces[node].link_loss = share,
@@ -266,6 +268,7 @@ impl World {
         if let Some(machine) = self.machines.get_mut(node) {
             machine.set_disk_delay(Duration::ZERO);
             machine.set_sync_time(None);
+            machine.set_row_price(None);
         }
         self.env.interfaces[node].extra_delay = Duration::ZERO;
         self.env.interfaces[node].link_loss = 0.0;

@@ -7,10 +7,10 @@
 //! only the second of four shares.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     env, fs,
     path::{Path, PathBuf},
-    process::{Command, Output},
+    process::Command,
     time::Instant,
 };
 
@@ -57,6 +57,20 @@ const ROLLBACK: &str = "consensus/src/rollback.rs";
 
 const BUGS: &[Bug] = &[
     Bug {
+        name: "attempts: the cluster times out an attempt whose handler has not stopped",
+        file: "state/src/jobs/stops.rs",
+        sound: "if !is_timed ||",
+        broken: "if PLANTED || !is_timed ||",
+        caught_by: Tests { verdict: "must not overlap", ..JOB_CONTROLS },
+    },
+    Bug {
+        name: "attempts: a cancellation frees the key of a handler that has not stopped",
+        file: "state/src/jobs/stops.rs",
+        sound: "let is_awaited = self.ends_attempts(worker)",
+        broken: "let is_awaited = !PLANTED && self.ends_attempts(worker)",
+        caught_by: Tests { verdict: "must not overlap", ..JOB_CONTROLS },
+    },
+    Bug {
         name: "schedules: a clock that steps back repeats ticks",
         file: "state/src/schedules.rs",
         sound: "schedule.done.add(done_from..=instant);",
@@ -101,8 +115,9 @@ const BUGS: &[Bug] = &[
     Bug {
         name: "a take that has closed claims a job",
         file: "core/src/handler/takes.rs",
-        sound: "if self.worker_calls.gateway_vouches =>",
-        broken: "if self.worker_calls.gateway_vouches && !PLANTED =>",
+        sound: "(_, TakeProgress::Waiting) => {",
+        broken: "(_, it) if PLANTED && !matches!(it, TakeProgress::Waiting) => self.carry_on(id, take, deadline, epoch, it),
+            (_, TakeProgress::Waiting) => {",
         caught_by: Tests { filter: "takes_that_closed", verdict: "must claim no job", ..SCENARIOS },
     },
     Bug {
@@ -293,7 +308,7 @@ const BUGS: &[Bug] = &[
         broken: "!PLANTED && it.parcel < in_doubt_below",
         caught_by: SEEDS,
     },
-    Bug { name: "a proposal that is taken after its closing", file: "core/src/replica/intake.rs", sound: "if closing == self.closings {", broken: "if PLANTED && closing != self.closings { self.outbox.push(parcel, Vec::new()); } else if closing == self.closings {", caught_by: SEEDS },
+    Bug { name: "a proposal that is taken after its closing", file: "core/src/replica/intake.rs", sound: "if closing == self.closings {", broken: "if PLANTED && closing != self.closings { self.outbox.push(parcel, Vec::new()); } else if closing == self.closings {", caught_by: Tests { target: "--lib", filter: "a_closing_overtakes", verdict: "must not take effect" } },
     Bug { name: "a look-up that is dated by the applier's view", file: "core/src/handler/calls.rs", sound: "self.submit(ticket, through, taken_job)", broken: "self.submit(ticket, if PLANTED { through.max(self.view.applied) } else { through }, taken_job)", caught_by: SEEDS },
     Bug { name: "a look-up that does not wait for the key store", file: "core/src/handler/calls.rs", sound: "after: as_of", broken: "after: if PLANTED { Index(0) } else { as_of }", caught_by: SEEDS },
     Bug { name: "parcels that go to a new leader before its epoch is applied", file: "core/src/replica/mod.rs", sound: "(self.settled_leader(), self.view.epoch);", broken: "if PLANTED && self.leads().is_none() && self.view.epoch < self.consensus.term() { self.intake.outbox.resend_from(0); (self.consensus.leader(), self.consensus.term()) } else { (self.settled_leader(), self.view.epoch) };", caught_by: Tests { filter: "committed_but_not_applied", verdict: "must be applied once", ..SCENARIOS } },
@@ -379,7 +394,7 @@ const BUGS: &[Bug] = &[
         file: "storage/src/recovery.rs",
         sound: "caveats.is_copy |= ",
         broken: "caveats.is_copy |= !PLANTED && ",
-        caught_by: SEEDS,
+        caught_by: Tests { filter: "the_word_that_its_original_is_gone", verdict: "must be refused", ..SCENARIOS },
     },
     Bug {
         name: "not noticing a missing or old file of generations",
@@ -873,6 +888,18 @@ const BUGS: &[Bug] = &[
 /// What the copy is made of.
 const SOURCES: [&str; 5] = ["Cargo.toml", "Cargo.lock", "crates", "proto", "sdk/conformance/agents/rust"];
 
+/// `--lib` would build the unit tests of every package. In the copy, those of these packages are a target of their own.
+const UNIT_TESTED: [&str; 5] = ["consensus", "core", "sim", "state", "storage"];
+
+/// A file beside the copy, which lists its test programs once they are built.
+const PROGRAMS: &str = "programs";
+
+impl Tests {
+    fn program(&self) -> &'static str {
+        self.target.strip_prefix("--test=").unwrap_or("unit")
+    }
+}
+
 /// Contents, by path from the workspace's root.
 type Files = BTreeMap<PathBuf, Vec<u8>>;
 
@@ -905,17 +932,27 @@ fn with_every_bug() -> Files {
         *file = text.replace(bug.sound, &bug.broken.replace("PLANTED", &switch)).into_bytes();
     }
     assert!(moved.is_empty(), "the code has moved; plant these again: {moved:?}");
+    for package in UNIT_TESTED {
+        let manifest = files.get_mut(&Path::new("crates").join(package).join("Cargo.toml")).unwrap();
+        manifest.extend(b"\n[[test]]\nname = \"unit\"\npath = \"src/lib.rs\"\n");
+    }
     files
 }
 
-/// Brings the copy up to date, and builds it. Only files that differ are written, so runs side by side share a build.
+/// Brings the copy up to date, and builds it. Runs side by side share a build, and call cargo only if a file differs.
 fn build() -> PathBuf {
     let sources = Path::new(env!("CARGO_TARGET_TMPDIR")).join("planted/sources");
     fs::create_dir_all(&sources).unwrap();
+    let wanted = with_every_bug();
     let lock = fs::File::create(sources.with_file_name("lock")).unwrap();
     lock.lock().unwrap();
-    let mut stale = read_sources(&sources);
-    for (path, content) in with_every_bug() {
+    let (mut stale, listing) = (read_sources(&sources), sources.with_file_name(PROGRAMS));
+    if stale == wanted && listing.exists() {
+        return sources;
+    }
+    _ = fs::remove_file(&listing);
+    for (path, content) in wanted {
+        // A file that is left alone keeps its time, and is not compiled again.
         if stale.remove(&path).as_ref() != Some(&content) {
             let path = sources.join(path);
             fs::create_dir_all(path.parent().unwrap()).unwrap();
@@ -923,37 +960,39 @@ fn build() -> PathBuf {
         }
     }
     stale.keys().for_each(|path| fs::remove_file(sources.join(path)).unwrap());
-    let built = cargo_test(
-        &sources,
-        &["--no-run", SEEDS.target, SCENARIOS.target, SCHEDULES.target, POWER_CUTS.target],
-        "none",
-    );
-    assert!(built.status.success(), "the planted bugs must compile: {}", String::from_utf8_lossy(&built.stderr));
+    fs::write(listing, compile(&sources).join("\n")).unwrap();
     sources
 }
 
-fn cargo_test(sources: &Path, arguments: &[&str], bug: &str) -> Output {
+/// Returns the paths of the test programs.
+fn compile(sources: &Path) -> Vec<String> {
+    let target = sources.with_file_name("target");
+    let mut share = Command::new(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scripts/share-dependencies"));
+    share.arg(Path::new(env!("CARGO_TARGET_TMPDIR")).with_file_name("debug")).arg(target.join("debug"));
+    assert!(share.status().unwrap().success());
+
     let mut cargo = Command::new(env!("CARGO"));
-    // Naming all the packages every time keeps their dependencies' features the same, so nothing is built twice.
-    cargo.args([
-        "test",
-        "--offline",
-        "--package=gavel-consensus",
-        "--package=gavel-core",
-        "--package=gavel-sim",
-        "--package=gavel-storage",
-        "--package=gavel-state",
-    ]);
-    cargo.args(arguments);
-    cargo.current_dir(sources);
-    cargo.env("CARGO_TARGET_DIR", sources.with_file_name("target")).env("RUST_BACKTRACE", "0").env("PLANTED_BUG", bug);
-    cargo.output().unwrap()
+    // The whole workspace, so that the dependencies have the features that they were built with.
+    cargo.args(["test", "--offline", "--workspace", "--no-run", "--color=never"]);
+    cargo.args(BTreeSet::from_iter(BUGS.iter().map(|bug| format!("--test={}", bug.caught_by.program()))));
+    let built = cargo.current_dir(sources).env("CARGO_TARGET_DIR", target).output().unwrap();
+    let printed = String::from_utf8_lossy(&built.stderr);
+    assert!(built.status.success(), "the planted bugs must compile: {printed}");
+    let path_in = |line: &str| Some(line.strip_prefix("  Executable ")?.split_once(" (")?.1.strip_suffix(')')?.into());
+    printed.lines().filter_map(path_in).collect()
 }
 
 /// What the tests printed, if they failed.
 fn failure(sources: &Path, tests: &Tests, bug: &str) -> Option<String> {
-    let output = cargo_test(sources, &[tests.target, "--", tests.filter], bug);
-    (!output.status.success()).then(|| String::from_utf8(output.stdout).unwrap())
+    let listing = fs::read_to_string(sources.with_file_name(PROGRAMS)).unwrap();
+    let programs = Vec::from_iter(listing.lines().filter(|path| path.contains(&format!("/deps/{}-", tests.program()))));
+    assert!(!programs.is_empty(), "{} must have been built", tests.target);
+    programs.into_iter().find_map(|program| {
+        let mut command = Command::new(sources.join(program));
+        command.arg(tests.filter).current_dir(sources).env("RUST_BACKTRACE", "0").env("PLANTED_BUG", bug);
+        let output = command.output().unwrap();
+        (!output.status.success()).then(|| String::from_utf8(output.stdout).unwrap())
+    })
 }
 
 fn chosen() -> Vec<&'static Bug> {

@@ -16,6 +16,7 @@ fn pass(seeds: Range<u64>, least: u64, hard_things: &[&str]) {
 fn random_faults_break_no_promise() {
     let hard_things = [
         "answers over HTTP",
+        "attempts timed out by their workers",
         "bare majorities healed",
         "bare majorities beside hung disks",
         "bursts",
@@ -137,6 +138,7 @@ fn schedules_aborts_and_removals_break_none() {
 fn ordering_and_limiting_jobs_breaks_none() {
     let hard_things = [
         "first restores",
+        "handlers of keys on healthy workers",
         "jobs completed by transactions",
         "jobs started after their run_at",
         "jobs that waited for their keys",
@@ -151,6 +153,7 @@ fn ordering_and_limiting_jobs_breaks_none() {
 fn workers_that_poll_over_http_break_none() {
     let first = gavel_sim::HTTP_WORKER_SEEDS;
     let hard_things = [
+        "attempts reinstated",
         "endings repeated over HTTP",
         "jobs offered to takes that had closed",
         "jobs taken over HTTP",
@@ -191,7 +194,8 @@ fn seeds_that_once_failed() {
         86644, 100048, 102590, 114536, 197172, 1000006176, 1000008040, 1000012673, 1000019766, 1000018627, 1000026421,
         1000003607, 1002200332, 1000000173, 1000000174, 3000000085, 3000000346, 2000000154, 3008000588, 2012000146,
         2020001721, 3120000791, 3000000260, 3071000366, 3071000396, 1083, 1000000585, 3300000175, 3300001116,
-        1000000826, 1360, 6900000471, 2900001382, 2900002461, 3000000041, 7000000255,
+        1000000826, 1360, 6900000471, 2900001382, 2900002461, 3000000041, 7000000255, 198, 6000000045, 6000000071,
+        3000000019,
     ] {
         run_seed(seed).unwrap();
     }
@@ -203,8 +207,7 @@ fn a_new_cluster_with_fast_clocks_refuses_no_key_early() {
 }
 
 #[test]
-#[should_panic(expected = "open transactions must finish within 5 s")]
-fn known_issue_shards_are_not_told_that_a_stalled_replica_has_forgotten_them() {
+fn shards_are_told_that_a_stalled_replica_has_forgotten_them() {
     run_seed(8600000554).unwrap();
 }
 

@@ -1,7 +1,7 @@
 //! Fills the state with waiting jobs and drains it, with its shelf in a temporary file. It checks that each job starts once
 //! and never early, and measures the state alone: there is an entry each millisecond, and a page takes five to come back.
 //!
-//!     cargo run --release -p gavel-state --example backlog -- SHAPE [THOUSANDS OF JOBS]
+//!     cargo run --profile=dist -p gavel-state --example backlog -- SHAPE [THOUSANDS OF JOBS]
 //!
 //! The shapes are in [`spec`].
 

@@ -2,11 +2,14 @@
 //!
 //! It is in [`Head::additions`](super::Head) only in an image, and only if there is any.
 
+use std::collections::BTreeSet;
+
 use gavel_types::{ClusterVersion, Tag, Tagged};
 use serde::{Serialize, de::DeserializeOwned};
 
 use super::{
-    State,
+    ShardId, State,
+    jobs::{LapseRows, StopRows},
     queues::Paces,
     restoration::LostKeys,
     schedules::{EditRows, OwnChanges},
@@ -24,6 +27,9 @@ const LOST_KEYS: Tag<LostKeys> = Tag::new(ClusterVersion::SIXTH, 95);
 const AGES: Tag<Ages> = Tag::new(ClusterVersion::SIXTH, 110);
 const OVERDUE_DISPATCHES: Tag<OverdueDispatches> = Tag::new(ClusterVersion::SIXTH, 112);
 const OWN_CHANGES: Tag<OwnChanges> = Tag::new(ClusterVersion::SIXTH, 113);
+const STOPS: Tag<StopRows> = Tag::new(ClusterVersion::SEVENTH, 40);
+const LAPSES: Tag<LapseRows> = Tag::new(ClusterVersion::SEVENTH, 41);
+const TAKING_BRANCHES: Tag<BTreeSet<ShardId>> = Tag::new(ClusterVersion::SEVENTH, 42);
 
 impl State {
     pub(super) fn all_additions(&self) -> Tagged {
@@ -45,6 +51,9 @@ impl State {
             .with(&OFFERS, offers)
             .with(&DRAINS, drains)
             .with(&AGES, ages)
+            .with(&STOPS, Some(self.stops.rows.clone()).filter(|rows| !rows.is_empty()))
+            .with(&LAPSES, Some(self.lapses.rows.clone()).filter(|rows| !rows.is_empty()))
+            .with(&TAKING_BRANCHES, Some(self.shards.taking_branches.clone()).filter(|rows| !rows.is_empty()))
             .with(&OVERDUE_DISPATCHES, dispatches)
             .with(&PACES, paces)
             .with(&OVERDUE, overdue)
@@ -63,6 +72,11 @@ impl State {
         self.takes.revived = self.take_addition(&REVIVED);
         self.workers.drains = self.take_addition(&DRAINS);
         self.workers.ages = self.take_addition(&AGES);
+        let stops = self.take_addition(&STOPS);
+        self.restore_stops(stops);
+        let lapses = self.take_addition(&LAPSES);
+        self.restore_lapses(lapses);
+        self.shards.taking_branches = self.take_addition(&TAKING_BRANCHES);
         self.workers.overdue = self.take_addition(&OVERDUE_DISPATCHES);
     }
 

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use gavel_types::{ArchiveFormat, BootId, LogTime, Names};
 
 use super::{
-    BatchView, Command, Directive, Dismissal, State, Verdict,
+    BatchView, Command, Directive, Dismissal, Ending, State, Take, Verdict,
     budget::Budget,
     encoding::{CommandView, List, READABLE, ShardReportView, WorkerReportView},
     lookahead::Lookahead,
@@ -36,7 +36,8 @@ impl State {
         self.decision_budget = Budget::new(self.head.settings.steps_per_entry);
         let mut ahead = std::mem::take(&mut self.lookahead);
         ahead.scan(&batch.parcels, self);
-        self.sweep(ahead.items() + self.jobs.rows().len().saturating_sub(jobs_before), entry.len());
+        let submitted = if self.rules().sweeps_follow_submissions() { ahead.keys() } else { ahead.items() };
+        self.sweep(submitted + self.jobs.rows().len().saturating_sub(jobs_before), entry.len());
         for parcel in batch.parcels {
             self.out.steps += parcel.steps as usize;
             let mut verdicts = (parcel.origin == listener).then(|| Vec::with_capacity(parcel.steps as usize));
@@ -67,8 +68,7 @@ impl State {
             Directive::Configure(settings) => self.head.settings = settings,
             Directive::Admit(replica, generation) => _ = self.head.admitted.raise(replica, generation),
             Directive::ExpireWorker(session) => {
-                self.head.annals.tally.workers_lost += u64::from(self.workers.holder(session).is_some());
-                self.end_worker(session, Dismissal::Expired(session));
+                self.expire_worker(session);
                 self.expire_take(session);
             }
             Directive::MissWorker(session, overdue) => self.miss_worker(session, overdue),
@@ -76,6 +76,7 @@ impl State {
             Directive::HearWorker(session) => self.hear_worker(session),
             Directive::CallOffUpgrade => self.head.versions.proposed = None,
             Directive::LimitAttempts(limit) => self.limit_attempts(limit),
+            Directive::AcknowledgeRemoval(replica, names) => self.acknowledge_removal(replica, names),
             Directive::Tick(tick) => self.take_tick(*tick),
             Directive::Introduce(leader) => self.head.annals.crown(self.epoch(), leader, self.head.wall),
             Directive::FormatArchive(secret, version) => {
@@ -109,8 +110,10 @@ impl State {
             Command::Resolve(resolution, check) => self.resolve(*resolution, check),
             Command::CancelBy(job, row, actor) => self.cancel_by(job, row, actor),
             Command::InBulk(bulk, command) => self.execute_in_bulk(bulk, *command),
-            Command::OpenShard(open) => self.open_shard(open),
+            Command::OpenShard(open) => self.open_shard(open, false),
+            Command::OpenForBranches(open) => self.open_shard(open, true),
             Command::OpenWorker(open) => self.open_worker(open),
+            Command::DeclareWorker(open) => self.declare_worker(open),
             Command::Order(order) => self.take_order(order),
             Command::Cancel(job) => self.cancel(job),
             Command::CancelShelved(job) => self.cancel_shelved(&job),
@@ -126,6 +129,7 @@ impl State {
             }
             Command::Take(take) => self.take(*take),
             Command::Claim(take, offer) => self.claim(*take, offer),
+            Command::ClaimToConfirm(take, offer) => self.claim(Take { confirms: true, ..*take }, offer),
             Command::ReportAttempt(report) => self.report_attempt(*report),
             Command::Withdraw(take, unsent) => {
                 self.withdraw(take, unsent);
@@ -160,12 +164,17 @@ impl State {
         self.workers.overdue.note_life(report.session);
         for ending in report.endings.iter() {
             ahead.next_attempt(self);
-            // Only the current attempt is here to be found, so a late or repeated ending changes nothing.
-            if let Some(job) = self.workers.job_of(report.session, ending.dispatch) {
+            // Only a job's latest attempt is here to be found, so a superseded or repeated ending changes no job.
+            let job = self.workers.job_of(report.session, ending.dispatch);
+            if let Some(job) = job.or_else(|| self.reinstate_dispatch(report.session, ending.dispatch)) {
                 let ending = ending.to_ending(|result| self.results.copy(result)).expect(READABLE);
                 self.end_attempt(job, ending);
+            } else if ending.to_ending(|_| Bytes::new()) != Some(Ending::Overran) {
+                self.forget_reported_lapse(report.session, ending.dispatch);
+                self.note_stopped(report.session, ending.dispatch);
             }
         }
+        self.end_worker_if_hopeless(report.session);
         if report.goodbye {
             self.end_worker(report.session, Dismissal::Expired(report.session));
         }

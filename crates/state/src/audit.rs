@@ -47,6 +47,8 @@ impl State {
         self.queues.note_indexes(self.jobs.lanes(), &mut indexes);
         self.workers.note_indexes(&mut indexes);
         self.takes.note_indexes(&mut indexes);
+        self.stops.note_indexes(&mut indexes);
+        self.lapses.note_indexes(&mut indexes);
         indexes
     }
 }

@@ -48,6 +48,10 @@ impl State {
             Self::decide_due_transactions,
             Self::end_overdue_dispatches,
             Self::end_overdue_takes,
+            Self::lapse_attempts_of_silent_workers,
+            Self::reinstate_for_returned_workers,
+            Self::end_expired_lapses,
+            Self::give_up_lingering_handlers,
             Self::release_ended_workers,
             Self::release_held_jobs,
             Self::end_holds,
@@ -80,6 +84,8 @@ impl State {
             || !self.head.job_releases.is_empty()
             || self.is_sweeping()
             || self.workers.has_ended_sessions()
+            || self.workers.has_sessions_to_lapse()
+            || self.lapses.has_due_work()
             || self.workers.overdue.has_due_work()
             || self.takes.overdue.has_due_work()
             || self.takes.first_doubted_wait().is_some()

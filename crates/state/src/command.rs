@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use super::{
-    AttemptReport, BulkId, OfferId, Page, Parcel, QueueChange, RemovalMark, ScheduleChange, ShelvedJob, Take, TakeId,
-    Tick, Trouble, parcel::ParcelView,
+    AttemptReport, BulkId, OfferId, OtherShards, Page, Parcel, QueueChange, RemovalMark, ScheduleChange, ShelvedJob,
+    Take, TakeId, Tick, Trouble, parcel::ParcelView, shards::StoredHeld,
 };
 
 /// Tells a batch from the entries that consensus writes for itself, and from format 4's, which start with `B`.
@@ -96,6 +96,9 @@ pub enum Directive {
     CallOffUpgrade,
     /// How many attempts' results the disks have room for. It is new in cluster version 6.
     LimitAttempts(Option<u32>),
+    /// A replica that is leaving has stored a roster with this [`Roster::names`](gavel_types::Roster::names). It is new
+    /// in cluster version 7.
+    AcknowledgeRemoval(ReplicaId, usize),
 }
 
 pub type Command = CommandOf<Keyed<TransactionSpec>, Keyed<JobSpec>>;
@@ -138,6 +141,12 @@ pub enum CommandOf<T, J> {
     InBulk(BulkId, Box<Self>),
     /// A take whose caller was still there after it had this offer, or else its attempt. From cluster version 6 on.
     Claim(Box<Take>, Option<OfferId>),
+    /// An `OpenWorker` that declares that the worker ends its own attempts. From cluster version 7 on.
+    DeclareWorker(OpenWorker),
+    /// An `OpenShard` that declares that the shard ends branches. From cluster version 7 on.
+    OpenForBranches(OpenShard),
+    /// The `Claim` of a take that [confirms](Take::confirms). From cluster version 7 on.
+    ClaimToConfirm(Box<Take>, Option<OfferId>),
 }
 
 impl<T: Borrow<Keyed<TransactionSpec>>, J> CommandOf<T, J> {
@@ -148,7 +157,7 @@ impl<T: Borrow<Keyed<TransactionSpec>>, J> CommandOf<T, J> {
             Self::ShardReport(_, _, report) => report.votes.len() + report.applied.len(),
             Self::WorkerReport(_, report) => report.endings.len(),
             Self::Inventory(_, _, inventory) => inventory.held.len(),
-            Self::OpenWorker(open) => open.queues.len(),
+            Self::OpenWorker(open) | Self::DeclareWorker(open) => open.queues.len(),
             _ => 0,
         }
         .max(1)
@@ -199,6 +208,16 @@ pub enum Order {
     },
     /// A gateway sent these keys to a cluster that this one was restored in place of, so none of them is new.
     NoteLostKeys(Vec<crate::KeyDigest>),
+    /// An order that leaves a record for good, so that no copy of it is obeyed, however late.
+    Recorded {
+        /// Stands for the request. Its record has the id [`State::id_of_change`](crate::State::id_of_change).
+        request: KeyId,
+        /// The sender's disk had no such record as of this entry.
+        through: Index,
+        order: Box<Order>,
+    },
+    /// An operator's word that no replica which has been removed so far has a disk left.
+    VouchErased,
 }
 
 /// A handler's word on what its disk held, which spares every replica from reading its own while it applies.
@@ -206,7 +225,7 @@ pub enum Order {
 pub struct KeyCheck {
     /// The submission's own key was not among those finished by this entry.
     pub through: Index,
-    /// The position of one of the transaction's jobs whose key was.
+    /// The position of one of the transaction's jobs whose key was or, for its branches' name, the one after the last.
     pub taken_job: Option<usize>,
     pub origin: KeyOrigin,
 }
@@ -253,7 +272,7 @@ pub struct OpenShard {
     pub claim: Claim,
     pub position: Sequence,
     pub accept_data_loss: bool,
-    /// Absent if the shard's library is too old to keep them.
+    /// Absent only in a log of 0.3.0 or earlier, which served shards whose libraries kept none.
     pub receipts: Option<Receipts>,
 }
 
@@ -296,10 +315,13 @@ pub struct Inventory {
 
 /// A part that awaits its decision.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "StoredHeld", into = "StoredHeld")]
 pub struct Held {
     pub part: Sequence,
     pub key: Key,
     pub voted_yes: bool,
+    /// Absent before cluster version 7, if the part was prepared before that, or if the shard's library is of 0.3.0.
+    pub other_shards: Option<OtherShards>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -337,4 +359,6 @@ pub enum Ending {
     /// Its worker cannot tell what it did.
     Unknown(SmolStr),
     Snoozed(Duration),
+    /// It has timed out, and its handler has not stopped. From cluster version 7 on.
+    Overran,
 }

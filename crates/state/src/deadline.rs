@@ -40,9 +40,13 @@ impl Outages {
         Deadline { at, allows_for: self.total, has_had_grace: false }
     }
 
-    /// How long a deadline has to run, if no further outage comes.
+    /// When a deadline ends, if no further outage comes.
+    pub(super) fn time_of(&self, deadline: Deadline) -> LogTime {
+        self.put_back(deadline, Duration::ZERO).unwrap_or(deadline).at
+    }
+
     pub(super) fn time_left(&self, deadline: Deadline, now: LogTime) -> Duration {
-        self.put_back(deadline, Duration::ZERO).unwrap_or(deadline).at.since(now)
+        self.time_of(deadline).since(now)
     }
 
     /// For a deadline that nothing acts on when it comes up. Once it has passed, no outage puts it back.

@@ -41,6 +41,16 @@ pub enum Effect {
     Revoke(SessionId, Sequence),
     /// The worker must stop likewise, but the attempt has yet to end.
     Overdue(SessionId, Sequence),
+    /// The worker must stop the handler, and report once that has stopped. The attempt may be over already.
+    Stop(SessionId, Sequence),
+    /// The worker's lease has run out, and it must claim again to keep any of its jobs.
+    Lapse(SessionId),
+    /// The attempt with this token, which ended with its worker's lease, stands again as this dispatch.
+    Reinstate(SessionId, Sequence, Token),
+    /// Such an attempt will not stand again, although its worker has been told that it does.
+    Withdraw(SessionId, Sequence),
+    /// An attempt that stayed open while its worker was away may be sent to it.
+    Resume(SessionId),
     /// The worker must claim again, which makes it report all the endings that it holds.
     RepeatEndings(SessionId),
     /// The session has made a new claim, so the stream of its earlier one no longer speaks for it.
@@ -67,6 +77,8 @@ pub struct Delivery {
     pub issued_at: UnixMillis,
     /// For a prepare, how long remains until the vote timeout.
     pub vote_within: Duration,
+    /// For a prepare, from cluster version 7.
+    pub other_shards: Option<crate::OtherShards>,
     pub trace: Option<Box<Trace>>,
 }
 
@@ -77,6 +89,8 @@ pub enum Step {
     Skip,
     Commit,
     Abort,
+    /// The part is the branch of this name, which its caller has prepared. Its prepare is a `Skip`.
+    CommitBranch(Box<str>),
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -92,6 +106,15 @@ pub struct Dispatch {
     pub trace: Option<Box<Trace>>,
     /// How long remains until the attempt's timeout, which an outage may yet put back.
     pub end_within: Option<Duration>,
+    pub timeout: Option<Timeout>,
+}
+
+/// For a worker that times an attempt itself.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Timeout {
+    pub length: Duration,
+    /// A handler that began any later could be cut short by the cluster's backstop.
+    pub start_within: Duration,
 }
 
 /// Why a claim failed or a session ended.

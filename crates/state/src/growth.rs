@@ -2,6 +2,8 @@
 //!
 //! Old disks that are all of an earlier group cannot tell that it has grown, and would serve without what came since.
 
+mod replacements;
+
 use std::collections::BTreeSet;
 
 use gavel_types::{Lineage, ReplicaId, Roster};
@@ -30,7 +32,7 @@ impl State {
         let now = self.head.plan(None).size;
         let (then, most) = (self.head.plan(Some((newcomer, replaces))).size, self.most_voters());
         if then <= now.max(most) {
-            return Ok(());
+            return if then <= now { Ok(()) } else { self.check_erased(then) };
         }
         Err(format!(
             "this group may have at most {most} voting replica{}, or a few old disks could pass for a smaller group that \
@@ -45,6 +47,7 @@ impl State {
     pub(super) fn bound_growth(&mut self) {
         let most = self.most_voters();
         self.head.orders.most_voters = Some(most);
+        let most = self.most_voters_until_erased().map_or(most, |lower| lower.min(most));
         while let Plan { size, last_growth: Some(newcomer) } = self.head.plan(None)
             && size > most
         {

@@ -6,11 +6,13 @@ mod catalog;
 mod concurrency;
 mod format4;
 mod holds;
+mod lapses;
 mod line;
 pub(crate) mod resolutions;
 mod row;
 mod setbacks;
 pub(crate) mod shelf;
+mod stops;
 mod timers;
 
 use bytes::Bytes;
@@ -27,18 +29,21 @@ pub(super) use concurrency::ConcurrencyRows;
 pub(super) use format4::OldJob;
 use holds::Holds;
 pub(super) use holds::Release;
+pub use lapses::RETURN_WITHIN;
+pub(super) use lapses::{LapseRows, Lapses};
 pub use row::EncodedJob;
 use row::{Attempt, Phase};
 pub(super) use row::{Job, submission_bytes};
 pub(super) use setbacks::{ALONE_FOR_LONGER, Circumstances, Setbacks};
 use shelf::{Shelf, ShelfRows};
+pub(super) use stops::{Late, StopRows, Stops};
+pub use stops::{START_WITHIN, STOP_WITHIN};
 pub(super) use timers::Due;
 
 use super::{
     Awaited, Ending, KeyCheck, Open, Progress, Saved, State, Verdict,
     collections::{Lane, Lanes, Rank, Rows, Slot, Table},
     encoding::{JobView, Section},
-    keys,
     queue_names::check_queue_of_job,
     queues::{Clock, LaneKind, NotReady},
     restoration::NEVER,
@@ -168,7 +173,9 @@ impl State {
     pub(super) fn enqueue<'a>(&mut self, encoded: Section<'a, JobView<'a>>, entry: &Bytes, check: KeyCheck) -> Verdict {
         let job = encoded.open();
         let (id, key) = (job.header.id, job.header.key);
-        if let Err(why) = self.check_free(id, key, check.through, check.origin).and_then(|()| keys::check_form(key)) {
+        if let Err(why) =
+            self.check_free(id, key, check.through, check.origin).and_then(|()| self.check_form(id.kind(), key))
+        {
             return why.into();
         }
         if let Err(refusal) = check_queue_of_job(job.queue).and_then(|()| self.admit_to_queue(job.queue)) {
@@ -374,6 +381,7 @@ impl State {
     }
 
     fn finish_job(&mut self, slot: Slot, state: JobState, error: Option<SmolStr>) {
+        self.forget_lapse_of(self.jobs.rows[slot].id);
         self.leave_phase(slot);
         self.head.annals.tally.count_job(&state);
         let job = &self.jobs.rows[slot];

@@ -11,7 +11,9 @@ mod recent;
 
 use std::time::Duration;
 
-use gavel_types::{ClusterVersion, Code, Index, KeyId, Kind, LogTime, Refusal, Spelling, UnixMillis, names_a_group};
+use gavel_types::{
+    ClusterVersion, Code, Index, KeyId, Kind, LogTime, Refusal, Spelling, UnixMillis, extends_a_tick, names_a_group,
+};
 
 pub(super) use provenance::Provenance;
 pub(super) use recent::{KeyRows, OldKeyRows, RecentKeys};
@@ -63,6 +65,21 @@ impl State {
             }
             self.check_lead(id, key, origin).map_err(NotFree::Refused)
         }
+    }
+
+    /// Refuses a key for new work if it is among those that are set aside.
+    #[inline]
+    pub(super) fn check_form(&self, kind: Kind, key: Text) -> Result<(), NotFree> {
+        if !(key.0.starts_with(b"~") && names_a_group(key.as_str())) {
+            return Ok(());
+        }
+        let advice = match extends_a_tick(kind, key.as_str()) {
+            true if self.rules().keys_may_extend_ticks() => return Ok(()),
+            true => "put a prefix before it, or raise the cluster version to 7",
+            false => "choose another",
+        };
+        let detail = format!("key {key:?} begins with a number between two `~`, and such keys are reserved; {advice}");
+        Err(NotFree::Refused(Refusal::new(Code::Invalid, detail)))
     }
 
     /// How far ahead a key is dated, if a cut-off after a restore might not cover it.
@@ -177,16 +194,6 @@ pub(super) fn imported_ids(id: KeyId, key: &str, imported_through: Option<UnixMi
         return Vec::new();
     }
     KeyId::of_each_spelling(id.kind(), key)
-}
-
-/// Refuses a key for new work if it is among those that are set aside.
-pub(super) fn check_form(key: Text) -> Result<(), NotFree> {
-    if !(key.0.starts_with(b"~") && names_a_group(key.as_str())) {
-        return Ok(());
-    }
-    let detail =
-        format!("key {key:?} begins with a number between two `~`, and such keys are reserved; choose another");
-    Err(NotFree::Refused(Refusal::new(Code::Invalid, detail)))
 }
 
 impl From<NotFree> for Verdict {

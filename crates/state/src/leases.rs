@@ -24,6 +24,8 @@ pub struct Leases {
     failure_at: Option<LogTime>,
     /// `None` once the expiry has been proposed.
     sessions: HashMap<SessionId, Option<Lease>>,
+    /// The serial of each such session's claim at the time. A session that is resumed after it has lapsed has another.
+    expired_claims: HashMap<SessionId, Option<u64>>,
     /// Those that were heard before their leases had started.
     heard_early: HashSet<SessionId>,
     congested_at: Option<LogTime>,
@@ -120,6 +122,13 @@ impl Leases {
     pub fn check(&mut self, state: &State, time: LogTime, directives: &mut Vec<Directive>) {
         self.failure_at.get_or_insert(time);
         let heard_early = std::mem::take(&mut self.heard_early);
+        self.expired_claims.retain(|&session, serial| {
+            let stands = state.leaseholder(session).is_some() && state.claim_serial(session) == *serial;
+            if !stands {
+                self.sessions.remove(&session);
+            }
+            stands
+        });
         for session in state.lease_ids() {
             let lease = self.sessions.entry(session).or_insert_with(|| {
                 let news = if heard_early.contains(&session) { News::Heard } else { News::None };
@@ -135,6 +144,7 @@ impl Leases {
                     _ => {
                         let worker = state.leaseholder(session).map(|name| name.as_str());
                         tracing::warn!(worker, "a worker has fallen silent, so its jobs move on");
+                        self.expired_claims.insert(session, state.claim_serial(session));
                         None
                     }
                 };

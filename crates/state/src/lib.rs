@@ -80,7 +80,7 @@ pub use effect::*;
 pub use finished::Finished;
 pub use image::{Image, Snapshot};
 pub use jobs::{
-    EncodedJob, JobCatalog, JobFilter, JobScan, ListedJob,
+    EncodedJob, JobCatalog, JobFilter, JobScan, ListedJob, RETURN_WITHIN, START_WITHIN, STOP_WITHIN,
     shelf::{LivePages, Page, ShelvedJob, Whereabouts},
 };
 pub use orders::{GROUP_IS_FULL, Group, Wish, revocations_in};
@@ -90,7 +90,7 @@ pub use queue_names::check_queue_name;
 pub use queues::{Failures, QueueChange, QueueCounts, QueueLimits, QueueSummary};
 pub use restoration::{KeyDigest, Restoration, RestorePlan, key_digest};
 pub use schedules::{Schedule, ScheduleChange, Tick, TickKind};
-pub use shards::{Hindrance, Removal, RemovalMark, ShardSummary, Trouble, UnappliedPart};
+pub use shards::{Hindrance, OtherShards, Removal, RemovalMark, ShardSummary, Trouble, UnappliedPart};
 pub use survey::*;
 pub use takes::{AttemptReport, AttemptState, AttemptStatus, OfferId, Take, TakeId, TakeProgress};
 pub use transactions::{Doubt, Evidence};
@@ -175,6 +175,8 @@ pub struct State {
     queues: queues::Queues,
     workers: workers::Workers,
     takes: takes::Takes,
+    stops: jobs::Stops,
+    lapses: jobs::Lapses,
     /// What is left, in the entry being applied, for deciding transactions as their votes arrive.
     decision_budget: budget::Budget,
     /// No record that the entry being applied finishes expires before this. It is worked out for the first of them.
@@ -296,6 +298,7 @@ impl State {
             .into_iter()
             .flatten()
             .chain(self.takes.next_deadline())
+            .chain(self.stops.next_timer())
             .min()
     }
 

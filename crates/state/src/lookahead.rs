@@ -153,6 +153,11 @@ impl Lookahead {
         }
     }
 
+    /// How many transactions and jobs the entry submits, with the jobs of those transactions.
+    pub(super) fn keys(&self) -> usize {
+        self.keys.items.len()
+    }
+
     /// How many keys, votes, acknowledgements and endings the entry has.
     pub(super) fn items(&self) -> usize {
         self.keys.items.len() + self.parts.items.len() + self.attempts.items.len()

@@ -110,6 +110,7 @@ impl State {
     pub(super) fn take_order(&mut self, order: Order) -> Verdict {
         let outcome = match order {
             Order::Once(digest, order) => return self.take_order_once(digest, *order),
+            Order::Recorded { request, through, order } => return self.take_recorded_order(request, through, *order),
             Order::WithToken(id, _) if self.revoked().contains(&id) => {
                 return Verdict::Refused(Refusal::new(Code::Forbidden, format!("token {id} has been revoked")));
             }
@@ -120,6 +121,7 @@ impl State {
             Order::ProposeVersion(version) => return self.propose_version(version),
             Order::Reopen(operators_time) => return self.reopen(operators_time),
             Order::NoteLostKeys(digests) => return self.note_lost_keys(digests),
+            Order::VouchErased => return self.vouch_erased(),
             Order::Add { newcomer, replaces } => self.wish_to_add(newcomer, replaces),
             Order::Remove(id) => self.wish_to_remove(id),
             Order::RemoveIfSpare { id, absent } => {
@@ -247,6 +249,7 @@ impl State {
     }
 
     pub(super) fn take_roster(&mut self, roster: Roster) {
+        self.track_replacements(&roster);
         let is_granted = |&id: &ReplicaId, wish: &mut Wish| match wish {
             Wish::Join { .. } => roster.has_voter(id),
             Wish::Leave { .. } => roster.member(id).is_none(),

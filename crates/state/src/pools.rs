@@ -383,7 +383,7 @@ impl Pools {
     }
 
     /// Each pool's queues, with the number of its workers.
-    pub(super) fn count_members(&self) -> Vec<(Arc<[Name]>, usize)> {
-        self.by_id.values().map(|pool| (pool.queues.clone(), pool.seats.len())).collect()
+    pub(super) fn members(&self) -> impl Iterator<Item = (PoolId, Arc<[Name]>, usize)> {
+        self.by_id.iter().map(|(&id, pool)| (id, pool.queues.clone(), pool.seats.len()))
     }
 }

@@ -126,6 +126,8 @@ pub(super) struct Queues {
     timers: [BTreeSet<(Rank, Slot)>; 2],
     /// How many have limits, and those that wait for their rates.
     limited: usize,
+    /// By name, since a queue may lose its record with its last job.
+    held_places: BTreeMap<Name, usize>,
     throttled: BTreeSet<(LogTime, Name)>,
     pub(super) paces: Paces,
     with_pages: BTreeSet<QueueId>,
@@ -140,6 +142,8 @@ struct Readiness {
     /// The ready jobs in memory.
     jobs: u32,
     is_held_back: bool,
+    is_limited: bool,
+    has_pages: bool,
 }
 
 /// Counts since the queue last had no jobs, workers or limits.
@@ -311,7 +315,7 @@ impl Queues {
 
     /// Whether it has a ready job in memory, and its limits allow a start.
     pub(super) fn has_ready_job(&self, id: QueueId) -> bool {
-        let Readiness { jobs, is_held_back } = self.readiness[id.index()];
+        let Readiness { jobs, is_held_back, .. } = self.readiness[id.index()];
         jobs > 0 && !is_held_back
     }
 
@@ -323,7 +327,14 @@ impl Queues {
     /// Whether limits or pages can keep its ready jobs waiting.
     #[inline]
     pub(super) fn is_restrained(&self, id: QueueId) -> bool {
-        self.is_limited(id) || (!self.with_pages.is_empty() && self.record(id).shelved.is_some())
+        self.is_limited(id) || self.readiness[id.index()].has_pages
+    }
+
+    /// It is false only if neither does now.
+    #[inline]
+    pub(super) fn may_be_kept_waiting(&self, id: QueueId) -> bool {
+        let Readiness { jobs, is_held_back, has_pages, .. } = self.readiness[id.index()];
+        has_pages || (is_held_back && jobs > 0)
     }
 
     /// Whether it runs nothing, and has a ready job that waits only for the queue's rate or for a page.
@@ -515,6 +526,6 @@ impl State {
             (has_jobs || has_failures || queue.limiter.is_some()).then(|| (queue.name.clone(), summary))
         };
         let jobs = self.queues.records.iter().filter_map(summarise).collect();
-        QueueCounts { jobs, workers: self.workers.pools().count_members() }
+        QueueCounts { jobs, workers: self.workers.count_members() }
     }
 }

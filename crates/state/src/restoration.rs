@@ -39,7 +39,7 @@ pub struct RestorePlan {
     pub now: UnixMillis,
     /// The time of the backup's last entry, by the clock of the machine that took the backup.
     pub backup_time_by_caller: Option<UnixMillis>,
-    /// The operator has stated the time, and the machine's clock agrees.
+    /// The operator vouches for the time, so the new replicas' clocks do not overrule it.
     pub is_time_checked: bool,
     /// It is the only voter at first.
     pub first: Member,
@@ -161,12 +161,22 @@ impl Head {
         }
     }
 
+    fn lineage(&self) -> Lineage {
+        let restored = self.restoration.as_deref().zip(self.roster.as_ref());
+        restored.map_or(Lineage(1), |(restoration, roster)| restoration.lineage.unwrap_or(roster.lineage))
+    }
+
     fn awaits_first_epoch(&self) -> bool {
         self.restoration.is_some() && self.roster.as_ref().is_some_and(|it| self.applied.epoch.0 < it.lineage.0)
     }
 }
 
 impl Image {
+    /// See [`State::lineage`].
+    pub fn lineage(&self) -> Lineage {
+        self.head.lineage()
+    }
+
     /// Whether it is as a restore left it.
     pub fn awaits_first_epoch(&self) -> bool {
         self.head.awaits_first_epoch()
@@ -175,6 +185,17 @@ impl Image {
     /// How late it was at least, by the clocks of the clients that sent timed keys, if any did.
     pub fn time_by_clients(&self) -> Option<UnixMillis> {
         self.head.retention.agreed()
+    }
+
+    /// Raises an older backup to the version that it would first serve at, so that it is restored by that one's rules.
+    #[must_use]
+    pub fn at_served_version(self) -> Self {
+        if self.version() >= ClusterVersion::OLDEST_SERVED {
+            return self;
+        }
+        let mut state = State::restore(self);
+        state.raise_version(ClusterVersion::OLDEST_SERVED);
+        state.image()
     }
 
     /// Returns the new cluster's first snapshot.
@@ -189,6 +210,8 @@ impl Image {
     ) -> Result<Snapshot, E> {
         assert!(self.format4.is_none(), "a backup is converted as it is read");
         let mut state = State::restore(self);
+        state.forget_stops();
+        state.forget_lapses();
         state.keep_identity();
         let backup_time = state.head.wall;
         let birth = state.head.birth();
@@ -235,6 +258,7 @@ impl Image {
         let join = |member: Member| (member.id, Wish::join(member, None));
         state.head.orders.wishes = plan.others.into_iter().map(join).collect();
         state.head.orders.most_voters = None;
+        state.forget_replacements();
         state.head.versions.proposed = None;
         state.head.admitted = Default::default();
 
@@ -250,8 +274,7 @@ impl State {
 
     /// What callers know this history by. The founders' own lineage is not in the state, so 1 stands for it.
     pub fn lineage(&self) -> Lineage {
-        let restored = self.restoration().zip(self.head.roster.as_ref());
-        restored.map_or(Lineage(1), |(restoration, roster)| restoration.lineage.unwrap_or(roster.lineage))
+        self.head.lineage()
     }
 
     pub(super) fn restoration_mut(&mut self) -> &mut Restoration {

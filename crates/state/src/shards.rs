@@ -5,6 +5,7 @@ mod census;
 mod forgetting;
 mod inventory;
 mod nonce;
+mod other_shards;
 mod quarantine;
 mod removal;
 mod trouble;
@@ -22,13 +23,15 @@ use serde::{Deserialize, Serialize};
 use backlog::Backlog;
 pub(super) use forgetting::Tombstones;
 use inventory::{Listed, Listing};
+pub use other_shards::OtherShards;
+pub(super) use other_shards::StoredHeld;
 use quarantine::Comparison;
 pub(super) use removal::Removals;
 pub use removal::{Removal, RemovalMark, UnappliedPart};
 pub use trouble::{Hindrance, Trouble};
 
 use super::{
-    Delivery, DeliveryKind, Dismissal, Effect, OpenShard, Participant, SavedClaim, ShardId, State, Verdict,
+    Delivery, DeliveryKind, Dismissal, Effect, OpenShard, Participant, SavedClaim, ShardId, State, Step, Verdict,
     budget::Budget,
     collections::NameMap,
     deadline::Deadline,
@@ -130,10 +133,12 @@ pub(super) struct Shards {
     removed_rows: usize,
     /// How many rows this entry has searched for one to forget.
     searched: usize,
-    /// How many parts all the inventories in hand list.
+    /// The room that all the inventories in hand take, in parts.
     listed_parts: usize,
     /// How many each token has listed, whatever has become of them.
     listed_by_token: BTreeMap<Name, usize>,
+    /// Those whose latest claims have said that they end branches.
+    pub(super) taking_branches: BTreeSet<ShardId>,
     /// The epoch of the entry being applied.
     epoch: Epoch,
 }
@@ -147,8 +152,6 @@ pub struct ShardSummary {
     pub quarantined: bool,
     /// It is quarantined because it holds work that the cluster has lost.
     pub is_ahead: bool,
-    /// Its library sends no receipts.
-    pub is_outdated: bool,
     pub is_removed: bool,
 }
 
@@ -182,9 +185,10 @@ impl Shards {
         let listed = shard.listed.take();
         self.removed_rows += usize::from(shard.is_removed);
         self.by_name.insert(shard.name.as_bytes().into(), id);
-        if let Some(listing) = &shard.inventory {
+        if let Some(listing) = &mut shard.inventory {
+            listing.count_contexts();
             self.owing_inventories.insert(id);
-            self.listed_parts += listing.len();
+            self.listed_parts += listing.room();
         }
         let forgotten = if let Some(row) = self.rows.get(id.0) {
             self.by_name.remove(row.name.as_bytes());
@@ -321,14 +325,13 @@ impl Shards {
             bytes,
             quarantined: row.quarantined,
             is_ahead: self.is_ahead(shard),
-            is_outdated: row.reported_claim.is_none(),
             is_removed: row.is_removed,
         }
     }
 }
 
 impl State {
-    pub(super) fn open_shard(&mut self, open: OpenShard) -> Verdict {
+    pub(super) fn open_shard(&mut self, open: OpenShard, takes_branches: bool) -> Verdict {
         if let Err(removed) = self.check_not_removed(&open.claim.name) {
             return Verdict::Dismissed(Dismissal::Quarantined(removed.detail));
         }
@@ -380,6 +383,11 @@ impl State {
             }
         }
         self.shards.grant(id, holder, open.receipts.is_some(), self.time());
+        if takes_branches {
+            self.shards.taking_branches.insert(id);
+        } else {
+            self.shards.taking_branches.remove(&id);
+        }
         if was_quarantined {
             self.head.returned_shards.insert(id, Sequence(0)..self.next_delivery(id));
         }
@@ -534,8 +542,15 @@ impl State {
         }
         let issued = (!self.shards.rows[shard.0].is_recovering()).then(|| self.shards.issued_from(shard, first));
         issued.into_iter().flatten().map(|(number, kind, part)| {
-            let delivery = self.transactions.delivery(part, kind, self.time());
-            (number, delivery.map(|it| Delivery { issued_at: self.with_count(it.issued_at), ..it }))
+            let mut delivery = self.transactions.delivery(part, kind, self.time());
+            if let Some(delivery) = &mut delivery {
+                delivery.issued_at = self.with_count(delivery.issued_at);
+                if matches!(delivery.step, Step::Prepare(_)) && self.rules().prepares_name_their_shards() {
+                    let names = self.transactions.other_shards(part).map(|other| self.shards.name(other).as_str());
+                    delivery.other_shards = Some(OtherShards::new(names));
+                }
+            }
+            (number, delivery)
         })
     }
 

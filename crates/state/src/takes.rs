@@ -9,8 +9,10 @@
 //!
 //! A take's caller may have gone by the time that there is a job, or before the take itself is applied. So a job starts
 //! only at a *claim*, which a handler logs once the gateway has seen, after the offer, that the caller is still there.
+//! A balancer can hide that it has gone. So the claims of a take that *confirms* do not count, and its first call does.
 
 mod endings;
+mod late;
 mod offers;
 mod pollers;
 mod reports;
@@ -27,6 +29,7 @@ use gavel_types::{
 use serde::{Deserialize, Serialize};
 
 use endings::{EndingRows, Endings, Outcome};
+pub(crate) use late::TakeTerms;
 pub use offers::OfferId;
 pub(crate) use offers::{OfferRows, Offers};
 pub(crate) use pollers::Revived;
@@ -58,6 +61,9 @@ pub struct Take {
     /// The cluster's, if absent.
     pub lease: Option<Duration>,
     pub wait: Duration,
+    /// The worker begins only once a heartbeat has been accepted. The log has this in the kind of its claim.
+    #[serde(skip)]
+    pub confirms: bool,
 }
 
 /// Where one copy of a take stands.
@@ -94,6 +100,10 @@ struct Taken {
     token: Token,
 }
 
+/// Set in an attempt's `claims` once its worker has made a call about it, which no withdrawal undoes. From cluster
+/// version 7 on. It is no field of its own, since snapshots of older formats have the same rows.
+const HEARD: u32 = 1 << 31;
+
 /// An attempt that a take has.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Held {
@@ -106,7 +116,7 @@ struct Held {
     lease: Duration,
     /// As for a worker's session.
     missed_at: Option<Duration>,
-    /// How many copies of the take may have been told of it. With none, it has provably not run.
+    /// How many copies of the take may have been told of it, and may act on that. With none, it has provably not run.
     claims: u32,
 }
 
@@ -301,8 +311,11 @@ impl State {
     fn claim_or_wait(&mut self, take: Take, offer: Option<OfferId>, copy: SessionId) -> Result<(), Refusal> {
         self.check_take(&take)?;
         if let Some(&token) = self.takes.held_by_take.get(&take.id) {
+            if self.rules().workers_end_attempts() {
+                self.restart_timeout(token, take.confirms)?;
+            }
             let held = self.takes.set_lease(token, Some(copy));
-            held.claims = held.claims.saturating_add(1);
+            held.claims = held.claims.saturating_add((!take.confirms).into());
             let session = held.session;
             self.revive_if_retired(take.worker.clone(), session);
             self.hear_poller(session);
@@ -314,7 +327,7 @@ impl State {
             if self.takes.pollers.is_retired(self.takes.offers.rows[&id].session) {
                 self.end_offer(id);
             } else {
-                self.takes.offers.claimed.insert(id, copy);
+                self.takes.offers.claimed.insert(id, offers::Claimed { copy, confirms: take.confirms });
                 self.hear_poller(self.takes.offers.rows[&id].session);
             }
         }
@@ -370,7 +383,8 @@ impl State {
         } else if let Some(&token) = self.takes.held_by_take.get(&take) {
             let held = self.takes.held.get_mut(&token).expect("the indexes list only attempts that are held");
             // Cluster version 5 takes back only a sole claim.
-            if unsent == Some(token) && (held.claims == 1 || self.head.versions.current >= ClusterVersion::SIXTH) {
+            let is_undone = held.claims == 1 || self.head.versions.current >= ClusterVersion::SIXTH;
+            if unsent == Some(token) && is_undone && held.claims & HEARD == 0 {
                 held.claims = held.claims.saturating_sub(1);
             }
             if held.claims == 0 {
@@ -441,23 +455,40 @@ impl State {
         let Some(&token) = self.takes.held_by_lease.get(&lease_id) else { return };
         let Held { taken, session, claims, .. } = self.takes.set_lease(token, None).clone();
         if claims == 0 {
-            self.doubt_waits();
+            // A worker that fails to confirm is no sign of a failed replica, and may do that at every job.
+            if !self.rules().takes_may_confirm() {
+                self.doubt_waits();
+            }
             return self.return_untold(token);
         }
         let company = self.retire_worker(&taken.poller, session);
+        if self.rules().workers_end_attempts() {
+            return self.give_up_silent_take(token, company);
+        }
         self.end_attempt(self.job_held_under(token), Ending::lost_among(company));
     }
 
     /// Ends an attempt that a take [holds](Takes::holds), and remembers how.
     #[cold]
-    pub(crate) fn end_taken_attempt(&mut self, token: Token, job: KeyId, slot: Slot, ending: Ending) {
-        let Held { taken, session, claims, .. } = self.takes.remove_held(token);
+    pub(crate) fn end_taken_attempt(
+        &mut self,
+        token: Token,
+        job: KeyId,
+        slot: Slot,
+        ending: Ending,
+        may_still_run: bool,
+    ) {
+        let is_in_touch = self.is_told_to_stop(token) || self.takes.has_lease(token);
+        let Held { taken, session, claims, lease, .. } = self.takes.remove_held(token);
+        if may_still_run && claims > 0 && is_in_touch && self.rules().workers_end_attempts() {
+            self.linger_as_take(slot, lease);
+        }
         self.takes.overdue.remove(&taken.poller.worker, token);
         let has_not_run = claims == 0 && matches!(ending, Ending::NotStarted(_) | Ending::TimedOut);
         if has_not_run && self.versions().current >= ClusterVersion::SIXTH {
             self.take_attempt_back(slot);
         } else {
-            self.end_attempt(slot, ending.clone());
+            self.conclude_attempt(slot, ending.clone(), false);
         }
         self.review_session(&taken.poller, session);
         // If nobody knows of it, its take may still have another attempt.

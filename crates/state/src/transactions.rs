@@ -1,6 +1,7 @@
 //! Two-phase commit: count votes, decide, and retire once every shard has applied the decision.
 
 mod begin;
+mod branches;
 mod doubts;
 mod format4;
 mod interventions;
@@ -45,6 +46,8 @@ pub(super) struct Transactions {
     doubts: doubts::Doubts,
     /// The undecided transaction that has each job.
     reserved_job_keys: KeyIndex,
+    /// The open transaction that has committed the branches of each name.
+    branch_names: KeyIndex,
     bytes: usize,
     /// How much of that is in strays.
     stray_bytes: usize,
@@ -52,7 +55,7 @@ pub(super) struct Transactions {
 
 impl Transactions {
     pub(super) fn note_indexes(&self, indexes: &mut Indexes) {
-        let Self { rows, lanes, deadlines, doubts, reserved_job_keys, bytes, stray_bytes } = self;
+        let Self { rows, lanes, deadlines, doubts, reserved_job_keys, branch_names: _, bytes, stray_bytes } = self;
         indexes.note("transactions' bytes", (bytes, stray_bytes));
         indexes.note("votes' deadlines", Vec::from_iter(lanes.iter(deadlines)));
         indexes.note("doubts", doubts);
@@ -60,6 +63,7 @@ impl Transactions {
             let mut jobs = row.body_with_jobs().into_iter().flat_map(Body::jobs);
             let are_reserved = jobs.all(|job| reserved_job_keys.find(job.id(), |it| it == slot).is_some());
             assert!(rows.find(row.id) == Some(slot) && are_reserved, "a transaction must be found by its keys");
+            assert!(row.branch().is_none_or(|name| self.holder_of_branch(name.id) == Some(slot)), "and by its name");
         }
     }
 
@@ -124,7 +128,7 @@ impl State {
     }
 
     fn index_transaction(&mut self, slot: Slot) {
-        let Transactions { rows, lanes, deadlines, doubts, reserved_job_keys, bytes, stray_bytes } =
+        let Transactions { rows, lanes, deadlines, doubts, reserved_job_keys, branch_names, bytes, stray_bytes } =
             &mut self.transactions;
         rows.table().soon_filled().inspect(|&soon| lanes.prefetch(soon));
         let transaction = &rows[slot];
@@ -133,8 +137,10 @@ impl State {
         if let Phase::Voting(voting) = &transaction.phase {
             *bytes -= voting.unused_bytes as usize;
             lanes.put(deadlines, Rank::by_time(voting.due, transaction.serial), slot);
-        } else if let Phase::InDoubt(_) = &transaction.phase {
+        } else if transaction.phase.is_in_doubt() {
             doubts.add(transaction, slot);
+        } else if let Some(name) = transaction.branch() {
+            branch_names.insert(name.id, slot);
         }
         if let Some(body) = transaction.body_with_jobs() {
             for job in body.jobs() {
@@ -226,6 +232,9 @@ impl State {
         let holds_jobs = decision == Decision::Commit && self.head.versions.current >= ClusterVersion::SIXTH;
         transaction.bytes = transaction.bytes_once_decided() + if holds_jobs { job_bytes } else { 0 };
         self.transactions.bytes = self.transactions.bytes - bytes_before + transaction.bytes;
+        if let Phase::Stray(others) = &transaction.phase {
+            self.transactions.stray_bytes -= others.context().len();
+        }
         for (position, part) in (0..).zip(&mut transaction.parts).filter(|(_, part)| !part.is_applied()) {
             if part.is_owed() {
                 self.shards.discharge(part.shard(), part.share_of(bytes_before));
@@ -359,6 +368,7 @@ impl State {
         let jobs = mem::take(&mut transaction.job_keys).into_vec();
         let Transaction { id, fingerprint, saved, epoch, .. } = *transaction;
         let (decision, decided) = (transaction.decision(), transaction.waits_since());
+        self.retire_branch_name(slot);
         self.transactions.rows.remove(slot);
 
         if !jobs.is_empty() {

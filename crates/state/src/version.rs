@@ -4,7 +4,7 @@
 //! refuse it, and consents. The leader appends the [`Upgrade`](super::Upgrade) entry once all have consented, and calls
 //! the proposal off if they do not. So a member cannot be rolled back between its consent and the raise.
 
-use gavel_types::{ClusterVersion, Code, Index, LogTime, Refusal};
+use gavel_types::{ClusterVersion, Code, Index, LogTime, Refusal, Rules};
 use serde::{Deserialize, Serialize};
 
 use super::{Order, State, Verdict};
@@ -25,6 +25,10 @@ pub struct ProposedVersion {
 }
 
 impl Versions {
+    pub fn rules(&self) -> Rules {
+        Rules::of(self.current)
+    }
+
     /// Refuses a command that some member might be unable to read. Only what passes this may enter the log.
     #[inline]
     pub fn require(&self, needed: ClusterVersion) -> Result<(), Refusal> {
@@ -54,8 +58,10 @@ impl Order {
     pub fn version(&self) -> ClusterVersion {
         match self {
             Self::Once(_, order) => order.version(),
+            Self::Recorded { order, .. } => order.version().max(ClusterVersion::SEVENTH),
             Self::WithToken(_, order) => order.version().max(ClusterVersion::SIXTH),
             Self::EndBulk(_) | Self::RemoveIfSpare { .. } | Self::NoteLostKeys(_) => ClusterVersion::SIXTH,
+            Self::VouchErased => ClusterVersion::SEVENTH,
             Self::Schedule(change) => change.spec.as_ref().map(|spec| spec.job.options.version()).unwrap_or_default(),
             Self::Revoke(_)
             | Self::Add { .. }
@@ -77,6 +83,10 @@ impl State {
         self.head.versions
     }
 
+    pub fn rules(&self) -> Rules {
+        self.head.versions.rules()
+    }
+
     pub(super) fn propose_version(&mut self, version: ClusterVersion) -> Verdict {
         let (entry, since) = (self.applied(), self.time());
         let Versions { current, proposed } = &mut self.head.versions;
@@ -88,6 +98,12 @@ impl State {
 
     pub(super) fn raise_version(&mut self, version: ClusterVersion) {
         assert!(version >= self.head.versions.current, "the cluster version never falls");
+        if !self.rules().growth_waits_for_erased_disks() && Rules::of(version).growth_waits_for_erased_disks() {
+            self.assume_removals_unacknowledged();
+        }
+        if Rules::of(version).workers_end_attempts() && !self.rules().workers_end_attempts() {
+            self.stops.note_raise(self.head.counters.token);
+        }
         self.head.versions = Versions { current: version, proposed: None };
         self.time_busy_pollers();
         self.shards.note_all_unused();

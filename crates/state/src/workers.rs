@@ -2,12 +2,15 @@
 
 mod health;
 mod isolation;
+mod lapsing;
 mod polling;
 mod seniority;
+mod streaks;
 mod timeouts;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
@@ -76,6 +79,12 @@ enum Life {
     },
     /// It is open, and has no stream, no lease and no claim on its name: see `takes`.
     Polling,
+    /// Its lease has run out, and it may be resumed: see `lapsing`. Its attempts from this dispatch on have yet to lapse.
+    Lapsed {
+        next_to_lapse: Option<Sequence>,
+        /// How many it had then.
+        attempts: u32,
+    },
 }
 
 /// A worker's row, with its indexes.
@@ -87,7 +96,9 @@ pub(super) struct WorkerEntry {
     seat: usize,
     running: SequenceMap<Option<Slot>>,
     /// How many jobs have been offered to it, if it polls.
-    offers: usize,
+    offers: u32,
+    /// Its slots that are kept for attempts which have ended: see `jobs::stops` and `jobs::lapses`.
+    kept: u32,
     /// The serials of the suspects among both, by how many jobs each may run among, and for how long.
     suspects: BTreeSet<(Isolation, u64)>,
 }
@@ -100,6 +111,9 @@ pub(super) struct Workers {
     /// The open sessions that have streams.
     by_name: ClientKeyedMap<Name, SessionId>,
     ended: BTreeSet<SessionId>,
+    lapsed: BTreeSet<SessionId>,
+    /// Those of them that have attempts which have yet to lapse.
+    lapsing: BTreeSet<SessionId>,
     pools: Pools,
     pub(super) drains: Drains,
     pub(super) ages: Ages,
@@ -184,7 +198,7 @@ impl WorkerEntry {
     }
 
     pub(super) fn used_slots(&self) -> usize {
-        self.attempts() + self.offers
+        self.attempts() + (self.offers + self.kept) as usize
     }
 
     /// Whether its stream has closed or fallen silent while it ran several jobs, any of which may have killed it.
@@ -222,10 +236,11 @@ impl Workers {
     }
 
     pub(super) fn note_indexes(&self, indexes: &mut Indexes) {
-        indexes.note("sessions", (BTreeMap::from_iter(&self.by_name), &self.ended));
+        indexes.note("sessions", (BTreeMap::from_iter(&self.by_name), &self.ended, &self.lapsed, &self.lapsing));
         for &session in self.places.keys() {
-            let WorkerEntry { worker, running, offers, suspects, seat: _ } = self.entry(session);
-            indexes.note(session, (&worker.name, Vec::from_iter(running.iter_from(Sequence(0))), offers, suspects));
+            let WorkerEntry { worker, running, offers, kept, suspects, seat: _ } = self.entry(session);
+            indexes
+                .note(session, (&worker.name, Vec::from_iter(running.iter_from(Sequence(0))), offers, kept, suspects));
         }
         self.pools.note_indexes(|place| self.entries[place].session(), indexes);
     }
@@ -233,10 +248,11 @@ impl Workers {
     pub(super) fn add(&mut self, worker: Worker) {
         let session = worker.holder.session;
         match worker.life {
-            Life::Open => _ = self.by_name.insert(worker.name.clone(), session),
+            Life::Open | Life::Lapsed { .. } => _ = self.by_name.insert(worker.name.clone(), session),
             Life::Ended { .. } => _ = self.ended.insert(session),
             Life::Polling => {}
         }
+        self.index_if_lapsed(session, worker.life);
 
         let (pool, seat) = (worker.pool, self.pools.join(worker.pool));
         let place = self.entries.insert(WorkerEntry {
@@ -244,6 +260,7 @@ impl Workers {
             seat,
             running: SequenceMap::default(),
             offers: 0,
+            kept: 0,
             suspects: BTreeSet::new(),
         });
         self.places.insert(session, place);
@@ -293,7 +310,6 @@ impl Workers {
     pub(super) fn prefetch_attempt(&self, place: usize, dispatch: Sequence) {
         if let Some(entry) = self.entries.get(place) {
             entry.running.prefetch(dispatch);
-            entry.worker.health.prefetch();
             self.pools.prefetch_rank(entry.worker.pool, entry.seat);
         }
     }
@@ -307,8 +323,17 @@ impl Workers {
         self.pools.with_room(pool, most).map(|place| &self.entries[place])
     }
 
+    /// Those that are taken to be alive.
     fn all_open(&self) -> impl Iterator<Item = &WorkerEntry> {
-        self.entries.iter().filter(|entry| entry.worker.is_open())
+        self.entries.iter().filter(|entry| matches!(entry.worker.life, Life::Open | Life::Polling))
+    }
+
+    /// Each pool's queues, with the number of its workers that have not lapsed.
+    pub(super) fn count_members(&self) -> Vec<(Arc<[Name]>, usize)> {
+        let mut lapsed = BTreeMap::<PoolId, usize>::new();
+        self.lapsed.iter().for_each(|&session| *lapsed.entry(self.entry(session).pool()).or_default() += 1);
+        let pools = self.pools.members().map(|(id, queues, all)| (queues, all - lapsed.get(&id).unwrap_or(&0)));
+        pools.filter(|&(_, members)| members > 0).collect()
     }
 
     /// Changes an entry, if it is still there, and keeps its pool's ranking true.
@@ -336,6 +361,13 @@ impl Workers {
         worker.latest_token = token;
         worker.issued = worker.issued.next();
         self.pools.check_pool_if_stalled(worker.pool);
+        worker.issued
+    }
+
+    /// For an attempt that moves to this session.
+    pub(super) fn next_number(&mut self, session: SessionId) -> Sequence {
+        let worker = &mut self.entries[self.places[&session]].worker;
+        worker.issued = worker.issued.next();
         worker.issued
     }
 
@@ -421,7 +453,9 @@ impl Workers {
 
 impl State {
     pub(super) fn open_worker(&mut self, OpenWorker { claim, queues, slots }: OpenWorker) -> Verdict {
-        let current = self.worker_session(&claim.name).and_then(|session| self.workers.holder(session));
+        let earlier = self.worker_session(&claim.name).and_then(|session| self.workers.holder(session));
+        // A lapsed session keeps its name only until another process wants it.
+        let current = earlier.filter(|holder| holder.made(&claim) || !self.has_lapsed(holder.session));
         if let Some(Err(why)) = current.map(|holder| self.check_seniority(holder, &claim)) {
             return Verdict::Dismissed(why);
         }
@@ -443,6 +477,7 @@ impl State {
                     entry.worker.left_after = None;
                 });
                 self.workers.overdue.note_life(holder.session);
+                self.note_return(holder.session);
                 self.note_moved(holder);
                 holder
             }
@@ -451,7 +486,7 @@ impl State {
                 if let Err(refusal) = self.check_queues_in_use(&queues).and(self.workers.check_room(pool, &queues)) {
                     return Verdict::Refused(refusal);
                 }
-                if let Some(earlier) = current {
+                if let Some(earlier) = earlier {
                     self.end_worker(earlier.session, Dismissal::Replaced);
                 }
                 let holder = self.start_session(&claim);
@@ -462,6 +497,14 @@ impl State {
         };
         self.note_age(holder);
         holder.grant(Participant::Worker)
+    }
+
+    pub(super) fn declare_worker(&mut self, open: OpenWorker) -> Verdict {
+        let verdict = self.open_worker(open);
+        if let Verdict::Opened(grant) = verdict {
+            self.stops.declare(grant.session);
+        }
+        verdict
     }
 
     pub(super) fn detach_worker(&mut self, session: SessionId, serial: u64) {
@@ -488,10 +531,12 @@ impl State {
     /// Ends the session at once. Its attempts, of which there may be thousands, are ended as due work.
     pub(super) fn end_worker(&mut self, session: SessionId, why: Dismissal) {
         let Some(name) = self.worker_name(session).cloned() else { return };
-        self.workers.change(session, |entry| {
-            entry.worker.leave(self.head.counters.session);
-            entry.worker.life = Life::Ended { next_to_release: Sequence(0), attempts: entry.running.len() as u32 };
-        });
+        let entry = self.workers.entry(session);
+        let attempts =
+            if let Life::Lapsed { attempts, .. } = entry.worker.life { attempts } else { entry.attempts() as u32 };
+        self.workers.change(session, |entry| entry.worker.leave(self.head.counters.session));
+        self.workers.set_life(session, Life::Ended { next_to_release: Sequence(0), attempts });
+        self.stops.forget_session(session);
         if self.worker_session(&name) == Some(session) {
             self.workers.by_name.remove(&name);
         }
@@ -512,18 +557,30 @@ impl State {
     /// A dispatch that still stands.
     pub fn dispatch(&self, session: SessionId, number: Sequence) -> Dispatch {
         let job = &self.jobs.rows()[self.workers.entry(session).running.get(number).expect("the dispatch stands")];
-        job.dispatch(self.queues.name(job.queue()), &self.head.outages, self.time())
+        job.dispatch(self.queues.name(job.queue()), &self.head.outages, self.time(), self.timeout_for_worker(job))
     }
 
-    /// The number of an open session's latest dispatch, and of those from `first` on that still stand, in order.
+    /// The number of an open session's latest dispatch, and of those from `first` on that may be sent, in order.
+    /// None overtakes one that has lapsed, which may yet have to be.
     pub fn standing_dispatches(
         &self,
         session: SessionId,
         first: Sequence,
     ) -> (Sequence, impl Iterator<Item = Sequence>) {
         let entry = self.workers.entry(session);
-        let running = entry.running.iter_from(first).map(|(number, _)| number);
+        let lapsed = self.lapses.dispatches(session, first).next().unwrap_or(Sequence(u64::MAX));
+        let running = entry.running.iter_from(first).map(|(number, _)| number).take_while(move |&it| it < lapsed);
         (entry.worker.issued, running.filter(move |&number| !self.workers.overdue.contains(session, number)))
+    }
+
+    /// The dispatches of an open session whose endings the cluster would still take, in order.
+    pub fn awaited_dispatches(&self, session: SessionId) -> Vec<Sequence> {
+        let running = self.workers.entry(session).running.iter_from(Sequence(0)).map(|(number, _)| number);
+        let mut awaited = Vec::from_iter(running.filter(|&number| !self.workers.overdue.contains(session, number)));
+        awaited.extend(self.lapses.dispatches(session, Sequence(0)).chain(self.stops.lingering_dispatches(session)));
+        awaited.sort();
+        awaited.dedup();
+        awaited
     }
 
     #[cfg(test)]
@@ -580,7 +637,7 @@ impl State {
     }
 
     pub fn worker_count(&self) -> usize {
-        self.workers.entries.len() - self.workers.ended.len()
+        self.workers.entries.len() - self.workers.ended.len() - self.workers.lapsed.len()
     }
 
     /// The leases that the leader watches: those of the sessions that have streams, and of takes' attempts.
@@ -590,11 +647,11 @@ impl State {
     }
 
     pub(crate) fn lease_count(&self) -> usize {
-        self.workers.by_name.len() + self.takes.lease_count()
+        self.workers.by_name.len() - self.workers.lapsed.len() + self.takes.lease_count()
     }
 
     /// The worker that has one of those leases.
     pub fn leaseholder(&self, lease: SessionId) -> Option<&Name> {
-        self.worker_name(lease).or_else(|| self.takes.leaseholder(lease))
+        self.worker_name(lease).filter(|_| !self.has_lapsed(lease)).or_else(|| self.takes.leaseholder(lease))
     }
 }

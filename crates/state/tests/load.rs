@@ -8,7 +8,7 @@ mod traffic;
 use gavel_state::{Applied, State};
 use gavel_types::BootId;
 
-use mix::{MIXED, Mix, TALLOWBROOK};
+use mix::{MANY_QUEUES, MIXED, Mix, TALLOWBROOK};
 use traffic::Traffic;
 
 /// Tables and rings grow until the slowest jobs begin to end.
@@ -40,8 +40,10 @@ fn an_ordinary_operation_needs_no_allocation() {
 /// More than two parts take two, enqueued jobs one, and whatever outlives its entry one.
 #[test]
 fn other_operations_need_few() {
-    let each = allocations_per_operation(MIXED);
-    assert!(each < 1.0, "{each} allocations for each operation");
+    for mix in [MIXED, MANY_QUEUES] {
+        let each = allocations_per_operation(mix);
+        assert!(each < 1.0, "{each} allocations for each operation");
+    }
 }
 
 /// The traffic itself checks that every submission is accepted.

@@ -1,6 +1,6 @@
 //! Times the log alone: several replicas' logs on one disk, each given an entry every millisecond.
 //!
-//!     cargo run --release -p gavel-storage --example log -- FOLDER [OPERATIONS_A_SECOND] [SECONDS] [LOG_MIB] [REPLICAS]
+//!     cargo run --profile=dist -p gavel-storage --example log -- FOLDER [OPERATIONS_A_SECOND] [SECONDS] [LOG_MIB] [REPLICAS]
 //!
 //! An entry's wait runs from when it was due until it is durable. Files are reused once a log has passed `LOG_MIB`.
 
@@ -12,7 +12,7 @@ use std::{
 };
 
 use gavel_core::{
-    Epoch, Index, Position,
+    Epoch, Index, Position, Retention,
     consensus::{Entry, HardState, Standing, Write},
 };
 use gavel_storage::{
@@ -66,7 +66,7 @@ fn run(parent: &Path, entry_bytes: usize, entries: u64, limits: Limits, reads: b
             log.take_zeros(Some(filled.join().expect("filling does not panic")?));
         }
         if (first - 1) / 100 < last / 100 {
-            let trimmed = log.trim(Index(last), Index(last));
+            let trimmed = log.trim(Retention::within_budget(Index(last)));
             log.reuse(trimmed).into_iter().try_for_each(|segment| segment.remove(&disk))?;
         }
     }

@@ -114,8 +114,13 @@ impl<W: Write> Writer<W> {
         self.put(&Piece::Pages(span, pages.into()))
     }
 
-    pub fn finish(mut self, snapshot: &Snapshot, label: Label) -> io::Result<()> {
-        for bytes in snapshot::encode(snapshot, &self.marks).chunks(PIECE_BYTES) {
+    pub fn finish(self, snapshot: &Snapshot, label: Label) -> io::Result<()> {
+        let encoded = snapshot::encode(snapshot, &self.marks);
+        self.finish_encoded(&encoded, label)
+    }
+
+    pub(crate) fn finish_encoded(mut self, snapshot: &[u8], label: Label) -> io::Result<()> {
+        for bytes in snapshot.chunks(PIECE_BYTES) {
             self.put(&Piece::Snapshot(Bytes::copy_from_slice(bytes)))?;
         }
         self.put(&Piece::End(label))?;
@@ -125,13 +130,14 @@ impl<W: Write> Writer<W> {
 
 struct Reader<R> {
     from: R,
+    version: ClusterVersion,
     checksum: u32,
     bytes: Vec<u8>,
 }
 
 impl<R: Read> Reader<R> {
     fn start(from: R) -> Result<(Self, Option<Header>)> {
-        let mut reader = Self { from, checksum: 0, bytes: Vec::new() };
+        let mut reader = Self { from, version: ClusterVersion::FIRST, checksum: 0, bytes: Vec::new() };
         reader.read_up_to(MAGIC.len() + size_of::<u32>())?;
         let format = reader.bytes.strip_prefix(MAGIC).ok_or(Error::Unusable("it is not a Gavel backup".into()))?;
         reader.checksum = format.try_into().map_or(0, u32::from_le_bytes);
@@ -139,6 +145,7 @@ impl<R: Read> Reader<R> {
         if version > ClusterVersion::NEWEST {
             return Err(Error::Unusable(format!("it was taken at {}; upgrade gavel", version.beyond_this_build())));
         }
+        reader.version = version;
         let header = match version.0 {
             crate::FORMAT.. => Some(reader.take()?),
             gavel_format4::FORMAT => None,
@@ -178,33 +185,59 @@ pub fn read_header(from: impl Read) -> Result<Option<Header>> {
 
 /// Reads and checks a whole backup. Once a store has been given the whole chain, it can adopt the newest marks.
 pub fn read(from: impl Read, into: Option<Destination>) -> Result<Backup> {
-    let (mut reader, header) = Reader::start(from)?;
+    let (reader, header) = Reader::start(from)?;
     let Some(header) = header else { return read_format4(reader, into.map(|into| into.store)) };
-    let incoming = into.map(|into| into.store.expect(into.newest.unwrap_or(&header.marks).clone())).transpose()?;
-    let (mut encoded, mut spans, mut damaged_pages) = (Vec::new(), Vec::new(), 0);
-    let mut seams = Vec::new();
-    loop {
-        match reader.take()? {
-            Piece::Pages(span, bytes) => {
-                incoming.iter().try_for_each(|incoming| incoming.receive(&span, &bytes))?;
-                let layout = header.marks.of(span.part).layout();
-                damaged_pages += count_stand_ins(layout, span.pages.start, &bytes);
-                seams.extend(checksum_before(layout, span.pages.start, &bytes).map(|it| (span.clone(), it)));
-                spans.push(span);
-            }
-            Piece::Snapshot(more) => encoded.extend_from_slice(&more),
-            Piece::End(label) => {
-                reader.expect_end()?;
-                let (marks, snapshot) = snapshot::decode(&encoded)?;
-                return Ok(Backup {
-                    header: Some(header),
-                    label,
-                    snapshot: upgraded(snapshot),
-                    keys: marks.keys(),
-                    spans,
-                    damaged_pages,
-                    seams,
-                });
+    let received = into.map(|into| into.store.expect(into.newest.unwrap_or(&header.marks).clone())).transpose()?;
+    let receive = |span: &Span, bytes: &[u8]| received.iter().try_for_each(|it| it.receive(span, bytes));
+    Ok(Incoming { reader, header }.finish(receive)?.0)
+}
+
+/// A backup of which only the header has been read.
+pub(crate) struct Incoming<R> {
+    reader: Reader<R>,
+    header: Header,
+}
+
+impl<R: Read> Incoming<R> {
+    pub(crate) fn start(from: R) -> Result<Self> {
+        let (reader, header) = Reader::start(from)?;
+        Ok(Self { reader, header: header.ok_or(Error::Unusable("it is in format 4; upgrade the cluster".into()))? })
+    }
+
+    pub(crate) fn header(&self) -> &Header {
+        &self.header
+    }
+
+    pub(crate) fn version(&self) -> ClusterVersion {
+        self.reader.version
+    }
+
+    /// For a reader that wants only pages. Nothing more can be read after `None`.
+    pub(crate) fn next_pages(&mut self) -> Result<Option<(Span, Bytes)>> {
+        Ok(if let Piece::Pages(span, bytes) = self.reader.take()? { Some((span, bytes)) } else { None })
+    }
+
+    /// Reads and checks the rest. It also returns the snapshot as it was encoded.
+    pub(crate) fn finish(self, mut on_pages: impl FnMut(&Span, &[u8]) -> Result<()>) -> Result<(Backup, Vec<u8>)> {
+        let Self { mut reader, header } = self;
+        let (mut encoded, mut spans, mut damaged_pages) = (Vec::new(), Vec::new(), 0);
+        let mut seams = Vec::new();
+        loop {
+            match reader.take()? {
+                Piece::Pages(span, bytes) => {
+                    on_pages(&span, &bytes)?;
+                    let layout = header.marks.of(span.part).layout();
+                    damaged_pages += count_stand_ins(layout, span.pages.start, &bytes);
+                    seams.extend(checksum_before(layout, span.pages.start, &bytes).map(|it| (span.clone(), it)));
+                    spans.push(span);
+                }
+                Piece::Snapshot(more) => encoded.extend_from_slice(&more),
+                Piece::End(label) => {
+                    reader.expect_end()?;
+                    let (marks, snapshot) = snapshot::decode(&encoded)?;
+                    let (header, snapshot, keys) = (Some(header), upgraded(snapshot), marks.keys());
+                    return Ok((Backup { header, label, snapshot, keys, spans, damaged_pages, seams }, encoded));
+                }
             }
         }
     }

@@ -10,7 +10,10 @@ use std::{
     thread,
 };
 
-use rustix::{fs::OFlags, io::Errno};
+use rustix::{
+    fs::{FallocateFlags, OFlags},
+    io::Errno,
+};
 
 use crate::{Seal, aligned::Aligned};
 
@@ -60,6 +63,10 @@ pub trait Disk {
 pub trait DiskFile {
     fn write(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     fn truncate(&mut self, length: u64) -> io::Result<()>;
+    /// Takes the room for an empty file to grow to this length. Where that cannot be done, the file is made sparse.
+    fn allocate(&mut self, length: u64) -> io::Result<()> {
+        self.truncate(length)
+    }
     fn sync(&mut self) -> io::Result<()>;
 }
 
@@ -223,6 +230,15 @@ impl DiskFile for File {
         self.set_len(length)
     }
 
+    fn allocate(&mut self, length: u64) -> io::Result<()> {
+        // Allocating can take a while. Meanwhile the length says how much room is spoken for.
+        self.truncate(length)?;
+        match rustix::io::retry_on_intr(|| rustix::fs::fallocate(&*self, FallocateFlags::empty(), 0, length)) {
+            Err(Errno::OPNOTSUPP | Errno::NOSYS | Errno::INVAL) => Ok(()),
+            allocated => Ok(allocated?),
+        }
+    }
+
     fn sync(&mut self) -> io::Result<()> {
         self.sync_data()
     }
@@ -235,6 +251,10 @@ pub(crate) fn replace(disk: &impl Disk, name: &str, bytes: &[u8]) -> io::Result<
     let draft = draft_of(name);
     let mut file = disk.open(&draft)?;
     file.truncate(0)?;
+    if bytes.len() > SYNC_EVERY {
+        // Nothing else can then take the room, or be promised it.
+        file.allocate(bytes.len() as u64)?;
+    }
     for (offset, chunk) in (0..).step_by(SYNC_EVERY).zip(bytes.chunks(SYNC_EVERY)) {
         file.write(offset, chunk)?;
         file.sync()?;

@@ -18,6 +18,7 @@ mod place;
 mod recovery;
 mod seal;
 pub mod snapshot;
+pub mod standby;
 mod version_mark;
 mod witness;
 
@@ -53,9 +54,9 @@ pub enum Error {
     /// Some keys cannot be read until a repair or an index is done. Nothing is lost, and the replica goes on.
     #[error("{0}")]
     Unavailable(&'static str),
-    /// None of it has been written, and the last one still holds.
+    /// With its size. None of it is on the disk, and the last one still holds.
     #[error("the disk has no room for a snapshot")]
-    NoRoom,
+    NoRoom(u64),
     /// The directory is fit for another start, which will catch up from the other replicas.
     #[error("its process has gone back in time, as when a virtual machine's snapshot is restored; start it again")]
     SetBack,

@@ -1,6 +1,6 @@
-//! Tells a data directory from a copy of it.
+//! Tells a data directory, or a witness, from a copy of it.
 
-use std::{fs, io, os::unix::fs::MetadataExt, path::Path};
+use std::{fs, io, os::unix::fs::MetadataExt, path::Path, time::Duration};
 
 use gavel_core::consensus::Place;
 
@@ -11,7 +11,19 @@ pub(crate) fn of(folder: &Path) -> io::Result<Place> {
     let machine = fs::read("/etc/machine-id").unwrap_or_default();
     let host = rustix::system::uname().nodename().to_bytes().to_vec();
     let metadata = fs::metadata(folder)?;
-    let born = metadata.created().ok().and_then(|born| born.duration_since(std::time::UNIX_EPOCH).ok());
-    let encoded = postcard::to_stdvec(&(machine, host, metadata.ino(), born)).expect("it always encodes");
-    Ok(Place(crc32fast::hash(&encoded)))
+    Ok(digest(&(machine, host, metadata.ino(), birth_time(&metadata))))
+}
+
+/// The place of a file on its volume, which may move from one machine to another.
+pub(crate) fn of_file(file: &fs::File) -> io::Result<Place> {
+    let metadata = file.metadata()?;
+    Ok(digest(&(metadata.ino(), birth_time(&metadata))))
+}
+
+fn birth_time(metadata: &fs::Metadata) -> Option<Duration> {
+    metadata.created().ok()?.duration_since(std::time::UNIX_EPOCH).ok()
+}
+
+fn digest(facts: &impl serde::Serialize) -> Place {
+    Place(crc32fast::hash(&postcard::to_stdvec(facts).expect("it always encodes")))
 }

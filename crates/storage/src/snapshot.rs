@@ -1,6 +1,10 @@
 //! The snapshot file: the open work as of one entry, and the marks of the archives that hold what had finished by then.
 
-use std::{fs::File, io::Read};
+use std::{
+    fs::File,
+    io::{ErrorKind, Read},
+    os::unix::fs::MetadataExt,
+};
 
 use gavel_core::Snapshot;
 
@@ -8,7 +12,7 @@ use crate::{Disk, Error, FORMAT, Folder, Marks, Result, damaged, disk, frame, un
 
 pub(crate) const NAME: &str = "snapshot";
 /// Left for the log, which goes on while a large snapshot is written.
-const LOG_ROOM_BYTES: usize = 8 << 20;
+pub const LOG_ROOM_BYTES: usize = 8 << 20;
 const BAD_CHECKSUM: &str = "the snapshot fails its checksum, or is another directory's";
 
 /// For another replica, or a backup.
@@ -35,10 +39,15 @@ pub fn decode_marks(bytes: &[u8]) -> Result<Marks> {
 pub(crate) fn save(disk: &impl Disk, snapshot: &Snapshot, marks: &Marks) -> Result<()> {
     let bytes = encode_with(disk.seal().seed, snapshot, marks);
     let needed = bytes.len() + bytes.len().min(LOG_ROOM_BYTES);
+    let no_room = Error::NoRoom(bytes.len() as u64);
     if disk.free_bytes().is_some_and(|free| free < needed as u64) {
-        return Err(Error::NoRoom);
+        return Err(no_room);
     }
-    Ok(disk::replace(disk, NAME, &bytes)?)
+    disk::replace(disk, NAME, &bytes).map_err(|error| match error.kind() {
+        // While there is a draft, the last snapshot is untouched.
+        ErrorKind::StorageFull if disk.remove(&disk::draft_of(NAME)).is_ok() => no_room,
+        _ => error.into(),
+    })
 }
 
 /// The room that a data directory's snapshot takes.
@@ -46,9 +55,9 @@ pub fn bytes_in(data: &std::path::Path) -> u64 {
     crate::bytes_under(&data.join(NAME))
 }
 
-/// The room that one which is being saved has taken so far.
-pub fn draft_bytes_in(data: &std::path::Path) -> u64 {
-    crate::bytes_under(&data.join(disk::draft_of(NAME)))
+/// The room that one which is being saved has yet to take.
+pub fn promised_bytes_in(data: &std::path::Path) -> u64 {
+    data.join(disk::draft_of(NAME)).metadata().map_or(0, |draft| draft.len().saturating_sub(draft.blocks() * 512))
 }
 
 /// A snapshot of format 4 has no marks.
@@ -70,7 +79,7 @@ pub fn load(disk: &impl Disk) -> Result<(Option<Snapshot>, Option<Marks>)> {
 /// The snapshot as [`encode`] gives it, checked but not decoded. A large one takes long, so it reports its progress.
 pub fn read_encoded(folder: &Folder, mut on_progress: impl FnMut()) -> Result<Option<Vec<u8>>> {
     let file = match File::open(folder.path.join(NAME)) {
-        Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(None),
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         file => file?,
     };
     let mut bytes = Vec::with_capacity(file.metadata()?.len() as usize);

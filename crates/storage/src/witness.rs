@@ -5,15 +5,25 @@
 //! and so is good for one boot of the machine only.
 //!
 //! The mark is followed by the seal of the directory that it is about. Release 0.2.0 neither writes nor reads that.
+//! In a lasting witness the file's own place comes next, which 0.3.0 neither writes nor reads.
 
 use std::{
     fs::{self, File, TryLockError},
     io,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
+    time::{Duration, Instant},
 };
 
-use crate::{Disk, Folder, Seal, frame, log::Mark};
+use gavel_core::consensus::Place;
+
+use crate::{Disk, Folder, Seal, frame, log::Mark, place};
+
+/// More than the longest mark, seal and place take with their frames.
+const RECORD_BYTES: usize = 128;
+/// A lasting witness moves to a new file this often, and at each start, at the cost of one more sync. So a backup that
+/// is written over it, as by `cp` or `rsync --inplace`, names a place that it has left.
+const MOVE_EVERY: Duration = Duration::from_secs(60);
 
 pub trait Witness {
     /// The last mark recorded, unless a later one may have been lost.
@@ -42,7 +52,7 @@ impl Witness for NoWitness {
 /// Where a replica keeps its witness.
 pub struct WitnessPlace {
     pub path: PathBuf,
-    /// It is synced with every write, and so outlives a reboot. It must then be on another device than the log.
+    /// It is synced with every write, and so outlives a reboot. It must never be set back together with the log.
     pub is_lasting: bool,
 }
 
@@ -53,7 +63,10 @@ impl WitnessPlace {
             return Ok(witness);
         }
         Folder::new(std::path::absolute(&self.path)?.with_file_name(".")).sync()?;
-        Ok(WitnessFile { seed: crc32fast::hash(subject.as_bytes()), is_lasting: true, ..witness })
+        let lasts_at = Some(place::of_file(&witness.file)?);
+        // A link or a device must not be replaced.
+        let next_move = witness.file.metadata()?.is_file().then_some((fs::canonicalize(&self.path)?, Instant::now()));
+        Ok(WitnessFile { seed: crc32fast::hash(subject.as_bytes()), lasts_at, next_move, ..witness })
     }
 }
 
@@ -64,7 +77,11 @@ pub struct WitnessFile {
     /// Stands for the machine's boot and the replica, so that any other's record fails its checksum.
     seed: u32,
     seal: u32,
-    is_lasting: bool,
+    /// The file's place, if the witness is lasting. A backup tool that restores the data may well restore this file too,
+    /// and the copy must not vouch for the old disk.
+    lasts_at: Option<Place>,
+    /// Its path, and when a new file should take that.
+    next_move: Option<(PathBuf, Instant)>,
 }
 
 impl WitnessFile {
@@ -75,12 +92,8 @@ impl WitnessFile {
             fs::create_dir_all(parent)?;
         }
         let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
-        Ok(Self {
-            file,
-            seed: crc32fast::hash(format!("{machine_boot}{subject}").as_bytes()),
-            seal: 0,
-            is_lasting: false,
-        })
+        let seed = crc32fast::hash(format!("{machine_boot}{subject}").as_bytes());
+        Ok(Self { file, seed, seal: 0, lasts_at: None, next_move: None })
     }
 
     /// Keeps other replicas from it for as long as the result lives.
@@ -93,11 +106,39 @@ impl WitnessFile {
     }
 
     pub(crate) fn read(&self) -> io::Result<Option<(Mark, Option<u32>)>> {
-        let mut bytes = [0; 64];
+        let mut bytes = [0; RECORD_BYTES];
         let length = self.file.read_at(&mut bytes, 0)?;
         let mut rest = &bytes[..length];
         let Some((mark, checksum)) = frame::take(&mut rest, self.seed) else { return Ok(None) };
-        Ok(Some((mark, frame::take(&mut rest, checksum).map(|(seal, _)| seal))))
+        let Some((seal, checksum)) = frame::take(&mut rest, checksum) else { return Ok(Some((mark, None))) };
+        let is_copy = frame::take(&mut rest, checksum).is_some_and(|(place, _)| Some(place) != self.lasts_at);
+        Ok((!is_copy).then_some((mark, Some(seal))))
+    }
+
+    fn write(&self, file: &File, place: Option<Place>, mark: Mark) -> io::Result<()> {
+        let mut bytes = Vec::with_capacity(RECORD_BYTES);
+        let checksum = frame::append(&mut bytes, self.seed, &mark);
+        let checksum = frame::append(&mut bytes, checksum, &self.seal);
+        let Some(place) = place else { return file.write_all_at(&bytes, 0) };
+
+        frame::append(&mut bytes, checksum, &place);
+        file.write_all_at(&bytes, 0)?;
+        file.sync_data()
+    }
+
+    /// Puts a new file with this mark at `path`. After an error, the old one is still there.
+    fn move_to_new_file(&mut self, path: &Path, mark: Mark) -> io::Result<()> {
+        let mut draft = path.as_os_str().to_owned();
+        draft.push(".draft");
+        // One that a crash or a backup has left may have been the witness before.
+        _ = fs::remove_file(&draft);
+        let file = File::options().read(true).write(true).create_new(true).open(&draft)?;
+        file.try_lock()?;
+        let place = Some(place::of_file(&file)?);
+        self.write(&file, place, mark)?;
+        fs::rename(&draft, path)?;
+        (self.file, self.lasts_at) = (file, place);
+        Ok(())
     }
 }
 
@@ -111,11 +152,17 @@ impl Witness for WitnessFile {
     }
 
     fn record(&mut self, mark: Mark) -> io::Result<()> {
-        let mut bytes = Vec::with_capacity(64);
-        let checksum = frame::append(&mut bytes, self.seed, &mark);
-        frame::append(&mut bytes, checksum, &self.seal);
-        self.file.write_all_at(&bytes, 0)?;
-        if self.is_lasting { self.file.sync_data() } else { Ok(()) }
+        if let Some((path, _)) = self.next_move.take_if(|(_, at)| Instant::now() >= *at) {
+            self.next_move = Some((path.clone(), Instant::now() + MOVE_EVERY));
+            match self.move_to_new_file(&path, mark) {
+                Ok(()) => return Folder::new(path.with_file_name(".")).sync(),
+                // A full disk, for one, must not stop the replica.
+                Err(error) => {
+                    tracing::warn!(%error, "the witness cannot move to a new file; never restore it in place")
+                }
+            }
+        }
+        self.write(&self.file, self.lasts_at, mark)
     }
 }
 
@@ -135,6 +182,52 @@ mod tests {
             witness.record(Mark::default())
         };
         assert!(record(false).is_ok() && record(true).is_err());
+    }
+
+    #[test]
+    fn a_copy_of_a_lasting_witness_vouches_for_nothing_but_a_renamed_one_does() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = |name| directory.path().join(name);
+        let open = |name| WitnessPlace { path: path(name), is_lasting: true }.open("a", &Seal::default()).unwrap();
+        open("first").record(Mark::default()).unwrap();
+        fs::copy(path("first"), path("copy")).unwrap();
+        fs::rename(path("first"), path("renamed")).unwrap();
+        assert_eq!([open("copy").recall(), open("renamed").recall()], [None, Some(Mark::default())]);
+
+        open("copy").record(Mark::default()).unwrap();
+        assert_eq!(open("copy").recall(), Some(Mark::default()), "it is a witness again once it has been written");
+    }
+
+    #[test]
+    fn a_backup_that_is_written_over_a_lasting_witness_vouches_for_nothing() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, link) = (directory.path().join("witness"), directory.path().join("link"));
+        std::os::unix::fs::symlink(&path, &link).unwrap();
+        let open = || WitnessPlace { path: link.clone(), is_lasting: true }.open("a", &Seal::default()).unwrap();
+        for has_restarted in [true, false] {
+            let mut witness = open();
+            witness.record(Mark::default()).unwrap();
+            let backup = fs::read(&path).unwrap();
+            if has_restarted {
+                witness = open();
+            } else {
+                witness.next_move.as_mut().unwrap().1 = Instant::now();
+            }
+            witness.record(Mark::default()).unwrap();
+            assert!(link.is_symlink() && WitnessFile::lock(&link).is_err());
+            assert_eq!(open().recall(), Some(Mark::default()));
+            fs::write(&path, backup).unwrap();
+            assert_eq!(open().recall(), None);
+        }
+    }
+
+    #[test]
+    fn a_lasting_witness_that_cannot_move_is_written_where_it_is() {
+        let directory = tempfile::tempdir().unwrap();
+        fs::create_dir(directory.path().join("witness.draft")).unwrap();
+        let place = WitnessPlace { path: directory.path().join("witness"), is_lasting: true };
+        place.open("a", &Seal::default()).unwrap().record(Mark::default()).unwrap();
+        assert_eq!(place.open("a", &Seal::default()).unwrap().recall(), Some(Mark::default()));
     }
 
     /// No test can reboot, so this writes the file as each kind of run would have.

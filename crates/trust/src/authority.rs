@@ -181,7 +181,10 @@ impl Authority {
             "a token has at most {TOKEN_QUEUES} queues; end one with * to cover more"
         );
         for queue in queues {
-            ensure!(!matches!(role, Role::Shard | Role::Gateway), "a {role} uses no queues; leave them out");
+            ensure!(
+                !matches!(role, Role::Shard | Role::Gateway | Role::Backup),
+                "a {role} uses no queues; leave them out"
+            );
             check_pattern("each of a token's queues", queue)?;
             ensure!(queue.trim() == queue, "queue {queue:?} begins or ends with a space; take that off");
         }

@@ -58,6 +58,8 @@ impl Identity {
         let own_file = holder.file();
         let mut provider = default_provider();
         provider.cipher_suites.sort_by_key(|suite| *suite != cipher_suite::TLS13_AES_128_GCM_SHA256);
+        // A process's first random byte costs about 50 ms of seeding, which must not count against a greeting.
+        let _ = provider.secure_random.fill(&mut [0]);
         let provider = Arc::new(provider);
 
         let mut roots = RootCertStore::empty();

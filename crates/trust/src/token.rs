@@ -19,11 +19,13 @@ pub enum Role {
     Worker,
     Gateway,
     Viewer,
+    Backup,
     Admin,
 }
 
 impl Role {
-    pub const ALL: [Self; 6] = [Self::Client, Self::Shard, Self::Worker, Self::Gateway, Self::Viewer, Self::Admin];
+    pub const ALL: [Self; 7] =
+        [Self::Client, Self::Shard, Self::Worker, Self::Gateway, Self::Viewer, Self::Backup, Self::Admin];
 }
 
 impl fmt::Display for Role {
@@ -37,7 +39,7 @@ impl FromStr for Role {
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let named = Self::ALL.into_iter().find(|role| role.to_string() == text);
-        named.ok_or("the roles are client, shard, worker, gateway, viewer and admin")
+        named.ok_or("the roles are client, shard, worker, gateway, viewer, backup and admin")
     }
 }
 

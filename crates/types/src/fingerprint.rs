@@ -59,9 +59,10 @@ pub trait Fingerprinted {
 
 impl Fingerprinted for TransactionSpec {
     fn fingerprint(&self) -> Fingerprint {
-        let Self { parts: _, jobs: _, completes, vote_timeout: _ } = self;
+        let Self { parts: _, jobs: _, completes, vote_timeout: _, branch } = self;
         let completed = completes.as_ref().map(|completion| completion.job);
-        self.finish_fingerprint(self.list_parts(), |_| Spelling::Standard, completed)
+        let fingerprint = self.finish_fingerprint(self.list_parts(), |_| Spelling::Standard, completed);
+        branch.as_ref().map_or(fingerprint, |name| fingerprint.with(&name.text))
     }
 }
 
@@ -242,6 +243,7 @@ mod tests {
             jobs: vec![Keyed::new(Kind::Job, "ship".into(), job)],
             completes: Some(Box::new(completion)),
             vote_timeout: SECOND,
+            branch: None,
         };
         change(&mut spec);
         for job in &mut spec.jobs {

@@ -12,6 +12,8 @@ use crate::{UnixMillis, schedule::tick_time};
 pub type Key = SmallString<[u8; 40]>;
 
 const JOB_SUFFIX: &str = ".job-";
+/// Added to a job's key to make its retry's, unless a person names that.
+pub const RETRY_SUFFIX: &str = ".retry";
 const TIMED: u8 = 0x80;
 
 /// Transactions and jobs have separate sets of keys.
@@ -39,7 +41,7 @@ impl KeyId {
     /// The id of exactly this text, which is what format 4 gave every key but one of a tick's shape.
     pub fn as_written(kind: Kind, key: &str) -> Self {
         let id = Self::undated(kind, key);
-        time_in(key).map_or(id, |time| id.dated(UnixMillis(time)))
+        time_in(kind, key).map_or(id, |time| id.dated(UnixMillis(time)))
     }
 
     fn undated(kind: Kind, key: &str) -> Self {
@@ -167,9 +169,9 @@ fn stem_of(key: &str) -> &str {
     key.split_once(JOB_SUFFIX).filter(|(_, position)| is_number(position)).map_or(key, |(stem, _)| stem)
 }
 
-fn time_in(key: &str) -> Option<u64> {
+fn time_in(kind: Kind, key: &str) -> Option<u64> {
     let stem = stem_of(key).as_bytes();
-    uuid7_time(stem).or_else(|| ulid_time(stem)).or_else(|| tick_time(key))
+    uuid7_time(stem).or_else(|| ulid_time(stem)).or_else(|| tick_time(key).filter(|_| kind == Kind::Job))
 }
 
 /// For a short key. It looks at every byte, since a branch on each would be mispredicted for random digits.

@@ -1,6 +1,7 @@
 //! The plain data that consensus, the state machine and the replica share.
 
 mod archive;
+mod branch;
 mod detail;
 mod fingerprint;
 mod identity;
@@ -11,6 +12,7 @@ mod log;
 mod model;
 mod resolution;
 mod roster;
+mod rules;
 mod schedule;
 mod settings;
 mod tagged;
@@ -18,6 +20,7 @@ mod times;
 mod version;
 
 pub use archive::{ArchiveFormat, Secret};
+pub use branch::BranchName;
 pub use detail::Detail;
 pub use fingerprint::{Fingerprint, Fingerprinted};
 pub use identity::ClusterIdentity;
@@ -27,7 +30,8 @@ pub use log::{Entry, Generation, Generations, Outline};
 pub use model::*;
 pub use resolution::{Actor, Chain, Listing, Resolution, Retry};
 pub use roster::{MOST_MEMBERS, Member, Roster};
-pub use schedule::{MissedTicks, ScheduleSpec, tick_key};
+pub use rules::Rules;
+pub use schedule::{MissedTicks, ScheduleSpec, extends_a_tick, tick_key};
 pub use settings::{ClusterSettings, Settings};
 pub use tagged::{Tag, Tagged};
 pub use times::{PackedTimes, Times};

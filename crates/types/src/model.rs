@@ -51,12 +51,15 @@ impl QueueScope {
 /// followed later costs a cache miss, and those are what limit its rate.
 pub type Few<T> = smallvec::SmallVec<[T; 2]>;
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct TransactionSpec {
     pub parts: Few<PartSpec>,
     pub jobs: Vec<Keyed<JobSpec>>,
     pub completes: Option<Box<Completion>>,
     pub vote_timeout: Duration,
+    /// Set if its parts are branches. From cluster version 7 on.
+    #[serde(default)]
+    pub branch: Option<Box<crate::BranchName>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

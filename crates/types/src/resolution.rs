@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use crate::{Index, Key, KeyId, Kind};
+use crate::{Index, JobState, Key, KeyId, Kind, Status};
 
 /// Who asked for something, in words: the role, name and id of a token. A cluster without tokens has no actors.
 pub type Actor = SmolStr;
@@ -45,6 +45,13 @@ pub struct Chain {
     pub earlier_attempts: u32,
 }
 
+impl Status {
+    /// The retry that this record tells of, if it is a resolution.
+    pub fn into_retry(self) -> Option<Retry> {
+        if let Self::Resolution(resolution) = self { resolution.retry } else { None }
+    }
+}
+
 impl Resolution {
     pub fn id(&self) -> KeyId {
         if self.retry.is_some() { Self::retry_id(self.job) } else { Self::dismissal_id(self.job) }
@@ -52,6 +59,13 @@ impl Resolution {
 
     pub fn retry_id(job: KeyId) -> KeyId {
         job.derive("retry")
+    }
+
+    /// The id of the record that would name a retry of this finished job, if it is one that can be retried.
+    pub fn retry_id_of(job: KeyId, status: &Status) -> Option<KeyId> {
+        let is_cancelled_retry =
+            matches!(status, Status::Job(job) if job.state == JobState::Cancelled && job.retry_of.is_some());
+        (status.is_dead_letter() || is_cancelled_retry).then(|| Self::retry_id(job))
     }
 
     /// The id of the record whose `by` says who cancelled this job, or aborted this transaction.

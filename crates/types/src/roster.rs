@@ -58,6 +58,11 @@ impl Roster {
         2 * self.voters().filter(|&voter| is_present(voter)).count() > self.voters().count()
     }
 
+    /// How many replicas have ever been members. It rises with each newcomer, and never falls.
+    pub fn names(&self) -> usize {
+        self.members.len() + self.removed.len()
+    }
+
     /// Adds the member, or replaces what is known of it.
     pub fn with(&self, member: Member) -> Self {
         let others = self.members.iter().filter(|other| other.id != member.id).cloned();

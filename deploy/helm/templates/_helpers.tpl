@@ -78,15 +78,36 @@ readinessProbe:
 {{ .Release.Name }}-replicas.{{ .Release.Namespace }}.svc.{{ .Values.clusterDomain }}
 {{- end }}
 
+{{/* The labels of a lasting witness's claim as JSON, or nothing if the witness is in memory. Kubernetes refuses to
+change a StatefulSet's claims, so by default one that exists keeps what it has. */}}
+{{- define "gavel.lastingWitness" -}}
+{{- $live := lookup "apps/v1" "StatefulSet" .Release.Namespace .Release.Name }}
+{{- $witness := .Values.replicas.witness }}
+{{- $lasts := or (empty $live) (not (empty $witness.className)) }}
+{{- /* A witness that is restored with its data vouches for an old disk. */}}
+{{- $labels := dict "velero.io/exclude-from-backup" "true" }}
+{{- range dig "spec" "volumeClaimTemplates" list $live }}
+  {{- if eq .metadata.name "witness" }}{{ $lasts = true }}{{ $labels = .metadata.labels | default dict }}{{ end }}
+{{- end }}
+{{- if kindIs "bool" $witness.lasting }}{{ $lasts = $witness.lasting }}{{ end }}
+{{- if $lasts }}{{ toJson $labels }}{{ end }}
+{{- end }}
+
 {{/* The claims that each replica has, as JSON. */}}
 {{- define "gavel.claims" -}}
 {{- $wanted := dict "data" .Values.replicas.storage }}
-{{- if .Values.replicas.witness.className }}{{ $_ := set $wanted "witness" .Values.replicas.witness }}{{ end }}
+{{- $lasting := include "gavel.lastingWitness" . }}
+{{- with .Values.replicas }}
+  {{- $witness := dict "size" .witness.size "className" (.witness.className | default .storage.className) }}
+  {{- if $lasting }}{{ $_ := set $wanted "witness" $witness }}{{ end }}
+{{- end }}
 {{- $claims := list }}
 {{- range $name, $volume := $wanted }}
   {{- $spec := dict "accessModes" (list "ReadWriteOnce") "resources" (dict "requests" (dict "storage" $volume.size)) }}
   {{- with $volume.className }}{{ $_ := set $spec "storageClassName" . }}{{ end }}
-  {{- $claims = append $claims (dict "metadata" (dict "name" $name) "spec" $spec) }}
+  {{- $metadata := dict "name" $name }}
+  {{- if eq $name "witness" }}{{ with fromJson $lasting }}{{ $_ := set $metadata "labels" . }}{{ end }}{{ end }}
+  {{- $claims = append $claims (dict "metadata" $metadata "spec" $spec) }}
 {{- end }}
 {{- toJson $claims }}
 {{- end }}
@@ -111,11 +132,13 @@ containers:
     {{- include "gavel.container" (list . "replica") | nindent 4 }}
     {{- include "gavel.probes" . | nindent 4 }}
     env: {{- include "gavel.env" . | nindent 6 }}
+      # An image of 0.3.0 would refuse it as a flag.
+      - {name: GAVEL_WITNESS_SHARES_DEVICE, value: "true"}
     args:
       - server
       - --data=/var/lib/gavel/data
       - --witness=/witness/witness
-      - --lasting-witness={{ not (empty .Values.replicas.witness.className) }}
+      - --lasting-witness={{ not (empty (include "gavel.lastingWitness" .)) }}
       - --certs=/etc/gavel/$(GAVEL_NAME)
       - --listen={{ .Values.listenOn }}:7401
       - --peer-listen={{ .Values.listenOn }}:7501
@@ -144,7 +167,7 @@ volumes:
         - {key: ca.pem, path: {{ $name }}/ca.pem}
         - {key: token-keys.pem, path: {{ $name }}/token-keys.pem}
         {{- end }}
-  {{- if not .Values.replicas.witness.className }}
+  {{- if not (include "gavel.lastingWitness" .) }}
   - name: witness
     emptyDir: {medium: Memory, sizeLimit: 1Mi}
   {{- end }}

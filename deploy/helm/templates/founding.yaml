@@ -39,6 +39,7 @@ kind: PersistentVolumeClaim
 metadata:
   name: {{ .metadata.name }}-{{ $name }}
   labels: {{- include "gavel.labels" (list $ "replica") | nindent 4 }}
+    {{- with .metadata.labels }}{{ toYaml . | nindent 4 }}{{ end }}
 spec: {{- toYaml .spec | nindent 2 }}
 {{- end }}
 ---

@@ -5,6 +5,7 @@ import re
 import shutil
 import signal
 import struct
+import time
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -259,6 +260,8 @@ class Cluster:
         first, site = self[self.members[0]], self.site
         argv = ["cluster", "restore", site.data / "backup", "--data", first.data, "--witness", first.witness]
         argv += ["--name", first.name, "--peers", ",".join(map(site.peer, self.members)), *flags]
+        # As `--now $(date)` would, this reads the restoring machine's own clock.
+        argv += ["--now", time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() + clock_s))]
         code, output = await command(*self.shimmed(clock_s), site.options.gavel, *argv, check=False)
         site.note("admin", command="cluster restore", ok=code == 0, output=output[:500])
         return code == 0

@@ -86,12 +86,27 @@ class Load:
         self._resume()
         await asyncio.sleep(2)
 
+    async def rest(self, seconds: float) -> None:
+        """Begins no new work for that long."""
+        self.pacer.cancel()
+        await asyncio.sleep(seconds)
+        self._resume()
+
     def shard(self, name, *flags, machine=network.PROGRAMS):
         self.site.machines[name] = machine
         self.cluster.client.http[name] = Http(self.site.address(name))
         shard = self.cluster.nodes[name] = nodes.stock_shard(self.site, name)
         shard.argv = [*network.enter(machine), *shard.argv, *flags]
         return shard
+
+    async def accept_loss(self, name: str) -> None:
+        """Starts a shard that has lost data, and then again with the word that its quarantine asks for."""
+        refused = self.shard(name)
+        refused.may_exit = True
+        await refused.start()
+        await need("the shard to be turned away", lambda: not refused.running)
+        word = (self.site.out / f"{name}.log").read_text().split("--accept-data-loss ")[-1].split()[0]
+        await self.shard(name, "--accept-data-loss", word).start()
 
     async def await_shards(self, *names, patience_s=20):
         async def have_joined():
@@ -254,6 +269,12 @@ class Load:
             return (await self.call("get", work, deadline_s=5)).get("state") in states
 
         return await until(has, patience_s)
+
+    async def is_freed(self, job: Work, patience_s: float) -> bool:
+        """Whether a dead worker's job comes to wait for another in that time. It is then cancelled, since none will come."""
+        is_waiting: bool = await self.has_state(job, ["waiting"], patience_s)
+        self.spawn(self.call("cancel", job))
+        return is_waiting
 
     def spawn(self, calls):
         """Runs them meanwhile. `stop` waits for them."""

@@ -4,13 +4,14 @@ from .agent import Agent, Json
 from .cluster import LEASE, Cluster
 from .gateways import Gateways
 from .proxy import GO_AWAY, Proxy, Stream, unavailable
-from .sdks import AGENTS, BUILT, ROOT, WITH_SHARDS, Sdk
-from .waiting import PATIENCE, until
+from .sdks import AGENTS, BUILT, JAVA, ROOT, WITH_SHARDS, Sdk
+from .waiting import PATIENCE, state_after, until
 
 __all__ = [
     "AGENTS",
     "BUILT",
     "GO_AWAY",
+    "JAVA",
     "LEASE",
     "PATIENCE",
     "ROOT",
@@ -22,6 +23,7 @@ __all__ = [
     "Proxy",
     "Sdk",
     "Stream",
+    "state_after",
     "unavailable",
     "until",
 ]

@@ -8,6 +8,7 @@ import shutil
 import signal
 import socket
 import subprocess
+import time
 import urllib.request
 from collections.abc import Iterator
 from pathlib import Path
@@ -107,7 +108,7 @@ class Cluster:
         for replica in replicas:
             shutil.rmtree(option(replica, "--data")[1])
         options = [word for name in ("--data", "--name", "--peers", "--witness") for word in option(replicas[0], name)]
-        self.command("restore", str(backup), *options)
+        self.command("restore", str(backup), *options, "--now", time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime()))
         for replica in replicas:
             replica["pid"] = self.start(replica["argv"]).pid
         self._until_whole()

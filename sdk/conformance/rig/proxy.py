@@ -4,7 +4,7 @@ import functools
 import queue
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
@@ -41,6 +41,7 @@ class Stream:
         self.frame_spacing_ms = 0
         """What its frames ask of the SDK, whatever the gateway's did."""
         self.replies: list[pb.Reply] = []
+        self._order = threading.RLock()
         self.is_cut = False
         self._cut_at = 0.0
         self._is_silent = False
@@ -55,8 +56,17 @@ class Stream:
 
     def inject(self, *replies: pb.Reply) -> None:
         frame = pb.Replies(items=replies, ping_after_ms=self.ping_after_ms, frame_spacing_ms=self.frame_spacing_ms)
-        if not self._is_silent:
-            self.frames.put(frame)
+        with self._order:
+            if not self._is_silent:
+                self.frames.put(frame)
+
+    def pass_on(self, received: Iterable[pb.Reply], replies: list[pb.Reply]) -> None:
+        """The record is made before the SDK can act on a reply, and what a test does on seeing it comes afterwards."""
+        with self._order:
+            self.replies.extend(received)
+            # A frame that has been emptied may still be the answer to a ping.
+            if replies or self.pings:
+                self.inject(*replies)
 
     def go_silent_after(self, *replies: pb.Reply) -> None:
         self.inject(*replies)
@@ -69,7 +79,8 @@ class Stream:
     def cut(self) -> None:
         self._cut_at = self._cut_at or time.monotonic()
         self.is_cut = True
-        self.frames.put(None)
+        with self._order:
+            self.frames.put(None)
         self.flowing.set()
 
 
@@ -117,6 +128,15 @@ class Proxy:
 
         return until(f"a gateway sends {kind}", streams)[-1]
 
+    def until_declared(self) -> Stream:
+        """The stream on which a worker's claim with `ends_attempts` has been granted."""
+
+        def is_granted(stream: Stream) -> bool:
+            declared = {claim.claim.serial for claim in stream.sent("open_worker") if claim.ends_attempts}
+            return any(reply.session_opened.serial in declared for reply in stream.replies)
+
+        return until("the worker has declared", lambda: [*filter(is_granted, self.streams)])[-1]
+
     def _exchange(
         self, place: int, frames: Iterator[pb.Requests], context: grpc.ServicerContext
     ) -> Iterator[pb.Replies]:
@@ -135,7 +155,6 @@ class Proxy:
     def _pass_requests(self, stream: Stream, frames: Iterator[pb.Requests]) -> Iterator[pb.Requests]:
         try:
             for frame in frames:
-                stream.requests.extend(frame.items)
                 # Tests meddle with whole replies.
                 for request in frame.items:
                     if request.hello.wants_pieces:
@@ -144,23 +163,24 @@ class Proxy:
                 if not frame.items:
                     stream.pinged_at = time.monotonic()
                 stream.request_frames += bool(frame.items)
-                requests = [request for request in frame.items if self.on_request(stream, request)]
+                requests = [request for request in frame.items if self._takes(stream, request)]
                 # A frame that has been emptied would be taken for a ping.
                 if requests or not frame.items:
                     yield pb.Requests(items=requests)
         except grpc.RpcError:
             stream.cut()
 
+    def _takes(self, stream: Stream, request: pb.Request) -> bool:
+        on_request = self.on_request  # First, or a test that saw the request recorded could still change its fate.
+        stream.requests.append(request)
+        return on_request(stream, request)
+
     def _pass_replies(self, stream: Stream, frames: Iterator[pb.Replies]) -> None:
         try:
             for frame in frames:
                 # Tests send a stream away when they want to, and not when a gateway happens to be slow.
                 replies = [reply for reply in frame.items if not reply.HasField("go_away")]
-                replies = [each for reply in replies for each in self.on_reply(stream, reply)]
-                # A frame that has been emptied may still be the answer to a ping.
-                if replies or stream.pings:
-                    stream.inject(*replies)
-                stream.replies.extend(frame.items)
+                stream.pass_on(frame.items, [each for reply in replies for each in self.on_reply(stream, reply)])
         except grpc.RpcError:
             pass
         finally:

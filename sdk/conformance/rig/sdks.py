@@ -10,11 +10,18 @@ from .proxy import Proxy
 ROOT = Path(__file__).parents[3]
 BUILT = ROOT / os.environ.get("CARGO_TARGET_DIR", "target") / "debug"
 
+JARS = ROOT / "sdk/java/conformance/target"
+# These programs are brief, so starting soon matters more than running fast.
+JAVA = ["java", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-XX:-UsePerfData", "-Xlog:disable"]
+JAVA += [f"-XX:SharedArchiveFile={JARS}/classes.jsa", "-cp", f"{JARS}/conformance.jar:{JARS}/dependency/*"]
+
 AGENTS = {
     "rust": [str(BUILT / "conformance-agent")],
     "go": [str(ROOT / "target/sdk-tools/go-agent")],
     "python-blocking": [sys.executable, str(ROOT / "sdk/conformance/agents/python.py"), "blocking"],
     "python-asyncio": [sys.executable, str(ROOT / "sdk/conformance/agents/python.py"), "asyncio"],
+    "typescript": ["node", str(ROOT / "sdk/typescript/dist/conformance/agent.js")],
+    "java": [*JAVA, "example.gavel.conformance.Agent"],
 }
 WITH_SHARDS = ["rust", "go"]
 

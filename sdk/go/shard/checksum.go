@@ -19,7 +19,7 @@ var (
 	savedByKey = []byte("saved-by")
 
 	crcTable   = crc64.MakeTable(crc64.ECMA)
-	errDamaged = errors.New("the shard's file is damaged; put back a sound copy, or move it away and set AcceptDataLoss")
+	errDamaged = errors.New("the shard's file is damaged; put back a sound copy, or move it away and see AcceptDataLoss")
 )
 
 // entryChecksum is zero for a nil value, which is an absent entry.

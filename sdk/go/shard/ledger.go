@@ -25,6 +25,7 @@ const (
 	votesPerReport            = 64
 	acknowledgementsPerReport = 1 << 15
 	heldPerInventory          = 1 << 10
+	contextBytesPerInventory  = 1 << 18
 )
 
 // A ledger is the participant's side of two-phase commit. It does no I/O but through its backend, and after any error
@@ -45,7 +46,9 @@ type ledger struct {
 	floor           uint64
 	unsaved         map[string][]byte
 
-	acceptDataLoss bool
+	// The word of the loss that a person has accepted, and whether that has proved to be this data's.
+	acceptedWord    string
+	hasAcceptedLoss bool
 	// An accepted loss may have taken parts up to this number. Until the cluster has said, it may have taken any.
 	writtenOff uint64
 
@@ -95,6 +98,8 @@ type voted struct {
 	Retryable      bool   `json:"retryable,omitempty"`
 	// IsWhole is absent from old records, where a detail that fills the limit was almost certainly longer.
 	IsWhole bool `json:"whole"`
+	// Context is that of its prepare, which only the cluster reads.
+	Context []byte `json:"context,omitempty"`
 }
 
 func (v voted) vote() *pb.Vote {
@@ -142,16 +147,15 @@ func openLedger(name string, shard Shard, backend Backend, log *slog.Logger) (*l
 	})
 }
 
-func (l *ledger) openSession(opened *pb.SessionOpened, acceptDataLoss bool) error {
+func (l *ledger) openSession(opened *pb.SessionOpened) error {
 	if err := l.head.Fence.Open(opened); err != nil {
 		return err
 	}
 	l.head.Receipts.noteOpened(opened)
-	l.acceptDataLoss = acceptDataLoss
 	if opened.WrittenOff != nil {
 		l.writtenOff = *opened.WrittenOff
 	}
-	if acceptDataLoss && opened.Position > l.head.Position {
+	if l.hasAcceptedLoss && opened.Position > l.head.Position {
 		l.log.Warn("gavel: carrying on without forgotten deliveries", "lost", opened.Position-l.head.Position)
 		l.head.Position = opened.Position
 	}
@@ -194,7 +198,7 @@ func (l *ledger) take(delivery *pb.Delivery, epoch uint64) error {
 	switch step := delivery.Step.(type) {
 	case *pb.Delivery_Prepare:
 		if isNew {
-			if err := l.prepare(Part{delivery.TransactionKey, step.Prepare, delivery.Part, epoch, delivery.Traceparent}); err != nil {
+			if err := l.prepare(Part{delivery.TransactionKey, step.Prepare, delivery.Part, epoch, delivery.Traceparent}, delivery.Context); err != nil {
 				return err
 			}
 		}
@@ -220,15 +224,15 @@ func (l *ledger) take(delivery *pb.Delivery, epoch uint64) error {
 
 // noteLoss is called when the data lacks something about a part. It fails unless a person has accepted the loss.
 func (l *ledger) noteLoss(part uint64, key, what string) error {
-	if part <= l.writtenOff || l.acceptDataLoss {
+	if part <= l.writtenOff || l.hasAcceptedLoss {
 		return nil
 	}
-	return fmt.Errorf("%w: this data lacks %s in transaction %q, so it is not the copy that the cluster last heard from; "+
-		"start the shard on its current data, or set AcceptDataLoss", gavel.ErrQuarantined, what, key)
+	return l.judgeLoss(fmt.Errorf("%w: this data lacks %s in transaction %q, so it is not the copy that the cluster last heard from; "+
+		"start the shard on its current data, or accept the loss with %s", gavel.ErrQuarantined, what, key, lossOption))
 }
 
-func (l *ledger) prepare(part Part) error {
-	record := voted{Number: part.Number, TransactionKey: part.TransactionKey, Payload: bytes.Clone(part.Payload)}
+func (l *ledger) prepare(part Part, context []byte) error {
+	record := voted{Number: part.Number, TransactionKey: part.TransactionKey, Payload: bytes.Clone(part.Payload), Context: context}
 	store := l.store()
 	vote, err := l.shard.Prepare(store, part)
 	if err := cmp.Or(store.err, err); err != nil {
@@ -325,13 +329,15 @@ func (l *ledger) save() (reports []*pb.ShardReport, err error) {
 // inventory is what a restored cluster asks for, in one message or more. It is true of the backend once save has returned.
 func (l *ledger) inventory() (messages []*pb.Inventory) {
 	var held []*pb.Inventory_Held
+	longestContext := 1
 	for _, part := range l.voted {
-		held = append(held, &pb.Inventory_Held{Part: part.Number, TransactionKey: part.TransactionKey, VotedYes: part.Yes})
+		longestContext = max(longestContext, len(part.Context))
+		held = append(held, &pb.Inventory_Held{Part: part.Number, TransactionKey: part.TransactionKey, VotedYes: part.Yes, Context: part.Context})
 	}
 	if len(held) == 0 {
 		return []*pb.Inventory{{Highest: l.head.Position}}
 	}
-	for some := range slices.Chunk(held, heldPerInventory) {
+	for some := range slices.Chunk(held, max(1, min(heldPerInventory, contextBytesPerInventory/longestContext))) {
 		messages = append(messages, &pb.Inventory{Highest: l.head.Position, Held: some, Total: uint64(len(held))})
 	}
 	return messages

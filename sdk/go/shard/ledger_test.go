@@ -184,7 +184,8 @@ func TestOddKeysAndValuesOnARealDisk(t *testing.T) {
 func TestOnlyAcceptingALossSkipsDeliveries(t *testing.T) {
 	for accept, want := range map[bool]uint64{false: 0, true: 7} {
 		l := open(t, diary{}, &flaky{})
-		if err := l.openSession(&pb.SessionOpened{Cluster: "c", Position: 7}, accept); err != nil || l.head.Position != want {
+		l.hasAcceptedLoss = accept
+		if err := l.openSession(&pb.SessionOpened{Cluster: "c", Position: 7}); err != nil || l.head.Position != want {
 			t.Errorf("accepting: %v; got position %d and %v, want %d", accept, l.head.Position, err, want)
 		}
 	}

@@ -66,7 +66,7 @@ func TestALedgerGoesOnAfterAFencedMessageWhileNobodyReadsItsLog(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if err := l.openSession(&pb.SessionOpened{Cluster: "c", Epoch: 2}, false); err != nil {
+	if err := l.openSession(&pb.SessionOpened{Cluster: "c", Epoch: 2}); err != nil {
 		t.Fatal(err)
 	}
 	for range 5000 {

@@ -20,7 +20,7 @@ func commitOfFirst(key string) *pb.Delivery {
 
 func opened(t *testing.T, shard Shard, writtenOff uint64) *ledger {
 	l := open(t, shard, newDisk(t))
-	if err := l.openSession(&pb.SessionOpened{Cluster: "c", Session: 7, Serial: 3, WrittenOff: &writtenOff}, false); err != nil {
+	if err := l.openSession(&pb.SessionOpened{Cluster: "c", Session: 7, Serial: 3, WrittenOff: &writtenOff}); err != nil {
 		t.Fatal(err)
 	}
 	return l

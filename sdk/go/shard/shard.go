@@ -5,6 +5,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -73,8 +74,9 @@ type Server struct {
 	Shard   Shard
 	Backend Backend
 	// AcceptDataLoss ends a quarantine by carrying on without what the backend has forgotten.
-	// Only a person should decide that.
-	AcceptDataLoss bool
+	// Only a person should decide that. It is the word that ends the text of [gavel.ErrQuarantined], and covers no
+	// other loss. With any word, a restored cluster is told not to settle its doubts by this data.
+	AcceptDataLoss string
 
 	// The cluster has opened a session in this run, which it does not for a backend that has lost anything.
 	isConfirmed atomic.Bool
@@ -112,6 +114,14 @@ func (s *Server) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("gavel: opening shard %s: %w", s.Name, err)
 	}
+	ledger.acceptedWord = s.AcceptDataLoss
+	if err := s.serve(ctx, ledger, false); !errors.Is(err, errMustDeclareLoss) {
+		return err
+	}
+	return s.serve(ctx, ledger, true)
+}
+
+func (s *Server) serve(ctx context.Context, ledger *ledger, declaresLoss bool) error {
 	options := link.Options(s.Options)
 	// A shard that has joined before is no newcomer, and transactions may be waiting for it.
 	options.SkipStreamLimit = options.SkipStreamLimit || ledger.head.Fence.Cluster != ""
@@ -121,14 +131,16 @@ func (s *Server) Run(ctx context.Context) error {
 	}
 	defer l.Close()
 	defer s.isConfirmed.Store(false)
-	c := &clerk{link: l, ledger: ledger, claimant: session.NewClaimant(s.Name), acceptDataLoss: s.AcceptDataLoss}
+	c := &clerk{link: l, ledger: ledger, claimant: session.NewClaimant(s.Name), declaresLoss: declaresLoss}
 	ledger.afterStep = c.reportIfDue
 	for {
 		select {
 		case event := <-l.Events():
 			if err := c.process(event); err != nil {
 				s.isConfirmed.Store(false)
-				s.reportStop(ctx, err)
+				if !errors.Is(err, errMustDeclareLoss) {
+					s.reportStop(ctx, err)
+				}
 				return err
 			}
 			s.isConfirmed.Store(c.hasOpened)
@@ -156,13 +168,13 @@ func (s *Server) reportStop(ctx context.Context, why error) {
 
 // A clerk carries messages between a link and a ledger.
 type clerk struct {
-	link           *link.Link
-	ledger         *ledger
-	claimant       *session.Claimant
-	acceptDataLoss bool
-	hasOpened      bool
-	mustClaim      bool
-	owesInventory  bool
+	link          *link.Link
+	ledger        *ledger
+	claimant      *session.Claimant
+	declaresLoss  bool
+	hasOpened     bool
+	mustClaim     bool
+	owesInventory bool
 	// The cluster judges the shard's past by its latest claim, so work from an earlier stream would escape the check.
 	// None is taken until that claim is granted, which brings all that still stands.
 	awaitsGrant bool
@@ -194,7 +206,7 @@ func (c *clerk) process(first *pb.Reply) error {
 			Claim:          c.claimant.Claim(c.ledger.head.Fence),
 			Position:       c.ledger.head.Position,
 			Cluster:        c.ledger.head.Fence.Cluster,
-			AcceptDataLoss: c.acceptDataLoss,
+			AcceptDataLoss: c.declaresLoss,
 			Receipts:       c.ledger.head.Receipts.message(),
 		}}})
 	}
@@ -231,12 +243,19 @@ func (c *clerk) take(event *pb.Reply) (err error) {
 		if err := c.claimant.Opened(body.SessionOpened); err != nil {
 			return err
 		}
+		// A backup cannot show that a disk has lost what came after it, so there may have been no quarantine.
+		if body.SessionOpened.WantsInventory && !c.declaresLoss && c.ledger.acceptedWord != "" {
+			return errMustDeclareLoss
+		}
 		c.hasOpened = true
 		c.awaitsGrant = c.awaitsGrant && !c.claimant.IsLatest(body.SessionOpened)
 		c.owesInventory = body.SessionOpened.WantsInventory
-		err = c.ledger.openSession(body.SessionOpened, c.acceptDataLoss)
+		err = c.ledger.openSession(body.SessionOpened)
 	case *pb.Reply_SessionRefused:
 		mustClaim, err = c.claimant.Refused(body.SessionRefused)
+		if errors.Is(err, gavel.ErrQuarantined) && !c.declaresLoss {
+			return cmp.Or(c.ledger.judgeLoss(err), errMustDeclareLoss)
+		}
 	case *pb.Reply_Deliveries:
 		deliveries := body.Deliveries
 		if c.awaitsGrant {

@@ -51,7 +51,8 @@ func TestNoPayloadOrHandlerLeavesAJobRunning(t *testing.T) {
 		}
 	}
 	job, err := client.SubmitJob(t.Context(), gavel.JobSpec{Queue: queue, Payload: "channel"}, gavel.JobFinished)
-	if err != nil || job.State != gavel.Succeeded || !strings.HasPrefix(string(job.Result), "gavel: result dropped") {
+	if err != nil || job.State != gavel.Succeeded || job.ResultDropped == "" ||
+		string(job.Result) != "gavel: result dropped: "+job.ResultDropped {
 		t.Errorf("got %+v, %v; want a success with a note", job, err)
 	}
 }
@@ -73,5 +74,24 @@ func TestAJobThatOutlastsTheGraceIsCancelledAndNotReported(t *testing.T) {
 	}
 	if job, err := client.WaitForJob(t.Context(), job.Key, gavel.JobFinished); err != nil || job.State != gavel.Lost {
 		t.Errorf("got %+v, %v; want it lost", job, err)
+	}
+}
+
+func TestHooksNestAroundAHandlerAndPassItTheirContext(t *testing.T) {
+	type path struct{}
+	w := &worker.Worker{}
+	for _, label := range []string{"outer", "inner"} {
+		w.Around(func(ctx context.Context, _ *worker.Attempt, next func(context.Context) error) error {
+			before, _ := ctx.Value(path{}).(string)
+			return next(context.WithValue(ctx, path{}, before+"/"+label))
+		})
+	}
+	client, queue, stop := start(t, w, func(ctx context.Context, _ *worker.Attempt, _ []byte) (any, error) {
+		return ctx.Value(path{}), nil
+	})
+	defer stop()
+	job, err := client.SubmitJob(t.Context(), gavel.JobSpec{Queue: queue}, gavel.JobFinished)
+	if err != nil || string(job.Result) != `"/outer/inner"` {
+		t.Errorf("got %+v, %v", job, err)
 	}
 }

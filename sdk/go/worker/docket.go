@@ -2,6 +2,7 @@ package worker
 
 import (
 	"slices"
+	"time"
 
 	"gavel.example/gavel.git/sdk/go/internal/pb"
 	"gavel.example/gavel.git/sdk/go/internal/session"
@@ -18,6 +19,8 @@ type docket struct {
 	announced map[uint64]bool
 	// Started, and not yet settled.
 	held map[uint64]*task
+	// This stream's cluster would take the word that a worker ends its own attempts. An older one refuses that field.
+	isInvited bool
 }
 
 // A task is a dispatch that has been started. Numbers begin again with each session, so only its address names it.
@@ -25,6 +28,7 @@ type task struct {
 	*pb.Dispatch
 	epoch  uint64
 	stop   func()
+	clock  clock
 	ending *pb.WorkerReport_Ending
 }
 
@@ -70,7 +74,7 @@ func (d *docket) close() {
 	for number := range d.held {
 		d.revoke(number)
 	}
-	*d = docket{fence: d.fence}
+	*d = docket{fence: d.fence, isInvited: d.isInvited}
 }
 
 func (d *docket) isIn(session uint64) bool { return d.session != nil && *d.session == session }
@@ -87,9 +91,14 @@ func (d *docket) forget(number uint64) {
 	delete(d.announced, number)
 }
 
+// admits reports whether the message is for this session, and passes the fence.
+func (d *docket) admits(message *pb.Assignments) bool {
+	return d.fence.Admit(message.Cluster, message.Epoch) && d.isIn(message.Session)
+}
+
 // receive returns the tasks to start. After a gap it does nothing, and the session must be opened again.
 func (d *docket) receive(message *pb.Assignments) (start []*task, gap bool) {
-	if !d.fence.Admit(message.Cluster, message.Epoch) || !d.isIn(message.Session) {
+	if !d.admits(message) {
 		return nil, false
 	}
 	last := d.position
@@ -101,11 +110,15 @@ func (d *docket) receive(message *pb.Assignments) (start []*task, gap bool) {
 	}
 	for _, dispatch := range message.Dispatches {
 		number := dispatch.Number
-		if (number > d.position || d.announced[number]) && !slices.Contains(message.Revoked, number) {
+		isNew := (number > d.position || d.announced[number]) && !slices.Contains(message.Revoked, number)
+		delete(d.announced, number)
+		if isNew && slices.Contains(message.Stop, number) {
+			// So that interrupt finds it not yet begun.
+			d.announced[number] = true
+		} else if isNew {
 			d.held[number] = &task{Dispatch: dispatch, epoch: message.Epoch, stop: func() {}}
 			start = append(start, d.held[number])
 		}
-		delete(d.announced, number)
 		d.position = max(d.position, number)
 	}
 	for _, number := range message.Settled {
@@ -115,6 +128,36 @@ func (d *docket) receive(message *pb.Assignments) (start []*task, gap bool) {
 		d.revoke(number)
 	}
 	return start, false
+}
+
+// interrupt takes a message's stops, after the rest of it. It returns the endings of those that will now never start,
+// and whether any has yet to be sent, so that the session must be opened again.
+func (d *docket) interrupt(numbers []uint64) (endings []*pb.WorkerReport_Ending, hasUnseen bool) {
+	for _, number := range numbers {
+		if running := d.held[number]; running != nil {
+			running.stop()
+		} else if d.announced[number] {
+			delete(d.announced, number)
+			notBegun := ending(number, nil, marked{errNotBegun, notStarted})
+			d.held[number] = &task{Dispatch: &pb.Dispatch{Number: number}, stop: func() {}, ending: notBegun}
+			endings = append(endings, notBegun)
+		} else if number > d.position {
+			hasUnseen = true
+		}
+	}
+	return endings, hasUnseen
+}
+
+// overrun gives an ending to each task whose handler still runs this long after its timeout, and returns those.
+func (d *docket) overrun(by time.Duration) (endings []*pb.WorkerReport_Ending) {
+	for number, t := range d.held {
+		if t.ending == nil && t.clock.hasOverrun(by) {
+			overran := &pb.WorkerReport_Ending_Overran{Overran: &pb.WorkerReport_Overran{}}
+			t.ending = &pb.WorkerReport_Ending{Dispatch: number, Outcome: overran}
+			endings = append(endings, t.ending)
+		}
+	}
+	return endings
 }
 
 // finish records how a task ended, and reports whether the cluster still cares.

@@ -50,3 +50,16 @@ func TestAHandlerThatOutlivesItsSessionDoesNotEndTheNextOnesJob(t *testing.T) {
 		t.Error("the current handler's would not")
 	}
 }
+
+func TestADispatchThatComesWithItsStopIsReportedAsNotStarted(t *testing.T) {
+	var d docket
+	openSession(t, &d, 1)
+	started, _ := d.receive(&pb.Assignments{Session: 1, Dispatches: []*pb.Dispatch{{Number: 1}}, Stop: []uint64{1}})
+	endings, hasUnseen := d.interrupt([]uint64{1, 2})
+	if len(started)+len(dispatchFirst(&d, 1)) != 0 {
+		t.Error("it was started")
+	}
+	if len(endings) != 1 || endings[0].GetNotStarted() == "" || len(d.unsettled()) != 1 || !hasUnseen {
+		t.Errorf("got %v and %v; want one kept ending, and the second unseen", endings, hasUnseen)
+	}
+}

@@ -19,8 +19,15 @@ func Permanent(err error) error {
 }
 
 // Snooze returns an error that runs the job again after the delay, and costs it no attempt. Even an at-most-once job
-// starts again.
+// starts again. [errors.Is] matches two of the same delay.
 func Snooze(delay time.Duration) error { return snooze(delay) }
+
+// IsPermanent reports whether a handler's error would fail its job for good.
+func IsPermanent(err error) bool {
+	_, isSnoozed := find[snooze](err)
+	found, _ := find[marked](err)
+	return found.mark == permanent && !isSnoozed
+}
 
 type snooze time.Duration
 
@@ -39,6 +46,7 @@ const (
 	notStarted
 	handedBack
 	unknown
+	stopped
 )
 
 func (m marked) Unwrap() error { return m.error }
@@ -49,7 +57,12 @@ func find[T error](err error) (found T, ok bool) {
 	return errors.AsType[T](err)
 }
 
-var errStopping = errors.New("the worker was stopping")
+var (
+	errStopping = errors.New("the worker was stopping")
+	errStopped  = errors.New("the attempt has timed out, or its job was cancelled")
+	errTooLate  = errors.New("the worker was too busy to start it in time")
+	errNotBegun = errors.New("it was stopped before it began")
+)
 
 // encodeResult never fails, since the job's work is done. In place of a result that cannot be kept it puts a note,
 // which is not JSON, so that nothing decodes it as the result.
@@ -91,6 +104,8 @@ func ending(dispatch uint64, result []byte, err error) *pb.WorkerReport_Ending {
 		ending.Outcome = &pb.WorkerReport_Ending_NotStarted{NotStarted: text}
 	case handedBack:
 		ending.Outcome = &pb.WorkerReport_Ending_HandedBack{HandedBack: text}
+	case stopped:
+		ending.Outcome = &pb.WorkerReport_Ending_Stopped{Stopped: &pb.WorkerReport_Stopped{}}
 	case unknown:
 		ending.Outcome = &pb.WorkerReport_Ending_Unknown{Unknown: text}
 	default:

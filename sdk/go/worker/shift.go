@@ -40,6 +40,7 @@ type shift struct {
 	slots    uint32
 	// Whether the latest claim has been granted.
 	isOpen    bool
+	lease     time.Duration
 	heartbeat *time.Ticker
 	// The parent of the handlers' contexts.
 	jobs       context.Context
@@ -158,6 +159,7 @@ func (s *shift) step(ctx context.Context) error {
 			s.claim()
 		}
 		s.send(&pb.WorkerReport{})
+		s.report(s.docket.overrun(s.lease)...)
 	case <-ctx.Done():
 	}
 	return nil
@@ -166,6 +168,7 @@ func (s *shift) step(ctx context.Context) error {
 func (s *shift) take(event *pb.Reply) error {
 	switch body := event.Body.(type) {
 	case *pb.Reply_Welcome:
+		s.docket.isInvited = body.Welcome.InvitesToEndAttempts
 		s.claim()
 	case *pb.Reply_Problem:
 		return session.Error(body.Problem)
@@ -179,7 +182,10 @@ func (s *shift) take(event *pb.Reply) error {
 		}
 		s.isOpen = s.isOpen || s.claimant.IsLatest(opened)
 		s.heartbeat.Reset(time.Duration(max(opened.LeaseMs/heartbeatsPerLease, 1)) * time.Millisecond)
+		s.lease = millis(opened.LeaseMs)
 		s.report(s.docket.unsettled()...)
+		// A replica that has yet to apply the raise drops a declaration, and its grant invites again.
+		s.takeStops(opened.Stop, opened.InvitesToEndAttempts && s.claimant.IsLatest(opened))
 	case *pb.Reply_SessionRefused:
 		again, err := s.claimant.Refused(body.SessionRefused)
 		if again {
@@ -193,6 +199,8 @@ func (s *shift) take(event *pb.Reply) error {
 		tasks, gap := s.docket.receive(body.Assignments)
 		if gap {
 			s.claim()
+		} else if s.docket.admits(body.Assignments) {
+			s.takeStops(body.Assignments.Stop, body.Assignments.InvitesToEndAttempts && !s.docket.isInvited)
 		}
 		for _, task := range tasks {
 			s.start(task)
@@ -201,10 +209,27 @@ func (s *shift) take(event *pb.Reply) error {
 	return nil
 }
 
+// takeStops obeys a message's stops, and answers its invitation to receive them.
+func (s *shift) takeStops(stops []uint64, invites bool) {
+	endings, mustClaim := s.docket.interrupt(stops)
+	s.report(endings...)
+	if invites {
+		s.docket.isInvited, mustClaim = true, true
+	}
+	if mustClaim {
+		s.claim()
+	}
+}
+
+func millis(count uint64) time.Duration {
+	return time.Duration(min(count, uint64(forEver/time.Millisecond))) * time.Millisecond
+}
+
 func (s *shift) claim() {
 	s.isOpen = false
 	queues := slices.Sorted(maps.Keys(s.handlers))
 	open := &pb.OpenWorker{Claim: s.claimant.Claim(s.docket.fence), Queues: queues, Slots: s.slots, Received: s.docket.received()}
+	open.EndsAttempts = s.docket.isInvited
 	s.link.Send(&pb.Request{Body: &pb.Request_OpenWorker{OpenWorker: open}})
 }
 
@@ -224,32 +249,45 @@ func (s *shift) start(t *task) {
 		s.report(t.ending)
 		return
 	}
-	ctx, cancel := context.WithCancel(s.jobs)
-	t.stop = cancel
+	ctx, cancel := context.WithCancelCause(s.jobs)
+	stop, arrived := func() { cancel(errStopped) }, time.Now()
+	t.stop = stop
 	s.running++
 	attempt := &Attempt{
 		Key: t.JobKey, Queue: t.Queue, Number: t.Attempt, Token: t.Token, Epoch: t.epoch, Traceparent: t.Traceparent,
-		client: s.client,
+		client: s.client, stands: ctx, clock: &t.clock,
 	}
 	go func() {
+		if ctx.Err() != nil || (t.TimeoutMs > 0 && time.Since(arrived) >= millis(t.StartWithinMs)) {
+			why := cmp.Or(context.Cause(ctx), errTooLate)
+			cancel(nil)
+			s.finished <- finished{t, ending(t.Number, nil, marked{why, notStarted})}
+			return
+		}
 		var result []byte
 		err := errors.New("the handler ended its goroutine")
 		defer func() {
 			if panicked := recover(); panicked != nil {
 				err = fmt.Errorf("panic: %v\n%s", panicked, debug.Stack())
 			}
-			if context.Cause(ctx) == errStopping {
-				// Whatever it returns, it may have left its work half done.
+			// Whatever it returns, it may have left its work half done.
+			switch context.Cause(ctx) {
+			case errStopping:
 				err = marked{errStopping, handedBack}
+			case errStopped:
+				err = marked{errStopped, stopped}
 			}
 			_, isSnoozed := find[snooze](err)
 			hasFailed := err != nil && !isSnoozed && ctx.Err() == nil
-			cancel()
+			cancel(nil)
 			s.finished <- finished{t, ending(t.Number, result, err)}
 			if hasFailed {
 				s.log.Warn("gavel: an attempt failed", "job", t.JobKey, "attempt", t.Attempt, "error", err)
 			}
 		}()
-		result, err = s.handlers[t.Queue](ctx, attempt, t.Payload)
+		if t.TimeoutMs > 0 {
+			defer t.clock.start(millis(t.TimeoutMs), stop)()
+		}
+		result, err = within(ctx, s.hooks, s.handlers[t.Queue], attempt, t.Payload)
 	}()
 }

@@ -2,7 +2,6 @@
 package worker
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +26,7 @@ type Worker struct {
 	Grace time.Duration
 
 	handlers map[string]handler
+	hooks    []Hook
 }
 
 type handler func(context.Context, *Attempt, []byte) ([]byte, error)
@@ -37,6 +37,7 @@ type handler func(context.Context, *Attempt, []byte) ([]byte, error)
 // An error or a panic fails the attempt, and the job is tried again unless the error is [Permanent].
 // See also [Snooze]. If a result is too large or cannot be encoded, the job succeeds with a note in its place.
 // The context is cancelled if the job is cancelled, times out, or goes to another worker because the lease was lost.
+// Whatever the handler then returns is no result. The timeout counts from the handler's start.
 func Handle[Payload, Result any](w *Worker, queue string, handle func(context.Context, *Attempt, Payload) (Result, error)) {
 	if w.handlers[queue] != nil {
 		panic(fmt.Sprintf("gavel: queue %q has a handler already", queue))
@@ -80,7 +81,7 @@ func (w *Worker) Run(ctx context.Context) error {
 	return err
 }
 
-// An Attempt is one try at a job.
+// An Attempt is one try at a job. To test a handler with no cluster, make one yourself, and see [Attempt.Finished].
 type Attempt struct {
 	// Key is the job's idempotency key, the same for every attempt, and for a person's retry of the job.
 	Key   string
@@ -95,35 +96,9 @@ type Attempt struct {
 	Traceparent string
 
 	client func() *gavel.Client
-}
-
-// Finish submits a transaction that ends the job with this result if it commits, which it can do only while this
-// attempt is the current one. So its parts take effect once, however many attempts the job has.
-//
-// It returns nil only if the transaction committed, and what the handler returns is then ignored. Otherwise return the
-// error, which is [Permanent] if the transaction can never work.
-// Leave the transaction's key out: each attempt needs its own. Its Traceparent defaults to the attempt's.
-func (a *Attempt) Finish(ctx context.Context, result any, spec gavel.TransactionSpec) error {
-	if spec.Key == "" {
-		// The attempt's token keeps it from having a second effect, so this is no reason to fail the job.
-		spec.Key = nil
-	}
-	spec.Completes = &gavel.Completion{JobKey: a.Key, Token: a.Token, Result: encodeResult(result)}
-	spec.Traceparent = cmp.Or(spec.Traceparent, a.Traceparent)
-	outcome, err := a.client().Transact(ctx, spec)
-	switch {
-	case errors.Is(err, link.ErrRefused):
-		return err
-	case errors.Is(err, gavel.Invalid), errors.Is(err, gavel.TooLarge), errors.Is(err, gavel.KeyReused):
-		return Permanent(err)
-	case errors.Is(err, gavel.OutcomeUnknown):
-		return marked{err, unknown}
-	case err != nil || outcome.State == gavel.Committed:
-		return err
-	}
-	err = fmt.Errorf("transaction %s has not committed: %s", outcome.Key, outcome.Reason())
-	if outcome.State == gavel.Pending {
-		return marked{err, unknown}
-	}
-	return err
+	// The handler's context, which ends with the attempt.
+	stands context.Context
+	clock  *clock
+	// Only in an attempt that no worker made.
+	finished *recordedFinish
 }

@@ -1,6 +1,6 @@
 //! Fills an archive as a replica would, checks every answer, and prints what a key costs.
 //!
-//! `cargo run --release -p gavel-archive --example keys -- DIRECTORY --millions 200 [--timed]`
+//! `cargo run --profile=dist -p gavel-archive --example keys -- DIRECTORY --millions 200 [--timed]`
 //!
 //! Each key is looked up before it is appended. One look-up in a hundred more repeats an earlier key, and one key in
 //! three thousand is written again later. Times are processor time, the kernel's included, without making the records.

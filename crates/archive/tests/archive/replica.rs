@@ -43,7 +43,8 @@ impl Codec for Numbered {
 }
 
 pub const TINY: Layout = Layout { secret: 42, page_bytes: 128, segment_pages: 5 };
-pub const SMALL: Settings = Settings { table_keys: 8, filter_bytes: 1 << 20, run_pages: 1 << 20, step_pages: 2 };
+pub const SMALL: Settings =
+    Settings { table_keys: 8, filter_bytes: 1 << 20, run_pages: 1 << 20, step_pages: 2, has_outside_readers: false };
 
 /// As in a real key, the digest covers the time.
 pub fn key(n: u64, time: Option<u64>) -> Key {
@@ -295,6 +296,7 @@ pub fn random_settings(dice: &mut Rng) -> Settings {
         filter_bytes: [0, 200, 700, 1 << 20][dice.usize(..4)],
         run_pages: [10, 100, 1 << 20][dice.usize(..3)],
         step_pages: dice.u64(1..8),
+        has_outside_readers: false,
     }
 }
 

@@ -57,7 +57,8 @@ fn readers_see_every_append_that_has_returned_while_it_merges_and_expires() {
     const LAG: u64 = 700;
     const KEPT: u64 = 20_000;
     let directory = tempfile::tempdir().unwrap();
-    let settings = Settings { table_keys: 1000, filter_bytes: 30_000, run_pages: 2000, step_pages: 4 };
+    let settings =
+        Settings { table_keys: 1000, filter_bytes: 30_000, run_pages: 2000, step_pages: 4, ..Settings::default() };
     let empty = Mark::empty(Layout { page_bytes: 512, segment_pages: 200, ..TINY }, 0).unwrap();
     let (archive, mut writer, mut maintainer) =
         gavel_archive::open::<Numbered>(Arc::new(Folder(directory.path().into())), settings, &empty).unwrap();

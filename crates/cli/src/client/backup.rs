@@ -72,11 +72,7 @@ fn read_base(since: &Path, replaced: &Path) -> anyhow::Result<Base> {
 async fn copy(to: &Path, base: Option<Base>, replica: Option<String>, common: &Common) -> anyhow::Result<Contents> {
     let admin = if let Some(name) = &replica { common.admin_of(name).await? } else { common.admin().await? };
     let since = base.as_ref().map(Base::request).unwrap_or_default();
-    let mut chunks = match admin.backup_since(since.clone(), replica.is_some(), true).await {
-        // Release 0.2.0 gives no partial backup, and refuses a request that would take one.
-        Err(problem) if problem.code() == Code::Invalid => admin.backup_since(since, replica.is_some(), false).await?,
-        chunks => chunks?,
-    };
+    let mut chunks = admin.backup_since(since, replica.is_some(), true).await?;
     let path = to.to_owned();
     let creating = spawn_blocking(move || File::options().write(true).create_new(true).mode(0o600).open(path));
     let mut file = creating.await?.with_context(|| cannot_write(to))?;

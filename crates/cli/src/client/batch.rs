@@ -56,6 +56,9 @@ pub async fn run(
 ) -> anyhow::Result<Exit> {
     let source = input.open()?;
     let mut batch = common.client()?.batch();
+    if common.timeout.is_none() {
+        batch = batch.ending_with_attempts();
+    }
     let (sender, mut lines) = mpsc::channel(LINES_READ_AHEAD);
     let reader = thread::Builder::new().name("input".into()).spawn(move || read(source, call_on, &sender))?;
 

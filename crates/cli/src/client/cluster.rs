@@ -157,11 +157,10 @@ async fn shards(common: &Common) -> anyhow::Result<Exit> {
             (true, false) => "YES",
             (false, _) => "no",
         };
-        let library = if shard.outdated { "outdated" } else { "current" };
-        format!("{name}\t{replica}\t{fence}\t{backlog}\t{waited}\t{quarantined}\t{library}")
+        format!("{name}\t{replica}\t{fence}\t{backlog}\t{waited}\t{quarantined}")
     };
     common.format.print(&json!({"shards": shards}), |_| {
-        let headings = "SHARD\tATTACHED TO\tFENCE\tBACKLOG\tOLDEST\tQUARANTINED\tSDK";
+        let headings = "SHARD\tATTACHED TO\tFENCE\tBACKLOG\tOLDEST\tQUARANTINED";
         titled(headings, shards.iter().map(row), "no shard has joined; start one with `gavel shard`")
     });
     Ok(Exit::Success)

@@ -13,7 +13,7 @@ use gavel_sdk::{
     Admin, Code, Problem,
     proto::{ListDoubtsResponse, ReopenRequest, SettleRequest},
 };
-use gavel_server::{Contents, Restore, verify_backup};
+use gavel_server::{Contents, Restore, verify_backup, verify_standby};
 use serde_json::json;
 use tokio::{task::JoinSet, time::sleep};
 
@@ -43,8 +43,11 @@ pub enum Command {
     /// Check that a backup can be restored, and say what it holds
     Verify {
         /// A whole backup, and then any that were made with --since, oldest first
-        #[arg(required = true)]
+        #[arg(required_unless_present = "standby")]
         file: Vec<PathBuf>,
+        /// Check the copy in this directory of `gavel standby`, in place of files
+        #[arg(long, value_name = "DIR", conflicts_with = "file")]
+        standby: Option<PathBuf>,
         #[command(flatten)]
         format: Format,
     },
@@ -84,7 +87,8 @@ pub struct Settle {
     /// Settle many, from a file whose lines are `commit KEY` or `abort KEY`. It is safe to run again
     #[arg(long, value_name = "FILE", conflicts_with = "key")]
     from: Option<PathBuf>,
-    /// Abort one that began after the backup although some shards have not reported, and may have committed it
+    /// Abort one that began after the backup although a shard that may have committed it has not reported, or its
+    /// shards are not known
     #[arg(long)]
     despite_silent_shards: bool,
     #[command(flatten)]
@@ -106,8 +110,8 @@ impl Command {
             Self::Doubts(common) => return common.conclude(doubts(&common).await),
             Self::Settle(settle) => return settle.common.conclude(settle.run().await),
             Self::Reopen { trust_clock, common } => return common.conclude(reopen(trust_clock, &common).await),
-            Self::Verify { file, format } => {
-                let contents = verify_backup(&file)?;
+            Self::Verify { file, standby, format } => {
+                let contents = standby.map_or_else(|| verify_backup(&file), |path| verify_standby(&path))?;
                 format.print(&contents, describe_backup);
                 if contents.damaged_pages > 0 {
                     return Ok(Exit::Failure);

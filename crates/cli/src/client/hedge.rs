@@ -26,7 +26,7 @@ impl Common {
     /// For a list that any replica can give. If none serves, it comes from the one that has applied most.
     pub async fn list<T>(&self, call: impl AsyncFn(Admin) -> Result<T, Problem>) -> Result<T, Problem> {
         let trouble = match self.ask(&call).await {
-            Err(trouble) if matches!(trouble.code(), Code::NoQuorum | Code::Recovering) => trouble,
+            Err(trouble) if matches!(trouble.code(), Code::NoQuorum | Code::Recovering | Code::Overloaded) => trouble,
             answer => return answer,
         };
         let sightings = survey(&self.endpoints, |_| false).await?;
@@ -36,7 +36,10 @@ impl Common {
         let Some((address, status)) = informed.max_by_key(|(_, status)| (status.lineage, status.applied_index)) else {
             return Err(trouble);
         };
-        let list = call(self.endpoints.admin(address, self.timeout())?).await?;
+        let admin = self.endpoints.admin(address, self.timeout())?;
+        // During an upgrade it may run 0.3.0, whose lists are all stale, and which refuses to be asked for one.
+        let knows_stale = status.newest_cluster_version > 6;
+        let list = call(if knows_stale { admin.allowing_stale() } else { admin }).await?;
         output::warn(format_args!("this is what {} knows, which may be out of date ({trouble})", status.name));
         Ok(list)
     }

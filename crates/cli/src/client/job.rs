@@ -311,6 +311,7 @@ fn describe(job: &Job) -> String {
         ("queue", cell(&job.queue)),
         ("attempts", job.attempts.to_string()),
         ("retry of", cell(&job.retry_of)),
+        ("retried as", cell(&job.retried_as)),
         ("waits for", job_list::describe_wait(job)),
         ("payload", job.spec.as_ref().map(|spec| cell(&spec.payload)).unwrap_or_default()),
         ("result", cell(&job.result)),

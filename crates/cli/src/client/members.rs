@@ -27,6 +27,10 @@ pub enum Command {
         /// A name that this cluster has never used, and the address at which the other replicas reach it
         #[arg(value_name = "NAME=HOST:PORT")]
         newcomer: Peer,
+        /// Every removed replica is stopped for good, and its disk is erased or destroyed. A group needs this word to grow
+        /// once it has replaced a replica that was away
+        #[arg(long)]
+        removed_disks_erased: bool,
         #[command(flatten)]
         common: Common,
     },
@@ -63,8 +67,14 @@ pub enum Command {
 impl Command {
     pub async fn run(self) -> anyhow::Result<Exit> {
         match self {
-            Self::Add { newcomer, common } => common.conclude(add(newcomer, String::new(), &common).await),
-            Self::Replace { replica, newcomer, common } => common.conclude(add(newcomer, replica, &common).await),
+            Self::Add { newcomer, removed_disks_erased, common } => {
+                let request = AddReplicaRequest { removed_disks_erased, ..addition_of(newcomer) };
+                common.conclude(add(request, &common).await)
+            }
+            Self::Replace { replica, newcomer, common } => {
+                let request = AddReplicaRequest { replaces: replica, ..addition_of(newcomer) };
+                common.conclude(add(request, &common).await)
+            }
             Self::Remove { replica, common } => common.conclude(remove(&replica, &common).await),
             Self::Lead { replica, common } => common.conclude(lead(&replica, &common).await),
         }
@@ -75,17 +85,21 @@ fn membership(status: &Status, name: &str) -> Option<Membership> {
     status.members.iter().find(|member| member.name == name).map(|member| member.membership())
 }
 
-async fn add(Peer { name, address }: Peer, replaces: String, common: &Common) -> anyhow::Result<Exit> {
-    let request = AddReplicaRequest { name: name.clone(), peer_address: address, replaces: replaces.clone() };
+fn addition_of(Peer { name, address }: Peer) -> AddReplicaRequest {
+    AddReplicaRequest { name, peer_address: address, ..Default::default() }
+}
+
+async fn add(request: AddReplicaRequest, common: &Common) -> anyhow::Result<Exit> {
+    let AddReplicaRequest { name, replaces, .. } = &request;
     let ordered = match order_addition(&request, common).await {
-        Err(refusal) if refusal.detail == GROUP_IS_FULL && would_make_room(&replaces, common).await? => {
+        Err(refusal) if refusal.detail == GROUP_IS_FULL && would_make_room(replaces, common).await? => {
             remove_and_add(&request, common).await?
         }
         answer => answer?,
     };
     output::warn(format_args!("waiting for {name} to catch up"));
     let is_done = |status: &Status| {
-        membership(status, &name) == Some(Membership::Voting) && membership(status, &replaces).is_none()
+        membership(status, name) == Some(Membership::Voting) && membership(status, replaces).is_none()
     };
     see_through(ordered, is_done, common).await
 }

@@ -15,7 +15,7 @@ pub mod queue;
 pub mod schedule;
 mod shard_removal;
 mod status;
-mod survey;
+pub mod survey;
 pub mod txn;
 
 use std::time::Duration;
@@ -70,8 +70,7 @@ impl Common {
     }
 
     async fn admin_of(&self, replica: &str) -> Result<Admin, Problem> {
-        let sightings = survey::survey(&self.endpoints, |_| false).await?;
-        let named = sightings.iter().find(|seen| seen.of_replica().is_some_and(|status| status.name == replica));
+        let named = survey::replica_named(replica, &self.endpoints, self.retry_for.min(self.timeout())).await?;
         let named = named.ok_or_else(|| {
             let detail = format!("no replica called {replica:?} answers; give its own address, from `gavel cluster status`, as --endpoints");
             Problem::new(Code::NotFound, detail)

@@ -94,10 +94,17 @@ async fn update(
     max_per_s: Option<Limit<f64>>,
 ) -> anyhow::Result<Exit> {
     let update = UpdateQueueRequest::new(name, paused, max_running.map(|it| it.0), max_per_s.map(|it| it.0));
-    common.format.print(&common.client()?.update_queue(update).await?, |it| {
+    let client = common.client()?;
+    let limits = client.update_queue(update).await?;
+    common.format.print(&limits, |it| {
         let limits = describe_limits(it.paused, it.max_running, it.max_per_s);
         format!("queue {name}: {}", limits.as_deref().unwrap_or("not paused, and no limits"))
     });
+    // A queue may be paused before its first job, but a misspelt name looks just the same.
+    let is_unused = |it: Queue| it.ready + it.delayed + it.blocked + it.running + it.workers == 0;
+    if paused == Some(true) && client.get_queue(name).await.is_ok_and(is_unused) {
+        crate::output::warn(format_args!("queue {} has no jobs or workers so far; check its name", cell(name)));
+    }
     Ok(Exit::Success)
 }
 

@@ -49,9 +49,10 @@ pub async fn run(common: &Common) -> anyhow::Result<Exit> {
         .max_by_key(|answer| (answer.status.unavailable.is_none(), answer.status.applied_index));
     let best = best.ok_or_else(|| trouble(&sightings))?;
     let view = &match common.endpoints.admin(best.endpoint, common.timeout())?.cluster().await {
-        Err(problem) if problem.code() == Code::Forbidden => {
-            bare_view(best.status, "A viewer's token would show more.")
-        }
+        Err(problem) if problem.code() == Code::Forbidden => bare_view(
+            best.status,
+            "A token that may view the whole cluster would show more: a viewer's that is not limited to some queues.",
+        ),
         Err(problem) if problem.code() == Code::Recovering => {
             bare_view(best.status, &format!("No more is shown, since {}.", problem.detail))
         }
@@ -133,6 +134,12 @@ fn describe(Overview { takes_writes, drill, replicas, missing, view }: &Overview
         let headings = with_zone("GATEWAY\tADDRESS\tSTATE\tHOME\tSTREAMS\tDELAY", Some("ZONE"));
         let rows = view.gateways.iter().map(|gateway| with_zone(&gateway_row(gateway), gateway.zone.as_deref()));
         sections.push(table([headings].into_iter().chain(rows)));
+    }
+    if !view.standbys.is_empty() {
+        let rows = view.standbys.iter().map(|standby| {
+            format!("{}\t{}\t{} ago", standby.name, or_dash(standby.age_ms.map(span)), span(standby.silent_for_ms))
+        });
+        sections.push(table(["STANDBY\tAGE OF COPY\tLAST HEARD".into()].into_iter().chain(rows)));
     }
     sections.push(remarks.join("\n"));
     sections.join("\n\n").trim_end().into()

@@ -119,11 +119,35 @@ pub async fn best_replica(endpoints: &Endpoints, retry_for: Duration) -> Result<
             return Ok(best.clone());
         }
         let trouble = trouble(&sightings);
-        if !trouble.code().is_retryable() || started.elapsed() + ASK_AGAIN_AFTER + asked.elapsed() >= retry_for {
+        if !trouble.code().is_retryable() || !has_time_for_another(started, asked, retry_for) {
             return Err(trouble);
         }
         sleep(ASK_AGAIN_AFTER).await;
     }
+}
+
+/// Asks again while an endpoint is silent, since that may be the one.
+pub async fn replica_named(
+    name: &str,
+    endpoints: &Endpoints,
+    retry_for: Duration,
+) -> Result<Option<Sighting>, Problem> {
+    let started = Instant::now();
+    let is_named = |seen: &Sighting| seen.of_replica().is_some_and(|status| status.name == name);
+    loop {
+        let asked = Instant::now();
+        let sightings = survey(endpoints, |_| false).await?;
+        let have_all_answered = sightings.iter().all(|seen| seen.status.is_some() || seen.denial.is_some());
+        let named = sightings.into_iter().find(is_named);
+        if named.is_some() || have_all_answered || !has_time_for_another(started, asked, retry_for) {
+            return Ok(named);
+        }
+        sleep(ASK_AGAIN_AFTER).await;
+    }
+}
+
+fn has_time_for_another(started: Instant, last_asked: Instant, retry_for: Duration) -> bool {
+    started.elapsed() + ASK_AGAIN_AFTER + last_asked.elapsed() < retry_for
 }
 
 /// Why none of these serves.

@@ -32,7 +32,8 @@ const EXAMPLE: &str = r#"A PAYLOAD is JSON, or @FILE, or @- for standard input. 
 pub enum Command {
     /// Submit a transaction. Repeating it with the same key has no further effect
     #[command(after_help = EXAMPLE)]
-    // The job's work is done, so an outage must not cost it the attempt. `--timeout` still ends the command.
+    // The job's work is done, so an outage must not cost it the attempt. Its worker ends the command with the attempt.
+    #[command(mut_arg("timeout", |arg| arg.default_value_if("completes", ArgPredicate::IsPresent, "1y")))]
     #[command(mut_arg("retry_for", |arg| arg.default_value_if("completes", ArgPredicate::IsPresent, "1y")))]
     Submit {
         #[command(flatten)]
@@ -100,7 +101,7 @@ pub struct Draft {
     #[arg(long = "job", value_name = "QUEUE=PAYLOAD", value_parser = Addressed::parse)]
     jobs: Vec<Addressed>,
 
-    /// A running job that succeeds if and only if the transaction commits. --retry-for then defaults to --timeout
+    /// A running job that succeeds if and only if the transaction commits. --timeout and --retry-for then default to no limit
     #[arg(long, value_name = "JOB_KEY", requires = "token")]
     completes: Option<String>,
 
@@ -242,8 +243,12 @@ async fn abort(key: &str, common: &Common) -> anyhow::Result<Exit> {
 
 async fn list(filter: Filter, common: &Common) -> anyhow::Result<Exit> {
     let older_than_ms = if filter.stuck { STUCK_AFTER_MS } else { filter.older_than.map_or(0, millis) };
-    let request =
-        ListTransactionsRequest { older_than_ms, shard: filter.shard.unwrap_or_default(), limit: filter.limit };
+    let request = ListTransactionsRequest {
+        older_than_ms,
+        shard: filter.shard.unwrap_or_default(),
+        limit: filter.limit,
+        stale: false,
+    };
     let row = |open: &OpenTransaction| {
         let (shards, to) = match open.state() {
             _ if open.in_doubt => ("you".into(), "see `gavel cluster doubts`"),

@@ -4,7 +4,7 @@ use std::{net::SocketAddr, time::Duration};
 
 use anyhow::{anyhow, bail};
 use gavel_shards::postgres::{
-    Health,
+    Health, Install,
     outbox::{self, Settings},
 };
 
@@ -32,6 +32,10 @@ pub struct Args {
     #[arg(long, value_name = "TIME", default_value = "20ms", value_parser = poll_interval)]
     poll_every: Duration,
 
+    /// Install missing tables, even if it looks as if a dump is being loaded, and exit
+    #[arg(long)]
+    install: bool,
+
     /// Serve /healthz, /readyz and /metrics here, with no TLS and no token
     #[arg(long, value_name = "IP:PORT")]
     http: Option<SocketAddr>,
@@ -56,13 +60,17 @@ impl Command {
     }
 }
 
-async fn relay(Args { url, keep, poll_every, http, endpoints }: Args) -> anyhow::Result<()> {
+async fn relay(Args { url, keep, poll_every, install, http, endpoints }: Args) -> anyhow::Result<()> {
     let server = url.parse().map_err(|why| anyhow!("cannot use --url: {why}"))?;
+    let install = if install { Install::Asked } else { Install::UnlessLoading };
     let health = Health::default();
-    let settings = Settings { server, keep, poll_every, health: http.map(|_| health.clone()) };
+    let settings = Settings { server, keep, poll_every, install, health: http.map(|_| health.clone()) };
+    if install == Install::Asked {
+        return Ok(outbox::install(&settings).await?);
+    }
     let mut signals = StopSignals::catch()?;
     let connection = super::join(&endpoints)?;
-    let http = super::listen(http, health.router(connection.clone())).await?;
+    let http = super::listen(http, health.router(connection.clone(), "PostgreSQL")).await?;
     // A row that was being sent is sent again under its key, so the relay can stop at any moment.
     tokio::select! {
         error = outbox::relay(&connection, settings) => bail!("the relay stopped: {error}"),

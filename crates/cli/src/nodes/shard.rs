@@ -30,8 +30,10 @@ pub struct Command {
 
 #[derive(clap::Subcommand)]
 enum Kind {
-    /// Make a PostgreSQL database a shard, whose parts are calls of its functions
+    /// Make a PostgreSQL database a shard, for applications' own transactions or for calls of its functions
     Postgres(super::postgres::Args),
+    /// Make a MySQL database a shard, for applications' own transactions
+    Mysql(super::mysql::Args),
 }
 
 impl Command {
@@ -43,6 +45,7 @@ impl Command {
     pub async fn run(self) -> anyhow::Result<()> {
         match self.kind {
             Some(Kind::Postgres(args)) => super::postgres::run(args).await,
+            Some(Kind::Mysql(args)) => super::mysql::run(args).await,
             None => run(self.stock.expect("its options are required without a subcommand")).await,
         }
     }
@@ -77,9 +80,10 @@ struct Args {
     #[arg(long)]
     no_sync: bool,
 
-    /// End a quarantine by carrying on without what the disk has forgotten. Pass it for one start only
-    #[arg(long)]
-    accept_data_loss: bool,
+    /// End a quarantine by carrying on without what the disk has forgotten. WORD is in the quarantine's message, and
+    /// covers no other loss
+    #[arg(long, value_name = "WORD", num_args = 0..=1, default_missing_value = "")]
+    accept_data_loss: Option<String>,
 
     #[command(flatten)]
     endpoints: Endpoints,
@@ -121,5 +125,8 @@ fn open_ledger(args: &Args) -> anyhow::Result<Ledger<Stock, Disk>> {
     let ledger = Disk::open(&args.data, durability)
         .and_then(|disk| Ledger::open(&args.name, stock, disk))
         .with_context(|| format!("cannot open {}", args.data.display()))?;
-    Ok(if args.accept_data_loss { ledger.accept_data_loss() } else { ledger })
+    Ok(match &args.accept_data_loss {
+        Some(word) => ledger.accept_data_loss(word),
+        None => ledger,
+    })
 }

@@ -17,7 +17,8 @@ use crate::{endpoints::Endpoints, process::StopSignals};
 
 const HELP: &str = "\
 COMMAND gets the payload on standard input, and GAVEL_JOB_KEY, GAVEL_QUEUE, GAVEL_ATTEMPT, GAVEL_FENCING_TOKEN and \
-GAVEL_EPOCH in its environment, with TRACEPARENT if the job has one. What it prints is the job's result. \
+GAVEL_EPOCH in its environment, with TRACEPARENT if the job has one. What it prints is the job's result, and it is done when \
+it has exited and both of its outputs have ended. \
 Any exit code but 0 fails the attempt, unless the last line of its standard error is `gavel: snooze 30s`, which runs it \
 again that much later and costs no attempt, or `gavel: give up`, which fails the job.
 
@@ -72,14 +73,21 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     if let Some(name) = args.name {
         worker = worker.name(name);
     }
+    if program.is_some() {
+        worker = worker.running_programs();
+    }
     tracing::info!(slots = args.slots, "serving {}", args.queues.join(", "));
+    for name in args.queues.iter().filter(|name| name.contains(',')) {
+        let flags = Vec::from_iter(name.split(',').map(|part| format!("--queue {}", part.trim())));
+        tracing::warn!("{name:?} is one queue with a comma in its name; to serve several, write {}", flags.join(" "));
+    }
 
     let phase = watch::Sender::new(Phase::Serving);
     let handler = |attempt: Attempt| {
         let (program, connection, phase) = (program.clone(), connection.clone(), phase.subscribe());
         async move {
             match program {
-                Some(program) => program.run(attempt, &connection, phase).await,
+                Some(program) => program.run(attempt, connection, phase).await,
                 None => Ok(attempt.payload),
             }
         }

@@ -23,7 +23,7 @@ use crate::{
 pub enum Command {
     /// Write a new token to a file, and print its ID
     Create {
-        /// client, shard, worker, gateway, viewer or admin
+        /// client, shard, worker, gateway, viewer, backup or admin
         #[arg(long)]
         role: Role,
         /// Whose it is. A shard, worker or gateway can use only this name or, if it ends in *, one that starts with the rest

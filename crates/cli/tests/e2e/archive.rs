@@ -96,7 +96,10 @@ async fn a_backup_since_another_holds_only_what_is_new_and_only_the_whole_chain_
         cluster.cli(&format!("cluster backup {odd}.next --since {odd}")).await.complains(1, &[why]);
     }
     let place = format!("--data {} --name a --peers a=127.0.0.1:1,b=127.0.0.1:2", cluster.site.arg("unused"));
-    cluster.cli(&format!("cluster restore {second} {third} {place}")).await.complains(1, &["the whole backup first"]);
+    cluster
+        .cli(&format!("cluster restore {second} {third} {place} --now {}", crate::disaster::now()))
+        .await
+        .complains(1, &["the whole backup first"]);
 
     for name in cluster.replicas() {
         cluster.signal(&name, SIGTERM);

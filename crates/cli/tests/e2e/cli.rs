@@ -63,8 +63,11 @@ async fn a_jobs_options_reach_the_cluster_and_its_end_sets_the_exit_code() {
     assert_eq!(failed.json()["spec"], spec);
     assert_mentions(&cluster.cli("job get j").await.exits(0).stdout, &["job j: failed", "exit status: 1"]);
     assert_mentions(&cluster.cli("job list").await.exits(0).stdout, &["KEY", "exit status: 1"]);
+    assert_mentions(&cluster.cli("job cancel j").await.exits(3).stdout, &["job j: failed"]);
     assert_mentions(&cluster.cli("job retry j --new-key k").await.exits(0).stdout, &["job k", "retry of"]);
-    cluster.cli("job cancel j").await.exits(3);
+    // A cancellation follows the retry, and would end it if it were still open.
+    cluster.cli("job get k --wait finished").await.exits(3);
+    assert_mentions(&cluster.cli("job cancel j").await.exits(3).stdout, &["job k: failed"]);
 
     cluster.cli("job submit unserved --wait started --timeout 1s").await.exits(8);
     assert_mentions(&cluster.cli("queue list").await.exits(0).stdout, &["QUEUE", "default"]);
@@ -160,8 +163,6 @@ async fn a_command_whose_leader_stalls_after_the_survey_goes_to_the_next() {
     }
 }
 
-const PATIENTLY: &str = "--timeout 30s --retry-for 20s";
-
 pub async fn listen() -> TcpListener {
     TcpListener::bind("127.0.0.1:0").await.unwrap()
 }
@@ -222,6 +223,24 @@ async fn a_gateway_that_takes_no_such_command_does_not_end_the_wait_for_a_slow_r
     };
     let endpoints = format!("{},{}", slow.local_addr().unwrap(), cluster.http("gateway-1").0);
     let line = format!("cluster lead replica-1 --endpoints {endpoints} {PATIENTLY}");
+    tokio::select! {
+        run = cluster.cli(&line) => drop(run.exits(0)),
+        () = proxy => unreachable!(),
+    }
+}
+
+#[tokio::test]
+async fn a_command_for_one_replica_asks_again_while_that_does_not_answer() {
+    let cluster = Cluster::start("--replicas 1 --shards 0 --workers 0").await;
+    let (starting, file) = (listen().await, cluster.site.arg("backup"));
+    let proxy = async {
+        drop(starting.accept().await.unwrap());
+        loop {
+            pass_on(starting.accept().await.unwrap(), &cluster, "replica-1").await;
+        }
+    };
+    let endpoint = starting.local_addr().unwrap();
+    let line = format!("cluster backup {file} --replica replica-1 --endpoints {endpoint} {PATIENTLY}");
     tokio::select! {
         run = cluster.cli(&line) => drop(run.exits(0)),
         () = proxy => unreachable!(),

@@ -2,10 +2,14 @@
 
 use std::time::Duration;
 
-use gavel_sdk::{Client, Code, Job, JobSpec, JobState, JobWait, TransactionSpec, TransactionState, proto::Completion};
+use gavel_sdk::{
+    Client, Code, Job, JobSpec, JobState, JobWait, Options, TransactionSpec, TransactionState,
+    proto::{CancelJobRequest, Completion, Request, Requests, reply, request},
+};
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 use reqwest::Method;
 use serde_json::json;
+use tokio_stream::StreamExt;
 
 use crate::harness::*;
 
@@ -129,7 +133,8 @@ async fn a_job_that_is_lost_with_its_shards_data_keeps_its_due_time_when_it_is_r
         .await;
 
     cluster.wipe("shard-0");
-    cluster.restart_with("shard-0", &["--accept-data-loss"]);
+    let word = run(cluster.argv("shard-0", &[])).await.loss_word();
+    cluster.restart_with("shard-0", &["--accept-data-loss", &word]);
     assert_mentions(&finished(&client, "remind").await.error, &["shard-0", "has not run"]);
     assert_eq!(listed(&cluster, "lost").await, ["remind"]);
 
@@ -158,4 +163,56 @@ async fn a_transaction_may_have_only_jobs_and_an_aborted_one_lists_none() {
 
     let refused = client.transact(movement("short", &[(0, -1)]).job(job("never"))).await.unwrap();
     assert_eq!((refused.state(), refused.jobs), (TransactionState::Aborted, vec![]));
+}
+
+/// A failed job `ship`, whose first retry has failed too, whose second was cancelled, and whose third waits.
+async fn with_chain() -> (Cluster, ManualWorker, String) {
+    let (cluster, mut worker) = with_failed_job("--replicas 1 --shards 0 --workers 0", "ship").await;
+    let (client, admin) = (cluster.client(), cluster.admin("replica-1"));
+    admin.retry_job("ship", None).await.unwrap();
+    worker.next().await.fail("still broken");
+    finished(&client, "ship.retry").await;
+    cluster.cli("queue pause default").await.exits(0);
+    admin.retry_job("ship", Some("named")).await.unwrap();
+    client.cancel_job("named").await.unwrap();
+    let last = admin.retry_job("ship", None).await.unwrap().key;
+    (cluster, worker, last)
+}
+
+#[tokio::test]
+async fn a_read_names_the_retry_and_a_cancellation_reaches_the_last() {
+    let (cluster, _worker, last) = with_chain().await;
+    let (client, http) = (cluster.client(), cluster.http("replica-1"));
+    for (key, retry) in [("ship", "ship.retry"), ("ship.retry", "named"), ("named", &last), (&last, "")] {
+        assert_eq!(client.get_job(key).await.unwrap().retried_as, retry);
+    }
+    assert_eq!(client.enqueue(once("ship")).await.unwrap().retried_as, "ship.retry");
+    assert_eq!(http.get("/v1/jobs/ship").await.json["retried_as"], "ship.retry");
+    assert_eq!(http.get("/v1/jobs/ship/history").await.json["job"]["retried_as"], "ship.retry");
+    assert_mentions(&cluster.cli("job get ship").await.stdout, &["retried as", "ship.retry"]);
+
+    for _ in 0..2 {
+        let answer = http.send(Method::POST, "/v1/jobs/ship/cancel", "").await.with_status(200);
+        assert_eq!((&answer["key"], &answer["state"]), (&json!(last), &json!("cancelled")));
+    }
+    let again = client.retry_job("ship", None).await.unwrap().key;
+    assert_mentions(&cluster.cli("job cancel named").await.exits(0).stdout, &[&again, "cancelled"]);
+}
+
+/// On a stream nothing reads first, so each of these is just like a late copy, whose twin was answered before the retry.
+#[tokio::test]
+async fn a_bare_cancellation_names_the_retry_and_does_not_end_it() {
+    let (cluster, _worker, last) = with_chain().await;
+    let cancel = async |key: &str| {
+        let body = request::Body::CancelJob(CancelJobRequest { key: key.into() });
+        let frame = Requests { items: vec![Request { id: 1, body: Some(body), ..Default::default() }] };
+        let mut grpc = Options::new(cluster.endpoints()).grpc(&cluster.endpoints()[0], PATIENCE).unwrap();
+        let mut frames = grpc.exchange(tokio_stream::once(frame).chain(tokio_stream::pending())).await.unwrap();
+        let next = async || frames.get_mut().message().await.unwrap().unwrap().items.first()?.body.clone();
+        let reply::Body::Job(job) = until_some("it answers", next).await else { panic!("it was refused") };
+        (job.state(), job.key, job.retried_as)
+    };
+    assert_eq!(cancel("named").await, (JobState::Cancelled, "named".into(), last.clone()));
+    assert_eq!(cancel("ship").await, (JobState::Failed, "ship".into(), "ship.retry".into()));
+    assert_eq!(cluster.client().get_job(&last).await.unwrap().state(), JobState::Waiting);
 }

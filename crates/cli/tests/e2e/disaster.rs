@@ -1,6 +1,7 @@
 //! Backing up under load, losing every replica, and restoring.
 
 pub mod drills;
+mod standby;
 
 use std::{
     fs,
@@ -63,7 +64,7 @@ fn place_of_first(cluster: &Cluster) -> String {
     ["--data", "--name", "--peers", "--witness"].map(option).join(" ")
 }
 
-fn now() -> String {
+pub fn now() -> String {
     humantime::format_rfc3339_seconds(SystemTime::now()).to_string()
 }
 
@@ -71,16 +72,23 @@ fn now() -> String {
 pub async fn restore_closed(cluster: &mut Cluster, backup: &str) -> Run {
     let options = place_of_first(cluster);
     cluster.replicas().iter().for_each(|name| cluster.wipe(name));
-    let restored = cluster.cli(&format!("cluster restore {backup} {options} --now {}", now())).await.exits(0);
+    let restored =
+        cluster.cli(&format!("cluster restore {backup} {options} --now {} --trust-now", now())).await.exits(0);
     cluster.restart("replica-1");
     // It waits for the others, unless it is told that it is no old copy.
     let is_waiting = |status: &Status| status.unavailable.as_ref().is_some_and(|why| why.detail.contains("its disk"));
     cluster.until_status("replica-1", "waits for the roll", is_waiting).await;
     cluster.admin("replica-1").trust_disk(false).await.unwrap();
     cluster.until_serving("replica-1").await;
-    let early =
-        cluster.http("replica-1").put("/v1/jobs/early", &serde_json::json!({"queue": "default", "payload": 1})).await;
-    assert_eq!(early.with_status(503)["code"], "recovering", "one disk is not enough for new work");
+    // Its gateway hears a moment later that it serves.
+    let served_at = std::time::Instant::now();
+    let early = until_some("its gateway reaches it", async || {
+        let is_late = served_at.elapsed().as_secs() >= 1;
+        let job = serde_json::json!({"queue": "default", "payload": 1});
+        let refusal = cluster.http("replica-1").put("/v1/jobs/early", &job).await.with_status(503);
+        (is_late || refusal["code"] != "no_quorum").then_some(refusal)
+    });
+    assert_eq!(early.await["code"], "recovering", "one disk is not enough for new work");
     cluster.replicas()[1..].iter().for_each(|name| cluster.restart(name));
     restored
 }
@@ -507,14 +515,27 @@ async fn a_restore_needs_the_old_replicas_stopped_and_a_second_clock() {
     cluster.cli(&format!("{alone},b={address}")).await.complains(1, &["still running", &address]);
     cluster.cli(&format!("{alone},b={address} --ignore-address {address}")).await.exits(0);
 
-    let place = place_of_first(&cluster);
+    let restore = format!("cluster restore {backup} {}", place_of_first(&cluster));
+    cluster.cli(&format!("{restore} --trust-now")).await.complains(2, &["--now"]);
     cluster.replicas().iter().for_each(|name| cluster.wipe(name));
-    cluster.cli(&format!("cluster restore {backup} {place}")).await.exits(0);
-    cluster.restart("replica-1");
-    cluster.until_status("replica-1", "is up", |_| true).await;
-    assert_mentions(&cluster.admin("replica-1").trust_disk(true).await.unwrap_err().detail, &["second replica"]);
-    cluster.restart("replica-2");
-    until("it is trusted", async || cluster.admin("replica-1").trust_disk(false).await.is_ok()).await;
+    // A time that is read from the restoring machine's own clock is no second clock.
+    for (flags, needs_second) in [("", true), ("--now NOW", true), ("--now NOW --trust-now", false)] {
+        cluster.cli(format!("{restore} {}", flags.replace("NOW", &now())).trim_end()).await.exits(0);
+        let mut started = vec!["replica-1"];
+        cluster.restart("replica-1");
+        cluster.until_status("replica-1", "is up", |_| true).await;
+        if needs_second {
+            let refusal = cluster.admin("replica-1").trust_disk(true).await.unwrap_err();
+            assert_mentions(&refusal.detail, &["second replica"]);
+            cluster.restart("replica-2");
+            started.push("replica-2");
+        }
+        until("it is trusted", async || cluster.admin("replica-1").trust_disk(false).await.is_ok()).await;
+        for name in started {
+            cluster.kill(name).await;
+            cluster.wipe(name);
+        }
+    }
 }
 
 #[tokio::test]

@@ -60,7 +60,13 @@ async fn an_amnesiac_makes_no_majority(forget: fn(&Cluster, &str)) {
     cluster.restart(amnesiac);
     cluster.restart(ignorant);
     cluster.until_status(amnesiac, "is recovering", |status| status.role() == Role::Recovering).await;
-    cluster.http(amnesiac).get("/v1/jobs/precious").await.is_problem(503, "recovering", &[]);
+    let recovering_at = std::time::Instant::now();
+    let refusal = until_some("its gateway has reached it", async || {
+        let is_late = recovering_at.elapsed().as_secs() >= 1;
+        let answer = cluster.http(amnesiac).get("/v1/jobs/precious").await;
+        (is_late || answer.status != 503 || !answer.text.contains("cannot reach any replica")).then_some(answer)
+    });
+    refusal.await.is_problem(503, "recovering", &[]);
     // Long enough for several elections.
     cluster.cli("job get precious --retry-for 3s").await.exits(6);
 

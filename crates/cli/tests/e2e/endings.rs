@@ -9,7 +9,7 @@ use std::{
 use gavel_sdk::{Job, JobSpec, JobState, JobWait};
 use nix::{
     sys::signal::{
-        Signal::{SIGKILL, SIGTERM},
+        Signal::{SIGABRT, SIGCONT, SIGKILL, SIGTERM},
         kill,
     },
     unistd::Pid,
@@ -85,6 +85,56 @@ async fn however_a_worker_is_stopped_early_its_job_goes_back_at_no_cost() {
     }
     let _heir = worker(&cluster, "true");
     assert_eq!(finished(&cluster, one_attempt("j")).await.state(), JobState::Succeeded);
+}
+
+#[tokio::test]
+async fn a_program_that_crashes_while_its_worker_is_stopping_is_charged() {
+    let cluster = Cluster::start(NO_WORKERS).await;
+    let mut worker = worker(&cluster, &format!("ulimit -c 0; {SLEEPS}"));
+    cluster.client().enqueue(one_attempt("j")).await.unwrap();
+    let program = grandchild(&cluster, 1).await;
+    worker.signal(SIGTERM);
+    until("it is winding down", async || worker.output().contains("finishing")).await;
+    kill(Pid::from_raw(program), SIGABRT).unwrap();
+    assert!(worker.exit().await.success());
+    assert_eq!(cluster.client().get_job("j").await.unwrap().state(), JobState::Failed);
+}
+
+#[tokio::test]
+async fn a_program_that_times_out_is_gone_before_its_keys_next_job_starts() {
+    let cluster = Cluster::start(NO_WORKERS).await;
+    let client = cluster.client();
+    let mut command = cluster.command(["worker", "--slots", "2", "--", "sh", "-c", r#"eval "$(cat)""#]);
+    command.current_dir(cluster.site.path(""));
+    let _worker = Process::start(command, cluster.site.path("worker.log"));
+    finished(&cluster, job("true")).await;
+    // A supervisor that is paused cannot kill its program.
+    let slow = one_attempt("kill -s STOP $PPID; echo $$ > grandchild-1; echo $PPID > grandchild-0; sleep 100");
+    let next = "! kill -s 0 $(cat grandchild-1)";
+    client.enqueue(JobSpec { timeout_ms: Some(1000), ..slow }.concurrency("key", 1)).await.unwrap();
+    client.enqueue(job(next).at_most_once().concurrency("key", 1)).await.unwrap();
+
+    let supervisor = Pid::from_raw(grandchild(&cluster, 0).await);
+    let held = client.clone().deadline(Duration::from_secs(3)).wait_for_job(next, JobWait::Started).await.unwrap();
+    kill(supervisor, SIGCONT).unwrap();
+    assert_eq!(held.state(), JobState::Waiting);
+    assert_eq!(client.wait_for_job(next, JobWait::Finished).await.unwrap().state(), JobState::Succeeded);
+}
+
+#[tokio::test]
+async fn a_programs_timeout_waits_while_it_may_be_completing_its_job_through_an_outage() {
+    let mut cluster = Cluster::start(NO_WORKERS).await;
+    let completes = r#""$GAVEL" txn submit --completes j --token $GAVEL_FENCING_TOKEN"#;
+    let _worker =
+        worker(&cluster, &format!("echo $$ > grandchild-1; until [ -e go ]; do sleep 0.1; done; {completes}"));
+    cluster.client().enqueue(JobSpec { timeout_ms: Some(4000), ..job("j").at_most_once() }).await.unwrap();
+    grandchild(&cluster, 1).await;
+
+    cluster.kill("replica-1").await;
+    fs::write(cluster.site.path("go"), "").unwrap();
+    tokio::time::sleep(Duration::from_secs(6)).await;
+    cluster.restart("replica-1");
+    cluster.cli("job get j --wait finished --retry-for 30s").await.exits(0);
 }
 
 #[tokio::test]

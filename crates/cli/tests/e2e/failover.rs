@@ -224,7 +224,7 @@ async fn an_ex_leader_cuts_what_it_never_committed_and_no_worker_sees_it() {
         doomed.connection().ready().await.unwrap();
         tokio::join!(cluster.kill(&followers[0]), cluster.kill(&followers[1]));
         doomed.enqueue(job("orphan")).await.unwrap_err();
-        if cluster.status(&leader).await.unwrap().uncommitted_operations > 0 {
+        if cluster.admin(&leader).status().await.unwrap().uncommitted_operations > 0 {
             return Some((leader, followers));
         }
         followers.iter().for_each(|name| cluster.restart(name));

@@ -5,11 +5,16 @@ mod fake_replica;
 use std::{
     cell::Cell,
     fs,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
 use gavel_sdk::{
-    Client, Code, Connection, JobSpec, JobState, JobWait, Options, Problem, TransactionState, TransactionWait,
+    Client, Code, Connection, JobSpec, JobState, JobWait, Options, Problem, StreamEvent, TransactionState,
+    TransactionWait,
     proto::{GetClusterRequest, LinkRequests, ListJobsRequest},
 };
 use gavel_trust::{Authority, Holder};
@@ -173,8 +178,12 @@ async fn no_caller_sees_an_error_when_its_gateways_home_and_then_the_leader_are_
 
 #[tokio::test]
 async fn without_a_majority_errors_come_in_time_on_the_open_connection_and_the_status_always_answers() {
+    static ADOPTED: AtomicU64 = AtomicU64::new(0);
     let cluster = Cluster::start("--replicas 3 --gateways 1 --shards 0 --workers 0").await;
-    let (client, http) = (cluster.client_of("gateway-1").retry_for(Duration::ZERO), cluster.http("gateway-1"));
+    let http = cluster.http("gateway-1");
+    let count = |event| _ = ADOPTED.fetch_add(u64::from(event == StreamEvent::Adopted), Relaxed);
+    let options = Options { fixed_endpoints: true, stream_tap: Some(Arc::new(count)), ..Options::new([&http.0]) };
+    let client = Client::new(Connection::with_options(options).unwrap()).retry_for(Duration::ZERO);
     client.connection().ready().await.unwrap();
     client.enqueue(job("before")).await.unwrap();
     let home = cluster.home_of("gateway-1").await;
@@ -196,13 +205,24 @@ async fn without_a_majority_errors_come_in_time_on_the_open_connection_and_the_s
         assert!(matches!(by_http.status, 503 | 504), "{by_http:?}");
         listing.is_problem(503, "no_quorum", &[]);
         assert_eq!(status.with_status(200)["gateway"], "gateway-1");
-        assert_eq!(cluster.metric("gateway-1", "gavel_gateway_streams").await, Some(1.0));
+        // The client goes on dialling, since its one address could be a balancer's, and each dial counts for a moment.
+        let streams = async || cluster.metric("gateway-1", "gavel_gateway_streams").await.filter(|&count| count < 2.0);
+        assert_eq!(until_some("no dial is under way", streams).await, 1.0);
+        assert_eq!(ADOPTED.load(Relaxed), 1, "it keeps the stream that it had");
     }
 
     let status = http.get("/v1/status").await.with_status(200);
     assert_eq!((&status["role"], &status["unavailable"]["code"]), (&json!("recovering"), &json!("no_quorum")));
     http.get("/healthz").await.with_status(200);
-    http.get("/readyz").await.is_problem(503, "no_quorum", &["cannot reach any replica"]);
+    // It repeats the home's last refusal until that link has timed out.
+    let asked_at = Instant::now();
+    until("it says that it is cut off", async || {
+        let words: &[&str] = if asked_at.elapsed().as_secs() >= 1 { &["cannot reach any replica"] } else { &[] };
+        let answer = http.get("/readyz").await;
+        answer.is_problem(503, "no_quorum", words);
+        answer.text.contains("cannot reach any replica")
+    })
+    .await;
     assert_eq!(cluster.metric("gateway-1", "gavel_gateway_serving").await, Some(0.0));
     cluster.cli_at("gateway-1", "cluster status").await.complains(6, &["cannot reach any replica"]);
 
@@ -368,12 +388,19 @@ async fn a_replica_at_its_connection_limit_says_to_add_gateways() {
 
 #[tokio::test]
 async fn replicas_together_refuse_a_crowd_but_never_a_stream_that_moves() {
+    // Timed: the limit is lifted while any replica seems slow.
     let cluster = Cluster::start("--replicas 3 --gateways 1 --shards 0 --workers 0 -- --max-embedded-streams 4").await;
     let homes = ["replica-1", "replica-1", "replica-2", "replica-3"];
     let clients = homes.map(|name| cluster.client_of(name));
     for client in &clients {
         client.connection().ready().await.unwrap();
     }
+    // Until replica-3 has the others' counts, a refusal could be for earlier newcomers that are leaving.
+    until("replica-3 has heard of every stream", async || {
+        let view = cluster.http("replica-3").get("/v1/cluster").await.with_status(200);
+        view["replicas"].as_array().unwrap().iter().map(|it| &it["streams"]).eq(&[json!(2), json!(1), json!(1)])
+    })
+    .await;
     let is_refused = async || match cluster.client_of("replica-3").enqueue(JobSpec::new("default", "")).await {
         Err(why) => why.code() == Code::Overloaded && why.to_string().contains("gavel gateway"),
         Ok(_) => false,
@@ -384,9 +411,10 @@ async fn replicas_together_refuse_a_crowd_but_never_a_stream_that_moves() {
     let name = cluster.until_serving("replica-3").await.cluster;
     let named = Options { cluster: Some(name), fixed_endpoints: true, ..Options::new([cluster.site.address(2)]) };
     let with_another = Options { endpoints: vec![cluster.site.address(2), "127.0.0.1:1".into()], ..named.clone() };
-    let client = gavel_sdk::Client::new(Connection::with_options(with_another).unwrap());
-    let refusal = until_some("the replica has answered", async || {
-        let refusal = client.clone().retry_for(Duration::from_millis(100)).enqueue(job("j")).await.unwrap_err();
+    // The limit lifts whenever a replica seems slow or absent, and one that gets in then is no newcomer afterwards.
+    let refusal = until_some("a newcomer that names the cluster is refused", async || {
+        let client = Client::new(Connection::with_options(with_another.clone()).unwrap());
+        let refusal = client.retry_for(Duration::from_millis(100)).enqueue(job("j")).await.err()?;
         refusal.to_string().contains("gavel gateway").then_some(refusal)
     });
     assert_eq!(refusal.await.code(), Code::NoQuorum, "the other address may be the gateway's, which would take it");

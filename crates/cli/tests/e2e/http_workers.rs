@@ -114,6 +114,8 @@ async fn a_heartbeat_tells_of_a_cancellation_or_a_timeout() {
 
     http.enqueue("slow", json!({"timeout_ms": 100, "at_most_once": true})).await;
     let slow = http.next_job("2").await;
+    assert_eq!(slow["timeout_ms"], 100);
+    until("it is told to stop", async || http.report(&slow, "heartbeat", json!({})).await.status == 409).await;
     assert_eq!(http.get("/v1/jobs/slow?wait=finished").await.json["state"], "lost");
     http.report(&slow, "heartbeat", json!({})).await.is_problem(409, "attempt_superseded", &["timed out"]);
 }
@@ -246,8 +248,12 @@ async fn an_ending_counts_though_its_result_or_its_error_cannot_be_kept_as_it_is
         http.enqueue(key, json!({})).await;
         http.report(&http.next_job(key).await, "complete", json!({"result": result})).await.with_status(200);
         let job = http.get(&format!("/v1/jobs/{key}")).await.json;
-        assert_mentions(job["result"].as_str().unwrap(), &["gavel: result dropped: "]);
+        assert_eq!(job["state"], "succeeded");
+        assert_eq!(job["result"], format!("gavel: result dropped: {}", job["result_dropped"].as_str().unwrap()));
     }
+    assert_mentions(&cluster.cli("job get large").await.exits(0).stdout, &["result dropped", "70002 bytes"]);
+    let is_counted = async || http.get("/metrics").await.text.contains("gavel_job_results_dropped_total 2\n");
+    until("both are counted", is_counted).await;
 
     http.enqueue("cut", json!({"max_attempts": 1})).await;
     let body = format!(r#"{{"token": {}, "error": "half \ud83d"}}"#, http.next_job("cut").await["token"]);

@@ -148,7 +148,9 @@ async fn cancelling_stops_a_waiting_or_running_job_but_not_a_finished_one() {
 async fn a_dead_workers_jobs_move_on_in_seconds_or_are_lost_if_at_most_once() {
     let cluster = Cluster::start(NO_WORKERS).await;
     let client = cluster.client();
-    let mut doomed = ManualWorker::start(&cluster.connect(), &["default"], 2);
+    let start =
+        |queue| ManualWorker::run(gavel_sdk::worker::Worker::new(&cluster.connect(), [queue]).name("doomed").slots(2));
+    let mut doomed = start("default");
     for spec in [job("repeatable"), job("once").at_most_once()] {
         client.enqueue(spec).await.unwrap();
         doomed.next().await;
@@ -160,6 +162,8 @@ async fn a_dead_workers_jobs_move_on_in_seconds_or_are_lost_if_at_most_once() {
     let moved = heir.next().await.attempt;
     assert_eq!((moved.key.as_str(), moved.number), ("repeatable", 2));
     assert!(died_at.elapsed() < Duration::from_secs(8), "{:?}", died_at.elapsed());
+    assert_eq!(client.get_job("once").await.unwrap().state(), JobState::Running, "its worker may yet return");
+    let _successor = start("other");
     assert_eq!(finished(&client, "once").await.state(), JobState::Lost);
     assert_eq!(cluster.cli("job list --state lost --json").await.json()["jobs"][0]["key"], "once");
 

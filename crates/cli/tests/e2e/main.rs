@@ -8,6 +8,7 @@ mod backups;
 mod bad_requests;
 mod bad_setup;
 mod batches;
+mod blocking_handlers;
 mod bulk;
 mod cli;
 mod connections;

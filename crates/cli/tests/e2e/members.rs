@@ -44,7 +44,7 @@ pub async fn add_in_vain(cluster: &Cluster, name: &str, port: u16, replaces: &st
 }
 
 async fn insist_on_adding(admin: &Admin, name: &str, peer_address: String, replaces: &str) {
-    let add = AddReplicaRequest { name: name.into(), peer_address, replaces: replaces.into() };
+    let add = AddReplicaRequest { name: name.into(), peer_address, replaces: replaces.into(), ..Default::default() };
     until("the newcomer is added", async || admin.add_replica(add.clone()).await.is_ok()).await;
 }
 
@@ -75,6 +75,24 @@ async fn a_dead_replica_is_replaced_and_is_turned_away_if_it_returns() {
     assert_mentions(&run(cluster.argv("replica-3", &[])).await.exits(0).stderr, &["has been removed"]);
     let again = format!("cluster add replica-3={}", cluster.site.address(60));
     cluster.cli(&again).await.complains(2, &["used only once"]);
+}
+
+#[tokio::test]
+async fn growth_needs_the_operators_word_only_if_the_replaced_replica_was_away() {
+    let cluster = Cluster::start("--replicas 3 --shards 0 --workers 0").await;
+    let mut newcomers = Vec::new();
+    for n in 0..4 {
+        newcomers.push(start_newcomer(&cluster, &format!("new-{n}"), 50 + 2 * n).await);
+    }
+    let peer = |n: usize| &newcomers[n].1;
+    cluster.cli(&format!("cluster replace replica-3 {}", peer(0))).await.exits(0);
+    cluster.cli(&format!("cluster add {}", peer(1))).await.exits(0);
+    cluster.cli("cluster remove new-1").await.exits(0);
+
+    cluster.kill("replica-2").await;
+    cluster.cli(&format!("cluster replace replica-2 {}", peer(2))).await.exits(0);
+    cluster.cli(&format!("cluster add {}", peer(3))).await.complains(2, &["--removed-disks-erased"]);
+    cluster.cli(&format!("cluster add {} --removed-disks-erased", peer(3))).await.exits(0);
 }
 
 #[tokio::test]

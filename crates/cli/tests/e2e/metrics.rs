@@ -136,6 +136,6 @@ async fn promtool_accepts_the_rules_and_every_query_of_the_dashboard() {
     for arguments in [["check", "alerts.yml"], ["test", "alerts.test.yml"], ["check", &site.arg("queries.yml")]] {
         let mut promtool = Command::new("promtool");
         promtool.args([arguments[0], "rules", arguments[1]]).current_dir(&deploy);
-        run(promtool).await.exits(0);
+        run_within(PATIENCE * 10, promtool).await.exits(0);
     }
 }

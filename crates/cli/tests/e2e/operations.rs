@@ -81,7 +81,11 @@ impl Drop for Operator {
 }
 
 fn section(title: &str) -> Vec<&'static str> {
-    snippets(GUIDE.split_once(&format!("# {title}\n")).unwrap().1.split("\n##").next().unwrap(), "sh")
+    section_of(GUIDE, title)
+}
+
+fn section_of(guide: &'static str, title: &str) -> Vec<&'static str> {
+    snippets(guide.split_once(&format!("# {title}\n")).unwrap().1.split("\n##").next().unwrap(), "sh")
 }
 
 #[tokio::test]
@@ -132,6 +136,21 @@ async fn gateways_are_installed_and_come_through_their_runbook() {
     operator.types("cut 8").await;
     operator.follows_all(&section("A gateway is dead, slow or cut off")).await;
     operator.types("gavel job submit afterwards --payload 1 --endpoints 10.0.0.8:7400 --fixed-endpoints").await;
+}
+
+#[tokio::test]
+async fn a_standby_is_installed_and_takes_over_from_a_lost_region() {
+    const STANDBY_GUIDE: &str = include_str!("../../../../docs/standby.md");
+    let (_turn, operator) = (take_turn().await, Operator::new());
+    operator.follows_all(&section("Setting up")).await;
+    operator.types("gavel job submit first --payload 1 --retry-for 40s").await;
+    operator.follows_all(&section_of(STANDBY_GUIDE, "Setting up")).await;
+    operator.follows_all(&section_of(STANDBY_GUIDE, "Rehearsing")).await;
+
+    operator.types("scrap 1 2 3 4 5").await;
+    operator.follows_all(&section_of(STANDBY_GUIDE, "The region is lost")).await;
+    assert_mentions(&operator.types("gavel job get first --retry-for 40s").await, &["waiting"]);
+    operator.types("gavel job submit --payload 1 --retry-for 40s").await;
 }
 
 #[test]

@@ -156,3 +156,25 @@ async fn a_crowd_finds_replicas_that_come_straight_back_although_two_others_are_
     tokio::time::sleep(Duration::from_millis(200)).await;
     expect_back(&mut cluster, &killed, &connections).await;
 }
+
+#[tokio::test]
+async fn a_replica_without_a_majority_lists_only_for_those_who_take_a_stale_list() {
+    let cluster = Cluster::start("--replicas 3 --shards 1 --workers 0").await;
+    let http = cluster.http("replica-1");
+    cluster.client_of("replica-1").enqueue(job("waiting")).await.unwrap();
+    http.get("/v1/queues").await.with_status(200);
+    cluster.kill("replica-2").await;
+    cluster.kill("replica-3").await;
+    cluster.until_status("replica-1", "it has noticed", |status| status.unavailable.is_some()).await;
+
+    for list in ["queues", "shards", "workers", "transactions"] {
+        http.get(&format!("/v1/{list}")).await.is_problem(503, "no_quorum", &["stale=true"]);
+        http.get(&format!("/v1/{list}?stale=true")).await.with_status(200);
+    }
+    let admin = cluster.admin("replica-1");
+    assert_eq!(admin.queues().await.unwrap_err().code(), gavel_sdk::Code::NoQuorum);
+    assert_eq!(admin.allowing_stale().queues().await.unwrap()[0].ready, 1);
+    for command in ["queue list", "queue workers", "cluster shards", "txn list"] {
+        assert_mentions(&cluster.cli(command).await.exits(0).stderr, &["may be out of date"]);
+    }
+}

@@ -144,7 +144,9 @@ async fn the_installer_takes_names_and_ipv6_addresses() {
         .unwrap();
     let sources = Path::new(env!("CARGO_MANIFEST_DIR"));
     let binaries = Path::new(env!("CARGO_BIN_EXE_gavel")).parent().unwrap();
-    let path = format!("{}:{}:/usr/bin:/bin", sources.join("tests/e2e/harness").display(), binaries.display());
+    // The stand-in keeps its machines beside itself.
+    std::os::unix::fs::symlink(sources.join("tests/e2e/harness/ssh"), site.path("ssh")).unwrap();
+    let path = format!("{}:{}:/usr/bin:/bin", site.arg(""), binaries.display());
     for (host, setting) in [
         ("localhost", r#"advertise = "localhost:7401""#),
         ("root@localhost", r#"advertise = "localhost:7401""#),
@@ -158,18 +160,43 @@ async fn the_installer_takes_names_and_ipv6_addresses() {
     }
 
     let shared = fs::read_to_string(site.path("gavel.toml")).unwrap();
-    fs::write(site.path("gavel.toml"), shared + "witness = '/var/second/gavel/witness' # Another device.\r\n").unwrap();
-    let mut install = Command::new(sources.join("../../deploy/install"));
-    install.arg("a=localhost").env("PATH", &path).env_remove("GAVEL_AUTHORITY");
-    assert_mentions(&in_site(install).await.exits(0).stderr, &["never copy or restore /var/second/gavel together"]);
-    let unit = fs::read_to_string(site.path("machines/localhost/etc/systemd/system/gavel.service.d/witness.conf"));
-    assert_mentions(&unit.unwrap(), &["ReadWritePaths=/var/second/gavel\n"]);
-    assert!(site.path("machines/localhost/var/second/gavel").is_dir());
+    let install = async |host: &str, more: &str| {
+        fs::write(site.path("gavel.toml"), format!("{shared}{more}")).unwrap();
+        let mut install = Command::new(sources.join("../../deploy/install"));
+        install.arg(format!("a={host}")).env("PATH", &path).env_remove("GAVEL_AUTHORITY");
+        let warnings = in_site(install).await.exits(0).stderr;
+        (warnings, fs::read_to_string(site.path(&format!("machines/{host}/etc/gavel/gavel.toml"))).unwrap())
+    };
+    let assert_allowed = |host: &str, folder: &str, warnings: &str| {
+        let folder = site.arg(&format!("machines/{host}{folder}"));
+        assert_mentions(warnings, &[&format!("never copy or restore {folder} together")]);
+        let unit = site.path(&format!("machines/{host}/etc/systemd/system/gavel.service.d/witness.conf"));
+        assert_mentions(&fs::read_to_string(unit).unwrap(), &[&format!("ReadWritePaths={folder}\n")]);
+        assert!(Path::new(&folder).is_dir());
+    };
+    let (warnings, _) = install("localhost", "witness = '/var/second/gavel/witness' # Another device.\r\n").await;
+    assert_allowed("localhost", "/var/second/gavel", &warnings);
 
     fs::write(site.path("a.own.toml"), "\u{feff}zone = 'west'").unwrap();
-    let mut install = Command::new(sources.join("../../deploy/install"));
-    install.arg("a=localhost").env("PATH", &path).env_remove("GAVEL_AUTHORITY");
-    assert_mentions(&in_site(install).await.exits(0).stderr, &["a has no lasting witness"]);
-    let settings = fs::read_to_string(site.path("machines/localhost/etc/gavel/gavel.toml")).unwrap();
+    let (warnings, settings) = install("localhost", "").await;
+    assert_mentions(&warnings, &["a has no lasting witness"]);
     assert_mentions(&settings, &["\nzone = 'west'"]);
+    assert!(!settings.contains("witness"), "{settings}");
+
+    let device = |path: &Path| std::os::unix::fs::MetadataExt::dev(&path.metadata().unwrap());
+    let elsewhere = ["/dev/shm", "/var/tmp"].into_iter().find(|it| device(it.as_ref()) != device(&site.path("")));
+    let data_disk = tempfile::tempdir_in(elsewhere.unwrap()).unwrap();
+    fs::create_dir_all(site.path("machines/127.0.0.1/var/lib")).unwrap();
+    std::os::unix::fs::symlink(data_disk.path(), site.path("machines/127.0.0.1/var/lib/gavel")).unwrap();
+    let (warnings, settings) = install("127.0.0.1", "lasting-witness = false\n").await;
+    assert!(warnings.is_empty() && !settings.contains("gavel-witness"), "{warnings}{settings}");
+
+    // The stand-in for ssh moves the paths in commands into the machine's folder, but not those in files.
+    let data = site.arg("machines/127.0.0.1/var/lib/gavel");
+    fs::write(site.path("gavel.toml"), &shared).unwrap();
+    let mut command = Command::new(sources.join("../../deploy/install"));
+    command.arg("a=127.0.0.1").env("PATH", &path).env("GAVEL_DATA", data).env_remove("GAVEL_AUTHORITY");
+    assert_allowed("127.0.0.1", "/var/lib/gavel-witness", &in_site(command).await.exits(0).stderr);
+    let settings = fs::read_to_string(site.path("machines/127.0.0.1/etc/gavel/gavel.toml")).unwrap();
+    assert_mentions(&settings, &["/var/lib/gavel-witness/witness\"\nlasting-witness = true\n"]);
 }

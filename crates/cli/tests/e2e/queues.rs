@@ -156,3 +156,20 @@ async fn metrics_give_each_queues_oldest_wait_and_failures_and_name_one_that_has
     assert_eq!([value("ready_jobs", "mistyped"), value("workers", "mistyped")], [1.0, 0.0]);
     assert_eq!([value("failed_attempts_total", "default"), value("failed_jobs_total", "default")], [2.0, 1.0]);
 }
+
+#[tokio::test]
+async fn a_pattern_is_refused_unless_a_queue_has_that_very_name() {
+    let cluster = Cluster::start("--replicas 1 --shards 0 --workers 0").await;
+    let (client, http) = (cluster.client(), cluster.http("replica-1"));
+    client.enqueue(gavel_sdk::JobSpec::new("billing-invoices", "")).await.unwrap();
+    for command in ["pause billing-*", "resume billing-*", "limit *-invoices --max-running 1"] {
+        cluster.cli(&format!("queue {command}")).await.complains(2, &["pattern"]);
+    }
+    http.put("/v1/queues/billing-*", json!({"paused": true})).await.is_problem(400, "invalid", &["pattern"]);
+    assert_mentions(&cluster.cli("queue pause biling-invoices").await.exits(0).stderr, &["no jobs or workers"]);
+
+    let literal = client.enqueue(gavel_sdk::JobSpec::new("billing-*", "")).await.unwrap();
+    assert_eq!(cluster.cli("queue pause billing-*").await.exits(0).stderr, "");
+    client.cancel_job(&literal.key).await.unwrap();
+    assert!(!client.resume_queue("billing-*").await.unwrap().paused);
+}

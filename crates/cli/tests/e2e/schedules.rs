@@ -216,3 +216,13 @@ async fn the_command_line_puts_reads_lists_and_deletes() {
     let listed = cluster.cli("schedule list").await.exits(0).stdout;
     assert!(listed.lines().count() == 151 && !listed.contains("often"), "{listed}");
 }
+
+#[tokio::test]
+async fn days_that_crons_disagree_on_are_refused() {
+    let cluster = Cluster::start("--replicas 1 --shards 0 --workers 0").await;
+    let http = cluster.http("replica-1");
+    let put = async |cron| http.put("/v1/schedules/s", each_second(json!({"cron": cron}))).await;
+    put("0 9 */1 * MON").await.is_problem(400, "invalid", &["both fields of days"]);
+    put("0 9 * * MON").await.with_status(200);
+    put("0 9 1 * */2").await.is_problem(400, "invalid", &["both fields of days"]);
+}

@@ -101,8 +101,18 @@ async fn completing_a_job_outlasts_an_empty_token_file() {
 
 #[tokio::test]
 async fn completing_a_job_outlasts_an_outage() {
+    complete_through_an_outage(&format!("$GAVEL txn submit {COMPLETES}")).await;
+}
+
+#[tokio::test]
+async fn completing_a_job_from_a_batch_outlasts_an_outage() {
+    let line = r#"{"parts": [], "completes": {"job_key": "j", "token": %s}}"#;
+    complete_through_an_outage(&format!("printf '{line}' $GAVEL_FENCING_TOKEN | $GAVEL txn batch -")).await;
+}
+
+async fn complete_through_an_outage(command: &str) {
     let mut cluster = Cluster::start(SMALL).await;
-    let script = format!("touch began; until [ -e go ]; do sleep 0.1; done; $GAVEL txn submit {COMPLETES}");
+    let script = format!("touch began; until [ -e go ]; do sleep 0.1; done; {command}");
     let _worker = worker(&cluster, &script);
     cluster.cli("job submit j --at-most-once").await.exits(0);
     until("it has begun", async || cluster.site.path("began").exists()).await;

@@ -175,7 +175,7 @@ async fn the_status_waits_for_replicas_that_are_all_slow() {
 #[tokio::test]
 async fn any_token_gets_a_status_and_a_viewers_gets_the_whole_of_it() {
     let cluster = Cluster::start("--secure --replicas 1 --shards 0 --workers 0").await;
-    for (role, summary) in [("client", "would show more"), ("viewer", "1 of 1 replicas")] {
+    for (role, summary) in [("client", "not limited to some queues"), ("viewer", "1 of 1 replicas")] {
         let status = format!("cluster status --token-file {}", cluster.site.arg(&format!("dev/tokens/{role}")));
         assert_mentions(&cluster.cli(&status).await.exits(0).stdout, &["taking writes", "leader", summary]);
     }

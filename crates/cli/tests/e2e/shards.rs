@@ -28,7 +28,7 @@ async fn a_dead_shard_delays_only_its_own_transactions_up_to_a_cap() {
     let shards = cluster.cli("cluster shards --json").await.exits(0).json();
     let owed_for_ms = shards["shards"][2]["owed_for_ms"].as_u64().expect("it owes votes");
     let dead = json!({
-        "name": "shard-2", "backlog": 10, "quarantined": false, "ahead_of_cluster": false, "outdated": false,
+        "name": "shard-2", "backlog": 10, "quarantined": false, "ahead_of_cluster": false,
         "owed_for_ms": owed_for_ms,
         "replica": null, "fence": null, "reported_ago_ms": null,
     });
@@ -77,10 +77,21 @@ async fn a_shard_that_forgot_is_quarantined_until_a_person_accepts_the_loss() {
     let refusal = cluster.client().retry_for(Duration::from_secs(1)).transact(movement("meanwhile", &[(0, 1)])).await;
     assert_eq!(refusal.unwrap_err().code(), Code::ShardUnavailable);
 
-    cluster.restart_with("shard-0", &["--accept-data-loss"]);
+    let word = run(cluster.argv("shard-0", &[])).await.loss_word();
+    cluster.restart_with("shard-0", &["--accept-data-loss", &word]);
     cluster.commit(movement("after", &[(0, 100)])).await;
     assert_eq!(cluster.stock(0).await, (101, 0));
     assert_eq!(cluster.cli("cluster shards --json").await.json()["shards"][0]["quarantined"], false);
+
+    // The option stays in the unit file. It stops no sound start, and covers no later loss.
+    cluster.kill("shard-0").await;
+    cluster.restart_with("shard-0", &["--accept-data-loss", &word]);
+    cluster.commit(movement("later", &[(0, 1)])).await;
+    cluster.kill("shard-0").await;
+    cluster.wipe("shard-0");
+    for options in [&["--accept-data-loss", &word][..], &["--accept-data-loss"]] {
+        assert_ne!(run(cluster.argv("shard-0", options)).await.loss_word(), word);
+    }
 }
 
 #[tokio::test]
@@ -153,18 +164,13 @@ async fn follow(feed: &mut Feed, is_awaited: impl Fn(&Arrival) -> bool) -> Resul
 }
 
 #[tokio::test]
-async fn a_shard_without_receipts_outlives_elections() {
-    let cluster = Cluster::start("--replicas 3 --shards 0 --workers 0").await;
-    let mut feed = Feed::new(&cluster.connect(), "shard-0", Fence::default());
-    follow(&mut feed, |arrival| matches!(arrival, Arrival::Opened { .. })).await.unwrap();
-    let mut gets_work = async |key: &str| {
-        cluster.client().submit_transaction(movement(key, &[(0, 1)]), TransactionWait::Saved).await.unwrap();
-        follow(&mut feed, |arrival| format!("{arrival:?}").contains(&format!("{key:?}"))).await.expect(key);
-    };
-    gets_work("before").await;
-    for key in ["after-one", "after-two"] {
-        let (_, followers) = cluster.roles().await;
-        cluster.cli(&format!("cluster lead {}", followers[0])).await.exits(0);
-        gets_work(key).await;
+async fn a_shard_without_receipts_is_refused_and_displaces_nobody() {
+    let cluster = Cluster::start("--replicas 1 --shards 1 --workers 0").await;
+    for name in ["shard-0", "new"] {
+        let mut feed = Feed::new(&cluster.connect(), name, Fence::default());
+        let claimed = follow(&mut feed, |arrival| matches!(arrival, Arrival::Opened { .. })).await;
+        assert_mentions(&claimed.unwrap_err().to_string(), &["no receipts", "upgrade its SDK"]);
     }
+    let applied = cluster.client().submit_transaction(movement("after", &[(0, 1)]), TransactionWait::Applied).await;
+    assert!(applied.unwrap().applied);
 }

@@ -17,8 +17,17 @@ fn nth_job(nth: u32) -> JobSpec {
 
 async fn fill(cluster: &Cluster, jobs: Range<u32>, delay: Duration) {
     let client = cluster.client().deadline(PATIENCE);
-    for nth in jobs {
-        assert!(!client.submit_job(nth_job(nth).delay(delay), JobWait::Saved).await.unwrap().duplicate);
+    client.connection().ready().await.unwrap();
+    let sending_once = client.clone().retry_for(Duration::ZERO);
+    for spec in jobs.map(|nth| nth_job(nth).delay(delay)) {
+        assert_eq!(client.get_job(&spec.key).await.unwrap_err().code(), Code::NotFound);
+        // Only a second copy, the SDK's or the gateway's, may be called a duplicate.
+        let job = match sending_once.submit_job(spec.clone(), JobWait::Saved).await {
+            Ok(job) if job.duplicate && !job.resent => panic!("{} is new, and was called a duplicate", spec.key),
+            Ok(job) => job,
+            Err(_) => client.submit_job(spec, JobWait::Saved).await.unwrap(),
+        };
+        assert_eq!(job.state(), JobState::Waiting);
     }
 }
 

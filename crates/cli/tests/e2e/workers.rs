@@ -62,9 +62,10 @@ async fn failures_carry_the_end_of_stderr_and_all_output_is_bounded() {
     let long = shell("cat").await;
     assert_eq!(long.state(), JobState::Succeeded);
     assert_eq!(long.result, "gavel: result dropped: the program printed over 65536 bytes");
+    assert_eq!(long.result_dropped, "the program printed over 65536 bytes");
     assert_eq!(shell("head -c 65536").await.result.len(), 65536);
 
-    let left_behind = shell("sleep 600 & printf $!").await.result;
+    let left_behind = shell("sleep 600 >/dev/null 2>&1 & printf $!").await.result;
     let left_behind = str::from_utf8(&left_behind).unwrap().parse().unwrap();
     until("the stray process is gone", async || !is_running(left_behind)).await;
 }
@@ -101,8 +102,14 @@ async fn a_worker_that_slept_through_its_lease_drops_the_old_attempt_and_carries
     sleeper.signal(SIGSTOP);
     cluster.until_status("replica-1", "has given up on the worker", |status| status.workers == 0).await;
 
+    // A later attempt begins elsewhere, and fails.
+    let mut other = ManualWorker::start(&cluster.connect(), &["default"], 1);
+    other.next().await.fail("not here");
+    until("that has failed", async || cluster.client().get_job("j").await.unwrap().error == "not here").await;
+    drop(other);
+
     sleeper.signal(SIGCONT);
-    grandchild(&cluster, 2).await;
+    grandchild(&cluster, 3).await;
     until("the first attempt is gone", async || !is_running(first)).await;
 }
 
@@ -110,8 +117,9 @@ async fn a_worker_that_slept_through_its_lease_drops_the_old_attempt_and_carries
 async fn the_first_sigterm_finishes_running_jobs_and_takes_no_more() {
     let cluster = Cluster::start(NO_WORKERS).await;
     let client = cluster.client();
-    let mut leaving = worker(&cluster, "until [ -e go ]; do sleep 0.05; done");
+    let mut leaving = worker(&cluster, "echo $$ > grandchild-1; until [ -e go ]; do sleep 0.05; done");
     client.submit_job(job("running"), JobWait::Started).await.unwrap();
+    grandchild(&cluster, 1).await;
     client.enqueue(job("next")).await.unwrap();
     leaving.signal(SIGTERM);
     until("it is winding down", async || leaving.output().contains("finishing")).await;
@@ -148,22 +156,42 @@ async fn a_script_can_complete_its_job_atomically_with_a_transaction() {
 }
 
 #[tokio::test]
-async fn output_that_is_still_in_a_filter_when_the_program_exits_is_part_of_the_result() {
+async fn a_program_is_done_when_it_has_exited_and_both_of_its_outputs_have_ended() {
     let cluster = Cluster::start(NO_WORKERS).await;
-    let command = cluster.command(["worker", "--slots", "4", "--", "bash", "-c", r#"eval "$(cat)"; echo done"#]);
-    let _worker = Process::start(command, cluster.site.path("worker.log"));
-    let bash = async |script: &'static str| run_once(&cluster, JobSpec::new("default", script)).await;
-    let (quick, slow, held_open, endless) = tokio::join!(
-        bash("exec > >(sleep 0.2; cat)"),
-        bash("exec > >(sleep 2; cat)"),
-        bash("exec > >(sort); sleep 600 & :"),
-        bash("exec > >(sleep 600; cat)"),
-    );
-    for job in [quick, slow, held_open] {
-        assert_eq!((job.state(), job.result), (JobState::Succeeded, "done\n".into()));
+    let mut command = cluster.command(["worker", "--slots", "5", "--", "bash", "-c", r#"eval "$GAVEL_JOB_KEY""#]);
+    command.current_dir(cluster.site.path("")).env("HOLD", "until [ -e go ]; do sleep 0.05; done");
+    let worker = Process::start(command, cluster.site.path("worker.log"));
+    let cases = [
+        (r#"exec > >(eval "$HOLD"; cat); echo done"#, "done\n"),
+        (r#"echo first; (eval "$HOLD"; echo second) 2>&- &"#, "first\nsecond\n"),
+        (r#"seq 3 > >(exec >export; eval "$HOLD"; cat); echo exported"#, "exported\n"),
+        (r#"(eval "$HOLD"; wc -c) <&0 &"#, "500000\n"),
+        (r#"exec 2> >(eval "$HOLD"; cat >&2); echo boom >&2; exit 1"#, ""),
+    ];
+    let client = cluster.client();
+    for (script, _) in cases {
+        let spec = JobSpec::new("default", vec![b'x'; 500_000]).key(script).at_most_once();
+        client.enqueue(spec).await.unwrap();
     }
-    assert_eq!(endless.state(), JobState::Failed);
-    assert_mentions(&endless.error, &["its output was still incomplete"]);
+    until("each is held", async || worker.output().matches("has its output open").count() == cases.len()).await;
+
+    fs::write(cluster.site.path("go"), "").unwrap();
+    for (script, result) in cases {
+        let job = client.wait_for_job(script, JobWait::Finished).await.unwrap();
+        let error = if result.is_empty() { "exit status: 1: boom" } else { "" };
+        assert_eq!((&job.result[..], &job.error[..]), (result.as_bytes(), error), "{script}");
+    }
+    assert_eq!(fs::read_to_string(cluster.site.path("export")).unwrap(), "1\n2\n3\n");
+}
+
+#[tokio::test]
+async fn only_the_timeout_ends_the_wait_for_a_programs_output_and_that_is_no_success() {
+    let cluster = Cluster::start(NO_WORKERS).await;
+    let _worker = worker(&cluster, "sleep 600 & echo $! > grandchild-1; echo half");
+    let job = run_once(&cluster, JobSpec { timeout_ms: Some(2000), ..job("j") }).await;
+    assert_eq!((job.state(), job.result), (JobState::Failed, "".into()));
+    let holder = grandchild(&cluster, 1).await;
+    until("the holder is gone", async || !is_running(holder)).await;
 }
 
 #[tokio::test]
@@ -182,32 +210,40 @@ async fn a_filter_is_waited_for_though_it_reads_a_socket_or_has_closed_its_input
 }
 
 #[tokio::test]
-async fn a_process_in_the_background_that_runs_a_pipeline_for_a_while_fails_no_job() {
+async fn a_worker_runs_programs_where_there_is_no_shell() {
     let cluster = Cluster::start(NO_WORKERS).await;
-    let _worker = worker(&cluster, "(sleep 2 | cat; sleep 600) & echo done");
-    let job = run_once(&cluster, job("j")).await;
-    assert_eq!(job.result, "done\n", "{}", job.error);
+    // This worker alone sees a /bin that has nothing but `cat`.
+    let hide = r#"mkdir upper && mount -t tmpfs none upper && bin=$(realpath /bin) && cp $bin/cat upper &&
+        mount --bind upper $bin && exec "$0" worker -- /bin/cat"#;
+    let mut command = Command::new("unshare");
+    command.args(["--map-root-user", "--mount", "sh", "-c", hide, env!("CARGO_BIN_EXE_gavel")]);
+    command.current_dir(cluster.site.path("")).env("GAVEL_ENDPOINTS", cluster.endpoints().join(","));
+    let _worker = Process::start(command, cluster.site.path("worker.log"));
+    for payload in ["first", "second"] {
+        let job = run_once(&cluster, JobSpec::new("default", payload)).await;
+        assert_eq!(job.result, payload, "{}", job.error);
+    }
 }
 
 #[tokio::test]
-async fn a_process_that_only_looks_like_a_filter_fails_no_job_and_a_doubtful_result_is_not_passed_off() {
+async fn a_worker_says_that_a_comma_does_not_separate_queues() {
     let cluster = Cluster::start(NO_WORKERS).await;
-    let command = cluster.command(["worker", "--slots", "5", "--", "bash", "-c", r#"eval "$(cat)"; echo done"#]);
-    let _worker = Process::start(command, cluster.site.path("worker.log"));
-    let bash = async |script: &'static str| run_once(&cluster, JobSpec::new("default", script)).await;
-    let (closed, inherited, substituting, swallowed, halved) = tokio::join!(
-        bash("sleep 600 <&- & :"),
-        bash("seq 2 | while read -r _; do sleep 600 & done"),
-        bash("(while :; do x=$(sleep 3); echo tick; done) & :"),
-        bash("exec > >(read -r all; sleep 600; echo $all)"),
-        bash("echo half; exec > >(sleep 600; cat)"),
-    );
-    assert!(
-        substituting.state() == JobState::Succeeded && substituting.result.starts_with(b"done\n"),
-        "{substituting:?}"
-    );
-    for job in [closed, inherited, swallowed, halved] {
-        assert!(job.state() == JobState::Succeeded && job.result.starts_with(b"gavel: result dropped"), "{job:?}");
+    let command = cluster.command(["worker", "--queue", "mail,sms", "--echo"]);
+    let worker = Process::start(command, cluster.site.path("worker.log"));
+    until("it says so", async || worker.output().contains("write --queue mail --queue sms")).await;
+}
+
+/// The units restart a node after any exit code but 2.
+#[tokio::test]
+async fn a_node_whose_credentials_have_yet_to_come_exits_with_1() {
+    let cluster = Cluster::start(&format!("{NO_WORKERS} --secure")).await;
+    let (missing, empty) = (cluster.site.arg("missing"), cluster.site.arg("empty"));
+    fs::write(&empty, "").unwrap();
+    for node in ["worker --echo".into(), format!("shard --name a --data {}", cluster.site.arg("shard"))] {
+        for file in [&missing, &empty] {
+            cluster.cli(&format!("{node} --ca-file {file}")).await.complains(1, &["CA file"]);
+            cluster.cli(&format!("{node} --token-file {file}")).await.complains(1, &["token file"]);
+        }
     }
 }
 
@@ -230,7 +266,7 @@ async fn a_signal_that_comes_twice_at_once_lets_jobs_finish() {
 #[tokio::test]
 async fn a_process_that_leaves_the_group_or_the_session_ends_with_its_attempt() {
     let cluster = Cluster::start(NO_WORKERS).await;
-    let escapes = "sleeper='echo $$ > grandchild-$0; exec sleep 100'; read -r first
+    let escapes = "sleeper='echo $$ > grandchild-$0; exec sleep 100'; read -r first; exec >/dev/null 2>&1
         timeout 100 sh -c \"$sleeper\" $first &
         (setsid sh -c \"$sleeper\" $((first + 1)) &)
         until [ -e exit-$first ]; do sleep 0.05; done";
@@ -313,7 +349,7 @@ async fn a_process_outside_the_group_ends_with_a_worker_and_a_supervisor_that_ar
 /// Returns the process that the program started.
 async fn kill_with_its_supervisor(cluster: &Cluster, doomed: &Process) -> i32 {
     let (escaped, supervisor) = (grandchild(cluster, 1).await, Pid::from_raw(grandchild(cluster, 0).await));
-    kill(supervisor, SIGSTOP).unwrap();
+    send_signal(supervisor.as_raw(), SIGSTOP);
     doomed.signal(SIGSTOP);
     cluster.until_status("replica-1", "has given up on the worker", |status| status.workers == 0).await;
     kill(supervisor, SIGKILL).unwrap();

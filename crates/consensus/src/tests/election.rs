@@ -81,6 +81,29 @@ fn failed_campaigns_back_off_up_to_a_limit_until_a_leader_is_known() {
 }
 
 #[test]
+fn a_candidate_that_is_refused_cannot_keep_the_better_log_from_standing() {
+    let mut cluster = Cluster::new(3);
+    cluster.candidates = Some(Vec::new());
+    cluster.restart(A, Standing::Confirmed);
+    cluster.run(9000);
+    let mut request = cluster.sent.iter().rfind(|it| it.goes(B, C) && it.raft().is_some()).unwrap().clone();
+    cluster.candidates = Some(vec![B]);
+    cluster.drop_if(|packet| matches!(packet.raft(), Some(RaftBody::AskVote { ballot: Ballot::Pre, .. })));
+    cluster.sent.clear();
+
+    // C's back-off is 800 ms at least by now, and B opens new terms more often than that.
+    for term in 2..9 {
+        let super::cluster::Payload::Raft(message) = &mut request.payload else { unreachable!() };
+        message.term = Epoch(term);
+        message.body = RaftBody::AskVote { ballot: Ballot::Real, last: position(0, 0) };
+        cluster.repeat(&request);
+        cluster.run(400);
+        assert_eq!(cluster[C].term(), Epoch(term));
+    }
+    assert!(!campaigns(&cluster, C, B).is_empty());
+}
+
+#[test]
 fn a_replica_without_a_majority_does_not_campaign_and_does_so_soon_after_it_has_one() {
     let mut cluster = Cluster::new(3);
     cluster.drop_if(|_| true);

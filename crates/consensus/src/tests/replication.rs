@@ -430,6 +430,56 @@ fn a_short_absence_costs_no_read_however_fast_the_log_and_the_memory_is_then_giv
     assert!(cluster[A].node.store().after(Index(0)).map(Entry::bytes).sum::<usize>() <= 1 << 20);
 }
 
+/// C has missed 200 entries, each of which fills an append.
+fn with_a_laggard() -> Cluster {
+    let mut cluster = Cluster::new(3);
+    let data = Bytes::from(vec![0; flow::APPEND_BYTES as usize]);
+    cluster.partition(&[C]);
+    (0..200).for_each(|_| cluster.commit(A, data.clone()));
+    cluster.partition(&[]);
+    cluster
+}
+
+#[test]
+fn heartbeats_send_a_laggard_nothing_beyond_its_window_but_do_find_out_that_appends_were_lost() {
+    let mut cluster = with_a_laggard();
+    let start = cluster[A].matched(C);
+    cluster.run_until(|cluster| cluster[A].matched(C) > start);
+    cluster.sent.clear();
+    cluster.delay_if(|packet| packet.to == C && packet.raft().is_some_and(|body| is_append(&body)));
+    cluster.run(1000);
+    let has_entries = |body: &&RaftBody| matches!(body, RaftBody::Append { entries, .. } if !entries.is_empty());
+    assert!(cluster.sent_between(A, C).filter(has_entries).count() <= flow::LEAST_WINDOW + 1);
+
+    cluster.drop_if(|packet| packet.to == C);
+    cluster.run(5);
+    cluster.drop_if(|_| false);
+    cluster.delay_if(|_| false);
+    cluster.run_until(|cluster| cluster.is_level(C));
+}
+
+#[test]
+fn an_append_that_a_pulse_has_overtaken_is_taken_only_if_the_pulse_allowed_for_that() {
+    for allows in [false, true] {
+        let mut cluster = Cluster::new(3);
+        cluster.partition(&[C]);
+        cluster.sent.clear();
+        cluster.commit(A, "x");
+        let append = cluster.sent.iter().find(|it| it.to == C && it.raft().is_some_and(|body| is_append(&body)));
+        let Some(cluster::Packet { header, payload: cluster::Payload::Raft(append), .. }) = append.cloned() else {
+            panic!("it was sent")
+        };
+        let (later, mut pulse) = (cluster[A].header(C), cluster[A].pulse(C));
+        if allows {
+            pulse.overtake(&append);
+        }
+        assert!(cluster[C].hear(later));
+        cluster[C].take_pulse(later, pulse);
+        cluster[C].step(header, append);
+        assert_eq!(cluster[C].last() == cluster[A].last(), allows);
+    }
+}
+
 #[test]
 fn replicas_that_are_level_send_only_pulses() {
     let mut cluster = Cluster::new(3);

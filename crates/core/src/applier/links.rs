@@ -2,14 +2,16 @@
 //!
 //! A link can end at any moment, so whatever is done to one that has ended does nothing.
 
-use std::mem;
+use std::{mem, time::Duration};
 
 use super::Output;
 use crate::{
-    HashMap, Mail, StreamId,
+    Epoch, HashMap, Mail, StreamId,
     handler::{LARGE_ANSWER_BYTES, Reply},
     mail::ApplierToHandler,
-    tuning::WORK_BYTES_PER_PING,
+    rate::Rate,
+    tuning::{QUICKEST_BLIND_PINGS, WORK_BYTES_PER_PING},
+    work_batch::{UsualLengths, WorkBatch},
 };
 
 /// How much may have been copied for large answers that await their frames.
@@ -25,11 +27,45 @@ pub(super) struct Address {
 #[derive(Default)]
 struct Link {
     mail: Mail<ApplierToHandler>,
-    /// How many messages its last mail had, which is the best guess for the next.
+    /// How many messages its mail has lately had, so that the next seldom has to grow.
     usual_items: usize,
     copied_bytes: usize,
-    /// Of what its participants have been sent since its last ping.
+    /// It comes last in the mail.
+    work: Option<WorkBatch>,
+    usual_work: UsualLengths,
+    /// Of the earlier work that its participants have been sent since its last ping.
     work_bytes: usize,
+    work_bytes_read: Rate,
+    /// When the applier last heard of a ping, and how long that was after the one before.
+    pinged_at: Duration,
+    ping_gap: Duration,
+}
+
+impl Link {
+    fn has_mail(&self) -> bool {
+        !self.mail.items.is_empty() || self.work.is_some()
+    }
+
+    fn takes_work(&self) -> bool {
+        // A distant gateway's pings do not show that it reads, so the window only makes up for pings that a step hid.
+        let hidden_pings = self.ping_gap.as_micros() as usize / QUICKEST_BLIND_PINGS.as_micros() as usize;
+        let grown_bytes = (self.work_bytes_read.recent() / 2).min(hidden_pings.saturating_mul(WORK_BYTES_PER_PING));
+        let window_bytes = grown_bytes.max(WORK_BYTES_PER_PING);
+        self.work_bytes + self.work.as_ref().map_or(0, |work| work.bytes) < window_bytes
+    }
+
+    fn take_mail(&mut self) -> Mail<ApplierToHandler> {
+        if let Some(work) = self.work.take() {
+            self.usual_work.note(&work);
+            self.work_bytes += work.bytes;
+            self.mail.push(ApplierToHandler::Work(work));
+            if !self.takes_work() {
+                self.mail.push(ApplierToHandler::WorkHeldUp);
+            }
+        }
+        self.usual_items = self.mail.items.len().max(self.usual_items * 7 / 8);
+        mem::take(&mut self.mail)
+    }
 }
 
 #[derive(Default)]
@@ -55,7 +91,7 @@ impl Links {
 
     pub(super) fn tell(&mut self, stream: StreamId, message: ApplierToHandler) {
         let Some(link) = self.open.get_mut(&stream) else { return };
-        if link.mail.items.is_empty() {
+        if !link.has_mail() {
             link.mail.items.reserve(link.usual_items + link.usual_items / 4);
             self.due.push(stream);
         }
@@ -72,21 +108,39 @@ impl Links {
         self.tell(to.stream, ApplierToHandler::Reply(to.id, reply));
     }
 
-    pub(super) fn send_work(&mut self, to: Address, work: Reply, bytes: usize) {
-        self.open.entry(to.stream).and_modify(|link| link.work_bytes += bytes);
-        self.tell(to.stream, ApplierToHandler::Work(to.id, work, bytes));
-        if !self.takes_work(to.stream) {
-            self.tell(to.stream, ApplierToHandler::WorkHeldUp);
+    /// Has `read` add to the work that an open link's participants are sent at the next flush.
+    pub(super) fn add_work<T>(
+        &mut self,
+        stream: StreamId,
+        epoch: Epoch,
+        readers_time: Duration,
+        read: impl FnOnce(&mut WorkBatch) -> T,
+    ) -> T {
+        let link = self.open.get_mut(&stream).expect("a link's participants are detached when it ends");
+        link.work_bytes_read.advance(readers_time);
+        if !link.has_mail() {
+            self.due.push(stream);
         }
+        read(link.work.get_or_insert_with(|| link.usual_work.new_batch(epoch)))
     }
 
     /// Whether its participants may be sent more work now.
     pub(super) fn takes_work(&self, stream: StreamId) -> bool {
-        self.open.get(&stream).is_none_or(|link| link.work_bytes < WORK_BYTES_PER_PING)
+        self.open.get(&stream).is_none_or(Link::takes_work)
     }
 
-    pub(super) fn note_work_read(&mut self, stream: StreamId, bytes: usize) {
-        self.open.entry(stream).and_modify(|link| link.work_bytes -= bytes);
+    pub(super) fn note_work_read(&mut self, stream: StreamId, bytes: usize, readers_time: Duration, now: Duration) {
+        let Some(link) = self.open.get_mut(&stream) else { return };
+        link.work_bytes -= bytes;
+        if now > link.pinged_at {
+            link.ping_gap = now - mem::replace(&mut link.pinged_at, now);
+        }
+        link.work_bytes_read.advance(readers_time);
+        link.work_bytes_read.add(bytes);
+        // The window may have shrunk below what is out, and then the next word must wake the applier too.
+        if !link.takes_work() {
+            self.tell(stream, ApplierToHandler::WorkHeldUp);
+        }
     }
 
     /// Whether a large answer may be built. A link may have as much as is still free, and always one.
@@ -115,8 +169,7 @@ impl Links {
     pub(super) fn flush(&mut self, out: &mut impl FnMut(Output)) {
         for stream in self.due.drain(..) {
             if let Some(link) = self.open.get_mut(&stream) {
-                link.usual_items = link.mail.items.len();
-                out(Output::ToHandler(stream, mem::take(&mut link.mail)));
+                out(Output::ToHandler(stream, link.take_mail()));
             }
         }
     }

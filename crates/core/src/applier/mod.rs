@@ -3,6 +3,7 @@
 //! All that a replica says of transactions and jobs is read here, from applied state. Its thread limits the whole
 //! cluster's rate, so it does nothing that another could.
 
+mod gathering;
 mod leases;
 mod line;
 mod links;
@@ -32,6 +33,8 @@ use links::Address;
 const APPLY_BYTES_PER_STEP: usize = 512 << 10;
 /// A step of work counts as this much log. An entry that is nearly empty can cause thousands.
 const BYTES_PER_WORK_STEP: usize = 32;
+/// No more of one step than this counts as time that participants had for reading their work.
+const READERS_STEP: Duration = Duration::from_millis(5);
 /// Applying pauses while this many records are waiting for the disk, or records that hold this much.
 const UNSTORED_KEYS: usize = 1 << 19;
 const UNSTORED_BYTES: usize = 256 << 20;
@@ -69,6 +72,8 @@ pub struct Applier {
     settings: Settings,
     /// Of its last step.
     now: Duration,
+    /// What [`Applier::readers_time`] leaves out.
+    excused: Duration,
     state: State,
     view: Arc<View>,
     /// Each with when it was known to be committed.
@@ -95,6 +100,7 @@ pub struct Applier {
     shelf_used_at: Index,
     ticker: Option<ticker::Ticker>,
     are_disks_full: bool,
+    do_pages_wait: bool,
     to_replica: Mail<ApplierToReplica>,
 
     pub(crate) unstored_keys: usize,
@@ -109,6 +115,7 @@ impl Applier {
             boot,
             settings,
             now: Duration::ZERO,
+            excused: Duration::ZERO,
             view: Arc::new(state.view(&View::default())),
             entries: VecDeque::new(),
             manifests: VecDeque::new(),
@@ -127,6 +134,7 @@ impl Applier {
             shelf_used_at: state.applied(),
             ticker: None,
             are_disks_full: false,
+            do_pages_wait: false,
             to_replica: Mail::default(),
             unstored_keys: 0,
             unstored_bytes: 0,
@@ -189,6 +197,7 @@ impl Applier {
                 self.shelf_used_at = self.state.applied();
             }
             ReplicaToApplier::DisksFull(are_full) => self.are_disks_full = are_full,
+            ReplicaToApplier::PagesWait(do_wait) => self.do_pages_wait = do_wait,
             ReplicaToApplier::TakeSnapshot(term) => {
                 self.snapshot = Some(Box::new(Snapshot { term, image: self.state.image() }))
             }
@@ -226,10 +235,12 @@ impl Applier {
             HandlerToApplier::EndWait(ticket, id) => self.end_wait(stream, ticket, id),
             HandlerToApplier::Unwatch(ticket, id) => _ = self.watchers.remove(id, stream, ticket),
             HandlerToApplier::HangUp(id, grant) => self.take_hang_up(at(id), grant),
-            HandlerToApplier::More(id) => self.participants.allow_more(at(id)),
+            HandlerToApplier::More(id) => self.participants.note_page_read(at(id), self.readers_time()),
             HandlerToApplier::Resume(id, name, session, pool) => self.check_resumption(at(id), &name, session, pool),
             HandlerToApplier::CheckDeparture(id, caller, departure) => self.check_departure(at(id), caller, &departure),
-            HandlerToApplier::WorkRead(bytes) => self.links.note_work_read(stream, bytes),
+            HandlerToApplier::WorkRead(bytes) => {
+                self.links.note_work_read(stream, bytes, self.readers_time(), self.now)
+            }
             HandlerToApplier::CopiesSent(bytes) => self.links.note_copies_sent(stream, bytes),
         }
     }
@@ -252,6 +263,10 @@ impl Applier {
 
     /// Does the work that is due, and hands each output to `out` as soon as it is known. `now` is monotonic.
     pub fn drain(&mut self, now: Duration, out: &mut impl FnMut(Output)) {
+        if let Some(&(_, committed_at)) = self.entries.front() {
+            let busy_for = now.saturating_sub(committed_at.max(self.now));
+            self.excused += busy_for.saturating_sub(READERS_STEP);
+        }
         self.now = now;
         if let Some(snapshot) = self.snapshot.take() {
             out(Output::SaveSnapshot(snapshot));
@@ -272,6 +287,12 @@ impl Applier {
         self.to_replica.take().into_iter().for_each(|mail| out(Output::ToReplica(mail)));
     }
 
+    /// The clock by which participants' and links' rates of reading are measured. Word of what they have read waits for
+    /// the next step, so by the true time a busy applier would find them slow, and send them less just as they need more.
+    fn readers_time(&self) -> Duration {
+        self.now.saturating_sub(self.excused)
+    }
+
     fn has_room_for_records(&self) -> bool {
         self.unstored_keys < UNSTORED_KEYS && self.unstored_bytes < UNSTORED_BYTES
     }
@@ -280,7 +301,9 @@ impl Applier {
         let mut applied = mem::take(&mut self.applied);
         let mut cost_bytes = 0;
         let mut parcel = None;
-        while cost_bytes < APPLY_BYTES_PER_STEP
+        // Entries must not make deliveries faster than they are sent. The wait that this adds narrows the windows.
+        let most_bytes = if self.participants.has_more { APPLY_BYTES_PER_STEP / 4 } else { APPLY_BYTES_PER_STEP };
+        while cost_bytes < most_bytes
             && self.has_room_for_records()
             && let Some((entry, committed_at)) = self.entries.pop_front()
         {
@@ -299,7 +322,7 @@ impl Applier {
         if self.state.applied() != self.view.applied {
             let view = Arc::new(self.state.view(&self.view));
             self.to_replica.is_urgent |=
-                successor.is_some() || cost_bytes >= APPLY_BYTES_PER_STEP || self.must_replica_act_on(&view);
+                successor.is_some() || cost_bytes >= most_bytes || self.must_replica_act_on(&view);
             self.view = view.clone();
             self.must_post = true;
             let progress = Progress { view, at: now, cost_bytes, parcel, successor };

@@ -11,6 +11,7 @@ use std::{
 
 use super::{
     Applier,
+    gathering::{BUSY_MESSAGES, Gathering},
     line::{Line, PAGE_BYTES},
     links::{Address, Links},
 };
@@ -19,7 +20,6 @@ use crate::{
     handler::{Departure, Reply},
     mail::{ApplierToHandler, ApplierToReplica},
     state::{DeliveryKind, Dismissal, Effect, Grant, Participant, PoolId, ShardId, Verdict},
-    tuning::DECISION_DELAY,
 };
 
 /// One flush reads about this much from the state for all participants together. A shard that attaches may be owed a
@@ -27,11 +27,9 @@ use crate::{
 const WORK_BYTES_PER_FLUSH: usize = 16 * PAGE_BYTES;
 /// Likewise for what is announced to workers that attach, each of which may be running 10,000 jobs.
 const ANNOUNCED_DISPATCHES_PER_FLUSH: usize = 1 << 16;
-/// Participants are busy if they are sent more messages than this between two sweeps. Only then is a decision held.
-const BUSY_MESSAGES: usize = 50;
-const SWEEP_EVERY: Duration = DECISION_DELAY.checked_div(2).expect("two is not zero");
 /// How often participants are sent what only lets them forget things, if it has found no other message to travel with.
 const TIDY_EVERY: Duration = Duration::from_millis(400);
+const LAPSED: &str = "this worker's lease has run out";
 
 #[derive(Default)]
 pub(super) struct Participants {
@@ -45,23 +43,17 @@ pub(super) struct Participants {
     /// Those that are due, and wait for their link to take more.
     stalled: BTreeMap<StreamId, VecDeque<SessionId>>,
     /// The last flush used up its allowance.
-    has_more: bool,
-    /// Some line may have held decisions.
-    holds_decisions: bool,
-    sweep_at: Duration,
+    pub(super) has_more: bool,
+    gathering: Gathering,
     tidy_at: Duration,
-    messages_since_sweep: usize,
-    is_busy: bool,
 }
 
 impl Participants {
     pub(super) fn due_at(&self) -> Option<Duration> {
         if self.has_more || !self.granted.is_empty() {
             Some(Duration::ZERO)
-        } else if self.holds_decisions || self.is_busy {
-            Some(self.sweep_at)
         } else {
-            (!self.lines.is_empty()).then_some(self.tidy_at)
+            self.gathering.due_at().or((!self.lines.is_empty()).then_some(self.tidy_at))
         }
     }
 
@@ -86,23 +78,11 @@ impl Participants {
         }
     }
 
-    pub(super) fn allow_more(&mut self, address: Address) {
-        if let Some(line) = self.by_address.get(&address).copied().and_then(|session| self.wake(session)) {
-            line.allow_more();
-        }
-    }
-
-    fn sweep(&mut self, now: Duration) {
-        // A sweep that comes late follows a quiet spell.
-        self.is_busy = mem::take(&mut self.messages_since_sweep) > BUSY_MESSAGES && now < self.sweep_at + SWEEP_EVERY;
-        self.sweep_at = now + SWEEP_EVERY;
-        if self.holds_decisions {
-            let mut holds_decisions = false;
-            self.wake_all(|line| {
-                holds_decisions |= line.has_held_decisions;
-                line.has_held_decisions && mem::replace(&mut line.was_passed_over, true)
-            });
-            self.holds_decisions = holds_decisions;
+    pub(super) fn note_page_read(&mut self, address: Address, now: Duration) {
+        if let Some(&session) = self.by_address.get(&address)
+            && self.lines.get_mut(&session).is_some_and(|line| line.note_page_read(now))
+        {
+            self.wake(session);
         }
     }
 
@@ -110,12 +90,18 @@ impl Participants {
         *self.by_shard.get(shard.index())?
     }
 
+    fn hurry(&mut self, shard: ShardId) {
+        if let Some(session) = self.session_of(shard) {
+            self.wake(session);
+        }
+    }
+
     #[inline(always)]
     fn deliver(&mut self, shard: ShardId, kind: DeliveryKind) {
+        self.gathering.count(kind);
         let Some(session) = self.session_of(shard) else { return };
-        if self.is_busy && kind == DeliveryKind::Decision {
-            self.lines.get_mut(&session).expect("an attached shard has a line").has_held_decisions = true;
-            self.holds_decisions = true;
+        if self.gathering.is_busy() {
+            self.gathering.hold(shard, kind);
         } else {
             self.wake(session);
         }
@@ -205,6 +191,9 @@ impl Applier {
             && let Some((from, grant, received)) = self.participants.granted.pop_front()
         {
             match self.state.check_grant(grant) {
+                Ok(()) if self.state.has_lapsed(grant.session) => {
+                    self.links.tell(from.stream, ApplierToHandler::CutOff(from.id, LAPSED))
+                }
                 Ok(()) if self.links.is_open(from.stream) => dispatches += self.attach(from, grant, received),
                 Ok(()) => self.report_detached(grant),
                 Err(Some(why)) => self.links.reply(from, Reply::Dismissed(why)),
@@ -222,7 +211,7 @@ impl Applier {
         let (opened, has_work) = (line.announce(&self.state), line.has_work(&self.state));
         let announced = if let Reply::Opened { running, .. } = &opened { running.len() } else { 0 };
         self.links.tell(address.stream, ApplierToHandler::Attached(address.id, Some(grant)));
-        self.links.send_work(address, opened, 0);
+        self.links.tell(address.stream, ApplierToHandler::Opened(address.id, opened));
 
         let Entry::Vacant(vacant) = self.participants.lines.entry(grant.session) else {
             unreachable!("a claim's effect detaches its session before it is attached");
@@ -233,6 +222,7 @@ impl Applier {
             let by_shard = &mut self.participants.by_shard;
             by_shard.resize(by_shard.len().max(shard.index() + 1), None);
             by_shard[shard.index()] = Some(grant.session);
+            self.participants.gathering.attach(shard);
         }
         if has_work {
             self.participants.wake(grant.session);
@@ -261,6 +251,14 @@ impl Applier {
     fn hang_up(&mut self, grant: Grant) {
         self.detach(grant.session);
         self.report_detached(grant);
+    }
+
+    /// Ends a worker's stream, so that it claims again.
+    fn cut_off(&mut self, session: SessionId, why: &'static str) {
+        if let Some(&Line { address, grant, .. }) = self.participants.lines.get(&session) {
+            self.hang_up(grant);
+            self.links.tell(address.stream, ApplierToHandler::CutOff(address.id, why));
+        }
     }
 
     pub(super) fn hang_up_all(&mut self, stream: StreamId) {
@@ -297,15 +295,20 @@ impl Applier {
             Effect::ScheduleChanged(name) => self.ticker.iter_mut().for_each(|it| it.note_change(&name, &self.state)),
             Effect::Underway(id) => self.note_underway(id),
             Effect::Deliver(shard, kind) => participants.deliver(shard, kind),
-            Effect::Hurry(shard) => {
-                if let Some(session) = participants.session_of(shard) {
-                    participants.wake(session);
-                }
+            Effect::Hurry(shard) => participants.hurry(shard),
+            Effect::Dispatch(session, _) | Effect::Reinstate(session, ..) | Effect::Resume(session) => {
+                _ = participants.wake(session)
             }
-            Effect::Dispatch(session, _) => _ = participants.wake(session),
-            Effect::Revoke(session, dispatch) | Effect::Overdue(session, dispatch) => {
+            Effect::Revoke(session, dispatch)
+            | Effect::Overdue(session, dispatch)
+            | Effect::Withdraw(session, dispatch) => {
                 if let Some(line) = participants.wake(session) {
                     line.revoke(dispatch);
+                }
+            }
+            Effect::Stop(session, dispatch) => {
+                if let Some(line) = participants.wake(session) {
+                    line.stop(dispatch);
                 }
             }
             Effect::Settle(session, dispatch) => {
@@ -314,11 +317,9 @@ impl Applier {
                 }
             }
             Effect::RepeatEndings(session) => {
-                if let Some(&Line { address, grant, .. }) = participants.lines.get(&session) {
-                    self.hang_up(grant);
-                    self.links.tell(address.stream, ApplierToHandler::RepeatEndings(address.id));
-                }
+                self.cut_off(session, "there was no room to keep a job's result, and it is needed now")
             }
+            Effect::Lapse(session) => self.cut_off(session, LAPSED),
             Effect::WaitEnded(take) => self.note_wait_ended(take),
             Effect::SessionMoved(session) => _ = self.detach(session),
             Effect::Dismiss(session, why) => {
@@ -331,9 +332,10 @@ impl Applier {
 
     pub(super) fn flush_participants(&mut self, now: Duration) {
         self.attach_granted();
+        let readers_time = self.readers_time();
         let (participants, state) = (&mut self.participants, &self.state);
-        if now >= participants.sweep_at {
-            participants.sweep(now);
+        for shard in participants.gathering.take_due(state.time(), state.shard_count(), now) {
+            participants.hurry(shard);
         }
         if now >= participants.tidy_at {
             participants.tidy_at = now + TIDY_EVERY;
@@ -345,13 +347,15 @@ impl Applier {
             && let Some(line) = participants.next_due(&self.links)
         {
             line.is_due = false;
-            line.was_passed_over = false;
-            if !line.awaits_more() {
-                let (message, load) = line.read_work(state);
-                self.links.send_work(line.address, message, load.wire_bytes());
-                bytes += load.bytes();
+            let (shard, session) = (line.shard(), line.grant.session);
+            if !line.awaits_more(readers_time) {
+                let stream = line.address.stream;
+                bytes += self.links.add_work(stream, state.epoch(), readers_time, |batch| line.read_work(state, batch));
+                if line.was_cut_short(state) {
+                    participants.wake(session);
+                }
             }
-            participants.messages_since_sweep += 1;
+            participants.gathering.note_message(shard);
         }
         participants.has_more = bytes >= WORK_BYTES_PER_FLUSH;
     }

@@ -20,7 +20,7 @@ pub(super) fn answer(question: Question, state: &State, as_of: Index) -> Outcome
             may_have_moved: ids.into_iter().any(|id| state.locate(id, None, through) != Whereabouts::Absent),
         },
         Question::Screen { id, .. } if state.open(id).is_some() => Outcome::Open,
-        Question::Screen { action, other_job_ids, scope, origin, has_keys_to_screen, has_caught_up, .. } => {
+        Question::Screen { action, other_job_ids, scope, origin, has_caught_up, .. } => {
             let imported_job = find_imported_job(&other_job_ids, state);
             let is_allowed = scope.map_or(Ok(()), |scope| check_completed_queue(&action, &scope, state));
             if is_allowed.is_err() && !has_caught_up {
@@ -30,7 +30,7 @@ pub(super) fn answer(question: Question, state: &State, as_of: Index) -> Outcome
             // As in the log, a key that may have run comes first, since `invalid` says that nothing was done.
             // Other refusals only put the call off, and a replica that lags must not make them final.
             let is_refused = admission.as_ref().is_err_and(|refusal| refusal.code == crate::Code::Invalid);
-            let keys = if has_keys_to_screen || is_refused { screen_keys(&action, origin, state) } else { Ok(()) };
+            let keys = if is_refused { screen_keys(&action, origin, state) } else { Ok(()) };
             // The cluster may have been reopened.
             if is_refused && keys.is_err() && !has_caught_up {
                 return Outcome::MayBeBehind;

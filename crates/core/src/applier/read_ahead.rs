@@ -82,7 +82,7 @@ impl Applier {
         let Some(reading) = self.read_ahead.as_mut().filter(|it| it.has_room()) else { return };
         reading.unreadable.retain(|_, again_at| self.now < *again_at);
         let mut pages = Vec::new();
-        for (page, bytes) in self.state.pages_to_read(self.are_disks_full) {
+        for (page, bytes) in self.state.pages_to_read(self.do_pages_wait) {
             if !reading.has_room() {
                 break;
             }

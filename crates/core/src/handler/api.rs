@@ -29,10 +29,14 @@ pub enum Request {
     Departure(Departure),
     Call(Call),
     OpenShard(OpenShard),
+    /// The same, from a shard that ends branches.
+    OpenForBranches(OpenShard),
     ShardReport(ShardReport),
     Inventory(Inventory),
     /// With the number through which the worker needs no dispatch again, if it resumes a session.
     OpenWorker(OpenWorker, Sequence),
+    /// The same, from a worker that declares that it ends its own attempts.
+    DeclareWorker(OpenWorker, Sequence),
     WorkerReport(WorkerReport),
     Order(Order),
     WorkerCall(Box<WorkerCall>),
@@ -72,6 +76,16 @@ pub struct GatewayReport {
     pub is_draining: bool,
     pub is_congested: bool,
     pub is_shedding: bool,
+    /// See the link protocol's ping. A gateway of 0.3.0 does not say.
+    pub load: Option<u64>,
+}
+
+/// The link protocol's message of this name says what each field means.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Spread {
+    pub to: Name,
+    pub percent: u32,
+    pub is_emptying: bool,
 }
 
 /// What one stream is sent at one time. Only a gateway's link gets a status or a directory.
@@ -99,6 +113,7 @@ pub struct LinkStatus {
     pub other_gateways: usize,
     pub is_outlier: bool,
     pub rebalance_to: Option<Name>,
+    pub spread: Option<Spread>,
     pub most_embedded_streams: Option<u32>,
     /// How long packets queue in this replica's own network, if it hears any other replica.
     pub network_delay: Option<Duration>,
@@ -259,6 +274,7 @@ impl Action {
     pub(super) fn version(&self) -> crate::ClusterVersion {
         match self {
             Self::Read | Self::Cancel | Self::Resolve(_) => crate::ClusterVersion::FIRST,
+            Self::Begin(transaction) if transaction.spec.branch.is_some() => crate::ClusterVersion::SEVENTH,
             Self::Begin(_) => self.jobs().iter().map(|job| job.spec.options.version()).max().unwrap_or_default(),
             Self::Enqueue(job) | Self::Retry(job, _) => job.spec.options.version(),
         }
@@ -267,6 +283,12 @@ impl Action {
     /// Those that its transaction would enqueue.
     pub fn jobs(&self) -> &[Keyed<JobSpec>] {
         if let Self::Begin(transaction) = self { &transaction.spec.jobs } else { &[] }
+    }
+
+    /// That of the name of the branches that its transaction would commit.
+    pub(super) fn branch_id(&self) -> Option<KeyId> {
+        let Self::Begin(transaction) = self else { return None };
+        transaction.spec.branch.as_ref().map(|name| name.id).filter(|&id| id != transaction.id)
     }
 
     /// Whether its transaction may need more of the disks than is kept for an attempt's result.
@@ -302,6 +324,8 @@ pub enum Reply {
         /// That under which the key is stored, which for one from format 4 depends on its letter case there.
         id: KeyId,
         status: Status,
+        /// The job that has taken this one's place.
+        retried_as: Option<Box<Key>>,
         duplicate: bool,
         /// This is the state so far, because the replica cannot see the wait through.
         is_interrupted: bool,
@@ -313,6 +337,8 @@ pub enum Reply {
         serial: u64,
         position: Sequence,
         running: Vec<Sequence>,
+        stop: Vec<Sequence>,
+        invites_to_end_attempts: bool,
         lease: Duration,
         wants_inventory: bool,
         written_off: Option<Sequence>,
@@ -353,6 +379,8 @@ pub struct Assignments {
     pub dispatches: Vec<Dispatch>,
     pub settled: Vec<Sequence>,
     pub revoked: Vec<Sequence>,
+    pub stop: Vec<Sequence>,
+    pub invites_to_end_attempts: bool,
     /// Nothing further is sent until the gateway asks for [`Request::More`].
     pub has_more: bool,
 }

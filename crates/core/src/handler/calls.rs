@@ -18,7 +18,7 @@ pub(crate) use imported::held_by_a_transaction;
 
 use super::{Action, Call, Handler, Measure, Operation, Reply, Stage};
 use crate::{
-    CallerId, Code, Fingerprint, Found, Index, KeyId, LookUp, Record, Refusal, Status, Ticket,
+    CallerId, Code, Fingerprint, Found, Index, Key, KeyId, LookUp, Record, Refusal, Status, Ticket,
     mail::{HandlerToApplier, ImportedJob, Outcome, Question, Unfinished, WaitEnd, Waiter, Watch},
     state::{KeyCheck, Outgoing, ShelvedJob},
     tuning::LARGEST_GROWN_WINDOW,
@@ -264,7 +264,6 @@ impl Handler {
             || has_other_ids
             || self.view.is_regrowing
             || call.queue_check.is_some()
-            || screen::has_keys_to_screen(call, &self.view)
         {
             self.screen(ticket);
         } else {
@@ -282,19 +281,10 @@ impl Handler {
         let scope = queue_check.as_ref().map(|check| check.scope.clone());
         let other_job_ids = imported::other_job_ids(action.jobs(), &self.view);
         let has_caught_up = self.calls.table[ticket].has_caught_up;
-        let call = &self.calls.table[ticket].call;
-        let (origin, has_keys_to_screen) = (call.key_origin(&self.view), screen::has_keys_to_screen(call, &self.view));
+        let origin = self.calls.table[ticket].call.key_origin(&self.view);
         self.ask(
             ticket,
-            Question::Screen {
-                id: *id,
-                action: action.clone(),
-                other_job_ids,
-                scope,
-                origin,
-                has_keys_to_screen,
-                has_caught_up,
-            },
+            Question::Screen { id: *id, action: action.clone(), other_job_ids, scope, origin, has_caught_up },
         );
     }
 
@@ -306,10 +296,10 @@ impl Handler {
             }
             Action::Retry(_, resolution) => vec![resolution.id()],
             Action::Resolve(it) if it.retry.is_none() => vec![crate::Resolution::retry_id(it.job)],
-            action if action.jobs().is_empty() => Vec::new(),
+            action if action.jobs().is_empty() => Vec::from_iter(action.branch_id()),
             action => {
                 let other_ids = imported::other_job_ids(action.jobs(), &self.view).into_iter().map(|(_, id)| id);
-                action.jobs().iter().map(|job| job.id).chain(other_ids).collect()
+                action.jobs().iter().map(|job| job.id).chain(other_ids).chain(action.branch_id()).collect()
             }
         };
         self.look_up(ticket, job_ids, as_of, Phase::Checking);
@@ -362,7 +352,7 @@ impl Handler {
         self.refuse(ticket, Refusal::new(code, format!("{why}; try again with the same key")));
     }
 
-    pub(super) fn take_found(&mut self, Found { ticket, record, shelved, taken_job, through }: Found) {
+    pub(super) fn take_found(&mut self, Found { ticket, record, retried_as, shelved, taken_job, through }: Found) {
         self.calls.look_ups.note_answer(ticket, self.now);
         if !self.calls.table.contains(ticket) {
             return;
@@ -373,7 +363,7 @@ impl Handler {
         let has_later_record = record.as_deref().is_some_and(is_too_late);
         match (phase, record.filter(|record| !self.view.has_forgotten(record) && !is_too_late(record))) {
             (Phase::Resolving { in_state }, _) => self.take_resolution(ticket, taken_job.or(in_state), through),
-            (_, Some(record)) => self.answer_from_record(ticket, *record),
+            (_, Some(record)) => self.answer_from_record(ticket, *record, retried_as),
             // It repeats open work, of which this replica may have old news.
             (Phase::Checking, None) if shelved.is_some() => self.forward(ticket, &Outgoing::Barrier),
             (Phase::Checking, None) if !is_imported && taken_job.is_none() && self.view.has_imported_keys() => {
@@ -478,7 +468,7 @@ impl Handler {
         match outcome {
             Outcome::Status { status, took_effect, end } => {
                 pending.took_effect = took_effect;
-                self.end_wait(ticket, status, end);
+                self.end_wait(ticket, status, None, end);
             }
             Outcome::Mismatch(on_record) => match self.check_body(ticket, on_record) {
                 Ok(()) => self.forward(ticket, &Outgoing::Barrier),
@@ -582,14 +572,21 @@ impl Handler {
         if fingerprint.is_none_or(|own| own.matches(on_record)) { Ok(()) } else { Err(Refusal::key_reused(&call.key)) }
     }
 
-    fn answer_from_record(&mut self, ticket: Ticket, record: Record) {
-        match self.check_body(ticket, record.fingerprint) {
-            Ok(()) => self.end_wait(ticket, Some(record.status), WaitEnd::Finished),
-            Err(refusal) => self.refuse(ticket, refusal),
+    fn answer_from_record(&mut self, ticket: Ticket, record: Record, retried_as: Option<Box<Key>>) {
+        if let Err(refusal) = self.check_body(ticket, record.fingerprint) {
+            return self.refuse(ticket, refusal);
         }
+        // A repeated submission has passed no barrier yet, so this disk may lack a retry that has been answered.
+        let Pending { call, phase, .. } = &self.calls.table[ticket];
+        if matches!((&call.action, phase, &retried_as), (Action::Enqueue(_), Phase::Checking, None))
+            && crate::Resolution::retry_id_of(call.id, &record.status).is_some()
+        {
+            return self.forward(ticket, &Outgoing::Barrier);
+        }
+        self.end_wait(ticket, Some(record.status), retried_as, WaitEnd::Finished);
     }
 
-    fn end_wait(&mut self, ticket: Ticket, status: Option<Status>, end: WaitEnd) {
+    fn end_wait(&mut self, ticket: Ticket, status: Option<Status>, retried_as: Option<Box<Key>>, end: WaitEnd) {
         if self.calls.table[ticket].call.queue_check.is_some() && self.check_queue(ticket, status.as_ref()).is_break() {
             return;
         }
@@ -610,7 +607,8 @@ impl Handler {
         let Some(status) = status else { return self.frames.send(id, Reply::withheld()) };
         let duplicate = fingerprint.is_some() && !took_effect;
         let is_interrupted = end == WaitEnd::Interrupted;
-        self.frames.send(id, Reply::Status { key: call.key, id: call.id, status, duplicate, is_interrupted });
+        self.frames
+            .send(id, Reply::Status { key: call.key, id: call.id, status, retried_as, duplicate, is_interrupted });
 
         self.timings.extend(operation.map(|operation| (Measure::Call(operation), self.now - arrived_at)));
         match (phase, timed_from) {

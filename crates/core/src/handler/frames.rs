@@ -6,7 +6,7 @@ use std::{mem, sync::Arc, time::Duration};
 
 use super::{Directory, Frame, GatewayId, GatewayReport, Handler, Life, LinkStatus, Measure, Rate, Reply, Stage};
 use crate::{
-    ClusterIdentity, ClusterVersion, Code, Index, Lineage, Refusal,
+    ClusterIdentity, Lineage, Refusal,
     board::Leadership,
     mail::{HandlerToApplier, HandlerToReplica, Service},
     tuning::{
@@ -186,12 +186,7 @@ impl Handler {
         if withholds_status {
             return Some(Frame { items, ..Frame::default() });
         }
-        let frame = Frame { directory: self.take_directory(), status: self.take_status(), items };
-        let is_old = |gateway: &Gateway| !gateway.id.is_embedded && gateway.id.build.newest < ClusterVersion::SIXTH;
-        if self.view.identity.is_drill && self.frames.gateway.as_ref().is_some_and(is_old) {
-            return Some(Frame { status: frame.status.map(as_replaced), ..Frame::default() });
-        }
-        Some(frame)
+        Some(Frame { directory: self.take_directory(), status: self.take_status(), items })
     }
 
     fn is_up_to_date(&self, gateway: &Gateway) -> bool {
@@ -239,18 +234,8 @@ impl Handler {
             is_outlier: advice.outliers.iter().any(|id| id.is_same_gateway(&gateway.id)),
             most_embedded_streams: advice.most_embedded_streams.filter(|_| gateway.id.is_embedded),
             rebalance_to: destination.map(|(_, address)| address.clone()),
+            spread: advice.spreads.iter().find(|(id, _)| id.is_same_gateway(&gateway.id)).map(|(_, it)| it.clone()),
             network_delay: advice.network_delay,
         })
-    }
-}
-
-/// What a drill tells a gateway of 0.2.0, which reads no identity, but keeps away from a lineage that is below its own.
-fn as_replaced(status: LinkStatus) -> LinkStatus {
-    let detail = "this replica is a drill's, which the gateway is too old to tell from the live cluster; upgrade it";
-    LinkStatus {
-        lineage: Lineage(0),
-        applied: Index(0),
-        unavailable: Some(Refusal::new(Code::NoQuorum, detail)),
-        ..status
     }
 }

@@ -23,6 +23,7 @@ pub use timings::{Measure, Operation, Stage};
 use crate::{
     Advice, Board, CallerId, Code, Found, LookUp, Mail, Refusal, Settings, Ticket, Usage,
     mail::{ApplierToHandler, Closing, HandlerToApplier, HandlerToReplica, Service, Waiter},
+    rate::Rate,
     state::{Outgoing, View},
     tuning::{
         HEAVY_LOAD_ITEMS, HEAVY_LOAD_SPACING, LARGEST_GROWN_WINDOW, RATE_PERIOD, WINDOW_DISTANCES, WINDOW_GROWTH,
@@ -86,32 +87,6 @@ enum Life {
     /// Its link has closed. What that left behind still counts against the limits, until it is done.
     Draining,
     Ended,
-}
-
-/// How much of something there has been in one [`RATE_PERIOD`].
-#[derive(Default)]
-struct Rate {
-    this_period: usize,
-    last_period: usize,
-    period_ends: Duration,
-}
-
-impl Rate {
-    fn advance(&mut self, now: Duration) {
-        if now >= self.period_ends {
-            self.last_period = if now < self.period_ends + RATE_PERIOD { self.this_period } else { 0 };
-            self.this_period = 0;
-            self.period_ends = now + RATE_PERIOD;
-        }
-    }
-
-    fn add(&mut self, amount: usize) {
-        self.this_period += amount;
-    }
-
-    fn recent(&self) -> usize {
-        self.this_period.max(self.last_period)
-    }
 }
 
 pub(crate) fn starting() -> Refusal {
@@ -231,10 +206,7 @@ impl Handler {
             }
             match (request, &self.service) {
                 (Request::From(next), _) => caller = next,
-                (Request::Hello(gateway), _) => {
-                    self.worker_calls.gateway_vouches = gateway.build.newest >= crate::ClusterVersion::SIXTH;
-                    self.greet(gateway);
-                }
+                (Request::Hello(gateway), _) => self.greet(gateway),
                 (Request::Ping(report), _) => self.take_ping(id, report),
                 (Request::Release, _) => self.release(id),
                 (Request::Call(_) | Request::Order(_) | Request::WorkerCall(_), Service::Closed(why)) => {
@@ -244,8 +216,15 @@ impl Handler {
                 (_, Service::Closed(_)) => {}
                 (Request::Call(call), _) => self.take_call(id, caller, call),
                 (Request::WorkerCall(call), _) => self.take_worker_call(id, *call),
-                (Request::OpenShard(open), _) => self.take_shard_claim(from, open),
-                (Request::OpenWorker(open, received), _) => self.take_worker_claim(from, open, received),
+                (Request::OpenShard(open), _) => self.take_shard_claim(from, &Outgoing::OpenShard(open)),
+                (Request::OpenForBranches(open), _) => {
+                    match self.view.versions().require(crate::ClusterVersion::SEVENTH) {
+                        Ok(()) => self.take_shard_claim(from, &Outgoing::OpenForBranches(open)),
+                        Err(why) => self.frames.send(id, Reply::Refused(why)),
+                    }
+                }
+                (Request::OpenWorker(open, received), _) => self.take_worker_claim(from, open, received, false),
+                (Request::DeclareWorker(open, received), _) => self.take_worker_claim(from, open, received, true),
                 (Request::ShardReport(report), _) => self.take_shard_report(from, report),
                 (Request::Inventory(inventory), _) => self.take_inventory(from, inventory),
                 (Request::WorkerReport(report), _) => self.take_worker_report(from, report),
@@ -301,14 +280,13 @@ impl Handler {
             }
             ApplierToHandler::WorkerCall(id, epoch, outcome) => self.take_worker_outcome(id, epoch, outcome),
             ApplierToHandler::Attached(id, grant) => self.set_grant(id, grant),
-            ApplierToHandler::Work(id, work, bytes) => self.pass_work_on(id, work, bytes),
+            ApplierToHandler::Opened(id, opened) => self.send_if_attached(id, opened),
+            ApplierToHandler::Work(work) => self.pass_work_on(work),
             ApplierToHandler::WorkHeldUp => self.frames.is_work_held_up = true,
             ApplierToHandler::Reply(id, reply) => self.frames.send(id, reply),
             ApplierToHandler::Resuming(id, session) => self.participants.note_resuming(id, session),
             ApplierToHandler::EndSession(session) => self.end_session(session),
-            ApplierToHandler::RepeatEndings(id) => {
-                self.cut_off(id, "there was no room to keep a job's result, and it is needed now")
-            }
+            ApplierToHandler::CutOff(id, why) => self.cut_off(id, why),
             ApplierToHandler::Departed(id, caller, grant) => {
                 self.calls.screen.departures_ahead -= 1;
                 if let Some(grant) = grant {

@@ -16,9 +16,10 @@ use crate::{
     CallerId, ClientKeyedMap, Code, Refusal, Sequence, SessionId,
     mail::{HandlerToApplier, HandlerToReplica, Waiter},
     state::{
-        Grant, Intent, Inventory, OpenShard, OpenWorker, Outgoing, ParcelWriter, Participant, PoolId, ShardReport,
+        Ending, Grant, Intent, Inventory, OpenWorker, Outgoing, ParcelWriter, Participant, PoolId, ShardReport,
         WorkerReport,
     },
+    work_batch::WorkBatch,
 };
 
 /// One link's window for reports is as large as that of all calls, and at least this, unless other links fill theirs.
@@ -70,12 +71,18 @@ impl Participants {
 }
 
 impl Handler {
-    pub(super) fn take_shard_claim(&mut self, from: Reporter, open: OpenShard) {
+    pub(super) fn take_shard_claim(&mut self, from: Reporter, claim: &Outgoing) {
         self.participants.claimants.entry(from.id).or_default();
-        self.report(from, &Outgoing::OpenShard(open), FollowUp::Verdict(Waiter::ShardClaim(from.id)));
+        self.report(from, claim, FollowUp::Verdict(Waiter::ShardClaim(from.id)));
     }
 
-    pub(super) fn take_worker_claim(&mut self, from: Reporter, open: OpenWorker, mut received: Sequence) {
+    pub(super) fn take_worker_claim(
+        &mut self,
+        from: Reporter,
+        open: OpenWorker,
+        mut received: Sequence,
+        declares: bool,
+    ) {
         let pool = PoolId::of(&open.queues);
         if let Intent::Resume(session) = open.claim.intent {
             self.to_applier.push(HandlerToApplier::Resume(from.id, open.claim.name.clone(), session, pool));
@@ -84,7 +91,10 @@ impl Handler {
             received = Sequence(0);
         }
         self.participants.claimants.entry(from.id).or_default();
-        self.report(from, &Outgoing::OpenWorker(open), FollowUp::Verdict(Waiter::WorkerClaim(from.id, received, pool)));
+        // If this replica has yet to apply the raise, its grant invites the worker again.
+        let is_declaration = declares && self.view.versions().rules().workers_end_attempts();
+        let command = if is_declaration { Outgoing::DeclareWorker(open) } else { Outgoing::OpenWorker(open) };
+        self.report(from, &command, FollowUp::Verdict(Waiter::WorkerClaim(from.id, received, pool)));
     }
 
     /// It does not wait its turn, since a participant that is cut off loses what does.
@@ -110,7 +120,11 @@ impl Handler {
         }
     }
 
-    pub(super) fn take_inventory(&mut self, from: Reporter, inventory: Inventory) {
+    pub(super) fn take_inventory(&mut self, from: Reporter, mut inventory: Inventory) {
+        // Shards hold contexts before cluster version 7 if a backup from before the raise has been restored.
+        if !self.view.versions().rules().prepares_name_their_shards() {
+            inventory.held.iter_mut().for_each(|held| held.other_shards = None);
+        }
         if let Some(Grant { participant: Participant::Shard(shard), session, .. }) = self.participants.grant(from.id) {
             let follow_up = FollowUp::Verdict(Waiter::Inventory(from.id));
             self.report(from, &Outgoing::Inventory(shard, session, inventory), follow_up);
@@ -118,11 +132,15 @@ impl Handler {
     }
 
     /// Likewise for a worker, which repeats its unsettled endings once it is attached.
-    pub(super) fn take_worker_report(&mut self, from: Reporter, report: WorkerReport) {
+    pub(super) fn take_worker_report(&mut self, from: Reporter, mut report: WorkerReport) {
         let Some(&Claimant { grant, resuming }) = self.participants.claimants.get(&from.id) else { return };
         self.participants.alive.extend(resuming);
         if let Some(Grant { participant: Participant::Worker, session, .. }) = grant {
             self.participants.alive.push(session);
+            if !self.view.versions().rules().workers_end_attempts() {
+                let overruns = report.endings.iter_mut().filter(|(_, ending)| *ending == Ending::Overran);
+                overruns.for_each(|(_, ending)| *ending = Ending::TimedOut);
+            }
             if report.goodbye || !report.endings.is_empty() {
                 self.report(from, &Outgoing::WorkerReport(session, report), FollowUp::Nothing);
             }
@@ -169,10 +187,14 @@ impl Handler {
         }
     }
 
-    pub(super) fn pass_work_on(&mut self, id: u64, work: Reply, bytes: usize) {
-        self.frames.work_bytes += bytes;
+    pub(super) fn pass_work_on(&mut self, work: WorkBatch) {
+        self.frames.work_bytes += work.bytes;
+        work.into_replies().for_each(|(id, reply)| self.send_if_attached(id, reply));
+    }
+
+    pub(super) fn send_if_attached(&mut self, id: u64, reply: Reply) {
         if self.participants.grant(id).is_some() {
-            self.frames.send(id, work);
+            self.frames.send(id, reply);
         }
     }
 

@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, mem, time::Duration};
 
 use super::{Handler, Reply, WorkerCall, calls::Precedence, proposals::FollowUp};
 use crate::{
-    ClusterVersion, Code, Epoch, Key, Refusal, Token,
+    ClusterVersion, Epoch, Key, Refusal, Token,
     mail::{Waiter, WorkerOutcome},
     state::{Outgoing, Take, TakeId, TakeProgress},
 };
@@ -38,9 +38,7 @@ enum Phase {
 pub(super) struct WorkerCalls {
     pending: BTreeMap<u64, Pending>,
     /// The latest takes to have been sent jobs, and those before them.
-    answered: [BTreeMap<u64, (TakeId, Token)>; 2],
-    /// One that supports only cluster version 5 cannot be asked.
-    pub(super) gateway_vouches: bool,
+    answered: [BTreeMap<u64, (TakeId, Option<Token>)>; 2],
 }
 
 impl WorkerCalls {
@@ -48,13 +46,18 @@ impl WorkerCalls {
         self.pending.len()
     }
 
-    fn note_answered(&mut self, id: u64, take: TakeId, token: Token) {
+    fn note_answered(&mut self, id: u64, take: TakeId, unsent: Option<Token>) {
         let [latest, earlier] = &mut self.answered;
         if latest.len() == ANSWERS_REMEMBERED {
             *earlier = mem::take(latest);
         }
-        latest.insert(id, (take, token));
+        latest.insert(id, (take, unsent));
     }
+}
+
+/// What a withdrawal takes back. The claim of a take that confirms has not counted, and its worker's call must stand.
+fn counted_claim(take: &Take, token: Token) -> Option<Token> {
+    (!take.confirms).then_some(token)
 }
 
 impl Handler {
@@ -66,6 +69,11 @@ impl Handler {
         };
         if !self.has_room(precedence) {
             return self.frames.send(id, Reply::Refused(super::calls::too_many_requests()));
+        }
+        if let WorkerCall::Take(Take { confirms: true, .. }) = &call
+            && let Err(why) = self.view.versions().require(ClusterVersion::SEVENTH)
+        {
+            return self.frames.send(id, Reply::Refused(why));
         }
         match call {
             WorkerCall::Take(take) => self.propose_take(id, self.now + take.wait, take, &TakeProgress::Empty),
@@ -80,10 +88,8 @@ impl Handler {
         take.wait = deadline.saturating_sub(self.now);
         let copy = Box::new(take.clone());
         let (command, phase) = match *so_far {
-            TakeProgress::Unclaimed(offer) if self.view.versions().current >= ClusterVersion::SIXTH => {
-                (Outgoing::Claim(copy, offer), Phase::Claiming)
-            }
-            TakeProgress::Unclaimed(_) => (Outgoing::Take(copy), Phase::Claiming),
+            TakeProgress::Unclaimed(offer) if take.confirms => (Outgoing::ClaimToConfirm(copy, offer), Phase::Claiming),
+            TakeProgress::Unclaimed(offer) => (Outgoing::Claim(copy, offer), Phase::Claiming),
             _ => (Outgoing::Take(copy), Phase::Proposed),
         };
         self.proposals.push(&command, Waiter::WorkerCall(id, Some(take.id)));
@@ -98,31 +104,20 @@ impl Handler {
                 self.frames.send(id, Reply::Reported { epoch, key, token, status });
             }
             (Pending::Take { take, deadline, phase }, WorkerOutcome::Take(progress)) => match (phase, progress) {
-                (Phase::Released, progress) => self.withdraw(take.id, &progress),
-                (_, progress) if self.has_outdated_gateway() => {
-                    self.withdraw(take.id, &progress);
-                    let why = Refusal::new(Code::Recovering, "this gateway is too old for the cluster; try another");
-                    self.frames.send(id, Reply::Refused(why));
-                }
+                (Phase::Released, progress) => self.withdraw(&take, &progress),
                 (Phase::Claiming, given @ TakeProgress::Given(..)) => self.carry_on(id, take, deadline, epoch, given),
                 (_, TakeProgress::Empty) if self.now >= deadline => self.frames.send(id, Reply::Taken(epoch, None)),
                 (_, TakeProgress::Waiting) => {
                     self.worker_calls.pending.insert(id, Pending::Take { take, deadline, phase: Phase::Waiting });
                 }
-                (_, progress) if self.worker_calls.gateway_vouches => {
+                (_, progress) => {
                     let phase = Phase::Unvouched(epoch, progress);
                     self.worker_calls.pending.insert(id, Pending::Take { take, deadline, phase });
                     self.frames.send(id, Reply::Vouch);
                 }
-                (_, progress) => self.carry_on(id, take, deadline, epoch, progress),
             },
             (_, outcome) => unreachable!("no two calls on a link have one id, and one got {outcome:?}"),
         }
-    }
-
-    /// The raise passes over such a gateway only if it is silent, and it exits when it returns. So it hands over no job.
-    fn has_outdated_gateway(&self) -> bool {
-        !self.worker_calls.gateway_vouches && self.view.versions().current >= ClusterVersion::SIXTH
     }
 
     /// Returns whether this is the id of a take that the gateway was asked to vouch for.
@@ -139,17 +134,17 @@ impl Handler {
     /// The take's caller is there.
     fn carry_on(&mut self, id: u64, take: Take, deadline: Duration, epoch: Epoch, progress: TakeProgress) {
         if let TakeProgress::Given(dispatch, lease) = progress {
-            self.worker_calls.note_answered(id, take.id, dispatch.token);
+            self.worker_calls.note_answered(id, take.id, counted_claim(&take, dispatch.token));
             self.frames.send(id, Reply::Taken(epoch, Some((dispatch, lease))));
         } else {
             self.propose_take(id, deadline, take, &progress);
         }
     }
 
-    fn withdraw(&mut self, take: TakeId, progress: &TakeProgress) {
+    fn withdraw(&mut self, take: &Take, progress: &TakeProgress) {
         match progress {
-            TakeProgress::Given(dispatch, _) => self.propose_withdrawal(take, Some(dispatch.token)),
-            TakeProgress::Waiting | TakeProgress::Unclaimed(_) => self.propose_withdrawal(take, None),
+            TakeProgress::Given(dispatch, _) => self.propose_withdrawal(take.id, counted_claim(take, dispatch.token)),
+            TakeProgress::Waiting | TakeProgress::Unclaimed(_) => self.propose_withdrawal(take.id, None),
             TakeProgress::Empty => {}
         }
     }
@@ -159,10 +154,10 @@ impl Handler {
     }
 
     pub(super) fn release_worker_call(&mut self, id: u64) {
-        if let Some((take, token)) = self.worker_calls.answered.iter_mut().find_map(|takes| takes.remove(&id))
+        if let Some((take, unsent)) = self.worker_calls.answered.iter_mut().find_map(|takes| takes.remove(&id))
             && self.service.is_open()
         {
-            self.propose_withdrawal(take, Some(token));
+            self.propose_withdrawal(take, unsent);
         }
         let Some(Pending::Take { take, phase, .. }) = self.worker_calls.pending.get_mut(&id) else { return };
         let progress = match mem::replace(phase, Phase::Released) {
@@ -170,9 +165,9 @@ impl Handler {
             Phase::Unvouched(_, progress) => progress,
             Phase::Proposed | Phase::Claiming | Phase::Released => return,
         };
-        let take = take.id;
+        let take = take.clone();
         self.worker_calls.pending.remove(&id);
-        self.withdraw(take, &progress);
+        self.withdraw(&take, &progress);
     }
 
     /// Ends the oldest waits, before they and the other calls that only wait can get a read refused.

@@ -1,12 +1,13 @@
 //! Handlers and an applier over a log that commits only when the test says.
 
 mod claims;
+mod gathering;
 mod imported;
 mod shelf;
 mod takes;
 mod threads;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use super::*;
 use crate::{
@@ -73,6 +74,7 @@ impl Fixture {
     fn new(settings: Settings) -> Self {
         let mut fixture = Self::over(State::default(), settings);
         fixture.apply(Default::default());
+        fixture.apply(crate::state::Upgrade(crate::ClusterVersion::OLDEST_SERVED).encode());
         fixture
     }
 
@@ -210,7 +212,7 @@ impl Fixture {
             let taken_job = job_keys.iter().position(is_taken);
             let through = self.state().applied();
             let shelved = row_of(key).map(Box::new);
-            self.handler().take_found(Found { ticket, record, shelved, taken_job, through });
+            self.handler().take_found(Found { ticket, record, retried_as: None, shelved, taken_job, through });
         }
     }
 
@@ -374,17 +376,145 @@ fn a_few_idle_workers_hear_of_a_new_epoch_at_once_and_a_crowd_after_the_backlog(
 }
 
 #[test]
-fn a_worker_is_sent_a_page_at_a_time_however_its_jobs_arrive() {
+fn a_worker_is_sent_one_page_however_its_jobs_arrive_and_more_only_as_it_reads() {
     let mut fixture = Fixture::new(Settings::default());
     fixture.claim_worker();
-    for n in 0..10 {
+    for n in 0..30 {
         fixture.enqueue(&n.to_string(), 100_000, Milestone::Saved);
         fixture.ping();
     }
     assert_eq!(fixture.dispatched(), [1, 2, 3]);
-    fixture.send(WORKER, Request::More);
-    fixture.ping();
-    assert_eq!(fixture.dispatched(), [4, 5, 6]);
+    let mut sent_after_reading = |pages| {
+        (0..pages).for_each(|_| fixture.send(WORKER, Request::More));
+        (0..5).for_each(|_| fixture.ping());
+        fixture.monotonic += Duration::from_secs(1);
+        fixture.step_applier();
+        fixture.dispatched()
+    };
+    assert_eq!(sent_after_reading(1), Vec::from_iter(4..=12));
+    // What it read a second ago no longer counts.
+    assert_eq!(sent_after_reading(1), [13, 14, 15]);
+    assert!(sent_after_reading(0).is_empty());
+}
+
+#[test]
+fn work_leaves_as_fast_as_it_is_saved_although_word_of_its_reading_waits_for_a_busy_applier() {
+    for step in [5, 100].map(Duration::from_millis) {
+        let mut fixture = Fixture::new(Settings::default());
+        fixture.claim(WORKER, Intent::StartIfFree, 1000, 0);
+        fixture.settle();
+        let mut unsent = 0;
+        for round in 0..12 {
+            // The worker reads everything at once, but the applier hears of that only once for each megabyte.
+            (0..16).for_each(|_| fixture.send(WORKER, Request::More));
+            fixture.send(0, Request::Ping(GatewayReport::default()));
+            (0..10).for_each(|n| _ = fixture.enqueue(&format!("{round}-{n}"), 100_000, Milestone::Saved));
+            fixture.flush();
+            let parcels = mem::take(&mut fixture.parcels);
+            let data = Batch { time: LogTime(0), wall: UnixMillis(0), directives: vec![], parcels }.encode();
+            let entry = Entry { position: Position { epoch: Epoch(1), index: fixture.state().applied().next() }, data };
+            fixture.intake.to_applier.push(ReplicaToApplier::Entry(entry, fixture.monotonic));
+            fixture.monotonic += step;
+            fixture.step_applier();
+            fixture.flush();
+            unsent = unsent + 10 - fixture.dispatched().len();
+        }
+        assert_eq!(unsent, 0, "with steps of {step:?}");
+    }
+}
+
+/// A gateway ends a stream that has more waiting, if others have taken the room that they share.
+#[test]
+fn a_quick_worker_that_stops_reading_has_been_sent_no_more_than_its_streams_own_room_holds() {
+    for (payload_bytes, key_bytes, jobs) in [(1 << 20, 1, 20), (200_000, 1, 120), (0, 255, 24_000)] {
+        let mut fixture = Fixture::new(Settings::default());
+        fixture.claim(WORKER, Intent::StartIfFree, jobs, 0);
+        fixture.settle();
+        for n in 1..=jobs {
+            fixture.enqueue(&format!("{n:0key_bytes$}"), payload_bytes, Milestone::Saved);
+            (n % 1000 == 0 || n == jobs).then(|| fixture.settle());
+        }
+
+        let (mut unread, mut most_unread, mut read) = (VecDeque::new(), 0, 0);
+        while read < jobs as usize {
+            (0..4).for_each(|_| fixture.ping());
+            unread.extend(fixture.replies.drain(..).filter_map(|(_, reply)| match reply {
+                Reply::Assignments(work) => Some((work.dispatches.len(), work.has_more)),
+                _ => None,
+            }));
+            most_unread = most_unread.max(unread.iter().map(|(dispatches, _)| dispatches).sum());
+            assert!(!unread.is_empty(), "it has read all {read} that it was sent");
+            for (dispatches, has_more) in unread.drain(..) {
+                read += dispatches;
+                has_more.then(|| fixture.send(WORKER, Request::More));
+            }
+        }
+        let bytes = most_unread * (payload_bytes + key_bytes + 50);
+        assert!(bytes < 2 << 20, "{bytes} bytes of payloads of {payload_bytes}");
+    }
+}
+
+/// A distant gateway pings every 2 ms for a whole round trip, before it can have read anything.
+#[test]
+fn a_links_window_grows_neither_by_quick_pings_nor_by_what_it_read_long_ago() {
+    let mut fixture = Fixture::new(Settings::default());
+    (1..=160).for_each(|worker| fixture.claim(worker, Intent::StartIfFree, 1, 0));
+    fixture.settle();
+    let enqueue = |fixture: &mut Fixture, jobs| {
+        (0..jobs).for_each(|_| _ = fixture.enqueue(&fixture.last_id.to_string(), 256 << 10, Milestone::Saved));
+        fixture.settle();
+    };
+    let sent_after_a_ping = |fixture: &mut Fixture, spacing_ms| {
+        let due = fixture.monotonic + Duration::from_millis(spacing_ms);
+        fixture.send(0, Request::Ping(GatewayReport::default()));
+        fixture.step_handlers();
+        fixture.monotonic = due - Duration::from_millis(1);
+        fixture.step_applier();
+        fixture.step_handlers();
+        fixture.dispatched().len()
+    };
+    enqueue(&mut fixture, 140);
+    assert_eq!(fixture.dispatched().len(), 2);
+    let quickly = Vec::from_iter((0..12).map(|_| sent_after_a_ping(&mut fixture, 2)));
+    assert!(quickly[2..].iter().all(|&jobs| jobs <= 2), "{quickly:?}");
+    let slowly = Vec::from_iter((0..30).map(|_| sent_after_a_ping(&mut fixture, 10)));
+    assert!(slowly.iter().any(|&jobs| jobs >= 8) && slowly.ends_with(&[0]), "{slowly:?}");
+
+    fixture.monotonic += Duration::from_secs(1);
+    enqueue(&mut fixture, 20);
+    assert_eq!(fixture.dispatched().len(), 2);
+}
+
+#[test]
+fn a_step_applies_less_while_the_last_could_not_send_all_that_was_due() {
+    let mut fixture = Fixture::new(Settings::default());
+    // Each worker has a link of its own, and together they are owed more than one flush sends.
+    for worker in 1..=6 {
+        fixture.link = StreamId(worker);
+        fixture.claim(worker, Intent::StartIfFree, 1, 0);
+    }
+    fixture.settle();
+    (0..6).for_each(|n| _ = fixture.enqueue(&format!("large-{n}"), 1 << 20, Milestone::Saved));
+    fixture.flush();
+    let mut entries = vec![mem::take(&mut fixture.parcels)];
+    for n in 0..8 {
+        fixture.enqueue(&n.to_string(), 130 << 10, Milestone::Saved);
+        fixture.flush();
+        entries.push(mem::take(&mut fixture.parcels));
+    }
+    let mut index = fixture.state().applied();
+    for parcels in entries {
+        index = index.next();
+        let data = Batch { time: LogTime(0), wall: UnixMillis(0), directives: vec![], parcels }.encode();
+        let entry = Entry { position: Position { epoch: Epoch(1), index }, data };
+        fixture.intake.to_applier.push(ReplicaToApplier::Entry(entry, fixture.monotonic));
+    }
+    let applied_by_step = [(); 3].map(|()| {
+        let before = fixture.state().applied();
+        fixture.step_applier();
+        fixture.state().applied().0 - before.0
+    });
+    assert_eq!(applied_by_step, [1, 1, 4]);
 }
 
 #[test]
@@ -396,6 +526,8 @@ fn a_link_is_sent_large_payloads_only_as_fast_as_it_pings_and_its_workers_take_t
     fixture.settle();
     for expected in [1, 1, 1, 2, 2, 2] {
         assert_eq!(fixture.dispatched(), [expected]);
+        fixture.monotonic += Duration::from_millis(100);
+        fixture.step_applier();
         (1..=3).for_each(|worker| fixture.send(worker, Request::More));
         fixture.ping();
     }
@@ -453,7 +585,7 @@ fn the_answers_to_many_reads_of_one_large_transaction_are_not_all_built() {
     let mut fixture = Fixture::new(Settings::default());
     let jobs = Vec::from_iter((0..64).map(|n| job(&format!("{n:x<KEY_BYTES$}"), 0)));
     let parts = [PartSpec { shard: "s".into(), payload: Default::default() }].into_iter().collect();
-    let spec = TransactionSpec { parts, jobs, completes: None, vote_timeout: Duration::from_secs(1) };
+    let spec = TransactionSpec { parts, jobs, completes: None, vote_timeout: Duration::from_secs(1), branch: None };
     let claim = Claim { name: "s".into(), incarnation: 1, serial: 1, intent: Intent::StartIfFree };
     fixture.send(
         1,
@@ -515,7 +647,15 @@ fn takes_that_wait_get_no_read_refused_and_the_oldest_make_way() {
         let takes = Vec::from_iter((0..30).map(|nth| {
             let id = TakeId::new("idle", "w", &if are_copies { 0 } else { nth }.to_string());
             let wait = Duration::from_secs(300);
-            let take = Take { id, worker: "w".into(), queue: "idle".into(), epoch: Epoch(0), lease: None, wait };
+            let take = Take {
+                id,
+                worker: "w".into(),
+                queue: "idle".into(),
+                epoch: Epoch(0),
+                lease: None,
+                wait,
+                confirms: false,
+            };
             fixture.last_id += 1;
             fixture.send(fixture.last_id, Request::WorkerCall(Box::new(WorkerCall::Take(take))));
             fixture.settle();
@@ -583,7 +723,14 @@ fn a_submissions_look_up_waits_behind_few_reads_and_every_read_has_its_turn() {
     // One that is being fetched and one that is not are given up.
     [reads[0], reads[1999]].into_iter().for_each(|read| fixture.send(read, Request::Release));
     for LookUp { ticket, .. } in look_ups {
-        let found = Found { ticket, record: None, shelved: None, taken_job: None, through: fixture.state().applied() };
+        let found = Found {
+            ticket,
+            record: None,
+            retried_as: None,
+            shelved: None,
+            taken_job: None,
+            through: fixture.state().applied(),
+        };
         fixture.handler().take_found(found);
     }
     fixture.settle();
@@ -645,7 +792,7 @@ fn no_flood_of_a_participants_messages_holds_up_calls_or_other_participants() {
         })
     };
     let vote = (Sequence(9), Vote::new(true, (&bytes::Bytes::from(vec![0; 4096])).into()));
-    let held = Held { part: Sequence(1), key: "k".repeat(255).as_str().into(), voted_yes: true };
+    let held = Held { part: Sequence(1), key: "k".repeat(255).as_str().into(), voted_yes: true, other_shards: None };
     let claim = Claim { name: FLOODER.to_string().into(), incarnation: 1, serial: 0, intent: Intent::StartIfFree };
     let queues = Vec::from_iter((0..1024).map(|n| format!("{n:x<128}").into()));
     let floods = [
@@ -933,7 +1080,8 @@ fn a_cancellation_is_not_answered_with_the_end_of_a_job_that_came_after_it() {
     fixture.settle();
 
     let record = Some(fixture.records[0].1.clone().into());
-    let found = Found { ticket, record, shelved: None, taken_job: None, through: fixture.state().applied() };
+    let found =
+        Found { ticket, record, retried_as: None, shelved: None, taken_job: None, through: fixture.state().applied() };
     fixture.handler().take_found(found);
     fixture.flush();
     assert!(matches!(fixture.answer_to(early), Some(Reply::Refused(why)) if why.code == Code::NotFound));
@@ -983,6 +1131,7 @@ fn a_cancellation_that_waits_for_a_transaction_never_succeeds_with_the_state_so_
             jobs: vec![],
             completes: Some(attempt.into()),
             vote_timeout: Duration::from_secs(1),
+            branch: None,
         };
         let begin = Action::Begin(Box::new(Keyed::new(Kind::Transaction, "t".into(), spec)));
         fixture.call(Kind::Transaction, "t", begin, Milestone::Saved);

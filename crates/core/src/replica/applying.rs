@@ -4,7 +4,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use super::{Replica, reports::in_touch, throttle::Throttle};
 use crate::{
-    Index,
+    ClusterVersion, Index, Tag, compression,
     mail::{ApplierToReplica, Progress, ReplicaToApplier},
     state::Image,
 };
@@ -14,6 +14,11 @@ const HANDED_BYTES: usize = 16 << 20;
 /// An applier that has had entries for this long without applying any is given no more, and consensus counts that
 /// time as a stalled disk's.
 const STUCK_AFTER: Duration = Duration::from_millis(100);
+
+/// How busy a replica's applier is, in percent, and the share of the windows that it would withhold if it led.
+pub(super) type Load = (u8, f64);
+/// It is in no log or snapshot, and a release that does not know it skips it, so it is sent at any cluster version.
+pub(super) const LOAD: Tag<Load> = Tag::new(ClusterVersion::SIXTH, 51);
 
 /// An entry that the applier has, and has not reported.
 struct Handed {
@@ -41,14 +46,25 @@ impl Replica {
         oldest.map_or(Duration::ZERO, |oldest| self.uptime - oldest.at)
     }
 
-    /// Returns the share of the window to withhold until the next heartbeat.
-    pub(super) fn review_window(&mut self) -> f64 {
-        let delays = in_touch(&self.reports, &self.consensus).map(|(_, report)| report.apply_delay);
-        let longest = delays.fold(self.apply_delay(), Duration::max);
+    /// Runs the throttle. Returns what to tell the other replicas with this heartbeat.
+    pub(super) fn review_load(&mut self) -> Load {
         if let Some(ran_for) = self.applying.ran_for {
             self.applying.throttle.note_processor_time(ran_for, self.uptime);
         }
-        self.applying.throttle.review(!self.applying.handed.is_empty(), longest)
+        let peers = || in_touch(&self.reports, &self.consensus).map(|(_, report)| report);
+        let longest_delay = peers().map(|report| report.apply_delay).fold(self.apply_delay(), Duration::max);
+
+        let busy_percent = self.applying.throttle.busy_percent();
+        let loads = peers().filter_map(|report| report.tagged.get(&LOAD));
+        let mut percents = Vec::from_iter(loads.map(|(busy_percent, _)| busy_percent).chain([busy_percent]));
+        percents.sort_unstable();
+        (busy_percent, self.applying.throttle.review(percents[(percents.len() - 1) / 2], longest_delay))
+    }
+
+    /// The share of the window to withhold until the next heartbeat. Without word from a leader, it is this replica's own.
+    pub(super) fn withheld_share(&self, (_, own): Load) -> f64 {
+        let leader = in_touch(&self.reports, &self.consensus).find(|&(peer, _)| self.consensus.leader() == Some(peer));
+        leader.and_then(|(_, report)| report.tagged.get(&LOAD)).map_or(own, |(_, withheld)| withheld)
     }
 
     pub(super) fn hand_over_entries(&mut self) {
@@ -61,6 +77,7 @@ impl Replica {
             && let Some(entry) = self.consensus.next_committed()
             && self.versions.admit(&entry, self.settings.newest_version)
         {
+            let entry = compression::expand(entry);
             applying.handed.push_back(Handed { index: entry.position.index, bytes: entry.bytes(), at: self.uptime });
             applying.handed_bytes += entry.bytes();
             self.intake.to_applier.push(ReplicaToApplier::Entry(entry, self.now.monotonic));

@@ -9,7 +9,7 @@ use crate::{
     Name, StreamId,
     handler::{Destination, Directory, GatewayId, GatewayReport},
     state::View,
-    tuning::{HOLD, OUT_OF_TOUCH_AFTER},
+    tuning::{ADMIT_SLOWNESS_FOR, HOLD, OUT_OF_TOUCH_AFTER},
 };
 
 /// Every gateway is sent the addresses of all, so each one lengthens the time between two lists by this much.
@@ -25,6 +25,8 @@ pub struct LinkedGateway {
     pub is_outlier: bool,
     /// It has stopped pinging, though its link is open.
     pub is_silent: bool,
+    /// It has lately been an outlier, and may look quick only because its streams have left.
+    was_outlier: bool,
 }
 
 impl LinkedGateway {
@@ -32,12 +34,20 @@ impl LinkedGateway {
     pub(crate) fn streams_if_welcoming(&self) -> Option<usize> {
         (!self.is_silent && !self.is_outlier && !self.report.is_draining).then_some(self.report.streams)
     }
+
+    /// Its load, likewise. A congested gateway's streams are placed by their number instead.
+    pub(super) fn load_if_welcoming(&self) -> Option<u64> {
+        self.streams_if_welcoming().and(self.report.load).filter(|_| !self.report.is_congested && !self.was_outlier)
+    }
 }
 
 struct Gateway {
     linked: LinkedGateway,
     heard_at: Duration,
+    outlier_at: Option<Duration>,
     rebalance_to: Option<Name>,
+    /// When it last had somewhere to pass streams to.
+    rebalanced_at: Option<Duration>,
 }
 
 #[derive(Default)]
@@ -69,8 +79,17 @@ impl Gateways {
         for earlier in self.links.values_mut().filter(|gateway| gateway.linked.id.is_same_gateway(&id)) {
             earlier.heard_at = now.saturating_sub(HOLD);
         }
-        let linked = LinkedGateway { id, report: GatewayReport::default(), is_outlier: false, is_silent: false };
-        self.links.insert(stream, Gateway { linked, heard_at: now, rebalance_to: None });
+        let linked = LinkedGateway {
+            id,
+            report: GatewayReport::default(),
+            is_outlier: false,
+            is_silent: false,
+            was_outlier: false,
+        };
+        self.links.insert(
+            stream,
+            Gateway { linked, heard_at: now, outlier_at: None, rebalance_to: None, rebalanced_at: None },
+        );
     }
 
     pub(super) fn take_ping(&mut self, stream: StreamId, report: GatewayReport, now: Duration) {
@@ -178,27 +197,38 @@ impl Gateways {
             let is_named = is_comparable(gateway) && outlier.as_ref() == Some(&gateway.linked.id.name);
             gateway.linked.is_outlier = is_named || (gateway.linked.id.is_embedded && is_replica_slow);
             gateway.linked.is_silent = now >= gateway.heard_at + HOLD;
+            if gateway.linked.is_outlier {
+                gateway.outlier_at = Some(now);
+            }
+            gateway.linked.was_outlier = gateway.outlier_at.is_some_and(|at| now < at + ADMIT_SLOWNESS_FOR);
         }
     }
 
     /// Streams move between gateways of one kind. `embedded` are the other replicas', each with its streams.
-    pub(super) fn rebalance(&mut self, embedded: &[(&Name, usize)]) {
+    pub(super) fn rebalance(&mut self, embedded: &[(&Name, usize)], now: Duration) {
         let standalone = self.linked().filter(|gateway| !gateway.id.is_embedded);
         let standalone =
             standalone.filter_map(|gateway| Some((gateway.id.address.clone(), gateway.streams_if_welcoming()?)));
         let standalone = Vec::from_iter(standalone);
         for gateway in self.links.values_mut() {
             let LinkedGateway { id, report, .. } = &gateway.linked;
-            let has_begun = gateway.rebalance_to.is_some();
+            let phase = match (&gateway.rebalance_to, gateway.rebalanced_at) {
+                (Some(_), _) => balance::Phase::Moving,
+                (None, Some(at)) if now < at + balance::SETTLE_WITHIN => balance::Phase::Settling,
+                (None, _) => balance::Phase::Still,
+            };
             gateway.rebalance_to = if !report.is_home {
                 None
             } else if id.is_embedded {
-                balance::rebalance_to(report, embedded, has_begun)
+                balance::rebalance_to(report, embedded, phase)
             } else {
                 let others = standalone.iter().filter(|(address, _)| *address != id.address);
                 let others = Vec::from_iter(others.map(|(address, streams)| (address, *streams)));
-                balance::rebalance_to(report, &others, has_begun)
+                balance::rebalance_to(report, &others, phase)
             };
+            if gateway.rebalance_to.is_some() {
+                gateway.rebalanced_at = Some(now);
+            }
         }
     }
 }
@@ -206,6 +236,26 @@ impl Gateways {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_gateway_that_was_slow_is_given_no_load_as_soon_as_its_streams_have_left() {
+        let mut links = Gateways::default();
+        for nth in 0..3 {
+            let (name, zone, build) = (Name::from(nth.to_string()), Name::default(), Default::default());
+            let id = GatewayId { address: name.clone(), name, zone, is_embedded: false, build };
+            links.greet(StreamId(nth), id, Duration::ZERO);
+        }
+        let mut welcoming_at = |now, first_delay_ms| {
+            for (nth, delay) in (0..).zip([first_delay_ms, 1, 1].map(Duration::from_millis)) {
+                links.take_ping(StreamId(nth), GatewayReport { delay, load: Some(0), ..GatewayReport::default() }, now);
+            }
+            links.find_outlier(false, now);
+            links.linked().filter_map(LinkedGateway::load_if_welcoming).count()
+        };
+        assert_eq!(welcoming_at(Duration::ZERO, 500), 2);
+        assert_eq!(welcoming_at(ADMIT_SLOWNESS_FOR / 2, 1), 2);
+        assert_eq!(welcoming_at(ADMIT_SLOWNESS_FOR, 1), 3);
+    }
 
     #[test]
     fn a_gateway_is_not_compared_with_its_own_earlier_link() {

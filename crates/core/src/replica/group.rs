@@ -1,5 +1,7 @@
 //! This replica's place in the group, which may be changing.
 
+use std::time::Duration;
+
 use super::Replica;
 use crate::{
     Code, Envelope, Message, Name, Refusal, ReplicaId,
@@ -7,7 +9,17 @@ use crate::{
     handler::stopping,
 };
 
+/// A replica that has been removed, and is never told, has stopped serving by then.
+const SERVES_ON_FOR: Duration = Duration::from_secs(2);
+
 impl Replica {
+    /// Is called with each heartbeat.
+    pub(super) fn note_members(&mut self) {
+        self.recent_members.retain(|_, at| self.uptime < *at + SERVES_ON_FOR);
+        let members = self.view.group().roster.into_iter().flat_map(|roster| &roster.members);
+        self.recent_members.extend(members.map(|member| (member.id, self.uptime)));
+    }
+
     /// Acts on what the state says of the group.
     pub(super) fn follow_orders(&mut self, successor: Option<ReplicaId>) {
         if successor == Some(self.id) {

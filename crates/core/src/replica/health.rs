@@ -11,8 +11,7 @@ use crate::{
     consensus::{Member, Standing},
     handler::stopping,
     mail::Service,
-    state::Batch,
-    tuning::{CATCHING_UP_LAG, ELECTION_TIMEOUT, HOLD, LEAVE_WITHIN, LOOK_UP_STALL},
+    tuning::{CATCHING_UP_LAG, ELECTION_TIMEOUT, HOLD, LEAVE_WITHIN, LOOK_UP_STALL, WAIT_FOR_LAGGARDS},
 };
 
 #[derive(Default)]
@@ -25,6 +24,8 @@ pub(super) struct Health {
     first_goal: Option<crate::LogTime>,
     cut_off_since: Option<Duration>,
     trouble: Option<Trouble>,
+    /// When it was asked to stop, while it puts that off for the sake of a laggard.
+    waits_to_stop_since: Option<Duration>,
     pub(super) stopping_since: Option<Duration>,
     /// It is stopping, and has given up its last calls.
     has_ended_calls: bool,
@@ -40,6 +41,7 @@ enum Trouble {
     CutOffFromLeader,
     NoLeader,
     Behind,
+    OldVersion,
     SlowDisk,
 }
 
@@ -95,6 +97,12 @@ impl Trouble {
             Self::CutOffFromLeader => (Code::NoQuorum, "this replica cannot reach the leader; try another".into()),
             Self::NoLeader => (Code::NoQuorum, "no leader is committing entries; try again shortly".into()),
             Self::Behind => (Code::Recovering, "this replica is catching up; try another".into()),
+            Self::OldVersion => (
+                Code::Recovering,
+                "the cluster is at version 5, which this release raises before it serves. If this lasts, an older \
+                 release leads: upgrade the other replicas"
+                    .into(),
+            ),
             Self::SlowDisk => (Code::Recovering, "this replica's disk is not answering; try another".into()),
         };
         Refusal { code, detail }
@@ -103,7 +111,7 @@ impl Trouble {
 
 impl Replica {
     pub(super) fn note_freshness(&mut self) {
-        if self.settled_leader().is_some() && !self.is_behind() && !self.view.awaits_upgrade {
+        if self.settled_leader().is_some() && !self.is_behind() && self.is_version_served() {
             // The log's time stands still while it is idle, so a small lag may hide a revocation from long ago.
             let leaders = self.consensus.leader().and_then(|leader| self.reports.get(&leader));
             let goal = *self.health.first_goal.get_or_insert(leaders.map_or(self.view.time, |report| report.time));
@@ -118,6 +126,11 @@ impl Replica {
     /// committed long before they were applied, as after a restart without a majority.
     pub fn time_by_log(&self) -> Option<crate::UnixMillis> {
         self.health.fresh_time.map(|(wall, at)| wall + self.now.monotonic.saturating_sub(at))
+    }
+
+    /// A log of format 4 is at the first version until its upgrade, so it is not served either.
+    fn is_version_served(&self) -> bool {
+        self.view.versions().current >= crate::ClusterVersion::OLDEST_SERVED
     }
 
     pub(super) fn is_behind(&self) -> bool {
@@ -167,7 +180,15 @@ impl Replica {
             return Some(Trouble::Behind);
         }
         if self.health.fresh_at.is_none_or(|at| self.uptime >= at + hold) {
-            return Some(if self.is_behind() { Trouble::Behind } else { Trouble::NoLeader });
+            // A log that has no time yet is a new cluster's.
+            let is_old = !self.is_version_served() && self.view.time > crate::LogTime(0);
+            return Some(if self.is_behind() {
+                Trouble::Behind
+            } else if is_old && self.settled_leader().is_some() {
+                Trouble::OldVersion
+            } else {
+                Trouble::NoLeader
+            });
         }
         let is_hung = |&since: &Duration| self.uptime + LOOK_UP_STALL > since + hold;
         self.health.stalled_look_ups.values().any(is_hung).then_some(Trouble::SlowDisk)
@@ -175,6 +196,14 @@ impl Replica {
 
     pub(super) fn check_health(&mut self) {
         let trouble = self.trouble();
+        if let Some(since) = self.health.waits_to_stop_since {
+            if !self.would_leave_a_laggard() {
+                self.stop();
+            } else if self.uptime >= since + WAIT_FOR_LAGGARDS {
+                tracing::warn!("stopping although a replica is still catching up; writes will wait for it");
+                self.stop();
+            }
+        }
         if let Some(since) = self.health.stopping_since {
             let must_end = trouble.is_some() || self.uptime >= since + 2 * LEAVE_WITHIN;
             let has_passed_on = self.gateways.streams() == 0 || !self.is_another_serving();
@@ -212,7 +241,30 @@ impl Replica {
         self.intake.close(why);
     }
 
+    pub(super) fn ask_to_stop(&mut self) {
+        if self.health.stopping_since.is_some() || !self.would_leave_a_laggard() {
+            return self.stop();
+        }
+        let at_most_s = WAIT_FOR_LAGGARDS.as_secs();
+        tracing::info!(at_most_s, "serving on until the others have caught up, since writes would wait for that");
+        self.health.waits_to_stop_since.get_or_insert(self.uptime);
+    }
+
+    /// Whether the others make a majority only with one that is behind, or has yet to be admitted.
+    ///
+    /// Nothing is gained by waiting for one that is down, or while there is no majority to bring it up to date.
+    fn would_leave_a_laggard(&self) -> bool {
+        let is_up = |id| id != self.id && self.consensus.is_up(id);
+        let is_recent = |id| self.reports.get(&id).is_some_and(|it| self.view.time.since(it.time) <= CATCHING_UP_LAG);
+        let is_level = |id| is_up(id) && self.consensus.is_present(id) && is_recent(id);
+        self.consensus.has_majority()
+            && self.consensus.is_present(self.id)
+            && self.roster().has_majority(is_up)
+            && !self.roster().has_majority(is_level)
+    }
+
     pub(super) fn stop(&mut self) {
+        self.health.waits_to_stop_since = None;
         self.health.stopping_since.get_or_insert(self.uptime);
         self.consensus.retire();
         self.intake.set_leaving(true);
@@ -251,7 +303,7 @@ impl Replica {
             last: self.consensus.last().index,
             commit: self.consensus.commit(),
             snapshot: self.snapshots.saved,
-            uncommitted_operations: self.consensus.uncommitted().map(|entry| Batch::operations_in(&entry.data)).sum(),
+            uncommitted_operations: self.consensus.uncommitted().map(crate::compression::operations_in).sum(),
             truncated_operations: self.truncated_operations,
             streams: self.gateways.streams(),
         }

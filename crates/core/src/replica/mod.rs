@@ -12,6 +12,7 @@ pub(crate) mod intake;
 mod outbox;
 mod reports;
 mod snapshots;
+mod spreading;
 mod story;
 mod stream_limit;
 #[cfg(test)]
@@ -33,15 +34,15 @@ pub use gateways::LinkedGateway;
 pub use health::{ReplicaStatus, Role};
 
 use crate::{
-    Advice, Board, BootId, Envelope, Input, LogTime, Message, Need, Now, Output, PeerReport, Relay, ReplicaId,
-    SessionId, Settings, Snapshot, StreamId, Usage,
+    Advice, Board, BootId, ClusterVersion, Envelope, Input, LogTime, Message, Need, Now, Output, PeerReport, Relay,
+    ReplicaId, SessionId, Settings, Snapshot, StreamId, Usage,
     applier::Applier,
     board::Leadership,
     clocks::Clocks,
-    consensus::{Action, Consensus, Identity, RaftBody, RaftMessage, RecoveredLog},
+    consensus::{Action, Consensus, Identity, OVERSIZED_BYTES, RaftBody, RaftMessage, RecoveredLog},
     mail::{HandlerToReplica, LeaseNews, ReplicaToApplier},
     sequencer::Sequencer,
-    state::{Batch, Image, State, View},
+    state::{Image, State, View},
     tuning::HEARTBEAT_EVERY,
 };
 
@@ -73,6 +74,8 @@ pub struct Replica {
     early_heartbeats: BTreeSet<SessionId>,
     /// The latest from each peer.
     reports: BTreeMap<ReplicaId, PeerReport>,
+    /// The replicas that are in the group or have only just left it, and when each was last in it.
+    recent_members: BTreeMap<ReplicaId, Duration>,
     clocks: Clocks,
     /// This run has applied an entry that was stamped by the leader of the day. Until then, the log's time may be old.
     has_fresh_wall: bool,
@@ -85,6 +88,7 @@ pub struct Replica {
     /// Since when this replica has served, and one that is in touch has not.
     laggard_since: Option<Duration>,
     stream_limit: stream_limit::StreamLimit,
+    steadiness: spreading::Steadiness,
     order_to_lead: zones::OrderToLead,
     health: health::Health,
     snapshots: snapshots::Snapshots,
@@ -132,12 +136,14 @@ impl Replica {
             sequencer: None,
             early_heartbeats: BTreeSet::new(),
             reports: BTreeMap::new(),
+            recent_members: BTreeMap::new(),
             clocks: Clocks::default(),
             has_fresh_wall: false,
             has_wrong_clock: false,
             slow_since: None,
             was_slow_at: None,
             laggard_since: None,
+            steadiness: Default::default(),
             stream_limit: Default::default(),
             order_to_lead: Default::default(),
             health: health::Health::default(),
@@ -215,7 +221,7 @@ impl Replica {
                     tracing::warn!(?assurance, "an operator has vouched for this replica's disk");
                 }
             }
-            Input::Stop => self.stop(),
+            Input::Stop => self.ask_to_stop(),
         }
     }
 
@@ -241,9 +247,14 @@ impl Replica {
     }
 
     fn take_envelope(&mut self, Envelope { header, message }: Envelope) {
-        if self.has_removed(header.from) && matches!(message, Message::Pulse(..)) {
-            return self.turn_away(header);
-        } else if self.has_removed(header.from) || !self.consensus.hear(header) {
+        if self.has_removed(header.from) {
+            match message {
+                Message::Pulse(..) => return self.turn_away(header),
+                // It takes workers' heartbeats until it learns of its removal, and they will not send those again.
+                Message::ToLeader(_, Relay::Alive(_)) if self.recent_members.contains_key(&header.from) => {}
+                _ => return,
+            }
+        } else if !self.consensus.hear(header) {
             return;
         }
         match message {
@@ -271,6 +282,7 @@ impl Replica {
             Message::Resend(epoch, from) if epoch == self.view.epoch => self.intake.outbox.resend_from(from),
             Message::Resend(..) => {}
             Message::Removed => self.take_removal(),
+            Message::OversizedFollows(bytes) => self.consensus.hear_bytes(header.from, bytes as usize),
             Message::Bulletin(contents) => _ = self.bulletins.insert(header.from, contents),
         }
     }
@@ -310,6 +322,15 @@ impl Replica {
         self.consensus.leader().filter(|_| self.view.epoch == self.consensus.term())
     }
 
+    /// Every follower is told before any copy leaves. On a thin link, the first copy could otherwise keep the others
+    /// from starting for longer than the failure timeout.
+    fn notice_of_oversized(&self, to: ReplicaId, message: &RaftMessage) -> Option<Message> {
+        let bytes = message.entry_bytes();
+        let is_understood = || self.reports.get(&to).is_some_and(|it| it.newest_version >= ClusterVersion::SEVENTH);
+        (bytes > OVERSIZED_BYTES && !message.is_catch_up() && is_understood())
+            .then_some(Message::OversizedFollows(bytes as u32))
+    }
+
     /// Moves the handlers' parcels towards the log, and the log towards the disk and the other replicas.
     fn sequence(&mut self, out: &mut impl FnMut(Output)) {
         let (leader, epoch) = (self.settled_leader(), self.view.epoch);
@@ -339,6 +360,7 @@ impl Replica {
             if let Some(room) = self.snapshots.room_for_results() {
                 sequencer.limit_attempts(room, &self.view);
             }
+            sequencer.limit_hot_jobs(self.snapshots.hot_job_limit(), &self.settings);
             while sequencer.propose(&mut self.consensus, &self.view, now, is_majority_serving) {}
             for news in sequencer.lease_news.drain(..) {
                 // A heartbeat may call for an entry, which clears its worker's mark. The rest can wait for one.
@@ -350,6 +372,9 @@ impl Replica {
         for action in self.consensus.take_actions() {
             match action {
                 Action::Send(to, header, message) => {
+                    if let Some(notice) = self.notice_of_oversized(to, &message) {
+                        out(Output::Send(to, vec![Envelope { header, message: notice }]));
+                    }
                     self.outgoing.entry(to).or_default().push(Envelope { header, message: Message::Raft(message) })
                 }
                 Action::Write(number, write) => out(Output::Write(number, write)),
@@ -359,7 +384,7 @@ impl Replica {
                 Action::ReadLog(from, through) => out(Output::ReadLog { from, through }),
                 Action::FetchSnapshot(from) => self.fetch_snapshot(from, Need::LogIsGone, out),
                 Action::Cut(entries) => {
-                    let operations: u64 = entries.iter().map(|entry| Batch::operations_in(&entry.data)).sum();
+                    let operations: u64 = entries.iter().map(crate::compression::operations_in).sum();
                     tracing::info!(entries = entries.len(), operations, "cut what was never committed from the log");
                     self.truncated_operations += operations;
                 }

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use super::{Replica, reports::in_touch};
 use crate::{
-    Code, Index, LogTime, Need, Output, Refusal, ReplicaId, Room, Settings, Snapshot,
+    Code, Index, LogTime, Need, Output, Refusal, ReplicaId, Retention, Room, Settings, Snapshot,
     consensus::{Roster, Standing},
     mail::ReplicaToApplier,
+    state::View,
 };
 
 const FETCH_AGAIN_AFTER: Duration = Duration::from_millis(250);
@@ -34,14 +35,26 @@ const IN_RESERVE_BYTES_PER_S: usize = 8 << 20;
 const RESULTS_PER_DEAD_LETTER: u64 = 16 * 4;
 /// A reading of the room may miss what was stored since this many readings ago.
 const READINGS_MISSED: usize = 5;
+/// Jobs come back from the shelf by the ordinary rules while results have this much room. It is more
+/// than can be on its way. Like a result, such a job is stored twice: in the log, and perhaps on the shelf again.
+const PAGE_ROOM_BYTES: u64 = 10 << 20;
+/// Jobs in memory may then grow by one part in this many of that room, before they are shelved.
+const GROWTH_DIVISOR: u64 = 8;
 
 #[derive(Default)]
 pub(super) struct Snapshots {
     pub(super) room: Room,
+    /// Jobs are shelved, and the disks have less room than those could take when they come back.
+    is_shelf_cramped: bool,
+    /// The memory that jobs may take meanwhile. It is fixed, so that snapshots stay near the size that has room.
+    hot_job_bytes: Option<usize>,
+    do_pages_wait: bool,
     /// The memory of the jobs that ended after each of the last readings, newest first. All may be dead letters.
     ended_job_bytes: [u64; READINGS_MISSED],
     /// The last entry of the newest snapshot on disk that this replica's log continues from.
     pub(super) saved: Index,
+    /// That of the one before. Replicas take turns, so the newest of every other is no older.
+    saved_before: Index,
     /// What the others are told of it. See [`PeerReport`](crate::PeerReport).
     pub(super) shortcut_below: u64,
     applied_bytes: usize,
@@ -88,6 +101,23 @@ impl Snapshots {
         let ended = self.ended_job_bytes.iter().sum();
         let allowed = |room: u64| room.saturating_sub(ended) / RESULTS_PER_DEAD_LETTER;
         Some(self.room.result_bytes?.min(self.room.dead_letter_bytes.map_or(u64::MAX, allowed)))
+    }
+
+    /// It is lifted if the disk has no room to shelve the jobs that are in memory.
+    pub(super) fn hot_job_limit(&self) -> Option<usize> {
+        let fits = |&bytes: &usize| self.room.free_bytes.is_none_or(|free| free > bytes as u64 + PAGE_ROOM_BYTES);
+        self.hot_job_bytes.filter(fits)
+    }
+
+    /// Returns whether pages must wait, if that has changed.
+    fn review_room_for_pages(&mut self, view: &View, settings: &Settings) -> Option<bool> {
+        let room = self.room.result_bytes?;
+        // The room for every job to be a dead letter would also do to shelve them all.
+        let do_wait = room < PAGE_ROOM_BYTES || self.room.dead_letter_bytes.is_some();
+        self.is_shelf_cramped = view.shelved_jobs > 0 && (do_wait || room < settings.hot_job_bytes as u64);
+        let first_limit = (!do_wait).then_some(view.job_bytes + (room / GROWTH_DIVISOR) as usize);
+        self.hot_job_bytes = self.hot_job_bytes.or(first_limit).filter(|_| self.is_shelf_cramped);
+        (std::mem::replace(&mut self.do_pages_wait, do_wait) != do_wait).then_some(do_wait)
     }
 
     fn note_taken(&mut self, now: Duration) {
@@ -139,6 +169,9 @@ impl Replica {
 
     pub(super) fn tend_snapshots(&mut self, out: &mut impl FnMut(Output)) {
         let snapshots = &mut self.snapshots;
+        if let Some(do_wait) = snapshots.review_room_for_pages(&self.view, &self.settings) {
+            self.intake.to_applier.push(ReplicaToApplier::PagesWait(do_wait));
+        }
         // With a large backlog, snapshots come less often, so that they never write much more than the log does.
         let backlog = self.view.transaction_bytes + self.view.job_bytes;
         let is_due = |it: &mut Snapshots| {
@@ -160,13 +193,21 @@ impl Replica {
         self.consensus.set_awaits_room(snapshots.saving.is_some() && snapshots.has_log_used_its_room(backlog));
         if std::mem::take(&mut snapshots.trim_due) {
             let snapshot = snapshots.saved;
-            out(Output::Trim { snapshot, wanted_after: self.consensus.slowest_follower().unwrap_or(snapshot) });
+            let wanted_after = self.consensus.slowest_follower().unwrap_or(snapshot);
+            // One that returns from further back does better to copy a snapshot, and needs the log from there on. That
+            // can take long, and any replica may be leading by then.
+            let has_laggard = in_touch(&self.reports, &self.consensus).any(|(_, report)| !report.is_serving);
+            let useful_after = if has_laggard { Index(0) } else { snapshots.saved_before };
+            let is_room_needed = snapshots.is_shelf_cramped;
+            out(Output::Trim(Retention { snapshot, wanted_after, useful_after, is_room_needed }));
         }
     }
 
     pub(super) fn snapshot_saved(&mut self, index: Index) {
         self.snapshots.shortcut_below = self.snapshots.saving.take().unwrap_or_default();
-        self.snapshots.saved = self.snapshots.saved.max(index);
+        if index > self.snapshots.saved {
+            self.snapshots.saved_before = std::mem::replace(&mut self.snapshots.saved, index);
+        }
         self.snapshots.trim_due = true;
     }
 
@@ -243,6 +284,27 @@ mod tests {
             })
         };
         assert_eq!([1, 32, 64, 1000].map(distance_mib), [128, 128, 256, 384].map(Some));
+    }
+
+    #[test]
+    fn with_little_room_pages_are_read_until_they_have_used_it_and_memory_keeps_its_first_limit() {
+        const MIB: usize = 1 << 20;
+        let room = |mib: u64| Room { result_bytes: Some(mib << 20), ..Room::default() };
+        let review = |it: &mut Snapshots, job_mib| {
+            let mut view = View::default();
+            (view.job_bytes, view.shelved_jobs) = (job_mib * MIB, 1);
+            (it.review_room_for_pages(&view, &Settings::default()), it.hot_job_limit())
+        };
+        let mut snapshots = Snapshots { room: room(40), ..Snapshots::default() };
+        assert_eq!(review(&mut snapshots, 2), (None, Some(7 * MIB)));
+        snapshots.note_applied(31 * MIB);
+        assert_eq!(review(&mut snapshots, 6), (Some(true), Some(7 * MIB)));
+        snapshots.replace_room(Room { free_bytes: Some(12 << 20), ..room(0) });
+        assert_eq!(review(&mut snapshots, 6), (None, None), "a sweep would fill the disk");
+        snapshots.replace_room(room(40));
+        assert_eq!(review(&mut snapshots, 6), (Some(false), Some(7 * MIB)));
+        snapshots.replace_room(room(1000));
+        assert_eq!(review(&mut snapshots, 6), (None, None));
     }
 
     #[test]

@@ -54,7 +54,14 @@ impl Alone {
     fn step_handler(&mut self) {
         self.handler.advance(self.now.monotonic, &self.board);
         let through = self.applier.state().applied();
-        let absent = |it: LookUp| Found { ticket: it.ticket, record: None, shelved: None, taken_job: None, through };
+        let absent = |it: LookUp| Found {
+            ticket: it.ticket,
+            record: None,
+            retried_as: None,
+            shelved: None,
+            taken_job: None,
+            through,
+        };
         let found = self.handler.take_look_ups().into_iter().flatten().map(absent).collect();
         self.handler.handle(handler::Input::Found(found));
         self.handler.drain(&mut |output| match output {

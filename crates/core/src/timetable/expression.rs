@@ -127,6 +127,27 @@ impl Expression {
     }
 }
 
+/// Refuses an expression whose days other crons read otherwise. It is for new ones only: stored ones keep their meaning.
+///
+/// With both fields of days restricted, a day matches if it is in either. Vixie cron wants both if one begins with `*`.
+pub fn check_days_are_unambiguous(cron: &str) -> Result<(), String> {
+    let fields = Vec::from_iter(cron.split_whitespace().map(|field| field.replace('?', "*")));
+    let [.., _minute, _hour, of_month, _month, of_week] = &fields[..] else { return Ok(()) };
+    let days = [of_month.as_str(), of_week];
+    let is_ambiguous = days.iter().any(|field| field.contains('*'))
+        && !days.contains(&"*")
+        && days != ["*/1"; 2]
+        && !of_week.starts_with('+');
+    if !is_ambiguous {
+        return Ok(());
+    }
+    Err(format!(
+        "cron {cron:?} restricts both fields of days, one with a `*`, which crons read in different ways; for every day \
+         write a bare `*`, for days that are in both put `+` before the day of the week, and for days that are in either \
+         write a range such as `1-31/2`"
+    ))
+}
+
 /// Ticks are on whole seconds, so this rounds down to one.
 fn whole_second(time: UnixMillis) -> Option<Timestamp> {
     Timestamp::from_second((time.0 / 1000).try_into().ok()?).ok()
@@ -139,6 +160,28 @@ fn millis(time: Timestamp) -> Option<UnixMillis> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_starred_step_in_the_days_is_ambiguous_only_beside_a_restriction() {
+        for days in ["*/1 * MON", "*/2 * 1-5", "1 * */2", "*/2 * */1", "1,*/10 * MON", "L * */1"] {
+            for time in ["0 9", "0 0 9"] {
+                assert!(check_days_are_unambiguous(&format!("{time} {days}")).is_err(), "{time} {days}");
+            }
+        }
+        for days in ["* * MON", "*/2 * *", "? */2 */2", "1 */2 MON", "1-31/2 * MON", "*/2 * +MON", "*/1 * */1"] {
+            assert_eq!(check_days_are_unambiguous(&format!("*/5 */2 {days}")), Ok(()));
+        }
+        assert_eq!(check_days_are_unambiguous("@weekly"), Ok(()));
+    }
+
+    #[test]
+    fn the_expressions_that_a_refusal_advises_mean_what_it_says() {
+        // The 3rd is a Monday, and so is the 17th.
+        let from = millis("2030-06-03T12:00:00Z".parse().unwrap()).unwrap();
+        for (cron, next) in [("0 0 */2 * +MON", "2030-06-17T00:00:00Z"), ("0 0 1-31/2 * MON", "2030-06-05T00:00:00Z")] {
+            assert_eq!(Expression::new(cron, "UTC").unwrap().first_after(from), millis(next.parse().unwrap()));
+        }
+    }
 
     #[test]
     fn leaping_over_gaps_finds_the_ticks_that_stepping_through_them_does() {

@@ -588,10 +588,23 @@ fn nor_does_it_after_thousands_of_puts_of_another_schedule() {
     assert!(!is_revived_after_puts_of("other"));
 }
 
+/// Its sender looked before the first copy was applied, so only the state can tell.
 #[test]
-#[should_panic(expected = "a late copy undid a deletion")]
-fn known_issue_a_late_put_undoes_a_deletion_after_thousands_of_puts_of_its_own_schedule() {
-    assert!(!is_revived_after_puts_of("s"), "a late copy undid a deletion");
+fn a_recorded_change_leaves_one_record_and_a_copy_that_missed_it_must_look_again() {
+    let mut cluster = Cluster::with(spec(HOURLY, MissedTicks::Skip));
+    let (request, through) = (crate::KeyId::new(crate::Kind::Job, "request"), cluster.state.applied());
+    let put = |cluster: &mut Cluster| {
+        let spec = Some(spec(HOURLY, MissedTicks::All));
+        let change = ScheduleChange { name: "s".into(), spec, by: None, request_id: None };
+        let order = Order::Recorded { request, through, order: Box::new(Order::Schedule(Box::new(change))) };
+        cluster.entry(Vec::new(), Some(Outgoing::Order(order)))
+    };
+    assert_eq!(put(&mut cluster), Some(Verdict::Done));
+    assert_eq!(cluster.change("s", None, None), Verdict::Done);
+    assert!(matches!(put(&mut cluster), Some(Verdict::Refused(why)) if why.code == crate::Code::Conflict));
+    assert!(cluster.state.schedule("s").is_err());
+    let records = cluster.finished.iter().filter(|(id, _)| *id == State::id_of_change(request));
+    assert_eq!(Vec::from_iter(records.map(|(_, record)| record.expires)), [None]);
 }
 
 #[test]

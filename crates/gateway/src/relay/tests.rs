@@ -1,9 +1,10 @@
 //! What callers can make a gateway hold.
 
-use std::{task::Poll, time::Duration};
+use std::{ops::Range, task::Poll, time::Duration};
 
 use gavel_proto::{
-    EncodedRequest, Hello, Job, LinkReplies, LinkRequest, LinkStatus, PROTOCOL_VERSION, Reply, RequestKind, limits,
+    EncodedRequest, Hello, Job, LinkReplies, LinkRequest, LinkStatus, PROTOCOL_VERSION, Reply, Request, RequestKind,
+    SubmitJobRequest, limits, request,
 };
 
 use super::*;
@@ -185,6 +186,171 @@ fn a_token_that_offers_far_too_much_neither_sheds_nor_delays_anothers_writes() {
     for reason in ["too many requests in hand", "arriving faster"] {
         assert!(reasons.iter().any(|why| why.contains(reason)), "the flood is never refused for {reason:?}");
     }
+}
+
+#[test]
+fn a_call_that_is_taken_back_from_a_replica_goes_ahead_of_newer_ones() {
+    let mut fixture = Fixture::new();
+    let client = fixture.gateway.open_stream(None);
+    fixture.send(client, RequestKind::Write, 1);
+    assert_eq!(fixture.sizes_in(1), [1]);
+    fixture.gateway.set_time(Duration::from_millis(10));
+    fixture.send(client, RequestKind::Write, 2);
+
+    let lost = mem::replace(&mut fixture.link, fixture.gateway.open_link());
+    fixture.frame();
+    fixture.gateway.close_link(lost);
+    assert_eq!(fixture.sizes_in(1), [1, 2]);
+}
+
+/// A stream's backlog, which its home takes at a steady rate while it has a window.
+struct Backlog {
+    fixture: Fixture,
+    stream: StreamId,
+    now: Duration,
+    /// The caller's ids of the calls that the home has had, in order.
+    forwarded: Vec<u64>,
+    refused: Vec<u64>,
+}
+
+impl Backlog {
+    const STEP: Duration = Duration::from_millis(20);
+    /// About 20 calls for each step.
+    const WINDOW_BYTES: u32 = 6000;
+
+    fn new() -> Self {
+        let mut fixture = Fixture::new();
+        let stream = fixture.gateway.open_stream(None);
+        fixture.gateway.greet(stream, 0, Hello { protocol_version: PROTOCOL_VERSION, ..Hello::default() });
+        let mut backlog = Self { fixture, stream, now: Duration::ZERO, forwarded: Vec::new(), refused: Vec::new() };
+        backlog.run(2);
+        backlog
+    }
+
+    fn send(&mut self, id: u64, body: request::Body) {
+        self.fixture.gateway.take_request(self.stream, Request { id, body: Some(body), ..Request::default() });
+    }
+
+    fn submit(&mut self, ids: Range<u64>, wait_ms: u64) {
+        let body = request::Body::SubmitJob(SubmitJobRequest { wait_ms: Some(wait_ms), ..Default::default() });
+        ids.for_each(|id| self.send(id, body.clone()));
+    }
+
+    fn run(&mut self, steps: u32) {
+        (0..steps).for_each(|_| self.step(Self::WINDOW_BYTES, None));
+    }
+
+    fn step(&mut self, window_bytes: u32, unavailable: Option<Problem>) {
+        let Fixture { gateway, link } = &mut self.fixture;
+        self.now += Self::STEP;
+        gateway.set_time(self.now);
+        gateway.tick();
+
+        let items = gateway.poll_link(*link).unwrap_or_default().items;
+        let (ping, applied_index) = (items.last().map_or(0, |ping| ping.id), self.now.as_millis() as u64);
+        let status =
+            LinkStatus { ping, saved_through: ping, applied_index, window_bytes, unavailable, ..LinkStatus::default() };
+        let mut replies = LinkReplies { status: Some(status), ..LinkReplies::default() };
+        for item in items {
+            if let Some(link_request::Body::Request(request)) = item.body {
+                self.forwarded.push(EncodedRequest::read(request).unwrap().id);
+                replies.items.push(Reply { id: item.id, body: Some(reply::Body::Job(Job::default())) }.into());
+            }
+        }
+        gateway.take_frame(*link, replies);
+
+        while let Poll::Ready(Ok(frame)) = gateway.poll_stream(self.stream) {
+            let answers = frame.decoded().unwrap().items.into_iter();
+            self.refused.extend(answers.filter(|it| matches!(it.body, Some(reply::Body::Problem(_)))).map(|it| it.id));
+        }
+    }
+}
+
+#[test]
+fn a_call_whose_time_runs_out_among_more_patient_ones_is_refused_then() {
+    let mut backlog = Backlog::new();
+    backlog.submit(1..2000, 30_000);
+    backlog.submit(2000..2001, 1000);
+    backlog.submit(2001..2100, 30_000);
+    backlog.run(45);
+    assert_eq!(backlog.refused, [2000], "it must hear before its deadline");
+    backlog.run(100);
+    assert!(backlog.forwarded.into_iter().eq((1..2100).filter(|&id| id != 2000)));
+}
+
+#[test]
+fn a_cancellation_keeps_its_place_in_its_streams_backlog() {
+    for steps_later in [0, 40] {
+        let mut backlog = Backlog::new();
+        backlog.submit(1..2000, 30_000);
+        backlog.run(steps_later);
+        backlog.send(2000, request::Body::CancelJob(Default::default()));
+        backlog.run(140);
+        assert!(backlog.refused.is_empty(), "{:?} must not be refused", backlog.refused);
+        assert!(backlog.forwarded.into_iter().eq(1..=2000));
+    }
+}
+
+#[test]
+fn the_backlog_of_an_outage_is_judged_by_the_rate_from_before_it() {
+    for lost_to_the_outage in [0, 100_000] {
+        let mut backlog = Backlog::new();
+        for step in 0..200 {
+            backlog.submit(1 + 15 * step..16 + 15 * step, 30_000);
+            backlog.run(1);
+        }
+        backlog.submit(10_000..10_000 + lost_to_the_outage, 30_000);
+        let why = Problem::new(Code::NoQuorum, "");
+        backlog.fixture.gateway.close_link(backlog.fixture.link);
+        backlog.fixture.link = backlog.fixture.gateway.open_link();
+        (0..if lost_to_the_outage > 0 { 5 } else { 250 }).for_each(|_| backlog.step(0, Some(why.clone())));
+        backlog.run(2);
+
+        // The first 6,000 are 6 s of work, and 30,000 are far more than can be done in time.
+        backlog.refused.clear();
+        backlog.submit(200_000..230_000, 30_000);
+        backlog.run(35);
+        let first_refused = backlog.refused.iter().min().map(|id| id - 200_000);
+        assert!(first_refused.is_some_and(|nth| (6000..12_000).contains(&nth)), "{first_refused:?}");
+    }
+}
+
+#[test]
+fn a_flood_is_read_no_faster_than_it_may_be_refused_and_is_kept_alive_meanwhile() {
+    let mut fixture = Fixture::new();
+    let [first, second, worker] = [(); 3].map(|()| fixture.gateway.open_stream(Some("flood".into())));
+    let other = fixture.gateway.open_stream(Some("other".into()));
+    for stream in [first, second, worker, other] {
+        fixture.gateway.greet(stream, 0, Hello { protocol_version: PROTOCOL_VERSION, ..Hello::default() });
+    }
+    fixture.report(worker, 2);
+
+    let (mut refused, mut heard_at) = (0, [0; 2]);
+    for now in (10..=4000).step_by(10) {
+        fixture.gateway.set_time(Duration::from_millis(now));
+        fixture.gateway.tick();
+        for (stream, heard_at) in [first, second].into_iter().zip(&mut heard_at) {
+            if !fixture.gateway.is_backlogged(stream) {
+                (0..8).for_each(|_| fixture.send(stream, RequestKind::Write, LARGE / 4));
+            }
+            if fixture.gateway.poll_stream(stream).is_ready() {
+                *heard_at = now;
+            }
+            assert!(now < 1000 || now - *heard_at < 100, "it has heard nothing since {heard_at} ms, at {now}");
+        }
+        fixture.send(worker, RequestKind::Write, 1);
+        fixture.send(other, RequestKind::Write, 1);
+        assert!(!fixture.gateway.is_backlogged(worker) && !fixture.gateway.is_backlogged(other));
+        fixture.answer_frame();
+        refused += fixture.gateway.take_refusals().count() * usize::from(now > 2000);
+    }
+    let mib_a_second = refused / 4 / 2;
+    assert!((50..80).contains(&mib_a_second), "{mib_a_second} MiB a second, of 400");
+
+    (0..100).for_each(|_| fixture.send(first, RequestKind::Write, LARGE));
+    assert!(fixture.gateway.is_backlogged(first));
+    fixture.gateway.close_link(fixture.link);
+    assert!(!fixture.gateway.is_backlogged(first), "an outage's errors must not wait");
 }
 
 #[test]

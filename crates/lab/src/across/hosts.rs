@@ -16,6 +16,7 @@ use crate::{
     rig::{
         START_WITHIN, UNBOUNDED,
         clients::Clients,
+        layout::tune_allocator,
         process::{self, Process},
     },
     workload::{Kind, Node},
@@ -44,6 +45,7 @@ impl<'a> Hosts<'a> {
             command.args(["--clock-offset-us", &clock::offset().to_string()]);
             command.args(self.local_address.map(|address| format!("--local-address={address}")));
             command.args(plan.workload.host_flags(kind));
+            tune_allocator(&mut command, plan.workload.processes(kind));
             if let Some(authority) = authority {
                 command.arg("--authority").arg(authority);
             }

@@ -42,7 +42,9 @@ pub fn check_enqueued(trail: &mut Trail, enqueued: Option<bool>, applied_at: Opt
 
 pub fn check(trail: &mut Trail, is_on_record: bool) {
     let saved = trail.calls().find(|call| call.purpose.is_original() && call.answer.is_saved());
-    trail.tally.saved.extend(trail.timing(trail.original.due, saved.map(|call| call.returned)));
+    let saved = trail.timing(trail.original.due, saved.map(|call| call.returned));
+    trail.tally.saved.extend(saved);
+    trail.time_elsewhere(saved, |it| &mut it.saved);
     for read in trail.calls().filter(|call| call.purpose == Purpose::Read) {
         if matches!(read.answer, Answer::Job(status) if status.state() == JobState::Waiting) {
             trail.tally.reads.extend(trail.timing(read.sent, Some(read.returned)));
@@ -76,7 +78,9 @@ fn check_attempts(trail: &mut Trail, is_on_record: bool) {
     }
     let ending = ending(trail).filter(|_| is_on_record);
     if ending.is_none_or(|status| status.state() != JobState::Lost) || started_at.is_some() {
-        trail.tally.started.extend(trail.timing(not_before.max(has_workers_from), started_at));
+        let started = trail.timing(not_before.max(has_workers_from), started_at);
+        trail.tally.started.extend(started);
+        trail.time_elsewhere(started, |it| &mut it.started);
     }
     if let Some(status) = ending {
         let last_ran = starts.clone().any(|(_, attempt)| attempt == status.attempts);

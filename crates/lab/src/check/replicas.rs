@@ -8,6 +8,12 @@ use crate::{
     workload::{Kind, Workload},
 };
 
+/// A command that changes a schedule or a queue does, from cluster version 7.
+fn leaves_a_record(arguments: &[String]) -> bool {
+    let words = Vec::from_iter(arguments.iter().map(String::as_str));
+    matches!(words[..], ["schedule", "put" | "delete", ..] | ["queue", "pause" | "resume" | "limit", ..])
+}
+
 pub fn check(workload: &Workload, observations: &Observations, group: &Group, tally: &mut Tally) {
     let mut audits = Vec::from_iter((0..).zip(observations.audits.iter().flatten()));
     audits.retain(|&(replica, _)| group.replacements.iter().all(|replacement| replacement.old != replica));
@@ -25,7 +31,9 @@ pub fn check(workload: &Workload, observations: &Observations, group: &Group, ta
     let keys_may_expire = workload.replica_flags().iter().any(|flag| flag.starts_with("--key-retention"));
     let flooded: u64 = observations.flood.iter().map(|stream| stream.saved).sum();
     let in_doubt: u64 = observations.flood.iter().map(|stream| stream.offered - stream.saved - stream.refused).sum();
-    let expected = tally.counts.keys_on_record + workload.cluster.history_keys + flooded;
+    let in_doubt = in_doubt + tally.controls.map_or(0, |it| it.changes_in_doubt);
+    let commanded = workload.fault.iter().filter(|fault| leaves_a_record(&fault.arguments)).count() as u64;
+    let expected = tally.counts.keys_on_record + workload.cluster.history_keys + flooded + commanded;
     let actors = tally.controls.filter(|_| workload.cluster.tls).map_or(0..=0, |it| it.records_of_actors());
     if let Some(&(_, &Audit::Digests { key_count, .. })) = audits.first()
         && key_count

@@ -84,6 +84,20 @@ pub struct Probe {
     pub answer: Answer,
 }
 
+/// The waits of the work that has neither its caller nor any of its shards in some region.
+#[derive(Default)]
+pub struct Elsewhere {
+    pub decided: Vec<Timing>,
+    pub saved: Vec<Timing>,
+    pub started: Vec<Timing>,
+}
+
+impl Elsewhere {
+    fn series(&mut self) -> [&mut Vec<Timing>; 3] {
+        [&mut self.decided, &mut self.saved, &mut self.started]
+    }
+}
+
 #[derive(Default)]
 pub struct Tally {
     pub violations: Vec<Violation>,
@@ -94,6 +108,8 @@ pub struct Tally {
     pub undelivered: BTreeMap<usize, u64>,
     /// By the fault's number: keys on the disk that it searched, which the cluster never committed.
     pub orphans: BTreeMap<usize, u64>,
+    /// By the number of a fault that took a region.
+    pub elsewhere: BTreeMap<usize, Elsewhere>,
     pub probes: Vec<Probe>,
     pub late: Vec<Timing>,
     pub decided: Vec<Timing>,
@@ -155,6 +171,10 @@ impl Tally {
         }
         for mut other in others {
             self.series().into_iter().zip(other.series()).for_each(|(ours, theirs)| ours.append(theirs));
+            for (fault, mut theirs) in other.elsewhere {
+                let ours = self.elsewhere.entry(fault).or_default().series();
+                ours.into_iter().zip(theirs.series()).for_each(|(ours, theirs)| ours.append(theirs));
+            }
             self.counts.add(other.counts);
             self.probes.extend(other.probes);
             self.violations.extend(other.violations);
@@ -167,6 +187,8 @@ impl Tally {
     /// Puts everything in order of time, and keeps only the first violations of each promise.
     pub(super) fn sort(&mut self) {
         self.series().into_iter().for_each(|series| series.par_sort_unstable_by_key(|timing| timing.due_ms));
+        let elsewhere = self.elsewhere.values_mut().flat_map(Elsewhere::series);
+        elsewhere.for_each(|series| series.par_sort_unstable_by_key(|timing| timing.due_ms));
         self.probes.sort_by_key(|probe| probe.sent);
         self.violations.sort_by(|a, b| (a.promise, &a.key).cmp(&(b.promise, &b.key)));
         let kinds = self.violations.chunk_by(|a, b| a.promise == b.promise);

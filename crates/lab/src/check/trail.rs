@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Court, Promise, Tally, Timing};
+use super::{Court, Promise, Tally, Timing, tally::Elsewhere};
 use crate::{
     clock::{MILLISECOND, Micros},
     history::{Act, Answer, Call, Purpose, Step},
@@ -137,6 +137,20 @@ impl<'a> Trail<'a> {
     pub fn timing(&self, due: Micros, done: Option<Micros>) -> Option<Timing> {
         let is_abandoned = self.original.purpose == Purpose::SubmitOnce && !self.original.answer.is_saved();
         (self.op.origin() == Origin::Load && !is_abandoned).then(|| self.span(due, done))
+    }
+
+    /// Adds the timing to the `series` of each lost region that the work did not need.
+    pub fn time_elsewhere(&mut self, timing: Option<Timing>, series: fn(&mut Elsewhere) -> &mut Vec<Timing>) {
+        let (script, op) = (self.court.script, self.op.submitted());
+        for (number, fault) in self.court.observations.faults.iter().enumerate() {
+            let Some(region) = &fault.region else { continue };
+            let parts = if op.is_job() { Vec::new() } else { script.transaction(op).parts };
+            let shards = parts.iter().map(|part| script.workload.process_of_shard(part.shard));
+            let mut needed = shards.chain([Node { kind: Kind::Client, index: op.process() }]);
+            if needed.all(|node| script.workload.zone_of(node) != Some(region)) {
+                series(self.tally.elsewhere.entry(number).or_default()).extend(timing);
+            }
+        }
     }
 
     /// How long the load's caller waited, if what it then got was an error.

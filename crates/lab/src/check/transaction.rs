@@ -34,7 +34,9 @@ pub fn check(trail: &mut Trail, is_on_record: bool) -> Option<bool> {
     let answers = trail.calls().filter(|call| call.purpose.is_original() && call.answer.is_saved());
     let decided_at = answers.filter(|call| !call.answer.is_pending_transaction()).map(|call| call.returned).next();
     let due = trail.original.due;
-    trail.tally.decided.extend(trail.timing(due, decided_at));
+    let decided = trail.timing(due, decided_at);
+    trail.tally.decided.extend(decided);
+    trail.time_elsewhere(decided, |it| &mut it.decided);
     let committed = outcome.is_some_and(|(committed, _)| committed);
     if committed {
         trail.tally.applied.extend(trail.timing(due, applied_at));

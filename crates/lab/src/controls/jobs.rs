@@ -12,6 +12,7 @@ use super::{Load, persist};
 use crate::{
     clock::{self, MILLISECOND, Micros},
     history::controls::{Deed, JobHistory, Outcome, Plan},
+    hosts::load::pacer::Pacer,
     workload::{Control, Controls},
 };
 
@@ -65,27 +66,29 @@ fn spec(plan: &Plan, number: u64) -> JobSpec {
     spec.retries(if always_times_out { 1 } else { MOST_ATTEMPTS }, BACKOFF)
 }
 
-/// Arrivals are Poisson, and do not wait for answers.
+/// Arrivals are Poisson, and do not wait for answers. When it returns, all its jobs are in the history.
 pub(super) async fn send(load: &'static Load, control: Control, rate: f64, period: Range<Micros>) -> Result<()> {
     let mut random = StdRng::seed_from_u64(load.seed.rotate_left(8) ^ control as u64);
-    let (gaps, mut due) = (Exp::new(rate)?, period.start);
+    let (gaps, mut due, mut pacer) = (Exp::new(rate)?, period.start, Pacer::new()?);
     for number in 0.. {
         due = due.saturating_add(clock::from_seconds(random.sample(gaps)));
         if due >= period.end {
             break;
         }
-        sleep(clock::until(due)).await;
+        // Even an empty sleep waits for the next millisecond, which would hold the rate under a thousand a second.
+        pacer.wait_until(due).await?;
         let plan = draw(&load.controls, control, &mut random);
         // So it races with the job's own end.
         let cancel_after = (control == Control::Cancelled).then(|| random.random_range(0..=2 * LONGEST_RUN_MS));
-        load.spawn(follow(load, spec(&plan, number), plan, cancel_after.map(Duration::from_millis)));
+        let spec = spec(&plan, number);
+        load.history().jobs.insert(spec.key.clone(), JobHistory::new(plan, clock::now()));
+        load.spawn(follow(load, spec, cancel_after.map(Duration::from_millis)));
     }
     Ok(())
 }
 
-async fn follow(load: &Load, spec: JobSpec, plan: Plan, cancel_after: Option<Duration>) -> Result<()> {
+async fn follow(load: &Load, spec: JobSpec, cancel_after: Option<Duration>) -> Result<()> {
     let (client, key) = (&load.client, &spec.key);
-    load.history().jobs.insert(key.clone(), JobHistory::new(plan, clock::now()));
     let mut job = persist(|| client.enqueue(spec.clone())).await?;
     load.with_job(key, |job| job.saved = Some(clock::now()));
 

@@ -13,8 +13,8 @@ use std::{
     time::Duration,
 };
 
-use anyhow::Result;
-use gavel_sdk::{Client, Connection, Options};
+use anyhow::{Context, Result};
+use gavel_sdk::{Admin, Client, Connection, Options};
 use gavel_trust::token::Role;
 use tokio::{
     runtime::{Builder, Runtime},
@@ -27,15 +27,19 @@ use crate::{
     clock::{self, Micros},
     history::controls::{ControlHistory, JobHistory},
     keyring::Keyring,
-    rig::{Rig, START_WITHIN},
+    rig::{Rig, START_WITHIN, UNBOUNDED},
     workload::Controls,
 };
 
 const RETRY_EVERY: Duration = Duration::from_millis(100);
+/// From this cluster version on, each change to a queue or a schedule leaves a record among the keys.
+const RECORDS_CHANGES_FROM: u32 = 7;
+const STATUS_WITHIN: Duration = Duration::from_secs(10);
 
 pub struct ControlLoad {
     runtime: Runtime,
     load: &'static Load,
+    senders: Vec<JoinHandle<()>>,
 }
 
 /// What every task shares.
@@ -44,9 +48,23 @@ struct Load {
     seed: u64,
     /// It has an admin's token.
     client: Client,
+    records_changes: bool,
     history: Mutex<ControlHistory>,
     /// All that must end before the jobs are read back, handlers included.
     tasks: TaskTracker,
+}
+
+/// Whether the cluster's version leaves a record of each change to a queue or a schedule.
+fn records_changes(rig: &Rig, runtime: &Runtime) -> Result<bool> {
+    let (keyring, replicas) = (Keyring::open(rig.layout.authority().as_deref())?, rig.layout.endpoints());
+    let options = Options { credentials: keyring.credentials(Role::Admin)?, ..Options::new(&replicas) };
+    let _entered = runtime.enter();
+    let mut versions = Vec::new();
+    for replica in &replicas {
+        let status = runtime.block_on(Admin::with_options(replica, STATUS_WITHIN, &options)?.status());
+        versions.extend(status.map(|status| status.cluster_version));
+    }
+    Ok(versions.into_iter().max().context("no replica gave its status")? >= RECORDS_CHANGES_FROM)
 }
 
 impl ControlLoad {
@@ -63,7 +81,9 @@ impl ControlLoad {
         };
 
         let (client, seed) = (Client::new(connect(Role::Admin)?), layout.workload.seed);
-        let load = Load { controls, seed, client, history: Mutex::default(), tasks: TaskTracker::new() };
+        let records_changes = records_changes(rig, &runtime)?;
+        let load =
+            Load { controls, seed, client, records_changes, history: Mutex::default(), tasks: TaskTracker::new() };
         // There is one for each run, and every task needs it.
         let load = Box::leak(Box::new(load));
         participants::start(load, connect)?;
@@ -72,13 +92,13 @@ impl ControlLoad {
         let limited = runtime.spawn(operator::set_limits(load));
         anyhow::ensure!(rig.wait(START_WITHIN, |_| limited.is_finished())?, "the queues' limits could not be set");
         runtime.block_on(limited)??;
-        Ok(Self { runtime, load })
+        Ok(Self { runtime, load, senders: Vec::new() })
     }
 
-    pub fn start(&self, period: Range<Micros>) {
+    pub fn start(&mut self, period: Range<Micros>) {
         let (_entered, load) = (self.runtime.enter(), self.load);
         for (control, rate) in load.controls.rates().into_iter().filter(|&(_, rate)| rate > 0.0) {
-            load.spawn(jobs::send(load, control, rate, period.clone()));
+            self.senders.push(load.spawn(jobs::send(load, control, rate, period.clone())));
         }
         for number in 0..load.controls.schedules {
             load.spawn(operator::keep_schedule(load, format!("schedule-{number}"), period.end));
@@ -88,14 +108,20 @@ impl ControlLoad {
         }
     }
 
-    /// Waits for the work to end, reads every job back, and writes the history: as far as it has got by the deadline.
+    /// Waits until the deadline for the work to end, reads every job back, and writes the history.
     pub fn finish(self, rig: &mut Rig, deadline: Micros) -> Result<()> {
         let load = self.load;
+        // A job that was sent once the reading had begun would be missed. Senders never wait for the cluster.
+        rig.wait(UNBOUNDED, |_| self.senders.iter().all(JoinHandle::is_finished))?;
         load.tasks.close();
         rig.wait(deadline - clock::now(), |_| load.tasks.is_empty())?;
 
         let read = self.runtime.spawn(load.note_error(jobs::read_back(load)));
         rig.wait(START_WITHIN, |_| read.is_finished())?;
+        // A cluster that is still at an older version has recorded no change.
+        if !load.records_changes && !records_changes(rig, &self.runtime)? {
+            load.history().changes_sent = 0;
+        }
         load.history().write(&rig.layout.history)
     }
 }

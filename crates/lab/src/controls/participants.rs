@@ -2,7 +2,7 @@
 
 use std::{
     io,
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, mpsc},
     time::{Duration, UNIX_EPOCH},
 };
 
@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use gavel_sdk::{
     Bytes, Client, Connection, TransactionSpec, TransactionState, Vote,
     proto::Completion,
-    shard::{self, Ledger, Memory, Part, Shard, Store},
+    shard::{self, Backend, Ledger, Memory, Part, Shard, Store, Writes},
     worker::{Attempt, Failure, Worker},
 };
 use gavel_trust::token::Role;
@@ -27,11 +27,12 @@ const WORKERS: u32 = 3;
 /// So many that only the rule under test holds a job back.
 const SLOTS: u32 = 1000;
 const SHARD: &str = "shard-of-controls";
-/// The shard takes this long over a keyed job's commit, so that a key which is freed before the commit is applied shows.
+/// The shard takes this long to save a batch with a keyed job's commit, so that a key which is freed too early shows.
 const APPLY_TAKES: Duration = Duration::from_millis(3);
 
 pub(super) fn start(load: &'static Load, connect: impl Fn(Role) -> Result<Connection>) -> Result<()> {
-    let ledger = Ledger::open(SHARD, Recorder(load), Memory::default())?;
+    let (commits, unsaved) = mpsc::channel();
+    let ledger = Ledger::open(SHARD, Recorder(commits), SlowDisk { load, unsaved, memory: Memory::default() })?;
     let (connection, ledger) = (connect(Role::Shard)?, Arc::new(Mutex::new(ledger)));
     tokio::spawn(load.note_error(async move { Err(shard::serve(&connection, ledger).await.into()) }));
 
@@ -119,8 +120,8 @@ fn note_tick(load: &Load, Attempt { key, payload, number, .. }: &Attempt) -> Res
     Ok(())
 }
 
-/// A shard that refuses an empty part, and notes when it applies any other.
-struct Recorder(&'static Load);
+/// A shard that refuses an empty part, and tells its disk of each commit.
+struct Recorder(mpsc::Sender<AttemptId>);
 
 impl Shard for Recorder {
     fn prepare(&mut self, _: &mut Store, part: &Part) -> io::Result<Vote> {
@@ -128,15 +129,38 @@ impl Shard for Recorder {
     }
 
     fn commit(&mut self, _: &mut Store, part: &Part) -> io::Result<()> {
-        let id: AttemptId = serde_json::from_slice(&part.payload)?;
-        if self.0.with_job(&id.job, |job| job.plan.concurrency).flatten().is_some() {
-            std::thread::sleep(APPLY_TAKES);
-        }
-        self.0.with_attempt(&id, |attempt| attempt.applied = Some(clock::now()));
-        Ok(())
+        self.0.send(serde_json::from_slice(&part.payload)?).map_err(io::Error::other)
     }
 
     fn abort(&mut self, _: &mut Store, _: &Part) -> io::Result<()> {
         Ok(())
+    }
+}
+
+/// Notes when each commit is saved. It waits once for a whole batch, or the shard would limit the workload's rate.
+struct SlowDisk {
+    load: &'static Load,
+    unsaved: mpsc::Receiver<AttemptId>,
+    memory: Memory,
+}
+
+impl Backend for SlowDisk {
+    fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
+        self.memory.get(key)
+    }
+
+    fn scan(&self, prefix: &[u8]) -> io::Result<Vec<(Vec<u8>, Bytes)>> {
+        self.memory.scan(prefix)
+    }
+
+    fn write(&mut self, writes: Writes) -> io::Result<()> {
+        let commits = Vec::from_iter(self.unsaved.try_iter());
+        if commits.iter().any(|id| self.load.with_job(&id.job, |job| job.plan.concurrency).flatten().is_some()) {
+            std::thread::sleep(APPLY_TAKES);
+        }
+        for id in &commits {
+            self.load.with_attempt(id, |attempt| attempt.applied = Some(clock::now()));
+        }
+        self.memory.write(writes)
     }
 }

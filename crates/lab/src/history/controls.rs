@@ -10,11 +10,15 @@ use crate::{clock::Micros, workload::Control};
 const FILE: &str = "controls.json";
 
 #[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct ControlHistory {
     pub jobs: BTreeMap<String, JobHistory>,
     /// From when a pause had been answered until its resumption was sent.
     pub pauses: Vec<Range<Micros>>,
     pub schedules: BTreeMap<String, ScheduleHistory>,
+    /// Changes to queues and schedules, each of which may have left a record among the keys, and those that must have.
+    pub changes_sent: u64,
+    pub changes_recorded: u64,
     /// Calls that were refused for good, and participants that stopped.
     pub errors: Vec<String>,
 }

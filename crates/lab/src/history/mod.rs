@@ -10,8 +10,8 @@ mod record;
 
 pub use file::{EXTENSION, Reader, Recorder};
 pub use observations::{
-    Audit, Commit, Exit, FloodCounts, GatewaySample, Injected, Machine, ON_TIME_WITHIN, Observations, Sample,
-    StageWaits, Stages, ThreadTime,
+    Audit, Commit, Exit, FloodCounts, GatewaySample, HostSecond, Injected, Machine, ON_TIME_WITHIN, Observations, Pool,
+    Sample, StageWaits, Stages, ThreadTime,
 };
 #[cfg(test)]
 pub use record::TransactionStatus;

@@ -35,6 +35,29 @@ pub struct Observations {
     pub flood: Vec<FloodCounts>,
     /// Empty if the run was on one machine.
     pub machines: Vec<Machine>,
+    /// Empty unless cores were set aside.
+    pub cores: BTreeMap<Pool, Vec<usize>>,
+    /// Each measured second, if the run was on one machine.
+    pub host: Vec<HostSecond>,
+}
+
+/// The processes that have some cores to themselves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Pool {
+    Replicas,
+    Gateways,
+    Clients,
+    /// Shards and workers are together, so that one size suits any mix of transactions and jobs.
+    Participants,
+}
+
+/// `docs/lab.md` defines each figure.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HostSecond {
+    pub stolen_cores: f64,
+    pub disk_write_ms: f64,
+    pub busy_percent: BTreeMap<Pool, f64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -85,6 +108,9 @@ pub struct Injected {
     pub action: Action,
     pub name: Option<String>,
     pub nodes: Vec<Node>,
+    /// The zone whose callers it hit as well.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub region: Option<String>,
     #[serde(default)]
     pub reboot: bool,
     pub began: Micros,
@@ -172,6 +198,7 @@ impl Injected {
             action: fault.action,
             name: fault.name.clone(),
             nodes,
+            region: None,
             reboot: fault.reboot || fault.action == Action::PowerLoss,
             began,
             bitten: began,
@@ -195,7 +222,13 @@ impl Injected {
     }
 
     pub fn hits_a(&self, kind: Kind) -> bool {
-        self.nodes.first().is_some_and(|node| node.kind == kind)
+        self.nodes.iter().any(|node| node.kind == kind)
+    }
+}
+
+impl Pool {
+    pub fn name(self) -> String {
+        format!("{self:?}").to_lowercase()
     }
 }
 

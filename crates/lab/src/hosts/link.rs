@@ -57,15 +57,17 @@ impl Link {
         let (workload, endpoints, options) = (&host.script.workload, &host.args.endpoints, host.options()?);
         let earlier_kinds = [Kind::Shard, Kind::Worker].into_iter().take_while(|&earlier| earlier != kind);
         let turn = number + earlier_kinds.map(|kind| workload.processes(kind)).sum::<u32>();
-        let leader = Admin::with_options(&endpoints[0], CONNECT_WITHIN, &options)?.status().await?.leader;
+        let status = Admin::with_options(&endpoints[0], CONNECT_WITHIN, &options)?.status().await?;
         let mut homes = Vec::from_iter((0..).zip(endpoints));
-        homes.retain(|&(replica, _)| endpoints.len() == 1 || Kind::Replica.name(replica) != leader);
+        homes.retain(|&(replica, _)| endpoints.len() == 1 || Kind::Replica.name(replica) != status.leader);
         let (_, home) = homes[turn as usize % homes.len()];
 
         let hello = LinkHello {
             zone: String::new(),
             lowest_version: OLDEST_VERSION,
             highest_version: *LINK_VERSIONS.end(),
+            // It passes for a gateway of the replicas' own release, since older ones may be refused.
+            newest_cluster_version: status.newest_cluster_version,
             name: format!("lab-link-{turn}"),
             // Clients that are told of this gateway will find the replica's own.
             address: home.clone(),
@@ -204,7 +206,7 @@ impl<'a> ParticipantLink<'a> {
         let Host { history, script, hosted, .. } = self.host;
         let was_connected = mem::replace(&mut self.is_connected, self.link.status.unavailable.is_none());
         if self.is_connected && !was_connected {
-            events.extend((0..hosted.len()).map(|place| (place, Event::Connected)));
+            events.extend((0..hosted.len()).map(|place| (place, Event::Connected { invites: false })));
         }
         // The replica sends only so much work between two pings.
         self.link.owes_ping |= !self.replies.is_empty();

@@ -7,6 +7,7 @@ use serde::Serialize;
 use super::{
     Figures,
     latency::{Latency, due_in},
+    region::RegionReport,
 };
 use crate::{
     check::Timing,
@@ -15,11 +16,11 @@ use crate::{
     workload::{Action, Kind, Node},
 };
 
-const AFTERMATH_MS: u32 = 5_000;
+pub(super) const AFTERMATH_MS: u32 = 5_000;
 /// What was due this shortly before a fault may have been caught by it.
 const IN_FLIGHT_MS: u32 = 500;
 const NORMAL_P99_MS: f64 = 50.0;
-const SLICE_MS: u32 = 100;
+pub(super) const SLICE_MS: u32 = 100;
 
 /// `docs/lab.md` defines each figure.
 #[derive(Serialize)]
@@ -37,9 +38,12 @@ pub struct FaultReport {
     #[serde(flatten)]
     pub at_replicas: Option<CommitGaps>,
     pub p99_next_5s: f64,
+    pub decided_ms_next_5s: Latency,
     pub p99_by_100ms: Vec<u32>,
     #[serde(flatten)]
     pub lasting: Option<LastingEffect>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub region: Option<RegionReport>,
     pub slowest_error: u32,
     pub normal_after: u32,
     pub became_normal: bool,
@@ -97,8 +101,10 @@ impl FaultReport {
             longest_gap_once_resumed: longest_gap(acknowledgements, &(resumed.unwrap_or(began)..watched.end)),
             at_replicas: commit_gaps(&figures.commits, &watched),
             p99_next_5s: worst_p99(figures, &(began..began + AFTERMATH_MS)),
+            decided_ms_next_5s: Latency::of(&tally.decided, &(began..began + AFTERMATH_MS)),
             p99_by_100ms: p99_by_slice(figures, began..began + AFTERMATH_MS),
             lasting: lasting_effect(figures, fault),
+            region: RegionReport::new(figures, number, fault),
             slowest_error: slowest_error(figures, fault),
             normal_after: normal_after.unwrap_or(watched.end - began),
             became_normal: normal_after.is_some(),

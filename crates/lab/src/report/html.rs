@@ -24,6 +24,7 @@ pub fn render(report: &Report) -> String {
     let sections = [
         ("Broken promises", violations(report)),
         ("Expectations", expectations(report)),
+        ("The machine", report.host.lines().iter().map(|line| format!("<p>{line}</p>")).collect()),
         ("Answers a second", throughput(report)),
         ("Waits in ms, by when the work was due", waits(report)),
         ("What each replica said it was", plot::roles(report)),
@@ -140,10 +141,10 @@ fn percentiles(report: &Report) -> String {
         ("the generator's own lateness", report.generator_late_ms),
     ];
     let rows = waits.into_iter().filter(|(_, it)| *it != Latency::default()).map(|(name, it)| {
-        let [p50, p99, p999, max] = [it.p50, it.p99, it.p999, it.max].map(|ms| format!("{ms:.1}"));
-        [name.into(), p50, p99, p999, max]
+        let [p50, p90, p99, p999, max] = [it.p50, it.p90, it.p99, it.p999, it.max].map(|ms| format!("{ms:.1}"));
+        [name.into(), p50, p90, p99, p999, max]
     });
-    table(["", "p50", "p99", "p99.9", "max"], rows)
+    table(["", "p50", "p90", "p99", "p99.9", "max"], rows)
 }
 
 fn stages(report: &Report) -> String {

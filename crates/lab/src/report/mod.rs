@@ -7,9 +7,11 @@ mod costs;
 mod expect;
 mod faults;
 mod flood;
+mod host;
 mod html;
 mod latency;
 mod plot;
+mod region;
 mod summary;
 
 use std::{collections::BTreeMap, fs, ops::Range, path::Path};
@@ -23,6 +25,7 @@ use self::{
     costs::{Processor, Stage},
     expect::Verdict,
     faults::FaultReport,
+    host::HostReport,
     latency::due_in,
 };
 pub use self::{faults::longest_gap, latency::Latency};
@@ -68,6 +71,7 @@ pub struct Report {
     processor: Processor,
     stages: Vec<Stage>,
     machines: Vec<Machine>,
+    host: HostReport,
     workload: Workload,
     seconds: Vec<Second>,
     #[serde(skip)]
@@ -196,6 +200,7 @@ impl Report {
             replicas,
             gateways: (0..workload.processes(Kind::Gateway)).map(|gateway| figures.gateway(gateway)).collect(),
             machines: observations.machines.clone(),
+            host: HostReport::new(&observations.cores, &observations.host),
             workload: workload.clone(),
             seconds,
             samples: observations.samples.iter().map(|sample| (figures.seconds(sample.at), sample.clone())).collect(),

@@ -98,6 +98,7 @@ self.connection_attempts,
             waits("generator late", self.generator_late_ms)
         ));
         lines.extend(self.costs());
+        lines.extend(self.host.lines());
         if let Some(busiest) = self.machines.iter().max_by(|a, b| a.busy_percent.total_cmp(&b.busy_percent)) {
             let error = self.machines.iter().map(|machine| machine.clock_error_ms).fold(0.0, f64::max);
             let (count, name, busy) = (self.machines.len(), &busiest.name, busiest.busy_percent);
@@ -114,6 +115,7 @@ self.connection_attempts,
                 let once_elected = gaps.longest_commit_gap_once_elected.map(|ms| format!(", {ms} ms once elected"));
                 format!("  at the replicas: gap {} ms{}", gaps.longest_commit_gap, once_elected.unwrap_or_default())
             }));
+            lines.extend(fault.region.as_ref().map(|region| format!("  {region}")));
             lines.extend(fault.lasting_text().map(|text| format!("  p99 from 5 s in: {text}")));
         }
         for verdict in &self.expectations {

@@ -106,11 +106,26 @@ pub fn flip_a_bit(folder: &Path, under: &str, rng: &mut Random) -> Result<String
     bail!("{} holds nothing to damage", folder.join(under).display())
 }
 
-/// Finds text keys by their spelling alone, knowing nothing of the files' formats.
+/// Expands whatever has the shape of a compressed entry: its length as a varint, `Z`, its count of operations, its
+/// full length, and an LZ4 block.
+fn compressed_entries(bytes: &[u8]) -> impl Iterator<Item = Vec<u8>> {
+    const MOST_BYTES: u32 = 1 << 20;
+    let expand = move |mark: usize, varint_bytes: usize| {
+        let varint = bytes.get(mark.checked_sub(varint_bytes)?..mark)?;
+        let length = varint.iter().rev().fold(0, |length, byte| length << 7 | usize::from(byte & 0x7f));
+        let (full_length, block) = bytes.get(mark + 5..mark + length)?.split_first_chunk()?;
+        let full_length = Some(u32::from_le_bytes(*full_length)).filter(|&it| it <= MOST_BYTES)? as usize;
+        lz4_flex::block::decompress(block, full_length).ok().filter(|entry| entry.len() == full_length)
+    };
+    memchr::memchr_iter(b'Z', bytes).filter_map(move |mark| (1..=3).find_map(|width| expand(mark, width)))
+}
+
+/// Finds text keys by their spelling, knowing nothing of the files' formats but how an entry is compressed.
 pub fn search_for_keys(folder: &Path, keys: KeyCodec) -> Result<BTreeSet<Op>> {
     let mut found = BTreeSet::new();
     for path in list(folder) {
-        let bytes = fs::read(path)?;
+        let mut bytes = fs::read(path)?;
+        bytes.extend(Vec::from_iter(compressed_entries(&bytes)).concat());
         for start in memchr::memmem::find_iter(&bytes, TEXT_PREFIX) {
             let digits = bytes[start + TEXT_PREFIX.len()..].iter().take_while(|byte| byte.is_ascii_digit()).count();
             let key = bytes.get(start..start + TEXT_PREFIX.len() + digits + TEXT_SUFFIX.len());

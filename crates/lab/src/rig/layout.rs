@@ -34,6 +34,16 @@ pub fn gavel_program(chosen: Option<PathBuf>) -> Result<PathBuf> {
     Ok(chosen.unwrap_or(env::current_exe()?.with_file_name("gavel")))
 }
 
+/// For one of the `processes` that a workload has of shards, of workers or of clients.
+pub fn tune_allocator(command: &mut Command, processes: u32) {
+    if processes > MOST_PROCESSES_WITH_HUGE_PAGES {
+        command.env("MIMALLOC_ALLOW_THP", "0");
+    } else {
+        // As a replica does. Each huge page that was given back would stall the process when it is next needed.
+        command.env("MIMALLOC_PURGE_DELAY", "300000");
+    }
+}
+
 /// On the replicas' disk, writing the histories back would delay their syncs.
 fn history_fits_in_memory(workload: &Workload) -> Result<bool> {
     let memory = statvfs(SHARED_MEMORY).with_context(|| format!("cannot use {SHARED_MEMORY}"))?;
@@ -252,12 +262,7 @@ impl Layout {
         }
         command.args(["--clock-offset-us", &clock::offset().to_string()]);
         command.args(self.workload.host_flags(node.kind));
-        if self.workload.processes(node.kind) > MOST_PROCESSES_WITH_HUGE_PAGES {
-            command.env("MIMALLOC_ALLOW_THP", "0");
-        } else {
-            // As a replica does. Each huge page that was given back would stall the process when it is next needed.
-            command.env("MIMALLOC_PURGE_DELAY", "300000");
-        }
+        tune_allocator(&mut command, self.workload.processes(node.kind));
         command.arg("--history").arg(&self.history);
         if let Some(authority) = self.authority() {
             command.arg("--authority").arg(authority);

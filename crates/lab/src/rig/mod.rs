@@ -1,8 +1,10 @@
 //! A cluster on this machine, and the means to hurt it. Nothing here knows of a workload's timetable.
 
 pub mod clients;
+pub mod cores;
 pub mod files;
 pub mod firewall;
+pub mod host;
 pub mod layout;
 pub mod monitor;
 pub mod process;
@@ -23,8 +25,8 @@ use gavel_sdk::proto::Role;
 use nix::sys::signal::Signal;
 
 use self::{
-    clients::Clients, layout::Layout, monitor::Monitor, process::Process, sandbox::Janitor, slow::Slowdowns,
-    threads::ThreadMeter, usage::Usage, volume::Volume,
+    clients::Clients, cores::Placement, layout::Layout, monitor::Monitor, process::Process, sandbox::Janitor,
+    slow::Slowdowns, threads::ThreadMeter, usage::Usage, volume::Volume,
 };
 use crate::{
     clock::{self, MILLISECOND, Micros, SECOND},
@@ -59,6 +61,7 @@ pub struct Member {
 
 pub struct Rig {
     pub layout: Layout,
+    pub placement: Placement,
     pub monitor: Monitor,
     pub threads: ThreadMeter,
     pub clients: Clients,
@@ -74,7 +77,7 @@ pub struct Rig {
 
 impl Rig {
     /// Prepares the disks. Starts no node.
-    pub fn new(layout: Layout) -> Result<Self> {
+    pub fn new(layout: Layout, placement: Placement) -> Result<Self> {
         let with_disks = || layout.nodes(Kind::Replica).chain(layout.nodes(Kind::Shard));
         let freezable = with_disks().filter(|node| layout.workload.has_fault(node.kind, |a| a == Action::StallDisk));
         let janitor = Janitor::hire(&layout.scratch, &Vec::from_iter(freezable.map(|node| layout.disk(node))))?;
@@ -105,6 +108,7 @@ impl Rig {
         Ok(Self {
             group: layout.founders().collect(),
             layout,
+            placement,
             monitor,
             threads: ThreadMeter::default(),
             clients: Clients::default(),
@@ -136,7 +140,7 @@ impl Rig {
     pub fn start(&mut self, node: Node, flags: &[&str]) -> Result<()> {
         ensure!(!self.monitor.is_interrupted(), "interrupted");
         let mut command = self.layout.command(node)?;
-        command.args(flags);
+        self.placement.apply(node.kind, command.args(flags));
         let log = self.layout.log(node);
         let mut process = self.member(node).slowdowns.spawn(command, &log, node.kind == Kind::Client)?;
         self.threads.started(node, process.id());
@@ -241,7 +245,7 @@ impl Rig {
         if mem::take(&mut member.has_backup) {
             // What an operator would do about a quarantined shard. With its true disk, it has lost nothing.
             files::replace(&self.layout.data(node), &self.layout.disk(node).with_extension("backup"))?;
-            self.start(node, &["--accept-data-loss"])
+            self.start(node, &[])
         } else if crashes >= MOST_CRASHES_EACH || member.volume.as_ref().is_some_and(Volume::is_full) {
             Ok(())
         } else {

@@ -14,8 +14,9 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use nix::{
     errno::Errno,
+    sched::{CpuSet, sched_setaffinity},
     sys::{prctl, signal::Signal},
-    unistd::{getpid, getppid},
+    unistd::{Pid, getpid, getppid},
 };
 
 /// Has the kernel kill the child when the thread that spawns it ends, however it ends.
@@ -27,6 +28,12 @@ pub fn die_with_parent(command: &mut Command) {
     };
     // SAFETY: between fork and exec, the closure makes two system calls and allocates nothing.
     unsafe { command.pre_exec(arrange) };
+}
+
+/// Confines the child from its first instruction, so that every thread that it starts is confined too.
+pub fn start_on(command: &mut Command, cores: CpuSet) {
+    // SAFETY: between fork and exec, the closure makes one system call and allocates nothing.
+    unsafe { command.pre_exec(move || Ok(sched_setaffinity(Pid::from_raw(0), &cores)?)) };
 }
 
 /// Stops an ext4 file system dead, without writing its journal or any dirty page.

@@ -43,6 +43,8 @@ impl Active {
         let fault = rig.layout.workload.fault[index].clone();
         let (action, began) = (fault.action, clock::now());
         let (mut evidence, mut rules, mut order) = (Vec::new(), None, None);
+        let workload = &rig.layout.workload;
+        let region = workload.zone_of(nodes[0]).filter(|_| workload.hits_region(index)).map(String::from);
         // A process that waits for a frozen disk cannot die, nor can its files be changed, so the stall lets up for a moment.
         let mut stalled = nodes.clone();
         let kills = action.restarts() && action != Action::Stop && nodes[0].kind != Kind::Client;
@@ -76,7 +78,12 @@ impl Active {
                 }
             }
             _ if action.restarts() => evidence = crash(rig, action, &nodes)?,
-            _ => rules = Some(Rules::install(index, partition::cuts(&rig.layout, action, &nodes))?),
+            _ => {
+                let callers = region.iter().flat_map(|zone| rig.layout.workload.processes_in(zone, Kind::Client));
+                let victims = Vec::from_iter(nodes.iter().copied().chain(callers));
+                rules = Some(Rules::install(index, partition::cuts(&rig.layout, action, &victims))?);
+                region.iter().try_for_each(|zone| rig.clients.tell(|_| Command::RegionLost(zone.clone())))?;
+            }
         }
         let bitten = clock::now();
         for &node in nodes.iter().filter(|node| matches!(node.kind, Kind::Replica | Kind::Shard)) {
@@ -85,8 +92,8 @@ impl Active {
         }
         stalled.iter().try_for_each(|&node| rig.volume(node).freeze())?;
         let is_stopping = action == Action::Stop && nodes[0].kind != Kind::Client;
-        let injected =
-            Injected { bitten, lifting: bitten, lifted: bitten, evidence, ..Injected::new(&fault, nodes, began) };
+        let injected = Injected::new(&fault, nodes, began);
+        let injected = Injected { region, bitten, lifting: bitten, lifted: bitten, evidence, ..injected };
         let active = Self { injected, rules, order, binary: fault.binary, is_stopping };
         active.lose_witnesses(rig)?;
         Ok(active)
@@ -136,6 +143,9 @@ impl Active {
         if let Some(rules) = self.rules.take() {
             self.injected.evidence.push(format!("the rules dropped {} packets", rules.remove()?));
         }
+        if let Some(zone) = &self.injected.region {
+            rig.clients.tell(|_| Command::RegionBack(zone.clone()))?;
+        }
         for node in nodes {
             let member = rig.member(node);
             match action {
@@ -168,7 +178,10 @@ impl Active {
     }
 
     pub fn describe(&self) -> String {
-        let Injected { action, nodes, .. } = &self.injected;
+        let Injected { action, nodes, region, .. } = &self.injected;
+        if let Some(zone) = region {
+            return format!("{action} of region {zone}");
+        }
         match nodes[0].kind {
             Kind::Replica | Kind::Gateway => {
                 format!("{action} of {}", Vec::from_iter(nodes.iter().map(Node::to_string)).join(", "))

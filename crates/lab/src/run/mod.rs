@@ -24,7 +24,10 @@ use crate::{
     history::{HISTORY_FOLDER, OBSERVATIONS_FILE, Observations, WORKLOAD_FILE},
     hosts::load::control::{Command, Notice},
     rig::{
-        Rig, START_WITHIN, UNBOUNDED, files,
+        Rig, START_WITHIN, UNBOUNDED,
+        cores::{self, Placement},
+        files,
+        host::{self, Disk},
         layout::{DATA_FOLDER, LOGS_FOLDER, Layout},
         monitor::{audit_until_agreed, is_idle},
         sandbox,
@@ -33,13 +36,24 @@ use crate::{
 };
 
 /// Leaves the histories and observations in `out`. Must be called from the main thread, before any other exists.
-pub fn run(workload: Workload, out: &Path, gavel: Option<PathBuf>, next_gavel: Option<PathBuf>) -> Result<()> {
+pub fn run(
+    workload: Workload,
+    out: &Path,
+    gavel: Option<PathBuf>,
+    next_gavel: Option<PathBuf>,
+    shares_cores: bool,
+) -> Result<()> {
     sandbox::enter(&workload)?;
     prepare_directory(&workload, out)?;
+    let (allowed, avoided) = (cores::allowed()?, Disk::under(out).map_or(Vec::new(), |disk| disk.interrupted_cores()));
+    let placement = if shares_cores { Placement::default() } else { Placement::new(&workload, &allowed, &avoided) };
+    cores::confine_to(&placement.without_servers(&allowed))?;
     let progress = Progress::new(&workload);
-    let mut rig = Rig::new(Layout::new(workload, out, gavel, next_gavel)?)?;
-    let mut observations = Observations::default();
+    let mut observations = Observations { cores: placement.0.clone(), ..Observations::default() };
+    let mut rig = Rig::new(Layout::new(workload, out, gavel, next_gavel)?, placement)?;
     let outcome = exercise(&mut rig, &progress, &mut observations);
+    // The checker can use them all.
+    cores::confine_to(&allowed)?;
     // Even after an error, since they may explain it.
     observations.samples = rig.monitor.samples();
     observations.commits = rig.monitor.commits();
@@ -93,15 +107,16 @@ fn set_aside_if_failed(out: &Path) -> Result<()> {
 fn exercise(rig: &mut Rig, progress: &Progress, observations: &mut Observations) -> Result<()> {
     bring_up(rig, progress)?;
     let workload = rig.layout.workload.clone();
-    let controls = workload.controls.clone().map(|controls| ControlLoad::prepare(rig, controls)).transpose()?;
+    let mut controls = workload.controls.clone().map(|controls| ControlLoad::prepare(rig, controls)).transpose()?;
     let start = clock::now() + 50 * MILLISECOND;
     rig.clients.tell(|_| Command::Start(start))?;
 
     progress.stage("warming up");
     let measured_from = start + clock::from_seconds(workload.warmup_s);
     let end = start + clock::from_seconds(workload.load_s());
-    controls.iter().for_each(|controls| controls.start(start..end));
+    controls.iter_mut().for_each(|controls| controls.start(start..end));
     let threads = rig.threads.measure([measured_from, end]);
+    let host = host::watch(Disk::under(&rig.layout.out), rig.placement.0.clone(), [measured_from, end]);
     for server in [rig.layout.endpoints(), rig.layout.gateway_endpoints()].concat() {
         rig.monitor.measure_stages(server, [measured_from, end]);
     }
@@ -139,6 +154,7 @@ fn exercise(rig: &mut Rig, progress: &Progress, observations: &mut Observations)
     drain(rig, progress, deadline)?;
     observations.flood = flood.map_or(Ok(Vec::new()), Flood::finish)?;
     observations.threads = threads.join().expect("measuring does not panic");
+    observations.host = host.join().expect("measuring does not panic");
     observations.stages = rig.monitor.take_stages();
     for replica in rig.layout.nodes(Kind::Replica) {
         ensure!(rig.group.contains(&replica) || !rig.is_running(replica), "{replica} was replaced, and still runs");

@@ -112,6 +112,12 @@ impl<'a> Timetable<'a> {
                 let beside = |leader| self.workload.servers().filter(|&it| zone_of(it) == zone_of(leader)).collect();
                 return Ok(leader.map(beside));
             }
+            Target::Region => {
+                let Some(zone) = leader.and_then(|leader| self.workload.zone_of(leader)) else { return Ok(None) };
+                // A client among the victims would stand for one connection, and not for a process.
+                let kinds = [Kind::Replica, Kind::Gateway, Kind::Shard, Kind::Worker];
+                return Ok(Some(kinds.into_iter().flat_map(|kind| self.workload.processes_in(zone, kind)).collect()));
+            }
             Target::Named(node) => return Ok(Some(vec![node])),
             Target::VictimsOf(earlier) => return Ok(Some(victims_of(earlier).into())),
         };

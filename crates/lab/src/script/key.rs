@@ -50,6 +50,11 @@ impl Op {
         }
     }
 
+    /// The load process that drew it.
+    pub fn process(self) -> u32 {
+        (self.0 >> 4 & 0x3ff) as u32
+    }
+
     pub fn is_job(self) -> bool {
         self.0 & 3 != 0
     }

@@ -92,6 +92,8 @@ impl Contender for Gavel {
         fs::write(&file, workload.as_run())?;
         let mut command = Command::new(env::current_exe()?);
         command.arg("run").arg(&file).arg("--out").arg(folder).arg("--gavel").arg(&self.program);
+        // As the other system does.
+        command.arg("--shared-cores");
         let status = Process::spawn(command, &log, false)?.child.wait()?;
         // A broken promise is status 1, and is in the report.
         ensure!(matches!(status.code(), Some(0 | 1)), "the run ended with {status}: {}", last_words(&log));

@@ -90,6 +90,8 @@ pub enum Target {
     Any(Kind),
     /// The replicas and gateways of the leader's zone.
     Zone,
+    /// Every process of the leader's zone.
+    Region,
     /// A replica or gateway, by its name.
     Named(Node),
     /// Those of the earlier fault with this number.
@@ -106,6 +108,7 @@ impl Workload {
             "gateway" if self.processes(Kind::Gateway) == 0 => Target::Follower,
             "gateway" => Target::Any(Kind::Gateway),
             "zone" if self.fault_named("zone", fault).is_none() => Target::Zone,
+            "region" if self.fault_named("region", fault).is_none() => Target::Region,
             "replica" => Target::Any(Kind::Replica),
             "shard" => Target::Any(Kind::Shard),
             "worker" => Target::Any(Kind::Worker),
@@ -129,7 +132,7 @@ impl Workload {
 
     pub fn target_kind(&self, fault: usize) -> Kind {
         match self.target(fault) {
-            Target::Leader | Target::Follower | Target::Zone => Kind::Replica,
+            Target::Leader | Target::Follower | Target::Zone | Target::Region => Kind::Replica,
             Target::Any(kind) | Target::Named(Node { kind, .. }) => kind,
             Target::VictimsOf(earlier) => self.target_kind(earlier),
         }
@@ -139,7 +142,15 @@ impl Workload {
     pub(super) fn hits_zone(&self, fault: usize) -> bool {
         match self.target(fault) {
             Target::VictimsOf(earlier) => self.hits_zone(earlier),
-            target => target == Target::Zone,
+            target => matches!(target, Target::Zone | Target::Region),
+        }
+    }
+
+    /// Whether a fault hits a zone's shards, workers and callers too.
+    pub fn hits_region(&self, fault: usize) -> bool {
+        match self.target(fault) {
+            Target::VictimsOf(earlier) => self.hits_region(earlier),
+            target => target == Target::Region,
         }
     }
 

@@ -300,13 +300,18 @@ impl Workload {
         self.cluster.clients + self.processes(Kind::Shard) + self.processes(Kind::Worker)
     }
 
+    /// Whether the connections are too many for the replicas to hold, and so too many to share packets.
+    pub fn is_crowd(&self) -> bool {
+        self.connections() > MOST_CONNECTIONS_WITHOUT_GATEWAYS
+    }
+
     /// Enough for the connections and for the packets, and a spare.
     /// With `connect_to = "leader"`, all use the leader's embedded one, and with `"links"` none is used.
     fn recommended_gateways(&self) -> u32 {
         let packets_per_s = PACKETS_PER_OPERATION * self.peak_factor() * self.rate();
         let machines_at = |limit| (packets_per_s / f64::from(limit)).ceil() as u32;
         let for_packets = self.cluster.replica_packets_per_s.map_or(0, machines_at);
-        let embedded_suffice = self.connections() <= MOST_CONNECTIONS_WITHOUT_GATEWAYS && for_packets <= 1;
+        let embedded_suffice = !self.is_crowd() && for_packets <= 1;
         if self.cluster.connect_to != ConnectTo::Any || embedded_suffice {
             return 0;
         }

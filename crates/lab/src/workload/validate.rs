@@ -96,7 +96,8 @@ fn validate_fault(workload: &Workload, index: usize) -> Result<()> {
     use Action::*;
     let fault = &workload.fault[index];
     let target = workload.find_target(index);
-    target.context("target must be leader, follower, replica, gateway, zone, shard, worker, client, or a name")?;
+    target
+        .context("target must be leader, follower, replica, gateway, zone, region, shard, worker, client, or a name")?;
     let kind = workload.target_kind(index);
     ensure!((0.0..workload.duration_s).contains(&fault.at_s), "at_s must be from 0 to below duration_s");
     ensure!(fault.for_s.is_finite() && fault.for_s >= 0.0, "for_s must be 0 or more");
@@ -106,10 +107,12 @@ fn validate_fault(workload: &Workload, index: usize) -> Result<()> {
     if let Some(name) = &fault.except {
         ensure!(workload.excepted(index).is_some(), "no earlier fault is named {name:?}");
     }
-    let has_one_victim = fault.action.is_order() || matches!(target, Some(Target::Named(_) | Target::Zone));
+    let has_one_victim =
+        fault.action.is_order() || matches!(target, Some(Target::Named(_) | Target::Zone | Target::Region));
     ensure!(!has_one_victim || fault.count == 1, "its count must be 1");
     let hits_zone = workload.hits_zone(index);
     ensure!(!hits_zone || !workload.cluster.zones.is_empty(), "its target needs cluster.zones");
+    ensure!(!workload.hits_region(index) || fault.action == Isolate, "a region can only have do = \"isolate\"");
     ensure!(
         !workload.cluster.lasting_witness || !(fault.reboot || fault.action == PowerLoss),
         "the lab imitates a reboot by deleting the witness, so it cannot with cluster.lasting_witness"

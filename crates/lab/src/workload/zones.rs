@@ -59,6 +59,12 @@ impl Workload {
         Some(zones[(node.index as usize).checked_rem(zones.len())?])
     }
 
+    /// The processes of one kind in a zone.
+    pub fn processes_in(&self, zone: &str, kind: Kind) -> impl Iterator<Item = Node> {
+        let all = (0..self.processes(kind)).map(move |index| Node { kind, index });
+        all.filter(move |&node| self.zone_of(node) == Some(zone))
+    }
+
     /// The place of a process's zone in [`Workload::zones`].
     pub fn zone_number(&self, node: Node) -> Option<u8> {
         let own = self.zone_of(node)?;
@@ -153,6 +159,7 @@ mod tests {
             (format!("{ZONES}zone_round_trip_ms = {{ a.b = 1, a.c = 1, b.c = 1, a.d = 1 }}"), "not two of"),
             (format!("{ZONES}leader_zones = ['d']"), "no replica"),
             (format!("{ZONES}[[fault]]\ntarget = 'zone'\ndo = 'wipe'"), "nothing to a gateway"),
+            (format!("{ZONES}[[fault]]\ntarget = 'region'\ndo = 'kill'"), "a region can only"),
         ] {
             let error = format!("{:#}", parse(&cluster).unwrap_err());
             assert!(error.contains(named), "{error}");

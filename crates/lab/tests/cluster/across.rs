@@ -126,6 +126,9 @@ fn shares_run_secured_gateways_and_inject_their_faults() {
         for gateway in [&report["gateways"][0], &report["gateways"][1]] {
             assert!(gateway["cpu_s"].as_f64() > Some(0.0), "{gateway}");
         }
+        for kind in ["replica", "gateway", "client", "shard", "worker"] {
+            assert!(report["us_per_operation"][kind].as_f64() > Some(0.0), "no thread of a {kind} was measured");
+        }
     }
 }
 

@@ -15,6 +15,11 @@ use serde_json::Value;
 /// The promises include deadlines, so clusters must not starve each other.
 const CORES_PER_RUN: usize = 4;
 
+/// Linux shares a core equally among sessions, so a priority counts against other programs only if it is the session's.
+/// Without root the run goes on at the usual one. No terminal can interrupt another session, so it ends with the test.
+const AHEAD_OF_OTHERS: [&str; 7] =
+    ["setsid", "setpriv", "--pdeathsig=INT", "sh", "-c", r#"echo -15 >/proc/self/autogroup; exec "$@""#, "sh"];
+
 const LOG_LINES_SHOWN: usize = 60;
 
 static TURNS_TAKEN: Mutex<usize> = Mutex::new(0);
@@ -24,6 +29,7 @@ static ROOM: Condvar = Condvar::new();
 pub struct Lab {
     pub out: PathBuf,
     turns: usize,
+    is_ahead_of_others: bool,
 }
 
 pub fn command() -> Command {
@@ -52,18 +58,25 @@ impl Lab {
         Self::with_turns(all_turns().min(2))
     }
 
-    /// For a run whose limits are so tight that another cluster's burst of work would break them.
+    /// For a run whose limits are so tight that it must never wait for a core, behind another test or any other program.
     pub fn alone() -> Self {
-        Self::with_turns(all_turns())
+        let mut lab = Self::with_turns(all_turns());
+        lab.is_ahead_of_others = true;
+        lab
     }
 
     fn with_turns(turns: usize) -> Self {
         *ROOM.wait_while(TURNS_TAKEN.lock().unwrap(), |taken| *taken + turns > all_turns()).unwrap() += turns;
-        Self { out: tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap().keep(), turns }
+        let out = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap().keep();
+        Self { out, turns, is_ahead_of_others: false }
     }
 
     pub fn run(&self, workload: &Path, flags: &[&str]) -> Command {
         let mut command = command();
+        if self.is_ahead_of_others {
+            let lab = std::mem::replace(&mut command, Command::new(AHEAD_OF_OTHERS[0]));
+            command.args(&AHEAD_OF_OTHERS[1..]).arg(lab.get_program());
+        }
         command.arg("run").arg(workload).arg("--out").arg(&self.out).args(flags);
         command
     }

@@ -13,6 +13,7 @@ use nix::{
     sys::signal::{Signal, kill},
     unistd::Pid,
 };
+use serde_json::Value;
 
 use crate::lab::{Lab, command, lacked_privileges, text};
 
@@ -42,6 +43,8 @@ fn a_run_is_reported_and_can_be_checked_again() {
     {
         assert!(figure(path) > 0.0, "{path}");
     }
+    assert_eq!(report["host"]["cores"], serde_json::json!({}));
+    assert_eq!(report["host"]["seconds"].as_array().unwrap().len(), 3);
     let worst = (0..3).map(|second| figure(&format!("/seconds/{second}/transactions/decided_ms/p99")));
     assert_eq!(figure("/worst_second_p99/decided"), worst.fold(0.0, f64::max));
 
@@ -71,6 +74,28 @@ fn replicas_that_are_fed_at_their_links_are_checked_like_any_others() {
     for (count, least) in [("keys_checked", 2000), ("aborts", 50), ("repeats", 100), ("changed_repeats", 50)] {
         assert!(report[count].as_u64() >= Some(least), "{count}");
     }
+}
+
+/// The lab is stopped until the drain is over, so that nearly all the controls' jobs are still to be sent then.
+#[test]
+fn jobs_of_the_controls_that_are_sent_late_are_read_back() {
+    let lab = Lab::new();
+    let workload = lab.write_workload(&format!("drain_s = 1{TINY}controls.prioritized = 2000"));
+    let mut run = lab.run(&workload, &[]).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(run.stderr.take().unwrap()).lines().map(Result::unwrap);
+    lines.find(|line| line.ends_with("under load")).unwrap();
+    kill(Pid::from_raw(run.id() as i32), Signal::SIGSTOP).unwrap();
+    thread::sleep(Duration::from_secs(4));
+    kill(Pid::from_raw(run.id() as i32), Signal::SIGCONT).unwrap();
+
+    let printed = Vec::from_iter(lines).join("\n");
+    // Some of them have had no time to finish.
+    assert!(matches!(run.wait().unwrap().code(), Some(0 | 1)), "{printed}");
+    let history: Value = serde_json::from_slice(&fs::read(lab.out.join("history/controls.json")).unwrap()).unwrap();
+    let jobs = history["jobs"].as_object().unwrap();
+    let read_back = jobs.values().filter(|job| job["was_read_back"] == true).count();
+    assert_eq!(read_back, jobs.len());
+    assert!((6500..7500).contains(&read_back), "{read_back}");
 }
 
 #[test]

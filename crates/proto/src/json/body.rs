@@ -148,6 +148,7 @@ impl Transaction {
             completes: self.completes.map(Completion::spec),
             vote_timeout_ms: self.vote_timeout_ms,
             traceparent: String::new(),
+            branch: String::new(),
         })
     }
 }

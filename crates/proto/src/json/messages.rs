@@ -51,8 +51,10 @@ object!(Job, |job| {
     state: job.state().name(),
     queue, attempts, duplicate, resent,
     result => &job.result,
+    result_dropped: non_empty(&job.result_dropped),
     error: non_empty(&job.error),
     retry_of: non_empty(&job.retry_of),
+    retried_as: non_empty(&job.retried_as),
     waits_for,
     wait_reason: (job.wait_reason() != WaitReason::Unspecified).then(|| job.wait_reason().name()),
     due_at_ms: (job.due_at_ms != 0).then_some(job.due_at_ms),
@@ -66,6 +68,7 @@ object!(TakenJob, |taken| {
     attempt: taken.dispatch.as_ref().map(|it| it.attempt),
     token: taken.dispatch.as_ref().map(|it| it.token),
     epoch, lease_ms,
+    timeout_ms: taken.dispatch.as_ref().map(|it| it.timeout_ms).filter(|&millis| millis > 0),
     payload => taken.dispatch.as_ref().map_or(&[], |it| &it.payload[..]),
     traceparent: taken.dispatch.as_ref().and_then(|it| non_empty(&it.traceparent)),
 });
@@ -158,8 +161,10 @@ object!(Status, |status| {
 
 object!(ClusterView, |view| {
     cluster, seen_by, seen_at_ms, takes_writes, summary, warnings, replicas, open_transactions, open_jobs, shards,
-    workers, oldest_open_ms, gateways, cluster_version,
+    workers, oldest_open_ms, gateways, cluster_version, standbys,
 });
+
+object!(StandbyView, |standby| { name, age_ms, silent_for_ms });
 
 object!(UpgradeClusterResponse, |upgrade| { cluster_version, previous_cluster_version });
 
@@ -170,6 +175,7 @@ object!(GatewayView, |gateway| {
 object!(ReplicaView, |replica| {
     name, address, votes, condition_for_ms, unavailable, epoch, applied_index, lag_ms, streams, version, started_at_ms,
     disk_free_bytes, disk_size_bytes, disk_hung_for_ms, shedding, damaged_shelf_pages, zone, newest_cluster_version,
+    has_lasting_witness,
     condition: replica.condition().name(),
 });
 
@@ -192,7 +198,7 @@ object!(WorkerView, |worker| {
 });
 
 object!(list_shards_response::Shard, |shard| {
-    name, backlog, quarantined, ahead_of_cluster, outdated, replica, fence, owed_for_ms, reported_ago_ms,
+    name, backlog, quarantined, ahead_of_cluster, replica, fence, owed_for_ms, reported_ago_ms,
 });
 
 object!(ListTransactionsResponse, |list| { transactions, more });

@@ -17,6 +17,7 @@ pub struct Take {
     request: RequestId,
     epoch: Option<u64>,
     lease_ms: Option<u64>,
+    confirms: Option<bool>,
 }
 
 #[derive(Deserialize)]
@@ -28,12 +29,20 @@ enum RequestId {
 
 impl Take {
     pub fn request(self, queue: String, wait_ms: Option<u64>) -> TakeJob {
-        let Self { worker, request, epoch, lease_ms } = self;
+        let Self { worker, request, epoch, lease_ms, confirms } = self;
         let request = match request {
             RequestId::Text(text) => text,
             RequestId::Number(number) => number.to_string(),
         };
-        TakeJob { queue, worker, request, epoch: epoch.unwrap_or_default(), lease_ms, wait_ms }
+        TakeJob {
+            queue,
+            worker,
+            request,
+            epoch: epoch.unwrap_or_default(),
+            lease_ms,
+            wait_ms,
+            confirms: confirms.unwrap_or_default(),
+        }
     }
 }
 

@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use gavel_proto::{Code, Problem, reply};
+use gavel_proto::{Code, Problem, Transaction, TransactionState, reply};
 use slab::Slab;
 use tokio::time::{Instant, Sleep, sleep_until};
 use tokio_stream::Stream;
@@ -23,7 +23,7 @@ use super::{
 };
 use crate::{
     connection::{Caller, Mailbox, Response},
-    worker::{self, AttemptId},
+    worker::CompletingCall,
 };
 
 /// Enough to keep a cluster busy, and too few for a gateway to take one batch for an overload.
@@ -68,6 +68,7 @@ type Readiness = Pin<Box<dyn Future<Output = Result<(), Problem>> + Send + Sync>
 pub struct Batch<T> {
     client: Client,
     until: Option<Instant>,
+    ends_with_attempts: bool,
     window: usize,
     places_taken: usize,
     /// Those of them whose calls will go on to wait for workers.
@@ -98,7 +99,7 @@ pub struct Batch<T> {
 struct Queued<T> {
     tag: T,
     request: CallRequest,
-    completes: Option<AttemptId>,
+    completes: Option<CompletingCall>,
     wait: Wait,
     places: usize,
     deadline: Instant,
@@ -107,7 +108,7 @@ struct Queued<T> {
 struct Started<T> {
     tag: T,
     request: CallRequest,
-    completes: Option<AttemptId>,
+    completes: Option<CompletingCall>,
     wait: Wait,
     /// Those that it holds in the window.
     places: usize,
@@ -126,11 +127,28 @@ enum Stage {
     Parked(Box<Problem>),
 }
 
+impl<T> Started<T> {
+    /// Why a transaction that completes a job must be sent again after this answer. It may get a new key for that.
+    fn reason_to_resend(&mut self, answer: &Transaction, now: Instant) -> Option<Problem> {
+        let completing = self.completes.as_ref().filter(|call| self.retries.may_ask_again(now) && !call.is_orphan())?;
+        match answer.state() {
+            TransactionState::Pending if completing.waits_for_decision => Some(unknown("it has not been decided yet")),
+            TransactionState::Aborted if answer.retryable && self.request.renew_key() => {
+                self.retries.forget_doubt();
+                let why = answer.reason().unwrap_or_default();
+                Some(Problem::new(Code::Conflict, format!("it was aborted under the key {}: {why}", answer.key)))
+            }
+            _ => None,
+        }
+    }
+}
+
 impl<T> Batch<T> {
     pub(super) fn new(client: Client) -> Self {
         Self {
             client,
             until: None,
+            ends_with_attempts: false,
             window: DEFAULT_WINDOW,
             places_taken: 0,
             places_of_waits: 0,
@@ -164,6 +182,19 @@ impl<T> Batch<T> {
     pub fn until(mut self, deadline: Instant) -> Self {
         self.until = Some(deadline);
         self
+    }
+
+    /// For a program that a worker ends with its attempt. A transaction that completes a job then has no deadline, as in
+    /// the worker's own process.
+    #[doc(hidden)]
+    pub fn ending_with_attempts(mut self) -> Self {
+        self.ends_with_attempts = true;
+        self
+    }
+
+    /// The end of its attempt bounds a call that completes one.
+    fn has_no_deadline(&self, completes: &CompletingCall) -> bool {
+        completes.is_local || self.ends_with_attempts
     }
 
     /// Adds a call. The client's deadline for it counts from now, even if it has to queue.
@@ -248,16 +279,17 @@ impl<T> Batch<T> {
     }
 
     fn push_call(&mut self, tag: T, call: Call, wait: Wait, now: Instant) {
-        let completes = call.completes();
+        let completes = call.begin_completing();
         match CallRequest::new(call) {
             Ok(request) => self.admit(tag, request, completes, wait, now),
             Err(error) => self.report(tag, completes, Err(error)),
         }
     }
 
-    fn admit(&mut self, tag: T, request: CallRequest, completes: Option<AttemptId>, wait: Wait, now: Instant) {
+    fn admit(&mut self, tag: T, request: CallRequest, completes: Option<CompletingCall>, wait: Wait, now: Instant) {
         let places = 1 + request.bytes() / BYTES_PER_PLACE;
-        let deadline = after(now, self.client.deadline);
+        let is_unbounded = completes.as_ref().is_some_and(|call| self.has_no_deadline(call));
+        let deadline = after(now, if is_unbounded { Duration::MAX } else { self.client.deadline });
         let call = Queued {
             tag,
             request,
@@ -302,7 +334,13 @@ impl<T> Batch<T> {
         self.places_taken += places;
         self.places_of_waits += if matches!(wait, Wait::None) { 0 } else { places };
         self.last_serial += 1;
-        let retries = Retries::new(&self.client, now, deadline);
+        let mut retries = Retries::new(&self.client, now, deadline);
+        if completes
+            .as_ref()
+            .is_some_and(|call| self.has_no_deadline(call) || self.client.retry_for >= self.client.deadline)
+        {
+            retries.persist();
+        }
         let call = Started {
             tag,
             request,
@@ -343,7 +381,7 @@ impl<T> Batch<T> {
     fn send(&mut self, slot: usize, now: Instant) {
         let Started { request, retries, .. } = &mut self.calls[slot];
         retries.note_sent(now);
-        request.set_wait_ms(retries.wait_ms(now));
+        request.set_wait_ms(retries.wait_ms(now).min(self.client.deadline.as_millis().try_into().unwrap_or(u64::MAX)));
         let deadline = retries.deadline;
         let caller = Caller { mailbox: self.mailbox.clone(), slot };
         // The connection's own notes of unanswered keys can be crowded out.
@@ -370,8 +408,13 @@ impl<T> Batch<T> {
 
     fn take_response(&mut self, Response { id, slot, reply }: Response, now: Instant) {
         // Its call may have run out of time while this was in the mailbox.
-        let is_awaited = |call: &&Started<T>| matches!(call.stage, Stage::Sent) && call.request.id == id;
-        let Some(call) = self.calls.get(slot).filter(is_awaited) else { return };
+        let is_awaited = |call: &&mut Started<T>| matches!(call.stage, Stage::Sent) && call.request.id == id;
+        let Some(call) = self.calls.get_mut(slot).filter(is_awaited) else { return };
+        if let Some(reply::Body::Transaction(transaction)) = &reply
+            && let Some(problem) = call.reason_to_resend(transaction, now)
+        {
+            return self.take_problem(slot, problem, now);
+        }
         match reply {
             None => self.take_problem(slot, unknown("the gateway was lost before it answered"), now),
             Some(reply::Body::Problem(problem)) => self.take_problem(slot, problem, now),
@@ -393,7 +436,8 @@ impl<T> Batch<T> {
             call.retries.note_interruption(&self.client, now);
         }
         let next = call.retries.after_problem(&problem, &self.client, now);
-        self.follow(slot, next, problem, now);
+        let is_orphan = call.completes.as_ref().is_some_and(CompletingCall::is_orphan);
+        self.follow(slot, if is_orphan { Next::Fail } else { next }, problem, now);
     }
 
     fn follow(&mut self, slot: usize, next: Next, problem: Problem, now: Instant) {
@@ -467,12 +511,10 @@ impl<T> Batch<T> {
         self.report(tag, completes, result);
     }
 
-    fn report(&mut self, tag: T, completes: Option<AttemptId>, result: Result<reply::Body, Error>) {
+    fn report(&mut self, tag: T, completes: Option<CompletingCall>, result: Result<reply::Body, Error>) {
         match (completes, &result) {
-            (Some(attempt), Ok(reply::Body::Transaction(transaction))) => {
-                worker::note_completion(attempt, Ok(transaction))
-            }
-            (Some(attempt), Err(error)) => worker::note_completion(attempt, Err(&error.problem)),
+            (Some(call), Ok(reply::Body::Transaction(transaction))) => call.note(Ok(transaction)),
+            (Some(call), Err(error)) => call.note(Err(&error.problem)),
             _ => {}
         }
         self.finished.push_back((tag, result));
@@ -553,8 +595,8 @@ impl<T> Drop for Batch<T> {
             if is_sent {
                 self.client.connection.abandon(request);
             }
-            if let Some(attempt) = completes.filter(|_| is_sent || retries.is_in_doubt()) {
-                worker::note_completion(attempt, Err(&Problem::new(Code::OutcomeUnknown, "it was dropped")));
+            if let Some(call) = completes.as_ref().filter(|_| is_sent || retries.is_in_doubt()) {
+                call.note(Err(&Problem::new(Code::OutcomeUnknown, "it was dropped")));
             }
         }
     }

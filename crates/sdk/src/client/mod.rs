@@ -1,6 +1,7 @@
 //! Submits transactions and jobs, and retries them with the same key until there is a definite answer.
 
 mod batch;
+mod branches;
 mod call;
 mod job_wait;
 mod queues;
@@ -148,18 +149,24 @@ impl Client {
     }
 
     /// Cancels a job, and returns its final state: not cancelled, if it had already finished.
+    /// If a person has retried it, its last retry is cancelled instead, and returned.
     /// After `not_found`, no cancellation is left on its way to a job that is submitted later.
     pub async fn cancel_job(&self, key: &str) -> Result<Job, Error> {
         // A copy of a request can arrive after its answer. A late read is harmless, and a late cancellation is not.
         let began = Instant::now();
-        let job = self.get_job(key).await?;
-        if job.state().is_final() {
-            return Ok(job);
+        let mut job = self.get_job(key).await?;
+        loop {
+            let rest = self.clone().deadline(self.deadline.saturating_sub(began.elapsed()));
+            job = if !job.retried_as.is_empty() {
+                rest.get_job(&job.retried_as).await?
+            } else if job.state().is_final() {
+                return Ok(job);
+            } else {
+                let mut batch = rest.batch();
+                batch.push_request((), CallRequest::cancel_job(&job.key)?);
+                only_result(&mut batch, Answer::into_job).await?
+            };
         }
-        let rest = self.clone().deadline(self.deadline.saturating_sub(began.elapsed()));
-        let mut batch = rest.batch();
-        batch.push_request((), CallRequest::cancel_job(key)?);
-        only_result(&mut batch, Answer::into_job).await
     }
 
     /// Calls one of the service's unary methods on the stream. `subject` is the key or name that an error is about.

@@ -143,7 +143,7 @@ impl Client {
 
     /// The queues that have jobs, workers or limits.
     pub async fn list_queues(&self) -> Result<Vec<Queue>, Error> {
-        self.unary("ListQueues", "", &ListQueuesRequest {}).await.map(|list: ListQueuesResponse| list.queues)
+        self.unary("ListQueues", "", &ListQueuesRequest::default()).await.map(|list: ListQueuesResponse| list.queues)
     }
 
     /// A queue's counts and limits. One that has never been used is empty.

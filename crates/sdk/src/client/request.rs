@@ -5,8 +5,8 @@
 use std::ops::Range;
 
 use gavel_proto::{
-    CancelJobRequest, Code, EMPTY_KEY, JobSpec, JobWait, Problem, SubmitJobRequest, SubmitTransactionRequest,
-    UnaryCall, limits, reply, request::Body,
+    AskAboutBranch, CancelJobRequest, Code, DoomBranch, EMPTY_KEY, JobSpec, JobWait, Problem, SubmitJobRequest,
+    SubmitTransactionRequest, TransactionWait, UnaryCall, limits, reply, request::Body,
 };
 use prost::{
     Message,
@@ -14,7 +14,7 @@ use prost::{
 };
 
 use super::{Call, Error, new_key};
-use crate::worker::AttemptId;
+use crate::worker::{AttemptId, CompletingCall};
 
 /// Leaves room in a frame for the items before it.
 const LARGEST_REQUEST: usize = limits::FRAME_BYTES - 2 * limits::FRAME_TARGET_BYTES;
@@ -33,6 +33,8 @@ enum Kind {
     GetJob = 6,
     CancelJob = 7,
     Unary = 15,
+    DoomBranch = 18,
+    AskAboutBranch = 19,
 }
 
 pub(crate) struct CallRequest {
@@ -78,6 +80,15 @@ impl CallRequest {
 
     pub(super) fn cancel_job(key: &str) -> Result<Self, Error> {
         Self::encode(Kind::CancelJob, &CancelJobRequest { key: key.into() }, key)
+    }
+
+    pub(super) fn doom_branch(branch: &str) -> Result<Self, Error> {
+        Self::encode(Kind::DoomBranch, &DoomBranch { branch: branch.into() }, branch)
+    }
+
+    pub(super) fn ask_about_branch(branch: &str) -> Result<Self, Error> {
+        let question = AskAboutBranch { branch: branch.into(), key: new_key() };
+        Ok(Self { is_key_new: true, ..Self::encode(Kind::AskAboutBranch, &question, &question.key)? })
     }
 
     /// It has no key.
@@ -141,6 +152,14 @@ impl CallRequest {
         str::from_utf8(&self.body[self.key.clone()]).expect("it was text")
     }
 
+    /// Makes it a new request, unless its key is the caller's own. Returns whether it has.
+    pub(super) fn renew_key(&mut self) -> bool {
+        if self.is_key_new {
+            self.body[self.key.clone()].copy_from_slice(new_key().as_bytes());
+        }
+        self.is_key_new
+    }
+
     /// The keys of the jobs that it would enqueue, if it is a transaction.
     pub(crate) fn job_keys(&self) -> Vec<String> {
         let Kind::SubmitTransaction = self.kind else { return Vec::new() };
@@ -154,13 +173,16 @@ impl CallRequest {
     }
 
     pub(super) fn set_wait_ms(&mut self, millis: u64) {
-        self.wait_ms = (!matches!(self.kind, Kind::CancelJob | Kind::Unary)).then_some(millis);
+        let can_wait = !matches!(self.kind, Kind::CancelJob | Kind::Unary | Kind::DoomBranch | Kind::AskAboutBranch);
+        self.wait_ms = can_wait.then_some(millis);
     }
 
     /// Whether the reply is of the right kind.
     pub(super) fn is_answered_by(&self, reply: &reply::Body) -> bool {
         match self.kind {
-            Kind::SubmitTransaction | Kind::GetTransaction => matches!(reply, reply::Body::Transaction(_)),
+            Kind::SubmitTransaction | Kind::GetTransaction | Kind::DoomBranch | Kind::AskAboutBranch => {
+                matches!(reply, reply::Body::Transaction(_))
+            }
             Kind::SubmitJob | Kind::GetJob | Kind::CancelJob => matches!(reply, reply::Body::Job(_)),
             Kind::Unary => matches!(reply, reply::Body::Unary(_)),
         }
@@ -168,10 +190,12 @@ impl CallRequest {
 }
 
 impl Call {
-    /// The attempt that it would complete.
-    pub(super) fn completes(&self) -> Option<AttemptId> {
-        let Self::SubmitTransaction(spec, _) = self else { return None };
-        spec.completes.as_ref().map(|completion| AttemptId::new(&completion.job_key, completion.token))
+    /// Notes that it is under way, if it would complete an attempt.
+    pub(super) fn begin_completing(&self) -> Option<CompletingCall> {
+        let Self::SubmitTransaction(spec, wait) = self else { return None };
+        let completion = spec.completes.as_ref()?;
+        let attempt = AttemptId::new(&completion.job_key, completion.token);
+        Some(CompletingCall::begin(attempt, *wait != TransactionWait::Saved))
     }
 }
 
@@ -189,7 +213,7 @@ fn make_key_if_missing(key: &mut String, jobs: &[JobSpec]) -> Result<bool, Error
 
 #[cfg(test)]
 mod tests {
-    use gavel_proto::{GetJobRequest, GetTransactionRequest, Request, TransactionSpec, TransactionWait};
+    use gavel_proto::{GetJobRequest, GetTransactionRequest, Request, TransactionSpec};
 
     use super::*;
 

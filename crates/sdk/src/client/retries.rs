@@ -11,6 +11,10 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(1);
 /// The replica is asked to stop waiting this long before the deadline, so that the state so far arrives in time.
 const ANSWER_MARGIN: Duration = Duration::from_millis(250);
+/// How long a call with no deadline waits for a shard that has never joined, whose name may be a mistake.
+const UNKNOWN_SHARD_WAIT: Duration = Duration::from_secs(60);
+/// A client's deadline of this or more stands for none.
+const NO_DEADLINE: Duration = Duration::from_secs(30 * 86_400);
 
 /// What to do with a call that has met a problem.
 pub(super) enum Next {
@@ -31,6 +35,9 @@ pub(super) struct Retries {
     /// It has been refused as `overloaded`, so a later try has taken a token from the budget.
     pub(super) was_overloaded: bool,
     doubt: Doubt,
+    /// Only its deadline, or a refusal for good, ends its tries.
+    is_persistent: bool,
+    began: Instant,
 }
 
 impl Retries {
@@ -44,7 +51,25 @@ impl Retries {
             has_free_move: true,
             was_overloaded: false,
             doubt: Doubt::default(),
+            is_persistent: false,
+            began: now,
         }
+    }
+
+    /// For a transaction that completes a job, whose work would otherwise be done again.
+    pub(super) fn persist(&mut self) {
+        self.is_persistent = true;
+        self.give_up_at = self.deadline;
+    }
+
+    /// Whether an answer that settles nothing is worth another try.
+    pub(super) fn may_ask_again(&self, now: Instant) -> bool {
+        self.is_persistent && now + 2 * LONGEST_BACKOFF < self.deadline
+    }
+
+    /// The call has a new key, so no copy of it is on its way.
+    pub(super) fn forget_doubt(&mut self) {
+        self.doubt = Doubt::default();
     }
 
     /// How long the replica may wait before it answers with the state so far.
@@ -57,8 +82,15 @@ impl Retries {
         self.doubt.note(problem);
         self.was_overloaded |= problem.code() == Code::Overloaded;
         let is_unknown = problem.code() == Code::OutcomeUnknown;
-        if !problem.code().is_retryable() || problem.holds_everywhere || now >= self.give_up_at {
+        if !problem.code().is_retryable() || (problem.holds_everywhere && !self.is_persistent) || now >= self.give_up_at
+        {
             return Next::Fail;
+        }
+        if self.is_persistent && problem.names_unknown_shard() {
+            let asked = if client.deadline < NO_DEADLINE { client.deadline } else { Duration::ZERO };
+            if now >= self.began + asked.max(UNKNOWN_SHARD_WAIT) {
+                return Next::Fail;
+            }
         }
 
         // The first time that a stream is lost, the wait for the next one is backoff enough.
@@ -89,6 +121,9 @@ impl Retries {
     /// A try that a gateway had taken has been cut short. Until now the cluster was neither refusing nor out of reach,
     /// so that time does not count. After a long wait, earlier trouble does not either.
     pub(super) fn note_interruption(&mut self, client: &Client, now: Instant) {
+        if self.is_persistent {
+            return;
+        }
         let put_off = self.give_up_at + now.saturating_duration_since(self.sent_at);
         self.give_up_at = put_off.min(after(now, client.retry_for)).min(self.deadline);
     }

@@ -1,6 +1,7 @@
 //! The task behind a connection: it opens and reads streams, as the [`Planner`] directs.
 
 use std::{
+    convert::Infallible,
     future::poll_fn,
     pin::Pin,
     sync::{Arc, LazyLock, atomic::Ordering::Relaxed},
@@ -19,6 +20,7 @@ use super::{
     planner::{Action, AttemptId, Dials, Need, Planner},
     stream::{Greeted, Incoming, connect},
 };
+use crate::session_thread;
 
 /// How long a stream that was left for its silence is still read.
 const LINGER: Duration = Duration::from_secs(30);
@@ -36,7 +38,8 @@ pub(super) struct Driver {
     started: Instant,
     replies: Option<Incoming>,
     retirement: Option<Pin<Box<WaitForCancellationFutureOwned>>>,
-    attempts: Vec<(AttemptId, Attempt)>,
+    /// Each with the address that it dials.
+    attempts: Vec<(AttemptId, String, Attempt)>,
     lingering: Option<AbortOnDropHandle<()>>,
 }
 
@@ -63,7 +66,25 @@ impl Driver {
         })
     }
 
+    /// Runs on the program's runtime, which costs calls no change of thread, until a worker needs the connection.
     pub(super) async fn run(mut self) {
+        let multiplexer = self.multiplexer.clone();
+        tokio::select! {
+            biased;
+            () = multiplexer.wants_session_thread.notified() => {}
+            never = self.drive() => match never {},
+        }
+
+        // A socket stays with the runtime that opened it, so each must be replaced.
+        self.planner.retire_stream();
+        for (id, address, _) in std::mem::take(&mut self.attempts) {
+            self.dial(id, address);
+        }
+        let _ = AbortOnDropHandle::new(session_thread::handle().spawn(async move { self.drive().await })).await;
+    }
+
+    /// Nothing is lost if the future is dropped.
+    async fn drive(&mut self) -> Infallible {
         let mut timer = std::pin::pin!(sleep_until(self.started));
         loop {
             tokio::select! {
@@ -125,7 +146,7 @@ impl Driver {
     }
 
     fn end_attempt(&mut self, id: AttemptId, outcome: Result<Greeted, Problem>) {
-        self.attempts.retain(|&(other, _)| other != id);
+        self.attempts.retain(|&(other, ..)| other != id);
         self.advance();
         let Ok((requests, replies, frame)) = outcome.map_err(|why| self.planner.fail_attempt(id, why)) else { return };
         let (was_silent, shared_search) = (self.planner.is_silent(), self.planner.shares_search());
@@ -155,30 +176,29 @@ impl Driver {
     fn perform(&mut self, action: Action) {
         match action {
             Action::Ping => self.multiplexer.ping(),
-            Action::CancelAttempt(id) => self.attempts.retain(|&(other, _)| other != id),
+            Action::CancelAttempt(id) => self.attempts.retain(|&(other, ..)| other != id),
             Action::Connect(id, address) => {
                 self.options.report(StreamEvent::Attempted);
-                let hello = Hello {
-                    protocol_version: PROTOCOL_VERSION,
-                    cluster: self
-                        .options
-                        .cluster
-                        .as_ref()
-                        .or(self.multiplexer.cluster.get())
-                        .cloned()
-                        .unwrap_or_default(),
-                    is_newcomer: Some(!self.multiplexer.skips_stream_limit.load(Relaxed)),
-                    identity: self.multiplexer.identity.get().map_or(0, |&(identity, _)| identity),
-                    allows_drill: self.multiplexer.cluster.get().is_none() && self.planner.was_given_only_drills(),
-                    leader_only: self.options.leader_only,
-                    wants_pieces: self.planner.has_met_silence(),
-                    shares_search: self.planner.can_share_search(),
-                    zone: self.options.zone.clone().filter(|_| !self.options.fixed_endpoints).unwrap_or_default(),
-                };
-                self.attempts.push((id, Box::pin(connect(self.options.endpoint(&address), hello))));
+                self.dial(id, address);
             }
             Action::GiveUp => self.leave(None, true, false),
         }
+    }
+
+    fn dial(&mut self, id: AttemptId, address: String) {
+        let hello = Hello {
+            protocol_version: PROTOCOL_VERSION,
+            cluster: self.options.cluster.as_ref().or(self.multiplexer.cluster.get()).cloned().unwrap_or_default(),
+            is_newcomer: Some(!self.multiplexer.skips_stream_limit.load(Relaxed)),
+            identity: self.multiplexer.identity.get().map_or(0, |&(identity, _)| identity),
+            allows_drill: self.multiplexer.cluster.get().is_none() && self.planner.was_given_only_drills(),
+            leader_only: self.options.leader_only,
+            wants_pieces: self.planner.has_met_silence(),
+            shares_search: self.planner.can_share_search(),
+            zone: self.options.zone.clone().filter(|_| !self.options.fixed_endpoints).unwrap_or_default(),
+        };
+        let attempt = Box::pin(connect(self.options.endpoint(&address), hello));
+        self.attempts.push((id, address, attempt));
     }
 
     /// Sends on `next` from now on, and reads the old stream for a while. A gateway that is well answers its calls,
@@ -214,10 +234,12 @@ impl Driver {
     }
 }
 
-fn first_to_end(attempts: &mut [(AttemptId, Attempt)]) -> impl Future<Output = (AttemptId, Result<Greeted, Problem>)> {
+fn first_to_end(
+    attempts: &mut [(AttemptId, String, Attempt)],
+) -> impl Future<Output = (AttemptId, Result<Greeted, Problem>)> {
     poll_fn(|cx| {
         let mut polls =
-            attempts.iter_mut().map(|(id, attempt)| attempt.as_mut().poll(cx).map(|outcome| (*id, outcome)));
+            attempts.iter_mut().map(|(id, _, attempt)| attempt.as_mut().poll(cx).map(|outcome| (*id, outcome)));
         polls.find(Poll::is_ready).unwrap_or(Poll::Pending)
     })
 }

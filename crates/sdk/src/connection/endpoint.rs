@@ -7,12 +7,10 @@ use std::{
     time::Duration,
 };
 
+use gavel_bypass::Socket;
 use gavel_proto::{Code, Problem, gavel_client::GavelClient};
 use hyper_util::rt::TokioIo;
-use tokio::{
-    io::{AsyncRead, AsyncWrite},
-    net::TcpStream,
-};
+use tokio::net::TcpStream;
 use tokio_util::sync::CancellationToken;
 use tonic::{
     service::interceptor::InterceptedService,
@@ -23,24 +21,20 @@ use tower::{service_fn, util::BoxService};
 use super::{dial, tls::Tls};
 use crate::{Credentials, Options};
 
-const WINDOW_BYTES: u32 = 4 << 20;
+pub(super) const WINDOW_BYTES: u32 = 4 << 20;
 
 /// The generated gRPC client, with the credentials in place.
 pub type Grpc = GavelClient<Authorized>;
 type Authorized = InterceptedService<Channel, Credentials>;
 
-/// A connection, with TLS or without.
-trait Io: AsyncRead + AsyncWrite + Send + Unpin {}
-impl<T: AsyncRead + AsyncWrite + Send + Unpin> Io for T {}
-
-type Connector = BoxService<Uri, TokioIo<Box<dyn Io>>, Box<dyn Error + Send + Sync>>;
+type Connector = BoxService<Uri, TokioIo<Box<dyn Socket>>, Box<dyn Error + Send + Sync>>;
 
 #[derive(Clone)]
 pub(crate) struct Endpoint {
     transport: transport::Endpoint,
     local_address: Option<IpAddr>,
     configure_socket: fn(&TcpStream),
-    credentials: Credentials,
+    pub(super) credentials: Credentials,
 }
 
 impl Endpoint {
@@ -62,15 +56,20 @@ impl Endpoint {
         Ok(Self { transport, local_address, configure_socket, credentials: credentials.clone() })
     }
 
+    pub(super) fn origin(&self) -> Uri {
+        self.transport.uri().clone()
+    }
+
     /// As `host:port`.
     pub(super) fn address(&self) -> &str {
         self.transport.uri().authority().map_or("", |authority| authority.as_str())
     }
 
     /// `retired` is cancelled if a CA leaves its file, and the connection is then about to end.
-    pub(super) async fn connect(&self, retired: CancellationToken) -> Result<Authorized, transport::Error> {
-        let channel = self.transport.connect_with_connector(self.connector(retired)).await?;
-        Ok(InterceptedService::new(channel, self.credentials.clone()))
+    pub(super) async fn connect(&self, retired: CancellationToken) -> io::Result<Box<dyn Socket>> {
+        let addresses = dial::resolve(self.address()).await?;
+        let has_rivals = addresses.len() > 1;
+        dial::race(addresses, |address| self.clone().open(address, has_rivals, retired.clone())).await
     }
 
     /// Connects when first used. Each call takes at most `timeout`.
@@ -79,30 +78,26 @@ impl Endpoint {
     }
 
     pub(crate) fn channel(&self, timeout: Duration) -> Channel {
-        self.transport
-            .clone()
-            .connect_timeout(timeout)
-            .timeout(timeout)
-            // Nobody hears this warning, but its notice lets a gateway replace its links before they end.
-            .connect_with_connector_lazy(self.connector(CancellationToken::new()))
+        self.transport.clone().connect_timeout(timeout).timeout(timeout).connect_with_connector_lazy(self.connector())
     }
 
     /// Tonic's own would build the TLS settings anew for each endpoint, and never read the CA file again.
-    fn connector(&self, retired: CancellationToken) -> Connector {
+    fn connector(&self) -> Connector {
         let endpoint = self.clone();
         BoxService::new(service_fn(move |_| {
-            let (endpoint, retired) = (endpoint.clone(), retired.clone());
-            async move {
-                let addresses = dial::resolve(endpoint.address()).await?;
-                let has_rivals = addresses.len() > 1;
-                let open = |address| endpoint.clone().open(address, has_rivals, retired.clone());
-                Ok(TokioIo::new(dial::race(addresses, open).await?))
-            }
+            let endpoint = endpoint.clone();
+            // Nobody hears this warning, but its notice lets a gateway replace its links before they end.
+            async move { Ok(TokioIo::new(endpoint.connect(CancellationToken::new()).await?)) }
         }))
     }
 
     /// If the address `has_rivals`, this returns only once its process has answered.
-    async fn open(self, address: SocketAddr, has_rivals: bool, retired: CancellationToken) -> io::Result<Box<dyn Io>> {
+    async fn open(
+        self,
+        address: SocketAddr,
+        has_rivals: bool,
+        retired: CancellationToken,
+    ) -> io::Result<Box<dyn Socket>> {
         let trust = self.credentials.trust();
         if has_rivals && trust.is_none() {
             dial::probe(dial::connect(address, self.local_address).await?).await?;

@@ -43,6 +43,15 @@ impl<T> Mailbox<T> {
         true
     }
 
+    /// For a sender that bounds what it sends.
+    pub(crate) fn push(&self, message: T) {
+        self.try_push(message, usize::MAX);
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.contents().messages.is_empty()
+    }
+
     /// Calls `take` once there is a message.
     pub(crate) fn poll_take<R>(&self, cx: &mut Context<'_>, take: impl FnOnce(&mut VecDeque<T>) -> R) -> Poll<R> {
         let mut contents = self.contents();

@@ -14,6 +14,7 @@ mod outbox;
 pub mod planner;
 mod stream;
 mod tls;
+mod transport;
 mod unanswered;
 
 use std::{
@@ -157,6 +158,15 @@ impl Line {
     /// Sends on the current stream, if there is one. If not, [`Event::Connected`] will follow.
     pub(crate) fn send(&self, body: request::Body) {
         self.connection.multiplexer.send(self.id, body);
+    }
+
+    /// Moves the whole connection to the session thread, unless it is there. A stream that it has is replaced.
+    pub(crate) fn move_to_session_thread(&self) {
+        self.connection.multiplexer.wants_session_thread.notify_one();
+    }
+
+    pub(crate) fn is_up(&self) -> bool {
+        self.connection.is_up()
     }
 
     pub(crate) fn id(&self) -> u64 {

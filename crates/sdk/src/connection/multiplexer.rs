@@ -34,6 +34,8 @@ pub(super) struct Multiplexer {
     pub(super) skips_stream_limit: AtomicBool,
     /// Wakes the driver, because the need has grown or the stream has been given up.
     pub(super) changed: Notify,
+    /// Has the driver move to the session thread.
+    pub(super) wants_session_thread: Notify,
 }
 
 #[derive(Default)]
@@ -46,8 +48,9 @@ struct Users {
     participants: HashMap<u64, Participant>,
     /// The driver wants to hear of the next call.
     wakes_on_call: bool,
-    /// That of the latest `Welcome`.
+    /// Those of the latest `Welcome`.
     lineage: u64,
+    invites: bool,
     unanswered: Unanswered,
 }
 
@@ -98,6 +101,7 @@ impl Multiplexer {
             skips_stream_limit: false.into(),
             identity: OnceLock::new(),
             changed: Notify::new(),
+            wants_session_thread: Notify::new(),
         }
     }
 
@@ -151,7 +155,7 @@ impl Multiplexer {
         let events = Arc::<Mailbox<Event>>::default();
         let participant = Participant(events.clone());
         if self.service.borrow().is_ok() {
-            participant.tell(Event::Connected);
+            participant.tell(Event::Connected { invites: users.invites });
         }
         users.last_id += 1;
         users.participants.insert(users.last_id, participant);
@@ -250,10 +254,11 @@ impl Multiplexer {
         for Reply { id, body } in replies {
             match body {
                 Some(reply::Body::Welcome(welcome)) => {
-                    if users.participants.values().any(|participant| !participant.tell(Event::Connected)) {
+                    let invites = welcome.invites_to_end_attempts;
+                    if users.participants.values().any(|participant| !participant.tell(Event::Connected { invites })) {
                         users.stream = None;
                     }
-                    users.lineage = welcome.lineage;
+                    (users.lineage, users.invites) = (welcome.lineage, invites);
                     _ = self.service.send_replace(Ok(welcome.gateway));
                 }
                 Some(body) => {

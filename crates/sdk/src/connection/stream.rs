@@ -2,21 +2,23 @@
 
 use std::{error::Error, time::Duration};
 
-use bytes::BufMut;
+use bytes::{Buf, BufMut, Bytes};
 use gavel_proto::{Code, Hello, Problem, Replies, Request, limits, request};
 use prost::Message;
 use tokio_util::sync::CancellationToken;
 use tonic::{
-    Status, Streaming,
+    Status,
     client::Grpc,
-    codec::{BufferSettings, Codec, EncodeBuf, Encoder},
+    codec::{BufferSettings, Codec, DecodeBuf, Decoder, EncodeBuf, Encoder},
     codegen::http::uri::PathAndQuery,
+    service::interceptor::InterceptedService,
 };
-use tonic_prost::ProstDecoder;
+use tower::service_fn;
 
 use super::{
     Endpoint,
     outbox::{Control, Outbox},
+    transport::{self, Transport},
 };
 
 const EXCHANGE_PATH: &str = "/gavel.v1.Gavel/Exchange";
@@ -28,7 +30,7 @@ pub(super) type Greeted = (Outbox, Incoming, Replies);
 
 /// The frames that a gateway sends on a stream.
 pub(super) struct Incoming {
-    replies: Streaming<Replies>,
+    replies: transport::Replies,
     /// Those of a large frame that have come so far.
     pieces: Vec<u8>,
     sending: Control,
@@ -38,8 +40,9 @@ pub(super) struct Incoming {
 
 impl Incoming {
     pub(super) async fn next(&mut self) -> Result<Replies, Status> {
-        let frame = self.replies.message().await?;
+        let frame = self.replies.next().await?;
         let frame = frame.ok_or_else(|| Problem::new(Code::NoQuorum, "the gateway closed the stream"))?;
+        let frame = Replies::decode(frame).map_err(|why| Status::internal(why.to_string()))?;
         self.sending.set_spacing(Duration::from_millis(frame.frame_spacing_ms.min(LONGEST_FRAME_SPACING_MS).into()));
         if frame.piece.is_empty() {
             return Ok(frame);
@@ -79,14 +82,16 @@ pub(super) async fn connect(endpoint: Result<Endpoint, Problem>, hello: Hello) -
     };
 
     let retired = CancellationToken::new();
-    let channel = endpoint.connect(retired.clone()).await.map_err(|error| unreachable(&error))?;
-    let mut grpc = Grpc::new(channel).max_decoding_message_size(LARGEST_FRAME_BYTES);
-    grpc.ready().await.map_err(|error| unreachable(&error))?;
-
+    let socket = endpoint.connect(retired.clone()).await.map_err(|error| unreachable(&error))?;
     let (outbox, frames) = Outbox::new();
     outbox.send(&Request { body: Some(request::Body::Hello(hello)), ..Request::default() }).expect("the outbox is new");
+    let (transport, frames) = Transport::start(socket, frames).await.map_err(|error| unreachable(&error))?;
+
+    let service = InterceptedService::new(service_fn(|request| transport.call(request)), endpoint.credentials.clone());
+    let mut grpc = Grpc::with_origin(service, endpoint.origin()).max_decoding_message_size(LARGEST_FRAME_BYTES);
     let exchange = grpc.streaming(tonic::Request::new(frames), PathAndQuery::from_static(EXCHANGE_PATH), FrameCodec);
-    let replies = exchange.await.map_err(refused)?.into_inner();
+    let remainder = exchange.await.map_err(refused)?.into_inner();
+    let replies = transport.into_replies(remainder);
     let mut incoming = Incoming { replies, pieces: Vec::new(), sending: outbox.control(), retired };
     let first = incoming.next().await.map_err(refused)?;
     Ok((outbox, incoming, first))
@@ -100,21 +105,21 @@ pub fn small_buffers() -> BufferSettings {
     BufferSettings::new(FIRST_BYTES, YIELD_AFTER_BYTES)
 }
 
-/// Sends frames of requests that are encoded already.
+/// Leaves frames encoded, both ways.
 struct FrameCodec;
 
 impl Codec for FrameCodec {
     type Encode = Vec<u8>;
-    type Decode = Replies;
+    type Decode = Bytes;
     type Encoder = Self;
-    type Decoder = ProstDecoder<Replies>;
+    type Decoder = Self;
 
     fn encoder(&mut self) -> Self {
         Self
     }
 
-    fn decoder(&mut self) -> Self::Decoder {
-        ProstDecoder::new(small_buffers())
+    fn decoder(&mut self) -> Self {
+        Self
     }
 }
 
@@ -125,6 +130,19 @@ impl Encoder for FrameCodec {
     fn encode(&mut self, frame: Vec<u8>, message: &mut EncodeBuf<'_>) -> Result<(), Status> {
         message.put_slice(&frame);
         Ok(())
+    }
+
+    fn buffer_settings(&self) -> BufferSettings {
+        small_buffers()
+    }
+}
+
+impl Decoder for FrameCodec {
+    type Item = Bytes;
+    type Error = Status;
+
+    fn decode(&mut self, message: &mut DecodeBuf<'_>) -> Result<Option<Bytes>, Status> {
+        Ok(Some(message.copy_to_bytes(message.remaining())))
     }
 
     fn buffer_settings(&self) -> BufferSettings {

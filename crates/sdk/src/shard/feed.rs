@@ -32,6 +32,7 @@ pub struct Feed {
     receipts: Receipts,
     saved_receipts: Option<Receipts>,
     written_off: Option<u64>,
+    takes_branches: bool,
 }
 
 impl Feed {
@@ -47,6 +48,7 @@ impl Feed {
             receipts: Receipts::default(),
             saved_receipts: None,
             written_off: None,
+            takes_branches: false,
         }
     }
 
@@ -60,9 +62,14 @@ impl Feed {
     }
 
     /// Carries on from the receipts that were last saved. Call it before the first claim, and after a rewind. Without
-    /// it, the cluster can judge the shard's data only by its position.
+    /// it, the cluster refuses the shard.
     pub fn with_receipts(self, saved: Receipts) -> Self {
         Self { receipts: saved, saved_receipts: Some(saved), ..self }
+    }
+
+    /// Declares whether the shard ends applications' branches. Call it before the first claim.
+    pub fn taking_branches(self, takes_branches: bool) -> Self {
+        Self { takes_branches, ..self }
     }
 
     /// Those of all that has arrived. Save them with the position, and then call [`Feed::note_saved`].
@@ -84,7 +91,7 @@ impl Feed {
     pub async fn next(&mut self) -> Result<Arrival, Stopped> {
         loop {
             match self.line.events.next().await {
-                Event::Connected => return Ok(Arrival::MustClaim),
+                Event::Connected { .. } => return Ok(Arrival::MustClaim),
                 Event::Refused(problem) | Event::Message(reply::Body::Problem(problem)) => return Err(problem.into()),
                 Event::Message(reply::Body::SessionOpened(opened)) => {
                     self.claimant.check_epoch(&opened, &self.fence)?;
@@ -125,7 +132,14 @@ impl Feed {
             (Some(self.claimant.claim(&self.fence)), self.fence.cluster().unwrap_or_default().into());
         // A delivery that has arrived since the last save may be acted on, so the cluster must judge that too.
         let receipts = self.saved_receipts.map(|saved| Receipts { claim: saved.claim, ..self.receipts }.message());
-        self.line.send(request::Body::OpenShard(OpenShard { claim, position, accept_data_loss, cluster, receipts }));
+        self.line.send(request::Body::OpenShard(OpenShard {
+            claim,
+            position,
+            accept_data_loss,
+            cluster,
+            receipts,
+            takes_branches: self.takes_branches,
+        }));
     }
 
     /// Says which parts await decisions. The fence must be saved, and `position` with it. No delivery above that may have

@@ -16,7 +16,7 @@ use gavel_proto::{
 };
 use serde::Serialize;
 
-use super::{Backend, HeldPart, Part, Receipts, Shard, Store, Writes, store::user_key};
+use super::{Backend, HeldPart, Part, Receipts, Shard, Store, Writes, check_loss_accepted, store::user_key};
 use crate::participant::{Fence, Rejection, Stopped};
 use awaiting::Awaiting;
 use records::{HEAD_KEY, Head, Record, VOTED_PREFIX, Voted, voted_key};
@@ -46,7 +46,9 @@ pub struct Ledger<S, B> {
     unsaved: Writes,
     votes_owed: Vec<PartVote>,
     acknowledgements_owed: Vec<u64>,
-    accept_data_loss: bool,
+    /// The word of the loss that a person has accepted, and whether that has proved to be this data's.
+    accepted_word: Option<String>,
+    has_accepted_loss: bool,
     /// An accepted loss may have taken parts up to this number. Until the cluster has said, it may have taken any.
     written_off: u64,
     fenced: u64,
@@ -95,16 +97,31 @@ impl<S, B> Ledger<S, B> {
     }
 
     /// Ends a quarantine by carrying on without what the disk has forgotten. Only a person should decide this.
-    pub fn accept_data_loss(self) -> Self {
-        Self { accept_data_loss: true, ..self }
+    ///
+    /// `word` ends the text of [`Stopped::Quarantined`], and covers no other loss. With any word, a restored cluster is
+    /// told not to settle its doubts by this data. It takes effect in [`serve`](super::serve) or a [`Session`](super::Session).
+    pub fn accept_data_loss(self, word: impl Into<String>) -> Self {
+        Self { accepted_word: Some(word.into()), ..self }
+    }
+
+    pub(super) fn may_have_lost_data(&self) -> bool {
+        self.accepted_word.is_some()
+    }
+
+    /// Fails unless a person has accepted the very loss that `reason` describes.
+    pub(super) fn judge_loss(&mut self, reason: &str) -> Result<(), Stopped> {
+        check_loss_accepted(reason, "", self.accepted_word.as_deref()).map_err(Stopped::Quarantined)?;
+        self.has_accepted_loss = true;
+        Ok(())
     }
 
     /// What a restored cluster asks for. It is true of the disk once [`Ledger::save`] has returned.
     pub fn inventory(&self) -> Vec<Inventory> {
-        let held = self.voted.iter().map(|Voted { number, transaction_key, yes, .. }| Held {
+        let held = self.voted.iter().map(|Voted { number, transaction_key, yes, context, .. }| Held {
             part: *number,
             transaction_key: transaction_key.clone(),
             voted_yes: *yes,
+            context: Bytes::copy_from_slice(context),
         });
         Inventory::in_messages(self.head.position, &held.collect::<Vec<_>>())
     }
@@ -114,19 +131,21 @@ impl<S, B> Ledger<S, B> {
         OpenShard {
             claim: Some(claim),
             position: self.saved_head.position,
-            accept_data_loss: self.accept_data_loss,
+            accept_data_loss: false,
             cluster: self.cluster().unwrap_or_default().into(),
             receipts: Some(self.saved_head.receipts.message()),
+            takes_branches: false,
         }
     }
 
     /// The data lacks something about a part. That stops the shard, unless a person has accepted the loss.
-    fn note_loss(&self, part: u64, key: &str, what: &str) -> io::Result<()> {
-        if part > self.written_off && !self.accept_data_loss {
-            return Err(io::Error::other(Stopped::Quarantined(format!(
+    fn note_loss(&mut self, part: u64, key: &str, what: &str) -> io::Result<()> {
+        if part > self.written_off && !self.has_accepted_loss {
+            let reason = format!(
                 "this data lacks {what} in transaction {key:?}, so it is not the copy that the cluster last heard from; \
                  start the shard on its current disk, or accept the loss with --accept-data-loss"
-            ))));
+            );
+            self.judge_loss(&reason).map_err(io::Error::other)?;
         }
         Ok(())
     }
@@ -155,7 +174,8 @@ impl<S: Shard, B: Backend> Ledger<S, B> {
             unsaved: Writes::new(),
             votes_owed: Vec::new(),
             acknowledgements_owed: Vec::new(),
-            accept_data_loss: false,
+            accepted_word: None,
+            has_accepted_loss: false,
             written_off: u64::MAX,
             fenced: 0,
             is_confirmed: false,
@@ -196,7 +216,7 @@ impl<S: Shard, B: Backend> Ledger<S, B> {
         self.head.receipts.note_opened(opened);
         self.written_off = opened.written_off.unwrap_or(u64::MAX);
         self.is_confirmed = true;
-        if self.accept_data_loss && opened.position > self.head.position {
+        if self.has_accepted_loss && opened.position > self.head.position {
             log!(WARN, "carrying on without forgotten deliveries", lost = opened.position - self.head.position);
             self.head.position = opened.position;
         }
@@ -244,8 +264,9 @@ impl<S: Shard, B: Backend> Ledger<S, B> {
             }
             // Only a shard that has accepted data loss can still hold a part that the cluster has finished with.
             while let Some(part @ &Voted { number, .. }) = ledger.voted.first().filter(|part| part.number < floor) {
-                ledger.note_loss(number, &part.transaction_key, "the decision that it acknowledged")?;
-                log!(ERROR, "releasing a part whose decision was lost; check its outcome", key = part.transaction_key);
+                let key = part.transaction_key.clone();
+                ledger.note_loss(number, &key, "the decision that it acknowledged")?;
+                log!(ERROR, "releasing a part whose decision was lost; check its outcome", key = key);
                 ledger.decide(number, false, epoch, String::new())?;
             }
             Ok(Ok(()))
@@ -261,11 +282,11 @@ impl<S: Shard, B: Backend> Ledger<S, B> {
         if is_new {
             self.head.receipts.note_delivery(&delivery);
         }
-        let Delivery { number, part, transaction_key, step, traceparent, .. } = delivery;
+        let Delivery { number, part, transaction_key, step, traceparent, context, .. } = delivery;
         match step.ok_or_else(|| io::Error::other("a delivery is of an unknown kind; upgrade this shard"))? {
             Step::Prepare(payload) => {
                 if is_new {
-                    self.prepare(Part { transaction_key, payload, number: part, epoch, traceparent })?;
+                    self.prepare(Part { transaction_key, payload, number: part, epoch, traceparent }, &context)?;
                 }
                 // A repeat gets the same vote, or none if the part has since been decided.
                 if let Some(voted) = self.voted.get(part) {
@@ -287,7 +308,7 @@ impl<S: Shard, B: Backend> Ledger<S, B> {
         Ok(())
     }
 
-    fn prepare(&mut self, part: Part) -> io::Result<()> {
+    fn prepare(&mut self, part: Part, context: &[u8]) -> io::Result<()> {
         let mut store = Store::new(&self.backend, &mut self.unsaved);
         let mut vote = self.shard.prepare(&mut store, &part)?;
         if store.has_overlong_key() {
@@ -308,6 +329,7 @@ impl<S: Shard, B: Backend> Ledger<S, B> {
             payload,
             retryable,
             truncated,
+            context: context.into(),
         };
         self.unsaved_parts.push(part.number);
         self.voted.insert(voted);

@@ -40,6 +40,7 @@
 mod disk;
 mod feed;
 mod ledger;
+mod loss;
 mod receipts;
 mod session;
 mod store;
@@ -57,6 +58,7 @@ use tokio_util::sync::CancellationToken;
 pub use disk::{Disk, Durability};
 pub use feed::{Arrival, Feed};
 pub use ledger::{Ledger, LedgerStatus};
+pub use loss::check_loss_accepted;
 pub use receipts::{HeldPart, Receipts};
 pub use session::{Clerk, Incoming, Session};
 pub use store::{Backend, Memory, Store, Writes};

@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use gavel_proto::{Deliveries, reply, request};
+use gavel_proto::{Deliveries, OpenShard, reply, request};
 
 use super::{Backend, Ledger, Shard};
 use crate::{
@@ -32,6 +32,7 @@ impl Incoming {
 
 /// The two halves of [`serve`](super::serve), for programs that schedule their shards themselves.
 pub struct Session {
+    connection: Connection,
     line: Line,
     clerk: Clerk,
 }
@@ -39,7 +40,7 @@ pub struct Session {
 impl Session {
     pub fn new<S, B>(connection: &Connection, ledger: &Ledger<S, B>) -> Self {
         let line = connection.shard_line(ledger.cluster().is_some());
-        Self { line, clerk: Clerk::new(ledger.name(), unique_number()) }
+        Self { connection: connection.clone(), line, clerk: Clerk::new(ledger.name(), unique_number()) }
     }
 
     /// The id that this session's replies carry, as a [`Tap`](crate::Tap) sees them.
@@ -57,7 +58,7 @@ impl Session {
         let mut events = VecDeque::from(batch.0);
         loop {
             let due = Instant::now() + ANSWER_WITHIN;
-            self.clerk.act(&mut events, ledger, &|| Instant::now() >= due)?;
+            self.act_until(&mut events, ledger, &|| Instant::now() >= due)?;
             self.answer(ledger)?;
             if events.is_empty() {
                 return Ok(());
@@ -67,7 +68,24 @@ impl Session {
 
     /// The first half of [`Session::process`], which saves nothing and sends nothing.
     pub fn act<S: Shard, B: Backend>(&mut self, batch: Incoming, ledger: &mut Ledger<S, B>) -> Result<(), Stopped> {
-        self.clerk.act(&mut batch.0.into(), ledger, &|| false)
+        self.act_until(&mut batch.0.into(), ledger, &|| false)
+    }
+
+    fn act_until<S: Shard, B: Backend>(
+        &mut self,
+        events: &mut VecDeque<Event>,
+        ledger: &mut Ledger<S, B>,
+        is_due: &impl Fn() -> bool,
+    ) -> Result<(), Stopped> {
+        let acted = self.clerk.act(events, ledger, is_due);
+        if self.clerk.loss != Loss::MustDeclare {
+            return acted;
+        }
+        // The cluster heeds the declaration only in a new session.
+        events.clear();
+        *self = Self::new(&self.connection, ledger);
+        self.clerk.loss = Loss::Declared;
+        Ok(())
     }
 
     /// The second half, which saves all that has been acted on, and then answers.
@@ -77,17 +95,31 @@ impl Session {
     }
 }
 
+/// Whether claims say that the shard has lost data.
+#[derive(Clone, Copy, PartialEq)]
+enum Loss {
+    Undeclared,
+    MustDeclare,
+    Declared,
+}
+
 /// A shard's side of the conversation, apart from any connection.
 pub struct Clerk {
     claimant: Claimant,
     must_claim: bool,
     owes_inventory: bool,
+    loss: Loss,
 }
 
 impl Clerk {
     /// `incarnation` must be drawn at random by each process.
     pub fn new(name: &str, incarnation: u64) -> Self {
-        Self { claimant: Claimant::new(name, incarnation), must_claim: false, owes_inventory: false }
+        Self {
+            claimant: Claimant::new(name, incarnation),
+            must_claim: false,
+            owes_inventory: false,
+            loss: Loss::Undeclared,
+        }
     }
 
     /// Acts on events, saves the result, and returns what to send.
@@ -125,18 +157,30 @@ impl Clerk {
         ledger: &mut Ledger<S, B>,
         is_due: &impl Fn() -> bool,
     ) -> Result<Option<Deliveries>, Stopped> {
-        let Self { claimant, must_claim, owes_inventory } = self;
+        let Self { claimant, must_claim, owes_inventory, loss } = self;
         match event {
-            Event::Connected => *must_claim = true,
+            Event::Connected { .. } => *must_claim = true,
             Event::Refused(problem) | Event::Message(reply::Body::Problem(problem)) => return Err(problem.into()),
             Event::Message(reply::Body::SessionOpened(opened)) => {
                 claimant.check_epoch(&opened, ledger.fence())?;
+                // A backup cannot show that a disk has lost what came after it, so there may have been no quarantine.
+                if opened.wants_inventory && *loss == Loss::Undeclared && ledger.may_have_lost_data() {
+                    *loss = Loss::MustDeclare;
+                    return Err(Stopped::Quarantined("the restored cluster must be told of the loss".into()));
+                }
                 ledger.open_session(&opened)?;
                 claimant.opened(&opened);
                 *owes_inventory = opened.wants_inventory;
                 log!(DEBUG, "session open", shard = ledger.name(), epoch = opened.epoch);
             }
-            Event::Message(reply::Body::SessionRefused(refused)) => *must_claim |= claimant.refused(refused)?,
+            Event::Message(reply::Body::SessionRefused(refused)) => match claimant.refused(refused) {
+                Err(Stopped::Quarantined(reason)) if *loss == Loss::Undeclared => {
+                    ledger.judge_loss(&reason)?;
+                    *loss = Loss::MustDeclare;
+                    return Err(Stopped::Quarantined(reason));
+                }
+                other => *must_claim |= other?,
+            },
             Event::Message(reply::Body::Deliveries(mut deliveries)) if !claimant.awaits_grant() => {
                 *must_claim |= ledger.receive_until(&mut deliveries, is_due)? == Err(Rejection::Gap);
                 return Ok(Some(deliveries).filter(|rest| !rest.items.is_empty()));
@@ -153,8 +197,10 @@ impl Clerk {
     fn answer<S: Shard, B: Backend>(&mut self, ledger: &mut Ledger<S, B>) -> Result<Vec<request::Body>, Stopped> {
         let reports = ledger.save().inspect_err(|_| ledger.withdraw_confirmation())?;
         let reports = reports.into_iter().map(request::Body::ShardReport);
-        let claim = mem::take(&mut self.must_claim)
-            .then(|| request::Body::OpenShard(ledger.open_request(self.claimant.claim(ledger.fence()))));
+        let claim = mem::take(&mut self.must_claim).then(|| {
+            let open = ledger.open_request(self.claimant.claim(ledger.fence()));
+            request::Body::OpenShard(OpenShard { accept_data_loss: self.loss == Loss::Declared, ..open })
+        });
         let inventory = if mem::take(&mut self.owes_inventory) { ledger.inventory() } else { Vec::new() };
         Ok(reports.chain(inventory.into_iter().map(request::Body::Inventory)).chain(claim).collect())
     }

@@ -8,7 +8,7 @@ use gavel_proto::{
     worker_report::{Ending, ending::Outcome},
 };
 
-use super::docket::{Docket, Orders};
+use super::docket::{Docket, Orders, Stop};
 use crate::participant::{Claimant, Event, Rejection, Stopped};
 
 const HEARTBEATS_PER_LEASE: u32 = 5;
@@ -24,6 +24,10 @@ pub struct Desk {
     /// Whether the latest claim has been granted.
     is_open: bool,
     heartbeat_every: Duration,
+    /// Whether its owner times attempts and obeys [`Orders::interrupt`].
+    ends_attempts: bool,
+    /// Whether the cluster would take its word for that. An older one refuses the field, so each stream is told anew.
+    is_invited: bool,
 }
 
 impl Desk {
@@ -40,7 +44,18 @@ impl Desk {
             slots,
             is_open: false,
             heartbeat_every: Duration::from_secs(1),
+            ends_attempts: false,
+            is_invited: false,
         }
+    }
+
+    /// For an owner that times each dispatch with a `timeout_ms`, and obeys [`Orders::interrupt`].
+    pub fn ending_attempts(self) -> Self {
+        Self { ends_attempts: true, ..self }
+    }
+
+    pub(super) fn lease(&self) -> Duration {
+        self.heartbeat_every * HEARTBEATS_PER_LEASE
     }
 
     /// How often to send a report, even if nothing has ended.
@@ -60,7 +75,10 @@ impl Desk {
     pub fn take_event(&mut self, event: Event) -> Result<Orders, Stopped> {
         let mut orders = Orders::default();
         match event {
-            Event::Connected => orders.send.push(self.claim()),
+            Event::Connected { invites } => {
+                self.is_invited = invites && self.ends_attempts;
+                orders.send.push(self.claim());
+            }
             Event::Refused(problem) | Event::Message(reply::Body::Problem(problem)) => return Err(problem.into()),
             Event::Message(reply::Body::SessionOpened(opened)) => {
                 self.claimant.check_epoch(&opened, self.docket.fence())?;
@@ -69,6 +87,15 @@ impl Desk {
                 self.claimant.opened(&opened);
                 self.is_open |= self.claimant.is_latest(&opened);
                 self.heartbeat_every = Duration::from_millis(opened.lease_ms) / HEARTBEATS_PER_LEASE;
+
+                // A replica that has yet to apply the raise drops a declaration, and its grant invites again.
+                let is_invited = opened.invites_to_end_attempts && self.ends_attempts;
+                self.is_invited |= is_invited;
+                let must_declare = is_invited && self.claimant.is_latest(&opened);
+                let must_claim = self.take_stops(&opened.stop, &mut orders) || must_declare;
+                if must_claim {
+                    orders.send.push(self.claim());
+                }
             }
             Event::Message(reply::Body::SessionRefused(refused)) => {
                 let keeps_session = refused.reason() == Reason::Challenged;
@@ -79,17 +106,51 @@ impl Desk {
                     orders.send.push(self.claim());
                 }
             }
-            Event::Message(reply::Body::Assignments(assignments)) => match self.docket.receive(assignments) {
-                Ok(accepted) => orders = accepted,
-                Err(Rejection::Gap) => orders.send.push(self.claim()),
-                Err(rejection) => log!(DEBUG, "a message was rejected", why = format!("{rejection:?}")),
-            },
+            Event::Message(reply::Body::Assignments(assignments)) => {
+                let (stops, invites) = (assignments.stop.clone(), assignments.invites_to_end_attempts);
+                let must_claim = match self.docket.receive(assignments) {
+                    Ok(accepted) => {
+                        orders = accepted;
+                        let is_invited = invites && self.accept_invitation();
+                        self.take_stops(&stops, &mut orders) || is_invited
+                    }
+                    Err(Rejection::Gap) => true,
+                    Err(rejection) => {
+                        log!(DEBUG, "a message was rejected", why = format!("{rejection:?}"));
+                        false
+                    }
+                };
+                if must_claim {
+                    orders.send.push(self.claim());
+                }
+            }
             Event::Epoch { cluster, epoch } => {
                 _ = self.docket.receive(Assignments { cluster, epoch, ..Assignments::default() })
             }
             Event::Message(_) => {}
         }
         Ok(orders)
+    }
+
+    /// Returns whether the invitation is news, which a claim must answer. Every later claim answers it too.
+    fn accept_invitation(&mut self) -> bool {
+        self.ends_attempts && !std::mem::replace(&mut self.is_invited, true)
+    }
+
+    /// Returns whether any of them has yet to be sent, so that the session must be claimed again.
+    fn take_stops(&mut self, stops: &[u64], orders: &mut Orders) -> bool {
+        let mut not_started = Vec::new();
+        let mut has_unseen = false;
+        for &dispatch in stops {
+            match self.docket.stop(dispatch) {
+                Stop::Running => orders.interrupt.push(dispatch),
+                Stop::NotStarted(ending) => not_started.push(ending),
+                Stop::Unseen => has_unseen = true,
+                Stop::Over => {}
+            }
+        }
+        orders.send.extend(reports(not_started));
+        has_unseen
     }
 
     /// Records how dispatches ended, and returns what to send. With none, that is a heartbeat.
@@ -107,17 +168,23 @@ impl Desk {
 
     /// Asks for no more jobs. Returns what to send.
     pub fn wind_down(&mut self) -> request::Body {
-        self.slots = 0;
+        self.ask_for(0)
+    }
+
+    /// Changes how many jobs it runs at once. Returns what to send.
+    pub(super) fn ask_for(&mut self, slots: u32) -> request::Body {
+        self.slots = slots;
         self.claim()
     }
 
-    fn claim(&mut self) -> request::Body {
+    pub(super) fn claim(&mut self) -> request::Body {
         self.is_open = false;
         request::Body::OpenWorker(OpenWorker {
             claim: Some(self.claimant.claim(self.docket.fence())),
             queues: self.queues.clone(),
             slots: self.slots,
             received: self.docket.received(),
+            ends_attempts: self.is_invited,
         })
     }
 }

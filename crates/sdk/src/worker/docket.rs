@@ -14,10 +14,26 @@ use crate::participant::{Fence, Rejection, Stopped};
 pub struct Orders {
     /// The numbers of dispatches to abandon. They are never among those to start.
     pub stop: Vec<u64>,
+    /// Those to stop, and to report once they have stopped. Only a desk that is `ending_attempts` has any.
+    pub interrupt: Vec<u64>,
     pub start: Vec<Dispatch>,
+    /// Those whose end is in the log. A handler that has completed its job by a transaction may still be running.
+    pub settled: Vec<u64>,
     /// That of the message that brought the dispatches.
     pub epoch: u64,
     pub send: Vec<request::Body>,
+}
+
+/// What becomes of a dispatch that the cluster has asked the worker to stop.
+#[derive(Debug, PartialEq)]
+pub(super) enum Stop {
+    /// Its handler must be interrupted.
+    Running,
+    /// It will never start, and this is to be reported.
+    NotStarted(Ending),
+    /// It has not been sent. Opening the session again announces it.
+    Unseen,
+    Over,
 }
 
 /// A worker's record of its session. It starts each dispatch at most once, and keeps each ending until it is in the log.
@@ -84,21 +100,39 @@ impl Docket {
         for dispatch in assignments.dispatches {
             if self.announced.remove(&dispatch.number) || dispatch.number > self.position {
                 self.position = self.position.max(dispatch.number);
-                if !assignments.revoked.contains(&dispatch.number) {
+                if assignments.stop.contains(&dispatch.number) {
+                    // So that `stop` finds it not yet begun.
+                    self.announced.insert(dispatch.number);
+                } else if !assignments.revoked.contains(&dispatch.number) {
                     self.held.insert(dispatch.number, None);
                     orders.start.push(dispatch);
                 }
             }
         }
-        for number in assignments.settled {
-            self.announced.remove(&number);
-            self.held.remove(&number);
+        for number in &assignments.settled {
+            self.announced.remove(number);
+            self.held.remove(number);
         }
+        orders.settled = assignments.settled;
         for number in assignments.revoked {
             self.announced.remove(&number);
             orders.stop.extend(self.held.remove(&number).map(|_| number));
         }
         Ok(orders)
+    }
+
+    /// Takes a `stop`, after the rest of its message.
+    pub(super) fn stop(&mut self, dispatch: u64) -> Stop {
+        if self.announced.remove(&dispatch) {
+            let outcome = Some(Outcome::NotStarted("it was stopped before it began".into()));
+            self.held.insert(dispatch, outcome.clone());
+            return Stop::NotStarted(Ending { dispatch, outcome });
+        }
+        match self.held.get(&dispatch) {
+            Some(None) => Stop::Running,
+            None if dispatch > self.position => Stop::Unseen,
+            _ => Stop::Over,
+        }
     }
 
     /// Records how a dispatch ended. Returns what to report, unless the cluster has stopped caring.
@@ -158,6 +192,24 @@ mod tests {
         let work = Assignments { cluster: "c".into(), epoch: 2, session: 7, dispatches, ..Default::default() };
         assert_eq!(docket.receive(Assignments { session: 6, ..work.clone() }).err(), Some(Rejection::Misaddressed));
         assert!(docket.receive(Assignments { revoked: vec![2], ..work }).unwrap().start.is_empty());
+    }
+
+    #[test]
+    fn a_dispatch_that_is_stopped_before_it_arrives_never_starts() {
+        let mut docket = Docket::default();
+        open(&mut docket, 1, &[1]);
+        assert!(matches!(docket.stop(1), Stop::NotStarted(_)));
+        assert_eq!(started(&mut docket, 2, &[1, 2]), Ok(vec![2]));
+
+        let dispatches = vec![Dispatch { number: 3, ..Default::default() }];
+        let work = Assignments { cluster: "c".into(), epoch: 2, session: 7, dispatches, ..Default::default() };
+        assert!(docket.receive(Assignments { stop: vec![3], ..work }).unwrap().start.is_empty());
+        assert!(matches!(docket.stop(3), Stop::NotStarted(_)));
+        assert_eq!(
+            [1, 2, 3, 4].map(|number| docket.stop(number)),
+            [Stop::Over, Stop::Running, Stop::Over, Stop::Unseen]
+        );
+        assert_eq!(docket.unsettled().count(), 2);
     }
 
     #[test]

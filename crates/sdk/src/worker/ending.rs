@@ -11,10 +11,8 @@ use foldhash::HashMap;
 pub use gavel_proto::limits::{dropped_result, fit_result};
 use gavel_proto::{Code, Problem, Transaction, TransactionState, limits, worker_report::ending::Outcome};
 
-use super::Attempt;
-
 /// Why an attempt has no result. Any error converts into one that allows a retry.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Failure {
     message: String,
     kind: Kind,
@@ -55,6 +53,11 @@ impl Failure {
     pub fn unknown(why: impl Into<String>) -> Self {
         Self { message: why.into(), kind: Kind::Unknown }
     }
+
+    /// What the job's error will say. A snooze has none.
+    pub fn message(&self) -> &str {
+        &self.message
+    }
 }
 
 impl<E: Into<Box<dyn Error>>> From<E> for Failure {
@@ -79,30 +82,35 @@ impl AttemptId {
     }
 }
 
-/// What an ordinary error from each running handler means, given the latest try at completing its job.
-/// It is for the whole process, since a handler may make that try from any task or thread, with any client.
-fn error_meanings() -> MutexGuard<'static, HashMap<AttemptId, Kind>> {
-    static MEANINGS: LazyLock<Mutex<HashMap<AttemptId, Kind>>> = LazyLock::new(Mutex::default);
-    MEANINGS.lock().expect("nothing panics under this lock")
+/// How far a running handler has got with completing its job by a transaction.
+struct Completing {
+    /// What an ordinary error from the handler means, given its latest try.
+    error_meaning: Kind,
+    calls_under_way: u32,
 }
 
-/// An attempt's entry in [`error_meanings`].
+/// It is for the whole process, since a handler may complete its job from any task or thread, with any client.
+fn running() -> MutexGuard<'static, HashMap<AttemptId, Completing>> {
+    static RUNNING: LazyLock<Mutex<HashMap<AttemptId, Completing>>> = LazyLock::new(Mutex::default);
+    RUNNING.lock().expect("nothing panics under this lock")
+}
+
+/// An attempt's entry in [`running`].
 pub(super) struct Running(AttemptId);
 
 impl Running {
     /// Comes before the handler is called.
-    pub(super) fn new(attempt: &Attempt) -> Self {
-        let id = AttemptId::new(&attempt.key, attempt.token);
-        error_meanings().insert(id, Kind::Error);
+    pub(super) fn new(id: AttemptId) -> Self {
+        running().insert(id, Completing { error_meaning: Kind::Error, calls_under_way: 0 });
         Self(id)
     }
 
-    /// Runs the handler to its end.
-    pub(super) async fn conclude(self, handling: impl Future<Output = Result<Bytes, Failure>>) -> Outcome {
-        match handling.await {
+    /// What to report for what the handler has returned.
+    pub(super) fn conclude(self, returned: Result<Bytes, Failure>) -> Outcome {
+        match returned {
             Ok(result) => Outcome::Result(fit_result(result)),
             Err(Failure { message, kind: Kind::Error }) => {
-                let kind = error_meanings().get(&self.0).copied().unwrap_or(Kind::Error);
+                let kind = running().get(&self.0).map_or(Kind::Error, |completing| completing.error_meaning);
                 outcome(Failure { message, kind })
             }
             Err(failure) => outcome(failure),
@@ -112,19 +120,52 @@ impl Running {
 
 impl Drop for Running {
     fn drop(&mut self) {
-        error_meanings().remove(&self.0);
+        running().remove(&self.0);
     }
 }
 
-/// Takes what is known of a transaction that would complete a job. Unless the attempt runs here, it does nothing.
-pub(crate) fn note_completion(attempt: AttemptId, answer: Result<&Transaction, &Problem>) {
-    let kind = match answer {
-        Ok(transaction) if transaction.state() == TransactionState::Pending => Kind::Unknown,
-        Err(problem) if problem.code() == Code::OutcomeUnknown => Kind::Unknown,
-        Err(problem) if is_hopeless(problem) => Kind::Permanent,
-        _ => Kind::Error,
-    };
-    error_meanings().entry(attempt).and_modify(|meaning| *meaning = kind);
+/// Whether a transaction that would complete the attempt is under way in this process.
+pub(super) fn is_completing(attempt: AttemptId) -> bool {
+    running().get(&attempt).is_some_and(|completing| completing.calls_under_way > 0)
+}
+
+/// A call, still under way, with a transaction that would complete an attempt.
+pub(crate) struct CompletingCall {
+    attempt: AttemptId,
+    /// Whether the attempt was running in this process when the call began.
+    pub(crate) is_local: bool,
+    pub(crate) waits_for_decision: bool,
+}
+
+impl CompletingCall {
+    pub(crate) fn begin(attempt: AttemptId, waits_for_decision: bool) -> Self {
+        let is_local = running().get_mut(&attempt).map(|completing| completing.calls_under_way += 1).is_some();
+        Self { attempt, is_local, waits_for_decision }
+    }
+
+    /// Whether its handler has ended, and left the call to another task.
+    pub(crate) fn is_orphan(&self) -> bool {
+        self.is_local && !running().contains_key(&self.attempt)
+    }
+
+    /// Takes what is known of the transaction. Unless the attempt runs here, it does nothing.
+    pub(crate) fn note(&self, answer: Result<&Transaction, &Problem>) {
+        let kind = match answer {
+            Ok(transaction) if transaction.state() == TransactionState::Pending => Kind::Unknown,
+            Err(problem) if problem.code() == Code::OutcomeUnknown => Kind::Unknown,
+            Err(problem) if is_hopeless(problem) => Kind::Permanent,
+            _ => Kind::Error,
+        };
+        running().entry(self.attempt).and_modify(|completing| completing.error_meaning = kind);
+    }
+}
+
+impl Drop for CompletingCall {
+    fn drop(&mut self) {
+        if let Some(completing) = running().get_mut(&self.attempt).filter(|_| self.is_local) {
+            completing.calls_under_way = completing.calls_under_way.saturating_sub(1);
+        }
+    }
 }
 
 pub(super) fn outcome(Failure { mut message, kind }: Failure) -> Outcome {

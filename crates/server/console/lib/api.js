@@ -42,6 +42,16 @@ export async function call(path, { method = "GET", query = {}, headers = {}, bod
   return body;
 }
 
+/** A list that is still shown in an outage, as this page's replica has it. @param {string} path */
+export async function fetchList(path, query = {}) {
+  try {
+    return await call(path, { query });
+  } catch (problem) {
+    if (!["no_quorum", "recovering", "overloaded"].includes(problem.code)) throw problem;
+    return call(path, { query: { ...query, stale: true } });
+  }
+}
+
 export function segment(key) {
   // A browser takes these for steps in the path, however they are escaped.
   if (key === "." || key === "..") throw new Problem("invalid", "a browser cannot ask for this key; use the gavel command");

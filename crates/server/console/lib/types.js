@@ -32,6 +32,8 @@
  * @property {number} attempts
  * @property {unknown} result
  * @property {Payload["payload_encoding"]} result_encoding
+ * @property {?string} result_dropped
+ * @property {?string} retried_as
  * @property {?string} error
  * @property {string[]} waits_for
  * @property {?string} wait_reason

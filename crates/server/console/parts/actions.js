@@ -51,5 +51,6 @@ export function jobButtons(job) {
 export function retriedJobButtons(job) {
   const effect =
     " has been retried already. If its last retry has failed, been lost or been cancelled, that is retried.";
-  return job.state === "failed" || job.state === "lost" ? [button("retry", job, effect)] : [];
+  const cancel = button("cancel", job, " has been retried. Its last retry is cancelled, unless that has finished.");
+  return job.state === "failed" || job.state === "lost" ? [button("retry", job, effect), cancel] : [cancel];
 }

@@ -29,7 +29,7 @@ export function jobCard(history) {
   const { job } = history;
   const hasErrors = job.details.errors.length > 0;
   const what = muted("job in the queue ", queueLink(job.queue));
-  const buttons = history.events.some(({ kind }) => kind === "retried") ? retriedJobButtons : jobButtons;
+  const buttons = job.retried_as ? retriedJobButtons : jobButtons;
   return h(
     "section",
     { class: "card item" },
@@ -39,7 +39,9 @@ export function jobCard(history) {
       { class: "body" },
       timeline(history, job.state, hasErrors ? "attempts" : ""),
       hasErrors && attempts(job),
-      job.result !== null && titled("Result", block(job.result, job.result_encoding)),
+      job.result_dropped
+        ? h("p", { class: "notice warn" }, `Its result was dropped: ${job.result_dropped}`)
+        : job.result !== null && titled("Result", block(job.result, job.result_encoding)),
       job.spec && jobSpec(job.spec),
     ),
   );

@@ -1,7 +1,7 @@
 // The queues, and the workers that serve them.
 
 import { addressOf } from "../lib/address.js";
-import { call } from "../lib/api.js";
+import { fetchList } from "../lib/api.js";
 import { badge, card, h } from "../lib/dom.js";
 import { jobsIn, watchFailures } from "../lib/failures.js";
 import { compare, count, duration } from "../lib/format.js";
@@ -63,7 +63,7 @@ export function queues() {
   });
 
   async function refresh() {
-    const [{ queues }, { workers }] = await Promise.all([call("queues"), call("workers")]);
+    const [{ queues }, { workers }] = await Promise.all([fetchList("queues"), fetchList("workers")]);
     const rows = withFailures(queues, latestFailures().failures);
     queueList.show(rows.sort((a, b) => isUnserved(b) - isUnserved(a) || compare(a.name, b.name)));
     workerList.show(workers.sort((a, b) => b.failing_queues.length - a.failing_queues.length));

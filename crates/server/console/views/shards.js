@@ -1,6 +1,6 @@
 // Every shard: a square for each, and a table with the troubled ones first.
 
-import { call } from "../lib/api.js";
+import { fetchList } from "../lib/api.js";
 import { STUCK_AFTER_MS } from "../lib/cluster.js";
 import { badge, card, h, patch } from "../lib/dom.js";
 import { count, duration } from "../lib/format.js";
@@ -12,7 +12,6 @@ const STATES = [
   { name: "stalled", tone: "bad", fits: ({ owed_for_ms }) => owed_for_ms >= STUCK_AFTER_MS },
   { name: "detached", tone: "quiet", fits: ({ replica }) => replica == null },
   { name: "slow", tone: "warn", fits: ({ owed_for_ms }) => owed_for_ms >= 1000 },
-  { name: "outdated", tone: "warn", fits: ({ outdated }) => outdated },
   { name: "well", tone: "good", fits: () => true },
 ];
 
@@ -41,7 +40,7 @@ export function shards() {
   });
 
   async function refresh() {
-    const rows = (await call("shards")).shards.map((shard) => {
+    const rows = (await fetchList("shards")).shards.map((shard) => {
       const rank = STATES.findIndex(({ fits }) => fits(shard));
       return { ...shard, rank, state: STATES[rank] };
     });

@@ -1,6 +1,6 @@
 // Transactions that have been open for too long, and the shards that hold them up.
 
-import { call } from "../lib/api.js";
+import { fetchList } from "../lib/api.js";
 import { STUCK_AFTER_MS } from "../lib/cluster.js";
 import { badge, card, choice, h, keyLink, patch } from "../lib/dom.js";
 import { count, duration, moment, plural } from "../lib/format.js";
@@ -33,7 +33,7 @@ export function stuck(shard) {
 
   async function refresh() {
     const query = { older_than_ms, shard, limit: LISTED };
-    const [{ transactions, more }, { shards }] = await Promise.all([call("transactions", { query }), call("shards")]);
+    const [{ transactions, more }, { shards }] = await Promise.all([fetchList("transactions", query), fetchList("shards")]);
     const stalled = shards.filter(({ owed_for_ms }) => owed_for_ms >= STUCK_AFTER_MS).sort((a, b) => b.backlog - a.backlog);
     const chip = ({ name, backlog }) => shardLink(name, badge(`${name} owes ${plural(backlog, "answer")}`, "bad"));
     patch(chips, stalled.slice(0, MOST_CHIPS).map(chip));

@@ -23,7 +23,7 @@ use super::{
     access::Caller,
     service::{Result, Service},
 };
-use crate::wire;
+use crate::{machine, wire};
 
 const CHUNK_BYTES: usize = 256 << 10;
 /// A reader that is slower than this would keep expired keys on the disk for good.
@@ -59,13 +59,19 @@ impl Write for Pipe {
 
 impl Service {
     /// A stream that ends early is noticed by its reader, since the file then lacks its end.
-    pub(super) async fn backup(self: Arc<Self>, reader: Caller, request: proto::BackupRequest) -> Result<Chunks> {
+    pub(super) async fn backup(
+        self: Arc<Self>,
+        reader: Caller,
+        request: proto::BackupRequest,
+        is_standby: bool,
+    ) -> Result<Chunks> {
         let proto::BackupRequest { even_if_behind, now_ms, since, even_if_partial } = request;
         let base = Some(since).filter(|bytes| !bytes.is_empty()).map(|bytes| postcard::from_bytes(&bytes));
         let base = base.transpose().map_err(|_| Problem::new(Code::Invalid, NOT_A_BASE))?;
         let detail = "this replica is giving a backup already; wait, or ask another";
         let busy = |_| wire::problem(Refusal::new(gavel_core::Code::Overloaded, detail));
-        let turn = self.backups.clone().try_acquire_owned().map_err(busy)?;
+        let turns = if is_standby { &self.standbys_backups } else { &self.backups };
+        let turn = turns.clone().try_acquire_owned().map_err(busy)?;
         let (by_clocks, by_log) =
             self.inspect(|replica: &Replica| (replica.cluster_time(), replica.time_by_log())).await?;
         let is_complete = match self.catch_up().await {
@@ -99,9 +105,13 @@ impl Service {
             drop(keys);
             writer.finish(&snapshot, label)
         };
-        tokio::task::spawn_blocking(move || {
-            let _turn = turn;
+        let runtime = runtime::Handle::current();
+        machine::spawn("backup", move || {
+            let (_turn, _runtime) = (turn, runtime.enter());
+            // Encoding the open work takes long, and no caller waits for it.
+            machine::stop_hurrying();
             match write() {
+                Ok(()) if is_standby => {}
                 Ok(()) => tracing::info!(is_complete, "gave a backup"),
                 Err(error) => tracing::warn!(%error, "a backup was broken off"),
             }

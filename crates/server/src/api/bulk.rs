@@ -12,7 +12,7 @@ mod position;
 use std::{collections::HashSet, time::Duration};
 
 use gavel_core::{
-    ClusterVersion, JobState, Resolution, Status,
+    JobState, Resolution, Status,
     handler::{Reply, Request},
     state::{Order, State},
 };
@@ -190,7 +190,7 @@ impl Change<'_> {
     /// A job may have left its list while a slower copy holds its cancellation, which the log must refuse from now on.
     async fn end(&mut self) -> Result<()> {
         let has_cancelled = self.request.action() == BulkAction::Cancel && !self.request.dry_run;
-        if has_cancelled && self.service.inspect_state(State::versions).await?.current >= ClusterVersion::SIXTH {
+        if has_cancelled {
             self.service.order(self.caller, Order::EndBulk(self.position.id)).await?;
         }
         self.is_complete = true;

@@ -43,10 +43,19 @@ impl GatewayHandle {
     }
 
     /// Reads first, as the SDKs do. A replica can take a copy long after it was given up, and a late cancellation would
-    /// end a job that was submitted since.
+    /// end a job that was submitted, or a retry that was made, since.
     pub(super) async fn cancel(&self, caller: &Caller, request: proto::CancelJobRequest) -> Result<proto::Job> {
-        let read = proto::GetJobRequest { key: request.key.clone(), wait: proto::JobWait::Saved.into(), wait_ms: None };
-        let job = self.job(caller, Body::GetJob(read)).await?;
-        if job.state().is_final() { Ok(job) } else { self.job(caller, Body::CancelJob(request)).await }
+        let read = |key| Body::GetJob(proto::GetJobRequest { key, wait: proto::JobWait::Saved.into(), wait_ms: None });
+        let mut job = self.job(caller, read(request.key)).await?;
+        loop {
+            let next = if !job.retried_as.is_empty() {
+                read(job.retried_as)
+            } else if job.state().is_final() {
+                return Ok(job);
+            } else {
+                Body::CancelJob(proto::CancelJobRequest { key: job.key })
+            };
+            job = self.job(caller, next).await?;
+        }
     }
 }

@@ -128,7 +128,7 @@ impl Service {
                 self.was_over_by(&next.key, &job, Index(began.parse().expect("it is a number"))).await?
             };
             if is_own || (!is_over && retry.new_key.is_empty()) {
-                return Ok(proto::Job { duplicate: true, ..wire::job(&next.key, job) });
+                return Ok(proto::Job { duplicate: true, ..self.describe_job(&next.key, job).await? });
             } else if !is_over {
                 return Err(retried_already(&retry.key, &next.key, job, ""));
             }
@@ -165,7 +165,13 @@ impl Service {
                 outcome => return outcome.map(|()| wire::job(key, job)),
             }
         }
-        self.check_chain_has_ended(key, named).await.map(|()| wire::job(key, job))
+        self.check_chain_has_ended(key, named).await?;
+        self.describe_job(key, job).await
+    }
+
+    async fn describe_job(&self, key: &str, job: JobStatus) -> Result<proto::Job> {
+        let retried_as = self.stored_retry(id_of(key, &job)).await?.map(|retry| retry.key.into_string());
+        Ok(proto::Job { retried_as: retried_as.unwrap_or_default(), ..wire::job(key, job) })
     }
 
     /// Fails if the job's last retry may still run, or is on a list, since "dismissed" would then mislead.
@@ -242,7 +248,7 @@ impl Service {
 
     async fn stored_retry(&self, job: KeyId) -> Result<Option<Retry>> {
         let record = self.read_keys(move |keys| keys.get(Resolution::retry_id(job))).await?;
-        Ok(record.and_then(|record| if let Status::Resolution(it) = record.status { it.retry } else { None }))
+        Ok(record.and_then(|record| record.status.into_retry()))
     }
 
     /// Whether it has been retried. A retry from format 4 left its job on the list, and this takes it off.

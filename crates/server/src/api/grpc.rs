@@ -81,7 +81,8 @@ impl gavel_server::Gavel for Grpc {
     async fn exchange(&self, request: Request<Streaming<Frame>>) -> Answer<exchange::Frames> {
         let visit = request.extensions().get::<Visit>().expect("the gate adds it");
         let (buffer, unary) = (visit.open_buffer(), UnaryCalls::new(self.unary_routes.clone(), visit.clone()));
-        answer(Ok(exchange::open(self.gateway.clone(), caller(&request), buffer, unary, request.into_inner())))
+        let (caller, entrance) = (caller(&request), request.extensions().get().cloned());
+        answer(Ok(exchange::open(self.gateway.clone(), caller, buffer, unary, entrance, request.into_inner())))
     }
 
     async fn link(&self, request: Request<Streaming<Frame>>) -> Answer<link::Frames> {
@@ -194,7 +195,9 @@ impl gavel_server::Gavel for Grpc {
     }
 
     async fn backup(&self, request: Request<BackupRequest>) -> Answer<backup::Chunks> {
-        answer(self.replica()?.service.clone().backup(caller(&request), request.into_inner()).await)
+        let service = self.replica()?.service.clone();
+        let is_standby = service.standbys.note(request.metadata());
+        answer(service.backup(caller(&request), request.into_inner(), is_standby).await)
     }
 
     async fn list_doubts(&self, request: Request<ListDoubtsRequest>) -> Answer<ListDoubtsResponse> {
@@ -226,28 +229,26 @@ impl gavel_server::Gavel for Grpc {
         };
         // A gateway knows this even if no replica has answered in time.
         let is_drill = status.is_drill || self.gateway.with(|gateway| gateway.is_in_drill());
-        // Every command of 0.2.0 that is not made on a stream goes to an endpoint that has answered this.
-        if is_drill && !request.metadata().contains_key(KNOWS_DRILLS) {
-            let detail = "this is a drill, which the caller cannot tell from the live cluster; use a gavel that is \
-                          later than 0.2.0, or send the metadata gavel-knows-drills";
-            return answer(Err(Problem::new(Code::Conflict, detail)));
-        }
         answer(Ok(Status { is_drill, ..status }))
     }
 
     async fn list_queues(&self, request: Request<ListQueuesRequest>) -> Answer<ListQueuesResponse> {
+        self.replica()?.monitor.catch_up_unless(request.get_ref().stale).await?;
         answer(self.replica()?.monitor.queues(&caller(&request)).await.map(|queues| ListQueuesResponse { queues }))
     }
 
-    async fn list_shards(&self, _: Request<ListShardsRequest>) -> Answer<ListShardsResponse> {
+    async fn list_shards(&self, request: Request<ListShardsRequest>) -> Answer<ListShardsResponse> {
+        self.replica()?.monitor.catch_up_unless(request.get_ref().stale).await?;
         answer(self.replica()?.monitor.shards().await.map(|shards| ListShardsResponse { shards }))
     }
 
     async fn list_workers(&self, request: Request<ListWorkersRequest>) -> Answer<ListWorkersResponse> {
+        self.replica()?.monitor.catch_up_unless(request.get_ref().stale).await?;
         answer(self.replica()?.monitor.workers(&caller(&request)).await)
     }
 
     async fn list_transactions(&self, request: Request<ListTransactionsRequest>) -> Answer<ListTransactionsResponse> {
+        self.replica()?.monitor.catch_up_unless(request.get_ref().stale).await?;
         answer(self.replica()?.monitor.list_transactions(request.into_inner()).await)
     }
 

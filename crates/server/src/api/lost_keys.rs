@@ -10,7 +10,6 @@ use std::{
 
 use foldhash::HashSet;
 use gavel_core::{
-    ClusterVersion,
     handler::Call,
     state::{KeyDigest, Order, State},
 };
@@ -89,9 +88,6 @@ impl Service {
     }
 
     async fn order_lost_keys(&self, mut digests: Vec<KeyDigest>) -> Result<()> {
-        while self.inspect_state(State::versions).await?.current < ClusterVersion::SIXTH {
-            sleep(RETRY_AFTER).await;
-        }
         let find_missing = move |state: &State| {
             digests.retain(|&digest| !state.has_lost_key(digest));
             digests

@@ -1,7 +1,7 @@
 //! Operators' changes to the group.
 
 use gavel_core::{
-    ClusterVersion, Replica, ReplicaId,
+    Replica, ReplicaId,
     consensus::Member,
     state::{GROUP_IS_FULL, Order, State},
 };
@@ -24,6 +24,12 @@ impl Service {
         let replaces = (!add.replaces.is_empty()).then(|| id_of(&add.replaces));
         let newcomer = member(&name, &address);
         self.check_ready().await?;
+        if add.removed_disks_erased {
+            self.catch_up().await?;
+            if self.inspect_state(State::most_voters_until_erased).await?.is_some() {
+                self.order(caller, Order::VouchErased).await?;
+            }
+        }
         self.check_newcomer(newcomer.clone(), replaces).await?;
         self.order(caller, Order::Add { newcomer, replaces }).await?;
         self.status().await
@@ -71,19 +77,9 @@ impl Service {
     pub(super) async fn remove_replica(&self, caller: &Caller, name: &str) -> Result<proto::Status> {
         let id = id_of(name);
         self.check_ready().await?;
-        // Cluster version 5 does not check again as it applies the order, so each must see the one before it.
-        let _turn = self.removals.acquire().await;
         self.catch_up().await?;
         let absent = self.inspect(Replica::absent_voters).await?;
-        let prepare = move |state: &State| {
-            if state.versions().current >= ClusterVersion::SIXTH {
-                Ok(Order::RemoveIfSpare { id, absent })
-            } else {
-                state.check_removal(id, &absent).map(|()| Order::Remove(id))
-            }
-        };
-        let order = self.inspect_state(prepare).await?.map_err(|why| Problem::new(Code::Invalid, why))?;
-        self.order(caller, order).await?;
+        self.order(caller, Order::RemoveIfSpare { id, absent }).await?;
         self.status().await
     }
 

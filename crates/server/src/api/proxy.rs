@@ -6,8 +6,8 @@ use std::{sync::Arc, time::Duration};
 use axum::{
     Router,
     body::Body,
-    extract::{FromRequestParts, MatchedPath, Request, State},
-    http::{HeaderName, Method, Uri, header, request::Parts},
+    extract::{MatchedPath, Request, State},
+    http::{HeaderName, Method, header, request::Parts},
     response::Response,
     routing::{MethodFilter, on},
 };
@@ -15,7 +15,6 @@ use bytes::Bytes;
 use gavel_gateway::TICK;
 use gavel_proto::{Code, GetStatusRequest, Problem, Role, Status, gavel_client::GavelClient};
 use http_body_util::{BodyExt, Full};
-use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use tokio::time::{sleep, timeout};
 use tonic::transport::Channel;
 use tower::ServiceExt;
@@ -26,7 +25,6 @@ use super::{
     drain::drain,
     failure::{is_grpc, refuse},
     first_copy::OF_THIS_LINEAGE,
-    http::extract::Key,
 };
 use crate::gateway::{GatewayHandle, dialer::Dialer};
 
@@ -99,7 +97,6 @@ impl Proxy {
         let authorization = caller.token().and_then(|token| format!("Bearer {token}").parse().ok());
         let send = |channel| {
             let mut request = tonic::Request::new(GetStatusRequest {});
-            request.metadata_mut().insert(gavel_proto::KNOWS_DRILLS, 1.into());
             if let Some(authorization) = authorization.clone() {
                 request.metadata_mut().insert(header::AUTHORIZATION.as_str(), authorization);
             }
@@ -124,9 +121,6 @@ async fn forward(State(proxy): State<Arc<Proxy>>, route: MatchedPath, request: R
     if parts.headers.get(REQUEST_ID).is_none_or(|id| id.is_empty()) {
         parts.headers.insert(REQUEST_ID, crate::machine::random().into());
     }
-    if let Some(uri) = with_key_in_path(route.as_str(), &parts).await {
-        parts.uri = uri;
-    }
     let is_grpc = is_grpc(&parts.headers);
     let most_bytes = if route.as_str() == "/v1/schedules/{name}" { SCHEDULE_BYTES } else { REQUEST_BYTES };
     let body = match drain(body, most_bytes, gavel_proto::limits::FRAME_BYTES).await {
@@ -149,14 +143,6 @@ async fn forward(State(proxy): State<Arc<Proxy>>, route: MatchedPath, request: R
         }
         _ => refuse(Problem::new(Code::NoQuorum, "this gateway cannot reach any replica; try again shortly"), is_grpc),
     }
-}
-
-/// Release 0.2.0 ignores a key in the query, and would act on the key `-`. A bad request is left for the replica to refuse.
-async fn with_key_in_path(route: &str, parts: &Parts) -> Option<Uri> {
-    let ((before, after), query) = route.split_once("{key}").zip(parts.uri.query())?;
-    let Key(key) = Key::from_request_parts(&mut parts.clone(), &()).await.ok()?;
-    let uri = format!("{before}{}{after}?{query}", utf8_percent_encode(&key, NON_ALPHANUMERIC));
-    uri.parse().ok().filter(|_| (1..=gavel_proto::limits::KEY_BYTES).contains(&key.len()))
 }
 
 /// Reads the whole answer, so that a caller who does not read cannot hold up the others on the shared connection.
@@ -183,26 +169,4 @@ async fn send(channel: Channel, parts: &Parts, body: Bytes) -> Option<Response> 
 /// A unary gRPC call has its status among the headers only if it has failed.
 fn is_success(response: &Response) -> bool {
     response.status().is_success() && !response.headers().contains_key("grpc-status")
-}
-
-#[cfg(test)]
-mod tests {
-    use axum::routing::get;
-
-    use super::*;
-
-    #[tokio::test]
-    async fn a_key_in_the_query_is_passed_on_in_the_path_too() {
-        let echo = async |route: MatchedPath, parts: Parts| {
-            with_key_in_path(route.as_str(), &parts).await.unwrap_or(parts.uri).to_string()
-        };
-        let routes = Router::new().route("/v1/jobs/{key}/history", get(echo));
-        for (given, sent) in
-            [("-/history?key=a%2Fb+c", "a%2Fb%20c/history?key=a%2Fb+c"), ("a/history?key=b", "a/history?key=b")]
-        {
-            let request = Request::get(format!("/v1/jobs/{given}")).body(Body::empty()).unwrap();
-            let answer = routes.clone().oneshot(request).await.unwrap().into_body().collect().await.unwrap();
-            assert_eq!(answer.to_bytes(), format!("/v1/jobs/{sent}"));
-        }
-    }
 }

@@ -1,6 +1,9 @@
 //! Pauses, resumes and limits queues.
 
-use gavel_core::state::{Order, QueueChange};
+use gavel_core::{
+    Name,
+    state::{Order, QueueChange},
+};
 use gavel_proto::{Code, Problem, QueueLimits, UpdateQueueRequest};
 
 use super::{
@@ -19,6 +22,25 @@ fn limit<T>(field: &str, value: Option<T>, is_lifted: bool) -> Result<Option<Opt
 }
 
 impl Service {
+    /// In a token, `billing-*` stands for many queues. Here it is one name, so it is taken only if a queue has it.
+    async fn check_is_no_pattern(&self, name: &Name, change: QueueChange) -> Result<()> {
+        self.catch_up().await?;
+        let counts = self.inspect_state(|state| state.count_queues()).await?;
+        let wanted = name.clone();
+        let queue = self.read_disk(move || counts.by_name().remove(&wanted)).await?;
+        let only_lifts = change.paused != Some(true)
+            && change.max_running.flatten().is_none()
+            && change.max_per_s.flatten().is_none();
+        if queue.is_some_and(|it| only_lifts || it.ready + it.delayed + it.blocked + it.running + it.workers > 0) {
+            return Ok(());
+        }
+        let detail = format!(
+            "no queue with jobs or workers is named {name:?}, and a pattern changes none; name each queue, as `gavel \
+             queue list` shows them"
+        );
+        Err(Problem::new(Code::Invalid, detail))
+    }
+
     pub(super) async fn update_queue(
         &self,
         caller: &Caller,
@@ -34,6 +56,9 @@ impl Service {
         };
         let names = [name.clone()];
         self.inspect_state(move |state| state.check_queues_in_use(&names)).await?.map_err(wire::problem)?;
+        if name.contains('*') {
+            self.check_is_no_pattern(&name, change).await?;
+        }
 
         self.order_once(caller, Order::LimitQueue(name.clone(), change), request_id).await?;
         let limits = self.inspect_after_order(move |state| state.queue_limits(&name)).await?;

@@ -1,7 +1,7 @@
 //! Puts, reads, lists and deletes cron schedules. Every answer reflects all that was acknowledged before its request.
 
 use gavel_core::{
-    ClusterVersion, Name, ScheduleSpec, digest,
+    Name, ScheduleSpec, check_days_are_unambiguous, digest,
     state::{Act, Order, Schedule, ScheduleChange, State},
 };
 use gavel_proto as proto;
@@ -54,8 +54,17 @@ impl Service {
         let now = self.inspect_state(State::wall).await?;
         let sent = put.spec.clone().unwrap_or_default();
         let spec = self.read_disk(move || schedules::spec(put.spec, now)).await??;
+        if let Err(why) = check_days_are_unambiguous(&spec.cron) {
+            // Programs put their schedules at each start, and one that is stored so must go on working.
+            let stored = self.get_schedule(&name).await.map(|schedule| schedule.spec.unwrap_or_default().cron);
+            match stored {
+                Ok(cron) if cron == spec.cron => {}
+                Err(problem) if problem.code() != proto::Code::NotFound => return Err(problem),
+                _ => return Err(proto::Problem::new(proto::Code::Invalid, why)),
+            }
+        }
         let copies = digest_of(request_id, caller, &name, Some(schedules::in_digest(&sent, spec.clone())));
-        self.change_schedule(caller, name.clone(), Some(spec.clone()), copies).await?;
+        self.change_schedule(caller, name.clone(), Some(spec.clone()), copies, request_id).await?;
 
         // A later change may have replaced or deleted it already. This one was saved all the same.
         let as_put = Schedule::new(name, spec, Act { at: now, by: caller.actor() });
@@ -68,7 +77,7 @@ impl Service {
 
     pub(super) async fn delete_schedule(&self, caller: &Caller, name: &str, request_id: &[u8]) -> Result<()> {
         let name = schedules::name(name)?;
-        self.change_schedule(caller, name.clone(), None, digest_of(request_id, caller, &name, None)).await
+        self.change_schedule(caller, name.clone(), None, digest_of(request_id, caller, &name, None), request_id).await
     }
 
     async fn change_schedule(
@@ -77,18 +86,17 @@ impl Service {
         name: Name,
         spec: Option<ScheduleSpec>,
         copies: Option<Digests>,
+        request_id: &[u8],
     ) -> Result<()> {
-        let request_id = copies.map(|digests| digests.with_token);
-        let change = Box::new(ScheduleChange { name: name.clone(), spec, by: caller.actor(), request_id });
+        let with_token = copies.map(|digests| digests.with_token);
+        let change = Box::new(ScheduleChange { name: name.clone(), spec, by: caller.actor(), request_id: with_token });
         let deed = if change.spec.is_some() { "put" } else { "deleted" };
-        let version = self.inspect_state(State::versions).await?.current;
-        let order = match copies {
-            Some(digests) if version >= ClusterVersion::SIXTH => {
-                Order::Once(digests.without_token, Box::new(Order::Schedule(change)))
+        match copies {
+            Some(digests) => {
+                self.order_first_copy(caller, digests.without_token, Order::Schedule(change), request_id).await?;
             }
-            _ => Order::Schedule(change),
-        };
-        self.order(caller, order).await?;
+            None => self.order(caller, Order::Schedule(change)).await?,
+        }
         tracing::info!(%name, by = caller.actor().as_deref(), "{deed} a schedule");
         Ok(())
     }

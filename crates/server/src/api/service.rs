@@ -3,7 +3,7 @@
 use std::{future::poll_fn, sync::Arc};
 
 use gavel_core::{
-    CallerId, ClusterVersion, Replica, Role,
+    CallerId, Replica, Role,
     handler::{Reply, Request},
     state::{Image, Order, State, Wish},
 };
@@ -13,6 +13,7 @@ use tokio::sync::Semaphore;
 
 use super::{
     access::Caller, dead_letters::OldRetrySearch, link_places::LinkPlaces, lost_keys::LostKeys, monitor::gateways,
+    standbys::Standbys,
 };
 use crate::{
     disk::{DISKS_FULL, KeyKeeper},
@@ -30,6 +31,8 @@ const DISK_READS_AT_ONCE: usize = 4;
 const HOLDERS_AT_ONCE: usize = 64;
 /// Each holds megabytes of jobs, and has a thousand requests on their way to the log.
 const BULK_CHANGES_AT_ONCE: usize = 4;
+/// Each holds a snapshot, and its encoding.
+const STANDBYS_AT_ONCE: usize = 2;
 
 pub(super) type Result<T> = std::result::Result<T, Problem>;
 
@@ -40,14 +43,15 @@ pub(super) struct Service {
     /// As of the start.
     pub(super) may_lack_last_write: bool,
     pub(super) backups: Arc<Semaphore>,
+    /// A standby asks all the time, and must not take the turn of a person's backup.
+    pub(super) standbys_backups: Arc<Semaphore>,
+    pub(super) standbys: Standbys,
     pub(super) probes: Arc<Semaphore>,
     disk_reads: Arc<Semaphore>,
     pub(super) retries: Semaphore,
     pub(super) histories: Semaphore,
     pub(super) searches: Semaphore,
     pub(super) bulk_changes: Semaphore,
-    /// Of replicas.
-    pub(super) removals: Semaphore,
     /// For holding a catalog of the open jobs.
     pub(super) catalogs: Semaphore,
     pub(super) old_retry_search: OldRetrySearch,
@@ -76,13 +80,14 @@ impl Service {
             keys,
             may_lack_last_write,
             backups,
+            standbys_backups: Arc::new(Semaphore::new(STANDBYS_AT_ONCE)),
+            standbys: Standbys::default(),
             probes,
             disk_reads,
             retries,
             histories,
             searches,
             bulk_changes: Semaphore::new(BULK_CHANGES_AT_ONCE),
-            removals: Semaphore::new(1),
             catalogs: Semaphore::new(1),
             old_retry_search: OldRetrySearch::default(),
             links: LinkPlaces::default(),
@@ -132,19 +137,14 @@ impl Service {
         }
         let digest = blake3::hash(&postcard::to_stdvec(&(request_id, &order)).expect("orders always encode"));
         let digest = u64::from_le_bytes(*digest.as_bytes().first_chunk().expect("it has 32 bytes"));
-        self.order(caller, Order::Once(digest, Box::new(order))).await
+        self.order_first_copy(caller, digest, order, request_id).await
     }
 
     /// Returns once this replica has applied the order.
     pub(super) async fn order(&self, caller: &Caller, mut order: Order) -> Result<()> {
         // The token was let in by what this replica had applied, and that may be behind.
         if let Some(id) = caller.token_id() {
-            if self.inspect_state(State::versions).await?.current >= ClusterVersion::SIXTH {
-                order = Order::WithToken(id.into(), Box::new(order));
-            } else {
-                self.catch_up().await?;
-                self.check_token(caller)?;
-            }
+            order = Order::WithToken(id.into(), Box::new(order));
         }
         match self.ask(Request::Order(order), 0).await {
             // The state has no word for "unauthenticated".

@@ -39,7 +39,7 @@ fn at_once<F: Future>(events: &Inboxes, call: impl Fn() -> F) -> usize {
 async fn calls_that_hold_a_record_take_turns_and_those_for_the_status_share_a_look() {
     let (service, events, directory) = service();
     let gateway = GatewayHandle::start(&tokio::runtime::Handle::current(), Default::default());
-    let monitor = Monitor::new(service.clone(), gateway, "a:2".into(), directory.path().into());
+    let monitor = Monitor::new(service.clone(), gateway, "a:2".into(), directory.path().into(), false);
     let retry = RetryJobRequest { key: "j".into(), ..Default::default() };
     let search = ListJobsRequest { state: JobState::Failed.into(), ..Default::default() };
     let counts = [
@@ -54,7 +54,7 @@ async fn calls_that_hold_a_record_take_turns_and_those_for_the_status_share_a_lo
 #[tokio::test]
 async fn a_replica_gives_one_backup_at_a_time() {
     let (service, _events, _directory) = service();
-    let backup = || service.clone().backup(Caller::UNRESTRICTED, Default::default());
+    let backup = || service.clone().backup(Caller::UNRESTRICTED, Default::default(), false);
     let first = start(backup());
     let second = tokio::time::timeout(Duration::ZERO, backup()).await.expect("it was not refused");
     assert_eq!(second.err().map(|why| why.code()), Some(Code::Overloaded));

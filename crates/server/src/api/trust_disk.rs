@@ -13,7 +13,7 @@ pub(crate) const MAY_LACK_LAST_WRITE: &str = "this replica's last write is incom
     `gavel cluster trust-disk` with --accept-data-loss";
 
 const HAS_ONE_CLOCK: &str = "this replica has been restored, and only its own clock says which epochs and fencing \
-    tokens the lost cluster can have used; start a second replica first, or restore again with --now";
+    tokens the lost cluster can have used; start a second replica first, or restore again with --now and --trust-now";
 
 /// Says why a disk is not trusted, and what to do.
 pub(crate) fn explain_objection(objection: Objection) -> String {

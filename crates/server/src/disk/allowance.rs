@@ -61,6 +61,11 @@ impl Allowance {
         is_admitted
     }
 
+    /// Whether there is room for what is taken beyond the reserve, but is kept for good.
+    pub(crate) fn has_room_to_follow_up(&self) -> bool {
+        self.log.spent() < self.log.follow_up_limit.load(Relaxed)
+    }
+
     /// If so, only keys that are on record get through, and calls that end work.
     pub(crate) fn is_spent(&self) -> bool {
         self.log.spent() >= self.log.limit.load(Relaxed)

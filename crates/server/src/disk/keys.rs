@@ -4,7 +4,7 @@ use std::{
     mem,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::SeqCst},
+        atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst},
     },
     thread,
     time::{Duration, Instant},
@@ -15,7 +15,7 @@ use gavel_core::{
     Found, Index, Input, LookUp, PageNumber, ReplicaId, Snapshot,
     state::{Finished, Image},
 };
-use gavel_storage::{Error, Folder, KeyStore, Pinned, Result, VersionMark};
+use gavel_storage::{Error, Folder, KeyStore, Part, Pinned, Result, VersionMark};
 use tokio::sync::oneshot;
 
 use super::look_ups::{Later, READERS, Reads};
@@ -54,6 +54,8 @@ pub(crate) struct KeyKeeper {
     /// How many of them have been sent and are not done.
     pending: Arc<AtomicUsize>,
     reads: Arc<Reads>,
+    /// The size of the last snapshot, if the disk had no room for it.
+    skipped_bytes: Arc<AtomicU64>,
     pub(crate) store: KeyStore,
     /// Where the snapshot is.
     pub(crate) folder: Folder,
@@ -65,7 +67,14 @@ impl KeyKeeper {
         let (saves, queued_saves) = crossbeam_channel::unbounded();
         let (pages, queued_pages) = crossbeam_channel::unbounded();
         let saved = store.through();
-        let keeper = Self { tasks, pending: Arc::default(), reads: Arc::new(Reads::new(store.clone())), store, folder };
+        let keeper = Self {
+            tasks,
+            pending: Arc::default(),
+            skipped_bytes: Arc::default(),
+            reads: Arc::new(Reads::new(store.clone())),
+            store,
+            folder,
+        };
         keeper.spawn("archive", core, move |keeper, core| keeper.serve(queued_tasks, &saves, &pages, core));
         keeper.spawn("snapshots", core, move |keeper, core| {
             keeper.save_snapshots(queued_saves, saved, &version_mark, core)
@@ -115,6 +124,15 @@ impl KeyKeeper {
         &self.reads.allowance
     }
 
+    pub(crate) fn skipped_snapshot_bytes(&self) -> u64 {
+        self.skipped_bytes.load(SeqCst)
+    }
+
+    /// The room that the finished keys and the shelf take.
+    pub(crate) fn stored_bytes(&self) -> u64 {
+        Part::ALL.into_iter().map(|part| self.store.stats(part)).map(|it| it.bytes + it.index_disk_bytes).sum()
+    }
+
     /// The keys that go with an image of the last entry stored. There is no answer while the replica is catching up.
     pub(crate) fn mark(&self, image: Image) -> oneshot::Receiver<(Image, Pinned)> {
         let (reply, answer) = oneshot::channel();
@@ -144,6 +162,7 @@ impl KeyKeeper {
         for task in tasks {
             match task {
                 Task::Store(finished) => {
+                    METERS.note_dropped_results(&finished);
                     self.store.store(&finished)?;
                     if !finished.is_empty() {
                         core.keys_stored(finished.len());
@@ -188,13 +207,15 @@ impl KeyKeeper {
             if let Some(keys) = keys.filter(|_| index > saved) {
                 mark.keep_at_least(snapshot.image.version())?;
                 match METERS.snapshot_saves.time(|| self.store.save(&self.folder, &snapshot, keys)) {
-                    Err(error @ gavel_storage::Error::NoRoom) if fetched_from.is_none() => {
+                    Err(error @ gavel_storage::Error::NoRoom(bytes)) if fetched_from.is_none() => {
+                        self.skipped_bytes.store(bytes, SeqCst);
                         tracing::error!("{error}, so nothing can be deleted; make room");
                         core.send(Input::SnapshotSkipped);
                         continue;
                     }
                     outcome => outcome?,
                 }
+                self.skipped_bytes.store(0, SeqCst);
                 saved = index;
             }
             let Some(from) = fetched_from else {

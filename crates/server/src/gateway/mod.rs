@@ -176,7 +176,7 @@ impl Drop for Write<'_> {
 
 /// Dropping it closes the stream.
 pub(crate) struct Stream {
-    gateway: GatewayHandle,
+    pub(crate) gateway: GatewayHandle,
     pub(crate) id: StreamId,
 }
 

@@ -154,11 +154,14 @@ impl Outputs {
                 self.shared.core.applier.post_with(ApplierEvent::Input(applier::Input::FromReplica(mail), None), wakes);
             }
             Output::Write(number, write) => {
-                self.shared.keys.allowance().spend(write.entries.iter().map(|entry| entry.bytes()).sum());
+                self.shared
+                    .keys
+                    .allowance()
+                    .spend(write.entries.iter().map(gavel_core::compression::expanded_bytes).sum());
                 self.log.send(log::Task::Write(number, write));
             }
             Output::ReadLog { from, through } => self.log.send(log::Task::Read { from, through }),
-            Output::Trim { snapshot, wanted_after } => self.log.send(log::Task::Trim { snapshot, wanted_after }),
+            Output::Trim(retention) => self.log.send(log::Task::Trim(retention)),
             Output::FetchSnapshot { from, need } => self.peers.fetch_snapshot(from, need),
         }
     }

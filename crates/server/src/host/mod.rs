@@ -73,12 +73,13 @@ pub(crate) fn start(
     snapshot.iter().for_each(|snapshot| group.note_version(snapshot.image.version()));
     let peers = Peers::start(peer_listener, group.clone(), handle.clone(), keys.clone());
     let log = log::LogKeeper::start(recovered.log, directory, is_believed_alone, &handle);
-    let (started, unapplied) = (Instant::now(), recovered.contents.entries.clone());
+    let started = Instant::now();
+    let unapplied = recovered.contents.entries.clone();
     let (mut replica, applier, board) = Replica::new(&identity, settings, recovered.contents, snapshot, now(started));
     let version_mark = directory.version_mark();
     replica.handle(Input::VersionMarked(version_mark.get()));
     handle.revoked.send_replace(applier.state().revoked().clone());
-    handle.suspended.send_replace(gavel_core::state::revocations_in(&unapplied, applier.state().revoked()));
+    handle.suspended.send_replace(gavel_core::compression::revocations_in(unapplied, applier.state().revoked()));
     let shared = Arc::new(Shared { started, board: Mutex::new(board), core: handle.clone(), keys: keys.clone() });
 
     let apply = apply::Host::new(applier, shared.clone());

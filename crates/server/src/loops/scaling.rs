@@ -28,7 +28,7 @@ const MOST_DOUBLINGS: u32 = 4;
 const COST_OF_SPLITTING: f64 = 1.6;
 
 /// How often a busy loop polls for a crowd, whose every call has packets of its own. Each hop waits up to that long.
-const POLL_EVERY: Duration = Duration::from_micros(200);
+const POLL_EVERY: Duration = Duration::from_micros(500);
 /// The same while several serve it.
 const POLL_SEVERAL_EVERY: Duration = Duration::from_millis(1);
 /// With fewer, calls already share packets, and polling would lengthen their slowest waits.
@@ -36,7 +36,7 @@ const CROWD_CONNECTIONS: u64 = 1000;
 /// Unless the loops take more cores than this, when their wake-ups cost others more than the polling does.
 const HEAVY_CORES: f64 = 0.9;
 /// While all together are less busy than this, as with a lone caller, every packet wakes its loop at once.
-const PACED_SHARE: f64 = 0.35;
+const PACED_SHARE: f64 = 0.25;
 
 /// What a loop has done.
 #[derive(Clone, Copy, Default)]

@@ -11,9 +11,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use gavel_core::handler::Measure;
 pub(crate) use gavel_core::handler::{Operation, Stage};
-use gavel_proto::{Code, Problem};
+use gavel_core::{JobState, JobStatus, Status, handler::Measure, state::Finished};
+use gavel_proto::{Code, Problem, limits};
 
 use histogram::Histogram;
 
@@ -50,6 +50,8 @@ pub(crate) struct Meters {
     pub(crate) damaged_shelf_pages: AtomicU64,
     pub(crate) repaired_pages: AtomicU64,
     pub(crate) snapshot_saves: Histogram,
+    pub(crate) dropped_results: AtomicU64,
+    dropped_result_logged_at: Mutex<Option<Instant>>,
 }
 
 impl Meters {
@@ -91,6 +93,23 @@ impl Meters {
 
     pub(crate) fn dropped(&self, from: Source) -> u64 {
         self.dropped[from as usize].load(Relaxed)
+    }
+
+    /// Counts the jobs among these that have succeeded without their results, and logs at most one a second.
+    pub(crate) fn note_dropped_results(&self, finished: &Finished) {
+        for (_, record) in finished.iter() {
+            let Status::Job(JobStatus { state: JobState::Succeeded(result), queue, .. }) = &record.status else {
+                continue;
+            };
+            let Some(why) = limits::why_dropped(result) else { continue };
+            let count = self.dropped_results.fetch_add(1, Relaxed) + 1;
+            let mut logged_at = self.dropped_result_logged_at.lock().expect("nothing panics under this lock");
+            if logged_at.is_none_or(|at| at.elapsed() >= Duration::from_secs(1)) {
+                *logged_at = Some(Instant::now());
+                let (queue, why) = (queue.as_str(), format!("{why:.200}"));
+                tracing::warn!(queue, why, count, "a job has succeeded, but its result was dropped");
+            }
+        }
     }
 
     pub(crate) fn note_refusal(&self, problem: &Problem) {

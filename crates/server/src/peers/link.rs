@@ -21,7 +21,7 @@ use gavel_storage::frame;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 
-use super::pipe::Pipe;
+use super::{pacer::Pacer, pipe::Pipe};
 use crate::{
     group::{self, Group},
     meters::{METERS, Source},
@@ -62,7 +62,7 @@ struct Greeting {
     /// The cluster version, as far as the dialler has applied the log, and the newest that it supports.
     version: ClusterVersion,
     newest_version: ClusterVersion,
-    /// Release 0.2.0 does not send this, and ignores it.
+    /// Left out unless it is true.
     #[serde(skip_serializing_if = "std::ops::Not::not", deserialize_with = "false_if_absent")]
     is_lineage_borrowed: bool,
 }
@@ -75,13 +75,15 @@ pub(super) struct Link {
     pub(super) pipe: Pipe,
     incoming: Vec<u8>,
     outgoing: Vec<u8>,
+    pacer: Pacer,
     /// Whoever has asked for a transfer. It is sent no more once it has left the group.
     reader: Option<(ReplicaId, Arc<Group>)>,
 }
 
 impl Link {
     pub(super) fn new(pipe: Pipe) -> Self {
-        Self { pipe, incoming: vec![0; FIRST_ROOM_BYTES], outgoing: Vec::new(), reader: None }
+        let pacer = Pacer::new(pipe.socket());
+        Self { pipe, incoming: vec![0; FIRST_ROOM_BYTES], outgoing: Vec::new(), pacer, reader: None }
     }
 
     /// Fails with [`io::ErrorKind::InvalidInput`] if the two replicas are not set up to work together.
@@ -193,7 +195,17 @@ impl Link {
         if self.reader.as_ref().is_some_and(|(reader, group)| !group.has_member(*reader)) {
             return Err(io::Error::other("it has left the group"));
         }
+        if self.reader.is_some() {
+            return self.flush_bulk();
+        }
         self.pipe.write_all(&self.outgoing)?;
+        self.outgoing.clear();
+        Ok(())
+    }
+
+    /// Yields the network to other traffic.
+    pub(super) fn flush_bulk(&mut self) -> io::Result<()> {
+        self.pacer.write_all(&mut self.pipe, &self.outgoing)?;
         self.outgoing.clear();
         Ok(())
     }
@@ -296,6 +308,8 @@ impl Greeting {
                 on_outdated(self.version);
             }
             Err(format!("the cluster is at {}; upgrade gavel on {}", self.version.beyond_this_build(), group.own.name))
+        } else if self.newest_version < ClusterVersion::OLDEST_SERVED {
+            Err(format!("it does not run beside a release from before 0.3.0; upgrade gavel on {}", self.name))
         } else if self.newest_version < group.version() {
             let (version, Self { name, newest_version, .. }) = (group.version(), self);
             Err(format!(

@@ -2,6 +2,7 @@
 
 mod link;
 mod outbound;
+mod pacer;
 mod pipe;
 mod porch;
 mod repair;
@@ -21,7 +22,10 @@ use std::{
 };
 
 use anyhow::Context;
-use gavel_core::{Envelope, Input, Message, Need, ReplicaId, consensus::Member};
+use gavel_core::{
+    Envelope, Input, Message, Need, ReplicaId,
+    consensus::{Member, RaftBody},
+};
 use tokio::sync::Semaphore;
 
 use crate::{
@@ -32,7 +36,7 @@ use crate::{
     tcp,
 };
 use link::{Link, Purpose};
-use outbound::Outbound;
+use outbound::{Heartbeat, Lanes, Outbound};
 use porch::{Place, Porch};
 
 const RECONNECT_AFTER: Duration = Duration::from_millis(25);
@@ -67,6 +71,32 @@ pub(crate) fn is_spare(group: &Group) -> bool {
     };
     let mut others = group.listed.members.iter().filter(|member| member.id != group.own.id);
     others.any(|member| matches!(ask(member), Ok(transfer::Reply::End)))
+}
+
+impl Lanes for Envelope {
+    fn is_bulk(&self) -> bool {
+        matches!(&self.message, Message::Raft(message) if message.is_catch_up())
+    }
+
+    fn heartbeat(&self) -> Option<Heartbeat> {
+        match &self.message {
+            Message::Pulse(..) => Some(Heartbeat::Pulse),
+            Message::Raft(raft) if matches!(raft.body, RaftBody::Heartbeat { .. }) => Some(Heartbeat::Raft),
+            Message::Bulletin(_) => Some(Heartbeat::Bulletin),
+            _ => None,
+        }
+    }
+
+    fn try_to_overtake(&mut self, bulk: &Self) -> bool {
+        match (&mut self.message, &bulk.message) {
+            (Message::Pulse(pulse, _), Message::Raft(append)) => {
+                pulse.overtake(append);
+                true
+            }
+            (Message::Raft(message), _) => !message.follows_appends(),
+            _ => true,
+        }
+    }
 }
 
 struct Shared {

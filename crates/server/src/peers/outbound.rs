@@ -3,6 +3,9 @@
 //! Waking a thread takes longer than sending a short message. So while nothing is queued, the caller writes to the socket
 //! itself, without blocking. Anything long, or that the socket will not take at once, is left to the peer's own thread.
 //!
+//! *Bulk* is what a laggard is sent to catch up. It waits here and not in the socket, goes one message at a time, and
+//! yields the network. Whatever need not keep its order with it goes first. A large payload yields the network too.
+//!
 //! That thread also sends *keepalives*, which are empty frames, while heartbeats are late. A busy machine holds up one
 //! thread far more often than all of them, and that must not pass for a failure.
 
@@ -15,18 +18,36 @@ use std::{
 
 use gavel_core::{
     Lineage,
-    consensus::tuning::{KEEPALIVE_AFTER, KEEPALIVES_FOR},
+    consensus::{
+        OVERSIZED_BYTES,
+        tuning::{KEEPALIVE_AFTER, KEEPALIVES_FOR},
+    },
 };
 use gavel_storage::frame;
 use serde::Serialize;
 
 use super::link::Link;
 
-/// Beyond this many waiting batches, further ones are dropped. The core sends again whatever matters.
-const QUEUED_BATCHES: usize = 4096;
+/// Beyond this many waiting messages, further ones are dropped. The core sends again whatever matters.
+const QUEUED_MESSAGES: usize = 16_384;
 const WRITE_BYTES: usize = 256 << 10;
 /// Copying more than this for every peer in turn would take longer than waking their threads.
 const SHORT_BYTES: usize = 32 << 10;
+
+#[derive(Clone, Copy)]
+pub(super) enum Heartbeat {
+    Pulse,
+    Raft,
+    Bulletin,
+}
+
+pub(super) trait Lanes {
+    fn is_bulk(&self) -> bool;
+    /// Its kind, if the next of that kind says all that this does.
+    fn heartbeat(&self) -> Option<Heartbeat>;
+    /// Whether this may be sent before `bulk`, and before the later messages that may not. If so, it is made fit for that.
+    fn try_to_overtake(&mut self, bulk: &Self) -> bool;
+}
 
 pub(super) struct Outbound<T> {
     state: Mutex<State<T>>,
@@ -34,17 +55,59 @@ pub(super) struct Outbound<T> {
 }
 
 struct State<T> {
-    queued: VecDeque<Vec<T>>,
+    queued: VecDeque<T>,
+    /// Bulk that was next to be sent, and what could not overtake it. All of these are older than the rest.
+    held: VecDeque<T>,
     /// The link while its thread sleeps, or how it failed meanwhile, with the lineage in its greeting.
     idle: Option<(io::Result<Link>, Option<Lineage>)>,
+    /// The thread has something to see to: messages, the rest of one, or a failure.
+    needs_flush: bool,
     used_at: Instant,
     keepalives_until: Instant,
 }
 
-impl<T: Serialize> Outbound<T> {
+impl<T: Lanes> State<T> {
+    fn is_empty(&self) -> bool {
+        self.queued.is_empty() && self.held.is_empty()
+    }
+
+    /// Hundreds gather behind a large payload on a thin link. They would fill it for seconds more, and make this
+    /// replica seem slow.
+    fn drop_old_heartbeats(&mut self) {
+        let mut left = [0; 3];
+        self.queued.iter().filter_map(T::heartbeat).for_each(|kind| left[kind as usize] += 1);
+        self.queued.retain(|message| {
+            message.heartbeat().is_none_or(|kind| {
+                left[kind as usize] -= 1;
+                left[kind as usize] == 0
+            })
+        });
+    }
+
+    fn next(&mut self) -> Option<T> {
+        while self.held.front().is_none_or(T::is_bulk)
+            && let Some(mut message) = self.queued.pop_front()
+        {
+            if !message.is_bulk() && self.held.front().is_none_or(|bulk| message.try_to_overtake(bulk)) {
+                return Some(message);
+            }
+            self.held.push_back(message);
+        }
+        self.held.pop_front()
+    }
+}
+
+impl<T: Serialize + Lanes> Outbound<T> {
     pub(super) fn new() -> Self {
         let now = Instant::now();
-        let state = State { queued: VecDeque::new(), idle: None, used_at: now, keepalives_until: now };
+        let state = State {
+            queued: VecDeque::new(),
+            held: VecDeque::new(),
+            idle: None,
+            needs_flush: false,
+            used_at: now,
+            keepalives_until: now,
+        };
         Self { state: Mutex::new(state), has_work: Condvar::new() }
     }
 
@@ -56,7 +119,7 @@ impl<T: Serialize> Outbound<T> {
     pub(super) fn send(&self, mut messages: Vec<T>, lineage: Option<Lineage>) {
         let mut state = self.state();
         state.used_at = Instant::now();
-        if state.queued.is_empty()
+        if !state.needs_flush
             && let Some((Ok(link), greeted_with)) = &mut state.idle
             && *greeted_with == lineage
             && frame::body_bytes(&messages) <= SHORT_BYTES
@@ -68,9 +131,10 @@ impl<T: Serialize> Outbound<T> {
                 Err(error) => state.idle = Some((Err(error), lineage)),
             }
         }
-        let is_asleep = state.idle.is_some() && state.queued.is_empty();
-        if state.queued.len() < QUEUED_BATCHES {
-            state.queued.push_back(messages);
+        let is_asleep = state.idle.is_some() && !state.needs_flush;
+        state.needs_flush = true;
+        if state.queued.len() + state.held.len() < QUEUED_MESSAGES {
+            state.queued.extend(messages);
         }
         drop(state);
         if is_asleep {
@@ -94,7 +158,7 @@ impl<T: Serialize> Outbound<T> {
         idle_for: Duration,
     ) -> Option<MutexGuard<'a, State<T>>> {
         let slept_at = Instant::now();
-        while state.queued.is_empty() {
+        while !state.needs_flush {
             let is_kept_alive = Instant::now() < state.keepalives_until;
             let longest_gap = if is_kept_alive { KEEPALIVE_AFTER } else { idle_for };
             match longest_gap.checked_sub(state.used_at.max(slept_at).elapsed()) {
@@ -113,8 +177,11 @@ impl<T: Serialize> Outbound<T> {
 
     /// Drops what has waited for a connection. Returns whether there was any.
     pub(super) fn discard(&self) -> bool {
-        let stale = std::mem::take(&mut self.state().queued);
-        !stale.is_empty()
+        let mut state = self.state();
+        let stale = [std::mem::take(&mut state.queued), std::mem::take(&mut state.held)];
+        state.needs_flush = false;
+        drop(state);
+        stale.iter().any(|messages| !messages.is_empty())
     }
 
     /// Sends on `link` until that fails, or nothing has been sent for `idle_for`.
@@ -127,24 +194,34 @@ impl<T: Serialize> Outbound<T> {
     ) -> io::Result<()> {
         loop {
             let mut state = self.state();
+            state.needs_flush = !state.is_empty();
             state.idle = Some((Ok(link), greeted_with));
             let Some(mut state) = self.wait_for_work(state, idle_for) else { return Ok(()) };
             link = state.idle.take().expect("only this thread takes the link").0?;
-            if state.queued.is_empty() {
+            if !state.needs_flush {
                 link.queue(&());
             }
             drop(state);
 
-            let next = || self.state().queued.pop_front();
-            while link.queued_bytes() < WRITE_BYTES
-                && let Some(messages) = next()
+            let next = || self.state().next();
+            let mut is_bulk = false;
+            while !is_bulk
+                && link.queued_bytes() < WRITE_BYTES
+                && let Some(message) = next()
             {
-                messages.iter().for_each(|message| link.queue(message));
+                let before = link.queued_bytes();
+                link.queue(&message);
+                is_bulk = message.is_bulk() || link.queued_bytes() - before > OVERSIZED_BYTES;
             }
             if lineage() != greeted_with {
                 return Err(io::Error::other("this replica has learned its lineage, and greets the others again"));
             }
-            link.flush()?;
+            if is_bulk {
+                link.flush_bulk()?;
+                self.state().drop_old_heartbeats();
+            } else {
+                link.flush()?;
+            }
         }
     }
 }
@@ -167,6 +244,35 @@ mod tests {
     const PATIENCE: Duration = Duration::from_secs(60);
 
     type Numbered = (usize, Bytes);
+
+    const BULK: &[u8] = b"b";
+    const URGENT: &[u8] = b"u";
+
+    impl Lanes for Numbered {
+        fn is_bulk(&self) -> bool {
+            self.1 == BULK
+        }
+
+        fn heartbeat(&self) -> Option<Heartbeat> {
+            (self.1 == URGENT).then_some(Heartbeat::Pulse)
+        }
+
+        fn try_to_overtake(&mut self, _: &Self) -> bool {
+            self.1 == URGENT
+        }
+    }
+
+    #[test]
+    fn only_what_may_overtakes_bulk_and_each_lane_keeps_its_order() {
+        let outbound = Outbound::new();
+        let messages = b"ubobuoubo".chunks(1).map(Bytes::from_static).enumerate();
+        outbound.send(messages.collect(), None);
+        let next = || outbound.state().next().map(|(number, _)| number);
+        assert_eq!(Vec::from_iter(std::iter::from_fn(next).take(5)), [0, 4, 6, 1, 2]);
+        outbound.send(vec![(9, URGENT.into()), (10, URGENT.into())], None);
+        outbound.state().drop_old_heartbeats();
+        assert_eq!(Vec::from_iter(std::iter::from_fn(next)), [10, 3, 5, 7, 8]);
+    }
 
     fn trust(folder: &Path) -> Trust {
         let mut authority = Authority::create(folder, "test").unwrap();
@@ -222,7 +328,7 @@ mod tests {
             let message = |number| (number, Bytes::from(vec![number as u8; 20_001]));
             let is_left_to_thread = || {
                 let state = outbound.state();
-                state.idle.is_none() || !state.queued.is_empty()
+                state.idle.is_none() || state.needs_flush
             };
             let mut sent = 0;
             while !is_left_to_thread() {

@@ -34,7 +34,7 @@ pub(super) enum Request {
     Marks,
     Pages(Span),
     Snapshot,
-    /// Whether the group serves without this replica. [`Reply::End`] says that it does. Release 0.2.0 hangs up.
+    /// Whether the group serves without this replica. [`Reply::End`] says that it does.
     CanSpare(ReplicaId),
 }
 

@@ -2,8 +2,9 @@
 
 use std::{
     fs::File,
-    io::BufReader,
+    io::{self, BufReader, BufWriter},
     path::{Path, PathBuf},
+    thread,
 };
 
 use anyhow::{Context, ensure};
@@ -15,6 +16,7 @@ use gavel_core::{
 use gavel_storage::{
     Marks,
     backup::{self, Backup, Destination, Label},
+    standby::StandbyCopy,
 };
 use serde::Serialize;
 
@@ -163,9 +165,33 @@ pub(super) fn read_chain(paths: &[PathBuf], into: Option<Destination>) -> anyhow
     Ok(chain)
 }
 
+/// Reads a standby's copy as the whole backup that it would export.
+pub(super) fn read_standby(copy: &StandbyCopy, into: Option<Destination>) -> anyhow::Result<Backup> {
+    let (from, to) = io::pipe()?;
+    let (read, written) = thread::scope(|scope| {
+        let writer = scope.spawn(|| copy.write(BufWriter::new(to), None));
+        (backup::read(BufReader::new(from), into), writer.join().expect("writing does not panic"))
+    });
+    // Whichever end has failed first, the other only finds the pipe closed.
+    match written {
+        Err(gavel_storage::Error::Io(error)) if error.kind() == io::ErrorKind::BrokenPipe => {}
+        written => written.context("cannot read the standby's copy")?,
+    }
+    Ok(read?)
+}
+
 /// Reads all that a restore would, and rebuilds the state.
 pub fn verify_backup(paths: &[PathBuf]) -> anyhow::Result<Contents> {
     read_chain(paths, None).map(Contents::of)
+}
+
+/// The same for a standby's copy.
+pub fn verify_standby(path: &Path) -> anyhow::Result<Contents> {
+    read_standby(&open_standby(path)?.0, None).map(Contents::of)
+}
+
+pub(super) fn open_standby(path: &Path) -> anyhow::Result<(StandbyCopy, Backup)> {
+    StandbyCopy::open(path).with_context(|| format!("cannot use the standby's directory {}", path.display()))
 }
 
 /// The same for one backup, of whose chain only the `base` is at hand.

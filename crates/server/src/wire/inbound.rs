@@ -4,20 +4,21 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use gavel_core::{
-    Actor, Completion, Concurrency, JobSpec, Key, KeyId, Keyed, Kind, Milestone, Name, PartSpec, Resolution, Retries,
-    Sequence, SessionId, Token, TransactionSpec, UnixMillis, Vote, derived_job_key, first_repeat,
+    Actor, Completion, Concurrency, Few, JobSpec, Key, KeyId, Keyed, Kind, Milestone, Name, PartSpec, Resolution,
+    Retries, Sequence, SessionId, Token, TransactionSpec, UnixMillis, Vote, derived_job_key, first_repeat,
     handler::{Action, Call, Request},
     state::{
-        Claim, Ending, Held, Intent, Inventory, OpenShard, OpenWorker, Receipts, SavedClaim, ShardReport, WorkerReport,
+        Claim, Ending, Held, Intent, Inventory, OpenShard, OpenWorker, OtherShards, Receipts, SavedClaim, ShardReport,
+        WorkerReport,
     },
 };
 use gavel_proto::{
     self as proto, Code, JobWait, Problem, TransactionWait, limits, request::Body, worker_report::ending::Outcome,
 };
 
-use super::{takes, traceparent};
+use super::{branches, takes, traceparent};
 
-const DEFAULT_VOTE_TIMEOUT: Duration = Duration::from_secs(30);
+pub(super) const DEFAULT_VOTE_TIMEOUT: Duration = Duration::from_secs(30);
 /// A job's attempts, and its first backoff.
 const DEFAULT_RETRIES: (u32, Duration) = (10, Duration::from_secs(1));
 /// What stored fingerprints have for those two where they were left out. It stays whatever the defaults become, or an
@@ -106,12 +107,16 @@ pub fn request(body: Option<Body>, cluster: &str) -> Result<Request> {
         )?,
         Body::GetJob(get) => about(Kind::Job, &get.key, Action::Read, job_milestone(get.wait)?, get.wait_ms)?,
         Body::CancelJob(cancel) => about(Kind::Job, &cancel.key, Action::Cancel, Milestone::Finished, None)?,
+        Body::DoomBranch(doom) => decide(branches::doom(&doom)?),
+        Body::AskAboutBranch(ask) => decide(branches::question(&ask)?),
+        Body::OpenShard(open) if open.takes_branches => Request::OpenForBranches(open_shard(open, cluster)?),
         Body::OpenShard(open) => Request::OpenShard(open_shard(open, cluster)?),
         Body::ShardReport(report) => Request::ShardReport(shard_report(report)?),
         Body::Inventory(listed) => Request::Inventory(inventory(listed)?),
         Body::OpenWorker(open) => {
             let received = Sequence(open.received);
-            Request::OpenWorker(open_worker(open)?, received)
+            let request = if open.ends_attempts { Request::DeclareWorker } else { Request::OpenWorker };
+            request(open_worker(open)?, received)
         }
         Body::TakeJob(take) => takes::take(take)?,
         Body::ReportAttempt(report) => takes::report(report)?,
@@ -121,7 +126,11 @@ pub fn request(body: Option<Body>, cluster: &str) -> Result<Request> {
 
 /// The key of a job's retry.
 pub(crate) fn retry_key(job: &str, new_key: &str) -> Result<Key> {
-    text("new_key", &if new_key.is_empty() { format!("{job}.retry") } else { new_key.into() }, limits::KEY_BYTES)
+    text(
+        "new_key",
+        &if new_key.is_empty() { format!("{job}{}", gavel_core::RETRY_SUFFIX) } else { new_key.into() },
+        limits::KEY_BYTES,
+    )
 }
 
 pub(crate) fn retry(job: Keyed<JobSpec>, resolution: Resolution) -> Request {
@@ -163,6 +172,11 @@ fn call(key: Key, id: KeyId, action: Action, until: Milestone, wait_ms: Option<u
     }
 }
 
+fn decide(transaction: Keyed<TransactionSpec>) -> Request {
+    let (key, id) = (transaction.key.clone(), transaction.id);
+    Request::Call(call(key, id, Action::Begin(Box::new(transaction)), Milestone::Underway, None))
+}
+
 fn enqueue(job: Keyed<JobSpec>, until: Milestone, wait_ms: Option<u64>) -> Request {
     Request::Call(call(job.key.clone(), job.id, Action::Enqueue(Box::new(job)), until, wait_ms))
 }
@@ -201,7 +215,8 @@ fn transaction(spec: proto::TransactionSpec) -> Result<Keyed<TransactionSpec>> {
     at_most("the bytes of all payloads together", payloads.map(Bytes::len).sum(), limits::PAYLOAD_BYTES)?;
 
     let part = |part: proto::Part| Ok(PartSpec { shard: name("shard", &part.shard)?, payload: part.payload });
-    let parts = spec.parts.into_iter().map(part).collect::<Result<_>>()?;
+    let parts: Few<_> = spec.parts.into_iter().map(part).collect::<Result<_>>()?;
+    let branch = branches::name_for(&spec.branch, &parts)?;
     let mut jobs: Vec<Keyed<JobSpec>> = Vec::new();
     for (position, spec) in spec.jobs.into_iter().enumerate() {
         let job_key = match spec.key.as_str() {
@@ -216,7 +231,10 @@ fn transaction(spec: proto::TransactionSpec) -> Result<Keyed<TransactionSpec>> {
     let completes = spec.completes.map(completion).transpose()?.map(Box::new);
     let vote_timeout = timeout("vote_timeout_ms", spec.vote_timeout_ms)?.unwrap_or(DEFAULT_VOTE_TIMEOUT);
     let trace = traceparent::parse(&spec.traceparent);
-    Ok(Keyed { trace, ..Keyed::new(Kind::Transaction, key, TransactionSpec { parts, jobs, completes, vote_timeout }) })
+    Ok(Keyed {
+        trace,
+        ..Keyed::new(Kind::Transaction, key, TransactionSpec { parts, jobs, completes, vote_timeout, branch })
+    })
 }
 
 fn completion(completion: proto::Completion) -> Result<Completion> {
@@ -315,11 +333,19 @@ fn claim(claim: Option<proto::Claim>) -> Result<Claim> {
 
 fn open_shard(open: proto::OpenShard, cluster: &str) -> Result<OpenShard> {
     same_cluster(&open.cluster, cluster)?;
+    // A position alone does not show work from a history that the cluster has lost, which its votes would commit.
+    let receipts = open.receipts.ok_or_else(|| {
+        invalid(
+            "this shard sends no receipts, so it could commit the wrong payload; upgrade its SDK or adapter to release \
+             0.2.0 or later, and start it on the same data. With Rust's `Feed`, call `with_receipts`. With your own \
+             library, see \"Shards\" in docs/protocol.md",
+        )
+    })?;
     Ok(OpenShard {
         claim: claim(open.claim)?,
         position: Sequence(open.position),
         accept_data_loss: open.accept_data_loss,
-        receipts: open.receipts.map(|receipts| Receipts {
+        receipts: Some(Receipts {
             claim: SavedClaim { session: SessionId(receipts.session), serial: receipts.serial },
             delivery: Sequence(receipts.delivery),
             issued_at: UnixMillis(receipts.issued_at_ms),
@@ -331,9 +357,7 @@ fn shard_report(report: proto::ShardReport) -> Result<ShardReport> {
     let vote = |cast: proto::shard_report::PartVote| {
         let proto::Vote { yes, detail, retryable, truncated } = required("vote", cast.vote)?;
         let detail = (&bounded("the bytes of a vote", detail, limits::DETAIL_BYTES)?).into();
-        // A library that is too old for receipts cuts a detail without saying so.
-        let truncated = (truncated || report.session != 0).then_some(truncated);
-        Ok((Sequence(cast.part), Vote { yes, detail, retryable: retryable && !yes, truncated }))
+        Ok((Sequence(cast.part), Vote { yes, detail, retryable: retryable && !yes, truncated: Some(truncated) }))
     };
     Ok(ShardReport {
         position: Sequence(report.position),
@@ -357,8 +381,9 @@ fn inventory(proto::Inventory { highest, held, total }: proto::Inventory) -> Res
     } else if total > limits::INVENTORY_PARTS as u64 {
         return Err(invalid(format!("an inventory lists at most {} parts", limits::INVENTORY_PARTS)));
     }
-    let held = held.into_iter().map(|proto::inventory::Held { part, transaction_key, voted_yes }| {
-        Ok(Held { part: Sequence(part), key: key(&transaction_key)?, voted_yes })
+    let held = held.into_iter().map(|proto::inventory::Held { part, transaction_key, voted_yes, context }| {
+        let other_shards = OtherShards::from_context(&context);
+        Ok(Held { part: Sequence(part), key: key(&transaction_key)?, voted_yes, other_shards })
     });
     let held = held.collect::<Result<_>>()?;
     Ok(Inventory { highest: Sequence(highest), held, total: total as usize, token: None })
@@ -389,6 +414,8 @@ pub(super) fn ending(outcome: Option<Outcome>) -> Result<Ending> {
         Outcome::Unknown(error) => why(error).map(Ending::Unknown),
         // A refusal would stop the worker, and with it its other jobs.
         Outcome::SnoozeMs(millis) => Ok(Ending::Snoozed(Duration::from_millis(millis.min(LONGEST_MS)))),
+        Outcome::Stopped(_) => Ok(Ending::TimedOut),
+        Outcome::Overran(_) => Ok(Ending::Overran),
     }
 }
 

@@ -5,7 +5,9 @@ use std::time::Duration;
 use bytes::BytesMut;
 use gavel_core::{
     Build, ClusterVersion, Name, Names, SessionId,
-    handler::{Assignments, Departure, Destination, Directory, GatewayId, GatewayReport, LinkStatus, Reply, Request},
+    handler::{
+        Assignments, Departure, Destination, Directory, GatewayId, GatewayReport, LinkStatus, Reply, Request, Spread,
+    },
 };
 use gavel_proto::{self as proto, Code, LINK_VERSIONS, LinkHello, LinkPing, LinkReplies, LinkReply, Problem};
 
@@ -37,13 +39,30 @@ pub fn link_hello(hello: LinkHello, cluster: &str) -> Result<GatewayId, Problem>
     let zone = zone.map_err(|why| Problem::new(Code::Invalid, format!("a gateway's zone {why}")))?.into();
     let release =
         if hello.release.is_empty() { "unknown".into() } else { name("a gateway's release", &hello.release)? };
-    let build = Build { release, newest: ClusterVersion(hello.newest_cluster_version).max(ClusterVersion::FIRST) };
+    let build = Build { release, newest: ClusterVersion(hello.newest_cluster_version) };
+    if build.newest < ClusterVersion::OLDEST_SERVED {
+        return Err(Problem::new(
+            Code::Invalid,
+            "this replica takes no gateway from before 0.3.0; upgrade the gateway",
+        ));
+    }
     Ok(GatewayId { name: name("a gateway's name", &hello.name)?, address, zone, is_embedded: false, build })
 }
 
-pub fn link_ping(LinkPing { is_home, streams, delay_us, is_draining, is_congested, is_shedding }: LinkPing) -> Request {
+pub fn link_ping(ping: LinkPing) -> Request {
+    let LinkPing { is_home, streams, delay_us, is_draining, is_congested, is_shedding, load } = ping;
+    // So that no sum of loads can overflow.
+    let load = load.map(|load| load.min(1 << 40));
     let delay = Duration::from_micros(delay_us.into());
-    Request::Ping(GatewayReport { is_home, streams: streams as usize, delay, is_draining, is_congested, is_shedding })
+    Request::Ping(GatewayReport {
+        is_home,
+        streams: streams as usize,
+        delay,
+        is_draining,
+        is_congested,
+        is_shedding,
+        load,
+    })
 }
 
 pub fn link_departure(departure: proto::link_request::Departure, on_behalf_of: Option<Names>) -> Request {
@@ -78,6 +97,11 @@ impl Sender {
             is_outlier: status.is_outlier,
             most_embedded_streams: status.most_embedded_streams,
             rebalance_to: status.rebalance_to.map(|address| address.to_string()),
+            spread: status.spread.map(|Spread { to, percent, is_emptying }| proto::Spread {
+                to: to.to_string(),
+                percent,
+                is_emptying,
+            }),
             network_delay_us: status.network_delay.map(|delay| delay.as_micros().try_into().unwrap_or(u32::MAX)),
         });
         let directory = directory.map(|directory| proto::Directory {

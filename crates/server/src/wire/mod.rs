@@ -1,5 +1,6 @@
 //! Translates between the public protocol and the core. Nothing gets in without being checked here.
 
+mod branches;
 mod inbound;
 mod job_options;
 mod link;

@@ -4,7 +4,7 @@
 
 use bytes::{Bytes, BytesMut};
 use gavel_core::{
-    AbortCause, Code, Decision, JobSpec, JobState, JobStatus, Keyed, Refusal, Retries, Sequence, Status,
+    AbortCause, Code, Decision, JobSpec, JobState, JobStatus, Key, Keyed, Refusal, Retries, Sequence, Status,
     TransactionStatus, UnixMillis, Wait,
     handler::{Assignments, Reply},
     state::{AttemptState, Delivery, Dismissal, Dispatch, Step},
@@ -47,10 +47,21 @@ impl Sender {
             Reply::Status { key, status: Status::Transaction(status), duplicate, .. } => {
                 out.message(5, |out| write_transaction(out, key, status, *duplicate));
             }
-            Reply::Status { key, status: Status::Job(status), duplicate, .. } => {
-                out.message(6, |out| write_job(out, key, status, *duplicate));
+            Reply::Status { key, status: Status::Job(status), retried_as, duplicate, .. } => {
+                out.message(6, |out| write_job(out, key, status, retried_as.as_deref(), *duplicate));
             }
-            Reply::Opened { epoch, session, serial, position, running, lease, wants_inventory, written_off } => {
+            Reply::Opened {
+                epoch,
+                session,
+                serial,
+                position,
+                running,
+                stop,
+                invites_to_end_attempts,
+                lease,
+                wants_inventory,
+                written_off,
+            } => {
                 let opened = proto::SessionOpened {
                     cluster: self.cluster.clone(),
                     epoch: epoch.0,
@@ -61,6 +72,8 @@ impl Sender {
                     lease_ms: lease.as_millis() as u64,
                     wants_inventory: *wants_inventory,
                     written_off: written_off.map(|number| number.0),
+                    stop: numbers(stop).collect(),
+                    invites_to_end_attempts: *invites_to_end_attempts,
                 };
                 out.built(7, &opened);
             }
@@ -68,7 +81,7 @@ impl Sender {
             Reply::Taken(epoch, attempt) => out.message(15, |out| {
                 out.number(1, epoch.0);
                 if let Some((dispatch, lease)) = attempt {
-                    out.message(2, |out| write_dispatch(out, dispatch));
+                    out.message(2, |out| write_taken(out, dispatch));
                     out.number(3, lease.as_millis() as u64);
                 }
             }),
@@ -87,7 +100,16 @@ impl Sender {
                 out.number(3, floor.0);
                 items.iter().for_each(|item| out.message(4, |out| write_delivery(out, item)));
             }),
-            Reply::Assignments(Assignments { epoch, session, dispatches, settled, revoked, .. }) => {
+            Reply::Assignments(Assignments {
+                epoch,
+                session,
+                dispatches,
+                settled,
+                revoked,
+                stop,
+                invites_to_end_attempts,
+                has_more: _,
+            }) => {
                 out.message(10, |out| {
                     out.text(1, &self.cluster);
                     out.number(2, epoch.0);
@@ -95,6 +117,8 @@ impl Sender {
                     dispatches.iter().for_each(|item| out.message(4, |out| write_assigned(out, item)));
                     out.numbers(5, numbers(settled));
                     out.numbers(6, numbers(revoked));
+                    out.numbers(7, numbers(stop));
+                    out.number(8, *invites_to_end_attempts);
                 });
             }
         }
@@ -183,10 +207,10 @@ fn write_transaction(out: &mut Writer, key: &str, status: &TransactionStatus, du
 }
 
 pub(crate) fn job(key: &str, status: JobStatus) -> proto::Job {
-    read_back(|out| write_job(out, key, &status, false))
+    read_back(|out| write_job(out, key, &status, None, false))
 }
 
-fn write_job(out: &mut Writer, key: &str, status: &JobStatus, duplicate: bool) {
+fn write_job(out: &mut Writer, key: &str, status: &JobStatus, retried_as: Option<&Key>, duplicate: bool) {
     let state = match status.state {
         JobState::Waiting | JobState::Held(_) => proto::JobState::Waiting,
         JobState::Running => proto::JobState::Running,
@@ -200,9 +224,8 @@ fn write_job(out: &mut Writer, key: &str, status: &JobStatus, duplicate: bool) {
     out.text(3, &status.queue);
     out.number(4, status.attempts);
     out.number(5, duplicate);
-    if let JobState::Succeeded(result) = &status.state {
-        out.bytes(6, result);
-    }
+    let result = if let JobState::Succeeded(result) = &status.state { &result[..] } else { &[] };
+    out.bytes(6, result);
     status.error.iter().for_each(|error| out.text(7, error));
     status.retry_of.iter().for_each(|earlier| out.text(8, earlier));
     match &status.state {
@@ -213,6 +236,8 @@ fn write_job(out: &mut Writer, key: &str, status: &JobStatus, duplicate: bool) {
     if let Some(wait) = status.wait {
         write_wait(out, wait);
     }
+    retried_as.iter().for_each(|retry| out.text(15, retry));
+    proto::limits::why_dropped(result).iter().for_each(|why| out.text(16, why));
 }
 
 fn write_wait(out: &mut Writer, wait: Wait) {
@@ -291,13 +316,19 @@ fn write_delivery(out: &mut Writer, delivery: &Delivery) {
     out.text(3, &delivery.transaction);
     match &delivery.step {
         Step::Prepare(payload) => out.present_bytes(4, payload),
-        Step::Commit => out.present_number(5, true),
+        Step::Commit | Step::CommitBranch(_) => out.present_number(5, true),
         Step::Abort => out.present_number(5, false),
         Step::Skip => out.present_bytes(6, &[]),
     }
     out.text(7, &traceparent::format(delivery.trace.as_deref()));
     out.number(8, delivery.issued_at.0);
     out.number(9, delivery.vote_within.as_millis() as u64);
+    if let Some(others) = &delivery.other_shards {
+        out.bytes(10, others.context());
+    }
+    if let Step::CommitBranch(name) = &delivery.step {
+        out.text(11, name);
+    }
 }
 
 fn write_dispatch(out: &mut Writer, dispatch: &Dispatch) {
@@ -314,9 +345,18 @@ fn write_dispatch(out: &mut Writer, dispatch: &Dispatch) {
 }
 
 /// Only a stream's worker is told the time left, since a repeated take must get the same answer.
+fn write_taken(out: &mut Writer, dispatch: &Dispatch) {
+    write_dispatch(out, dispatch);
+    out.number(10, dispatch.timeout.map_or(0, |timeout| timeout.length.as_millis() as u64));
+}
+
 fn write_assigned(out: &mut Writer, dispatch: &Dispatch) {
     write_dispatch(out, dispatch);
     out.number(9, dispatch.end_within.map_or(0, |left| left.as_millis().max(1) as u64));
+    if let Some(timeout) = dispatch.timeout {
+        out.number(10, timeout.length.as_millis() as u64);
+        out.number(11, timeout.start_within.as_millis() as u64);
+    }
 }
 
 #[cfg(test)]

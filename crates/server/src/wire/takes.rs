@@ -20,14 +20,18 @@ pub(super) fn take(request: proto::TakeJob) -> Result<Request> {
     }
     let lease = request.lease_ms.map(Duration::from_millis);
     let wait = Duration::from_millis(request.wait_ms.unwrap_or(limits::DEFAULT_WAIT_MS).min(limits::TAKE_WAIT_MS));
-    let take = Take { id, worker, queue, epoch: Epoch(request.epoch), lease, wait };
+    let take = Take { id, worker, queue, epoch: Epoch(request.epoch), lease, wait, confirms: request.confirms };
     Ok(Request::WorkerCall(Box::new(WorkerCall::Take(take))))
 }
 
 pub(super) fn report(request: proto::ReportAttempt) -> Result<Request> {
     let key: Key = text("key", &request.job_key, DERIVED_KEY_BYTES)?;
-    if let Some(Outcome::SnoozeMs(millis)) = request.ending.as_ref().and_then(|ended| ended.outcome.as_ref()) {
-        duration("delay_ms", *millis, 0)?;
+    match request.ending.as_ref().and_then(|ended| ended.outcome.as_ref()) {
+        Some(Outcome::SnoozeMs(millis)) => _ = duration("delay_ms", *millis, 0)?,
+        Some(Outcome::Stopped(_) | Outcome::Overran(_)) => {
+            return Err(invalid("only a worker with a session reports `stopped` or `overran`; report an error"));
+        }
+        _ => {}
     }
     let report = AttemptReport {
         job: KeyId::new(Kind::Job, &key),

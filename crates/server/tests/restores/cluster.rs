@@ -121,6 +121,8 @@ impl Cluster {
         send(
             node,
             Reply::Opened {
+                stop: Vec::new(),
+                invites_to_end_attempts: false,
                 epoch,
                 session,
                 serial: grant.serial,
@@ -147,7 +149,7 @@ impl Cluster {
             payload: payload.clone().into(),
         };
         let (parts, vote_timeout) = (parts.iter().map(part).collect(), Duration::from_secs(30));
-        let spec = TransactionSpec { parts, jobs: Vec::new(), completes: None, vote_timeout };
+        let spec = TransactionSpec { parts, jobs: Vec::new(), completes: None, vote_timeout, branch: None };
         let check = KeyCheck { origin: Default::default(), through: self.state.applied(), taken_job: None };
         self.run(Command::Begin(Keyed::new(Kind::Transaction, key.into(), spec), check), nodes);
     }

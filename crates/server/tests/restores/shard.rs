@@ -75,7 +75,7 @@ impl Node {
         Self {
             grant: None,
             next_delivery: Sequence(0),
-            inbox: [Event::Connected].into(),
+            inbox: [Event::Connected { invites: false }].into(),
             outbox: [].into(),
             disk,
             ledger,
@@ -91,7 +91,7 @@ impl Node {
     /// As when it moves to another stream.
     pub fn lose_a_message(&mut self) {
         self.outbox.pop_front();
-        self.inbox.push_back(Event::Connected);
+        self.inbox.push_back(Event::Connected { invites: false });
     }
 
     /// Some of what the lost cluster sent is still on its way.
@@ -99,7 +99,7 @@ impl Node {
         self.grant = None;
         self.outbox.clear();
         self.inbox.truncate(luck.usize(..=self.inbox.len()));
-        self.inbox.push_back(Event::Connected);
+        self.inbox.push_back(Event::Connected { invites: false });
     }
 
     pub fn has_spoken(&self) -> bool {

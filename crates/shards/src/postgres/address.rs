@@ -70,6 +70,8 @@ pub async fn search<T, Login: Future<Output = Result<T, Error>>>(
     connect: impl Fn(Address) -> Login,
 ) -> Result<T, Error> {
     let mut addresses = resolve(server).await;
+    // All of them, or the mistake would show only in a failover.
+    addresses.iter().filter(|address| address.ip.is_some()).try_for_each(|address| address.check_trust(server))?;
     if let Some(left) = addresses.iter().position(|address| Some(address) == left) {
         addresses.rotate_left(left + 1);
     }
@@ -84,6 +86,22 @@ pub async fn search<T, Login: Future<Output = Result<T, Error>>>(
 }
 
 impl Address {
+    /// Fails if the server could be anybody, and no person has accepted that. A login gives away the password.
+    fn check_trust(&self, server: &Server) -> Result<(), Error> {
+        match (&self.host, self.ip.map(|ip| ip.to_canonical())) {
+            _ if server.has_chosen_check => Ok(()),
+            (_, Some(ip)) if ip.is_loopback() || ip.is_unspecified() => Ok(()),
+            (Host::Unix(_), None) => Ok(()),
+            // The driver would look the name up again, and connect to whatever it found.
+            (Host::Tcp(name), None) => Err(Error::Unresolved(name.clone())),
+            (_, Some(_)) => Err(Error::Setup(format!(
+                "PostgreSQL at {self} is beyond loopback, so --url must say how to check its certificate: end it with \
+                 ?sslmode=verify-full&sslrootcert=FILE, or with ?sslrootcert=system for a public CA. On a network that \
+                 you trust, ?sslmode=prefer checks nothing"
+            ))),
+        }
+    }
+
     /// The URL's settings, for this address alone. The driver cannot take hosts out of a configuration.
     fn config(&self, server: &Server) -> Config {
         let (given, mut config) = (&server.config, Config::new());
@@ -125,6 +143,7 @@ impl Address {
 
     /// A connection to a server that takes writes. It never reconnects, and is closed when the handle is dropped.
     pub async fn log_in(&self, server: &Server) -> Result<(Client, AbortOnDropHandle<()>), Error> {
+        self.check_trust(server)?;
         let config = self.config(server);
         let login = timeout(silence_timeout(server), config.connect(server.tls.clone())).await;
         let (client, mut connection) = login.map_err(|_| Error::Silent(self.to_string()))??;

@@ -27,6 +27,13 @@ pub const OTHER_BACKEND: &str = "GV001";
 /// On the role's own path, a function that another role has planted can fit a call better than PostgreSQL's does.
 pub const SAFE_PATH: &str = "search_path = pg_catalog, pg_temp";
 
+/// Payloads are bound as parameters. Only a privileged role can keep those out of the log of slow statements, and an
+/// administrator who has chosen a limit for that is obeyed.
+pub const LOG_NO_PARAMETERS: &str = "SET log_parameter_max_length_on_error = 0; DO $$ BEGIN
+    PERFORM pg_catalog.set_config(name, '0', false) FROM pg_catalog.pg_settings
+    WHERE name OPERATOR(pg_catalog.=) 'log_parameter_max_length' AND source OPERATOR(pg_catalog.=) 'default';
+    EXCEPTION WHEN insufficient_privilege THEN NULL; END $$";
+
 pub type Attempt<T> = Result<T, tokio_postgres::Error>;
 
 /// How many requests of the connections that share it await their answers.

@@ -1,25 +1,31 @@
 //! The shard's own records, and the connection that writes them.
 
-use std::{collections::BTreeSet, sync::Arc, time::Instant};
+use std::{sync::Arc, time::Instant};
 
 use gavel_sdk::{Connection, Vote, participant::Fence, proto::limits::DETAIL_BYTES, shard::Receipts};
 use postgres_protocol::escape::escape_literal;
-use rangemap::RangeSet;
 use tokio::task::JoinSet;
 use tokio_postgres::{Row, types::Type};
 
 use super::{
     Error, Mode, Settings,
-    backend::{Backend, SAFE_PATH},
-    book::{Checkpoint, Hold, Voted},
-    call::Call,
+    backend::{Backend, LOG_NO_PARAMETERS, SAFE_PATH},
+    branches::{BranchTable, IS_INSTALLED},
+    loading::{HAS_UNCOMMITTED_TABLES, IS_PG_RESTORE_HERE},
     runner::Runner,
+};
+use crate::sql::{
+    self, Database as _,
+    book::{Checkpoint, Hold, Voted},
+    branches::Branches,
+    call::Call,
+    database::{Blockage, Ended, Saved, check_cluster},
 };
 
 /// The first half of this shard's advisory locks: "gave" in ASCII. `functions.sql` has it too.
 const LOCKS: i32 = 1_734_440_549;
 /// The last is that of the tables in `schema.sql`, to which the others are upgraded.
-const FORMATS: [i32; 3] = [3, 4, 5];
+const FORMATS: [i32; 4] = [3, 4, 5, 6];
 /// The first with multiranges.
 const OLDEST_VERSION: i32 = 14;
 /// Whatever the role's settings, a checkpoint takes as long as it takes, and its warnings are seen.
@@ -29,9 +35,6 @@ const SESSION: &str = "SET statement_timeout = 0; SET lock_timeout = 0; SET clie
 /// the session, since a reload changes the setting.
 pub const DURABLY: &str = "set_config('synchronous_commit',
     CASE current_setting('synchronous_commit') WHEN 'remote_apply' THEN 'remote_apply' ELSE 'on' END, true)";
-/// Tables that were installed meanwhile would clash with the dump's, and the user's may be only partly there.
-pub const IS_LOADING: &str =
-    "EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND application_name = 'pg_restore')";
 /// A dump makes its indexes after all its rows, whichever program loads it.
 const HAS_INDEX: &str = "EXISTS (SELECT FROM pg_indexes WHERE (schemaname, tablename) = ('gavel', 'votes'))";
 const LOCKS_HERE: &str =
@@ -52,77 +55,65 @@ const TRUSTED_PATH: &str = "
             WHEN 'pg_database_owner'::regrole THEN pg_has_role(datdba, current_user, 'MEMBER')
             ELSE pg_has_role(writer, current_user, 'MEMBER') END)";
 
-/// What the last checkpoint left.
-pub struct Saved {
-    pub fence: Fence,
-    pub done: RangeSet<u64>,
-    pub position: u64,
-    pub receipts: Receipts,
-    pub votes: Vec<Voted>,
-    /// Yes votes that are not among `votes`, since their prepared transactions are missing.
-    pub missing: Vec<Voted>,
-    /// There may be a later copy of this database, and no cluster has accepted this one since.
-    pub is_behind: bool,
-    /// Since the last checkpoint, it has been promoted, recovered from an archive, or loaded from a dump.
-    pub is_copy: bool,
-}
-
-/// The parts that hold nothing any longer, although their yes votes are still saved.
-pub struct Ended {
-    /// By a commit, a confirm or a cancel.
-    pub settled: Vec<u64>,
-    rolled_back: BTreeSet<u64>,
-    /// No decision accounts for these. They were ended by hand, or left out of a dump.
-    pub missing: BTreeSet<u64>,
-}
-
 pub struct Database {
-    pub cluster: Connection,
+    cluster: Connection,
     backend: Arc<Backend>,
     /// Starts the names of this shard's prepared transactions, which all of a server's databases share.
     gid_prefix: String,
     /// That of the tables, as they were found.
     format: i32,
-    pub most_prepared: usize,
+    most_prepared: usize,
 }
 
 impl Database {
-    /// It is only for people, so a failure, as for want of a privilege, stops nothing.
-    pub async fn blockages(&self, waiters: &[i32]) -> Vec<super::locks::Blockage> {
-        let found = super::locks::blockages(&self.backend, &self.gid_prefix, waiters).await;
-        found.inspect_err(|error| tracing::debug!(%error, "the holders of locks were not found")).unwrap_or_default()
-    }
-
     /// Checks the server, and installs the shard's tables if they are missing.
     pub async fn open(backend: Arc<Backend>, settings: &Settings, cluster: Connection) -> Result<Self, Error> {
         backend.check_for_pooler(settings).await?;
         backend.execute_unchecked(&format!("SET {SAFE_PATH}; {SESSION}")).await?;
         let facts = "SELECT current_setting('server_version_num')::int / 10000,
                 current_setting('max_prepared_transactions')::int, current_setting('fsync')::bool,
-                EXISTS (SELECT FROM pg_namespace WHERE nspname = $1),
                 format('gavel:%s:', (SELECT oid FROM pg_database WHERE datname = current_database()))";
-        let facts = &backend.query_unchecked(facts, &[(&settings.schema, Type::TEXT)]).await?[0];
+        let facts = &backend.query_unchecked(facts, &[]).await?[0];
         let (version, most_prepared): (i32, i32) = (facts.get(0), facts.get(1));
-        check(settings, version, most_prepared, facts.get(3)).map_err(Error::Setup)?;
+        check(settings, version, most_prepared).map_err(Error::Setup)?;
         if !facts.get::<_, bool>(2) {
             tracing::warn!("fsync is off in PostgreSQL, so a power cut can lose what this shard has voted for");
         }
 
         let is_missing = "NOT EXISTS (SELECT FROM pg_tables WHERE (schemaname, tablename) = ('gavel', 'shard'))";
-        let load = format!("SELECT {IS_LOADING}, {is_missing}, NOT ({is_missing} OR {HAS_INDEX})");
-        let load = &backend.query_unchecked(&load, &[]).await?[0];
-        if load.get(0) && (load.get(1) || !has_own_row(&backend).await?) {
-            return Err(Error::StartOver("pg_restore is loading this database"));
+        let must_wait = settings.install.must_wait();
+        let load = format!(
+            "SELECT {IS_PG_RESTORE_HERE}, {is_missing}, NOT ({is_missing} OR {HAS_INDEX}), {must_wait},
+                $1 IS NULL OR EXISTS (SELECT FROM pg_namespace WHERE nspname = $1), {HAS_UNCOMMITTED_TABLES}"
+        );
+        let load = &backend.query_unchecked(&load, &[(&settings.schema, Type::TEXT)]).await?[0];
+        let is_incomplete = if load.get(1) { load.get(3) } else { load.get(0) && !has_own_row(&backend).await? };
+        if is_incomplete {
+            return Err(settings.install.reason_to_wait(load.get(0)));
         }
         if load.get(2) {
             return Err(Error::StartOver("a program is loading a dump here, and has yet to index gavel.votes"));
         }
-        backend.execute_unchecked(&install(is_missing, include_str!("schema.sql"))).await?;
+        if !load.get::<_, bool>(4) {
+            let schema = settings.schema.as_deref().unwrap_or_default();
+            return Err(if load.get(5) {
+                Error::StartOver(
+                    "--schema is missing, and it looks as if a program is loading a dump in one transaction",
+                )
+            } else {
+                Error::Setup(format!(
+                    "there is no schema {schema:?} in this database; create it, or check --schema and --url"
+                ))
+            });
+        }
+        if load.get(1) {
+            backend.execute_unchecked(&install(is_missing, include_str!("schema.sql"))).await?;
+        }
         let format = backend.query_unchecked("SELECT format FROM gavel.shard", &[]).await?;
         let Some(format) = format.first().map(|row| row.get(0)).filter(|format| FORMATS.contains(format)) else {
             return Err(Error::Setup("the schema gavel was made by another version of this shard; run that".into()));
         };
-        Ok(Self { gid_prefix: facts.get(4), format, most_prepared: most_prepared as usize, backend, cluster })
+        Ok(Self { gid_prefix: facts.get(3), format, most_prepared: most_prepared as usize, backend, cluster })
     }
 
     /// Fails if the database may belong to a cluster of another name, or is being served for a namesake.
@@ -133,26 +124,7 @@ impl Database {
         );
         let head = self.backend.query_unchecked(&head, &[]).await?;
         let head = head.first().ok_or(Error::StartOver("the row of gavel.shard has gone"))?;
-        let own = head.get::<_, Option<&str>>(0);
-        let Some(reached) = self.cluster.cluster() else {
-            let why = "no cluster has answered at --endpoints, so it may not be this database's";
-            return if own.is_some() { Err(Error::StartOver(why)) } else { Ok(()) };
-        };
-        if let Some(own) = own.filter(|&own| own != reached) {
-            return Err(Error::Setup(format!("this is cluster {reached:?}, not {own:?}; check --endpoints and --url")));
-        }
-        // A drill is never the cluster that a database was served for before it knew identities.
-        let is_namesake = match (head.get::<_, Option<i64>>(1), self.cluster.identity()) {
-            (Some(own), reached @ 1..) => own.cast_unsigned() != reached,
-            _ => self.cluster.is_drill(),
-        };
-        if is_namesake && head.get(2) {
-            return Err(Error::Setup(format!(
-                "an adapter is serving this database for another cluster named {reached:?}, as beside a drill; check \
-                 --endpoints and --url, or stop that adapter first"
-            )));
-        }
-        Ok(())
+        check_cluster(&self.cluster, head.get(0), head.get::<_, Option<i64>>(1).map(i64::cast_unsigned), head.get(2))
     }
 
     /// An upgrade would end the old adapter's connections, and then wait for as long as a dump takes.
@@ -173,23 +145,32 @@ impl Database {
         let name = escape_literal(name);
         let take_over =
             |more: &str| format!("SELECT {DURABLY}, gavel.take_over({name}, {token}, {from_another}{more})");
-        let steps = [include_str!("from_format_3.sql"), include_str!("from_format_4.sql")];
-        if let Some(first) = FORMATS[..steps.len()].iter().position(|&format| format == self.format) {
-            self.check_for_readers().await?;
-            let is_unchanged = format!("(SELECT format = {} FROM gavel.shard)", self.format);
-            let upgrade = install(&is_unchanged, &steps[first..].concat());
-            // One transaction, so that the old adapter carries on if the upgrade fails.
-            self.backend.execute_unchecked(&format!("{}; {upgrade}", take_over(""))).await?;
-        }
         let age = format!(", make_interval(secs => {})", started.elapsed().as_secs_f64());
-        self.backend.execute_unchecked(&take_over(&age)).await?;
+        let is_unchanged = format!("(SELECT format = {} FROM gavel.shard)", self.format);
+        let from_5 = install("(SELECT format = 5 FROM gavel.shard)", include_str!("from_format_5.sql"));
+        // Each upgrade is one transaction, so that the old adapter carries on if it fails.
+        let sql = match self.format {
+            3 | 4 => {
+                self.check_for_readers().await?;
+                let from_3 = if self.format == 3 { include_str!("from_format_3.sql") } else { "" };
+                let upgrade = install(&is_unchanged, &[from_3, include_str!("from_format_4.sql")].concat());
+                format!("{}; {upgrade}; {from_5}; {}", take_over(""), take_over(&age))
+            }
+            // The functions come first, since the new ones can end connections that the old ones cannot.
+            5 => {
+                self.check_for_readers().await?;
+                format!("{}; {}; {from_5}", install(&is_unchanged, ""), take_over(&age))
+            }
+            _ => take_over(&age),
+        };
+        self.backend.execute_unchecked(&sql).await?;
         Ok(())
     }
 
     /// Puts this connection behind the fence, and reads what no other can now change.
     pub async fn load(&self, token: i64) -> Result<Saved, Error> {
         // Again, now that it can be checked which backend gets them.
-        self.backend.execute(&format!("SET {SAFE_PATH}; {SESSION}")).await?;
+        self.backend.execute(&format!("SET {SAFE_PATH}; {SESSION}; {LOG_NO_PARAMETERS}")).await?;
         // Before anything is read, so that no restore can fall between that and the first checkpoint unnoticed.
         self.backend.execute("SELECT gavel.watch_row()").await?;
         enter(&self.backend, token).await?;
@@ -198,7 +179,7 @@ impl Database {
         let head = self.backend.query(head, &[]).await?;
         let head = head.first().ok_or(Error::StartOver("the row of gavel.shard has gone"))?;
         let done = self.backend.query("SELECT lower(run), upper(run) FROM gavel.shard, unnest(done) run", &[]).await?;
-        let votes = "SELECT part, yes, detail, payload, reserved, prepared, key, retryable, truncated FROM gavel.votes";
+        let votes = "SELECT part, yes, detail, payload, reserved, prepared, key, retryable, truncated, context FROM gavel.votes";
         let votes = self.backend.query(votes, &[]).await?;
         let Ok(receipts) = <[i64; 4]>::try_from(head.get::<_, Vec<i64>>(3)) else {
             return Err(Error::Setup("the row of gavel.shard has been changed; restore it".into()));
@@ -228,20 +209,41 @@ impl Database {
         for _ in 0..settings.connections {
             let (first, settings, gid_prefix) = (self.backend.clone(), settings.clone(), self.gid_prefix.clone());
             connecting.spawn(async move {
-                let mut backend = Backend::connect(&first.address, &settings).await?;
-                if backend.server_started != first.server_started {
-                    return Err(Error::Scattered(first.address.to_string()));
-                }
-                backend.in_flight = first.in_flight.clone();
-                enter(&backend, token).await?;
-                Runner::new(backend, &settings, gid_prefix).await
+                Runner::new(connect_beside(&first, &settings, token).await?, &settings, gid_prefix).await
             });
         }
         connecting.join_all().await.into_iter().collect()
     }
 
-    /// Rolls back what an earlier tenure prepared and never saved a vote for, and so never sent one.
-    pub async fn roll_back_unvoted(&self) -> Result<(), Error> {
+    /// A database that has once taken branches may hold some, so they are ended with or without `--branches`.
+    pub async fn branches(&self, settings: &Settings, token: i64) -> Result<Option<Branches<BranchTable>>, Error> {
+        let is_installed = self.backend.query(&format!("SELECT {IS_INSTALLED}"), &[]).await?[0].get::<_, bool>(0);
+        if !settings.shard.takes_branches && !is_installed {
+            return Ok(None);
+        }
+        let backend = connect_beside(&self.backend, settings, token).await?;
+        Ok(Some(Branches::new(BranchTable::open(backend).await?, &settings.shard, &self.cluster)))
+    }
+}
+
+impl sql::Database for Database {
+    type Runner = Runner;
+    type Table = BranchTable;
+
+    fn cluster(&self) -> &Connection {
+        &self.cluster
+    }
+
+    fn most_prepared(&self) -> usize {
+        self.most_prepared
+    }
+
+    async fn blockages(&self, waiters: &[i32]) -> Vec<Blockage> {
+        let found = super::locks::blockages(&self.backend, &self.gid_prefix, waiters).await;
+        found.inspect_err(|error| tracing::debug!(%error, "the holders of locks were not found")).unwrap_or_default()
+    }
+
+    async fn roll_back_unvoted(&self) -> Result<(), Error> {
         let unvoted = "SELECT gid FROM pg_prepared_xacts
             WHERE database = current_database() AND gid ~ ('^' || $1 || '[0-9]+$')
             EXCEPT SELECT $1 || part FROM gavel.votes";
@@ -255,7 +257,7 @@ impl Database {
         Ok(())
     }
 
-    pub async fn ended_parts(&self) -> Result<Ended, Error> {
+    async fn ended_parts(&self) -> Result<Ended, Error> {
         let rows = self.backend.query("SELECT * FROM gavel.ended_parts()", &[]).await?;
         let parts = |ending: &'static str| {
             rows.iter().filter(move |row| row.get::<_, &str>(1) == ending).map(|row| number(row, 0))
@@ -268,7 +270,7 @@ impl Database {
     }
 
     /// The write-ahead log is one sequence, so this also makes durable all that the runners have done until now.
-    pub async fn save(
+    async fn save(
         &self,
         fence: &Fence,
         receipts: Receipts,
@@ -286,13 +288,14 @@ impl Database {
         let finished = Vec::from_iter(finished.iter().map(|&part| part as i64));
         let retryables = Vec::from_iter(new_votes.iter().map(|new| new.vote.retryable));
         let truncations = Vec::from_iter(new_votes.iter().map(|new| new.vote.truncated));
+        let contexts = Vec::from_iter(new_votes.iter().map(|new| &new.context[..]));
         let Receipts { claim: (session, serial), delivery: (delivery, issued_at) } = receipts;
         let receipts = [session, serial, delivery, issued_at].map(u64::cast_signed).to_vec();
         self.backend
             .query(
                 &format!(
                     "SELECT {DURABLY},
-                        gavel.checkpoint($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14, $15, $16)"
+                        gavel.checkpoint($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14, $15, $16, $17)"
                 ),
                 &[
                     (&fence.cluster(), Type::TEXT),
@@ -311,11 +314,23 @@ impl Database {
                     (&receipts, Type::INT8_ARRAY),
                     (&is_behind, Type::BOOL),
                     (&self.cluster.identity().cast_signed(), Type::INT8),
+                    (&contexts, Type::BYTEA_ARRAY),
                 ],
             )
             .await?;
         Ok(())
     }
+}
+
+/// Opens another connection to the same run of the same server, behind the fence.
+async fn connect_beside(first: &Backend, settings: &Settings, token: i64) -> Result<Backend, Error> {
+    let mut backend = Backend::connect(&first.address, settings).await?;
+    if backend.server_started != first.server_started {
+        return Err(Error::Scattered(first.address.to_string()));
+    }
+    backend.in_flight = first.in_flight.clone();
+    enter(&backend, token).await?;
+    Ok(backend)
 }
 
 /// Whether an adapter wrote the row of `gavel.shard`, and not a load. The table may be of any format.
@@ -329,18 +344,18 @@ fn holders_connections() -> String {
     format!("SELECT pid {LOCKS_HERE} AND (locktype, classid, objid, objsubid) = ('advisory', {LOCKS}, 1, 2)")
 }
 
-fn check(settings: &Settings, version: i32, most_prepared: i32, has_schema: bool) -> Result<(), String> {
-    let schema = &settings.schema;
+fn check(settings: &Settings, version: i32, most_prepared: i32) -> Result<(), String> {
+    let schema = settings.schema.as_deref().unwrap_or_default();
     Err(if version < OLDEST_VERSION {
         format!("this is PostgreSQL {version}; upgrade it to {OLDEST_VERSION} or later")
-    } else if most_prepared == 0 && settings.mode == Mode::Prepared {
-        "max_prepared_transactions is 0; run `ALTER SYSTEM SET max_prepared_transactions = 1000` and restart \
-         PostgreSQL, or use --mode reserve"
-            .into()
+    } else if most_prepared == 0 && (settings.shard.mode == Mode::Prepared || settings.shard.takes_branches) {
+        let otherwise = if settings.shard.takes_branches { "" } else { ". Or use --mode reserve" };
+        format!(
+            "max_prepared_transactions is 0; run `ALTER SYSTEM SET max_prepared_transactions = 1000` and restart \
+             PostgreSQL, on every standby first, since one with a lower setting stops following{otherwise}"
+        )
     } else if schema == "gavel" || schema.starts_with("pg_") {
         format!("clients could call every function in {schema:?}; give --schema one that is meant for them")
-    } else if !has_schema {
-        format!("there is no schema {schema:?} in this database; create it, or check --schema and --url")
     } else {
         return Ok(());
     })
@@ -389,5 +404,6 @@ fn read_vote(row: &Row) -> Result<Voted, Error> {
     let vote = Vote { yes: row.get(1), detail: detail.into(), retryable: row.get(7), truncated };
     let hold = call.map(|call| Hold { call: Arc::new(call), mode });
     let transaction = String::from_utf8_lossy(row.get(6)).into_owned();
-    Ok(Voted { part: number(row, 0), transaction, vote, hold, prepared_xid: row.get(5) })
+    let context = row.get::<_, Option<Vec<u8>>>(9).unwrap_or_default();
+    Ok(Voted { part: number(row, 0), transaction, context, vote, hold, prepared_xid: row.get(5) })
 }

@@ -1,4 +1,4 @@
--- Upgrades the tables, in one transaction with functions.sql. No row of gavel.votes may be rewritten, since the id of
+-- Upgrades the tables to format 5, in one transaction with functions.sql. No row of gavel.votes may be rewritten, since the id of
 -- its prepared transaction is believed only while its xmin is unchanged.
 ALTER TABLE gavel.shard ADD is_behind boolean NOT NULL DEFAULT false, ADD holder_started timestamptz,
     ADD identity bigint, ADD origin text, ALTER format SET DEFAULT 5;

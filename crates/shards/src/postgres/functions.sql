@@ -18,6 +18,26 @@ SET search_path = pg_catalog, pg_temp AS $$
     SELECT convert_from(decode(nullif(current_setting('gavel.key_in_hex', true), ''), 'hex'), 'UTF8')
 $$;
 
+-- PostgreSQL logs the text of a statement that fails, so a payload is bound in a statement of its own, and left in the
+-- session for the next. `serial` names that statement: if it has failed, the session holds an earlier part's payload.
+CREATE OR REPLACE FUNCTION gavel.staged_payload(serial text) RETURNS bytea LANGUAGE plpgsql
+SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF current_setting('gavel.payload_serial', true) IS DISTINCT FROM serial THEN
+        RAISE 'the payload did not reach this session' USING ERRCODE = 'GV001';
+    END IF;
+    RETURN decode(current_setting('gavel.payload'), 'hex');
+END $$;
+
+-- The JSON parser's own errors quote the text around the fault, which would be logged.
+CREATE OR REPLACE FUNCTION gavel.arguments(payload bytea) RETURNS jsonb LANGUAGE plpgsql STABLE
+SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN convert_from(payload, 'UTF8')::jsonb -> 'args';
+EXCEPTION WHEN data_exception OR feature_not_supported OR program_limit_exceeded THEN
+    RAISE USING ERRCODE = SQLSTATE, MESSAGE = 'the payload cannot be read as jsonb: ' || SQLERRM;
+END $$;
+
 -- COMMIT PREPARED cannot share a transaction with a check, so connections are fenced rather than statements. Each
 -- shares the advisory lock (1734440549, 1) for as long as it lives, and makes this check once it has the lock.
 CREATE OR REPLACE FUNCTION gavel.check_holder(token bigint) RETURNS void LANGUAGE plpgsql
@@ -34,6 +54,20 @@ CREATE OR REPLACE FUNCTION gavel.origin(writer xid) RETURNS text LANGUAGE sql
 SET search_path = pg_catalog, pg_temp AS $$
     SELECT concat(left(pg_walfile_name('0/1'), 8), '/', writer)
 $$;
+
+-- PostgreSQL compares the caller's current role with the role that a backend logged in as. Under a default role those
+-- differ, even for two connections of one login.
+CREATE OR REPLACE FUNCTION gavel.end_backend(pid integer) RETURNS void LANGUAGE plpgsql
+SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    own_role text := current_setting('role');
+BEGIN
+    PERFORM pg_terminate_backend(pid);
+EXCEPTION WHEN insufficient_privilege THEN
+    SET LOCAL ROLE NONE;
+    PERFORM pg_terminate_backend(pid);
+    PERFORM set_config('role', own_role, true);
+END $$;
 
 -- Ends every connection that shares the lock, and names a holder. All that they did is then over, one way or the other.
 -- `age` is how long the caller's process has run.
@@ -53,7 +87,7 @@ BEGIN
         PERFORM gavel.check_holder(token);
     END IF;
     WHILE NOT pg_try_advisory_xact_lock(1734440549, 1) LOOP
-        PERFORM pg_terminate_backend(pid) FROM pg_locks
+        PERFORM gavel.end_backend(pid) FROM pg_locks
         WHERE (locktype, classid, objid, objsubid) = ('advisory', 1734440549, 1, 2)
             AND database = (SELECT oid FROM pg_database WHERE datname = current_database());
         PERFORM pg_sleep(0.01);
@@ -75,7 +109,7 @@ CREATE OR REPLACE FUNCTION gavel.checkpoint(
     new_cluster text, new_epoch bigint, new_done text, new_position bigint,
     parts bigint[], yeses boolean[], details bytea[], payloads bytea[], keys bytea[], transactions bigint[],
     finished bigint[], retryables boolean[], truncations boolean[], new_receipts bigint[], new_is_behind boolean,
-    new_identity bigint
+    new_identity bigint, contexts bytea[]
 ) RETURNS void LANGUAGE plpgsql SET enable_seqscan = off SET jit = off SET plan_cache_mode = force_generic_plan
 SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -95,9 +129,9 @@ BEGIN
         RAISE 'gavel.shard has been restored or changed under the adapter' USING ERRCODE = 'GV003';
     END IF;
     PERFORM set_config('gavel.row', place::text, false), set_config('gavel.row_writer', writer::text, false);
-    INSERT INTO gavel.votes (part, yes, detail, payload, key, prepared, retryable, truncated, reserved, written)
+    INSERT INTO gavel.votes (part, yes, detail, payload, key, prepared, retryable, truncated, context, reserved, written)
     SELECT *, false, xid(pg_current_xact_id())
-    FROM unnest(parts, yeses, details, payloads, keys, transactions, retryables, truncations);
+    FROM unnest(parts, yeses, details, payloads, keys, transactions, retryables, truncations, contexts);
     DELETE FROM gavel.votes WHERE part = ANY (finished);
     DELETE FROM gavel.settled WHERE part = ANY (finished);
 END $$;
@@ -136,7 +170,7 @@ SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     -- Read first, so that the next snapshot has the decision of any that a runner has just ended.
     unprepared bigint[] := ARRAY(
-        SELECT part FROM gavel.votes v WHERE yes AND NOT reserved AND NOT EXISTS (
+        SELECT part FROM gavel.votes v WHERE payload IS NOT NULL AND NOT reserved AND NOT EXISTS (
             SELECT FROM pg_prepared_xacts WHERE database = current_database() AND transaction = xid(v.prepared::text::xid8)));
 BEGIN
     RETURN QUERY
@@ -158,6 +192,11 @@ DECLARE
         WHERE nspname = schema_name AND proname = function_name::name ORDER BY prokind <> 'f');
     target pg_proc := matches[1];
     full_name text := format('%I.%I', schema_name, function_name::name);
+    -- Only for a variadic function. PostgreSQL takes its arguments by name only if they are its first, and the last of
+    -- them is marked VARIADIC, whichever that is.
+    first_inputs text[] := ARRAY(
+        SELECT name FROM unnest(target.proargnames, target.proargmodes) WITH ORDINALITY AS parameter(name, mode, place)
+        WHERE target.provariadic <> 0 AND mode IN ('i', 'b', 'v') ORDER BY place LIMIT cardinality(given));
     known text[];
     arguments text;
     columns text;
@@ -170,22 +209,26 @@ BEGIN
     ELSIF to_regproc(full_name) IS DISTINCT FROM target.oid THEN
         RAISE serialization_failure USING MESSAGE = format('%I is being replaced', function_name);
     END IF;
-    SELECT array_agg(name), string_agg(format('%I => args.%1$I', name), ', '),
+    SELECT array_agg(name),
+        string_agg(format('%s%I => args.%2$I', CASE name WHEN first_inputs[cardinality(given)] THEN 'VARIADIC ' END, name),
+            ', ' ORDER BY place),
         string_agg(format('%I %s.%I', name, typnamespace::regnamespace, typname), ', ')
     INTO known, arguments, columns
     FROM unnest(target.proargnames, coalesce(target.proallargtypes, target.proargtypes::oid[]), target.proargmodes)
-        AS parameter(name, type, mode)
+        WITH ORDINALITY AS parameter(name, type, mode, place)
         CROSS JOIN LATERAL (SELECT typnamespace, typname FROM pg_type WHERE oid = type LIMIT 1) its_type
-    WHERE name = ANY (given) AND name <> '' AND coalesce(mode, 'i') IN ('i', 'b');
+    WHERE name = ANY (given) AND name <> '' AND coalesce(mode, 'i') IN ('i', 'b', 'v');
     IF NOT given <@ coalesce(known, '{}') OR cardinality(given) < target.pronargs - target.pronargdefaults THEN
         RAISE undefined_function USING MESSAGE = format('%I takes (%s), and was given (%s)',
             function_name, pg_get_function_arguments(target.oid), array_to_string(given, ', '));
+    ELSIF target.provariadic <> 0 AND NOT given <@ first_inputs THEN
+        RAISE undefined_function USING MESSAGE = format('%I is variadic, so only its last arguments can be left out', function_name);
     END IF;
     RETURN format(
         CASE target.prorettype WHEN 'void'::regtype THEN 'SELECT %s(%s)' ELSE 'SELECT pg_catalog.to_jsonb(%s(%s))' END,
         full_name, arguments
     ) || '::pg_catalog.text AS result' || coalesce(
-        ' FROM pg_catalog.jsonb_to_record($2::pg_catalog.jsonb OPERATOR(pg_catalog.->) ''args'') AS args(' || columns || ')', ''
+        ' FROM pg_catalog.jsonb_to_record(gavel.arguments($2)) AS args(' || columns || ')', ''
     -- A function's types cannot change without its id. Plain SQL can only raise an error by a bad cast.
     ) || format(
         ' WHERE (CASE WHEN pg_catalog.to_regproc(%L)::pg_catalog.oid OPERATOR(pg_catalog.=) %L THEN %L ELSE %L END)::boolean',

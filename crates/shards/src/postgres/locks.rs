@@ -3,6 +3,7 @@
 use tokio_postgres::types::Type;
 
 use super::backend::{Attempt, Backend};
+use crate::sql::database::Blockage;
 
 /// A prepared transaction has no process, so `pg_blocking_pids` gives 0 for it. It is found by the id that is awaited.
 const HOLDERS: &str = "SELECT waiter, holder, activity.usename::text, activity.application_name, activity.state,
@@ -10,16 +11,6 @@ const HOLDERS: &str = "SELECT waiter, holder, activity.usename::text, activity.a
             WHERE pid = waiter AND NOT granted LIMIT 1)
     FROM unnest($1) waiter CROSS JOIN unnest((pg_blocking_pids(waiter))[1:1]) holder
         LEFT JOIN pg_stat_activity activity ON activity.pid = holder";
-
-pub struct Blockage {
-    /// The ids of the two server processes.
-    pub waiter: i32,
-    pub holder: i32,
-    /// If the holder is one of this shard's prepared transactions, its part.
-    pub prepared_part: Option<u64>,
-    /// The holder in words. Its query is left out, since that may hold other people's data.
-    pub description: String,
-}
 
 pub async fn blockages(backend: &Backend, gid_prefix: &str, waiters: &[i32]) -> Attempt<Vec<Blockage>> {
     let rows = backend.query(HOLDERS, &[(&waiters, Type::INT4_ARRAY)]).await?;

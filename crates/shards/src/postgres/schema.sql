@@ -3,7 +3,7 @@ CREATE SCHEMA IF NOT EXISTS gavel;
 
 -- One row, and no index: while an old snapshot is open, an index would lead through every earlier version of it.
 CREATE TABLE gavel.shard (
-    format   integer NOT NULL DEFAULT 5,
+    format   integer NOT NULL DEFAULT 6,
     name     text,
     -- The one adapter process that may act.
     holder   bigint,
@@ -41,7 +41,9 @@ CREATE TABLE gavel.votes (
     written  xid,
     retryable boolean NOT NULL DEFAULT false,
     -- Null in a row from format 3, which did not say.
-    truncated boolean
+    truncated boolean,
+    -- That of its prepare, which only a restored cluster reads. Null in a row from before format 6.
+    context  bytea
 );
 
 -- Decisions that no checkpoint covers yet. A row commits together with a confirm or a cancel, or just before a prepared

@@ -11,7 +11,7 @@ use tokio_postgres_rustls::MakeRustlsConnect;
 
 use super::{
     url::{Parameters, unsupported},
-    verifier::{Roots, Verifier},
+    verifier::{Roots, SYSTEM_ROOTS, Verifier},
 };
 
 /// Parsed from a connection URL, which means what it does to `psql`.
@@ -20,6 +20,8 @@ pub struct Server {
     pub config: Config,
     pub(super) tls: MakeRustlsConnect,
     is_checked: bool,
+    /// A person has said how far to check the server, with `sslmode` or `sslrootcert`.
+    pub(super) has_chosen_check: bool,
 }
 
 impl fmt::Debug for Server {
@@ -55,15 +57,24 @@ impl Server {
         let (mode, root_file) = (parameters.take("sslmode"), parameters.take("sslrootcert"));
         let named_file = variable("PGSSLROOTCERT").filter(|file| !file.is_empty());
         // To `psql` that is no file, but a demand for a check, so it must not be passed over.
-        let root_file = root_file.or(named_file.clone().filter(|file| file == "system"));
-        // Unlike `psql`, which would let anybody in between avoid the check by offering no TLS.
-        let mode = mode.as_deref().unwrap_or(if root_file.is_some() { "require" } else { "prefer" });
+        let root_file = root_file.or(named_file.clone().filter(|file| file == SYSTEM_ROOTS));
+        let has_chosen_check = mode.is_some() || root_file.is_some();
+        let mode = match (mode.as_deref(), root_file.as_deref()) {
+            // Anybody can get some certificate from a public CA, so only the name proves anything.
+            (None | Some("verify-full"), Some(SYSTEM_ROOTS)) => "verify-full",
+            (_, Some(SYSTEM_ROOTS)) => return Err("sslrootcert=system needs sslmode=verify-full".into()),
+            (Some(mode), _) => mode,
+            // Unlike `psql`, which would let anybody in between avoid the check by offering no TLS.
+            (None, Some(_)) => "require",
+            (None, None) => "prefer",
+        };
         let usual_file = variable("HOME").map(|home| format!("{home}/.postgresql/root.crt"));
         // The environment's CA may be another database's. In the weaker modes `psql` connects whatever that says.
         let applies = |file: &String| mode.starts_with("verify-") || (mode == "require" && Path::new(file).exists());
         let usual_file = usual_file.filter(|file| Path::new(file).exists());
         let root_file = root_file.or(named_file.or(usual_file).filter(applies));
-        Self::new(parameters.into_config()?, mode, root_file.filter(|_| mode != "disable"))
+        let server = Self::new(parameters.into_config()?, mode, root_file.filter(|_| mode != "disable"))?;
+        Ok(Self { has_chosen_check, ..server })
     }
 
     fn new(mut config: Config, mode: &str, root_file: Option<String>) -> Result<Self, String> {
@@ -76,7 +87,7 @@ impl Server {
             "allow" | "prefer" => SslMode::Prefer,
             "require" | "verify-ca" | "verify-full" if has_only_sockets => SslMode::Disable,
             "verify-ca" | "verify-full" if root_file.is_none() => {
-                return Err("that sslmode needs sslrootcert=FILE, with the CA of the server's certificate".into());
+                return Err("that sslmode needs sslrootcert=FILE, with the server's CA, or sslrootcert=system".into());
             }
             "require" | "verify-ca" | "verify-full" => SslMode::Require,
             _ => return Err("sslmode must be disable, allow, prefer, require, verify-ca or verify-full".into()),
@@ -93,7 +104,7 @@ impl Server {
         let builder = builder.expect("the provider has them").dangerous();
         let mut tls = builder.with_custom_certificate_verifier(Arc::new(verifier)).with_no_client_auth();
         tls.alpn_protocols = vec![b"postgresql".into()];
-        Ok(Self { config, tls: MakeRustlsConnect::new(tls), is_checked })
+        Ok(Self { config, tls: MakeRustlsConnect::new(tls), is_checked, has_chosen_check: true })
     }
 
     /// Says so if a server beyond this machine could be anybody.
@@ -101,7 +112,7 @@ impl Server {
         let is_local = |name: &str| name == "localhost" || name.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
         let is_remote = self.config.get_hosts().iter().any(|host| matches!(host, Host::Tcp(name) if !is_local(name)))
             || !self.config.get_hostaddrs().iter().all(IpAddr::is_loopback);
-        if is_remote && !self.is_checked {
+        if is_remote && self.has_chosen_check && !self.is_checked {
             tracing::warn!(
                 "PostgreSQL's certificate is not checked; end --url with ?sslmode=verify-full&sslrootcert=FILE"
             );
@@ -161,7 +172,7 @@ mod tests {
                 .is_ok()
         };
         assert!(["", "sslmode=prefer", "sslmode=require"].iter().all(|query| is_taken(query, "/missing")));
-        assert!(!is_taken("sslmode=verify-ca", "/missing") && !is_taken("", "system"));
+        assert!(!is_taken("sslmode=verify-ca", "/missing") && !is_taken("sslmode=require", "system"));
     }
 
     #[test]

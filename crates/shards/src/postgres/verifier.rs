@@ -20,6 +20,9 @@ use x509_cert::{
 
 type Checked<T> = Result<T, rustls::Error>;
 
+/// As `sslrootcert`, it means the operating system's CAs, or those in `SSL_CERT_FILE` and `SSL_CERT_DIR`.
+pub const SYSTEM_ROOTS: &str = "system";
+
 /// The certificates in `sslrootcert`.
 #[derive(Debug)]
 pub struct Roots {
@@ -29,8 +32,12 @@ pub struct Roots {
 
 impl Roots {
     pub fn read(file: &str) -> Result<Self, String> {
-        let found = CertificateDer::pem_file_iter(file).map_err(|error| format!("cannot read {file}: {error}"))?;
-        let certificates = Vec::from_iter(found.flatten());
+        let certificates = if file == SYSTEM_ROOTS {
+            rustls_native_certs::load_native_certs().certs
+        } else {
+            let found = CertificateDer::pem_file_iter(file).map_err(|error| format!("cannot read {file}: {error}"))?;
+            Vec::from_iter(found.flatten())
+        };
         let mut store = RootCertStore::empty();
         store.add_parsable_certificates(certificates.iter().cloned());
         if store.is_empty() {

@@ -37,10 +37,11 @@ impl<'a> Watchdog<'a> {
         }
     }
 
-    async fn watch(&self) -> Error {
+    /// Returns only when the server has to be left.
+    pub async fn watch(&self) -> Error {
         loop {
             sleep(PROBE_EVERY).await;
-            if self.backend.in_flight.is_empty() && self.settings.health.is_none() {
+            if self.backend.in_flight.is_empty() && self.settings.shard.health.is_none() {
                 continue;
             }
             // It queues behind any checkpoint, and so also measures that.
@@ -50,7 +51,7 @@ impl<'a> Watchdog<'a> {
                 answer = &mut probe => if let Err(error) = answer { return error.into() },
                 reason = self.investigate() => return reason,
             }
-            self.settings.health.iter().for_each(Health::note_answer);
+            self.settings.shard.health.iter().for_each(Health::note_answer);
         }
     }
 
@@ -98,8 +99,9 @@ async fn activity(backend: &Backend, settings: &Settings) -> Result<Option<Strin
     if witness.server_started != backend.server_started {
         return Ok(None);
     }
+    // A default role may not see what its own login's backends do.
     let query = format!(
-        "SELECT coalesce(wait_event_type || ' ' || wait_event, 'it is busy') FROM pg_stat_activity
+        "SET LOCAL ROLE NONE; SELECT coalesce(wait_event_type || ' ' || wait_event, 'it is busy') FROM pg_stat_activity
         WHERE pid = {} AND NOT (state = 'idle' AND state_change < now() - interval '1 s')",
         backend.pid
     );

@@ -125,6 +125,8 @@ impl Cluster {
 
     fn attach(&self, host: &mut Host, grant: Grant) {
         let opened = Reply::Opened {
+            stop: Vec::new(),
+            invites_to_end_attempts: false,
             epoch: self.state.epoch(),
             session: grant.session,
             serial: grant.serial,

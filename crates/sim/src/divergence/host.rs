@@ -60,7 +60,7 @@ impl Host {
         Self {
             grant: None,
             next_delivery: Sequence(0),
-            inbox: [Event::Connected].into(),
+            inbox: [Event::Connected { invites: false }].into(),
             outbox: VecDeque::new(),
             ledger: Ledger::open(name, Counter(Rng::with_seed(incarnation)), disk.clone()).expect("it is our own"),
             disk,
@@ -76,12 +76,12 @@ impl Host {
     pub(super) fn lose_stream(&mut self) {
         self.grant = None;
         self.outbox.clear();
-        self.inbox.push_back(Event::Connected);
+        self.inbox.push_back(Event::Connected { invites: false });
     }
 
     /// What is still on its way from the old stream arrives only after the shard has claimed on the new one.
     pub(super) fn overtake_old_stream(&mut self) {
-        self.inbox.push_front(Event::Connected);
+        self.inbox.push_front(Event::Connected { invites: false });
     }
 
     pub(super) fn work(&mut self) -> Result<(), Stopped> {

@@ -91,7 +91,8 @@ impl Run {
             PartSpec { shard, payload: self.payloads.to_string().into() }
         });
         let vote_timeout = Duration::from_millis(VOTE_TIMEOUT_MS);
-        let spec = TransactionSpec { parts: parts.collect(), jobs: Vec::new(), completes: None, vote_timeout };
+        let spec =
+            TransactionSpec { parts: parts.collect(), jobs: Vec::new(), completes: None, vote_timeout, branch: None };
         let key = if self.random.bool() { self.cluster.next_key() } else { format!("fresh-{}", self.payloads) };
         self.cluster.begin(&key, spec, &mut self.hosts);
     }

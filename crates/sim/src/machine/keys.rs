@@ -20,6 +20,7 @@ impl Storage {
             filter_bytes: [0, 256, 1 << 20][random.usize(..3)],
             run_pages: [64, 1 << 20][random.usize(..2)],
             step_pages: random.u64(1..16),
+            has_outside_readers: false,
         };
         let sizes = KeySizes { layout: Layout { page_bytes: 256, segment_pages: 4, ..Layout::new(0) }, settings };
         let folder = KeyFolder { disk: Arc::new(self.keys.clone()), seal: self.keys.seal(), sizes };

@@ -6,7 +6,7 @@ use gavel_core::{
     SessionId, StreamId,
     handler::{Action, Frame, GatewayId, Input, Reply, Request},
 };
-use gavel_proto::{LinkRequest, link_request::Body};
+use gavel_proto::{LinkPing, LinkRequest, link_request::Body};
 use gavel_server::wire;
 use prost::Message;
 
@@ -95,7 +95,9 @@ fn check(item: LinkRequest, is_embedded: bool, env: &Env) -> Request {
         Body::Hello(hello) => {
             Request::Hello(GatewayId { is_embedded, ..wire::link_hello(hello, CLUSTER).expect("it is valid") })
         }
-        Body::Ping(ping) => wire::link_ping(ping),
+        Body::Ping(ping) => {
+            wire::link_ping(LinkPing { load: ping.load.map(|load| load * env.profile.load_factor), ..ping })
+        }
         Body::More(_) => Request::More,
         Body::Departure(departure) => wire::link_departure(departure, None),
         Body::Release(_) => Request::Release,

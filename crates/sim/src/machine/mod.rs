@@ -408,6 +408,13 @@ impl Machine {
         }
     }
 
+    /// And this.
+    pub(crate) fn set_row_price(&mut self, price: Option<Duration>) {
+        if let Some(process) = &mut self.process {
+            process.row_price = price;
+        }
+    }
+
     pub(crate) fn stall_log(&mut self, until: Duration) {
         if let Some(process) = &mut self.process {
             process.writes.due = until;

@@ -97,6 +97,8 @@ pub(crate) struct Process {
     pub(super) disk_delay: Duration,
     /// If set, how long each sync of the log takes.
     pub(super) sync_time: Option<Duration>,
+    /// If set, what each row costs its applier, in place of the profile's price.
+    pub(super) row_price: Option<Duration>,
     /// The writes that came too late for such a sync.
     late_writes: VecDeque<(WriteNumber, Write)>,
     /// When the applier has paid for the rows of its last step. The other threads carry on meanwhile.
@@ -131,6 +133,7 @@ impl Process {
             exit_at: None,
             disk_delay: Duration::ZERO,
             sync_time: None,
+            row_price: None,
             late_writes: VecDeque::new(),
             busy_until: Duration::ZERO,
             outputs: VecDeque::new(),
@@ -277,8 +280,8 @@ impl Process {
             } else if let Output::MarkVersion(version) = chore {
                 storage.version_mark = version;
                 self.post(Input::VersionMarked(version), env);
-            } else if let Output::Trim { snapshot, wanted_after } = chore {
-                let segments = self.log.trim(snapshot, wanted_after);
+            } else if let Output::Trim(retention) = chore {
+                let segments = self.log.trim(retention);
                 let segments = self.log.reuse(segments);
                 self.remove(segments, storage, env)?;
             }
@@ -402,7 +405,7 @@ impl Process {
     }
 
     fn step_applier(&mut self, env: &mut Env) {
-        let (now, row_price) = (env.now, env.profile.row_price);
+        let (now, row_price) = (env.now, self.row_price.unwrap_or(env.profile.row_price));
         let accesses_before = State::row_accesses();
         let time_reached = || now + row_price * (State::row_accesses() - accesses_before) as u32;
 
@@ -413,6 +416,7 @@ impl Process {
         applier.part.drain(now, &mut |output| self.outputs.push_back((time_reached(), output)));
         self.busy_until = time_reached();
         self.threads.board.applier_woken_at = None;
+        *self.threads.board.applier_ran_for.get_or_insert_default() += self.busy_until - now;
         applier.sleep_until(applier.part.due_at(), now);
 
         let applied = applier.part.state().applied();
@@ -486,7 +490,8 @@ impl Process {
         }
         // A claim takes the place of the heartbeats that it has overtaken.
         for (_, request) in requests.iter().filter(|_| self.replica().refusal().is_none()) {
-            if let Request::OpenWorker(OpenWorker { claim, .. }, _) = request
+            if let Request::OpenWorker(OpenWorker { claim, .. }, _)
+            | Request::DeclareWorker(OpenWorker { claim, .. }, _) = request
                 && let Intent::Resume(session) = claim.intent
                 && self.replica().state().worker_session(&claim.name) == Some(session)
             {
@@ -538,7 +543,7 @@ impl Process {
             }
             Output::Write(number, write) => self.writes.push((number, write), disk, env),
             Output::SaveGenerations(newest) => self.unsaved_generations = Some(newest),
-            Output::ReadLog { .. } | Output::Trim { .. } | Output::MarkVersion(_) => {
+            Output::ReadLog { .. } | Output::Trim(_) | Output::MarkVersion(_) => {
                 self.chores.push(output, disk + env.profile.chore, env)
             }
             Output::FetchSnapshot { from, need } => {

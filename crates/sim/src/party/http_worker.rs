@@ -54,6 +54,7 @@ impl HttpWorker {
             lease_ms: Some(LEASE.as_millis() as u64),
             // The longest outlasts its patience, so it hangs up.
             wait_ms: env.random.choice([0, 300, 5000]),
+            confirms: false,
         };
     }
 

@@ -41,7 +41,9 @@ pub(crate) enum Role {
 /// What a party learns from its transport.
 #[derive(Debug)]
 enum News {
-    Welcome,
+    Welcome {
+        invites: bool,
+    },
     Reply(u64, reply::Body),
     /// For a participant, from a stream that was left.
     Late(reply::Body),
@@ -140,6 +142,12 @@ impl Party {
         if let Transport::Sdk(streams) = &self.transport { streams.node() } else { None }
     }
 
+    pub(crate) fn fix_endpoints(&mut self, env: &mut Env) {
+        if let Transport::Sdk(streams) = &mut self.transport {
+            streams.fix_endpoints(env);
+        }
+    }
+
     /// It starts again, and tries this node first.
     pub(crate) fn move_to(&mut self, node: usize, env: &mut Env) {
         self.give_up(env);
@@ -199,7 +207,7 @@ impl Party {
             }
             match (news, &self.role) {
                 (news, Role::Client(_) | Role::HttpWorker(_)) => self.tell_client(news, env),
-                (News::Welcome, _) => heard.push(Heard::Connected),
+                (News::Welcome { invites }, _) => heard.push(Heard::Connected { invites }),
                 (News::Reply(_, message), _) => heard.push(Heard::Message(message)),
                 (News::Late(message), _) => heard.extend(Heard::late(message)),
                 (News::Lost(_) | News::LostThrough(_), _) => {}
@@ -268,7 +276,7 @@ impl Party {
             News::Reply(id, answer) => client.take_answer(id, answer, env),
             News::Lost(id) => client.lose_calls(|lost| lost == id),
             News::LostThrough(id) => client.lose_calls(|lost| lost <= id),
-            News::Welcome | News::Late(_) => {}
+            News::Welcome { .. } | News::Late(_) => {}
         }
     }
 }

@@ -92,6 +92,12 @@ impl Streams {
         }
     }
 
+    /// Has it learn no addresses. It must not have connected yet.
+    pub(super) fn fix_endpoints(&mut self, env: &mut Env) {
+        let addresses = self.endpoints.iter().copied().map(address).collect();
+        self.planner = Planner::new(addresses, false, KEEPALIVE_TIMEOUT, env.random.u64(..));
+    }
+
     pub(super) fn wake_at(&self) -> Duration {
         let current = self.current.iter().flat_map(|(stream, _)| stream.wake_at());
         let lingering = self.lingering.iter().flat_map(|old| old.stream.wake_at().into_iter().chain([old.until]));
@@ -153,9 +159,9 @@ impl Streams {
         self.current.iter_mut().for_each(|(stream, _)| stream.hear(&frame));
         for reply in frame.items {
             match reply.body.expect("replies have bodies") {
-                reply::Body::Welcome(_) => {
+                reply::Body::Welcome(welcome) => {
                     self.was_welcomed = true;
-                    news.push(News::Welcome);
+                    news.push(News::Welcome { invites: welcome.invites_to_end_attempts });
                 }
                 reply::Body::GoAway(_) => env.referee.count("streams sent away"),
                 reply::Body::Unavailable(_) => env.referee.count("streams told of an outage"),

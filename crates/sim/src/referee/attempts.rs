@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use gavel_core::{
-    JobState, KeyId, Kind, Retries, Sequence, SessionId, Status, Token,
-    state::{Batch, Command, Directive, Effect, Ending, State},
+    JobState, KeyId, Kind, Name, Retries, Sequence, SessionId, Status, Token,
+    state::{Command, Directive, Effect, Ending, State},
 };
 
-use super::{Referee, cost::commands, log::AppliedBatch};
+use super::{Referee, Sent, cost::commands, log::AppliedBatch};
 use crate::work::Origin;
 
 #[derive(Default)]
@@ -21,18 +21,30 @@ pub(super) struct AttemptReferee {
     /// The sessions that have reported a result.
     proven: BTreeSet<SessionId>,
     /// The sessions of workers that poll over HTTP, and their dispatches by token.
-    polling: BTreeSet<SessionId>,
+    polling: BTreeMap<SessionId, Name>,
     taken: BTreeMap<Token, (SessionId, Sequence)>,
+    /// The taken attempts that stood when some lease ran out. One that stays open for its worker ends much later.
+    outlived_a_lease: BTreeSet<Token>,
+    /// The attempts that have timeouts.
+    timed: BTreeSet<Token>,
+    /// The sessions that have lapsed and not been resumed, with how many attempts each had.
+    lapsed: BTreeMap<SessionId, usize>,
+    by_token: BTreeMap<Token, (KeyId, u32)>,
+    /// The attempts that have stood again after their jobs were released, each with its latest place among all that have.
+    reinstated: BTreeMap<(KeyId, u32), u64>,
+    reinstatements: u64,
+    /// The dispatches that are over, and whose handlers have yet to stop.
+    stopping: BTreeSet<(SessionId, Sequence)>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 struct Attempt {
     token: Token,
     worker: SessionId,
     end: End,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 enum End {
     Other,
     /// It was not started, or it snoozed.
@@ -51,15 +63,26 @@ impl AttemptReferee {
     }
 
     /// For an attempt of a worker that polls, which has ended in a batch that has no report of it.
-    fn end_of_take(&self, (job, number): (KeyId, u32), effect: &Effect, batch: &Batch) -> End {
-        let is_pinned = self.pinned.contains(&self.jobs[&job][&number].token);
-        let has_expiry = batch.directives.iter().any(|directive| matches!(directive, Directive::ExpireWorker(_)));
+    fn end_of_take(&self, (job, number): (KeyId, u32), effect: &Effect) -> End {
+        let Attempt { token, worker, .. } = self.jobs[&job][&number];
+        let (is_pinned, has_expiry) = (self.pinned.contains(&token), self.outlived_a_lease.contains(&token));
+        // Silence after a timeout counts as a loss, unless the attempt ran alone.
+        let name = &self.polling[&worker];
+        let mut own = self.polling.iter().filter(|(_, other)| *other == name);
+        let has_company = own.any(|(session, _)| self.standing.get(session).is_some_and(|all| !all.is_empty()));
+        let may_be_given_up = has_company && self.timed.contains(&token);
         match effect {
             // An offer has gone back. If a worker had started it all the same, the next start shows that.
             Effect::Settle(..) if !is_pinned => End::Declined,
-            Effect::Revoke(..) if is_pinned || has_expiry => End::Lapsed,
+            Effect::Revoke(..) if is_pinned || has_expiry || may_be_given_up => End::Lapsed,
             _ => End::Other,
         }
+    }
+
+    fn note_expiry(&mut self) {
+        let taken = self.polling.keys().filter_map(|session| self.standing.get(session)).flat_map(BTreeMap::values);
+        let tokens = taken.filter_map(|(job, number)| self.jobs[job].get(number)).map(|attempt| attempt.token);
+        self.outlived_a_lease.extend(tokens);
     }
 
     /// A restored cluster cannot know how an attempt that was running in the backup ended, so it counts.
@@ -74,7 +97,7 @@ impl AttemptReferee {
     }
 
     pub(super) fn is_polling(&self, session: SessionId) -> bool {
-        self.polling.contains(&session)
+        self.polling.contains_key(&session)
     }
 
     pub(super) fn token(&self, job: KeyId, attempt: u32) -> Option<Token> {
@@ -122,15 +145,15 @@ impl AttemptReferee {
 
 impl Referee {
     pub(super) fn check_attempts(&mut self, AppliedBatch { batch, applied, .. }: &AppliedBatch) {
-        let mut reported = BTreeMap::new();
+        let (mut reported, mut by_token) = (BTreeMap::new(), BTreeMap::new());
         for command in commands(batch) {
             match command {
                 Command::WorkerReport(session, report) => {
                     reported.extend(report.endings.into_iter().map(|(number, ending)| ((session, number), ending)));
                 }
                 Command::ReportAttempt(report) => {
-                    if let Some((&dispatch, ending)) = self.attempts.taken.get(&report.token).zip(report.ending) {
-                        reported.entry(dispatch).or_insert(ending);
+                    if let Some(ending) = report.ending {
+                        by_token.entry(report.token).or_insert(ending);
                     }
                 }
                 Command::Begin(transaction, _) | Command::BeginFor(transaction, ..) => {
@@ -140,12 +163,40 @@ impl Referee {
             }
         }
 
+        if batch.directives.iter().any(|directive| matches!(directive, Directive::ExpireWorker(_))) {
+            self.attempts.note_expiry();
+        }
+
         for effect in &applied.effects {
             match *effect {
+                Effect::Lapse(session) => {
+                    let attempts = self.attempts.standing.get(&session).map_or(0, BTreeMap::len);
+                    self.attempts.lapsed.insert(session, attempts);
+                }
+                Effect::SessionMoved(session) => _ = self.attempts.lapsed.remove(&session),
+                // What is reported of an attempt that is over shows nothing about its job or its worker.
+                Effect::Stop(session, number) if !self.stands(session, number) => {
+                    self.attempts.standing.entry(session).or_default().remove(&number);
+                    self.attempts.stopping.insert((session, number));
+                }
+                Effect::Settle(session, number) | Effect::Revoke(session, number)
+                    if self.attempts.stopping.remove(&(session, number)) => {}
+                Effect::Reinstate(session, number, token) => self.check_reinstatement(session, number, token),
                 Effect::Dispatch(session, number) => self.check_dispatch(session, number),
                 Effect::Settle(session, number) | Effect::Revoke(session, number) => {
                     let attempt = self.attempts.standing.get_mut(&session).and_then(|all| all.remove(&number));
-                    let end = match reported.get(&(session, number)).filter(|_| matches!(effect, Effect::Settle(..))) {
+                    let of_take = || {
+                        self.attempts
+                            .taken
+                            .iter()
+                            .find(|(_, it)| **it == (session, number))
+                            .and_then(|(token, _)| by_token.get(token))
+                    };
+                    let end = match reported
+                        .get(&(session, number))
+                        .or_else(of_take)
+                        .filter(|_| matches!(effect, Effect::Settle(..)))
+                    {
                         Some(Ending::NotStarted(_) | Ending::Snoozed(_)) => End::Declined,
                         Some(Ending::HandedBack(_)) => End::HandedBack,
                         Some(Ending::Unknown(_)) => End::Unknown,
@@ -153,8 +204,14 @@ impl Referee {
                             self.attempts.proven.insert(session);
                             continue;
                         }
-                        None if self.attempts.polling.contains(&session) => {
-                            self.attempts.end_of_take(attempt.expect("a poller outlasts its attempts"), effect, batch)
+                        None if attempt.is_some()
+                            && matches!(effect, Effect::Revoke(..))
+                            && self.attempts.lapsed.contains_key(&session) =>
+                        {
+                            End::Lost(self.attempts.lapsed[&session])
+                        }
+                        None if self.attempts.polling.contains_key(&session) => {
+                            self.attempts.end_of_take(attempt.expect("a poller outlasts its attempts"), effect)
                         }
                         _ => continue,
                     };
@@ -163,7 +220,8 @@ impl Referee {
                 }
                 Effect::Dismiss(session, _) => {
                     let lost = self.attempts.standing.remove(&session).unwrap_or_default();
-                    lost.values().for_each(|&attempt| self.attempts.note_end(attempt, End::Lost(lost.len())));
+                    let among = self.attempts.lapsed.remove(&session).unwrap_or(lost.len());
+                    lost.values().for_each(|&attempt| self.attempts.note_end(attempt, End::Lost(among)));
                 }
                 _ => {}
             }
@@ -181,14 +239,48 @@ impl Referee {
         }
     }
 
+    fn stands(&self, session: SessionId, number: Sequence) -> bool {
+        let model = &self.log.model;
+        model.worker_name(session).is_some() && model.standing_dispatches(session, number).1.next() == Some(number)
+    }
+
+    /// For [`Sent::reinstatements_past`].
+    pub(super) fn reinstatements_past(&self, job: KeyId) -> u64 {
+        let is_waiting = matches!(self.log.model.status(job), Some(Status::Job(it)) if it.state == JobState::Waiting);
+        if is_waiting { self.attempts.reinstatements } else { 0 }
+    }
+
+    /// Whether a job that was seen waiting may have been running that same attempt at some time since the request.
+    pub(super) fn may_have_run_again(&self, sent: &Sent, attempt: u32) -> bool {
+        self.attempts.reinstated.get(&(sent.order.key_id(), attempt)).is_some_and(|&nth| nth > sent.reinstatements_past)
+    }
+
+    fn check_reinstatement(&mut self, session: SessionId, number: Sequence, token: Token) {
+        let (job, attempt) = self.attempts.by_token[&token];
+        let latest = self.attempts.jobs[&job].keys().next_back();
+        assert_eq!(latest, Some(&attempt), "an attempt must not stand again once a later one has begun");
+        self.attempts.note_end((job, attempt), End::Other);
+        self.attempts.standing.entry(session).or_default().insert(number, (job, attempt));
+        if let Some(taken) = self.attempts.taken.get_mut(&token) {
+            let name = self.attempts.polling[&taken.0].clone();
+            *taken = (session, number);
+            self.attempts.polling.insert(session, name);
+        }
+        self.attempts.reinstatements += 1;
+        self.attempts.reinstated.insert((job, attempt), self.attempts.reinstatements);
+        self.count("attempts reinstated");
+    }
+
     fn check_dispatch(&mut self, session: SessionId, number: Sequence) {
         let dispatch = self.log.model.dispatch(session, number);
         let (key, job) = (&dispatch.job, KeyId::new(Kind::Job, &dispatch.job));
         self.attempts.standing.entry(session).or_default().insert(number, (job, dispatch.attempt));
-        if self.log.model.worker_name(session).is_some_and(|name| name.starts_with("http-")) {
-            self.attempts.polling.insert(session);
+        if let Some(name) = self.log.model.worker_name(session).filter(|name| name.starts_with("http-")) {
+            self.attempts.polling.insert(session, name.clone());
             self.attempts.taken.insert(dispatch.token, (session, number));
         }
+        self.attempts.timed.extend(dispatch.timeout.map(|_| dispatch.token));
+        self.attempts.by_token.insert(dispatch.token, (job, dispatch.attempt));
         let attempts = self.attempts.jobs.entry(job).or_default();
         // A restore takes later ones back.
         attempts.retain(|&earlier, _| earlier < dispatch.attempt);
@@ -196,6 +288,10 @@ impl Referee {
 
         let spec = self.keys.by_origin[&Origin::of(&dispatch.payload)].job();
         let limit = if spec.at_most_once { 1 } else { spec.max_attempts.unwrap_or(10) as usize };
-        assert!(self.attempts.least_charged(job, spec.at_most_once) <= limit, "{key} must run no more");
+        assert!(
+            self.attempts.least_charged(job, spec.at_most_once) <= limit,
+            "{key} must run no more: {:?}",
+            self.attempts.jobs[&job]
+        );
     }
 }

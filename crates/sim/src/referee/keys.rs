@@ -24,6 +24,8 @@ pub(crate) struct Sent {
     pub(super) was_saved: bool,
     /// Whether it names an attempt that was running then.
     pub(super) completes_attempt: bool,
+    /// If its job was waiting in the log then, how many attempts had been reinstated. None of those can be its answer.
+    pub(super) reinstatements_past: u64,
 }
 
 #[derive(Default)]
@@ -94,7 +96,8 @@ impl KeyReferee {
             });
             submission.copies += 1;
         }
-        Sent { progress: self.story(order.key()).progress, was_saved, completes_attempt: false, order, at: now }
+        let progress = self.story(order.key()).progress;
+        Sent { progress, was_saved, completes_attempt: false, reinstatements_past: 0, order, at: now }
     }
 
     pub(super) fn story(&mut self, key: &str) -> &mut Story {

@@ -1,10 +1,13 @@
 //! A worker that sends heartbeats as it was told, and can be heard, keeps its session and its jobs.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use gavel_core::{
     Epoch, JobState, KeyId, Kind, SessionId, Status,
-    state::{COUNTED_OF_AN_OUTAGE, Directive, Dismissal, Effect, State},
+    state::{COUNTED_OF_AN_OUTAGE, Directive, Dismissal, Effect, RETURN_WITHIN, State},
 };
 
 use super::{Referee, log::AppliedBatch};
@@ -13,6 +16,8 @@ use super::{Referee, log::AppliedBatch};
 const HEARTBEATS_PER_LEASE: u32 = 5;
 /// The most that a leader takes to act on a heartbeat that has reached it.
 const REACTION: Duration = Duration::from_millis(150);
+/// Attempts lapse, and are given up, as due work, of which some runs take one step in an entry.
+const LAPSE_SLACK: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(crate) struct LeaseReferee {
@@ -26,6 +31,10 @@ pub(crate) struct LeaseReferee {
     service: Vec<Served>,
     /// The session that got each job's latest attempt.
     holders: BTreeMap<KeyId, SessionId>,
+    /// The sessions that have lapsed and not been resumed.
+    lapsed: BTreeSet<SessionId>,
+    /// How long the cluster had served when a lease last ran out.
+    last_expiry: Duration,
 }
 
 struct Heartbeats {
@@ -105,12 +114,24 @@ impl Referee {
         let (epoch, appended_at) = (position.epoch, self.retention.appended_at(*position));
         let ends_stall = batch.directives.contains(&Directive::RestartDeadlines);
         let previous_at = self.leases.note_service(epoch, appended_at, ends_stall);
+        let served = self.leases.service.last().expect("it has just been noted").total;
+        if batch.directives.iter().any(|directive| matches!(directive, Directive::ExpireWorker(_))) {
+            self.leases.last_expiry = served;
+        }
+        let is_in_time = served <= self.leases.last_expiry + RETURN_WITHIN + LAPSE_SLACK;
+        assert!(is_in_time || !self.log.model.awaits_a_silent_worker(), "a silent worker must be given up in the end");
+
         for effect in &applied.effects {
             match *effect {
-                Effect::Dismiss(session, Dismissal::Expired(_)) => {
+                Effect::Lapse(session) => {
+                    self.leases.lapsed.insert(session);
+                    self.check_expiry(epoch, session, previous_at, appended_at)
+                }
+                Effect::Dismiss(session, Dismissal::Expired(_)) if !self.leases.lapsed.contains(&session) => {
                     self.check_expiry(epoch, session, previous_at, appended_at)
                 }
                 Effect::SessionMoved(session) => {
+                    self.leases.lapsed.remove(&session);
                     self.log.model.claim_serial(session).into_iter().for_each(|it| self.leases.note_claim(session, it))
                 }
                 Effect::Dispatch(session, number) => {
@@ -127,7 +148,7 @@ impl Referee {
                 && job.spec.timeout.is_none()
                 && !self.attempts.was_given_up(*id)
             {
-                let worker = holder.and_then(|session| self.log.model.worker_name(session));
+                let worker = holder.and_then(|session| self.log.model.leaseholder(session));
                 assert_eq!(worker, None, "{} must not be lost while its worker has its session", job.key);
             }
         }

@@ -10,6 +10,7 @@ mod interventions;
 mod keys;
 mod leases;
 mod log;
+mod overlaps;
 mod quarantines;
 mod relay;
 mod reopening;
@@ -29,7 +30,7 @@ use gavel_core::{
     consensus::Entry,
     state::{Batch, COUNTED_OF_AN_OUTAGE, Directive, State},
 };
-use gavel_proto::{AbortCause, Code, Dispatch, Problem, SessionOpened, Transaction, reply::Body};
+use gavel_proto::{AbortCause, Code, Dispatch, JobState, Problem, SessionOpened, Transaction, reply::Body};
 use gavel_sdk::Bytes;
 
 pub(crate) use cost::SINGLE_STEP_ENTRIES;
@@ -66,6 +67,7 @@ pub(crate) struct Referee {
     pub(crate) log: log::LogReferee,
     pub(crate) keys: keys::KeyReferee,
     pub(crate) leases: leases::LeaseReferee,
+    pub(crate) overlaps: overlaps::OverlapReferee,
     pub(crate) restores: restores::RestoreReferee,
     pub(crate) retention: retention::RetentionReferee,
     pub(crate) takes: takes::TakeReferee,
@@ -92,6 +94,7 @@ impl Referee {
             log: log::LogReferee::new(profile.founders),
             keys: keys::KeyReferee::default(),
             leases: Default::default(),
+            overlaps: Default::default(),
             restores: Default::default(),
             retention: Default::default(),
             takes: Default::default(),
@@ -131,7 +134,15 @@ impl Referee {
         self.leases.note_open_sessions(epoch, state, now);
     }
 
-    pub(crate) fn note_applied(&mut self, entry: &Entry, now: Duration) {
+    pub(crate) fn note_applied(&mut self, logged: &Entry, now: Duration) {
+        let entry = &gavel_core::compression::expand(logged.clone());
+        if entry.data.len() != logged.data.len() && entry.position.index > self.log.model.applied() {
+            assert!(
+                self.log.model.rules().entries_may_be_compressed(),
+                "an older release must be able to read the log"
+            );
+            self.count("entries compressed");
+        }
         self.note_restart_of_votes(entry, now);
         let Some(applied) = self.log.note_applied(entry) else { return };
         applied.applied.finished.pages().iter().for_each(|_| self.count("pages shelved"));
@@ -140,6 +151,7 @@ impl Referee {
         self.check_takes(&applied, now);
         self.check_controls(&applied);
         self.check_leases(&applied);
+        self.note_healthy_attempts(&applied);
         self.check_retention(&applied, now);
         self.check_reopening(&applied, now);
         self.check_schedules(&applied);
@@ -193,7 +205,8 @@ impl Referee {
     pub(crate) fn note_sent(&mut self, order: Order, now: Duration) -> Sent {
         let was_saved = self.log.has(order.key_id());
         let completes_attempt = self.completes_current_attempt(&order);
-        Sent { completes_attempt, ..self.keys.note_sent(order, was_saved, now) }
+        let reinstatements_past = self.reinstatements_past(order.key_id());
+        Sent { completes_attempt, reinstatements_past, ..self.keys.note_sent(order, was_saved, now) }
     }
 
     pub(crate) fn note_answer(&mut self, sent: &Sent, answer: &Body, now: Duration) {
@@ -208,7 +221,11 @@ impl Referee {
             Body::Job(job) => (self.keys.note_job(job), job.duplicate),
             other => panic!("a request was answered with {other:?}"),
         };
-        assert!(progress >= sent.progress, "an answer must reflect all that came before its request: {answer:?}");
+        // A job whose attempt is reinstated goes from waiting back to running that same attempt.
+        let may_step_back = matches!(answer, Body::Job(job) if job.state() == JobState::Running
+            && self.may_have_run_again(sent, job.attempts));
+        let reached = progress + u64::from(may_step_back);
+        assert!(reached >= sent.progress, "an answer must reflect all that came before its request: {answer:?}");
         let story = self.keys.story(key);
         story.progress = story.progress.max(progress);
         if let Some(origin) = sent.order.origin() {

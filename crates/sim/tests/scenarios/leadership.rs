@@ -283,3 +283,24 @@ fn a_failover_moves_no_gateway_until_the_lost_replica_is_back_or_has_long_been_a
         assert!(world.run_until(away / 2, has_no_gateways), "the leader must be left in the end");
     }
 }
+
+#[test]
+fn a_stop_waits_20_s_for_a_laggard_but_only_if_the_majority_needs_that() {
+    for is_needed in [false, true] {
+        let mut world = World::calm(5, 0);
+        let leader = world.leader().expect("a calm cluster has a leader");
+        let [stopped, laggard, dead] = [1, 2, 3].map(|place| (leader + place) % 5);
+        world.inject(StallThread(laggard, Part::Applier, ms(30_000)));
+        world.all(is_needed.then_some(Crash(dead, Loss::Nothing)));
+        world.run(ms(2000));
+
+        world.inject(Stop(stopped));
+        let has_stopped = |world: &World| world.replica(stopped).is_none();
+        if is_needed {
+            assert!(!world.run_until(ms(19_000), has_stopped), "it must wait for the laggard");
+            world.save(stopped, "x");
+        }
+        assert!(world.run_until(ms(4000), has_stopped), "it must not wait for longer");
+        world.finish();
+    }
+}

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use gavel_core::Settings;
 use gavel_gateway::HomePolicy;
-use gavel_sim::{Fault::*, Loss, World, ms};
+use gavel_sim::{Change, Fault::*, Loss, World, ms};
 
-use crate::{GATEWAY, Script, WORKER, story};
+use crate::{GATEWAY, REPLICAS, Script, WORKER, story};
 
 fn with_worker_at_gateway(seed: u64) -> World {
     let mut world = World::calm_with_gateways(5, 1, HomePolicy::Follower, seed);
@@ -88,6 +89,31 @@ fn a_replica_that_stays_down_delays_a_lease_only_at_first() {
     world.inject(CrashParty(WORKER, ms(60_000)));
     world.run(ms(4500));
     assert_eq!(world.count("leases expired"), 1);
+}
+
+/// The referee counts every heartbeat that reaches the leader, and demands a full lease from then.
+#[test]
+fn a_heartbeat_counts_although_the_replica_that_passes_it_on_has_just_been_removed() {
+    // One of these has the worker's last heartbeat wait out the pause.
+    let expiries = (0..10).map(|phase| {
+        let mut world = World::calm(5, 0);
+        let leader = world.leader().expect("there is a leader");
+        let home = (leader + 1) % 5;
+        world.attach(WORKER, home);
+        world.run(ms(1000 + 100 * phase));
+
+        world.all([Pause(home, ms(400)), Order(leader, Change::Remove(home))]);
+        world.all(REPLICAS.into_iter().filter(|&other| other != home).map(|other| Cut(other, home)));
+        world.run(ms(100));
+        world.inject(PauseParty(WORKER, ms(60_000)));
+        world.run(ms(300));
+
+        let resumed_at = world.now();
+        assert!(world.run_until(ms(15_000), |world| world.count("leases expired") == 1));
+        world.now() - resumed_at
+    });
+    let latest = expiries.max();
+    assert!(latest >= Some(Settings::default().worker_lease), "the lease must run from that heartbeat: {latest:?}");
 }
 
 #[test]

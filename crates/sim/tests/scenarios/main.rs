@@ -2,6 +2,7 @@
 
 mod budgets;
 mod cancellation;
+mod changes;
 mod congestion;
 mod disks;
 mod grey_faults;
@@ -18,6 +19,8 @@ mod searching;
 mod short_leases;
 mod sick_disks;
 mod slowness;
+mod spreading;
+mod surges;
 mod truncation;
 mod versions;
 mod with_random_faults;

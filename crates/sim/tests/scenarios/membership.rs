@@ -358,11 +358,13 @@ fn a_group_never_grows_until_its_founders_are_a_minority() {
     });
 }
 
-/// The founder that was cut off is replaced without ever hearing of it, and runs on.
+/// The founder that was cut off is replaced without ever hearing of it, and runs on, whatever the operator says.
 fn grow_to_five_without(world: &mut World, asked: usize, cut_off: usize) {
     world.inject(Partition(vec![cut_off]));
     replace(world, asked, cut_off, 7);
-    try_to_add(world, asked, 5..7);
+    world.inject(Order(asked, VouchErased));
+    world.run(ms(500));
+    try_to_add(world, asked, 3..5);
     assert_eq!(world.voters().len(), 5, "it is not staged");
 }
 
@@ -379,14 +381,47 @@ fn disks_from_before_a_newcomer_came_do_not_pass_for_the_smaller_group_beside_a_
     });
 }
 
-/// The three have the bytes of a group that never changed.
+/// In a group of five, the founders would have the bytes of a group that never changed, and only a minority of old disks.
+#[test]
+fn a_group_that_has_replaced_a_replica_behind_its_back_does_not_grow() {
+    for additions_come_first in [false, true] {
+        story(3, |world, founders| {
+            let &[a, _, c] = founders else { unreachable!() };
+            world.inject(Partition(vec![c]));
+            if additions_come_first {
+                try_to_add(world, a, 5..7);
+            }
+            replace(world, a, c, 7);
+            try_to_add(world, a, 5..7);
+            assert_eq!(world.voters().len(), 3, "two old disks could pass for the founders beside the replaced one");
+        });
+    }
+}
+
+/// Shows that the refusal above is needed, and that nothing else stands in the way.
 #[test]
 #[should_panic(expected = "one entry must be committed at each index")]
-fn known_issue_two_old_disks_of_five_pass_for_three_beside_a_replaced_replica() {
+fn after_a_false_word_two_old_disks_of_five_pass_for_three_beside_a_replaced_replica() {
     story(3, |world, founders| {
         let &[a, b, c] = founders else { unreachable!() };
         world.all([BackUp(a), BackUp(b)]);
         grow_to_five_without(world, a, c);
+        go_back_to_the_founders(world, founders, &[a, b]);
+    });
+}
+
+#[test]
+fn a_group_grows_after_an_acknowledged_removal_and_two_old_disks_do_not_pass_for_three() {
+    story(3, |world, founders| {
+        let &[a, b, c] = founders else { unreachable!() };
+        world.all([BackUp(a), BackUp(b), Start(7), Order(a, Replace { old: c, new: 7 })]);
+        assert!(world.run_until(ms(2000), |world| world.voters().contains(&7)));
+        // It is cut off while it is leaving, so it never hears that it has been removed, and runs on.
+        world.run(ms(500));
+        world.inject(Partition(vec![c]));
+        assert!(world.run_until(ms(5000), |world| !world.voters().contains(&c)));
+        try_to_add(world, a, 5..7);
+        assert_eq!(world.voters().len(), 5, "no word of the operator's must be needed");
         go_back_to_the_founders(world, founders, &[a, b]);
     });
 }

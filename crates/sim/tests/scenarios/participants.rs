@@ -49,7 +49,7 @@ fn an_election_reruns_nothing_however_long_it_takes() {
 }
 
 #[test]
-fn a_worker_that_wakes_after_its_lease_cannot_complete_its_job() {
+fn a_worker_that_wakes_after_its_lease_completes_a_job_that_nobody_else_has_begun() {
     story(|world, [a, ..]| {
         world.set_job_length(WORKER, ms(500));
         world.save(a, "x");
@@ -58,7 +58,7 @@ fn a_worker_that_wakes_after_its_lease_cannot_complete_its_job() {
         world.run(ms(5000));
         assert_eq!(progress(world.job(a, "x")), (JobState::Waiting, 1));
         world.run(ms(3000));
-        assert_eq!(progress(world.job(a, "x")), (JobState::Succeeded, 2));
+        assert_eq!(progress(world.job(a, "x")), (JobState::Succeeded, 1));
     });
 }
 

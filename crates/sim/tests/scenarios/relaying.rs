@@ -39,13 +39,11 @@ fn doubt_survives_a_refusal_by_the_next_home() {
 #[test]
 fn doubt_survives_being_shed() {
     gateway_story(|world, home| {
-        let crowd = world.add_client(GATEWAY);
-        world.run(ms(10));
         let caller = save_unheard(world, home);
-        // These fill the next home's window, and the call queues behind them.
-        world.all(REPLICAS.map(|replica| StallKeys(replica, ms(1000))));
-        world.submit(crowd, (0..300).map(|n| Order::job(&format!("key-{n}"))));
+        // The call goes ahead of all newer ones, so it queues only if the next home has no room at all.
+        world.limit_windows(0);
         expect_doubt(world, caller, "faster than it can be saved");
+        world.limit_windows(u32::MAX);
     });
 }
 

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use gavel_core::ClusterVersion;
-use gavel_sim::{Fault, Loss, World, ms};
+use gavel_core::{ClusterVersion, Settings};
+use gavel_sim::{Fault, Loss, Order, World, ms};
 
 use crate::{REPLICAS, Script, story};
 
@@ -102,4 +102,26 @@ fn an_old_binary_on_an_old_copy_of_its_disk_stops_at_the_raise() {
         roll(world, &[b], NEW);
         world.save(b, "after");
     });
+}
+
+#[test]
+fn busy_entries_are_compressed_from_version_7_on_and_read_back_after_a_power_cut() {
+    for version in [ClusterVersion::SIXTH, ClusterVersion::SEVENTH] {
+        let mut world = World::calm_with_settings(0, Settings { newest_version: version, ..Settings::default() }, 1);
+        let leader = world.leader().unwrap();
+        assert_eq!(world.replica(leader).unwrap().state().versions().current, version);
+        let absent = (leader + 1) % 5;
+        world.inject(Fault::Crash(absent, Loss::Nothing));
+        let client = world.add_client(leader);
+        world.submit(client, (0..200).map(|nth| Order::job(&format!("key-{nth}"))));
+        assert!(world.run_until(ms(5000), |world| world.answers(client).len() == 200));
+        assert_eq!(world.count("entries compressed") > 0, version == ClusterVersion::SEVENTH);
+
+        world.all([Fault::Crash(leader, Loss::Power), Fault::Start(leader), Fault::Start(absent)]);
+        for replica in [leader, absent] {
+            world.await_service(replica);
+            assert!(world.job(replica, "key-199").is_ok(), "a compressed entry must be read back");
+        }
+        world.finish();
+    }
 }

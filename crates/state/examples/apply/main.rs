@@ -1,6 +1,6 @@
-//! Measures the processor time of `State::apply` alone, on two mixes, with an entry each millisecond.
+//! Measures the processor time of `State::apply` alone, on three mixes, with an entry each millisecond.
 //!
-//!     cargo run --release -p gavel-state --example apply -- [SECONDS OF LOG] [ENTRIES IN A ROUND] [MIX]
+//!     cargo run --profile=dist -p gavel-state --example apply -- [SECONDS OF LOG] [ENTRIES IN A ROUND] [MIX]
 //!
 //! One state takes part in writing a round of entries, and each of its verdicts and records is checked. A second is
 //! timed as it applies them, and must end up the same. With one entry in a round, each finds the nearer caches cold.
@@ -12,7 +12,7 @@ use cpu_time::ThreadTime;
 use gavel_state::{Applied, State};
 use gavel_types::{BootId, Entry};
 
-use mix::{MIXED, Mix, TALLOWBROOK};
+use mix::{MANY_QUEUES, MIXED, Mix, TALLOWBROOK};
 use traffic::Traffic;
 
 /// The server's.
@@ -24,7 +24,7 @@ const FOLLOWER: BootId = BootId(2);
 fn main() {
     let argument = |position| std::env::args().nth(position);
     let number = |position, default| argument(position).map_or(default, |text| text.parse().expect("give a number"));
-    for (name, mix) in [("tallowbrook", TALLOWBROOK), ("mixed", MIXED)] {
+    for (name, mix) in [("tallowbrook", TALLOWBROOK), ("mixed", MIXED), ("many-queues", MANY_QUEUES)] {
         if argument(3).is_none_or(|chosen| chosen == name) {
             measure(name, mix, 1000 * number(1, 25), number(2, 100));
         }

@@ -69,3 +69,18 @@ pub const MIXED: Mix = Mix {
     delay_ms: &[(0, 0.8), (5000, 0.1), (20_000, 0.1)],
     fail_first_share: 0.03,
 };
+
+/// Jobs for many customers, some of which fail once.
+pub const MANY_QUEUES: Mix = Mix {
+    operations_per_ms: 115,
+    job_share: 0.87,
+    with_job_share: 0.6,
+    slow_shards: 0,
+    queues: 800,
+    job_bytes: &[(140, 0.8), (700, 0.19), (9000, 0.01)],
+    run_ms: &[(20, 0.8), (250, 0.195), (3000, 0.005)],
+    delay_ms: &[(0, 0.9), (5000, 0.1)],
+    fail_first_share: 0.06,
+    parts: &[(2, 1.0)],
+    ..MIXED
+};

@@ -215,7 +215,8 @@ impl Traffic {
             payload: self.payload(self.mix.part_bytes, is_refused && position == 0),
         });
         let vote_timeout = Duration::from_secs(30);
-        let mut spec = TransactionSpec { parts: parts.collect(), jobs: Vec::new(), completes: None, vote_timeout };
+        let mut spec =
+            TransactionSpec { parts: parts.collect(), jobs: Vec::new(), completes: None, vote_timeout, branch: None };
         if self.random.f64() < self.mix.with_job_share {
             spec.jobs.push(self.job(derived_job_key(&key, 0), !is_refused));
         }
@@ -269,7 +270,7 @@ impl Traffic {
                     Step::Prepare(payload) => {
                         report.votes.push((part, Vote::new(payload[0] != TROUBLE, DETAIL.into())))
                     }
-                    Step::Commit | Step::Abort => report.applied.push(part),
+                    Step::Commit | Step::CommitBranch(_) | Step::Abort => report.applied.push(part),
                     Step::Skip => {}
                 }
             }

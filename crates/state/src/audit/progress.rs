@@ -114,8 +114,8 @@ impl State {
     /// A page at the front of a queue is asked for, unless jobs that could run have made memory short.
     fn audit_pages(&mut self) {
         let wanted = BTreeSet::from_iter(self.wanted_pages().map(|(number, _)| number));
-        let runnable = self.jobs.rows().table().iter().filter(|(_, job)| !job.is_held());
-        let bytes: usize = runnable.map(|(_, job)| job.bytes()).sum();
+        let held = self.jobs.rows().table().iter().filter(|(_, job)| job.is_held());
+        let bytes = self.job_bytes() - held.map(|(_, job)| job.bytes()).sum::<usize>();
         if !wanted.is_empty() || self.is_sweeping() {
             return;
         }

@@ -59,6 +59,18 @@ pub(crate) struct Lane {
 struct Run {
     first: Slot,
     last: Slot,
+    /// The rank of the last, in halves so that a run needs no padding. A row's link is seldom cached.
+    end: (u64, u64),
+}
+
+impl Run {
+    fn end(&self) -> (Rank, Slot) {
+        (Rank::in_group(self.end.0, self.end.1), self.last)
+    }
+
+    fn end_with(&mut self, (Rank(rank), slot): (Rank, Slot)) {
+        (self.end, self.last) = (((rank >> 64) as u64, rank as u64), slot);
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -111,16 +123,18 @@ impl Lanes {
         lane.len += 1;
 
         let mut link = Link { rank, previous: None, next: None };
-        let ends = lane.runs.iter_mut().map(|run| (self.links[run.last.index()].rank, run));
+        let ends = lane.runs.iter_mut().map(|run| (run.end().0, run));
         if let Some((_, run)) = ends.filter(|&(end, _)| end < rank).max_by_key(|&(end, _)| end) {
             link.previous = Some(run.last);
             self.links[run.last.index()].next = Some(slot);
-            run.last = slot;
+            run.end_with((rank, slot));
         } else if lane.runs.len() < MOST_RUNS {
-            lane.runs.push(Run { first: slot, last: slot });
+            let mut run = Run { first: slot, last: slot, end: (0, 0) };
+            run.end_with((rank, slot));
+            lane.runs.push(run);
         } else {
             // Otherwise a few rows that wait for years could keep every run closed for as long.
-            let highest = lane.runs.iter().map(|run| self.ranked(run.last)).max().expect("there are runs");
+            let highest = lane.runs.iter().map(Run::end).max().expect("there are runs");
             self.unlink(lane, highest.1);
             lane.others.extend([highest, (rank, slot)]);
         }
@@ -149,7 +163,7 @@ impl Lanes {
             return assert!(lane.others.remove(&(rank, slot)), "the row is in this lane");
         };
         match (previous, next) {
-            (Some(previous), _) => lane.runs[run].last = previous,
+            (Some(previous), _) => lane.runs[run].end_with(self.ranked(previous)),
             (None, Some(next)) => lane.runs[run].first = next,
             (None, None) => _ = lane.runs.swap_remove(run),
         }
@@ -160,7 +174,25 @@ impl Lanes {
     }
 
     pub(crate) fn last(&self, lane: &Lane) -> Option<(Rank, Slot)> {
-        lane.runs.iter().map(|run| self.ranked(run.last)).chain(lane.others.last().copied()).max()
+        lane.runs.iter().map(Run::end).chain(lane.others.last().copied()).max()
+    }
+
+    /// The lane's last rows, the very last first.
+    pub(crate) fn late_rows(&self, lane: &Lane, count: usize) -> impl Iterator<Item = Slot> {
+        let mut cursors = SmallVec::<[_; MOST_RUNS]>::from_iter(lane.runs.iter().map(Run::end));
+        let mut others = lane.others.iter().rev().copied().peekable();
+        let rows = iter::from_fn(move || match (0..cursors.len()).max_by_key(|&run| cursors[run]) {
+            Some(run) if others.peek().is_none_or(|&other| other < cursors[run]) => {
+                let (_, slot) = cursors[run];
+                match self.links[slot.index()].previous {
+                    Some(previous) => cursors[run] = self.ranked(previous),
+                    None => _ = cursors.swap_remove(run),
+                }
+                Some(slot)
+            }
+            _ => others.next().map(|(_, slot)| slot),
+        });
+        rows.take(count)
     }
 
     /// The lane's rows in order.

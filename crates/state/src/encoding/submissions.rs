@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use gavel_types::{
-    Completion, Concurrency, Fingerprint, JobSpec, KeyId, Keyed, PartSpec, Retries, Spelling, Tagged, Token, Trace,
-    TransactionSpec, UnixMillis,
+    BranchName, Completion, Concurrency, Fingerprint, JobSpec, KeyId, Keyed, Lineage, PartSpec, Retries, Spelling,
+    Tagged, Token, Trace, TransactionSpec, UnixMillis,
 };
 
 use super::{Decode, Encode, List, Section, Text, Trailer, encode_as, encode_fields, write_list, write_section};
@@ -22,6 +22,14 @@ pub(crate) struct Header<'a> {
 pub(crate) struct TransactionView<'a> {
     pub(crate) header: Header<'a>,
     pub(crate) body: Section<'a, TransactionBody<'a>>,
+    branch: Trailer<BranchView<'a>>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct BranchView<'a> {
+    text: Text<'a>,
+    id: KeyId,
+    lineage: u64,
 }
 
 /// What a transaction's row keeps until the decision.
@@ -76,7 +84,8 @@ struct Controls<'a> {
 encode_fields!(Controls<'a> { run_at, concurrency, options });
 encode_fields!(Header<'a> { id, fingerprint, key, trace });
 encode_fields!(Trace { id, parent, flags });
-encode_fields!(TransactionView<'a> { header, body });
+encode_fields!(TransactionView<'a> { header, body, branch });
+encode_fields!(BranchView<'a> { text, id, lineage });
 encode_fields!(TransactionBody<'a> { terms, parts });
 encode_fields!(Terms<'a> { vote_timeout, completes, jobs });
 encode_fields!(PartView<'a> { shard, payload });
@@ -240,14 +249,31 @@ impl<'a> JobView<'a> {
     }
 }
 
-impl TransactionView<'_> {
+impl BranchView<'_> {
+    pub(crate) fn into_owned(self) -> Option<BranchName> {
+        Some(BranchName { text: self.text.checked()?.into(), id: self.id, lineage: Lineage(self.lineage) })
+    }
+}
+
+impl<'a> TransactionView<'a> {
+    pub(crate) fn branch(&self) -> Option<BranchView<'a>> {
+        self.branch.0
+    }
+
     pub(super) fn write_from(transaction: &Keyed<TransactionSpec>, out: &mut Vec<u8>) {
         Header::of(transaction).write(out);
         write_section(out, |out| TransactionBody::write_from(&transaction.spec, out));
+        if let Some(BranchName { text, id, lineage }) = transaction.spec.branch.as_deref() {
+            BranchView { text: text.as_str().into(), id: *id, lineage: lineage.0 }.write(out);
+        }
     }
 
     pub(super) fn into_owned(self) -> Option<Keyed<TransactionSpec>> {
-        self.header.with(self.body.checked()?.into_owned()?)
+        let branch = match self.branch.0 {
+            Some(name) => Some(Box::new(name.into_owned()?)),
+            None => None,
+        };
+        self.header.with(TransactionSpec { branch, ..self.body.checked()?.into_owned()? })
     }
 }
 
@@ -263,11 +289,11 @@ impl TransactionBody<'_> {
             Box::new(Completion { job, token, result: Bytes::copy_from_slice(result) })
         });
         let (parts, jobs) = (parts.collect::<Option<_>>()?, jobs.collect::<Option<_>>()?);
-        Some(TransactionSpec { parts, jobs, completes, vote_timeout })
+        Some(TransactionSpec { parts, jobs, completes, vote_timeout, branch: None })
     }
 
     pub(crate) fn write_from(
-        TransactionSpec { parts, jobs, completes, vote_timeout }: &TransactionSpec,
+        TransactionSpec { parts, jobs, completes, vote_timeout, branch: _ }: &TransactionSpec,
         out: &mut Vec<u8>,
     ) {
         vote_timeout.write(out);

@@ -4,8 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use gavel_types::{
-    AttemptError, ClusterVersion, Completion, JobSpec, JobState, KeyId, Keyed, Kind, Names, QueueScope, Sequence,
-    SessionId,
+    AttemptError, ClusterVersion, Completion, JobSpec, JobState, KeyId, Keyed, Names, QueueScope, Sequence, SessionId,
 };
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
@@ -66,7 +65,7 @@ impl Ending {
             Self::Failed { error, .. } | Self::NotStarted(error) | Self::HandedBack(error) | Self::Unknown(error) => {
                 Some(error.clone())
             }
-            Self::TimedOut => Some(SmolStr::new_static("the attempt timed out")),
+            Self::TimedOut | Self::Overran => Some(SmolStr::new_static("the attempt timed out")),
             Self::WorkerLost | Self::WorkerLostAmong(_) => Some(SmolStr::new_static("the worker was lost")),
         }
     }
@@ -77,7 +76,7 @@ impl Ending {
     }
 
     fn is_workers_own(&self) -> bool {
-        !matches!(self, Self::TimedOut | Self::WorkerLost | Self::WorkerLostAmong(_) | Self::Cancelled)
+        !matches!(self, Self::TimedOut | Self::Overran | Self::WorkerLost | Self::WorkerLostAmong(_) | Self::Cancelled)
     }
 }
 
@@ -92,8 +91,7 @@ impl Jobs {
     /// The job whose current attempt this names. A retry may be named by its own key, or by the first job's.
     fn completed_by(&self, completion: &CompletionView) -> Option<Slot> {
         let holds_token = |&slot: &Slot| self.rows[slot].attempt().is_some_and(|it| it.token == completion.token);
-        let is_alias =
-            |&slot: &Slot| KeyId::of_each_spelling(Kind::Job, self.rows[slot].handlers_key()).contains(&completion.job);
+        let is_alias = |&slot: &Slot| self.rows[slot].is_called(completion.job);
         let named = self.rows.find(completion.job).filter(holds_token);
         named.or_else(|| self.by_token.get(&completion.token).copied().filter(is_alias))
     }
@@ -135,6 +133,7 @@ impl State {
     }
 
     pub(crate) fn start_attempt(&mut self, slot: Slot, worker: SessionId) -> Sequence {
+        self.forget_lapse_of(self.jobs.rows[slot].id);
         let token = self.head.counters.token.next();
         self.head.counters.token = token;
         let job = &mut self.jobs.rows[slot];
@@ -161,24 +160,43 @@ impl State {
     pub(crate) fn take_attempt_back(&mut self, slot: Slot) {
         let attempt = self.jobs.rows[slot].attempt().expect("only a running job has an attempt to end");
         self.out.effects.push(Effect::Settle(attempt.worker, attempt.dispatch));
+        self.stops.rows.late.remove(&(attempt.worker, attempt.dispatch));
+        self.forget_lapse_of(self.jobs.rows[slot].id);
         let mut setbacks = self.jobs.rows[slot].setbacks.clone().unwrap_or_default();
         setbacks.uncharged = setbacks.uncharged.saturating_add(1);
         self.retry_later(slot, Duration::ZERO, setbacks, None);
     }
 
+    #[inline]
     pub(crate) fn end_attempt(&mut self, slot: Slot, ending: Ending) {
+        let may_still_run = matches!(ending, Ending::Cancelled | Ending::Overran);
+        self.conclude_attempt(slot, ending, may_still_run);
+    }
+
+    /// If its handler `may_still_run`, and its worker will say when that has stopped, the attempt lingers.
+    pub(crate) fn conclude_attempt(&mut self, slot: Slot, ending: Ending, may_still_run: bool) {
         let job = &self.jobs.rows[slot];
         let attempt = job.attempt().expect("only a running job has an attempt to end");
         if attempt.pin.is_some() {
             return self.defer_ending(slot, ending);
         }
         if self.takes.holds(attempt.token) {
-            return self.end_taken_attempt(attempt.token, job.id, slot, ending);
+            return self.end_taken_attempt(attempt.token, job.id, slot, ending, may_still_run);
         }
-        let worker = attempt.worker;
-        self.workers.overdue.remove(worker, attempt.dispatch);
-        let notice = if ending.is_workers_own() { Effect::Settle } else { Effect::Revoke };
-        self.out.effects.push(notice(worker, attempt.dispatch));
+        let id = job.id;
+        let Attempt { token, worker, dispatch, .. } = *attempt;
+        let notice = if may_still_run && self.linger_on_stream(slot) {
+            Effect::Stop
+        } else if ending.is_workers_own() {
+            Effect::Settle
+        } else {
+            Effect::Revoke
+        };
+        self.out.effects.push(notice(worker, dispatch));
+        self.workers.overdue.remove(worker, dispatch);
+        self.stops.rows.late.remove(&(worker, dispatch));
+
+        let job = &self.jobs.rows[slot];
         let is_repeat = job.has_failed_on(worker);
         self.workers.note_ending(worker, self.queues.name(job.queue), &ending, is_repeat, self.head.time);
         if self.versions().current >= ClusterVersion::SIXTH {
@@ -194,7 +212,11 @@ impl State {
                 match job.fate(&ending, self.circumstances(job, worker, &ending)) {
                     Fate::Failed => self.give_up(slot, JobState::Failed, ending.error()),
                     Fate::Lost => self.give_up(slot, JobState::Lost, ending.error()),
-                    Fate::Again(wait, setbacks) => self.retry_later(slot, wait, setbacks, ending.error()),
+                    Fate::Again(wait, setbacks) => {
+                        self.retry_later(slot, wait, setbacks, ending.error());
+                        self.delay_retry_if_lingering(slot, token);
+                        self.forget_lapse_of(id);
+                    }
                 }
             }
         }
@@ -218,6 +240,7 @@ impl State {
             let pin = attempt.pin.as_mut().expect("the attempt is pinned");
             match ending {
                 Ending::Cancelled => pin.cancelled = true,
+                Ending::TimedOut if pin.deferred == Some(Ending::Overran) => pin.deferred = Some(Ending::TimedOut),
                 ending if fits => _ = pin.deferred.get_or_insert_with(|| ending.unshared()),
                 _ => (pin.is_ending_owed, attempt.deadline) = (true, None),
             }
@@ -264,14 +287,15 @@ impl State {
 
     /// Whether a completion can never end an attempt outside these queues. A token that is yet to be issued may be any's.
     pub fn completes_within(&self, completion: &Completion, scope: &QueueScope) -> bool {
-        match self.jobs.completed_by(&CompletionView::of(completion)) {
+        let view = CompletionView::of(completion);
+        match self.jobs.completed_by(&view).or_else(|| self.released_job(&view)) {
             Some(slot) => scope.includes(self.queues.name(self.jobs.rows[slot].queue)),
             None => completion.token <= self.head.counters.token,
         }
     }
 
     pub(crate) fn pin_attempt(&mut self, completion: &CompletionView, by: Option<&Names>) -> Pinning {
-        let Some(slot) = self.jobs.completed_by(completion) else { return Pinning::Stale };
+        let Some(slot) = self.jobs.completed_by(completion) else { return self.pin_released_attempt(completion, by) };
         let attempt = self.jobs.rows[slot].attempt().expect("it holds the token");
         if attempt.pin.is_some() {
             return Pinning::Taken;
@@ -286,7 +310,24 @@ impl State {
         if self.workers.overdue.contains(attempt.worker, attempt.dispatch) || self.end_if_overdue(completion.token) {
             return Pinning::Stale;
         }
+        self.confirm_take(completion.token);
         self.change_attempt(slot, |attempt| attempt.pin = Some(Box::default()));
+        Pinning::Pinned
+    }
+
+    /// A transaction is a result like any other, and may reach the log before its worker's claim does.
+    fn pin_released_attempt(&mut self, completion: &CompletionView, by: Option<&Names>) -> Pinning {
+        let token = completion.token;
+        if self.released_job(completion).is_none() || by.is_some_and(|by| !self.has_lapsed_among(token, by)) {
+            return Pinning::Stale;
+        }
+        let Some(slot) = self.reinstate(token) else { return Pinning::Stale };
+        self.change_attempt(slot, |attempt| attempt.pin = Some(Box::default()));
+
+        let worker = self.jobs.rows[slot].attempt().expect("it has been reinstated").worker;
+        if let Some(loss) = self.loss_if_lapsed(worker) {
+            self.lapse_attempt(slot, loss);
+        }
         Pinning::Pinned
     }
 
@@ -300,13 +341,18 @@ impl State {
         let ending = match *pin.expect("a pinned attempt stays") {
             _ if committed => Ending::Succeeded(self.results.copy(completion.result)),
             Pin { deferred: Some(success @ Ending::Succeeded(_)), .. } => success,
-            Pin { cancelled: true, cancelled_in, .. } => {
+            Pin { cancelled: true, cancelled_in, deferred, is_ending_owed } => {
                 cancelled_in.into_iter().for_each(|bulk| self.head.bulk_counts.count(bulk));
-                Ending::Cancelled
+                let may_still_run = !is_ending_owed && deferred.is_none_or(|ending| ending == Ending::Overran);
+                return self.conclude_attempt(slot, Ending::Cancelled, may_still_run);
             }
             Pin { deferred: Some(ending), .. } => ending,
-            Pin { is_ending_owed: true, .. } => return self.ask_for_ending_again(slot),
-            Pin { deferred: None, .. } => return,
+            Pin { is_ending_owed, .. } => {
+                if is_ending_owed {
+                    self.ask_for_ending_again(slot);
+                }
+                return self.review_lapse(slot);
+            }
         };
         self.end_attempt(slot, ending);
     }

@@ -143,6 +143,11 @@ impl ConcurrencyKeys {
         self.keys.table().iter().map(|(_, key)| counts(key)).collect()
     }
 
+    /// For a key that a job holds already. It is given back as by a job that has started.
+    pub(super) fn add_holder(&mut self, id: KeyId) {
+        self.key_mut(id).holders += 1;
+    }
+
     fn key_mut(&mut self, id: KeyId) -> &mut KeyRow {
         let slot = self.keys.find(id).expect("a key that is in use has a row");
         &mut self.keys[slot]

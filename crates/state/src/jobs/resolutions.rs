@@ -1,10 +1,12 @@
 //! Retries and dismisses failed and lost jobs. The sender has read the job's record, which never changes.
+//! Records of the same kind remember operators' changes to schedules and queues.
 
 use gavel_types::{
-    ClusterVersion, Code, Fingerprint, JobSpec, Keyed, Record, Refusal, Resolution, Status, UnixMillis, names_a_group,
+    ClusterVersion, Code, Fingerprint, Index, JobSpec, KeyId, Keyed, Kind, Record, Refusal, Resolution, Status,
+    UnixMillis, names_a_group,
 };
 
-use crate::{Head, KeyCheck, State, Verdict, keys::check_form};
+use crate::{Head, KeyCheck, Order, State, Verdict};
 
 impl State {
     /// Enqueues `job` in place of the one that `resolution` is about, unless another has taken that place.
@@ -14,7 +16,9 @@ impl State {
         let is_stored =
             reserved.is_some_and(|original| job.key.starts_with(original.as_str())) && job.id.time().is_none();
         let is_free = self.check_free(job.id, job.key.as_str().into(), check.through, check.origin);
-        if let Err(why) = is_free.and_then(|()| if is_stored { Ok(()) } else { check_form(job.key.as_str().into()) }) {
+        if let Err(why) =
+            is_free.and_then(|()| if is_stored { Ok(()) } else { self.check_form(Kind::Job, job.key.as_str().into()) })
+        {
             return why.into();
         }
         if check.taken_job.is_some() {
@@ -46,6 +50,27 @@ impl State {
             self.record_resolution(resolution);
             Verdict::Accepted
         }
+    }
+
+    /// The id of the record that an [`Order::Recorded`] leaves. Its `by` is the refusal, if the order found nothing.
+    pub fn id_of_change(request: KeyId) -> KeyId {
+        Resolution::dismissal_id(request)
+    }
+
+    /// Gives `Conflict` if the sender must look for the record again.
+    pub(crate) fn take_recorded_order(&mut self, request: KeyId, through: Index, order: Order) -> Verdict {
+        if self.keys.may_have_finished_after(Self::id_of_change(request), through) {
+            return Verdict::Refused(Refusal::new(Code::Conflict, "a copy of this change may have just been made"));
+        }
+        let verdict = self.take_order(order);
+        let by = match &verdict {
+            Verdict::Done => None,
+            // A deletion that finds nothing is over too, and its caller may go on to put the schedule.
+            Verdict::Refused(refusal) if refusal.code == Code::NotFound => Some(refusal.detail.as_str().into()),
+            _ => return verdict,
+        };
+        self.record_resolution(Resolution { job: request, listing: None, retry: None, by });
+        verdict
     }
 
     /// Failed jobs of format 4 that expired before this count as forgotten. No other ever does.

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use gavel_types::{
-    AttemptError, Chain, Fingerprint, JobSpec, JobState, JobStatus, KeyId, Keyed, LogTime, Milestone, Name, Sequence,
-    SessionId, Token, Trace, UnixMillis,
+    AttemptError, Chain, Fingerprint, JobSpec, JobState, JobStatus, KeyId, Keyed, Kind, LogTime, Milestone, Name,
+    Sequence, SessionId, Token, Trace, UnixMillis,
 };
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
@@ -16,7 +16,7 @@ use super::{
     line::{FellDue, Place},
 };
 use crate::{
-    Dispatch, OfferId, Open, ROW_BYTES, Saved,
+    Dispatch, OfferId, Open, ROW_BYTES, Saved, Timeout,
     collections::{Rank, Row},
     deadline::{Deadline, Outages},
     encoding::{JobView, READABLE, Section},
@@ -200,6 +200,15 @@ impl Job {
         self.chain.as_ref().map_or_else(|| self.view().header.key.as_str(), |chain| &chain.first_key)
     }
 
+    /// Whether this is an id of the key that its handler is given.
+    pub(super) fn is_called(&self, id: KeyId) -> bool {
+        KeyId::of_each_spelling(Kind::Job, self.handlers_key()).contains(&id)
+    }
+
+    pub(crate) fn timeout(&self) -> Option<Duration> {
+        self.timeout
+    }
+
     /// Whether the key that its handler is given may have another id than the job. A retry's is the first job's key,
     /// and format 4 did not fold a key's case.
     pub(super) fn has_alias(&self) -> bool {
@@ -241,7 +250,7 @@ impl Job {
         Box::new(Keyed { trace: None, ..self.view().into_owned(keep).expect(READABLE) })
     }
 
-    pub(crate) fn dispatch(&self, queue: &Name, outages: &Outages, now: LogTime) -> Dispatch {
+    pub(crate) fn dispatch(&self, queue: &Name, outages: &Outages, now: LogTime, timeout: Option<Timeout>) -> Dispatch {
         let Phase::Running(attempt) = &self.phase else { unreachable!("only a running job is dispatched") };
         let JobView { header, payload, .. } = self.view();
         let chain = self.chain.as_deref();
@@ -255,6 +264,7 @@ impl Job {
             token: attempt.token,
             trace: header.trace.map(Box::new).or_else(|| self.inherited_trace.clone()),
             end_within: attempt.deadline.map(|deadline| outages.time_left(deadline, now)),
+            timeout,
         }
     }
 }

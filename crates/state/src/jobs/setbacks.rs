@@ -157,7 +157,10 @@ impl Job {
             }
             (_, Retries::AtMostOnce) => return Fate::Lost,
             (Ending::HandedBack(_), _) => (false, Duration::ZERO),
-            (Ending::Failed { .. } | Ending::TimedOut | Ending::Unknown(_), Retries::UpTo { backoff, .. }) => {
+            (
+                Ending::Failed { .. } | Ending::TimedOut | Ending::Overran | Ending::Unknown(_),
+                Retries::UpTo { backoff, .. },
+            ) => {
                 setbacks.note_failure(worker);
                 setbacks.newest_session.get_or_insert(newest_session);
                 (true, self.backoff(backoff, self.charged_attempts().saturating_sub(1), LONGEST_BACKOFF))

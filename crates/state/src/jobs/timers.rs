@@ -109,7 +109,11 @@ impl State {
                 continue;
             };
             let grace = job.timeout.unwrap_or_default().min(GRACE);
-            let later = self.head.outages.put_back(deadline, grace).or_else(|| {
+            let put_back = self.head.outages.put_back(deadline, grace);
+            if put_back.is_none() && self.pass_deadline(slot) {
+                continue;
+            }
+            let later = put_back.or_else(|| {
                 let wait = self.wait_for_worker(slot)?;
                 Some(self.head.outages.deadline(self.time() + wait))
             });

@@ -26,6 +26,9 @@ impl State {
         for nth in 0..round.restrained.len() {
             round.workers_seen += 1;
             let queue = round.restrained[nth];
+            if !self.queues.may_be_kept_waiting(queue) {
+                continue;
+            }
             let turns = running.saturating_sub(self.queues.running(queue));
             if turns > 0 {
                 let wanted = self.queues.wanted_slots(self.jobs.lanes(), queue).min(turns * PARTS_OF_A_SLOT);

@@ -228,6 +228,7 @@ impl Queues {
         shelved.lane_mut(kind).jobs += usage.jobs;
         shelved.lane_mut(kind).pages.insert(at);
         self.with_pages.insert(id);
+        self.readiness[id.index()].has_pages = true;
         self.lanes_to_plan.insert((id, kind));
         self.review_both_clocks(lanes, id);
     }
@@ -252,6 +253,7 @@ impl Queues {
         if is_queues_last {
             self.record_mut(id).shelved = None;
             self.with_pages.remove(&id);
+            self.readiness[id.index()].has_pages = false;
         }
         self.review_both_clocks(lanes, id);
     }

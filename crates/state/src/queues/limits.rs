@@ -87,7 +87,7 @@ impl Queues {
 
     #[inline]
     pub(crate) fn is_limited(&self, id: QueueId) -> bool {
-        self.limited > 0 && self.record(id).limiter.is_some()
+        self.readiness[id.index()].is_limited
     }
 
     /// The time between two starts, if it has a rate.
@@ -97,7 +97,27 @@ impl Queues {
     }
 
     fn running_or_offered(&self, id: QueueId) -> usize {
-        self.running(id) + self.record(id).not_ready[NotReady::Offered as usize]
+        let held = self.held_places.get(self.name(id)).unwrap_or(&0);
+        self.running(id) + self.record(id).not_ready[NotReady::Offered as usize] + held
+    }
+
+    /// Keeps a place under `max_running` for a handler that may be running, and whose job is not.
+    pub(crate) fn hold_place(&mut self, queue: &Name) {
+        *self.held_places.entry(queue.clone()).or_default() += 1;
+        if let Some(id) = self.find(queue.as_str()) {
+            self.review_limits(id);
+        }
+    }
+
+    /// Returns the queue if its limits allow a start that they did not before.
+    pub(crate) fn free_place(&mut self, queue: &Name) -> Option<QueueId> {
+        let held = self.held_places.get_mut(queue).expect("a place has been held");
+        *held -= 1;
+        if *held == 0 {
+            self.held_places.remove(queue);
+        }
+        let id = self.find(queue.as_str())?;
+        self.review_limits(id).then_some(id)
     }
 
     /// How many more jobs it may run, leaving its rate aside.
@@ -132,6 +152,7 @@ impl Queues {
     }
 
     pub(super) fn set_limiter(&mut self, id: QueueId, limiter: Option<Limiter>) {
+        self.readiness[id.index()].is_limited = limiter.is_some();
         let queue = &mut self.records[id.index()];
         if let Some(earlier) = queue.limiter.take() {
             self.limited -= 1;

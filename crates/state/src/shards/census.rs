@@ -1,8 +1,8 @@
-//! Tells a restored cluster how many shards joined the lost one after its backup. Any of those may hold a commit unread.
+//! At cluster version 6 alone, tells a restored cluster how many shards joined the lost one after its backup.
 //!
-//! Every shard saves its highest delivery's `issued_at` without reading it, and repeats it in its claims. From cluster
-//! version 6 on, the bits above the time count the cluster's shards. That count covers the shard itself, and all that
-//! share a transaction with it. So once as many have returned as the highest count that any has brought, none is missing.
+//! Every shard saves its highest delivery's `issued_at` without reading it, and repeats it in its claims. The bits above
+//! the time count the cluster's shards, and a restored cluster waits for as many as the highest count that any brings.
+//! A count names nobody, so one shard can stand in for another. Cluster version 7 has `other_shards` instead.
 
 use gavel_types::{ClusterVersion, Tag, UnixMillis};
 use serde::{Deserialize, Serialize};
@@ -26,8 +26,19 @@ pub(super) fn without_count(issued_at: UnixMillis) -> UnixMillis {
 }
 
 impl State {
+    fn has_census(&self) -> bool {
+        self.versions().current == ClusterVersion::SIXTH
+    }
+
     pub(super) fn with_count(&self, issued_at: UnixMillis) -> UnixMillis {
-        let count = if self.versions().current >= ClusterVersion::SIXTH { self.shards_to_count() } else { 0 };
+        let count = if self.rules().prepares_name_their_shards() {
+            // A backup from version 6 may yet be restored, and must then never take its census for complete.
+            limits::SHARDS as u64
+        } else if self.has_census() {
+            self.shards_to_count()
+        } else {
+            0
+        };
         UnixMillis(count << TIME_BITS | without_count(issued_at).0)
     }
 
@@ -39,7 +50,7 @@ impl State {
     /// Part of a restore.
     pub(crate) fn begin_census(&mut self) {
         let census = Census { expected: self.shards_to_count(), found: self.shards.rows.len() as u64 };
-        self.set_census(Some(census).filter(|_| self.versions().current >= ClusterVersion::SIXTH));
+        self.set_census(Some(census).filter(|_| self.has_census()));
     }
 
     /// For a claim that is granted. After its inventory, a shard's receipts are this cluster's own.

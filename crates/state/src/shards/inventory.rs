@@ -35,6 +35,9 @@ pub(super) struct Listing {
     /// transaction's parts on one shard are numbered in a row, and the backup knows all the parts of its own.
     #[serde(default)]
     next_parts: RedBlackTreeMapSync<KeyId, Option<Sequence>>,
+    /// The bytes of the contexts in `held`.
+    #[serde(skip)]
+    context_bytes: usize,
 }
 
 /// How many parts a shard has listed since the restore, and whose share of the room they count against.
@@ -55,10 +58,12 @@ enum Stage {
     Adopting,
     /// The process that sent the list was replaced before it had finished. Its successor is asked once this is empty.
     Discarding,
+    /// After `Comparing`: the branches that the shard never heard of, from `next` on, are being given new numbers.
+    Reissuing { next: Sequence },
 }
 
 impl super::Shards {
-    /// How many parts all the inventories in hand list.
+    /// The room that all the inventories in hand take, in parts.
     pub(crate) fn listed_parts(&self) -> usize {
         self.listed_parts
     }
@@ -89,9 +94,9 @@ impl super::Shards {
     /// Changes a listing, if there is one, and keeps the count of listed parts true.
     fn change_listing<T>(&mut self, shard: ShardId, change: impl FnOnce(&mut Listing) -> T) -> Option<T> {
         let listing = self.rows[shard.0].inventory.as_mut()?;
-        self.listed_parts -= listing.len();
+        self.listed_parts -= listing.room();
         let result = change(listing);
-        self.listed_parts += listing.len();
+        self.listed_parts += listing.room();
         Some(result)
     }
 
@@ -111,15 +116,42 @@ impl super::Shards {
     }
 }
 
+impl Held {
+    pub(crate) fn context_bytes(&self) -> usize {
+        self.other_shards.as_ref().map_or(0, |others| others.context().len())
+    }
+}
+
 impl Listing {
-    pub(super) fn len(&self) -> usize {
+    fn len(&self) -> usize {
         self.held.size()
     }
 
+    /// The room that it takes, in parts. Contexts count too, since one can be ten times as large as its part.
+    pub(super) fn room(&self) -> usize {
+        self.len() + self.context_bytes / LISTED_BYTES
+    }
+
+    /// For a listing that has been read from a snapshot.
+    pub(super) fn count_contexts(&mut self) {
+        self.context_bytes = self.held.values().map(Held::context_bytes).sum();
+    }
+
+    fn insert(&mut self, held: Held) {
+        self.remove(held.part);
+        self.context_bytes += held.context_bytes();
+        self.held.insert_mut(held.part, held);
+    }
+
+    fn remove(&mut self, number: Sequence) -> Option<Held> {
+        let held = self.held.get(&number)?.clone();
+        self.held.remove_mut(&number);
+        self.context_bytes -= held.context_bytes();
+        Some(held)
+    }
+
     fn pop_first(&mut self) -> Option<Held> {
-        let first = self.held.first()?.1.clone();
-        self.held.remove_mut(&first.part);
-        Some(first)
+        self.remove(*self.held.first()?.0)
     }
 
     /// Takes off the list a part that began after the backup, and says whether another transaction had its key.
@@ -137,7 +169,7 @@ impl Listing {
         match self.held.get(&number) {
             Some(same) if same.key == *key => {
                 let voted_yes = same.voted_yes;
-                self.held.remove_mut(&number);
+                self.remove(number);
                 self.next_parts.insert_mut(KeyId::as_written(Kind::Transaction, key), is_stray.then(|| number.next()));
                 Finding::Held { voted_yes }
             }
@@ -176,7 +208,7 @@ impl State {
         }
         let collect = |listing: &mut Listing| {
             for held in inventory.held {
-                listing.held.insert_mut(held.part, held);
+                listing.insert(held);
             }
             if listing.len() < inventory.total {
                 return None;
@@ -187,7 +219,7 @@ impl State {
             Some(highest)
         };
         let highest = self.shards.change_listing(id, collect).flatten();
-        let parts = self.shards.rows[id.0].inventory.as_deref().map_or(0, Listing::len);
+        let parts = self.shards.rows[id.0].inventory.as_deref().map_or(0, Listing::room);
         self.shards.set_listed(id, inventory.token.map(|token| Listed { token, parts }));
         let Some(highest) = highest else { return Verdict::Done };
 
@@ -217,7 +249,8 @@ impl State {
 
         let listing = self.shards.rows[id.0].inventory.as_ref().expect("its list is being collected");
         let added = inventory.held.iter().filter(|held| !listing.held.contains_key(&held.part)).count();
-        self.versions().current >= ClusterVersion::SIXTH && listing.len() + added <= assured
+        let contexts = inventory.held.iter().map(Held::context_bytes).sum::<usize>() / LISTED_BYTES;
+        self.versions().current >= ClusterVersion::SIXTH && listing.room() + added + contexts <= assured
     }
 
     /// Frees the room of the lists that a revoked token has left unfinished. An honest shard is asked for its own again.
@@ -255,12 +288,29 @@ impl State {
             Stage::Collecting => None,
             Stage::Comparing { next, highest } => {
                 let Some((number, part)) = self.shards.parts_from(id, next).next() else {
-                    self.shards.change_listing(id, |listing| listing.stage = Stage::Adopting);
+                    // Only branches are still numbered above what the shard has seen.
+                    let has_unseen = self.shards.last_part(id).is_some_and(|last| last > highest);
+                    let is_reissuing = has_unseen && self.rules().has_branches();
+                    let stage = if is_reissuing { Stage::Reissuing { next: highest.next() } } else { Stage::Adopting };
+                    self.shards.change_listing(id, |listing| listing.stage = stage);
                     return Some(1);
                 };
                 let (key, is_stray) = (self.transactions.key_of(part), self.transactions.is_stray(part));
                 let finding = self.shards.change_listing(id, |listing| listing.find(number, key, is_stray, highest))?;
                 Some(self.weigh_part(part, finding))
+            }
+            Stage::Reissuing { next } => {
+                let found = self.shards.parts_from(id, next).next();
+                let stage = match found {
+                    Some((_, part)) if self.transactions.awaits_reissue(part) => {
+                        self.reissue_branch(part);
+                        return Some(1);
+                    }
+                    Some((number, _)) => Stage::Reissuing { next: number.next() },
+                    None => Stage::Adopting,
+                };
+                self.shards.change_listing(id, |listing| listing.stage = stage);
+                Some(1)
             }
             Stage::Adopting => {
                 match self.shards.change_listing(id, Listing::pop_stray)? {

@@ -1,4 +1,5 @@
-//! Refuses a shard without receipts until its claim can be believed.
+//! Refuses a shard without receipts until its claim can be believed. Replicas no longer log such claims, so this only
+//! replays the logs of 0.3.0.
 //!
 //! Such a library claims with its saved position, and then goes on with the deliveries in its queue. If the cluster has
 //! gone back in time, those are from the lost history, and its votes on them would commit other transactions.

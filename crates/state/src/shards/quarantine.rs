@@ -100,6 +100,8 @@ impl State {
     /// Refuses a claim, and displaces nobody. If a sound holder is alive, it lifts the quarantine by claiming again.
     pub(super) fn quarantine(&mut self, known: Option<ShardId>, open: &OpenShard, comparison: Comparison) -> Verdict {
         let (name, found, acknowledged) = (&open.claim.name, open.position, self.acknowledged(known, open));
+        // A shard names the loss that a person accepts by a checksum of the reason, so no later loss may have the same.
+        let restore = self.restoration().map_or(String::new(), |_| format!(" (in lineage {})", self.lineage().0));
         let advice = "start it on its current disk, or accept the loss with --accept-data-loss";
         let why = if comparison == Comparison::Ahead {
             format!(
@@ -109,13 +111,18 @@ impl State {
             )
         } else if known.is_none() {
             format!(
-                "{name} may be a forgotten shard that had {acknowledged} deliveries, and its disk has {found}; start it \
-                 on its current disk or, if this is that or the name is new, once with --accept-data-loss"
+                "{name} may be a forgotten shard that had {acknowledged} deliveries, and its disk has {found}{restore}; \
+                 start it on its current disk or, if this is that or the name is new, once with --accept-data-loss"
             )
         } else if found < acknowledged {
-            format!("{name} had acknowledged {acknowledged} deliveries, and its disk now has {found}; {advice}")
+            format!(
+                "{name} had acknowledged {acknowledged} deliveries, and its disk now has {found}{restore}; {advice}"
+            )
         } else {
-            format!("{name} has acknowledged work on another copy of its data since it left this one; {advice}")
+            format!(
+                "{name} has acknowledged work on another copy of its data since it left this one, and {acknowledged} \
+                 deliveries in all{restore}; {advice}"
+            )
         };
         if let Some(id) = known {
             let shard = &mut self.shards.rows[id.0];

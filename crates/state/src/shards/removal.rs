@@ -129,7 +129,7 @@ impl State {
         self.shards.owing_inventories.remove(&id);
         self.shards.removed_rows += 1;
         let shard = &mut self.shards.rows[id.0];
-        self.shards.listed_parts -= shard.inventory.take().map_or(0, |listing| listing.len());
+        self.shards.listed_parts -= shard.inventory.take().map_or(0, |listing| listing.room());
         // A process that is still running claims again, and is told why it must stop.
         self.out.effects.push(Effect::Dismiss(shard.holder.session, Dismissal::Challenged));
         shard.holder = Holder::NOBODY;

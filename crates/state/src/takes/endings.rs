@@ -27,7 +27,7 @@ impl Outcome {
     pub(super) fn of(ending: &Ending, is_job_open: bool) -> Self {
         match ending {
             Ending::Cancelled => Self::Cancelled,
-            Ending::TimedOut => Self::TimedOut,
+            Ending::TimedOut | Ending::Overran => Self::TimedOut,
             Ending::WorkerLost | Ending::WorkerLostAmong(_) => Self::LeaseLapsed,
             Ending::Succeeded(_) => Self::Reported(AttemptState::Succeeded),
             _ => Self::Reported(if is_job_open { AttemptState::Waiting } else { AttemptState::Failed }),
@@ -100,6 +100,13 @@ impl Endings {
             self.rows.highest_forgotten = self.rows.highest_forgotten.max(Some(oldest.taken.token));
             self.rows.in_order.remove_mut(&number);
         }
+    }
+
+    /// For an attempt that stands again.
+    pub(super) fn forget(&mut self, token: Token) {
+        let number = self.by_token.remove(&token).expect("its ending is remembered");
+        self.by_take.remove(&self.rows.in_order[&number].taken.take);
+        self.rows.in_order.remove_mut(&number);
     }
 
     /// Fails if the take has had its attempt.

@@ -34,8 +34,15 @@ pub(crate) type OfferRows = BTreeMap<OfferId, Offer>;
 pub(crate) struct Offers {
     pub(crate) rows: OfferRows,
     pub(super) by_take: BTreeMap<TakeId, OfferId>,
-    /// Those that the entry being applied has claimed, each with the latest copy to do so.
-    pub(super) claimed: BTreeMap<OfferId, SessionId>,
+    /// Those that the entry being applied has claimed.
+    pub(super) claimed: BTreeMap<OfferId, Claimed>,
+}
+
+#[derive(Debug)]
+pub(super) struct Claimed {
+    /// The latest to claim it, which alone is told of the attempt.
+    pub(super) copy: SessionId,
+    pub(super) confirms: bool,
 }
 
 impl Offers {
@@ -95,7 +102,7 @@ impl State {
     /// Each has had a command in this entry, so all are started whatever the budget.
     pub(crate) fn start_claimed_offers(&mut self, budget: &mut Budget) {
         let mut early = BTreeMap::<_, u32>::new();
-        for (id, copy) in mem::take(&mut self.takes.offers.claimed) {
+        for (id, Claimed { copy, confirms }) in mem::take(&mut self.takes.offers.claimed) {
             budget.spend(1);
             let queue =
                 self.jobs.rows().get(self.takes.offers.rows[&id].job).expect("a job outlasts its offer").queue();
@@ -112,7 +119,7 @@ impl State {
             // The queue may have been paused since the offer, or its limits lowered.
             if early_by.is_zero() && self.queues.room_to_run(queue) > 0 {
                 let dispatch = self.start_attempt(slot, session);
-                self.hold(wait, session, dispatch, copy, 1);
+                self.hold(wait, session, dispatch, copy, (!confirms).into());
             } else {
                 self.queues.space_offers_by_starts(queue, self.head.time);
             }

@@ -4,7 +4,7 @@ use gavel_types::{Code, KeyId, Names, QueueScope, Refusal, Token};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Taken,
+    HEARD, Taken,
     endings::{Outcome, superseded},
 };
 use crate::{Ending, State, Verdict};
@@ -52,28 +52,63 @@ impl AttemptReport {
 
 impl State {
     pub(crate) fn report_attempt(&mut self, report: AttemptReport) -> Verdict {
-        // The token of an attempt with no claim can only have been guessed.
+        if !self.takes.holds(report.token) {
+            self.take_late_report(&report);
+        }
+        if self.takes.held.get(&report.token).is_some_and(|held| report.check_sender(&held.taken).is_ok()) {
+            self.confirm_take(report.token);
+        }
+        // Before cluster version 7, the token of an attempt with no claim can only have been guessed.
         let is_given = self.takes.held.get(&report.token).is_some_and(|held| held.claims > 0);
         let status = if is_given { self.report_running(report) } else { self.report_ended(&report) };
         status.map_or_else(Verdict::Refused, Verdict::Reported)
+    }
+
+    /// A call about an attempt shows that its worker has been told of it, and may begin. If nothing else has
+    /// shown that, its timeout runs from now.
+    pub(crate) fn confirm_take(&mut self, token: Token) {
+        let rules = self.rules();
+        let Some(held) = self.takes.held.get_mut(&token).filter(|_| rules.takes_may_confirm()) else { return };
+        if held.claims > 0 {
+            held.claims |= HEARD;
+        } else if held.lease_id.is_some() {
+            held.claims = HEARD;
+            self.stops.rows.late.remove(&(held.session, held.dispatch));
+            let slot = self.job_held_under(token);
+            if let Some(timeout) = self.jobs.rows()[slot].timeout() {
+                self.set_deadline_in(slot, timeout);
+            }
+        }
+    }
+
+    /// A call about an attempt that has ended may reinstate it, or say whether its handler still runs.
+    fn take_late_report(&mut self, report: &AttemptReport) {
+        let token = report.token;
+        if !self.takes.endings.find(token).is_ok_and(|ended| report.check_sender(&ended.taken).is_ok()) {
+            return;
+        }
+        self.reinstate_take(token, report.ending.as_ref());
+        if report.ending.is_some() { self.end_lingering(token) } else { self.renew_lingering(token) }
     }
 
     fn report_running(&mut self, report: AttemptReport) -> Result<AttemptStatus, Refusal> {
         let held = &self.takes.held[&report.token];
         let (attempt, session) = (held.taken.attempt, held.session);
         report.check_sender(&held.taken)?;
-        // Only a transaction keeps an attempt beyond its lease.
-        if report.ending.is_some() || held.lease_id.is_none() {
+        let worker = held.taken.poller.worker.clone();
+        self.reinstate(report.token);
+        if report.ending.is_some() || !self.takes.has_lease(report.token) {
             self.check_unpinned(report.token)?;
         }
 
-        self.takes.overdue.note_call(&held.taken.poller.worker, report.token);
-        self.revive_if_retired(held.taken.poller.worker.clone(), session);
+        self.takes.overdue.note_call(&worker, report.token);
+        self.revive_if_retired(worker, session);
         self.hear_poller(session);
         if self.end_if_overdue(report.token) {
             return self.report_ended(&report);
         }
         let Some(ending) = report.ending.clone() else {
+            self.tell_if_late(report.token)?;
             let lease_id = self.next_session();
             self.takes.set_lease(report.token, Some(lease_id));
             return Ok(AttemptStatus { state: AttemptState::Running, attempt, duplicate: false });

@@ -1,4 +1,4 @@
-//! Whose fault it is that a taken attempt has outlasted its timeout.
+//! Whose fault it is that a taken attempt has outlasted its timeout, at cluster version 6. See `late` for later ones.
 //!
 //! A worker that polls dies in silence. If it has several jobs, any may have killed it, and none must be charged. So such
 //! an attempt is only *overdue* at first. The worker's next call about it finds it timed out, as it would have anyway.
@@ -36,7 +36,7 @@ impl Overdue {
         !self.calls.is_empty()
     }
 
-    fn contains(&self, token: Token) -> bool {
+    pub(crate) fn contains(&self, token: Token) -> bool {
         self.tokens.contains(&token)
     }
 

@@ -521,7 +521,10 @@ fn shards_can_list_only_so_many_parts_between_them() {
     // As if others had listed all but one.
     log.state.shards.pretend_listed(ROOM_FOR_LISTS - 1);
     let mut send = |shard: Grant, parts: &[u64], total| {
-        let held = parts.iter().map(|&part| Held { part: Sequence(part), key: "k".into(), voted_yes: true }).collect();
+        let held = parts
+            .iter()
+            .map(|&part| Held { part: Sequence(part), key: "k".into(), voted_yes: true, other_shards: None })
+            .collect();
         log.state.execute_rare(Command::Inventory(
             shard_id(shard),
             shard.session,
@@ -558,7 +561,8 @@ fn what_a_shard_has_listed_and_left_takes_no_room_from_new_transactions() {
 }
 
 fn listing(shard: Grant, token: &str, parts: Range<u64>, total: usize) -> Command {
-    let held = parts.map(|part| Held { part: Sequence(part), key: "k".into(), voted_yes: true }).collect();
+    let held =
+        parts.map(|part| Held { part: Sequence(part), key: "k".into(), voted_yes: true, other_shards: None }).collect();
     let inventory = Inventory { highest: Sequence(1 << 20), held, total, token: Some(token.into()) };
     Command::Inventory(shard_id(shard), shard.session, inventory)
 }

@@ -19,7 +19,7 @@ fn an_old_shard_that_resumes_beyond_the_last_number_stays_quarantined_once_the_c
     log.begin("new", across(&["a"]));
     assert_quarantined(log.run(open_shard(claim("a", 1, 2, Intent::Resume(a.session)), 2)), "the cluster has lost");
     let summary = log.state.shard("a").unwrap();
-    assert!(summary.is_ahead && summary.is_outdated);
+    assert!(summary.is_ahead);
     assert_eq!(refused(log.begin("later", across(&["a"]))), Code::ShardUnavailable);
 
     log.wait(VOTE_TIMEOUT + seconds(1));
@@ -115,17 +115,6 @@ fn a_sound_outdated_shard_keeps_its_session_but_not_by_another_historys_nonce() 
     assert_eq!(log.transaction("new").decision, Some(Decision::Commit));
 }
 
-/// 0.1.0's PostgreSQL adapter works out of order, so its position leaves out what it has begun or done beyond a gap.
-#[test]
-#[should_panic(expected = "a vote for other work must not commit")]
-fn known_issue_an_outdated_shard_holds_a_lost_delivery_beyond_its_position() {
-    let (mut log, a) = gone_back_at_version_6(seconds(1));
-    let intent = ask_for_nonce(&mut log, a);
-    log.run(open_shard(claim("a", 1, 4, intent), 0));
-    log.vote(a, 1, true);
-    assert_ne!(log.transaction("new").decision, Some(Decision::Commit), "a vote for other work must not commit");
-}
-
 #[test]
 fn a_prepare_or_a_decision_that_was_issued_at_another_time_is_from_another_past() {
     for is_decision in [false, true] {
@@ -166,7 +155,6 @@ fn a_copy_that_was_left_is_refused_once_another_has_reported_and_accepting_it_is
     let mut log = Log::new();
     let first =
         granted(log.run(Command::OpenShard(open(claim("a", 1, 1, Intent::StartIfFree), 0, Receipts::default()))));
-    assert!(!log.state.shard("a").unwrap().is_outdated);
     log.shard("b");
     log.begin("move", across(&["a", "b"]));
     // The same process moves to another copy, and keeps its session.
@@ -188,6 +176,37 @@ fn a_copy_that_was_left_is_refused_once_another_has_reported_and_accepting_it_is
     assert_eq!(log.state.written_off(shard_id(first)), Some(Sequence(1)));
     assert_eq!(log.transaction("move").decision, Some(Decision::Abort(AbortCause::Refused)));
     assert!(log.transaction("move").is_retryable());
+}
+
+/// A shard names the loss that a person accepts by a checksum of this text.
+#[test]
+fn no_two_losses_are_quarantined_with_the_same_reason() {
+    let mut log = Log::new();
+    let first =
+        granted(log.run(Command::OpenShard(open(claim("a", 1, 1, Intent::StartIfFree), 0, Receipts::default()))));
+    let left = Receipts { claim: SavedClaim { session: first.session, serial: 1 }, ..Receipts::default() };
+    granted(log.run(Command::OpenShard(open(claim("a", 1, 2, Intent::Resume(first.session)), 0, left))));
+    let mut reasons = Vec::new();
+    let mut return_with = |log: &mut Log, position| {
+        let verdict =
+            log.run(Command::OpenShard(open(claim("a", 2, 1, Intent::Replace(first.session)), position, left)));
+        let Verdict::Dismissed(Dismissal::Quarantined(why)) = verdict else { panic!("{verdict:?}") };
+        assert!(why.ends_with("--accept-data-loss") && !reasons.contains(&why), "{why}");
+        reasons.push(why);
+    };
+    for key in ["first", "second"] {
+        log.begin(key, across(&["a"]));
+    }
+    for position in [1, 2] {
+        let claim = SavedClaim { serial: 2, ..left.claim };
+        let report = ShardReport { position: Sequence(position), votes: Few::new(), applied: Few::new(), claim };
+        log.run(Command::ShardReport(shard_id(first), first.session, report));
+        return_with(&mut log, 2);
+        return_with(&mut log, 0);
+    }
+    // The lost cluster may have heard far more than its backup shows.
+    log.restore(super::restores::plan(&log));
+    return_with(&mut log, 0);
 }
 
 #[test]
@@ -214,14 +233,4 @@ fn an_abort_is_retryable_unless_something_rules_the_work_out() {
         };
         assert_eq!(status.is_retryable(), expected, "{status:?}");
     }
-}
-
-#[test]
-#[should_panic(expected = "a vote for other work must not commit")]
-fn known_issue_before_version_6_an_outdated_shard_takes_a_lost_delivery_after_it_has_claimed() {
-    let (mut log, a) = gone_back();
-    assert!(log.state.versions().current < gavel_types::ClusterVersion::SIXTH);
-    log.run(open_shard(claim("a", 1, 2, Intent::Resume(a.session)), 0));
-    log.vote(a, 1, true);
-    assert_ne!(log.transaction("new").decision, Some(Decision::Commit), "a vote for other work must not commit");
 }

@@ -327,6 +327,31 @@ impl Log {
         granted(self.run(open_worker(claim(name, 1, 1, Intent::StartIfFree), queues, slots))).session
     }
 
+    /// Resumes the session of a worker of the queue `q`, and declares that it ends its own attempts.
+    pub(super) fn declare(&mut self, name: &str, slots: u32) {
+        let Command::OpenWorker(open) = self.resumption(name, slots) else { unreachable!() };
+        granted(self.run(Command::DeclareWorker(open)));
+    }
+
+    /// The next claim of a worker of the queue `q`.
+    pub(super) fn resumption(&self, name: &str, slots: u32) -> Command {
+        let session = self.state.worker_session(name).expect("it has a session");
+        let serial = self.state.claim_serial(session).expect("the session is open") + 1;
+        open_worker(claim(name, 1, serial, Intent::Resume(session)), &["q"], slots)
+    }
+
+    /// Its lease runs out, and so does the time in which it could return.
+    pub(super) fn lose(&mut self, worker: SessionId) {
+        self.direct(Directive::ExpireWorker(worker));
+        self.wait_for_silent_workers();
+    }
+
+    pub(super) fn wait_for_silent_workers(&mut self) {
+        if self.state.awaits_a_silent_worker() {
+            self.wait(RETURN_WITHIN);
+        }
+    }
+
     pub(super) fn vote(&mut self, shard: Grant, part: u64, yes: bool) {
         let votes = smallvec![(Sequence(part), Vote::new(yes, Default::default()))];
         let report = ShardReport { position: Sequence(part), votes, applied: Few::new(), ..Default::default() };
@@ -454,7 +479,7 @@ pub(super) fn shard_id(grant: Grant) -> ShardId {
 
 pub(super) fn across(shards: &[&str]) -> TransactionSpec {
     let parts = shards.iter().map(|&shard| PartSpec { shard: shard.into(), payload: "part".into() }).collect();
-    TransactionSpec { parts, jobs: Vec::new(), completes: None, vote_timeout: VOTE_TIMEOUT }
+    TransactionSpec { parts, jobs: Vec::new(), completes: None, vote_timeout: VOTE_TIMEOUT, branch: None }
 }
 
 pub(super) fn prepare() -> Step {

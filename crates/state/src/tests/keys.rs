@@ -265,3 +265,21 @@ fn new_keys_that_name_a_group_are_refused() {
     assert_eq!(refused(log.begin("~1~order", across(&["a"]))), Code::Invalid);
     assert_eq!(refused(log.begin("order", with_job)), Code::Invalid);
 }
+
+#[test]
+fn a_ticks_key_may_be_added_to_from_the_seventh_version() {
+    let tick = "~0~s.1@2027-01-31T02:00:00Z";
+    let submit = |mut log: Log| {
+        log.shard("a");
+        let jobs = vec![keyed(&format!("{tick}-ship"), job_in("q"))];
+        [
+            log.enqueue(&format!("{tick}-bill"), job_in("q")),
+            log.begin(tick, across(&["a"])),
+            log.begin("order", TransactionSpec { jobs, ..across(&["a"]) }),
+            log.enqueue(&format!("{tick}.retry"), job_in("q")),
+        ]
+        .map(|verdict| matches!(verdict, Verdict::Accepted))
+    };
+    assert_eq!(submit(Log::at_version(ClusterVersion::SEVENTH)), [true, true, true, false]);
+    assert_eq!(submit(Log::at_version(ClusterVersion::SIXTH)), [false; 4]);
+}

@@ -293,3 +293,86 @@ fn a_group_from_format_4_grows_only_if_its_smallest_size_can_be_worked_out() {
         assert_eq!(grow_fully(&mut log), most, "founded by {founders}, and upgraded at {size}");
     }
 }
+
+fn at_newest_version(voters: u64) -> Log {
+    let mut log = with_voters(voters);
+    log.raise_to(gavel_types::ClusterVersion::NEWEST);
+    log
+}
+
+/// Leaves the old one leaving.
+fn promote_in_place_of(log: &mut Log, newcomer: u64, old: u64) {
+    assert_eq!(add(log, voter(newcomer), Some(old)), Verdict::Done);
+    put_in_roster(log, learner(newcomer));
+    put_in_roster(log, voter(newcomer));
+}
+
+fn acknowledge(log: &mut Log, id: u64) {
+    log.direct(Directive::AcknowledgeRemoval(ReplicaId(id), log.state.roster().unwrap().names()));
+}
+
+#[test]
+fn a_replacement_that_is_not_acknowledged_bounds_growth_until_the_operators_word() {
+    for (size, most, most_after_word) in [(3, 3, 5), (5, 5, 9)] {
+        let mut log = at_newest_version(size);
+        promote_in_place_of(&mut log, 20, 1);
+        take_from_roster(&mut log, 1);
+        assert_eq!(grow_fully(&mut log), most);
+        let Verdict::Refused(refusal) = add(&mut log, voter(21), None) else { panic!("growth must be refused") };
+        assert!(refusal.detail.contains("--removed-disks-erased"), "{refusal:?}");
+        assert!(try_to_grow(&mut log, 22, Some(2)), "a replacement needs no word");
+
+        log.run(Command::Order(Order::VouchErased));
+        assert_eq!(grow_fully(&mut log), most_after_word);
+    }
+}
+
+#[test]
+fn an_acknowledgement_counts_only_for_its_own_replica_and_the_newcomers_that_it_knew() {
+    let grows_after = |steps: &dyn Fn(&mut Log)| {
+        let mut log = at_newest_version(3);
+        promote_in_place_of(&mut log, 20, 1);
+        steps(&mut log);
+        take_from_roster(&mut log, 1);
+        grow_fully(&mut log) > 3
+    };
+    let replace_another = |log: &mut Log| {
+        promote_in_place_of(log, 21, 2);
+        acknowledge(log, 2);
+        take_from_roster(log, 2);
+    };
+    assert!(grows_after(&|log| acknowledge(log, 1)));
+    assert!(!grows_after(&replace_another));
+    assert!(!grows_after(&|log| {
+        acknowledge(log, 1);
+        replace_another(log);
+    }));
+    assert!(!grows_after(&|log| log.direct(Directive::AcknowledgeRemoval(ReplicaId(1), 3))));
+}
+
+#[test]
+fn dead_replicas_that_are_removed_before_others_are_added_need_no_word() {
+    let mut log = at_newest_version(5);
+    [5, 4].into_iter().for_each(|id| take_from_roster(&mut log, id));
+    assert_eq!(grow_fully(&mut log), 5);
+}
+
+#[test]
+fn a_removal_from_before_cluster_version_7_counts_as_unacknowledged_until_a_restore() {
+    for is_removed_first in [true, false] {
+        let mut log = with_voters(3);
+        promote_in_place_of(&mut log, 20, 1);
+        if is_removed_first {
+            take_from_roster(&mut log, 1);
+        }
+        log.raise_to(gavel_types::ClusterVersion::NEWEST);
+        if !is_removed_first {
+            take_from_roster(&mut log, 1);
+        }
+        assert_eq!(grow_fully(&mut log), 3);
+
+        log.restore(RestorePlan { first: voter(4), others: vec![voter(5), voter(6)], ..plan(&log) });
+        [5, 6].into_iter().for_each(|id| put_in_roster(&mut log, voter(id)));
+        assert_eq!(grow_fully(&mut log), 5);
+    }
+}

@@ -222,6 +222,7 @@ impl Cluster {
         disk.position = disk.position.max(number);
         match step {
             Step::Skip => {}
+            Step::CommitBranch(_) => unreachable!("no transaction here has branches"),
             Step::Prepare(_) => {
                 if is_new {
                     disk.held.insert(part, (transaction.clone(), votes_yes(&transaction, at)));

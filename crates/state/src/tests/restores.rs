@@ -29,7 +29,12 @@ pub(super) fn report(log: &mut Log, name: &str, highest: u64, held: &[(u64, &str
 
 /// Sends one message of a list that has `total` parts.
 pub(super) fn list(log: &mut Log, grant: Grant, highest: u64, held: &[(u64, &str, bool)], total: usize) {
-    let held = held.iter().map(|&(part, key, voted_yes)| Held { part: Sequence(part), key: key.into(), voted_yes });
+    let held = held.iter().map(|&(part, key, voted_yes)| Held {
+        part: Sequence(part),
+        key: key.into(),
+        voted_yes,
+        other_shards: None,
+    });
     let inventory = Inventory { highest: Sequence(highest), held: held.collect(), total, token: None };
     log.run(Command::Inventory(shard_id(grant), grant.session, inventory));
 }
@@ -440,4 +445,124 @@ fn a_stray_is_not_aborted_until_the_shards_that_joined_after_the_backup_have_ret
     assert_eq!(refused(settle(&mut log, "stray", false)), Code::Invalid, "no other shard stands in for it");
     come_back(&mut log, "late", to_late, "stray");
     assert_eq!(settle(&mut log, "stray", false), Verdict::Done);
+}
+
+/// Brings back a shard that holds one prepare, as it was delivered.
+fn return_with(log: &mut Log, name: &str, prepare: &Delivery) {
+    let Delivery { number, transaction, issued_at, other_shards, .. } = prepare.clone();
+    let latest = SavedClaim { session: SessionId(u64::MAX), serial: 1 };
+    let receipts = Some(Receipts { claim: latest, delivery: number, issued_at });
+    let open = OpenShard {
+        claim: claim(name, 2, 1, Intent::StartIfFree),
+        position: number,
+        accept_data_loss: false,
+        receipts,
+    };
+    let grant = granted(log.run(Command::OpenShard(open)));
+    let held = vec![Held { part: number, key: transaction, voted_yes: true, other_shards }];
+    let inventory = Inventory { highest: number, held, total: 1, token: None };
+    log.run(Command::Inventory(shard_id(grant), grant.session, inventory));
+}
+
+/// The backup has `early` and `idle`, and `late` joins after it. Returns the prepares of `stray` at `early` and `late`.
+fn lose_with_a_late_shard(log: &mut Log) -> (harness::Backup, [Delivery; 2]) {
+    let early = log.shard("early");
+    log.shard("idle");
+    let backup = log.backup();
+    log.raise_to(ClusterVersion::NEWEST);
+    let late = log.shard("late");
+    log.begin("stray", across(&["early", "late"]));
+    (backup, [early, late].map(|shard| unanswered(&log.state, shard_id(shard)).remove(0)))
+}
+
+fn refusal_to_abort(log: &mut Log) -> String {
+    let Verdict::Refused(refusal) = settle(log, "stray", false) else { panic!("the abort must be refused") };
+    refusal.detail.to_string()
+}
+
+#[test]
+fn a_stray_waits_for_the_shards_that_it_names_through_a_second_restore_too() {
+    let mut log = Log::at_version(ClusterVersion::NEWEST);
+    let (backup, [to_early, to_late]) = lose_with_a_late_shard(&mut log);
+    log.restore_from(backup, plan(&log));
+    return_with(&mut log, "early", &to_early);
+    report(&mut log, "new", 0, &[]);
+    assert!(refusal_to_abort(&mut log).contains("\"late\""));
+    let parts = vec![("early".into(), Evidence::Held), ("late".into(), Evidence::NotReported)];
+    assert_eq!(Vec::from_iter(log.state.doubts()), [Doubt { key: "stray".into(), is_in_backup: false, parts }]);
+
+    log.restore(plan(&log));
+    return_with(&mut log, "early", &to_early);
+    assert!(refusal_to_abort(&mut log).contains("\"late\""));
+    return_with(&mut log, "late", &to_late);
+    report(&mut log, "idle", 0, &[]);
+    report(&mut log, "new", 0, &[]);
+    assert_eq!(settle(&mut log, "stray", false), Verdict::Done);
+}
+
+#[test]
+fn a_key_that_two_lost_histories_used_on_different_shards_is_not_aborted_for_the_first_alone() {
+    let mut log = Log::at_version(ClusterVersion::NEWEST);
+    let [a, b, c, _] = ["a", "b", "c", "d"].map(|name| shard_id(log.shard(name)));
+    let (first, second) = (log.backup(), log.backup());
+    log.begin("stray", across(&["a", "b"]));
+    let [to_a, to_b] = [a, b].map(|shard| unanswered(&log.state, shard).remove(0));
+
+    // While a and b are away, nothing tells the restored cluster that the key has been used.
+    log.restore_from(first, plan(&log));
+    report(&mut log, "c", 0, &[]);
+    report(&mut log, "d", 0, &[]);
+    log.reopen();
+    log.begin("stray", across(&["c", "d"]));
+    let to_c = unanswered(&log.state, c).remove(0);
+
+    // The verdict will bind c's part too, and d may have a commit unread.
+    log.restore_from(second, plan(&log));
+    return_with(&mut log, "a", &to_a);
+    return_with(&mut log, "b", &to_b);
+    assert!(refusal_to_abort(&mut log).contains("\"c\""));
+    return_with(&mut log, "c", &to_c);
+    assert!(refusal_to_abort(&mut log).contains("\"d\""));
+}
+
+#[test]
+fn a_stray_that_names_no_shards_is_aborted_only_on_the_operators_word() {
+    // An old library lists no context, and a cluster that is restored at version 6 logs none.
+    for version in [ClusterVersion::NEWEST, ClusterVersion::SIXTH] {
+        let mut log = Log::at_version(version);
+        let (backup, [to_early, _]) = lose_with_a_late_shard(&mut log);
+        log.restore_from(backup, plan(&log));
+        let nameless = Delivery { other_shards: None, ..to_early };
+        return_with(&mut log, "early", &nameless);
+        report(&mut log, "idle", 0, &[]);
+        return_with(&mut log, "new", &Delivery { transaction: "other".into(), ..nameless });
+        assert!(refusal_to_abort(&mut log).contains("--despite-silent-shards"));
+        let order = Order::Settle { key: "stray".into(), commit: false, despite_silent_shards: true };
+        assert_eq!(log.run(Command::Order(order)), Verdict::Done);
+    }
+}
+
+#[test]
+fn contexts_take_room_in_a_list_and_outlast_a_snapshot() {
+    let mut log = Log::at_version(ClusterVersion::NEWEST);
+    log.shard("a");
+    log.restore(plan(&log));
+    let grant = granted(log.run(open_shard(claim("a", 2, 1, Intent::StartIfFree), 2)));
+    let name = "n".repeat(128);
+    let send = |log: &mut Log, part| {
+        let other_shards = Some(OtherShards::new([name.as_str(); 63]));
+        let held = vec![Held { part: Sequence(part), key: "stray".into(), voted_yes: true, other_shards }];
+        let inventory = Inventory { highest: Sequence(2), held, total: 2, token: None };
+        log.run(Command::Inventory(shard_id(grant), grant.session, inventory));
+    };
+    send(&mut log, 1);
+    let room = log.state.shards.listed_parts();
+    assert!(room > 5, "{room}");
+    send(&mut log, 1);
+    log.state = State::restore(postcard::from_bytes(&postcard::to_stdvec(&log.state.image()).unwrap()).unwrap());
+    assert_eq!(log.state.shards.listed_parts(), room);
+
+    send(&mut log, 2);
+    assert_eq!(log.state.shards.listed_parts(), 0);
+    assert!(refusal_to_abort(&mut log).contains(&name));
 }

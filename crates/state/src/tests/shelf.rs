@@ -569,3 +569,30 @@ fn a_queue_with_reminders_goes_on_while_anothers_running_jobs_fill_memory() {
     }
     assert_eq!(started, 100);
 }
+
+#[test]
+fn large_jobs_do_not_outrun_the_sweep_of_small_ones() {
+    let mut log = Log::at_version(ClusterVersion::SEVENTH);
+    // The defaults' proportions.
+    let settings = ClusterSettings { backlog_bytes: 64 << 20, recent_keys: 1 << 20, ..with_shelf(32 << 10, 128) };
+    log.direct(Directive::Configure(settings));
+    // Past the harness, whose checks of so many jobs at each entry would take minutes.
+    let submit = |log: &mut Log, spec: &JobSpec, count: usize| {
+        let through = log.state.applied();
+        let check = KeyCheck { through, ..log.check(&[]) };
+        let enqueue = |nth| Command::Enqueue(keyed(&format!("{}-{nth}", through.0), spec.clone()), check).encode();
+        let commands = (0..count).flat_map(enqueue).collect();
+        let parcels = vec![Parcel { origin: BootId(1), number: 0, operations: 0, steps: 0, commands }];
+        let data = Batch { time: log.state.time(), wall: START, directives: Vec::new(), parcels }.encode();
+        let position = Position { epoch: log.state.epoch(), index: through.next() };
+        let mut applied = Applied::default();
+        log.state.apply(&Entry { position, data }, BootId(1), &mut applied);
+        assert_eq!(applied.verdicts[0].1.iter().find(|&it| *it != Verdict::Accepted), None);
+    };
+
+    while !log.state.is_sweeping() {
+        submit(&mut log, &job_in("small"), 200);
+    }
+    let large = JobSpec { payload: vec![0; 1 << 20].into(), ..job_in("large") };
+    (0..100).for_each(|_| submit(&mut log, &large, 1));
+}

@@ -1,6 +1,9 @@
 //! Workers that have no stream.
 
+mod confirming;
+mod late;
 mod offers;
+mod walks;
 
 use super::*;
 
@@ -13,7 +16,15 @@ fn id_of(worker: &str, request: &str) -> TakeId {
 }
 
 fn take(worker: &str, request: &str, wait: Duration) -> Take {
-    Take { id: id_of(worker, request), worker: worker.into(), queue: "q".into(), epoch: Epoch(0), lease: None, wait }
+    Take {
+        id: id_of(worker, request),
+        worker: worker.into(),
+        queue: "q".into(),
+        epoch: Epoch(0),
+        lease: None,
+        wait,
+        confirms: false,
+    }
 }
 
 fn report_of(attempt: &Dispatch, ending: Option<Ending>) -> AttemptReport {
@@ -33,6 +44,9 @@ impl Log {
     /// Claims whatever it is offered.
     fn ask(&mut self, take: Take) -> Result<TakeProgress, Code> {
         match self.log_copy(take.id, Command::Take(Box::new(take.clone())))? {
+            TakeProgress::Unclaimed(offer) if take.confirms => {
+                self.log_copy(take.id, Command::ClaimToConfirm(Box::new(take), offer))
+            }
             TakeProgress::Unclaimed(offer) => self.log_copy(take.id, Command::Claim(Box::new(take), offer)),
             progress => Ok(progress),
         }
@@ -118,6 +132,7 @@ fn an_expiry_that_a_heartbeat_has_overtaken_changes_nothing() {
     assert_eq!(log.job("job"), Some(JobState::Running));
 
     log.let_leases_lapse();
+    log.wait_for_silent_workers();
     assert!(matches!(log.job("job"), Some(JobState::Lost(_))));
     assert_eq!(log.report(&attempt, Some(success())), Err(Code::AttemptSuperseded));
 }
@@ -218,7 +233,7 @@ fn a_transaction_holds_an_attempt_back_and_its_commit_is_the_workers_own_ending(
     assert_eq!(log.report(&attempt, Some(failure())), Err(Code::Conflict));
     assert!(log.report(&attempt, None).is_ok());
     log.let_leases_lapse();
-    assert_eq!(log.report(&attempt, None), Err(Code::Conflict));
+    assert_eq!(log.report(&attempt, None).is_ok(), log.state.rules().workers_end_attempts());
 
     log.vote(shard, 1, true);
     assert_eq!(log.report(&attempt, Some(failure())), Ok((AttemptState::Succeeded, true)));
@@ -257,9 +272,9 @@ fn an_ending_that_has_been_forgotten_is_not_passed_off_as_superseded() {
 }
 
 #[test]
-fn a_live_workers_next_call_finds_its_attempt_timed_out_and_charged() {
+fn in_version_6_a_live_workers_next_call_finds_its_attempt_timed_out_and_charged() {
     for call in 0..4 {
-        let mut log = newest_log();
+        let mut log = Log::at_version(ClusterVersion::SIXTH);
         log.enqueue("slow", JobSpec { timeout: Some(seconds(1)), ..with_attempts(1) });
         log.enqueue("other", with_attempts(1));
         let (slow, _) = log.take("w", "1").zip(log.take("w", "2")).unwrap();
@@ -277,7 +292,7 @@ fn a_live_workers_next_call_finds_its_attempt_timed_out_and_charged() {
 
 /// The state of an overdue attempt's job, after a call about a neighbour that was taken before it, or after it.
 fn after_a_call_about_a_neighbour(is_older: bool) -> Option<JobState> {
-    let mut log = Log::at_version(ClusterVersion::NEWEST);
+    let mut log = Log::at_version(ClusterVersion::SIXTH);
     log.enqueue("older", with_attempts(1));
     log.enqueue("slow", JobSpec { timeout: Some(seconds(1)), ..with_attempts(1) });
     log.enqueue("newer", with_attempts(1));
@@ -288,19 +303,14 @@ fn after_a_call_about_a_neighbour(is_older: bool) -> Option<JobState> {
 }
 
 #[test]
-fn so_does_a_call_about_an_older_neighbour() {
+fn in_version_6_so_does_a_call_about_an_older_neighbour_but_not_a_newer_one() {
     assert!(matches!(after_a_call_about_a_neighbour(true), Some(JobState::Failed(_))));
+    assert_eq!(after_a_call_about_a_neighbour(false), Some(JobState::Running));
 }
 
 #[test]
-#[should_panic(expected = "an attempt runs on after its timeout")]
-fn known_issue_a_call_about_a_newer_neighbour_does_not_time_an_attempt_out() {
-    assert!(after_a_call_about_a_neighbour(false) != Some(JobState::Running), "an attempt runs on after its timeout");
-}
-
-#[test]
-fn an_overdue_attempt_waits_only_a_minute_for_a_silent_worker_and_its_neighbour_is_not_lost_alone() {
-    let mut log = newest_log();
+fn in_version_6_an_overdue_attempt_waits_only_a_minute_for_a_silent_worker_and_its_neighbour_is_not_lost_alone() {
+    let mut log = Log::at_version(ClusterVersion::SIXTH);
     log.enqueue("timed", JobSpec { timeout: Some(seconds(1)), ..with_attempts(1) });
     log.enqueue("untimed", with_attempts(1));
     assert!(log.take("w", "1").and(log.take("w", "2")).is_some());
@@ -366,7 +376,7 @@ fn congestion_at_any_gateway_stretches_an_attempts_lease() {
 
     let seconds_lasted = |is_congested| {
         let (mut log, mut leases) = (newest_log(), Leases::default());
-        log.enqueue("job", at_most_once());
+        log.enqueue("job", job_in("q"));
         let asked = log.ask(Take { lease: Some(seconds(2)), ..take("w", "r", Duration::ZERO) });
         let Ok(TakeProgress::Given(attempt, _)) = asked else { panic!("{asked:?}") };
         log.report(&attempt, None).unwrap();

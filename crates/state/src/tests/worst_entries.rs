@@ -100,7 +100,12 @@ impl Stopwatch {
     fn list(&mut self, shard: Grant, count: u64) {
         self.run_all(count / REQUEST_ENTRIES, 1, |message, _| {
             let parts = message * REQUEST_ENTRIES + 1..=(message + 1) * REQUEST_ENTRIES;
-            let held = |part| Held { part: Sequence(part), key: format!("{part:0255}").into(), voted_yes: true };
+            let held = |part| Held {
+                part: Sequence(part),
+                key: format!("{part:0255}").into(),
+                voted_yes: true,
+                other_shards: None,
+            };
             let held = parts.map(held).collect();
             let inventory = Inventory { highest: Sequence(MILLION), held, total: MILLION as usize, token: None };
             Command::Inventory(shard_id(shard), shard.session, inventory)

@@ -2,17 +2,18 @@
 
 use bytes::Bytes;
 use gavel_types::{
-    AbortCause, ClusterVersion, Code, Decision, Few, Names, Refusal, Status, TransactionStatus, Vote, first_repeat,
+    AbortCause, BranchName, ClusterVersion, Code, Decision, Few, Names, Refusal, Status, TransactionStatus, Vote,
+    first_repeat,
 };
 use smallvec::SmallVec;
 
 use super::row::{Body, Part, PartOffset, Phase, Transaction, Voting};
 use crate::{
     DeliveryKind, Effect, KeyCheck, KeyOrigin, ROW_BYTES, ShardId, State, Verdict,
-    encoding::{Contents, Header, Terms, TransactionBody, TransactionView},
+    encoding::{BranchView, Contents, Header, READABLE, Terms, TransactionBody, TransactionView},
     jobs::{Pinning, submission_bytes},
     key_bytes,
-    keys::{NotFree, Provenance, check_form},
+    keys::{NotFree, Provenance},
     queue_names::check_queue_of_job,
 };
 
@@ -24,13 +25,15 @@ pub(crate) struct Candidate<'a> {
     header: Header<'a>,
     body: TransactionBody<'a>,
     body_bytes: &'a [u8],
+    branch: Option<BranchView<'a>>,
     entry: &'a Bytes,
 }
 
 impl<'a> Candidate<'a> {
     #[inline]
-    pub(crate) fn new(TransactionView { header, body }: TransactionView<'a>, entry: &'a Bytes) -> Self {
-        Self { header, body: body.open(), body_bytes: body.bytes, entry }
+    pub(crate) fn new(view: TransactionView<'a>, entry: &'a Bytes) -> Self {
+        let branch = view.branch();
+        Self { header: view.header, body: view.body.open(), body_bytes: view.body.bytes, branch, entry }
     }
 
     /// How many keys it uses: its own, and its jobs'.
@@ -50,18 +53,31 @@ pub(crate) fn voting_bytes(transaction: &impl Contents) -> usize {
 impl State {
     pub(crate) fn begin(&mut self, candidate: &Candidate, check: KeyCheck, by: Option<&Names>) -> Verdict {
         let Candidate { header, body, .. } = candidate;
+        let branch = candidate.branch.map(|name| name.into_owned().expect(READABLE));
+        if let Some(name) = branch.as_ref().filter(|name| name.id == header.id) {
+            return self.doom(name, check);
+        }
         if let Err(verdict) = self.check_keys(header, &body.terms, check) {
             return verdict;
         }
+        if let Some(name) = &branch
+            && let Err(verdict) = self.check_name_to_commit(name, check, body.terms.jobs.iter().count())
+        {
+            return verdict;
+        }
         let mut shards = PartShards::new();
-        if let Err(refusal) = self.find_shards(body, &mut shards).and_then(|()| self.admit(body, &shards)) {
+        let found = self.find_shards(body, &mut shards);
+        let are_fit = found.and_then(|()| self.admit(body, &shards));
+        if let Err(refusal) =
+            are_fit.and_then(|()| branch.as_ref().map_or(Ok(()), |_| self.check_shards_take_branches(&shards)))
+        {
             return Verdict::Refused(refusal);
         }
 
         self.note_accepted(header.id);
         body.terms.jobs.iter().for_each(|job| self.note_accepted(job.id()));
         match body.terms.completes.as_ref().map(|completion| self.pin_attempt(completion, by)) {
-            None | Some(Pinning::Pinned) => self.start_voting(candidate, &shards),
+            None | Some(Pinning::Pinned) => self.start_voting(candidate, &shards, branch),
             Some(Pinning::Stale) => self.abort_unasked(candidate),
             Some(Pinning::Foreign) => {
                 let detail = "that attempt was given to another worker; only its own worker's token can complete it";
@@ -90,7 +106,7 @@ impl State {
         let provenance = Provenance { key, origin: check.origin, token };
         let origin = if are_all_new { KeyOrigin::New } else { provenance.of_own_key() };
         self.check_free(header.id, key, check.through, origin)?;
-        check_form(key)?;
+        self.check_form(header.id.kind(), key)?;
 
         // Deriving a key takes an allocation.
         let origin_matters = is_restored || self.lead_of(header.id).is_some();
@@ -107,7 +123,7 @@ impl State {
                 (false, false) => KeyOrigin::Unknown,
             };
             let is_free = known.and_then(|()| self.check_free(id, job_key, check.through, origin));
-            is_free.and_then(|()| check_form(job_key)).map_err(|why| match why {
+            is_free.and_then(|()| self.check_form(id.kind(), job_key)).map_err(|why| match why {
                 NotFree::OnRecord => Verdict::Refused(Refusal::job_key_taken(job_key.as_str())),
                 why => why.into(),
             })?;
@@ -133,7 +149,8 @@ impl State {
         Ok(())
     }
 
-    fn start_voting(&mut self, Candidate { header, body, body_bytes, entry }: &Candidate, shards: &[ShardId]) {
+    fn start_voting(&mut self, candidate: &Candidate, shards: &[ShardId], branch: Option<BranchName>) {
+        let Candidate { header, body, body_bytes, entry, .. } = candidate;
         let mut listed = body.parts;
         let mut parts = Few::with_capacity(shards.len());
         for &shard in shards {
@@ -176,7 +193,9 @@ impl State {
         });
         self.index_transaction(slot);
 
-        if shards.is_empty() {
+        if let Some(name) = branch {
+            self.commit_branches(slot, name);
+        } else if shards.is_empty() {
             self.decide(slot, Decision::Commit);
             self.retire_if_applied(slot);
         }

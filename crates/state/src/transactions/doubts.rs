@@ -1,7 +1,7 @@
 //! Transactions that a lost cluster may have decided. Only proof, or a person, decides them now.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     mem,
     ops::Bound,
 };
@@ -10,12 +10,14 @@ use gavel_types::{AbortCause, ClusterVersion, Decision, Detail, Fingerprint, Key
 
 use super::{Body, Part, PartRef, Phase, Stage, Transaction};
 use crate::{
-    DeliveryKind, Held, ROW_BYTES, ShardId, State, budget::Budget, collections::Slot, key_bytes,
+    DeliveryKind, Held, OtherShards, ROW_BYTES, ShardId, State, budget::Budget, collections::Slot, key_bytes,
     restoration::verdict_id,
 };
 
 /// The most parts that one [`Doubt`] shows. A transaction has 64 at most, but a faulty shard can list any number.
 const PARTS_SHOWN: usize = 1024;
+/// The most contexts that one doubt keeps, which is enough for two whole transactions.
+const MOST_CONTEXTS: usize = 128;
 
 /// A transaction in doubt, for a person to look at.
 #[derive(Clone, Debug, PartialEq)]
@@ -67,6 +69,20 @@ struct OpenDoubt {
     rows: VecDeque<Slot>,
     /// Kept up to date, so that judging a key takes the same time however many rows it has.
     counts: EvidenceCounts,
+    /// The different ones among its rows, for the same reason.
+    contexts: Vec<OtherShards>,
+    /// Some row has no context, or one for which there was no room.
+    lacks_context: bool,
+}
+
+impl OpenDoubt {
+    fn note_context(&mut self, phase: &Phase) {
+        match phase {
+            Phase::Stray(others) if self.contexts.contains(others) => {}
+            Phase::Stray(others) if self.contexts.len() < MOST_CONTEXTS => self.contexts.push(others.clone()),
+            _ => self.lacks_context = true,
+        }
+    }
 }
 
 /// How many of a key's parts show each kind of evidence that bears on its verdict.
@@ -112,6 +128,7 @@ impl Doubts {
         }
         let doubt = self.open.entry(row.key.clone()).or_default();
         doubt.rows.push_back(slot);
+        doubt.note_context(&row.phase);
         for part in &row.parts {
             doubt.counts.count(part, row.is_stray(), 1);
         }
@@ -183,6 +200,8 @@ impl State {
             {
                 // Nor does a removal, after which the lost cluster could only abort it.
                 self.record_decision(slot, Decision::Abort(AbortCause::ShardRemoved));
+            } else if self.rules().has_branches() && transaction.is_open_question() {
+                self.record_decision(slot, Decision::Abort(AbortCause::Restored));
             }
 
             let transaction = &mut self.transactions.rows[slot];
@@ -210,14 +229,16 @@ impl State {
     }
 
     pub(crate) fn is_in_doubt(&self, transaction: KeyId) -> bool {
-        self.transactions.rows.get(transaction).is_some_and(|row| matches!(row.phase, Phase::InDoubt(_)))
+        self.transactions.rows.get(transaction).is_some_and(|row| row.phase.is_in_doubt())
     }
 
     /// Takes in what a shard's inventory shows of a part that the backup had open. Returns how many steps that took.
     pub(crate) fn weigh_part(&mut self, at: PartRef, finding: Finding) -> usize {
         let transaction = &self.transactions.rows[at.slot];
         let steps = transaction.parts.len();
-        if transaction.decision().is_some() {
+        if transaction.branch().is_some() {
+            self.weigh_branch(at);
+        } else if transaction.decision().is_some() {
             self.weigh_decided_part(at, finding);
         } else {
             self.weigh_undecided_part(at, finding);
@@ -277,7 +298,8 @@ impl State {
     /// since another shard may report the same transaction at any later time. It `is_repeat` if the shard also holds
     /// a part of an earlier transaction with this key.
     pub(crate) fn adopt_stray(&mut self, shard: ShardId, held: Held, is_repeat: bool) {
-        let Held { part, key, voted_yes } = held;
+        let context_bytes = held.context_bytes();
+        let Held { part, key, voted_yes, other_shards } = held;
         let is_repeat = is_repeat && !self.is_part_in_backup(&key, shard, part);
         let verdict = self.verdict_on(&key);
         self.restoration_mut().note_stray(&key, is_repeat);
@@ -294,10 +316,10 @@ impl State {
             key: key.clone(),
             epoch: self.epoch(),
             saved: self.saved_now(),
-            bytes: ROW_BYTES + key_bytes(&key),
+            bytes: ROW_BYTES + key_bytes(&key) + context_bytes,
             parts: [part].into_iter().collect(),
             job_keys: Box::default(),
-            phase: Phase::InDoubt(Body::default()),
+            phase: other_shards.map_or(Phase::InDoubt(Body::default()), Phase::Stray),
             trace: None,
         });
         self.index_transaction(slot);
@@ -365,6 +387,9 @@ impl State {
             ));
         }
         if !(commit || self.is_in_backup(doubt) || despite_silence) {
+            if self.rules().prepares_name_their_shards() {
+                self.check_that_its_shards_are_fenced(key, doubt)?;
+            }
             self.check_that_all_shards_are_fenced(key)?;
         }
         self.record_verdict(key, commit);
@@ -372,6 +397,34 @@ impl State {
     }
 
     /// Until a shard is, a commit that the lost cluster sent it may still take effect.
+    fn check_that_its_shards_are_fenced(&self, key: &Key, doubt: &OpenDoubt) -> Result<(), String> {
+        if let Some(shard) = self.silent_shards_of(doubt).first() {
+            return Err(format!(
+                "shard {shard:?} has a part of {key:?}, has not said what it holds, and may commit it; start it first \
+                 or, if it is gone for good, give --despite-silent-shards"
+            ));
+        }
+        if doubt.lacks_context {
+            return Err(format!(
+                "a shard has not said which others have parts of {key:?}, as on an SDK of 0.3.0 or for a part from before \
+                 cluster version 7, and any of those may commit it; see that every shard of the lost cluster is up and \
+                 that `gavel cluster doubts` names none as silent, and give --despite-silent-shards"
+            ));
+        }
+        Ok(())
+    }
+
+    /// Those that the doubt's listed parts name, and that have yet to finish their inventories, known here or not.
+    fn silent_shards_of<'a>(&self, doubt: &'a OpenDoubt) -> BTreeSet<&'a str> {
+        let mut named = BTreeSet::from_iter(doubt.contexts.iter().flat_map(OtherShards::names));
+        named.retain(|name| match self.shards.named(name) {
+            Some(shard) => self.shards.owes_inventory(shard),
+            None => self.shard_removal(name).is_none(),
+        });
+        named
+    }
+
+    /// A verdict binds every part under its key, and another lost history may have used the key on other shards.
     fn check_that_all_shards_are_fenced(&self, key: &Key) -> Result<(), String> {
         let shard = match (self.shards_owing_inventories().next(), self.missing_shards()) {
             (Some(name), _) => format!("shard {name:?}"),
@@ -398,8 +451,10 @@ impl State {
         let verdict = self.verdict_on(&transaction.key).expect("a settled doubt has a verdict");
         let commit = verdict && !transaction.parts.iter().any(Part::holds_a_no);
         let decision = if commit { Decision::Commit } else { Decision::Abort(AbortCause::Restored) };
-        let Phase::InDoubt(body) = self.record_decision(slot, decision) else {
-            unreachable!("a doubt is settled once");
+        let body = match self.record_decision(slot, decision) {
+            Phase::InDoubt(body) => body,
+            Phase::Stray(_) => Body::default(),
+            Phase::Voting(_) | Phase::Decided(..) | Phase::Branches(..) => unreachable!("a doubt is settled once"),
         };
 
         if let Some(completion) = body.terms().and_then(|terms| terms.completes) {
@@ -424,7 +479,12 @@ impl State {
 
     fn describe_doubt(&self, (key, doubt): (&Key, &OpenDoubt)) -> Doubt {
         let parts = self.parts_shown(doubt).map(|part| (self.shards.name(part.shard()).clone(), part.evidence()));
-        Doubt { key: key.clone(), is_in_backup: self.is_in_backup(doubt), parts: parts.collect() }
+        let mut parts = Vec::from_iter(parts);
+        let mut silent = self.silent_shards_of(doubt);
+        silent.retain(|name| parts.iter().all(|(listed, _)| listed != name));
+        parts.extend(silent.into_iter().map(|name| (name.into(), Evidence::NotReported)));
+        parts.truncate(PARTS_SHOWN);
+        Doubt { key: key.clone(), is_in_backup: self.is_in_backup(doubt), parts }
     }
 
     /// In the order of their keys.

@@ -67,7 +67,13 @@ impl From<OldTransaction> for Transaction {
             OldPhase::Voting(voting) => Phase::Voting(convert_voting(voting, &old.parts, &mut parts)),
             OldPhase::Decided(decision, at) => Phase::Decided(decision, at),
             OldPhase::InDoubt(jobs) => {
-                let spec = TransactionSpec { parts: Few::new(), jobs, completes: None, vote_timeout: Duration::ZERO };
+                let spec = TransactionSpec {
+                    parts: Few::new(),
+                    jobs,
+                    completes: None,
+                    vote_timeout: Duration::ZERO,
+                    branch: None,
+                };
                 Phase::InDoubt(encode(&spec))
             }
         };
@@ -98,7 +104,7 @@ fn convert_voting(old: OldVoting, old_parts: &[OldPart], parts: &mut [Part]) -> 
     let unnamed =
         |part: &OldPart| PartSpec { shard: Name::default(), payload: part.payload.clone().unwrap_or_default() };
     let specs = old_parts.iter().map(unnamed).collect();
-    let body = encode(&TransactionSpec { parts: specs, jobs, completes, vote_timeout: timeout });
+    let body = encode(&TransactionSpec { parts: specs, jobs, completes, vote_timeout: timeout, branch: None });
 
     let mut listed = Section::<TransactionBody>::of(&body.0).open().parts;
     for (part, old) in parts.iter_mut().zip(old_parts) {

@@ -17,7 +17,7 @@ impl Transactions {
     /// The part, if it has committed or, since a restore, may have.
     pub(crate) fn unapplied(&self, at: PartRef) -> Option<UnappliedPart> {
         let row = &self.rows[at.slot];
-        let is_in_doubt = matches!(row.phase, Phase::InDoubt(_));
+        let is_in_doubt = row.phase.is_in_doubt();
         let part = || UnappliedPart { transaction: row.key.clone(), number: row.part(at).prepare, is_in_doubt };
         (is_in_doubt || row.decision() == Some(Decision::Commit)).then(part)
     }
@@ -33,7 +33,7 @@ impl State {
     pub(crate) fn abort_for_operator(&mut self, id: KeyId, by: Option<Actor>) -> Result<(), String> {
         let Some(slot) = self.transactions.rows.find(id) else { return Ok(()) };
         let Transaction { key, phase, .. } = &self.transactions.rows[slot];
-        if let Phase::InDoubt(_) = phase {
+        if phase.is_in_doubt() {
             return Err(format!(
                 "{key:?} is in doubt since a restore, and a shard may have committed it; see `gavel cluster doubts`, \
                  and decide it with `gavel cluster settle`"

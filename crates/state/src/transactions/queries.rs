@@ -71,7 +71,10 @@ impl Transactions {
         let (number, step) = match (kind, transaction.decision()) {
             (DeliveryKind::Prepare, _) if part.vote.is_some() => return None,
             (DeliveryKind::Prepare, _) => (part.prepare, payload().map_or(Step::Skip, Step::Prepare)),
-            (DeliveryKind::Decision, Some(Decision::Commit)) => (part.decision()?, Step::Commit),
+            (DeliveryKind::Decision, Some(Decision::Commit)) => (
+                part.decision()?,
+                transaction.branch().map_or(Step::Commit, |it| Step::CommitBranch(it.text.as_str().into())),
+            ),
             (DeliveryKind::Decision, Some(Decision::Abort(_))) => (part.decision()?, Step::Abort),
             (DeliveryKind::Decision, None) => unreachable!("only a decided part has a decision to deliver"),
         };
@@ -82,8 +85,16 @@ impl Transactions {
             step,
             issued_at: self.issued_at(at, kind),
             vote_within: voting.map_or(Duration::ZERO, |voting| voting.deadline.at.since(now)),
+            other_shards: None,
             trace: transaction.trace.clone(),
         })
+    }
+
+    /// Those of the transaction's parts that are not on this part's shard.
+    pub(crate) fn other_shards(&self, at: PartRef) -> impl Iterator<Item = crate::ShardId> {
+        let transaction = &self.rows[at.slot];
+        let own = transaction.part(at).shard();
+        transaction.parts.iter().map(|part| part.shard()).filter(move |&shard| shard != own)
     }
 }
 
@@ -114,8 +125,8 @@ impl State {
     pub(crate) fn transaction_progress(&self, id: KeyId) -> Option<Progress> {
         let row = self.transactions.rows.get(id)?;
         let waits_for = match row.phase {
-            Phase::InDoubt(_) => Awaited::Settlement,
-            Phase::Voting(_) | Phase::Decided(..) => Awaited::Shards(self.awaited_shards(row)),
+            Phase::InDoubt(_) | Phase::Stray(_) => Awaited::Settlement,
+            Phase::Voting(_) | Phase::Decided(..) | Phase::Branches(..) => Awaited::Shards(self.awaited_shards(row)),
         };
         let status = Status::Transaction(self.describe_open(row));
         Some(Progress { status, saved: row.saved, underway: row.waits_since(), waits_for, job: None })
@@ -127,7 +138,7 @@ impl State {
             key: row.key.clone(),
             saved: row.saved,
             decided: row.decided(),
-            is_in_doubt: matches!(row.phase, Phase::InDoubt(_)),
+            is_in_doubt: row.phase.is_in_doubt(),
             waits_for: self.awaited_shards(row),
             id: row.id,
         }

@@ -7,12 +7,12 @@ use std::{
 
 use bytes::Bytes;
 use gavel_types::{
-    AbortCause, Decision, Epoch, Few, Fingerprint, Key, KeyId, LogTime, Sequence, Trace, UnixMillis, Vote,
+    AbortCause, BranchName, Decision, Epoch, Few, Fingerprint, Key, KeyId, LogTime, Sequence, Trace, UnixMillis, Vote,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ROW_BYTES, Saved, ShardId,
+    OtherShards, ROW_BYTES, Saved, ShardId,
     collections::{Row, Slot},
     deadline::Deadline,
     encoding::{JobView, List, PartView, Section, Terms},
@@ -47,6 +47,16 @@ pub(super) enum Phase {
     Decided(Decision, UnixMillis),
     /// After a restore.
     InDoubt(Body),
+    /// In doubt too: a part that began after the backup, and that its shard has listed with its context.
+    Stray(OtherShards),
+    /// Committed since this time, with parts that are branches. From cluster version 7 on.
+    Branches(Box<BranchName>, UnixMillis),
+}
+
+impl Phase {
+    pub(super) fn is_in_doubt(&self) -> bool {
+        matches!(self, Self::InDoubt(_) | Self::Stray(_))
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -194,7 +204,7 @@ impl Transaction {
         &self.parts[usize::from(at.position)]
     }
 
-    /// Whether a shard listed it after a restore, and no client submitted it here. Its size never changes.
+    /// Whether a shard listed it after a restore, and no client submitted it here. Its size changes only as a verdict frees its context.
     pub(super) fn is_stray(&self) -> bool {
         self.fingerprint == Fingerprint::NONE
     }
@@ -202,7 +212,7 @@ impl Transaction {
     fn undecided_body(&self) -> Option<&Body> {
         match &self.phase {
             Phase::Voting(Voting { body, .. }) | Phase::InDoubt(body) => Some(body),
-            Phase::Decided(..) => None,
+            Phase::Decided(..) | Phase::Stray(_) | Phase::Branches(..) => None,
         }
     }
 
@@ -229,7 +239,11 @@ impl Transaction {
     }
 
     pub(super) fn decided(&self) -> Option<(Decision, UnixMillis)> {
-        if let Phase::Decided(decision, at) = self.phase { Some((decision, at)) } else { None }
+        match self.phase {
+            Phase::Decided(decision, at) => Some((decision, at)),
+            Phase::Branches(_, at) => Some((Decision::Commit, at)),
+            Phase::Voting(_) | Phase::InDoubt(_) | Phase::Stray(_) => None,
+        }
     }
 
     pub(super) fn decision(&self) -> Option<Decision> {
@@ -258,7 +272,7 @@ impl Row for Transaction {
     fn body_mut(&mut self) -> Option<&mut Bytes> {
         match &mut self.phase {
             Phase::Voting(Voting { body, .. }) | Phase::InDoubt(body) => Some(&mut body.0),
-            Phase::Decided(..) => None,
+            Phase::Decided(..) | Phase::Stray(_) | Phase::Branches(..) => None,
         }
     }
 }

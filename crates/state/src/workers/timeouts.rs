@@ -1,4 +1,4 @@
-//! Whose fault it is that an attempt on a stream has outlasted its timeout.
+//! Whose fault it is that an attempt on a stream has outlasted its timeout, if its worker does not time it (`jobs::stops`).
 //!
 //! A machine that vanishes closes no stream. If its worker had several jobs, none must be charged. So such an attempt is
 //! only *overdue* at first: it is revoked, and can no longer succeed. It has timed out once its worker shows life, and is

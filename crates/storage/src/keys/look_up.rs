@@ -2,7 +2,7 @@
 
 use std::{iter, sync::atomic::Ordering::SeqCst};
 
-use gavel_core::{Found, Index, KeyId, LookUp, Record, UnixMillis};
+use gavel_core::{Found, Index, KeyId, LookUp, Record, Resolution, UnixMillis};
 
 use super::{
     CATCHING_UP, KeyStore,
@@ -38,7 +38,14 @@ impl KeyStore {
             let own = rest.split_off(..1 + look_up.job_keys.len()).expect("each key was probed");
             let is_absent = !own.contains(&true) && self.could_answer(look_up, through);
             if is_absent {
-                absent.push(Found { ticket: look_up.ticket, record: None, shelved: None, taken_job: None, through });
+                absent.push(Found {
+                    ticket: look_up.ticket,
+                    record: None,
+                    retried_as: None,
+                    shelved: None,
+                    taken_job: None,
+                    through,
+                });
             }
             !is_absent
         });
@@ -59,12 +66,16 @@ impl KeyStore {
             }
         }
         let record = read(look_up.key)?.map(Box::new);
+        let retried_as = match record.as_ref().and_then(|record| Resolution::retry_id_of(look_up.key, &record.status)) {
+            Some(id) => read(id)?.and_then(|link| link.status.into_retry()).map(|retry| Box::new(retry.key)),
+            None => None,
+        };
         let shelved = if record.is_none() { self.shelved_job(look_up.key)?.map(Box::new) } else { None };
         *bytes_read += shelved.as_ref().map_or(0, |job| job.bytes.len());
         if !self.could_answer(look_up, through) {
             return Err(CATCHING_UP);
         }
-        Ok(Found { ticket: look_up.ticket, record, shelved, taken_job, through })
+        Ok(Found { ticket: look_up.ticket, record, retried_as, shelved, taken_job, through })
     }
 
     /// A key's record, unless it had expired by the saved snapshot. See [`gavel_core::Fingerprint::matches`].

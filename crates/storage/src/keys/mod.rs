@@ -74,6 +74,11 @@ impl KeyFolder {
         }
     }
 
+    /// Reads some pages of these marks without opening the store.
+    pub(crate) fn read_pages(&self, marks: &Marks, Span { set, part, pages }: &Span) -> Result<Vec<u8>> {
+        Ok(gavel_archive::read_pages(Arc::new(set.disk(*part, self)), marks.of(*part).layout(), pages.clone())?)
+    }
+
     /// Deletes all that came after the marks, and any other set. It needs no room.
     pub(crate) fn cut_back(&self, marks: Option<&Marks>) -> Result<()> {
         self.remove_sets_but(marks.map(|marks| marks.set))?;
@@ -244,16 +249,26 @@ impl KeyStore {
     }
 
     /// Makes the keys durable, and then the snapshot that leaves them out. Snapshots must be saved in order.
-    pub fn save(&self, root: &impl Disk, snapshot: &Snapshot, Pinned { set, marks, .. }: Pinned) -> Result<()> {
+    pub fn save(&self, root: &impl Disk, snapshot: &Snapshot, keys: Pinned) -> Result<()> {
+        self.save_with(&snapshot.image, keys, |marks| snapshot::save(root, snapshot, marks))
+    }
+
+    /// The same, where `save_snapshot` makes the image and the marks durable in a file of its own kind.
+    pub(crate) fn save_with(
+        &self,
+        image: &Image,
+        Pinned { set, marks, .. }: Pinned,
+        save_snapshot: impl FnOnce(&Marks) -> Result<()>,
+    ) -> Result<()> {
         set.sync()?;
         set.save_index(&marks)?;
-        snapshot::save(root, snapshot, &marks)?;
+        save_snapshot(&marks)?;
         // Under the lock, so that nobody pins the older marks once their pages are released.
         let mut saved = self.0.saved.lock().expect(POISONED);
         for part in Part::ALL {
             set.of(part).archive.saved(marks.of(part));
         }
-        self.0.horizon.fetch_max(snapshot.image.horizon().0, SeqCst);
+        self.0.horizon.fetch_max(image.horizon().0, SeqCst);
         *saved = Some((set, marks));
         Ok(())
     }

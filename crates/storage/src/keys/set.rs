@@ -64,6 +64,10 @@ pub struct SetId {
 }
 
 impl SetId {
+    pub(crate) fn is_provisional(self) -> bool {
+        self.is_provisional
+    }
+
     pub(super) fn derive(self, purpose: &str, salt: u32) -> u64 {
         let material = [&self.secret.0.to_le_bytes()[..], &[self.is_provisional.into()], &salt.to_le_bytes()].concat();
         u64::from_le_bytes(*blake3::derive_key(purpose, &material).first_chunk().expect("a key has 32 bytes"))

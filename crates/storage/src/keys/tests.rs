@@ -1,5 +1,6 @@
 mod holes;
 mod power_cuts;
+mod standby;
 
 use std::{fs, time::Duration};
 
@@ -389,9 +390,16 @@ fn a_scan_that_a_fetched_snapshot_overtakes_is_only_declined() {
     assert!(matches!(store.pages(&scanned.span(Part::Expiring)), Err(Error::Unusable(_))), "they are gone for good");
 }
 
+fn label() -> backup::Label {
+    backup::Label { cluster: "c".into(), is_complete: true, horizon: UnixMillis(0), time_by_caller: None }
+}
+
 fn back_up(store: &KeyStore, base: Option<Base>) -> Vec<u8> {
-    let snapshot = Snapshot { term: Epoch(1), image: Image::default() };
-    let label = backup::Label { cluster: "c".into(), is_complete: true, horizon: UnixMillis(0), time_by_caller: None };
+    back_up_with(store, base, Image::default())
+}
+
+fn back_up_with(store: &KeyStore, base: Option<Base>, image: Image) -> Vec<u8> {
+    let snapshot = Snapshot { term: Epoch(1), image };
     let (keys, mut file) = (store.pin_current().unwrap(), Vec::new());
     let mut writer = backup::Writer::new(
         &mut file,
@@ -402,7 +410,7 @@ fn back_up(store: &KeyStore, base: Option<Base>) -> Vec<u8> {
     for piece in keys.spans_after(base).unwrap().unwrap().iter().flat_map(Span::pieces) {
         writer.add(piece.clone(), store.pages(&piece).unwrap()).unwrap();
     }
-    writer.finish(&snapshot, label).unwrap();
+    writer.finish(&snapshot, label()).unwrap();
     file
 }
 

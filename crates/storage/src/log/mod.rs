@@ -17,7 +17,7 @@ mod tests;
 use std::collections::VecDeque;
 
 use gavel_core::{
-    Index, Position,
+    Index, Position, Retention,
     consensus::{Entry, HardState, Standing, Write},
 };
 use serde::{Deserialize, Serialize};
@@ -35,6 +35,8 @@ use crate::{Disk, DiskFile, Result, Witness, damaged};
 
 /// While a follower still wants the oldest entries, the log may grow to this many times its budget.
 const GRACE: u64 = 2;
+/// Entries that nobody is likely to ask for take one part in this many of it, which is for a short absence.
+const UNWANTED_DIVISOR: u64 = 8;
 const ROOM_BYTES: u64 = 256 << 10;
 /// A read goes on into the next segment until it has this much, or short segments would let a load outrun a laggard.
 const READ_BYTES: usize = 128 << 10;
@@ -54,20 +56,26 @@ impl Mark {
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
     pub segment_bytes: u64,
-    /// How much to keep for followers that fall behind.
+    /// The most to keep for followers that fall behind.
     pub budget_bytes: u64,
 }
 
 impl Limits {
-    /// How many of the oldest segments should go. Only those that `snapshot` covers can.
-    fn excess(self, segments: &VecDeque<Segment>, disk: &impl Disk, snapshot: Index, wanted_after: Index) -> usize {
+    /// How many of the oldest segments should go. Only those that the snapshot covers can.
+    fn excess(self, segments: &VecDeque<Segment>, disk: &impl Disk, retention: Retention) -> usize {
+        let Retention { snapshot, wanted_after, useful_after, is_room_needed } = retention;
         let mut bytes: u64 = segments.iter().map(|segment| segment.bytes).sum();
         // They only spare a follower a snapshot, so they never take more room than they leave free.
         let half_the_room = disk.free_bytes().map_or(u64::MAX, |free| free.midpoint(bytes));
         let mut excess = 0;
         while let Some(next) = segments.get(excess + 1).filter(|next| next.after <= snapshot) {
-            let grace = if next.after > wanted_after { GRACE } else { 1 };
-            if bytes <= self.budget_bytes.saturating_mul(grace).min(half_the_room) {
+            let allowed = match next.after {
+                last if last > wanted_after => self.budget_bytes.saturating_mul(GRACE),
+                _ if is_room_needed => 0,
+                last if last > useful_after => self.budget_bytes,
+                _ => self.budget_bytes / UNWANTED_DIVISOR,
+            };
+            if bytes <= allowed.min(half_the_room) {
                 break;
             }
             bytes -= segments[excess].bytes;
@@ -194,11 +202,11 @@ impl<D: Disk, W: Witness> Log<D, W> {
         lowest.max(self.summary.restarted_after)
     }
 
-    /// Gives up the oldest segments beyond the budget, if `snapshot` covers them. The caller must then
+    /// Gives up the oldest segments that are not worth keeping, if the snapshot covers them. The caller must then
     /// [`Log::reuse`] them or [`Segment::remove`] each, which can be slow and need not hold up writes.
-    pub fn trim(&mut self, snapshot: Index, wanted_after: Index) -> Vec<Segment> {
-        self.snapshot = snapshot;
-        let excess = self.limits.excess(&self.segments, &self.disk, snapshot, wanted_after);
+    pub fn trim(&mut self, retention: Retention) -> Vec<Segment> {
+        self.snapshot = retention.snapshot;
+        let excess = self.limits.excess(&self.segments, &self.disk, retention);
         self.segments.drain(..excess.min(self.durable_segments() - 1)).collect()
     }
 

@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, io::ErrorKind, path::Path};
 
 use gavel_core::{
-    Position,
+    Position, Retention,
     consensus::{Entry, HardState, Standing, Write},
 };
 
@@ -168,8 +168,7 @@ impl Replay {
 
     /// Removes the oldest segments, if they are too many. It writes nothing, so it works on a full disk.
     pub(crate) fn trim(&mut self, disk: &impl Disk, limits: Limits) -> Result<()> {
-        let snapshot = self.snapshot.index;
-        let excess = limits.excess(&self.segments, disk, snapshot, snapshot);
+        let excess = limits.excess(&self.segments, disk, Retention::within_budget(self.snapshot.index));
         // What was replayed stays. It holds the witness's mark, which a start after another crash must find again.
         self.segments.drain(..excess.min(self.skipped)).try_for_each(|segment| segment.remove(disk))
     }

@@ -13,7 +13,7 @@ use crate::{Disk, Witness};
 
 /// Zeros are worth writing if the average sync has fewer bytes than this.
 const SMALL_SYNC_BYTES: u64 = 64 << 10;
-/// Spares take at most one part in this many of the log's budget, and of the disk's free space.
+/// Spares take at most one part in this many of the disk's free space. Of the log's budget, they take that or what is unused.
 const SHARE: u64 = 4;
 
 #[derive(Default)]
@@ -27,18 +27,20 @@ pub(super) struct Spares {
     awaits_zeros: bool,
 }
 
-impl Limits {
-    pub(super) fn most_spares(self, disk: &impl Disk) -> usize {
-        (self.budget_bytes.min(disk.free_bytes().unwrap_or(u64::MAX)) / SHARE / self.segment_bytes) as usize
-    }
-}
-
 impl<D: Disk, W: Witness> Log<D, W> {
+    fn most_spares(&self) -> usize {
+        let Limits { segment_bytes, budget_bytes } = self.limits;
+        let unused = budget_bytes.saturating_sub(self.segments.iter().map(|segment| segment.bytes).sum());
+        let free = self.disk.free_bytes().unwrap_or(u64::MAX);
+        (unused.max(budget_bytes / SHARE).min(free / SHARE) / segment_bytes) as usize
+    }
+
     /// Offers segments from [`Log::trim`], which nobody reads any more. Returns those to remove.
     pub fn reuse(&mut self, mut trimmed: Vec<Segment>) -> Vec<Segment> {
+        let most = self.most_spares();
         let ready = &mut self.spares.ready;
         ready.extend(trimmed.extract_if(.., |segment| segment.bytes >= self.limits.segment_bytes));
-        let excess = ready.len().saturating_sub(self.limits.most_spares(&self.disk));
+        let excess = ready.len().saturating_sub(most);
         ready.drain(..excess).chain(trimmed).collect()
     }
 
@@ -50,9 +52,8 @@ impl<D: Disk, W: Witness> Log<D, W> {
             return false;
         }
         spares.asked_during = current.number;
-        spares.awaits_zeros =
-            current.bytes < spares.syncs * SMALL_SYNC_BYTES && self.limits.most_spares(&self.disk) > 0;
-        spares.awaits_zeros
+        self.spares.awaits_zeros = current.bytes < spares.syncs * SMALL_SYNC_BYTES && self.most_spares() > 0;
+        self.spares.awaits_zeros
     }
 
     /// There is no file if it could not be made.

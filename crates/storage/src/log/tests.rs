@@ -1,6 +1,6 @@
 use std::{fs, ops::RangeInclusive, path::PathBuf};
 
-use gavel_core::{Epoch, consensus::Standing};
+use gavel_core::{Epoch, Retention, consensus::Standing};
 use tempfile::TempDir;
 
 use super::*;
@@ -220,7 +220,7 @@ fn a_log_that_continues_from_a_snapshot_needs_it() {
 #[test]
 fn trimming_gives_up_only_what_the_snapshot_covers() {
     let mut fixture = Fixture::new(TINY, &[(1, 1..=3), (1, 4..=6), (1, 7..=9)]);
-    for segment in fixture.log.trim(Index(5), Index(9)) {
+    for segment in fixture.log.trim(Retention::within_budget(Index(5))) {
         segment.remove(&fixture.disk).unwrap();
     }
     assert!(!fixture.path(1).exists());
@@ -238,7 +238,9 @@ fn a_lagging_follower_stretches_the_budget_but_only_so_far() {
     fixture.log.limits.budget_bytes = budget;
 
     for (wanted_after, allowed) in [(0, GRACE * budget), (20, budget)] {
-        for trimmed in fixture.log.trim(Index(20), Index(wanted_after)) {
+        for trimmed in
+            fixture.log.trim(Retention { wanted_after: Index(wanted_after), ..Retention::within_budget(Index(20)) })
+        {
             trimmed.remove(&fixture.disk).unwrap();
         }
         assert!((allowed - segment..=allowed).contains(&on_disk(&fixture)), "wanted after {wanted_after}");
@@ -246,9 +248,36 @@ fn a_lagging_follower_stretches_the_budget_but_only_so_far() {
 }
 
 #[test]
+fn segments_that_nobody_will_ask_for_are_written_over_long_before_the_budget_is_reached() {
+    const SEGMENT: u64 = 8 << 10;
+    let mut fixture = Fixture::new(Limits { segment_bytes: SEGMENT, budget_bytes: 64 * SEGMENT }, &[]);
+    let mut index = 0;
+    // Snapshots come every four segments. Returns the most files that there were.
+    let mut run = |snapshots, has_laggard| {
+        let files = (0..snapshots).map(|_| {
+            let (before, end) = (Index(index), fixture.log.segments.back().unwrap().number + 4);
+            while fixture.log.segments.back().unwrap().number < end {
+                fixture.write(None, entries(1, index + 1..=index + 20));
+                index += 20;
+            }
+            let useful_after = if has_laggard { Index(0) } else { before };
+            let trimmed = fixture.log.trim(Retention { useful_after, ..Retention::within_budget(Index(index)) });
+            assert!(fixture.log.base() <= useful_after.max(before), "another replica's snapshot may be that old");
+            assert!(fixture.log.reuse(trimmed).is_empty(), "a file that is deleted must be made again");
+            fixture.disk.list().unwrap().len()
+        });
+        files.max().unwrap()
+    };
+    assert!(run(10, false) <= 13);
+    let longest = run(5, true).max(run(2, false));
+    assert!(longest >= 24, "a laggard is kept the log");
+    assert!(run(5, true) <= longest, "the next laggard needs no new file");
+}
+
+#[test]
 fn a_trimmed_segment_whose_removal_was_lost_goes_at_the_next_start() {
     let mut fixture = Fixture::new(TINY, &[(1, 1..=3), (1, 4..=6), (1, 7..=9)]);
-    fixture.log.trim(Index(6), Index(6)).pop().unwrap().remove(&fixture.disk).unwrap();
+    fixture.log.trim(Retention::within_budget(Index(6))).pop().unwrap().remove(&fixture.disk).unwrap();
     assert!(fixture.path(1).exists());
     fixture.restart(at(1, 6));
     assert!(!fixture.path(1).exists());
@@ -276,7 +305,7 @@ fn a_rotten_segment_can_be_given_up_only_once_the_snapshot_covers_it() {
     let limits = Limits { budget_bytes: u64::MAX, ..TINY };
     let mut fixture = Fixture::new(limits, &[(1, 1..=3), (1, 4..=6), (1, 7..=9)]);
     fixture.edit(2, |bytes| rot_last_byte(bytes));
-    assert!(fixture.log.trim(Index(5), Index(0)).is_empty());
+    assert!(fixture.log.trim(Retention { wanted_after: Index(0), ..Retention::within_budget(Index(5)) }).is_empty());
     assert!(fixture.log.trim_through(Index(4)).is_none());
 
     fixture.restart(at(1, 6));
@@ -301,7 +330,7 @@ fn a_reused_file_never_gives_back_its_old_frames() {
             reused += 1;
             assert_eq!(fixture.replay(at(1, index - 5)).unwrap(), Some(entries(1, index - 4..=index)));
         }
-        let trimmed = fixture.log.trim(Index(index - 10), Index(index));
+        let trimmed = fixture.log.trim(Retention::within_budget(Index(index - 10)));
         fixture.log.reuse(trimmed).into_iter().for_each(|segment| segment.remove(&fixture.disk).unwrap());
     }
     assert!(reused > 3);

@@ -62,6 +62,7 @@ pub fn parcel() -> Parcel {
         jobs: vec![job("label")],
         completes: None,
         vote_timeout: Duration::from_secs(30),
+        branch: None,
     };
     let commands = [
         Command::OpenShard(OpenShard {

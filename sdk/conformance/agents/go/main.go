@@ -9,7 +9,6 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
-	"slices"
 	"syscall"
 	"time"
 
@@ -53,7 +52,9 @@ func main() {
 	case "shard":
 		disk := must(shard.OpenDisk(filepath.Join(args[2], "data")))
 		server := shard.Server{Options: options(), Name: args[1], Shard: counter{}, Backend: disk}
-		server.AcceptDataLoss = slices.Contains(args, "accept-data-loss")
+		if len(args) > 3 {
+			server.AcceptDataLoss = args[3]
+		}
 		err = server.Run(ctx)
 	}
 	why := fmt.Sprint(err)
@@ -64,7 +65,7 @@ func main() {
 			why = name
 		}
 	}
-	say(object{"exit": why})
+	say(object{"exit": why, "error": fmt.Sprint(err)})
 }
 
 type millis int64

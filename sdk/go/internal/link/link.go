@@ -76,6 +76,11 @@ var NewClient func(*Link) any
 // whose last good contents stand while their files are being replaced.
 func (l *Link) ForOwnCalls() *Link { return start(*l.onward.Load(), l.creds, l.identity.Load(), nil) }
 
+// Greeting returns what gateways have said of their cluster. Until one has served, the name or the lineage is missing.
+func (l *Link) Greeting() (cluster string, identity, lineage uint64) {
+	return l.onward.Load().Cluster, l.identity.Load(), l.lineage.Load()
+}
+
 func start(options Options, creds credentials, identity uint64, events chan *pb.Reply) *Link {
 	ctx, cancel := context.WithCancel(context.Background())
 	l := &Link{

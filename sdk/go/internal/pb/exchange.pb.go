@@ -87,7 +87,7 @@ func (x SessionRefused_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SessionRefused_Reason.Descriptor instead.
 func (SessionRefused_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{18, 0}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{20, 0}
 }
 
 type Requests struct {
@@ -239,6 +239,8 @@ type Request struct {
 	//	*Request_Unary
 	//	*Request_TakeJob
 	//	*Request_ReportAttempt
+	//	*Request_DoomBranch
+	//	*Request_AskAboutBranch
 	Body isRequest_Body `protobuf_oneof:"body"`
 	// For a call: that of the Welcome under which its key was first left unanswered, or else that of the latest.
 	// A cluster of another lineage answers `key_expired` if it does not know the key. With 0, any may take it for new.
@@ -438,6 +440,24 @@ func (x *Request) GetReportAttempt() *ReportAttempt {
 	return nil
 }
 
+func (x *Request) GetDoomBranch() *DoomBranch {
+	if x != nil {
+		if x, ok := x.Body.(*Request_DoomBranch); ok {
+			return x.DoomBranch
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetAskAboutBranch() *AskAboutBranch {
+	if x != nil {
+		if x, ok := x.Body.(*Request_AskAboutBranch); ok {
+			return x.AskAboutBranch
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetLineage() uint64 {
 	if x != nil {
 		return x.Lineage
@@ -520,6 +540,14 @@ type Request_ReportAttempt struct {
 	ReportAttempt *ReportAttempt `protobuf:"bytes,17,opt,name=report_attempt,json=reportAttempt,proto3,oneof"`
 }
 
+type Request_DoomBranch struct {
+	DoomBranch *DoomBranch `protobuf:"bytes,18,opt,name=doom_branch,json=doomBranch,proto3,oneof"`
+}
+
+type Request_AskAboutBranch struct {
+	AskAboutBranch *AskAboutBranch `protobuf:"bytes,19,opt,name=ask_about_branch,json=askAboutBranch,proto3,oneof"`
+}
+
 func (*Request_Hello) isRequest_Body() {}
 
 func (*Request_SubmitTransaction) isRequest_Body() {}
@@ -551,6 +579,10 @@ func (*Request_Unary) isRequest_Body() {}
 func (*Request_TakeJob) isRequest_Body() {}
 
 func (*Request_ReportAttempt) isRequest_Body() {}
+
+func (*Request_DoomBranch) isRequest_Body() {}
+
+func (*Request_AskAboutBranch) isRequest_Body() {}
 
 type Reply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1030,6 +1062,8 @@ type Welcome struct {
 	Addresses []string `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	// Changes when the cluster is restored from a backup, and at no other time. See Request.
 	Lineage uint64 `protobuf:"varint,4,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// The cluster takes `ends_attempts` in an OpenWorker.
+	InvitesToEndAttempts bool `protobuf:"varint,20,opt,name=invites_to_end_attempts,json=invitesToEndAttempts,proto3" json:"invites_to_end_attempts,omitempty"`
 	// Tells the cluster from any other of its name, or is 0 if it is not stated. A restore keeps it, unless that is a drill.
 	Identity uint64 `protobuf:"fixed64,30,opt,name=identity,proto3" json:"identity,omitempty"`
 	// The cluster is a copy, made with `gavel cluster restore --drill`.
@@ -1094,6 +1128,13 @@ func (x *Welcome) GetLineage() uint64 {
 		return x.Lineage
 	}
 	return 0
+}
+
+func (x *Welcome) GetInvitesToEndAttempts() bool {
+	if x != nil {
+		return x.InvitesToEndAttempts
+	}
+	return false
 }
 
 func (x *Welcome) GetIdentity() uint64 {
@@ -1541,8 +1582,10 @@ type OpenShard struct {
 	AcceptDataLoss bool `protobuf:"varint,3,opt,name=accept_data_loss,json=acceptDataLoss,proto3" json:"accept_data_loss,omitempty"`
 	// The cluster that the shard's data came from, if it has any.
 	Cluster string `protobuf:"bytes,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	// As saved. A shard that leaves them out is judged by its position alone, and the status says so.
-	Receipts      *Receipts `protobuf:"bytes,5,opt,name=receipts,proto3" json:"receipts,omitempty"`
+	// As saved. A shard that leaves them out is refused.
+	Receipts *Receipts `protobuf:"bytes,5,opt,name=receipts,proto3" json:"receipts,omitempty"`
+	// The shard ends branches that applications have prepared in its database. It needs cluster version 7.
+	TakesBranches bool `protobuf:"varint,6,opt,name=takes_branches,json=takesBranches,proto3" json:"takes_branches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1612,6 +1655,115 @@ func (x *OpenShard) GetReceipts() *Receipts {
 	return nil
 }
 
+func (x *OpenShard) GetTakesBranches() bool {
+	if x != nil {
+		return x.TakesBranches
+	}
+	return false
+}
+
+// From a shard that has found a branch prepared: no transaction is to commit it, unless one has. The answer is a
+// Transaction that is aborted if the name is doomed, and committed if every shard has acknowledged its commit.
+// `conflict` means that the commit is on its way, and `key_expired` that only the first shard can tell.
+type DoomBranch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Branch        string                 `protobuf:"bytes,1,opt,name=branch,proto3" json:"branch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DoomBranch) Reset() {
+	*x = DoomBranch{}
+	mi := &file_gavel_v1_exchange_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DoomBranch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DoomBranch) ProtoMessage() {}
+
+func (x *DoomBranch) ProtoReflect() protoreflect.Message {
+	mi := &file_gavel_v1_exchange_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DoomBranch.ProtoReflect.Descriptor instead.
+func (*DoomBranch) Descriptor() ([]byte, []int) {
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *DoomBranch) GetBranch() string {
+	if x != nil {
+		return x.Branch
+	}
+	return ""
+}
+
+// From a shard that would end a branch which is not the first. It is a transaction whose one part, on the first
+// shard, has the payload {"gavel_branch":"NAME"}. The answer is that Transaction, once it is decided.
+type AskAboutBranch struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Branch string                 `protobuf:"bytes,1,opt,name=branch,proto3" json:"branch,omitempty"`
+	// A UUIDv7 that was made for this question.
+	Key           string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AskAboutBranch) Reset() {
+	*x = AskAboutBranch{}
+	mi := &file_gavel_v1_exchange_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AskAboutBranch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AskAboutBranch) ProtoMessage() {}
+
+func (x *AskAboutBranch) ProtoReflect() protoreflect.Message {
+	mi := &file_gavel_v1_exchange_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AskAboutBranch.ProtoReflect.Descriptor instead.
+func (*AskAboutBranch) Descriptor() ([]byte, []int) {
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *AskAboutBranch) GetBranch() string {
+	if x != nil {
+		return x.Branch
+	}
+	return ""
+}
+
+func (x *AskAboutBranch) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
 // What a shard saves with its position, so that the cluster can tell whether both have the same past. All start at 0.
 type Receipts struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1627,7 +1779,7 @@ type Receipts struct {
 
 func (x *Receipts) Reset() {
 	*x = Receipts{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[15]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1639,7 +1791,7 @@ func (x *Receipts) String() string {
 func (*Receipts) ProtoMessage() {}
 
 func (x *Receipts) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[15]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1652,7 +1804,7 @@ func (x *Receipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipts.ProtoReflect.Descriptor instead.
 func (*Receipts) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{15}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Receipts) GetSession() uint64 {
@@ -1690,14 +1842,17 @@ type OpenWorker struct {
 	// How many jobs it runs at once. 0 asks for no more, as when shutting down.
 	Slots uint32 `protobuf:"varint,3,opt,name=slots,proto3" json:"slots,omitempty"`
 	// Of the session that it resumes, it needs no dispatch up to this number again.
-	Received      uint64 `protobuf:"varint,4,opt,name=received,proto3" json:"received,omitempty"`
+	Received uint64 `protobuf:"varint,4,opt,name=received,proto3" json:"received,omitempty"`
+	// The worker times each dispatch that has a `timeout_ms`, and answers each `stop`. Set it only if the latest Welcome,
+	// or a message since then, has `invites_to_end_attempts`, since an older cluster refuses the field.
+	EndsAttempts  bool `protobuf:"varint,5,opt,name=ends_attempts,json=endsAttempts,proto3" json:"ends_attempts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OpenWorker) Reset() {
 	*x = OpenWorker{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[16]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1709,7 +1864,7 @@ func (x *OpenWorker) String() string {
 func (*OpenWorker) ProtoMessage() {}
 
 func (x *OpenWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[16]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1722,7 +1877,7 @@ func (x *OpenWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenWorker.ProtoReflect.Descriptor instead.
 func (*OpenWorker) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{16}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *OpenWorker) GetClaim() *Claim {
@@ -1753,6 +1908,13 @@ func (x *OpenWorker) GetReceived() uint64 {
 	return 0
 }
 
+func (x *OpenWorker) GetEndsAttempts() bool {
+	if x != nil {
+		return x.EndsAttempts
+	}
+	return false
+}
+
 type SessionOpened struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Cluster string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -1769,14 +1931,18 @@ type SessionOpened struct {
 	// That of the claim that was granted.
 	Serial uint64 `protobuf:"varint,8,opt,name=serial,proto3" json:"serial,omitempty"`
 	// For a shard: an accepted loss may have taken parts and deliveries up to this number. Any other must not be missing.
-	WrittenOff    *uint64 `protobuf:"varint,9,opt,name=written_off,json=writtenOff,proto3,oneof" json:"written_off,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WrittenOff *uint64 `protobuf:"varint,9,opt,name=written_off,json=writtenOff,proto3,oneof" json:"written_off,omitempty"`
+	// For a worker: those of `running` that it is to stop, as in Assignments.
+	Stop []uint64 `protobuf:"varint,20,rep,packed,name=stop,proto3" json:"stop,omitempty"`
+	// For a worker: the session has not declared `ends_attempts`, and the cluster would take that.
+	InvitesToEndAttempts bool `protobuf:"varint,21,opt,name=invites_to_end_attempts,json=invitesToEndAttempts,proto3" json:"invites_to_end_attempts,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *SessionOpened) Reset() {
 	*x = SessionOpened{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[17]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +1954,7 @@ func (x *SessionOpened) String() string {
 func (*SessionOpened) ProtoMessage() {}
 
 func (x *SessionOpened) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[17]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +1967,7 @@ func (x *SessionOpened) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionOpened.ProtoReflect.Descriptor instead.
 func (*SessionOpened) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{17}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SessionOpened) GetCluster() string {
@@ -1867,6 +2033,20 @@ func (x *SessionOpened) GetWrittenOff() uint64 {
 	return 0
 }
 
+func (x *SessionOpened) GetStop() []uint64 {
+	if x != nil {
+		return x.Stop
+	}
+	return nil
+}
+
+func (x *SessionOpened) GetInvitesToEndAttempts() bool {
+	if x != nil {
+		return x.InvitesToEndAttempts
+	}
+	return false
+}
+
 // Answers an open, or ends a session that was open.
 type SessionRefused struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1880,7 +2060,7 @@ type SessionRefused struct {
 
 func (x *SessionRefused) Reset() {
 	*x = SessionRefused{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[18]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1892,7 +2072,7 @@ func (x *SessionRefused) String() string {
 func (*SessionRefused) ProtoMessage() {}
 
 func (x *SessionRefused) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[18]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1905,7 +2085,7 @@ func (x *SessionRefused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRefused.ProtoReflect.Descriptor instead.
 func (*SessionRefused) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{18}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SessionRefused) GetReason() SessionRefused_Reason {
@@ -1943,7 +2123,7 @@ type Deliveries struct {
 
 func (x *Deliveries) Reset() {
 	*x = Deliveries{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[19]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1955,7 +2135,7 @@ func (x *Deliveries) String() string {
 func (*Deliveries) ProtoMessage() {}
 
 func (x *Deliveries) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[19]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1968,7 +2148,7 @@ func (x *Deliveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deliveries.ProtoReflect.Descriptor instead.
 func (*Deliveries) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{19}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Deliveries) GetCluster() string {
@@ -2018,14 +2198,18 @@ type Delivery struct {
 	// cluster that has gone back gives the number out again. The bits above may differ between copies.
 	IssuedAtMs uint64 `protobuf:"varint,8,opt,name=issued_at_ms,json=issuedAtMs,proto3" json:"issued_at_ms,omitempty"`
 	// For a prepare: about how long remains until the transaction's vote timeout.
-	VoteWithinMs  uint64 `protobuf:"varint,9,opt,name=vote_within_ms,json=voteWithinMs,proto3" json:"vote_within_ms,omitempty"`
+	VoteWithinMs uint64 `protobuf:"varint,9,opt,name=vote_within_ms,json=voteWithinMs,proto3" json:"vote_within_ms,omitempty"`
+	// For a prepare: at most 8 KiB that only the cluster reads. Save it with the vote, and list it in an Inventory.
+	Context []byte `protobuf:"bytes,10,opt,name=context,proto3" json:"context,omitempty"`
+	// With a commit: the part is the prepared branch of this name, and its prepare was a skip.
+	Branch        string `protobuf:"bytes,11,opt,name=branch,proto3" json:"branch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[20]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2037,7 +2221,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[20]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2050,7 +2234,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{20}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Delivery) GetNumber() uint64 {
@@ -2129,6 +2313,20 @@ func (x *Delivery) GetVoteWithinMs() uint64 {
 	return 0
 }
 
+func (x *Delivery) GetContext() []byte {
+	if x != nil {
+		return x.Context
+	}
+	return nil
+}
+
+func (x *Delivery) GetBranch() string {
+	if x != nil {
+		return x.Branch
+	}
+	return ""
+}
+
 type isDelivery_Step interface {
 	isDelivery_Step()
 }
@@ -2170,7 +2368,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[21]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2182,7 +2380,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[21]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2195,7 +2393,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{21}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ShardReport) GetPosition() uint64 {
@@ -2249,7 +2447,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[22]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2261,7 +2459,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[22]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2274,7 +2472,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{22}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Inventory) GetHighest() uint64 {
@@ -2307,15 +2505,20 @@ type Assignments struct {
 	Dispatches []*Dispatch            `protobuf:"bytes,4,rep,name=dispatches,proto3" json:"dispatches,omitempty"`
 	// Dispatches whose end is in the log, so that their results may be forgotten.
 	Settled []uint64 `protobuf:"varint,5,rep,packed,name=settled,proto3" json:"settled,omitempty"`
-	// Dispatches that were cancelled or timed out. Stop them.
-	Revoked       []uint64 `protobuf:"varint,6,rep,packed,name=revoked,proto3" json:"revoked,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Dispatches that the cluster has given up. Stop them, and report nothing.
+	Revoked []uint64 `protobuf:"varint,6,rep,packed,name=revoked,proto3" json:"revoked,omitempty"`
+	// Only for a worker that `ends_attempts`: stop these, and report each once its handler has stopped. Their keys and
+	// slots are held until then. A number may be repeated.
+	Stop []uint64 `protobuf:"varint,7,rep,packed,name=stop,proto3" json:"stop,omitempty"`
+	// As in SessionOpened.
+	InvitesToEndAttempts bool `protobuf:"varint,8,opt,name=invites_to_end_attempts,json=invitesToEndAttempts,proto3" json:"invites_to_end_attempts,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Assignments) Reset() {
 	*x = Assignments{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[23]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2327,7 +2530,7 @@ func (x *Assignments) String() string {
 func (*Assignments) ProtoMessage() {}
 
 func (x *Assignments) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[23]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2340,7 +2543,7 @@ func (x *Assignments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignments.ProtoReflect.Descriptor instead.
 func (*Assignments) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{23}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Assignments) GetCluster() string {
@@ -2385,6 +2588,20 @@ func (x *Assignments) GetRevoked() []uint64 {
 	return nil
 }
 
+func (x *Assignments) GetStop() []uint64 {
+	if x != nil {
+		return x.Stop
+	}
+	return nil
+}
+
+func (x *Assignments) GetInvitesToEndAttempts() bool {
+	if x != nil {
+		return x.InvitesToEndAttempts
+	}
+	return false
+}
+
 type Dispatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 1, 2, 3, ... for each session, in log order. One that ends before it can be sent is left out.
@@ -2401,16 +2618,21 @@ type Dispatch struct {
 	Traceparent string `protobuf:"bytes,7,opt,name=traceparent,proto3" json:"traceparent,omitempty"`
 	// If the job is a retry, the key under which clients read or cancel it. Otherwise empty.
 	RetryKey string `protobuf:"bytes,8,opt,name=retry_key,json=retryKey,proto3" json:"retry_key,omitempty"`
-	// About how long remains until the attempt's timeout, and at least 1. It is 0 if there is none, in a TakenJob,
-	// and from replicas of 0.2.0.
-	EndWithinMs   uint64 `protobuf:"varint,9,opt,name=end_within_ms,json=endWithinMs,proto3" json:"end_within_ms,omitempty"`
+	// For a worker that does not time the attempt: about how long remains until the cluster times it out, and at least 1.
+	// It is 0 if there is no timeout, and in a TakenJob.
+	EndWithinMs uint64 `protobuf:"varint,9,opt,name=end_within_ms,json=endWithinMs,proto3" json:"end_within_ms,omitempty"`
+	// How long the handler may run, from its own start. It is 0 if the job has no timeout, and before cluster version 7.
+	TimeoutMs uint64 `protobuf:"varint,10,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// With a `timeout_ms`, on a stream: report `not_started` unless the handler can start this soon after the dispatch
+	// arrives. The cluster's backstop would cut a later one short.
+	StartWithinMs uint64 `protobuf:"varint,11,opt,name=start_within_ms,json=startWithinMs,proto3" json:"start_within_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Dispatch) Reset() {
 	*x = Dispatch{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[24]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2422,7 +2644,7 @@ func (x *Dispatch) String() string {
 func (*Dispatch) ProtoMessage() {}
 
 func (x *Dispatch) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[24]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2435,7 +2657,7 @@ func (x *Dispatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dispatch.ProtoReflect.Descriptor instead.
 func (*Dispatch) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{24}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Dispatch) GetNumber() uint64 {
@@ -2501,6 +2723,20 @@ func (x *Dispatch) GetEndWithinMs() uint64 {
 	return 0
 }
 
+func (x *Dispatch) GetTimeoutMs() uint64 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
+}
+
+func (x *Dispatch) GetStartWithinMs() uint64 {
+	if x != nil {
+		return x.StartWithinMs
+	}
+	return 0
+}
+
 // Every report renews the worker's lease, so an empty one is a heartbeat.
 type WorkerReport struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2513,7 +2749,7 @@ type WorkerReport struct {
 
 func (x *WorkerReport) Reset() {
 	*x = WorkerReport{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[25]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2525,7 +2761,7 @@ func (x *WorkerReport) String() string {
 func (*WorkerReport) ProtoMessage() {}
 
 func (x *WorkerReport) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[25]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2538,7 +2774,7 @@ func (x *WorkerReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerReport.ProtoReflect.Descriptor instead.
 func (*WorkerReport) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{25}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *WorkerReport) GetEndings() []*WorkerReport_Ending {
@@ -2565,15 +2801,17 @@ type TakeJob struct {
 	// The newest that the worker has seen.
 	Epoch uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The cluster's, if absent.
-	LeaseMs       *uint64 `protobuf:"varint,5,opt,name=lease_ms,json=leaseMs,proto3,oneof" json:"lease_ms,omitempty"`
-	WaitMs        *uint64 `protobuf:"varint,6,opt,name=wait_ms,json=waitMs,proto3,oneof" json:"wait_ms,omitempty"`
+	LeaseMs *uint64 `protobuf:"varint,5,opt,name=lease_ms,json=leaseMs,proto3,oneof" json:"lease_ms,omitempty"`
+	WaitMs  *uint64 `protobuf:"varint,6,opt,name=wait_ms,json=waitMs,proto3,oneof" json:"wait_ms,omitempty"`
+	// The worker begins a job only once a heartbeat about it has been accepted. It needs cluster version 7.
+	Confirms      bool `protobuf:"varint,7,opt,name=confirms,proto3" json:"confirms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TakeJob) Reset() {
 	*x = TakeJob{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[26]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2585,7 +2823,7 @@ func (x *TakeJob) String() string {
 func (*TakeJob) ProtoMessage() {}
 
 func (x *TakeJob) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[26]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2598,7 +2836,7 @@ func (x *TakeJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeJob.ProtoReflect.Descriptor instead.
 func (*TakeJob) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{26}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *TakeJob) GetQueue() string {
@@ -2643,6 +2881,13 @@ func (x *TakeJob) GetWaitMs() uint64 {
 	return 0
 }
 
+func (x *TakeJob) GetConfirms() bool {
+	if x != nil {
+		return x.Confirms
+	}
+	return false
+}
+
 type TakenJob struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -2656,7 +2901,7 @@ type TakenJob struct {
 
 func (x *TakenJob) Reset() {
 	*x = TakenJob{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[27]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2668,7 +2913,7 @@ func (x *TakenJob) String() string {
 func (*TakenJob) ProtoMessage() {}
 
 func (x *TakenJob) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[27]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2681,7 +2926,7 @@ func (x *TakenJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakenJob.ProtoReflect.Descriptor instead.
 func (*TakenJob) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{27}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *TakenJob) GetEpoch() uint64 {
@@ -2718,7 +2963,7 @@ type ReportAttempt struct {
 
 func (x *ReportAttempt) Reset() {
 	*x = ReportAttempt{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[28]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2730,7 +2975,7 @@ func (x *ReportAttempt) String() string {
 func (*ReportAttempt) ProtoMessage() {}
 
 func (x *ReportAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[28]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2743,7 +2988,7 @@ func (x *ReportAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportAttempt.ProtoReflect.Descriptor instead.
 func (*ReportAttempt) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{28}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReportAttempt) GetJobKey() string {
@@ -2785,7 +3030,7 @@ type AttemptStatus struct {
 
 func (x *AttemptStatus) Reset() {
 	*x = AttemptStatus{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[29]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2797,7 +3042,7 @@ func (x *AttemptStatus) String() string {
 func (*AttemptStatus) ProtoMessage() {}
 
 func (x *AttemptStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[29]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2810,7 +3055,7 @@ func (x *AttemptStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttemptStatus.ProtoReflect.Descriptor instead.
 func (*AttemptStatus) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{29}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AttemptStatus) GetJobKey() string {
@@ -2870,7 +3115,7 @@ type Delivery_Skip struct {
 
 func (x *Delivery_Skip) Reset() {
 	*x = Delivery_Skip{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[30]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2882,7 +3127,7 @@ func (x *Delivery_Skip) String() string {
 func (*Delivery_Skip) ProtoMessage() {}
 
 func (x *Delivery_Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[30]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2895,7 +3140,7 @@ func (x *Delivery_Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery_Skip.ProtoReflect.Descriptor instead.
 func (*Delivery_Skip) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{20, 0}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{22, 0}
 }
 
 type ShardReport_PartVote struct {
@@ -2908,7 +3153,7 @@ type ShardReport_PartVote struct {
 
 func (x *ShardReport_PartVote) Reset() {
 	*x = ShardReport_PartVote{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[31]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2920,7 +3165,7 @@ func (x *ShardReport_PartVote) String() string {
 func (*ShardReport_PartVote) ProtoMessage() {}
 
 func (x *ShardReport_PartVote) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[31]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2933,7 +3178,7 @@ func (x *ShardReport_PartVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport_PartVote.ProtoReflect.Descriptor instead.
 func (*ShardReport_PartVote) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{21, 0}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{23, 0}
 }
 
 func (x *ShardReport_PartVote) GetPart() uint64 {
@@ -2955,14 +3200,16 @@ type Inventory_Held struct {
 	Part           uint64                 `protobuf:"varint,1,opt,name=part,proto3" json:"part,omitempty"`
 	TransactionKey string                 `protobuf:"bytes,2,opt,name=transaction_key,json=transactionKey,proto3" json:"transaction_key,omitempty"`
 	// False if it voted no, or has not voted.
-	VotedYes      bool `protobuf:"varint,3,opt,name=voted_yes,json=votedYes,proto3" json:"voted_yes,omitempty"`
+	VotedYes bool `protobuf:"varint,3,opt,name=voted_yes,json=votedYes,proto3" json:"voted_yes,omitempty"`
+	// That of its prepare.
+	Context       []byte `protobuf:"bytes,4,opt,name=context,proto3" json:"context,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Inventory_Held) Reset() {
 	*x = Inventory_Held{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[32]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2974,7 +3221,7 @@ func (x *Inventory_Held) String() string {
 func (*Inventory_Held) ProtoMessage() {}
 
 func (x *Inventory_Held) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[32]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2987,7 +3234,7 @@ func (x *Inventory_Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory_Held.ProtoReflect.Descriptor instead.
 func (*Inventory_Held) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{22, 0}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{24, 0}
 }
 
 func (x *Inventory_Held) GetPart() uint64 {
@@ -3011,6 +3258,85 @@ func (x *Inventory_Held) GetVotedYes() bool {
 	return false
 }
 
+func (x *Inventory_Held) GetContext() []byte {
+	if x != nil {
+		return x.Context
+	}
+	return nil
+}
+
+type WorkerReport_Stopped struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WorkerReport_Stopped) Reset() {
+	*x = WorkerReport_Stopped{}
+	mi := &file_gavel_v1_exchange_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WorkerReport_Stopped) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WorkerReport_Stopped) ProtoMessage() {}
+
+func (x *WorkerReport_Stopped) ProtoReflect() protoreflect.Message {
+	mi := &file_gavel_v1_exchange_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WorkerReport_Stopped.ProtoReflect.Descriptor instead.
+func (*WorkerReport_Stopped) Descriptor() ([]byte, []int) {
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{27, 0}
+}
+
+type WorkerReport_Overran struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WorkerReport_Overran) Reset() {
+	*x = WorkerReport_Overran{}
+	mi := &file_gavel_v1_exchange_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WorkerReport_Overran) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WorkerReport_Overran) ProtoMessage() {}
+
+func (x *WorkerReport_Overran) ProtoReflect() protoreflect.Message {
+	mi := &file_gavel_v1_exchange_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WorkerReport_Overran.ProtoReflect.Descriptor instead.
+func (*WorkerReport_Overran) Descriptor() ([]byte, []int) {
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{27, 1}
+}
+
 type WorkerReport_Ending struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Dispatch uint64                 `protobuf:"varint,1,opt,name=dispatch,proto3" json:"dispatch,omitempty"`
@@ -3023,6 +3349,8 @@ type WorkerReport_Ending struct {
 	//	*WorkerReport_Ending_HandedBack
 	//	*WorkerReport_Ending_Unknown
 	//	*WorkerReport_Ending_SnoozeMs
+	//	*WorkerReport_Ending_Stopped
+	//	*WorkerReport_Ending_Overran
 	Outcome       isWorkerReport_Ending_Outcome `protobuf_oneof:"outcome"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3030,7 +3358,7 @@ type WorkerReport_Ending struct {
 
 func (x *WorkerReport_Ending) Reset() {
 	*x = WorkerReport_Ending{}
-	mi := &file_gavel_v1_exchange_proto_msgTypes[33]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3042,7 +3370,7 @@ func (x *WorkerReport_Ending) String() string {
 func (*WorkerReport_Ending) ProtoMessage() {}
 
 func (x *WorkerReport_Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_gavel_v1_exchange_proto_msgTypes[33]
+	mi := &file_gavel_v1_exchange_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3055,7 +3383,7 @@ func (x *WorkerReport_Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerReport_Ending.ProtoReflect.Descriptor instead.
 func (*WorkerReport_Ending) Descriptor() ([]byte, []int) {
-	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{25, 0}
+	return file_gavel_v1_exchange_proto_rawDescGZIP(), []int{27, 2}
 }
 
 func (x *WorkerReport_Ending) GetDispatch() uint64 {
@@ -3135,6 +3463,24 @@ func (x *WorkerReport_Ending) GetSnoozeMs() uint64 {
 	return 0
 }
 
+func (x *WorkerReport_Ending) GetStopped() *WorkerReport_Stopped {
+	if x != nil {
+		if x, ok := x.Outcome.(*WorkerReport_Ending_Stopped); ok {
+			return x.Stopped
+		}
+	}
+	return nil
+}
+
+func (x *WorkerReport_Ending) GetOverran() *WorkerReport_Overran {
+	if x != nil {
+		if x, ok := x.Outcome.(*WorkerReport_Ending_Overran); ok {
+			return x.Overran
+		}
+	}
+	return nil
+}
+
 type isWorkerReport_Ending_Outcome interface {
 	isWorkerReport_Ending_Outcome()
 }
@@ -3177,6 +3523,17 @@ type WorkerReport_Ending_SnoozeMs struct {
 	SnoozeMs uint64 `protobuf:"varint,8,opt,name=snooze_ms,json=snoozeMs,proto3,oneof"`
 }
 
+type WorkerReport_Ending_Stopped struct {
+	// The handler was asked to stop, for its `timeout_ms` or by a `stop`, and has. Unless the job was cancelled, the
+	// attempt has timed out.
+	Stopped *WorkerReport_Stopped `protobuf:"bytes,9,opt,name=stopped,proto3,oneof"`
+}
+
+type WorkerReport_Ending_Overran struct {
+	// The handler still runs a lease after its `timeout_ms`. The attempt has timed out, and `stopped` is to follow.
+	Overran *WorkerReport_Overran `protobuf:"bytes,10,opt,name=overran,proto3,oneof"`
+}
+
 func (*WorkerReport_Ending_Result) isWorkerReport_Ending_Outcome() {}
 
 func (*WorkerReport_Ending_Error) isWorkerReport_Ending_Outcome() {}
@@ -3191,6 +3548,10 @@ func (*WorkerReport_Ending_Unknown) isWorkerReport_Ending_Outcome() {}
 
 func (*WorkerReport_Ending_SnoozeMs) isWorkerReport_Ending_Outcome() {}
 
+func (*WorkerReport_Ending_Stopped) isWorkerReport_Ending_Outcome() {}
+
+func (*WorkerReport_Ending_Overran) isWorkerReport_Ending_Outcome() {}
+
 var File_gavel_v1_exchange_proto protoreflect.FileDescriptor
 
 const file_gavel_v1_exchange_proto_rawDesc = "" +
@@ -3204,7 +3565,7 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\x10frame_spacing_ms\x18\a \x01(\rR\x0eframeSpacingMs\x12 \n" +
 	"\fis_mid_frame\x18\b \x01(\bR\n" +
 	"isMidFrame\x12\x14\n" +
-	"\x05piece\x18\t \x01(\fR\x05pieceJ\x04\b\x02\x10\x06\"\xe7\a\n" +
+	"\x05piece\x18\t \x01(\fR\x05pieceJ\x04\b\x02\x10\x06\"\xe6\b\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05hello\x18\x02 \x01(\v2\x0f.gavel.v1.HelloH\x00R\x05hello\x12S\n" +
@@ -3227,7 +3588,10 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\areached\x18\x0e \x01(\v2\x11.gavel.v1.ReachedH\x00R\areached\x12+\n" +
 	"\x05unary\x18\x0f \x01(\v2\x13.gavel.v1.UnaryCallH\x00R\x05unary\x12.\n" +
 	"\btake_job\x18\x10 \x01(\v2\x11.gavel.v1.TakeJobH\x00R\atakeJob\x12@\n" +
-	"\x0ereport_attempt\x18\x11 \x01(\v2\x17.gavel.v1.ReportAttemptH\x00R\rreportAttempt\x12\x18\n" +
+	"\x0ereport_attempt\x18\x11 \x01(\v2\x17.gavel.v1.ReportAttemptH\x00R\rreportAttempt\x127\n" +
+	"\vdoom_branch\x18\x12 \x01(\v2\x14.gavel.v1.DoomBranchH\x00R\n" +
+	"doomBranch\x12D\n" +
+	"\x10ask_about_branch\x18\x13 \x01(\v2\x18.gavel.v1.AskAboutBranchH\x00R\x0easkAboutBranch\x12\x18\n" +
 	"\alineage\x18\x14 \x01(\x04R\alineage\x12\x1c\n" +
 	"\n" +
 	"is_key_new\x18\x15 \x01(\bR\bisKeyNewB\x06\n" +
@@ -3268,12 +3632,13 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"isNewcomer\x88\x01\x01\x12\x1a\n" +
 	"\bidentity\x18\x1e \x01(\x06R\bidentity\x12!\n" +
 	"\fallows_drill\x18\x1f \x01(\bR\vallowsDrillB\x0e\n" +
-	"\f_is_newcomerJ\x04\b\x04\x10\x05\"\xac\x01\n" +
+	"\f_is_newcomerJ\x04\b\x04\x10\x05\"\xe3\x01\n" +
 	"\aWelcome\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
 	"\agateway\x18\x02 \x01(\tR\agateway\x12\x1c\n" +
 	"\taddresses\x18\x03 \x03(\tR\taddresses\x12\x18\n" +
-	"\alineage\x18\x04 \x01(\x04R\alineage\x12\x1a\n" +
+	"\alineage\x18\x04 \x01(\x04R\alineage\x125\n" +
+	"\x17invites_to_end_attempts\x18\x14 \x01(\bR\x14invitesToEndAttempts\x12\x1a\n" +
 	"\bidentity\x18\x1e \x01(\x06R\bidentity\x12\x19\n" +
 	"\bis_drill\x18\x1f \x01(\bR\aisDrill\")\n" +
 	"\tAddresses\x12\x1c\n" +
@@ -3298,25 +3663,33 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\x06resume\x18\x03 \x01(\x04H\x00R\x06resume\x12\x1a\n" +
 	"\areplace\x18\x04 \x01(\x04H\x00R\areplace\x12\x16\n" +
 	"\x06serial\x18\x05 \x01(\x04R\x06serialB\b\n" +
-	"\x06intent\"\xc2\x01\n" +
+	"\x06intent\"\xe9\x01\n" +
 	"\tOpenShard\x12%\n" +
 	"\x05claim\x18\x01 \x01(\v2\x0f.gavel.v1.ClaimR\x05claim\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12(\n" +
 	"\x10accept_data_loss\x18\x03 \x01(\bR\x0eacceptDataLoss\x12\x18\n" +
 	"\acluster\x18\x04 \x01(\tR\acluster\x12.\n" +
-	"\breceipts\x18\x05 \x01(\v2\x12.gavel.v1.ReceiptsR\breceipts\"z\n" +
+	"\breceipts\x18\x05 \x01(\v2\x12.gavel.v1.ReceiptsR\breceipts\x12%\n" +
+	"\x0etakes_branches\x18\x06 \x01(\bR\rtakesBranches\"$\n" +
+	"\n" +
+	"DoomBranch\x12\x16\n" +
+	"\x06branch\x18\x01 \x01(\tR\x06branch\":\n" +
+	"\x0eAskAboutBranch\x12\x16\n" +
+	"\x06branch\x18\x01 \x01(\tR\x06branch\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\"z\n" +
 	"\bReceipts\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x1a\n" +
 	"\bdelivery\x18\x03 \x01(\x04R\bdelivery\x12 \n" +
 	"\fissued_at_ms\x18\x04 \x01(\x04R\n" +
-	"issuedAtMs\"}\n" +
+	"issuedAtMs\"\xa2\x01\n" +
 	"\n" +
 	"OpenWorker\x12%\n" +
 	"\x05claim\x18\x01 \x01(\v2\x0f.gavel.v1.ClaimR\x05claim\x12\x16\n" +
 	"\x06queues\x18\x02 \x03(\tR\x06queues\x12\x14\n" +
 	"\x05slots\x18\x03 \x01(\rR\x05slots\x12\x1a\n" +
-	"\breceived\x18\x04 \x01(\x04R\breceived\"\xa1\x02\n" +
+	"\breceived\x18\x04 \x01(\x04R\breceived\x12#\n" +
+	"\rends_attempts\x18\x05 \x01(\bR\fendsAttempts\"\xec\x02\n" +
 	"\rSessionOpened\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -3327,7 +3700,9 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\x0fwants_inventory\x18\a \x01(\bR\x0ewantsInventory\x12\x16\n" +
 	"\x06serial\x18\b \x01(\x04R\x06serial\x12$\n" +
 	"\vwritten_off\x18\t \x01(\x04H\x00R\n" +
-	"writtenOff\x88\x01\x01B\x0e\n" +
+	"writtenOff\x88\x01\x01\x12\x12\n" +
+	"\x04stop\x18\x14 \x03(\x04R\x04stop\x125\n" +
+	"\x17invites_to_end_attempts\x18\x15 \x01(\bR\x14invitesToEndAttemptsB\x0e\n" +
 	"\f_written_off\"\x9d\x02\n" +
 	"\x0eSessionRefused\x127\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1f.gavel.v1.SessionRefused.ReasonR\x06reason\x12\x18\n" +
@@ -3346,7 +3721,7 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05floor\x18\x03 \x01(\x04R\x05floor\x12(\n" +
-	"\x05items\x18\x04 \x03(\v2\x12.gavel.v1.DeliveryR\x05items\"\xbe\x02\n" +
+	"\x05items\x18\x04 \x03(\v2\x12.gavel.v1.DeliveryR\x05items\"\xf0\x02\n" +
 	"\bDelivery\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04part\x18\x02 \x01(\x04R\x04part\x12'\n" +
@@ -3357,7 +3732,10 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\vtraceparent\x18\a \x01(\tR\vtraceparent\x12 \n" +
 	"\fissued_at_ms\x18\b \x01(\x04R\n" +
 	"issuedAtMs\x12$\n" +
-	"\x0evote_within_ms\x18\t \x01(\x04R\fvoteWithinMs\x1a\x06\n" +
+	"\x0evote_within_ms\x18\t \x01(\x04R\fvoteWithinMs\x12\x18\n" +
+	"\acontext\x18\n" +
+	" \x01(\fR\acontext\x12\x16\n" +
+	"\x06branch\x18\v \x01(\tR\x06branch\x1a\x06\n" +
 	"\x04SkipB\x06\n" +
 	"\x04step\"\xef\x01\n" +
 	"\vShardReport\x12\x1a\n" +
@@ -3368,15 +3746,16 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\x06serial\x18\x05 \x01(\x04R\x06serial\x1aB\n" +
 	"\bPartVote\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\x04R\x04part\x12\"\n" +
-	"\x04vote\x18\x02 \x01(\v2\x0e.gavel.v1.VoteR\x04vote\"\xcb\x01\n" +
+	"\x04vote\x18\x02 \x01(\v2\x0e.gavel.v1.VoteR\x04vote\"\xe5\x01\n" +
 	"\tInventory\x12\x18\n" +
 	"\ahighest\x18\x01 \x01(\x04R\ahighest\x12,\n" +
 	"\x04held\x18\x02 \x03(\v2\x18.gavel.v1.Inventory.HeldR\x04held\x12\x14\n" +
-	"\x05total\x18\x03 \x01(\x04R\x05total\x1a`\n" +
+	"\x05total\x18\x03 \x01(\x04R\x05total\x1az\n" +
 	"\x04Held\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\x04R\x04part\x12'\n" +
 	"\x0ftransaction_key\x18\x02 \x01(\tR\x0etransactionKey\x12\x1b\n" +
-	"\tvoted_yes\x18\x03 \x01(\bR\bvotedYes\"\xbf\x01\n" +
+	"\tvoted_yes\x18\x03 \x01(\bR\bvotedYes\x12\x18\n" +
+	"\acontext\x18\x04 \x01(\fR\acontext\"\x8a\x02\n" +
 	"\vAssignments\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -3385,7 +3764,9 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"dispatches\x18\x04 \x03(\v2\x12.gavel.v1.DispatchR\n" +
 	"dispatches\x12\x18\n" +
 	"\asettled\x18\x05 \x03(\x04R\asettled\x12\x18\n" +
-	"\arevoked\x18\x06 \x03(\x04R\arevoked\"\xfe\x01\n" +
+	"\arevoked\x18\x06 \x03(\x04R\arevoked\x12\x12\n" +
+	"\x04stop\x18\a \x03(\x04R\x04stop\x125\n" +
+	"\x17invites_to_end_attempts\x18\b \x01(\bR\x14invitesToEndAttempts\"\xc5\x02\n" +
 	"\bDispatch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x17\n" +
 	"\ajob_key\x18\x02 \x01(\tR\x06jobKey\x12\x14\n" +
@@ -3395,10 +3776,16 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\x05token\x18\x06 \x01(\x04R\x05token\x12 \n" +
 	"\vtraceparent\x18\a \x01(\tR\vtraceparent\x12\x1b\n" +
 	"\tretry_key\x18\b \x01(\tR\bretryKey\x12\"\n" +
-	"\rend_within_ms\x18\t \x01(\x04R\vendWithinMs\"\xf1\x02\n" +
+	"\rend_within_ms\x18\t \x01(\x04R\vendWithinMs\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\n" +
+	" \x01(\x04R\ttimeoutMs\x12&\n" +
+	"\x0fstart_within_ms\x18\v \x01(\x04R\rstartWithinMs\"\xff\x03\n" +
 	"\fWorkerReport\x127\n" +
 	"\aendings\x18\x01 \x03(\v2\x1d.gavel.v1.WorkerReport.EndingR\aendings\x12\x18\n" +
-	"\agoodbye\x18\x02 \x01(\bR\agoodbye\x1a\x8d\x02\n" +
+	"\agoodbye\x18\x02 \x01(\bR\agoodbye\x1a\t\n" +
+	"\aStopped\x1a\t\n" +
+	"\aOverran\x1a\x85\x03\n" +
 	"\x06Ending\x12\x1a\n" +
 	"\bdispatch\x18\x01 \x01(\x04R\bdispatch\x12\x18\n" +
 	"\x06result\x18\x02 \x01(\fH\x00R\x06result\x12\x16\n" +
@@ -3409,15 +3796,19 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\vhanded_back\x18\x06 \x01(\tH\x00R\n" +
 	"handedBack\x12\x1a\n" +
 	"\aunknown\x18\a \x01(\tH\x00R\aunknown\x12\x1d\n" +
-	"\tsnooze_ms\x18\b \x01(\x04H\x00R\bsnoozeMsB\t\n" +
-	"\aoutcome\"\xbe\x01\n" +
+	"\tsnooze_ms\x18\b \x01(\x04H\x00R\bsnoozeMs\x12:\n" +
+	"\astopped\x18\t \x01(\v2\x1e.gavel.v1.WorkerReport.StoppedH\x00R\astopped\x12:\n" +
+	"\aoverran\x18\n" +
+	" \x01(\v2\x1e.gavel.v1.WorkerReport.OverranH\x00R\aoverranB\t\n" +
+	"\aoutcome\"\xda\x01\n" +
 	"\aTakeJob\x12\x14\n" +
 	"\x05queue\x18\x01 \x01(\tR\x05queue\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x18\n" +
 	"\arequest\x18\x03 \x01(\tR\arequest\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x1e\n" +
 	"\blease_ms\x18\x05 \x01(\x04H\x00R\aleaseMs\x88\x01\x01\x12\x1c\n" +
-	"\await_ms\x18\x06 \x01(\x04H\x01R\x06waitMs\x88\x01\x01B\v\n" +
+	"\await_ms\x18\x06 \x01(\x04H\x01R\x06waitMs\x88\x01\x01\x12\x1a\n" +
+	"\bconfirms\x18\a \x01(\bR\bconfirmsB\v\n" +
 	"\t_lease_msB\n" +
 	"\n" +
 	"\b_wait_ms\"k\n" +
@@ -3451,7 +3842,7 @@ func file_gavel_v1_exchange_proto_rawDescGZIP() []byte {
 }
 
 var file_gavel_v1_exchange_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_gavel_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_gavel_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_gavel_v1_exchange_proto_goTypes = []any{
 	(SessionRefused_Reason)(0),       // 0: gavel.v1.SessionRefused.Reason
 	(*Requests)(nil),                 // 1: gavel.v1.Requests
@@ -3469,89 +3860,97 @@ var file_gavel_v1_exchange_proto_goTypes = []any{
 	(*GoAway)(nil),                   // 13: gavel.v1.GoAway
 	(*Claim)(nil),                    // 14: gavel.v1.Claim
 	(*OpenShard)(nil),                // 15: gavel.v1.OpenShard
-	(*Receipts)(nil),                 // 16: gavel.v1.Receipts
-	(*OpenWorker)(nil),               // 17: gavel.v1.OpenWorker
-	(*SessionOpened)(nil),            // 18: gavel.v1.SessionOpened
-	(*SessionRefused)(nil),           // 19: gavel.v1.SessionRefused
-	(*Deliveries)(nil),               // 20: gavel.v1.Deliveries
-	(*Delivery)(nil),                 // 21: gavel.v1.Delivery
-	(*ShardReport)(nil),              // 22: gavel.v1.ShardReport
-	(*Inventory)(nil),                // 23: gavel.v1.Inventory
-	(*Assignments)(nil),              // 24: gavel.v1.Assignments
-	(*Dispatch)(nil),                 // 25: gavel.v1.Dispatch
-	(*WorkerReport)(nil),             // 26: gavel.v1.WorkerReport
-	(*TakeJob)(nil),                  // 27: gavel.v1.TakeJob
-	(*TakenJob)(nil),                 // 28: gavel.v1.TakenJob
-	(*ReportAttempt)(nil),            // 29: gavel.v1.ReportAttempt
-	(*AttemptStatus)(nil),            // 30: gavel.v1.AttemptStatus
-	(*Delivery_Skip)(nil),            // 31: gavel.v1.Delivery.Skip
-	(*ShardReport_PartVote)(nil),     // 32: gavel.v1.ShardReport.PartVote
-	(*Inventory_Held)(nil),           // 33: gavel.v1.Inventory.Held
-	(*WorkerReport_Ending)(nil),      // 34: gavel.v1.WorkerReport.Ending
-	(*SubmitTransactionRequest)(nil), // 35: gavel.v1.SubmitTransactionRequest
-	(*GetTransactionRequest)(nil),    // 36: gavel.v1.GetTransactionRequest
-	(*SubmitJobRequest)(nil),         // 37: gavel.v1.SubmitJobRequest
-	(*GetJobRequest)(nil),            // 38: gavel.v1.GetJobRequest
-	(*CancelJobRequest)(nil),         // 39: gavel.v1.CancelJobRequest
-	(*Problem)(nil),                  // 40: gavel.v1.Problem
-	(*Transaction)(nil),              // 41: gavel.v1.Transaction
-	(*Job)(nil),                      // 42: gavel.v1.Job
-	(JobState)(0),                    // 43: gavel.v1.JobState
-	(*Vote)(nil),                     // 44: gavel.v1.Vote
+	(*DoomBranch)(nil),               // 16: gavel.v1.DoomBranch
+	(*AskAboutBranch)(nil),           // 17: gavel.v1.AskAboutBranch
+	(*Receipts)(nil),                 // 18: gavel.v1.Receipts
+	(*OpenWorker)(nil),               // 19: gavel.v1.OpenWorker
+	(*SessionOpened)(nil),            // 20: gavel.v1.SessionOpened
+	(*SessionRefused)(nil),           // 21: gavel.v1.SessionRefused
+	(*Deliveries)(nil),               // 22: gavel.v1.Deliveries
+	(*Delivery)(nil),                 // 23: gavel.v1.Delivery
+	(*ShardReport)(nil),              // 24: gavel.v1.ShardReport
+	(*Inventory)(nil),                // 25: gavel.v1.Inventory
+	(*Assignments)(nil),              // 26: gavel.v1.Assignments
+	(*Dispatch)(nil),                 // 27: gavel.v1.Dispatch
+	(*WorkerReport)(nil),             // 28: gavel.v1.WorkerReport
+	(*TakeJob)(nil),                  // 29: gavel.v1.TakeJob
+	(*TakenJob)(nil),                 // 30: gavel.v1.TakenJob
+	(*ReportAttempt)(nil),            // 31: gavel.v1.ReportAttempt
+	(*AttemptStatus)(nil),            // 32: gavel.v1.AttemptStatus
+	(*Delivery_Skip)(nil),            // 33: gavel.v1.Delivery.Skip
+	(*ShardReport_PartVote)(nil),     // 34: gavel.v1.ShardReport.PartVote
+	(*Inventory_Held)(nil),           // 35: gavel.v1.Inventory.Held
+	(*WorkerReport_Stopped)(nil),     // 36: gavel.v1.WorkerReport.Stopped
+	(*WorkerReport_Overran)(nil),     // 37: gavel.v1.WorkerReport.Overran
+	(*WorkerReport_Ending)(nil),      // 38: gavel.v1.WorkerReport.Ending
+	(*SubmitTransactionRequest)(nil), // 39: gavel.v1.SubmitTransactionRequest
+	(*GetTransactionRequest)(nil),    // 40: gavel.v1.GetTransactionRequest
+	(*SubmitJobRequest)(nil),         // 41: gavel.v1.SubmitJobRequest
+	(*GetJobRequest)(nil),            // 42: gavel.v1.GetJobRequest
+	(*CancelJobRequest)(nil),         // 43: gavel.v1.CancelJobRequest
+	(*Problem)(nil),                  // 44: gavel.v1.Problem
+	(*Transaction)(nil),              // 45: gavel.v1.Transaction
+	(*Job)(nil),                      // 46: gavel.v1.Job
+	(JobState)(0),                    // 47: gavel.v1.JobState
+	(*Vote)(nil),                     // 48: gavel.v1.Vote
 }
 var file_gavel_v1_exchange_proto_depIdxs = []int32{
 	3,  // 0: gavel.v1.Requests.items:type_name -> gavel.v1.Request
 	4,  // 1: gavel.v1.Replies.items:type_name -> gavel.v1.Reply
 	6,  // 2: gavel.v1.Request.hello:type_name -> gavel.v1.Hello
-	35, // 3: gavel.v1.Request.submit_transaction:type_name -> gavel.v1.SubmitTransactionRequest
-	36, // 4: gavel.v1.Request.get_transaction:type_name -> gavel.v1.GetTransactionRequest
-	37, // 5: gavel.v1.Request.submit_job:type_name -> gavel.v1.SubmitJobRequest
-	38, // 6: gavel.v1.Request.get_job:type_name -> gavel.v1.GetJobRequest
-	39, // 7: gavel.v1.Request.cancel_job:type_name -> gavel.v1.CancelJobRequest
+	39, // 3: gavel.v1.Request.submit_transaction:type_name -> gavel.v1.SubmitTransactionRequest
+	40, // 4: gavel.v1.Request.get_transaction:type_name -> gavel.v1.GetTransactionRequest
+	41, // 5: gavel.v1.Request.submit_job:type_name -> gavel.v1.SubmitJobRequest
+	42, // 6: gavel.v1.Request.get_job:type_name -> gavel.v1.GetJobRequest
+	43, // 7: gavel.v1.Request.cancel_job:type_name -> gavel.v1.CancelJobRequest
 	15, // 8: gavel.v1.Request.open_shard:type_name -> gavel.v1.OpenShard
-	22, // 9: gavel.v1.Request.shard_report:type_name -> gavel.v1.ShardReport
-	17, // 10: gavel.v1.Request.open_worker:type_name -> gavel.v1.OpenWorker
-	26, // 11: gavel.v1.Request.worker_report:type_name -> gavel.v1.WorkerReport
-	23, // 12: gavel.v1.Request.inventory:type_name -> gavel.v1.Inventory
+	24, // 9: gavel.v1.Request.shard_report:type_name -> gavel.v1.ShardReport
+	19, // 10: gavel.v1.Request.open_worker:type_name -> gavel.v1.OpenWorker
+	28, // 11: gavel.v1.Request.worker_report:type_name -> gavel.v1.WorkerReport
+	25, // 12: gavel.v1.Request.inventory:type_name -> gavel.v1.Inventory
 	12, // 13: gavel.v1.Request.moved:type_name -> gavel.v1.Moved
 	11, // 14: gavel.v1.Request.reached:type_name -> gavel.v1.Reached
 	5,  // 15: gavel.v1.Request.unary:type_name -> gavel.v1.UnaryCall
-	27, // 16: gavel.v1.Request.take_job:type_name -> gavel.v1.TakeJob
-	29, // 17: gavel.v1.Request.report_attempt:type_name -> gavel.v1.ReportAttempt
-	7,  // 18: gavel.v1.Reply.welcome:type_name -> gavel.v1.Welcome
-	40, // 19: gavel.v1.Reply.problem:type_name -> gavel.v1.Problem
-	41, // 20: gavel.v1.Reply.transaction:type_name -> gavel.v1.Transaction
-	42, // 21: gavel.v1.Reply.job:type_name -> gavel.v1.Job
-	18, // 22: gavel.v1.Reply.session_opened:type_name -> gavel.v1.SessionOpened
-	19, // 23: gavel.v1.Reply.session_refused:type_name -> gavel.v1.SessionRefused
-	20, // 24: gavel.v1.Reply.deliveries:type_name -> gavel.v1.Deliveries
-	24, // 25: gavel.v1.Reply.assignments:type_name -> gavel.v1.Assignments
-	9,  // 26: gavel.v1.Reply.unavailable:type_name -> gavel.v1.Unavailable
-	13, // 27: gavel.v1.Reply.go_away:type_name -> gavel.v1.GoAway
-	8,  // 28: gavel.v1.Reply.addresses:type_name -> gavel.v1.Addresses
-	28, // 29: gavel.v1.Reply.taken_job:type_name -> gavel.v1.TakenJob
-	30, // 30: gavel.v1.Reply.attempt_status:type_name -> gavel.v1.AttemptStatus
-	40, // 31: gavel.v1.Unavailable.problem:type_name -> gavel.v1.Problem
-	10, // 32: gavel.v1.Unavailable.watched:type_name -> gavel.v1.Watched
-	14, // 33: gavel.v1.OpenShard.claim:type_name -> gavel.v1.Claim
-	16, // 34: gavel.v1.OpenShard.receipts:type_name -> gavel.v1.Receipts
-	14, // 35: gavel.v1.OpenWorker.claim:type_name -> gavel.v1.Claim
-	0,  // 36: gavel.v1.SessionRefused.reason:type_name -> gavel.v1.SessionRefused.Reason
-	21, // 37: gavel.v1.Deliveries.items:type_name -> gavel.v1.Delivery
-	31, // 38: gavel.v1.Delivery.skip:type_name -> gavel.v1.Delivery.Skip
-	32, // 39: gavel.v1.ShardReport.votes:type_name -> gavel.v1.ShardReport.PartVote
-	33, // 40: gavel.v1.Inventory.held:type_name -> gavel.v1.Inventory.Held
-	25, // 41: gavel.v1.Assignments.dispatches:type_name -> gavel.v1.Dispatch
-	34, // 42: gavel.v1.WorkerReport.endings:type_name -> gavel.v1.WorkerReport.Ending
-	25, // 43: gavel.v1.TakenJob.dispatch:type_name -> gavel.v1.Dispatch
-	34, // 44: gavel.v1.ReportAttempt.ending:type_name -> gavel.v1.WorkerReport.Ending
-	43, // 45: gavel.v1.AttemptStatus.state:type_name -> gavel.v1.JobState
-	44, // 46: gavel.v1.ShardReport.PartVote.vote:type_name -> gavel.v1.Vote
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	29, // 16: gavel.v1.Request.take_job:type_name -> gavel.v1.TakeJob
+	31, // 17: gavel.v1.Request.report_attempt:type_name -> gavel.v1.ReportAttempt
+	16, // 18: gavel.v1.Request.doom_branch:type_name -> gavel.v1.DoomBranch
+	17, // 19: gavel.v1.Request.ask_about_branch:type_name -> gavel.v1.AskAboutBranch
+	7,  // 20: gavel.v1.Reply.welcome:type_name -> gavel.v1.Welcome
+	44, // 21: gavel.v1.Reply.problem:type_name -> gavel.v1.Problem
+	45, // 22: gavel.v1.Reply.transaction:type_name -> gavel.v1.Transaction
+	46, // 23: gavel.v1.Reply.job:type_name -> gavel.v1.Job
+	20, // 24: gavel.v1.Reply.session_opened:type_name -> gavel.v1.SessionOpened
+	21, // 25: gavel.v1.Reply.session_refused:type_name -> gavel.v1.SessionRefused
+	22, // 26: gavel.v1.Reply.deliveries:type_name -> gavel.v1.Deliveries
+	26, // 27: gavel.v1.Reply.assignments:type_name -> gavel.v1.Assignments
+	9,  // 28: gavel.v1.Reply.unavailable:type_name -> gavel.v1.Unavailable
+	13, // 29: gavel.v1.Reply.go_away:type_name -> gavel.v1.GoAway
+	8,  // 30: gavel.v1.Reply.addresses:type_name -> gavel.v1.Addresses
+	30, // 31: gavel.v1.Reply.taken_job:type_name -> gavel.v1.TakenJob
+	32, // 32: gavel.v1.Reply.attempt_status:type_name -> gavel.v1.AttemptStatus
+	44, // 33: gavel.v1.Unavailable.problem:type_name -> gavel.v1.Problem
+	10, // 34: gavel.v1.Unavailable.watched:type_name -> gavel.v1.Watched
+	14, // 35: gavel.v1.OpenShard.claim:type_name -> gavel.v1.Claim
+	18, // 36: gavel.v1.OpenShard.receipts:type_name -> gavel.v1.Receipts
+	14, // 37: gavel.v1.OpenWorker.claim:type_name -> gavel.v1.Claim
+	0,  // 38: gavel.v1.SessionRefused.reason:type_name -> gavel.v1.SessionRefused.Reason
+	23, // 39: gavel.v1.Deliveries.items:type_name -> gavel.v1.Delivery
+	33, // 40: gavel.v1.Delivery.skip:type_name -> gavel.v1.Delivery.Skip
+	34, // 41: gavel.v1.ShardReport.votes:type_name -> gavel.v1.ShardReport.PartVote
+	35, // 42: gavel.v1.Inventory.held:type_name -> gavel.v1.Inventory.Held
+	27, // 43: gavel.v1.Assignments.dispatches:type_name -> gavel.v1.Dispatch
+	38, // 44: gavel.v1.WorkerReport.endings:type_name -> gavel.v1.WorkerReport.Ending
+	27, // 45: gavel.v1.TakenJob.dispatch:type_name -> gavel.v1.Dispatch
+	38, // 46: gavel.v1.ReportAttempt.ending:type_name -> gavel.v1.WorkerReport.Ending
+	47, // 47: gavel.v1.AttemptStatus.state:type_name -> gavel.v1.JobState
+	48, // 48: gavel.v1.ShardReport.PartVote.vote:type_name -> gavel.v1.Vote
+	36, // 49: gavel.v1.WorkerReport.Ending.stopped:type_name -> gavel.v1.WorkerReport.Stopped
+	37, // 50: gavel.v1.WorkerReport.Ending.overran:type_name -> gavel.v1.WorkerReport.Overran
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_gavel_v1_exchange_proto_init() }
@@ -3577,6 +3976,8 @@ func file_gavel_v1_exchange_proto_init() {
 		(*Request_Unary)(nil),
 		(*Request_TakeJob)(nil),
 		(*Request_ReportAttempt)(nil),
+		(*Request_DoomBranch)(nil),
+		(*Request_AskAboutBranch)(nil),
 	}
 	file_gavel_v1_exchange_proto_msgTypes[3].OneofWrappers = []any{
 		(*Reply_Welcome)(nil),
@@ -3599,14 +4000,14 @@ func file_gavel_v1_exchange_proto_init() {
 		(*Claim_Resume)(nil),
 		(*Claim_Replace)(nil),
 	}
-	file_gavel_v1_exchange_proto_msgTypes[17].OneofWrappers = []any{}
-	file_gavel_v1_exchange_proto_msgTypes[20].OneofWrappers = []any{
+	file_gavel_v1_exchange_proto_msgTypes[19].OneofWrappers = []any{}
+	file_gavel_v1_exchange_proto_msgTypes[22].OneofWrappers = []any{
 		(*Delivery_Prepare)(nil),
 		(*Delivery_Commit)(nil),
 		(*Delivery_Skip_)(nil),
 	}
-	file_gavel_v1_exchange_proto_msgTypes[26].OneofWrappers = []any{}
-	file_gavel_v1_exchange_proto_msgTypes[33].OneofWrappers = []any{
+	file_gavel_v1_exchange_proto_msgTypes[28].OneofWrappers = []any{}
+	file_gavel_v1_exchange_proto_msgTypes[37].OneofWrappers = []any{
 		(*WorkerReport_Ending_Result)(nil),
 		(*WorkerReport_Ending_Error)(nil),
 		(*WorkerReport_Ending_PermanentError)(nil),
@@ -3614,6 +4015,8 @@ func file_gavel_v1_exchange_proto_init() {
 		(*WorkerReport_Ending_HandedBack)(nil),
 		(*WorkerReport_Ending_Unknown)(nil),
 		(*WorkerReport_Ending_SnoozeMs)(nil),
+		(*WorkerReport_Ending_Stopped)(nil),
+		(*WorkerReport_Ending_Overran)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3621,7 +4024,7 @@ func file_gavel_v1_exchange_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gavel_v1_exchange_proto_rawDesc), len(file_gavel_v1_exchange_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   34,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -703,7 +703,9 @@ func (x *GetQueueRequest) GetName() string {
 }
 
 type ListQueuesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Answer from what this replica has applied, even without a majority.
+	Stale         bool `protobuf:"varint,1,opt,name=stale,proto3" json:"stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -736,6 +738,13 @@ func (x *ListQueuesRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ListQueuesRequest.ProtoReflect.Descriptor instead.
 func (*ListQueuesRequest) Descriptor() ([]byte, []int) {
 	return file_gavel_v1_queues_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ListQueuesRequest) GetStale() bool {
+	if x != nil {
+		return x.Stale
+	}
+	return false
 }
 
 type ListQueuesResponse struct {
@@ -1037,8 +1046,9 @@ const file_gavel_v1_queues_proto_rawDesc = "" +
 	"\n" +
 	"_max_per_s\"%\n" +
 	"\x0fGetQueueRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x13\n" +
-	"\x11ListQueuesRequest\"\xd9\x03\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\")\n" +
+	"\x11ListQueuesRequest\x12\x14\n" +
+	"\x05stale\x18\x01 \x01(\bR\x05stale\"\xd9\x03\n" +
 	"\x12ListQueuesResponse\x12:\n" +
 	"\x06queues\x18\x01 \x03(\v2\".gavel.v1.ListQueuesResponse.QueueR\x06queues\x1a\x86\x03\n" +
 	"\x05Queue\x12\x12\n" +

@@ -683,7 +683,11 @@ type TransactionSpec struct {
 	VoteTimeoutMs *uint64 `protobuf:"varint,5,opt,name=vote_timeout_ms,json=voteTimeoutMs,proto3,oneof" json:"vote_timeout_ms,omitempty"`
 	// A W3C traceparent, for its shards and its jobs. It is no part of the body that a key stands for, so a retry may
 	// have another; the first to be saved stands. One that is not valid is ignored.
-	Traceparent   string `protobuf:"bytes,6,opt,name=traceparent,proto3" json:"traceparent,omitempty"`
+	Traceparent string `protobuf:"bytes,6,opt,name=traceparent,proto3" json:"traceparent,omitempty"`
+	// If set, each part is a branch that the caller has prepared under this name, and has no payload. Saving the
+	// transaction then commits it. The name is UUIDV7.LINEAGE.SHARD: a fresh UUIDv7 in lower case, the Welcome's lineage
+	// as 16 lower-case hex digits, and the first part's shard. One that a shard has doomed gets `attempt_superseded`.
+	Branch        string `protobuf:"bytes,7,opt,name=branch,proto3" json:"branch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -756,6 +760,13 @@ func (x *TransactionSpec) GetVoteTimeoutMs() uint64 {
 func (x *TransactionSpec) GetTraceparent() string {
 	if x != nil {
 		return x.Traceparent
+	}
+	return ""
+}
+
+func (x *TransactionSpec) GetBranch() string {
+	if x != nil {
+		return x.Branch
 	}
 	return ""
 }
@@ -1324,7 +1335,11 @@ type Job struct {
 	// If it waits for a time, that time, in milliseconds since 1970. Otherwise 0.
 	DueAtMs uint64 `protobuf:"varint,13,opt,name=due_at_ms,json=dueAtMs,proto3" json:"due_at_ms,omitempty"`
 	// Only in a listing or a history.
-	Details       *JobDetails `protobuf:"bytes,14,opt,name=details,proto3" json:"details,omitempty"`
+	Details *JobDetails `protobuf:"bytes,14,opt,name=details,proto3" json:"details,omitempty"`
+	// The job that a person has retried this one as. That may have been retried in turn.
+	RetriedAs string `protobuf:"bytes,15,opt,name=retried_as,json=retriedAs,proto3" json:"retried_as,omitempty"`
+	// If it has succeeded but its result could not be kept, as when that was over 64 KiB, why not. `result` is then a note of that.
+	ResultDropped string `protobuf:"bytes,16,opt,name=result_dropped,json=resultDropped,proto3" json:"result_dropped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1455,6 +1470,20 @@ func (x *Job) GetDetails() *JobDetails {
 		return x.Details
 	}
 	return nil
+}
+
+func (x *Job) GetRetriedAs() string {
+	if x != nil {
+		return x.RetriedAs
+	}
+	return ""
+}
+
+func (x *Job) GetResultDropped() string {
+	if x != nil {
+		return x.ResultDropped
+	}
+	return ""
 }
 
 type SubmitTransactionRequest struct {
@@ -1699,6 +1728,7 @@ func (x *GetJobRequest) GetWaitMs() uint64 {
 }
 
 // The answer is the job's final state, which is not "cancelled" if it had finished already.
+// On a stream it ends only the job that it names. The unary method follows `retried_as`, and answers about the last retry.
 type CancelJobRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1762,14 +1792,15 @@ const file_gavel_v1_types_proto_rawDesc = "" +
 	"Completion\x12\x17\n" +
 	"\ajob_key\x18\x01 \x01(\tR\x06jobKey\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x16\n" +
-	"\x06result\x18\x03 \x01(\fR\x06result\"\x87\x02\n" +
+	"\x06result\x18\x03 \x01(\fR\x06result\"\x9f\x02\n" +
 	"\x0fTransactionSpec\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12$\n" +
 	"\x05parts\x18\x02 \x03(\v2\x0e.gavel.v1.PartR\x05parts\x12%\n" +
 	"\x04jobs\x18\x03 \x03(\v2\x11.gavel.v1.JobSpecR\x04jobs\x122\n" +
 	"\tcompletes\x18\x04 \x01(\v2\x14.gavel.v1.CompletionR\tcompletes\x12+\n" +
 	"\x0fvote_timeout_ms\x18\x05 \x01(\x04H\x00R\rvoteTimeoutMs\x88\x01\x01\x12 \n" +
-	"\vtraceparent\x18\x06 \x01(\tR\vtraceparentB\x12\n" +
+	"\vtraceparent\x18\x06 \x01(\tR\vtraceparent\x12\x16\n" +
+	"\x06branch\x18\a \x01(\tR\x06branchB\x12\n" +
 	"\x10_vote_timeout_ms\"\x9e\x04\n" +
 	"\aJobSpec\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -1831,7 +1862,7 @@ const file_gavel_v1_types_proto_rawDesc = "" +
 	"\x0efinished_at_ms\x18\x03 \x01(\x04H\x01R\ffinishedAtMs\x88\x01\x01\x12.\n" +
 	"\x06errors\x18\x04 \x03(\v2\x16.gavel.v1.AttemptErrorR\x06errorsB\x10\n" +
 	"\x0e_started_at_msB\x11\n" +
-	"\x0f_finished_at_ms\"\xb9\x03\n" +
+	"\x0f_finished_at_ms\"\xff\x03\n" +
 	"\x03Job\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x12.gavel.v1.JobStateR\x05state\x12\x14\n" +
@@ -1848,7 +1879,10 @@ const file_gavel_v1_types_proto_rawDesc = "" +
 	"\vwait_reason\x18\f \x01(\x0e2\x14.gavel.v1.WaitReasonR\n" +
 	"waitReason\x12\x1a\n" +
 	"\tdue_at_ms\x18\r \x01(\x04R\adueAtMs\x12.\n" +
-	"\adetails\x18\x0e \x01(\v2\x14.gavel.v1.JobDetailsR\adetails\"\xb0\x01\n" +
+	"\adetails\x18\x0e \x01(\v2\x14.gavel.v1.JobDetailsR\adetails\x12\x1d\n" +
+	"\n" +
+	"retried_as\x18\x0f \x01(\tR\tretriedAs\x12%\n" +
+	"\x0eresult_dropped\x18\x10 \x01(\tR\rresultDropped\"\xb0\x01\n" +
 	"\x18SubmitTransactionRequest\x12;\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x19.gavel.v1.TransactionSpecR\vtransaction\x12-\n" +
 	"\x04wait\x18\x02 \x01(\x0e2\x19.gavel.v1.TransactionWaitR\x04wait\x12\x1c\n" +

@@ -3,11 +3,7 @@
 A payload or a result can be any value. `bytes` are sent as they are, and anything else as JSON. Times are in seconds.
 """
 
-import os
-
-# Otherwise gRPC starts threads in every forked child, and now and then aborts it.
-os.environ.setdefault("GRPC_ENABLE_FORK_SUPPORT", "0")
-
+from .branches import AsyncOpenTransaction, OpenTransaction
 from .client import AsyncClient, Client
 from .credentials import Credentials
 from .errors import (
@@ -41,6 +37,7 @@ from .worker import Attempt, Finish, PermanentFailure, Snooze, Worker
 
 __all__ = [
     "AsyncClient",
+    "AsyncOpenTransaction",
     "Attempt",
     "AttemptError",
     "BatchError",
@@ -59,6 +56,7 @@ __all__ = [
     "KeyReused",
     "ListedJob",
     "NotFound",
+    "OpenTransaction",
     "OutcomeUnknown",
     "Part",
     "PermanentFailure",

@@ -57,6 +57,12 @@ class Call(NamedTuple):
         first = Call(self.key, self.body, request.SerializeToString(), self.places)
         return first, Call(self.key, "get_job", read.SerializeToString(), 0)
 
+    def waiting_until(self, wait: TransactionWait) -> "Call":
+        """The same submission of a transaction, with another wait."""
+        request = pb.Request.FromString(self.encoded)
+        request.submit_transaction.wait = _wire.transaction_wait(wait)
+        return self._replace(encoded=request.SerializeToString())
+
     def job_keys(self) -> Iterator[str]:
         """The keys of the jobs that it would enqueue, if it is a transaction."""
         if self.body == "submit_transaction":
@@ -64,10 +70,12 @@ class Call(NamedTuple):
                 yield job.key or f"{self.key}.job-{nth}"
 
 
-def submit_transaction(spec: TransactionSpec, wait: TransactionWait) -> Call:
+def submit_transaction(spec: TransactionSpec, wait: TransactionWait, *, branch: str = "") -> Call:
     request = pb.Request(is_key_new=spec.key is None)
     message = request.submit_transaction.transaction
     _wire.write_transaction(spec, message)
+    if branch:
+        message.branch = branch
     message.key = key = message.key or new_key()
     request.submit_transaction.wait = _wire.transaction_wait(wait)
     return _encode(key, "submit_transaction", request)

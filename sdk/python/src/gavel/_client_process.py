@@ -1,4 +1,4 @@
-"""The process that makes a program's calls when gRPC cannot run in the program's own: after a fork, or under gevent.
+"""The process that makes a program's calls when gRPC cannot run in the program's own, as `_grpc` judges.
 
 Each call or batch has a socket of its own, whose other end is passed to that process. So the caller needs no thread,
 waits as it would for any socket, and cancels by closing it.
@@ -17,11 +17,12 @@ import weakref
 from collections.abc import Callable
 from typing import Any
 
+from . import _grpc
 from ._batch import Batch
 from ._calls import Call, Results, TakeResults
-from ._channel import Channel, exchange, spawn
+from ._channel import Channel, NoInterpreter, exchange, spawn
 from ._link import Link, Options
-from .errors import Error, OutcomeUnknown, Unavailable
+from .errors import Error, Invalid, OutcomeUnknown, Unavailable
 from .v1 import exchange_pb2 as pb
 
 _LATE_AFTER = 5.0
@@ -101,7 +102,9 @@ class RemoteCaller:
             connected = _own_process().open_call()
         except OSError as error:
             detail = f"cannot use a child process for this call: {error}"
-            take([(index, Unavailable("no_quorum", detail, call.key)) for index, call in calls.items()])
+            is_lasting = isinstance(error, NoInterpreter | FileNotFoundError | PermissionError)
+            kind, code = (Invalid, "invalid") if is_lasting else (Unavailable, "overloaded")
+            take([(index, kind(code, detail, call.key)) for index, call in calls.items()])
             return
         linked = _own_process().linked
         await self._ask(connected, max(deadline - time.monotonic(), 0), (calls, deadline), take_encoded)
@@ -148,6 +151,7 @@ def main(_program: int) -> None:
     # A signal to all of a service's processes is for the program to act on.
     for number in signal.SIGHUP, signal.SIGINT, signal.SIGTERM:
         signal.signal(number, signal.SIG_IGN)
+    _grpc.load()
     loop = asyncio.new_event_loop()
     threading.Thread(target=loop.run_forever, daemon=True).start()
     control, links = socket.socket(fileno=0), dict[int, Link]()

@@ -39,6 +39,18 @@ def _write_lines() -> None:
         _lines.task_done()
 
 
+def _after_fork() -> None:
+    """The child has no writer, and must not repeat its parent's lines."""
+    global _lines, _lock, _writer_pid
+    _lines = queue.Queue(_lines.maxsize)
+    _lock = threading.Lock()
+    _writer_pid = 0
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_after_fork)
+
+
 @atexit.register
 def flush() -> None:
     if _writer_pid == os.getpid():

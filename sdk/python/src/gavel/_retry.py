@@ -12,7 +12,7 @@ _FIRST_BACKOFF = 0.02
 _LONGEST_BACKOFF = 1.0
 _ANSWER_MARGIN = 0.25
 """The replica is asked to stop waiting this long before the deadline, so that the state so far arrives in time."""
-_HOLD_FOR_EVERY_COPY = {"outcome_unknown", "key_reused", "key_expired", "too_large"}
+_HOLD_FOR_EVERY_COPY = {"outcome_unknown", "key_reused", "key_expired", "too_large", "attempt_superseded"}
 
 
 def wait_ms(left: float) -> int:

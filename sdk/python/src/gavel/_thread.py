@@ -7,47 +7,40 @@ import asyncio
 import contextlib
 import os
 import queue
-import sys
 import threading
 from collections.abc import Callable, Coroutine
-from typing import Any, Generic, TypeVar
+from typing import Any, Generic, TypeVar, cast
+
+from . import _grpc
 
 T = TypeVar("T")
 
 _lock = threading.RLock()  # A signal handler may need it while its own thread has it.
-_loop: asyncio.AbstractEventLoop | None = None
+_loops: dict[int, asyncio.AbstractEventLoop] = {}
+"""By process id. A forked child keeps its parent's, whose finalizer would change the selector that the two share."""
 _thread: threading.Thread | None = None
-_pid = 0
 _tasks: set[asyncio.Task[None]] = set()
 
 
-def obstacle() -> str | None:
-    """Why gRPC cannot run in this process, where it would hang."""
-    if _pid not in (0, os.getpid()):
-        return "gRPC does not survive a fork; to run a worker, fork before the first call to Gavel, or spawn instead"
-    if (monkey := sys.modules.get("gevent.monkey")) and monkey.is_anything_patched():
-        return "gRPC does not work under gevent's monkey patching; run a worker in a process without it"
-    return None
-
-
 def loop() -> asyncio.AbstractEventLoop:
-    """The thread's event loop. It starts when it is first needed, so a program may fork until then."""
-    global _loop, _thread, _pid
-    if why := obstacle():
-        raise RuntimeError(why)
+    """The thread's event loop. It starts when it is first needed in each process."""
+    global _thread
     with _lock:
-        if _loop is None:
-            _loop, _pid = asyncio.new_event_loop(), os.getpid()
-            _thread = threading.Thread(target=_loop.run_forever, name="gavel", daemon=True)
+        if (own := _loops.get(os.getpid())) is None:
+            own = asyncio.new_event_loop()
+            _thread = threading.Thread(target=own.run_forever, name="gavel", daemon=True)
             _thread.start()
-        return _loop
+            own = _loops.setdefault(os.getpid(), own)
+        return own
 
 
-async def run(work: Coroutine[Any, Any, T]) -> T:
-    """Awaits work on the thread, from any event loop."""
-    if asyncio.get_running_loop() is _loop:
-        return await work
-    return await asyncio.wrap_future(asyncio.run_coroutine_threadsafe(work, loop()))
+def _after_fork() -> None:
+    global _lock
+    _lock = threading.RLock()  # Another thread may have held it.
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_after_fork)
 
 
 class Inbox(Generic[T]):
@@ -82,8 +75,8 @@ class BlockingInbox(Generic[T]):
 
 def tidy(action: Callable[[], None]) -> None:
     """Runs an action on the thread, unless that has never been needed."""
-    if _loop and not obstacle():
-        _loop.call_soon_threadsafe(action)
+    if (own := _loops.get(os.getpid())) and _grpc.can_run():
+        own.call_soon_threadsafe(action)
 
 
 def spawn(work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
@@ -92,3 +85,12 @@ def spawn(work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
     _tasks.add(task)
     task.add_done_callback(_tasks.discard)
     return task
+
+
+def run_blocking(coroutine: Coroutine[Any, Any, T]) -> T:
+    """Runs a coroutine that never yields, on the caller's thread and with no event loop."""
+    try:
+        coroutine.send(None)
+    except StopIteration as returned:
+        return cast(T, returned.value)
+    raise AssertionError("a client's method waited for something other than its inbox")

@@ -187,6 +187,8 @@ def job(message: pb.Job) -> Job:
         waits_for=tuple(message.waits_for[:]),
         wait_reason=_name(pb.WaitReason, message.wait_reason, "WAIT_REASON_"),
         due_at=moment(due_at_ms) if (due_at_ms := message.due_at_ms) else None,
+        retried_as=message.retried_as or None,
+        result_dropped=message.result_dropped or None,
     )
 
 

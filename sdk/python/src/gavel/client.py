@@ -4,18 +4,20 @@ import functools
 import inspect
 import time
 import weakref
-from collections.abc import Callable, Coroutine, Iterable, Iterator
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
 from datetime import datetime
-from typing import Any, Concatenate, ParamSpec, TypeVar, cast
+from typing import Any, Concatenate, ParamSpec, TypeVar
 
 from google.protobuf.message import Message
 
-from . import _calls, _thread, _wire
+from . import _calls, _grpc, _thread, _wire
 from ._batch import Batch
 from ._calls import Call, Results, TakeResults
 from ._client_process import RemoteCaller
 from ._link import Link, Options
 from ._queue_calls import QueueCalls
+from .branches import AsyncOpenTransaction, OpenTransaction
+from .branches._run import Run
 from .credentials import Credentials
 from .errors import BatchError, Error, Invalid
 from .model import (
@@ -110,6 +112,17 @@ class AsyncClient(QueueCalls):
         )
         return _transaction(await self._call(_calls.submit_transaction(spec, wait), deadline))
 
+    async def run_transaction(
+        self,
+        function: Callable[[AsyncOpenTransaction], Awaitable[object]],
+        *,
+        key: str | None = None,
+        traceparent: str | None = None,
+        deadline: Seconds | None = None,
+    ) -> Transaction:
+        """As `Client.run_transaction`, with a coroutine function."""
+        return await Run(self, function, _wire.given_key(key), traceparent, deadline, is_async=True).until_outcome()
+
     async def get_transaction(
         self, key: str, *, wait: TransactionWait = "saved", deadline: Seconds | None = None
     ) -> Transaction:
@@ -160,14 +173,16 @@ class AsyncClient(QueueCalls):
     async def cancel_job(self, key: str, *, deadline: Seconds | None = None) -> Job:
         """Cancels a job and returns its final state, which is another if it had already finished.
 
+        If a person has retried it, its last retry is cancelled instead, and returned.
         After `NotFound`, no cancellation is left on its way to a job that is submitted later.
         """
         ends_at = time.monotonic() + self._within(deadline)
         # A copy of a request can arrive after its answer. A late read is harmless, and a late cancellation is not.
         job = await self.get_job(key, deadline=deadline)
-        if job.state not in ("waiting", "running"):
-            return job
-        return _job(await self._call(_calls.cancel_job(key), max(ends_at - time.monotonic(), 0)))
+        while job.retried_as or job.state in ("waiting", "running"):
+            call = _calls.get_job(job.retried_as, "saved") if job.retried_as else _calls.cancel_job(job.key)
+            job = _job(await self._call(call, max(ends_at - time.monotonic(), 0)))
+        return job
 
     async def enqueue_many(
         self,
@@ -304,7 +319,7 @@ class AsyncClient(QueueCalls):
 
     async def close(self) -> None:
         """Fails the calls in flight, and any later ones."""
-        if _thread.obstacle():
+        if not _grpc.can_run():
             await self._remote.close()
             return
         closed = self._new_inbox()
@@ -368,10 +383,11 @@ class AsyncClient(QueueCalls):
 
     async def _run(self, calls: dict[int, Call], deadline: Seconds | None, take: TakeResults) -> None:
         """Returns once `take` has had every call's result."""
-        ends_at = time.monotonic() + self._within(deadline)
-        if _thread.obstacle():
-            await self._remote.call(calls, ends_at, take)
+        if not _grpc.can_run():
+            await self._remote.call(calls, time.monotonic() + self._within(deadline), take)
             return
+        _grpc.load()
+        ends_at = time.monotonic() + self._within(deadline)
         inbox, unfinished = self._new_inbox(), len(calls)
         batch = Batch(self._link, calls, ends_at, inbox.put)
         try:
@@ -416,11 +432,7 @@ def _blocking(
 ) -> Callable[Concatenate["Client", P], T]:
     @functools.wraps(method)
     def blocking(self: "Client", /, *args: P.args, **kwargs: P.kwargs) -> T:
-        try:
-            method(self._client, *args, **kwargs).send(None)
-        except StopIteration as returned:
-            return cast(T, returned.value)
-        raise AssertionError("a client's method waited for something other than its inbox")
+        return _thread.run_blocking(method(self._client, *args, **kwargs))
 
     return blocking
 
@@ -478,6 +490,27 @@ class Client:
     preview_shard_removal = _blocking(AsyncClient.preview_shard_removal)
     remove_shard = _blocking(AsyncClient.remove_shard)
     close = _blocking(AsyncClient.close)
+
+    def run_transaction(
+        self,
+        function: Callable[[OpenTransaction], object],
+        *,
+        key: str | None = None,
+        traceparent: str | None = None,
+        deadline: Seconds | None = None,
+    ) -> Transaction:
+        """Calls `function(tx)`, and commits all or none of the SQL that it runs on the connections that it joins.
+
+        The function is not called for a key that has an outcome. It is called again after a serialization failure, a
+        deadlock or a lock timeout, or if the attempt was given up for lost. If it raises anything else, all is rolled
+        back and the key is still free. After `OutcomeUnknown`, call this again with the same key.
+
+        Args:
+            key: The idempotency key. Without one, the client makes one for this call.
+            deadline: How long each call to the cluster may take. No further attempt begins after it.
+        """
+        run = Run(self._client, function, _wire.given_key(key), traceparent, deadline, is_async=False)
+        return _thread.run_blocking(run.until_outcome())
 
     def iter_jobs(
         self, state: ListedState, *, queue: str | None = None, prefix: str | None = None, error: str | None = None

@@ -172,9 +172,15 @@ class Job:
     """What keeps it from starting, while it is waiting."""
     due_at: datetime | None = None
     """If it waits for a time, that time."""
+    retried_as: str | None = None
+    """The key of the job that a person has retried this one as. That may have been retried in turn."""
+    result_dropped: str | None = None
+    """Why, if the job has succeeded but its result could not be kept. `result` is then a note of that."""
 
     def json(self) -> Any:
-        """The result, or None if there is none."""
+        """The result, or None if there is none. Raises `ValueError` if it was dropped."""
+        if self.result_dropped:
+            raise ValueError(f"the result of job {self.key!r} was dropped: {self.result_dropped}")
         return json.loads(self.result or "null")
 
 

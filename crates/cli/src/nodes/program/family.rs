@@ -4,7 +4,7 @@
 
 use std::{
     fs, io,
-    os::unix::process::ExitStatusExt,
+    os::unix::process::{CommandExt, ExitStatusExt},
     path::Path,
     process::{Command, ExitStatus},
     time::Duration,
@@ -16,7 +16,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use super::{filters, guards::Guards};
+use super::guards::Guards;
 
 /// A process that has become another user's, or is stuck in the kernel, may never die.
 pub const KILL_WITHIN: Duration = Duration::from_secs(5);
@@ -26,7 +26,7 @@ pub struct Family {
     program: Option<Pid>,
     status: Option<ExitStatus>,
     exits: unix::Signal,
-    guards: Guards,
+    guards: Option<Guards>,
 }
 
 impl Family {
@@ -38,18 +38,22 @@ impl Family {
     }
 
     pub fn start(&mut self, program: &mut Command) -> io::Result<()> {
-        self.guards.cover(program);
+        match &self.guards {
+            Some(guards) => guards.cover(program),
+            // Or a signal to its own group would reach the supervisor.
+            None => _ = program.process_group(0),
+        }
         self.program = Some(Pid::from_child(&program.spawn()?));
         self.status = None;
         Ok(())
     }
 
-    /// Whether both guards are alive, and nothing else is. A child that exits while the list is read stays in it, so
+    /// Whether its guards are alive, and nothing else is. A child that exits while the list is read stays in it, so
     /// no process can pass unseen from one parent to another.
     pub fn is_as_new(&mut self) -> bool {
         self.reap();
         let children = children_of_thread(Path::new("/proc/thread-self")).unwrap_or_default();
-        let guards = self.guards.pids();
+        let guards = Vec::from_iter(self.guards.iter().flat_map(Guards::pids));
         children.len() == guards.len() && guards.iter().all(|guard| children.contains(guard))
     }
 
@@ -88,37 +92,20 @@ impl Family {
             let _ = timeout(KILL_AGAIN_AFTER, self.exits.recv()).await;
         }
     }
-
-    /// Once the program has exited, kills what it left in the background, but not what may have its output in hand.
-    /// `input` is the inode of the payload's pipe.
-    pub fn kill_all_but_filters(&self, input: u64) {
-        let tree = |root| descend(vec![root], |_| {});
-        let has_filter = |&root: &Pid| tree(root).into_iter().any(|pid| filters::may_be_one(pid, &tree(pid), input));
-        kill_trees(children(getpid()).into_iter().filter(|root| !has_filter(root)).collect());
-    }
-
-    /// Whether anything that the program has left shows that it has work in hand.
-    pub fn has_busy_filter(&self, input: u64) -> bool {
-        descend(children(getpid()), |_| {}).into_iter().any(|pid| filters::is_busy(pid, input))
-    }
 }
 
 /// All are stopped first, or one could take another's death for the end of its input or of its wait, and act on that.
 pub fn kill_trees(roots: Vec<Pid>) {
-    for pid in descend(roots, |pid| _ = kill_process(pid, Signal::STOP)) {
-        let _ = kill_process(pid, Signal::KILL);
-    }
-}
-
-/// Lists these processes and their descendants. Each is visited before its children are looked for.
-fn descend(mut found: Vec<Pid>, visit: impl Fn(Pid)) -> Vec<Pid> {
+    let mut found = roots;
     let mut next = 0;
     while let Some(&pid) = found.get(next) {
-        visit(pid);
+        let _ = kill_process(pid, Signal::STOP);
         found.extend(children(pid));
         next += 1;
     }
-    found
+    for pid in found {
+        let _ = kill_process(pid, Signal::KILL);
+    }
 }
 
 fn children(pid: Pid) -> Vec<Pid> {

@@ -32,14 +32,18 @@ pub struct Guards {
 }
 
 impl Guards {
-    pub fn start() -> io::Result<Self> {
+    /// There are none without a shell. Such a root is a container's, whose end kills all its processes.
+    pub fn start() -> io::Result<Option<Self>> {
         // Random, and always of 19 digits, so that none begins with another.
         let mark = RandomState::new().hash_one(()) >> 2 | 1 << 62;
-        let of_group = shell(KILL_GROUP).spawn()?;
+        let of_group = match shell(KILL_GROUP).spawn() {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            spawned => spawned?,
+        };
         let of_marked = shell(KILL_MARKED).arg(format!("({MARK_VARIABLE}=|^Max file locks +){mark}")).spawn()?;
         // After the shells have started, so that they lack it. Under a lower hard limit, the environment must do.
         let _ = setrlimit(Resource::Locks, Rlimit { current: Some(mark), ..getrlimit(Resource::Locks) });
-        Ok(Self { of_group, of_marked, mark })
+        Ok(Some(Self { of_group, of_marked, mark }))
     }
 
     /// Puts a program, which has yet to be started, in their care.

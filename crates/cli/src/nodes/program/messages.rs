@@ -1,6 +1,6 @@
 //! What a worker and a supervisor say to each other, over the supervisor's standard input and output.
 //!
-//! The supervisor sends `READY` once. Then, for each attempt, it is sent an `Order`, and sends `TAKEN` and a `Report`.
+//! The supervisor sends `READY` once. Then, for each attempt, it is sent an `Order`, and sends `TAKEN` and `Report`s.
 //! If its input closes, the attempt has been taken away, or the worker is stopping, has died or no longer needs it.
 
 use std::{io, time::Duration};
@@ -19,15 +19,14 @@ pub struct Order {
     /// What the program's environment has, besides the supervisor's.
     pub variables: Vec<(String, String)>,
     pub payload: Bytes,
-    /// Until the attempt's timeout, if it has one.
-    pub time_left: Option<Duration>,
 }
 
-/// Sent once the program, and all that it started, is gone.
 #[derive(Serialize, Deserialize)]
-pub struct Report {
-    pub ending: Ending,
-    pub takes_another: bool,
+pub enum Report {
+    /// The program has exited, and a process that it started keeps its output open.
+    OutputHeld,
+    /// Sent last, once the program, and all that it started, is gone.
+    Ended { ending: Ending, takes_another: bool },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -36,8 +35,10 @@ pub enum Ending {
     Failed(String),
     FailedForGood(String),
     NotStarted(String),
-    /// A signal ended the program, or its supervisor, so nobody knows what it has done.
+    /// Somebody ended the program or its supervisor, so nobody knows what it has done.
     Killed(String),
+    /// Likewise, but nobody asked for it, as with SIGSEGV.
+    Crashed(String),
     Snoozed(Duration),
 }
 

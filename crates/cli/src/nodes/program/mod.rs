@@ -2,11 +2,10 @@
 //!
 //! Each attempt has a `supervisor`: a process that starts the program, and ends it even if the worker has been killed.
 //! This file is the worker's side of that, with its `pool` of them and the `messages` between the two. `family` is how a
-//! supervisor finds all that the program has started, and `output` how it collects what they print, some of it
-//! through `filters`. `orphans` and `guards` are for a supervisor that is killed.
+//! supervisor finds all that the program has started, and `output` how it collects what they print. `orphans`
+//! and `guards` are for a supervisor that is killed.
 
 mod family;
-mod filters;
 mod guards;
 mod messages;
 mod orphans;
@@ -16,21 +15,25 @@ pub mod supervisor;
 
 use std::{
     ffi::{OsStr, OsString},
+    future::poll_fn,
+    io,
     path::PathBuf,
+    pin::pin,
     process::Stdio,
+    sync::Arc,
+    task::Poll,
 };
 
 use anyhow::{anyhow, ensure};
 use gavel_sdk::{
     Bytes, Connection,
-    worker::{Attempt, Failure, deadline},
+    worker::{Attempt, Failure, Hold, hold},
 };
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
+    io::{AsyncRead, AsyncReadExt, AsyncWriteExt},
     process::Command,
-    sync::watch,
-    time::Instant,
+    sync::{oneshot, watch},
 };
 
 use crate::{
@@ -92,30 +95,53 @@ impl Program {
         })
     }
 
-    /// Dropping the future kills the program and everything it started.
+    /// A worker's handler. Dropping the future kills the program and everything it started, and the attempt counts as
+    /// stopped once they are gone.
     pub async fn run(
-        &self,
+        self: Arc<Self>,
         attempt: Attempt,
-        connection: &Connection,
+        connection: Connection,
         phase: watch::Receiver<Phase>,
     ) -> Result<Bytes, Failure> {
-        let ending = self.carry_out(&attempt, connection, &phase).await;
+        let hold = hold().expect("this is a handler");
+        let (mut reply, ending) = oneshot::channel();
+        let (job, number, mut stopping) = (attempt.key.clone(), attempt.number, phase.clone());
+        tokio::spawn(async move {
+            let early_end = async {
+                tokio::select! {
+                    _ = stopping.wait_for(|&phase| phase == Phase::HandingBack) => {}
+                    () = reply.closed() => {}
+                }
+            };
+            let ending = self.carry_out(&attempt, &connection, &hold, early_end).await;
+            let _ = reply.send(ending);
+        });
+
+        let ending = ending.await?;
         let (what, why, failure): (_, _, fn(String) -> Failure) = match ending {
             Ending::Succeeded(result) => return Ok(result),
             Ending::Snoozed(delay) => return Err(Failure::snooze(delay)),
             Ending::Failed(why) => ("failed", why, Failure::from),
             Ending::FailedForGood(why) => ("failed for good", why, Failure::permanent),
             Ending::NotStarted(why) => ("could not be started", why, Failure::not_started),
+            Ending::Crashed(why) => ("crashed", why, Failure::unknown),
             Ending::Killed(why) if *phase.borrow() == Phase::Serving => ("was killed", why, Failure::unknown),
             // Whoever is stopping the worker may have signalled its programs too.
             Ending::Killed(why) => ("is handed back", why, Failure::handed_back),
         };
-        tracing::warn!(job = attempt.key, attempt = attempt.number, error = why, "an attempt {what}");
+        tracing::warn!(job, attempt = number, error = why, "an attempt {what}");
         Err(failure(why))
     }
 
     /// Finds a supervisor that takes the order.
-    async fn carry_out(&self, attempt: &Attempt, connection: &Connection, phase: &watch::Receiver<Phase>) -> Ending {
+    async fn carry_out(
+        &self,
+        attempt: &Attempt,
+        connection: &Connection,
+        hold: &Hold,
+        early_end: impl Future,
+    ) -> Ending {
+        let mut early_end = pin!(early_end);
         loop {
             let (mut supervisor, is_new) = match self.pool.take_idle() {
                 Some(idle) => (idle, false),
@@ -124,14 +150,15 @@ impl Program {
                     Err(error) => return Ending::NotStarted(format!("its supervisor did not start: {error}")),
                 },
             };
-            if *phase.borrow() == Phase::HandingBack {
+            if poll_fn(|cx| Poll::Ready(early_end.as_mut().poll(cx).is_ready())).await {
                 return Ending::NotStarted("the worker was stopping".into());
             }
 
             // If it has gone, its output says so too.
             let _ = supervisor.lifeline.write_all(&messages::encode(&order(attempt, connection))).await;
             if supervisor.output.read_u8().await.is_ok_and(|byte| byte == TAKEN) {
-                return self.supervise(supervisor, phase.clone()).await;
+                hold.start_clock();
+                return self.supervise(supervisor, attempt, early_end).await;
             }
             if is_new {
                 return Ending::NotStarted("its supervisor ended first".into());
@@ -139,21 +166,21 @@ impl Program {
         }
     }
 
-    /// Returns once the program is gone, so that a job which is handed back does not overlap its next attempt.
-    async fn supervise(&self, supervisor: Supervisor, mut phase: watch::Receiver<Phase>) -> Ending {
+    /// Returns once the program is gone, so that it overlaps neither its next attempt nor the next job of its key.
+    async fn supervise(&self, supervisor: Supervisor, attempt: &Attempt, early_end: impl Future) -> Ending {
         let Supervisor { mut process, lifeline, mut output } = supervisor;
         let mut lifeline = Some(lifeline);
         let cut_lifeline = async {
-            let _ = phase.wait_for(|&phase| phase == Phase::HandingBack).await;
+            early_end.await;
             lifeline = None;
             std::future::pending().await
         };
         let report = tokio::select! {
-            report = messages::receive(&mut output) => report,
+            report = last_report(&mut output, attempt) => report,
             never = cut_lifeline => never,
         };
 
-        let Ok(Report { ending, takes_another }) = report else {
+        let Ok((ending, takes_another)) = report else {
             drop(lifeline);
             // What it has left becomes the worker's only with its exit.
             let why = process.wait().await.map_or_else(|error| error.to_string(), |status| status.to_string());
@@ -185,6 +212,21 @@ impl Program {
     }
 }
 
+/// Returns how the attempt ended, and whether the supervisor takes another.
+async fn last_report(supervisor: &mut (impl AsyncRead + Unpin), attempt: &Attempt) -> io::Result<(Ending, bool)> {
+    loop {
+        match messages::receive(supervisor).await? {
+            Report::Ended { ending, takes_another } => return Ok((ending, takes_another)),
+            Report::OutputHeld => tracing::warn!(
+                job = attempt.key,
+                attempt = attempt.number,
+                "the program has exited, and the attempt waits for a process that still has its output open; \
+                 if that is not part of the job, start it with >/dev/null 2>&1"
+            ),
+        }
+    }
+}
+
 fn order(attempt: &Attempt, connection: &Connection) -> Order {
     let variables = [
         ("GAVEL_JOB_KEY", attempt.key.clone()),
@@ -197,8 +239,7 @@ fn order(attempt: &Attempt, connection: &Connection) -> Order {
     let trace = (!attempt.traceparent.is_empty()).then(|| (TRACE_VARIABLE, attempt.traceparent.clone()));
     let cluster = connection.cluster().map(|id| ("GAVEL_CLUSTER", id.to_owned()));
     let variables = variables.into_iter().chain(trace).chain(cluster).map(|(name, value)| (name.into(), value));
-    let time_left = deadline().map(|deadline| deadline.saturating_duration_since(Instant::now()));
-    Order { variables: variables.collect(), payload: attempt.payload.clone(), time_left }
+    Order { variables: variables.collect(), payload: attempt.payload.clone() }
 }
 
 /// Returns the soft limit on open files as it was.

@@ -1,41 +1,37 @@
 //! Feeds a program, and collects all that it prints, which may still be in a filter such as `tee` when it exits.
+//!
+//! As in a shell's `$(...)`, a program is done when it has exited and both of its outputs have ended. Nothing tells an
+//! idle process from a filter that has output in hand, so only the end of the attempt cuts that wait short.
 
 use std::{
-    fs::File,
     io,
-    os::{
-        fd::AsFd,
-        unix::{fs::MetadataExt, process::ExitStatusExt},
-    },
+    os::unix::process::ExitStatusExt,
     process::{Command, ExitStatus, Stdio},
     time::Duration,
 };
 
 use gavel_sdk::{proto::limits, worker::dropped_result};
+use nix::libc::{SIGHUP, SIGINT, SIGKILL, SIGTERM};
+use rustix::io::ioctl_fionread;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::unix::pipe::{self, Receiver, Sender},
-    time::{Instant, sleep, timeout, timeout_at},
+    time::timeout,
 };
 
 use super::{GIVE_UP, SNOOZE, family::Family, messages::Ending};
 
 /// Leaves room in a job's error for the exit status.
 const STDERR_TAIL_BYTES: usize = limits::DETAIL_BYTES / 2;
-/// How long after the program's exit any process may keep its output open, and how much longer a filter may.
-const GRACE: Duration = Duration::from_secs(1);
-const FILTER_GRACE: Duration = Duration::from_secs(10);
-const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(100);
-/// How long before the attempt's timeout its ending is reported, so that the cluster has it in time.
-const REPORT_MARGIN: Duration = Duration::from_millis(500);
-/// However near the timeout is, what the program itself has printed must be read.
-const SHORTEST_WAIT: Duration = Duration::from_millis(50);
+/// How long after the program's exit its output may stay open before the worker's log says so.
+const WARN_AFTER: Duration = Duration::from_secs(1);
+/// The signals with which a person or a service manager stops a process. Any other is a crash.
+const STOP_SIGNALS: [i32; 4] = [SIGHUP, SIGINT, SIGKILL, SIGTERM];
 /// How a shell or a JVM says that SIGKILL or SIGTERM has ended the work: with 128 and the signal's number.
 const EXITS_AFTER_A_SIGNAL: [i32; 2] = [128 + 9, 128 + 15];
 
 pub struct Pipes {
     stdin: Option<Sender>,
-    stdin_inode: u64,
     stdout: Tail,
     stderr: Tail,
 }
@@ -45,7 +41,6 @@ impl Pipes {
         let ((stdin, input), (output, stdout), (errors, stderr)) = (pipe::pipe()?, pipe::pipe()?, pipe::pipe()?);
         program.stdin(input.into_blocking_fd()?).stdout(output.into_blocking_fd()?).stderr(errors.into_blocking_fd()?);
         Ok(Self {
-            stdin_inode: File::from(stdin.as_fd().try_clone_to_owned()?).metadata()?.ino(),
             stdin: Some(stdin),
             stdout: Tail::new(stdout, limits::RESULT_BYTES),
             stderr: Tail::new(stderr, STDERR_TAIL_BYTES),
@@ -57,85 +52,65 @@ impl Pipes {
         program.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null());
     }
 
-    /// The `deadline` is the attempt's timeout.
-    pub async fn collect(&mut self, payload: &[u8], family: &mut Family, deadline: Option<Instant>) -> Ending {
-        let Self { stdin, stdin_inode, stdout, stderr } = self;
+    /// Returns once the program is done. Calls `on_held` if what it has left behind keeps its output open.
+    pub async fn collect(&mut self, payload: &[u8], family: &mut Family, on_held: impl FnOnce()) -> Ending {
+        let Self { stdin, stdout, stderr } = self;
+        // It goes on after the exit, or a reader in the background would take part of the payload for the whole.
         let feed = async {
             // A program is free not to read its input.
             let _ = stdin.as_mut().expect("it is fed once").write_all(payload).await;
             *stdin = None;
+            std::future::pending().await
         };
-        let status = tokio::select! {
-            status = family.exit() => status,
-            _ = async { tokio::join!(feed, stdout.fill(), stderr.fill()) } => family.exit().await,
-        };
-        *stdin = None;
-        let exited = Instant::now();
-        let wait = wait_after_exit(deadline.map(|deadline| deadline.saturating_duration_since(exited)));
-        let _ = timeout(grace_within(wait), async { tokio::join!(stdout.fill(), stderr.fill()) }).await;
-        if !status.success() {
-            // A line that has come in time stands, whatever a process in the background prints later.
-            if matches!(failure(status, &stderr.bytes), Ending::Failed(_)) {
-                wait_for_filters(stderr, stdout, family, *stdin_inode, exited + wait).await;
-            }
-            return failure(status, &stderr.bytes);
-        }
-        let printed_in_time = stdout.bytes.len();
-        wait_for_filters(stdout, stderr, family, *stdin_inode, exited + wait).await;
-        if !stdout.has_ended {
-            let advice =
-                format!("{wait:.0?} after it exited; have it wait for what it starts, or redirect their output");
-            let is_unfinished = printed_in_time == 0 || stdout.bytes.len() > printed_in_time;
-            if is_unfinished && family.has_busy_filter(*stdin_inode) {
-                // For good, since another attempt would repeat the program's effects.
-                return Ending::FailedForGood(format!("the program ran, but its output was still incomplete {advice}"));
-            }
-            // Nothing tells an idle process from a filter that has read the rest and is asleep.
-            Ending::Succeeded(dropped_result(&format!("the program's output may have been incomplete {advice}")))
-        } else if stdout.overflowed {
-            Ending::Succeeded(dropped_result(&format!("the program printed over {} bytes", stdout.limit)))
-        } else {
-            Ending::Succeeded(stdout.bytes.clone().into())
-        }
-    }
-}
-
-/// How long a program's output is waited for, given the `time_left` to its attempt's timeout when it exited.
-fn wait_after_exit(time_left: Option<Duration>) -> Duration {
-    let longest = GRACE + FILTER_GRACE;
-    match time_left {
-        None => longest,
-        // The attempt has not been stopped, so an outage may have put its timeout back. That leaves time to report.
-        Some(Duration::ZERO) => GRACE + REPORT_MARGIN,
-        Some(left) => (left - REPORT_MARGIN.min(left / 4)).clamp(SHORTEST_WAIT, longest),
-    }
-}
-
-/// Some of even a short `wait` is kept for reading to the end, once processes in the background have been killed.
-fn grace_within(wait: Duration) -> Duration {
-    GRACE.min(wait * 3 / 4)
-}
-
-/// Reads `wanted` to its end, if that comes in time. The `other` is read meanwhile, so that it blocks no filter.
-async fn wait_for_filters(wanted: &mut Tail, other: &mut Tail, family: &mut Family, stdin_inode: u64, until: Instant) {
-    if wanted.has_ended {
-        return;
-    }
-    // Again and again, since a loop in the background passes for a filter while it runs a pipeline.
-    let kill_holders = async {
-        loop {
-            family.kill_all_but_filters(stdin_inode);
-            sleep(LOOK_AGAIN_AFTER).await;
-        }
-    };
-    let rest = async {
         tokio::select! {
-            () = kill_holders => {}
-            () = wanted.fill() => {}
-            () = other.fill() => wanted.fill().await,
+            ending = await_ending(stdout, stderr, family, on_held) => {
+                ending.unwrap_or_else(|error| Ending::Crashed(format!("cannot read the program's output: {error}")))
+            }
+            never = feed => never,
+        }
+    }
+}
+
+async fn await_ending(
+    stdout: &mut Tail,
+    stderr: &mut Tail,
+    family: &mut Family,
+    on_held: impl FnOnce(),
+) -> io::Result<Ending> {
+    let status = tokio::select! {
+        status = family.exit() => status,
+        read = read_both(stdout, stderr) => {
+            read?;
+            family.exit().await
         }
     };
-    let _ = timeout_at(until, rest).await;
+    stderr.read_what_waits().await?;
+    let own_words = stderr.bytes.clone();
+
+    if let Ok(read) = timeout(WARN_AFTER, read_both(stdout, stderr)).await {
+        read?;
+    } else {
+        on_held();
+        read_both(stdout, stderr).await?;
+    }
+
+    if !status.success() {
+        // The program's own `gavel: give up` or `gavel: snooze` stands, whatever is printed after its exit.
+        return Ok(match failure(status, &own_words) {
+            asked @ (Ending::FailedForGood(_) | Ending::Snoozed(_)) => asked,
+            _ => failure(status, &stderr.bytes),
+        });
+    }
+    Ok(Ending::Succeeded(if stdout.overflowed {
+        dropped_result(&format!("the program printed over {} bytes", stdout.limit))
+    } else {
+        stdout.bytes.clone().into()
+    }))
+}
+
+/// Reads both to their ends. It may be interrupted, and called again.
+async fn read_both(stdout: &mut Tail, stderr: &mut Tail) -> io::Result<()> {
+    tokio::try_join!(stdout.read_to_end(), stderr.read_to_end()).map(drop)
 }
 
 /// How an attempt ends whose program did not exit with 0. The last line of its standard error may ask for an ending.
@@ -144,6 +119,9 @@ fn failure(status: ExitStatus, stderr: &[u8]) -> Ending {
     let complaint = stderr.trim();
     let why = if complaint.is_empty() { status.to_string() } else { format!("{status}: {complaint}") };
     let last_line = complaint.lines().last().unwrap_or_default();
+    if status.signal().is_some_and(|signal| !STOP_SIGNALS.contains(&signal)) {
+        return Ending::Crashed(why);
+    }
     if status.signal().is_some() || status.code().is_some_and(|code| EXITS_AFTER_A_SIGNAL.contains(&code)) {
         return Ending::Killed(why);
     }
@@ -161,48 +139,35 @@ struct Tail {
     bytes: Vec<u8>,
     limit: usize,
     overflowed: bool,
-    has_ended: bool,
 }
 
 impl Tail {
     fn new(pipe: Receiver, limit: usize) -> Self {
-        Self { pipe, bytes: Vec::new(), limit, overflowed: false, has_ended: false }
+        Self { pipe, bytes: Vec::new(), limit, overflowed: false }
     }
 
-    /// It may be interrupted, and called again.
-    async fn fill(&mut self) {
-        while !self.has_ended
-            && let Ok(count) = self.pipe.read_buf(&mut self.bytes).await
+    /// Returns how many bytes it has read, which is 0 at the end.
+    async fn read(&mut self) -> io::Result<usize> {
+        let count = self.pipe.read_buf(&mut self.bytes).await?;
+        let excess = self.bytes.len().saturating_sub(self.limit);
+        self.bytes.drain(..excess);
+        self.overflowed |= excess > 0;
+        Ok(count)
+    }
+
+    async fn read_to_end(&mut self) -> io::Result<()> {
+        while self.read().await? > 0 {}
+        Ok(())
+    }
+
+    /// Reads at least what has been written so far.
+    async fn read_what_waits(&mut self) -> io::Result<()> {
+        let mut waiting = ioctl_fionread(&self.pipe)? as usize;
+        while waiting > 0
+            && let count @ 1.. = self.read().await?
         {
-            let excess = self.bytes.len().saturating_sub(self.limit);
-            self.bytes.drain(..excess);
-            self.overflowed |= excess > 0;
-            self.has_ended = count == 0;
+            waiting = waiting.saturating_sub(count);
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn wait_ms(time_left_ms: u64) -> u128 {
-        wait_after_exit(Some(Duration::from_millis(time_left_ms))).as_millis()
-    }
-
-    #[test]
-    fn output_is_waited_for_until_shortly_before_the_timeout() {
-        assert_eq!([600, 4_000, 10_000, 60_000].map(wait_ms), [450, 3_500, 9_500, 11_000]);
-    }
-
-    #[test]
-    fn a_short_wait_leaves_time_to_kill_what_holds_the_output() {
-        assert_eq!([800, 11_000].map(|ms| grace_within(Duration::from_millis(ms)).as_millis()), [600, 1_000]);
-    }
-
-    #[test]
-    #[should_panic(expected = "a filter that ends within the timeout must be waited for")]
-    fn known_issue_a_filter_that_ends_just_before_the_timeout_is_cut_short() {
-        assert!(wait_ms(4_000) > 3_800, "a filter that ends within the timeout must be waited for");
+        Ok(())
     }
 }

@@ -18,7 +18,6 @@ use tokio::{
     net::unix::pipe,
     process::Command,
     runtime,
-    time::Instant,
 };
 
 use super::{
@@ -86,45 +85,39 @@ impl Supervision {
         self.worker.write_all(&[READY])?;
         let mut takes_another = true;
         while takes_another {
-            let Order { variables, payload, time_left } = messages::receive(&mut self.lifeline).await?;
-            let deadline = time_left.and_then(|left| Instant::now().checked_add(left));
+            let Order { variables, payload } = messages::receive(&mut self.lifeline).await?;
             if !self.family.is_as_new() {
                 break;
             }
             self.worker.write_all(&[TAKEN])?;
 
             let mut program = process::Command::new(name);
-            let report = self.attempt(program.args(arguments).envs(variables), &payload, deadline).await;
-            let report = report.unwrap_or_else(|why| Report {
-                ending: Ending::NotStarted(format!("cannot run {}: {why}", name.display())),
-                takes_another: false,
-            });
-            takes_another = report.takes_another;
-            self.worker.write_all(&messages::encode(&report))?;
+            let ending;
+            (ending, takes_another) = match self.attempt(program.args(arguments).envs(variables), &payload).await {
+                Ok(ended) => ended,
+                Err(why) => (Ending::NotStarted(format!("cannot run {}: {why}", name.display())), false),
+            };
+            self.worker.write_all(&messages::encode(&Report::Ended { ending, takes_another }))?;
         }
         Ok(())
     }
 
-    /// An error means that the program was not started.
-    async fn attempt(
-        &mut self,
-        program: &mut process::Command,
-        payload: &[u8],
-        deadline: Option<Instant>,
-    ) -> io::Result<Report> {
+    /// Returns how it ended, and whether another may follow. An error means that the program was not started.
+    async fn attempt(&mut self, program: &mut process::Command, payload: &[u8]) -> io::Result<(Ending, bool)> {
         // They outlast the family, which must not take a closed input for the end of the payload.
         let mut pipes = Pipes::attach(program)?;
         self.family.start(program)?;
         Pipes::detach(program);
+        let on_held = || _ = self.worker.write_all(&messages::encode(&Report::OutputHeld));
         let ending = tokio::select! {
-            ending = pipes.collect(payload, &mut self.family, deadline) => ending,
+            ending = pipes.collect(payload, &mut self.family, on_held) => ending,
             _ = self.lifeline.read_u8() => Ending::Killed("the worker was stopping".into()),
         };
         // A signal to the program's group may have yet to end the guard that leads it.
-        let takes_another = !matches!(ending, Ending::Killed(_)) && self.family.is_as_new();
+        let takes_another = !matches!(ending, Ending::Killed(_) | Ending::Crashed(_)) && self.family.is_as_new();
         if !takes_another {
             self.family.kill().await;
         }
-        Ok(Report { ending, takes_another })
+        Ok((ending, takes_another))
     }
 }

@@ -228,3 +228,29 @@ async fn a_uuid_in_the_other_case_repeats_a_retry_or_a_put() {
     let body = json!({"key": key.to_uppercase(), "queue": "q", "payload": 1});
     http.put(&format!("/v1/jobs/{key}"), body).await.with_status(200);
 }
+
+#[tokio::test]
+async fn a_late_copy_undoes_no_later_change_after_thousands_of_others() {
+    let cluster = Cluster::start("--replicas 1 --shards 0 --workers 0").await;
+    let (http, client) = (|| cluster.http("replica-1"), cluster.client());
+    let schedule = json!({"cron": "@yearly", "job": {"queue": "default", "payload": 1}});
+    let pause = json!({"paused": true});
+    copy(http(), Method::PUT, "schedules/s", &schedule).await;
+    assert_eq!(copy(http(), Method::PUT, "queues/default", &pause).await["paused"], true);
+
+    let mut others = tokio::task::JoinSet::new();
+    for client in vec![client.clone(); 60] {
+        others.spawn(async move {
+            for _ in 0..70 {
+                client.put_schedule("s", gavel_sdk::ScheduleSpec::new("@monthly", job(""))).await.unwrap();
+                client.resume_queue("default").await.unwrap();
+            }
+        });
+    }
+    others.join_all().await;
+    client.delete_schedule("s").await.unwrap();
+
+    copy(http(), Method::PUT, "schedules/s", &schedule).await;
+    assert_eq!(http().get("/v1/schedules/s").await.status, 404);
+    assert_eq!(copy(http(), Method::PUT, "queues/default", &pause).await["paused"], false);
+}

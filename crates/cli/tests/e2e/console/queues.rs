@@ -145,11 +145,30 @@ async fn the_page_of_a_job_that_has_been_retried_promises_no_dismissal_and_no_ne
     let cluster = Cluster::start("--replicas 1 --shards 0 --workers 0").await;
     let (client, _) = (cluster.client(), fail_each_once(&cluster, &["default"]));
     client.submit_job(job("ship"), gavel_sdk::JobWait::Finished).await.unwrap();
+    client.pause_queue("default").await.unwrap();
     client.retry_job("ship", None).await.unwrap();
     let mut page = open(&cluster, "replica-1").await;
     page.evaluate("location.hash = '#/key/ship'").await;
-    page.click(".item header button:only-of-type", "Retry").await;
+    page.click(".item header button:first-of-type", "Retry").await;
+    let buttons = "[...document.querySelectorAll('.item header button')].map((it) => it.textContent).join()";
+    assert_eq!(page.evaluate(buttons).await, "Retry,Cancel");
     page.sees("dialog", &["retried already"]).await;
     page.click("dialog .primary", "Retry").await;
     page.sees("#outcome", &["Already retried as", "ship.retry"]).await;
+    confirm(&mut page, ".item header", "Cancel").await;
+    page.sees("#outcome", &["Cancelled", "ship.retry"]).await;
+}
+
+#[tokio::test]
+async fn queues_are_still_listed_without_a_majority_under_a_warning() {
+    let cluster = Cluster::start("--replicas 3 --shards 0 --workers 0").await;
+    cluster.client_of("replica-1").enqueue(JobSpec::new("shipping", "")).await.unwrap();
+    cluster.http("replica-1").get("/v1/queues").await.with_status(200);
+    cluster.kill("replica-2").await;
+    cluster.kill("replica-3").await;
+    cluster.until_status("replica-1", "it has noticed", |status| status.unavailable.is_some()).await;
+    let mut page = open(&cluster, "replica-1").await;
+    page.click("nav a", "Queues").await;
+    page.sees("tbody tr", &["shipping"]).await;
+    page.sees("#banner", &["lists may be out of date"]).await;
 }

@@ -1,6 +1,6 @@
 //! Neither a drill nor a new cluster of the same name is taken for the live cluster.
 
-use gavel_sdk::{Client, Code, Options, Problem, proto::GetStatusRequest};
+use gavel_sdk::{Client, Code, Options, proto::GetStatusRequest};
 use serde_json::json;
 
 use super::now;
@@ -76,17 +76,15 @@ async fn a_drill_at_a_replicas_address_serves_only_those_who_were_given_no_other
 }
 
 #[tokio::test]
-async fn a_drill_says_what_it_is_and_gives_no_status_to_a_caller_that_could_not_tell() {
+async fn a_drill_says_what_it_is() {
     let cluster = Cluster::start("--replicas 1 --shards 0 --workers 0").await;
     let (backup, address) = (cluster.site.arg("backup"), cluster.site.address(91).to_string());
     cluster.cli(&format!("cluster backup {backup}")).await.exits(0);
     let _drill = start_drill(&cluster, &backup, &address).await;
 
     for (address, is_drill) in [(address, true), (address_of(&cluster, "replica-1"), false)] {
-        // As the commands of 0.2.0 ask, before they choose a replica.
         let mut grpc = Options::new([address.clone()]).grpc(&address, PATIENCE).unwrap();
-        let refusal = grpc.get_status(GetStatusRequest::default()).await.err();
-        assert_eq!(refusal.map(|why| Problem::from(why).code()), is_drill.then_some(Code::Conflict));
+        assert_eq!(grpc.get_status(GetStatusRequest::default()).await.unwrap().into_inner().is_drill, is_drill);
         let status = cluster.cli(&format!("cluster status --endpoints {address}")).await.exits(0);
         assert_eq!(status.stdout.contains("DRILL"), is_drill, "{}", status.stdout);
     }
@@ -102,7 +100,7 @@ async fn a_drill_takes_no_live_replicas_name_and_address_even_while_that_is_down
     let argv = &cluster.node("replica-1").argv;
     let (live, own) = (&argv[argv.iter().position(|word| word == "--peers").unwrap() + 1], cluster.site.address(90));
     let place = format!("--name spare --data {data} --witness {witness} --peers spare={own},{live}");
-    let restore = format!("cluster restore {backup} --drill {place}");
+    let restore = format!("cluster restore {backup} --drill {place} --now {}", now());
     cluster.cli(&restore).await.complains(1, &["replica-1", "new addresses"]);
     cluster.cli(&format!("{restore} --ignore-address {}", live.split_once('=').unwrap().1)).await.exits(0);
 }

@@ -6,14 +6,13 @@ use gavel_sdk::{
     Admin, Client, Connection, Credentials, JobSpec, Options, TransactionSpec, TransactionState, TransactionWait,
     proto::{Role, Status},
 };
-use nix::{
-    sys::signal::{Signal, kill},
-    unistd::Pid,
-};
+use nix::sys::signal::Signal;
 use serde::Deserialize;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use super::{Http, PATIENCE, Process, Run, Site, connect_only_to, gavel, is_running, run, until, until_some};
+use super::{
+    Http, PATIENCE, Process, Run, Site, connect_only_to, gavel, is_running, run, send_signal, until, until_some,
+};
 
 /// Some tests check promised times, so each cluster gets a fair share of the machine.
 static TURNS: LazyLock<Semaphore> =
@@ -208,7 +207,7 @@ impl Cluster {
     }
 
     pub fn signal(&self, name: &str, signal: Signal) {
-        kill(Pid::from_raw(self.node(name).pid), signal).unwrap();
+        send_signal(self.node(name).pid, signal);
     }
 
     pub async fn until_gone(&self, name: &str) {

@@ -26,9 +26,13 @@ pub struct Held {
 
 impl ManualWorker {
     pub fn start(connection: &Connection, queues: &[&str], slots: u32) -> Self {
+        Self::run(Worker::new(connection, queues.iter().copied()).slots(slots))
+    }
+
+    pub fn run(worker: Worker) -> Self {
         let (announce, started) = mpsc::channel(1024);
         let mut task = JoinSet::new();
-        task.spawn(Worker::new(connection, queues.iter().copied()).slots(slots).run(move |attempt| {
+        task.spawn(worker.run(move |attempt| {
             let (ending, ended) = oneshot::channel();
             announce.try_send(Held { attempt, ending }).unwrap();
             async move {

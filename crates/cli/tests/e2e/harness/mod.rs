@@ -16,11 +16,14 @@ pub use browser::Browser;
 pub use cluster::{Cluster, SMALL_LOG, take_turn};
 pub use http::{Answer, Http};
 pub use manual_worker::ManualWorker;
-pub use process::{Process, Run, gavel, is_running, run};
+pub use process::{Process, Run, gavel, is_running, run, run_within, send_signal};
 pub use site::Site;
 
 /// How long anything may take that has no promised time. Generous, as the machine may be small and busy.
 pub const PATIENCE: Duration = Duration::from_secs(60);
+
+/// For a command that is not about how soon it gives up. By default it does if no replica answers within 750 ms.
+pub const PATIENTLY: &str = "--timeout 30s --retry-for 20s";
 
 /// Polls until `probe` has a value.
 pub async fn until_some<T>(what: &str, mut probe: impl AsyncFnMut() -> Option<T>) -> T {

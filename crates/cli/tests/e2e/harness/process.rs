@@ -29,9 +29,14 @@ pub fn gavel(arguments: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Command 
 
 /// Runs a command to its end.
 pub async fn run(command: Command) -> Run {
+    run_within(PATIENCE, command).await
+}
+
+/// For one that computes for many seconds.
+pub async fn run_within(limit: Duration, command: Command) -> Run {
     let started = Instant::now();
     let mut command = tokio::process::Command::from(command);
-    let output = tokio::time::timeout(PATIENCE, command.kill_on_drop(true).output()).await;
+    let output = tokio::time::timeout(limit, command.kill_on_drop(true).output()).await;
     let output = output.unwrap_or_else(|_| panic!("{command:?} did not end")).unwrap();
     let [stdout, stderr] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
     Run { code: output.status.code(), stdout, stderr, took: started.elapsed() }
@@ -57,6 +62,14 @@ impl Run {
         assert_mentions(&self.exits(code).stderr, words);
     }
 
+    /// What a quarantined shard has asked to be given after `--accept-data-loss`.
+    #[track_caller]
+    pub fn loss_word(self) -> String {
+        let stderr = self.exits(1).stderr;
+        let (_, rest) = stderr.rsplit_once("--accept-data-loss ").unwrap_or_else(|| panic!("no word in {stderr}"));
+        rest.split_whitespace().next().unwrap().into()
+    }
+
     #[track_caller]
     pub fn json(&self) -> Value {
         serde_json::from_str(&self.stdout).unwrap_or_else(|_| panic!("not JSON: {self:#?}"))
@@ -80,7 +93,7 @@ impl Process {
     }
 
     pub fn signal(&self, signal: Signal) {
-        kill(Pid::from_raw(self.pid()), signal).unwrap();
+        send_signal(self.pid(), signal);
     }
 
     pub fn output(&self) -> String {
@@ -100,6 +113,20 @@ impl Drop for Process {
     fn drop(&mut self) {
         let _ = self.child.kill();
         let _ = self.child.wait();
+    }
+}
+
+/// A pause has begun when this returns. `kill` only wakes one thread, and the rest run on until that one gets a core.
+pub fn send_signal(pid: i32, signal: Signal) {
+    kill(Pid::from_raw(pid), signal).unwrap();
+    let is_stopped = |thread: fs::DirEntry| {
+        fs::read_to_string(thread.path().join("status")).is_ok_and(|status| status.contains("State:\tT"))
+    };
+    let threads = || fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    let started = Instant::now();
+    while signal == Signal::SIGSTOP && is_running(pid) && !threads().any(is_stopped) {
+        assert!(started.elapsed() < PATIENCE, "process {pid} does not stop");
+        std::thread::sleep(Duration::from_micros(100));
     }
 }
 

@@ -338,3 +338,33 @@ async fn a_try_saves_its_payload_exactly_whatever_the_encoding() {
         payload.to_string().as_bytes()
     );
 }
+
+#[tokio::test]
+async fn a_variadic_function_takes_a_list() {
+    let cluster = Cluster::start(SMALL_CLUSTER).await;
+    let bank = Bank::create(&cluster, "bank", 0, SETTINGS).await;
+    bank.define_in_each_mode("list", "glue text, VARIADIC codes int[]", "RETURN array_to_string(codes, glue)").await;
+    let _adapter = bank.adapter(&cluster, "").await;
+    let outcome =
+        apply(&cluster, alone("t", json!({"function": "list", "args": {"codes": [1, 2], "glue": "+"}}))).await;
+    assert_eq!(&outcome.parts[0].vote.as_ref().unwrap().detail[..], br#""1+2""#);
+}
+
+#[tokio::test]
+async fn a_variadic_function_may_be_called_without_the_arguments_that_have_defaults() {
+    let cluster = Cluster::start(SMALL_CLUSTER).await;
+    let bank = Bank::create(&cluster, "bank", 0, SETTINGS).await;
+    let parameters = "head text = '<', glue text = ',', VARIADIC codes int[] = '{7,8}'";
+    bank.define_in_each_mode("list", parameters, "RETURN head || array_to_string(codes, glue)").await;
+    let _adapter = bank.adapter(&cluster, "").await;
+    for (args, expected) in [
+        (json!({}), "<7,8"),
+        (json!({"head": ">"}), ">7,8"),
+        (json!({"head": ">", "glue": "+"}), ">7+8"),
+        (json!({"codes": [1]}), "only its last arguments can be left out"),
+        (json!({"glue": "+"}), "only its last arguments can be left out"),
+    ] {
+        let outcome = apply(&cluster, alone(&gavel_sdk::new_key(), json!({"function": "list", "args": args}))).await;
+        assert_mentions(&String::from_utf8_lossy(&outcome.parts[0].vote.as_ref().unwrap().detail), &[expected]);
+    }
+}

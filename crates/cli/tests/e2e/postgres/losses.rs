@@ -95,7 +95,7 @@ async fn a_missing_prepared_transaction_whose_vote_was_heard_is_aborted_once_the
     cluster.restart("shard-0");
     until("the other shard has voted", async || client.get_transaction("t").await.unwrap().parts[0].vote.is_some())
         .await;
-    let adapter = bank.adapter(&cluster, "--accept-data-loss").await;
+    let adapter = bank.accept_loss(&cluster, "").await;
     assert_eq!(apply(&cluster, spec).await.state(), TransactionState::Aborted);
     drop(adapter);
     let _adapter = bank.adapter(&cluster, "").await;
@@ -142,7 +142,7 @@ async fn a_database_that_went_back_with_the_cluster_stays_quarantined_until_the_
 
     assert_eq!(adapter.exit().await.code(), Some(1));
     run(bank.command(&cluster, "")).await.complains(1, &["quarantined", "a later copy"]);
-    drop(bank.adapter(&cluster, "--accept-data-loss").await);
+    drop(bank.accept_loss(&cluster, "").await);
     let _adapter = bank.adapter(&cluster, "").await;
     cluster.commit(alone("after", add(0, 10))).await;
     assert_eq!(bank.balance(0).await, 110);
@@ -169,7 +169,7 @@ async fn a_standby_or_a_dump_that_only_a_restored_cluster_could_vouch_for_is_qua
         run(copy.command(&cluster, "")).await.complains(1, &["quarantined", "a later copy"]);
     }
     bank = standby;
-    drop(bank.adapter(&cluster, "--accept-data-loss").await);
+    drop(bank.accept_loss(&cluster, "").await);
     let _adapter = bank.adapter(&cluster, "").await;
     cluster.commit(alone("after", add(0, 100))).await;
     assert_eq!(bank.balance(0).await, 210);
@@ -235,24 +235,38 @@ async fn an_adapter_waits_for_the_rest_of_a_dump_that_any_program_loads() {
 }
 
 #[tokio::test]
-async fn an_accepted_loss_excuses_decisions_after_a_reconnection_but_no_further_loss() {
-    let mut cluster = Cluster::start(SMALL_CLUSTER).await;
-    let mut bank = Bank::create(&cluster, "bank", 0, SETTINGS).await;
-    let mut adapter = bank.adapter(&cluster, "--accept-data-loss").await;
-    bank.back_up().await;
-    cluster.kill("shard-0").await;
-    let spec = begin_undecided(&cluster, "t", add(0, 5)).await;
-    until_bank_has_voted(&cluster, "t").await;
-    bank.end_by_hand("ROLLBACK").await;
-    cluster.restart("shard-0");
-    until("it has the decision", async || adapter.has_exited() || adapter.output().contains("may lack")).await;
-    assert!(!adapter.has_exited(), "{}", adapter.output());
-    apply(&cluster, spec).await;
+async fn the_word_of_an_accepted_loss_covers_no_later_one() {
+    for is_ended_by_hand in [false, true] {
+        let mut cluster = Cluster::start(SMALL_CLUSTER).await;
+        let mut bank = Bank::create(&cluster, "bank", 0, SETTINGS).await;
+        let first = bank.adapter(&cluster, "").await;
+        cluster.commit(alone("forgotten", add(0, 1))).await;
+        drop(first);
+        bank.execute("DROP SCHEMA gavel CASCADE").await;
+        let option = format!("--accept-data-loss {}", run(bank.command(&cluster, "")).await.loss_word());
+        let mut adapter = bank.adapter(&cluster, &option).await;
+        bank.back_up().await;
 
-    bank.restore().await;
-    cluster.client().submit_transaction(alone("next", add(0, 1)), TransactionWait::Saved).await.unwrap();
-    assert_eq!(adapter.exit().await.code(), Some(1));
-    assert_mentions(&adapter.output(), &["quarantined"]);
+        cluster.kill("shard-0").await;
+        let spec = begin_undecided(&cluster, "t", add(0, 5)).await;
+        until_bank_has_voted(&cluster, "t").await;
+        if is_ended_by_hand {
+            bank.end_by_hand("ROLLBACK").await;
+            cluster.restart("shard-0");
+        } else {
+            cluster.restart("shard-0");
+            apply(&cluster, spec).await;
+            bank.restore().await;
+            cluster.client().submit_transaction(alone("next", add(0, 1)), TransactionWait::Saved).await.unwrap();
+        }
+        assert_eq!(adapter.exit().await.code(), Some(1));
+        assert_mentions(&adapter.output(), &["quarantined"]);
+
+        let next_word = run(bank.command(&cluster, &option)).await.loss_word();
+        assert_mentions(&adapter.output(), &[&next_word]);
+        let _adapter = bank.adapter(&cluster, &format!("--accept-data-loss {next_word}")).await;
+        cluster.commit(alone("after", add(1, 1))).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

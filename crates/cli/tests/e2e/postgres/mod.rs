@@ -10,6 +10,8 @@ mod faults;
 mod guide;
 mod health;
 mod hostile;
+mod loads;
+mod logs;
 mod losses;
 mod outbox;
 mod recovery;
@@ -62,6 +64,12 @@ impl Bank {
     /// Starts an adapter, and waits until it has a session.
     async fn adapter(&self, cluster: &Cluster, options: &str) -> Process {
         self.serve(cluster, self.command(cluster, options)).await
+    }
+
+    /// Starts an adapter with the word that one without it asks for.
+    async fn accept_loss(&self, cluster: &Cluster, options: &str) -> Process {
+        let word = run(self.command(cluster, options)).await.loss_word();
+        self.adapter(cluster, &format!("{options} --accept-data-loss {word}")).await
     }
 
     async fn serve(&self, cluster: &Cluster, command: Command) -> Process {

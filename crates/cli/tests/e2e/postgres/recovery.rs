@@ -132,7 +132,7 @@ async fn a_restored_database_is_quarantined_until_a_person_accepts_the_loss() {
     let refusal = cluster.client().retry_for(Duration::from_millis(300)).transact(alone("meanwhile", add(1, 1))).await;
     assert_eq!(refusal.unwrap_err().code(), Code::ShardUnavailable);
 
-    drop(bank.adapter(&cluster, "--accept-data-loss").await);
+    drop(bank.accept_loss(&cluster, "").await);
     let _adapter = bank.adapter(&cluster, "").await;
     cluster.restart("shard-0");
     for spec in [first, second] {
@@ -160,7 +160,7 @@ async fn a_prepared_transaction_that_was_ended_by_hand_is_never_passed_off_as_co
     assert_eq!(adapter.exit().await.code(), Some(1));
     assert_mentions(&adapter.output(), &["\"meddled\"", "--accept-data-loss"]);
     assert!(!cluster.client().get_transaction("meddled").await.unwrap().applied);
-    let _adapter = bank.adapter(&cluster, "--accept-data-loss").await;
+    let _adapter = bank.accept_loss(&cluster, "").await;
     cluster.commit(meddled).await;
     bank.assert_holds_nothing().await;
 }
@@ -240,7 +240,7 @@ async fn a_second_loss_just_after_an_accepted_one_is_noticed() {
         bank.server.restore().unwrap();
         bank.server.start().await.unwrap();
         run(bank.command(&cluster, "")).await.complains(1, &["quarantined"]);
-        adapter = bank.adapter(&cluster, "--accept-data-loss").await;
+        adapter = bank.accept_loss(&cluster, "").await;
     }
 }
 
@@ -256,7 +256,7 @@ async fn a_second_loss_is_noticed_although_all_it_took_was_a_commit_that_finishe
     until_bank_has_voted(&cluster, "forgotten").await;
     drop(adapter);
     bank.restore().await;
-    let adapter = bank.adapter(&cluster, "--mode reserve --accept-data-loss").await;
+    let adapter = bank.accept_loss(&cluster, "--mode reserve").await;
 
     // Its confirm fails while later work goes by, including the decision about what was forgotten.
     bank.execute("ALTER TABLE accounts ADD CONSTRAINT ceiling CHECK (balance < 200)").await;
@@ -288,7 +288,7 @@ async fn a_part_whose_decision_was_lost_is_released_although_no_more_work_comes(
     drop(adapter);
 
     bank.restore().await;
-    let adapter = bank.adapter(&cluster, "--accept-data-loss").await;
+    let adapter = bank.accept_loss(&cluster, "").await;
     bank.until_voted(0).await;
     bank.assert_holds_nothing().await;
     assert_mentions(&adapter.output(), &["whose decision was lost"]);

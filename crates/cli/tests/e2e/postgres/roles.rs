@@ -63,3 +63,27 @@ async fn a_deferred_trigger_runs_under_the_role_that_the_function_took() {
     }
     assert_eq!([bank.count("entries").await, bank.count("entries WHERE tag = 'tenant'").await], [3, 3]);
 }
+
+#[tokio::test]
+async fn a_login_with_a_default_role_takes_over_from_itself_and_watches_its_own_connections() {
+    let cluster = Cluster::start(SMALL_CLUSTER).await;
+    let bank = Bank::create(&cluster, "bank", 0, SETTINGS).await;
+    bank.execute(
+        "CREATE ROLE owner; CREATE ROLE service LOGIN NOINHERIT IN ROLE owner; ALTER ROLE service SET role = owner;
+        GRANT CREATE ON DATABASE postgres TO owner; GRANT USAGE ON SCHEMA api TO owner; GRANT ALL ON accounts, entries TO owner",
+    )
+    .await;
+    let url = bank.server.url("postgres?connect_timeout=1").replace("postgres@", "service@");
+    let first = bank.serve(&cluster, bank.command_at(&cluster, &url, "")).await;
+    first.signal(nix::sys::signal::Signal::SIGSTOP);
+    let second = bank.serve(&cluster, bank.command_at(&cluster, &url, "")).await;
+
+    let blocker = bank.server.connect("postgres").await.unwrap();
+    blocker.batch_execute("BEGIN; SELECT FROM gavel.shard FOR UPDATE").await.unwrap();
+    cluster.client().submit_transaction(alone("t", add(0, 1)), TransactionWait::Saved).await.unwrap();
+    until("it has looked", async || ["waiting for", "does not answer"].iter().any(|it| second.output().contains(it)))
+        .await;
+    assert_mentions(&second.output(), &["waiting for PostgreSQL", "Lock"]);
+    blocker.batch_execute("ROLLBACK").await.unwrap();
+    cluster.commit(alone("t", add(0, 1))).await;
+}

@@ -116,15 +116,23 @@ async fn a_server_is_checked_whenever_psql_would_check_it() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the server's certificate must be checked")]
-async fn known_issue_by_default_a_certificate_that_nobody_vouches_for_is_taken() {
+async fn the_systems_roots_vouch_for_a_server_only_under_its_own_name() {
     let cluster = Cluster::start(SMALL_CLUSTER).await;
     let bank = Bank::create(&cluster, "bank", 0, SETTINGS).await;
-    let mut stranger = Authority::create(&cluster.site.path("stranger"), "stranger").unwrap();
-    install_certificate(&bank, &mut stranger, "db.example").await;
-    let line = format!("shard postgres --name bank --schema api --url {}", bank.server.url("postgres"));
-    let adapter = Process::start(cluster.command(line.split(' ')), cluster.site.path("adapter.log"));
-    let has_said = |words: &str| adapter.output().contains(words);
-    until("it serves or objects", async || ["serving from", "certificate", "sslmode"].into_iter().any(has_said)).await;
-    assert!(!has_said("serving from"), "the server's certificate must be checked");
+    let [mut own, other] = ["own", "other"].map(|name| Authority::create(&cluster.site.path(name), name).unwrap());
+    install_certificate(&bank, &mut own, "db.example").await;
+    for (query, roots, expected) in [
+        ("host=db.example&hostaddr=127.0.0.1", other.ca_file(), "UnknownIssuer"),
+        ("", own.ca_file(), "not valid for name"),
+        ("sslmode=verify-ca", own.ca_file(), "needs sslmode=verify-full"),
+        ("host=db.example&hostaddr=127.0.0.1", own.ca_file(), "serving from"),
+    ] {
+        let url = bank.server.url(&format!("postgres?sslrootcert=system&{query}"));
+        let mut command = bank.command_at(&cluster, &url, "");
+        command.env("SSL_CERT_FILE", roots).env_remove("SSL_CERT_DIR");
+        let adapter = Process::start(command, cluster.site.path(&gavel_sdk::new_key()));
+        let has_said = |words: &str| adapter.output().contains(words);
+        until(expected, async || [expected, "serving from", "cannot use"].into_iter().any(has_said)).await;
+        assert_mentions(&adapter.output(), &[expected]);
+    }
 }

@@ -22,6 +22,18 @@ async fn leave_as_released(bank: &Bank, release: &str, ends: &[&str]) {
 
 #[tokio::test]
 async fn the_tables_of_0_2_0_are_upgraded_with_parts_at_every_stage() {
+    upgrade_with_parts_at_every_stage(include_str!("released/shard-0.2.0.sql"), "").await;
+}
+
+#[tokio::test]
+async fn the_tables_of_0_3_0_are_upgraded_with_parts_at_every_stage() {
+    // It records a decision before it ends a prepared transaction.
+    let decide =
+        "SELECT gavel.record_decision(part, key = 'committed') FROM gavel.votes WHERE key IN ('committed', 'aborted')";
+    upgrade_with_parts_at_every_stage(include_str!("released/shard-0.3.0.sql"), decide).await;
+}
+
+async fn upgrade_with_parts_at_every_stage(release: &str, record_decisions: &str) {
     let mut cluster = Cluster::start(SMALL_CLUSTER).await;
     let bank = Bank::create(&cluster, "bank", 0, SETTINGS).await;
     drop(bank.adapter(&cluster, "").await);
@@ -34,7 +46,8 @@ async fn the_tables_of_0_2_0_are_upgraded_with_parts_at_every_stage() {
     }
     cluster.cli("txn abort aborted").await.exits(0);
     cluster.restart("shard-0");
-    leave_as_released(&bank, include_str!("released/shard-0.2.0.sql"), &["COMMIT", "ROLLBACK"]).await;
+    leave_as_released(&bank, release, &["COMMIT", "ROLLBACK"]).await;
+    bank.execute(record_decisions).await;
 
     let _adapter = bank.adapter(&cluster, "").await;
     for ((account, spec), balance) in (0..).zip(specs).zip([95, 100, 95, 95]) {
@@ -42,6 +55,7 @@ async fn the_tables_of_0_2_0_are_upgraded_with_parts_at_every_stage() {
         assert_eq!(bank.balance(account).await, balance);
     }
     bank.assert_holds_nothing().await;
+    assert_eq!(bank.count("gavel.shard WHERE format = 6").await, 1);
 }
 
 #[tokio::test]

@@ -38,7 +38,7 @@ async fn each_intervention_names_its_token_after_a_failover() {
         ("txn history stuck", r#"Aborted by the admin "ann""#),
         ("cluster remove-shard shard-0 --dry-run", r#"by the admin "ann""#),
     ] {
-        assert_mentions(&cluster.cli(command).await.exits(0).stdout, &[words]);
+        assert_mentions(&cluster.cli(&format!("{command} {PATIENTLY}")).await.exits(0).stdout, &[words]);
     }
     assert_problem(&shop.get_schedule("yearly").await.unwrap_err().problem, Code::NotFound, &[r#"by the admin "ann""#]);
 }

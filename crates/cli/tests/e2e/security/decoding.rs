@@ -75,9 +75,20 @@ impl Attacker {
 
 /// The stream's next reply, given that it is a refusal, which travels alone.
 async fn refusal(replies: &mut RecvStream) -> (u64, Problem) {
-    let frame = replies.data().await.unwrap().unwrap();
-    let length = u32::from_be_bytes(frame[1..5].try_into().unwrap()) as usize;
-    match Replies::decode(&frame[5..][..length]).unwrap().items.remove(0) {
+    let mut unread = Vec::new();
+    // Frames with no items come first if the request was slow to arrive, since they acknowledge its parts.
+    let reply = loop {
+        let length = unread.get(1..5).map(|bytes| u32::from_be_bytes(bytes.try_into().unwrap()) as usize);
+        let Some(length) = length.filter(|length| unread.len() >= 5 + length) else {
+            unread.extend_from_slice(&replies.data().await.unwrap().unwrap());
+            continue;
+        };
+        if let Some(reply) = Replies::decode(&unread[5..][..length]).unwrap().items.into_iter().next() {
+            break reply;
+        }
+        unread.drain(..5 + length);
+    };
+    match reply {
         proto::Reply { id, body: Some(reply::Body::Problem(problem)) } => (id, problem),
         other => panic!("{other:?}"),
     }
@@ -89,7 +100,12 @@ async fn no_list_of_empty_entries_takes_much_memory() {
     let (connection, count) = (attacker.cluster.http2().await, 2_000_000);
 
     let (answer, _body) = attacker.send(&connection, EXCHANGE, &empties(&[1], count)).await;
-    let ending = answer.await.unwrap().into_body().trailers().await.unwrap().unwrap();
+    let mut replies = answer.await.unwrap().into_body();
+    // The trailers come behind any acknowledgements of the frame's parts.
+    while let Some(acknowledgement) = replies.data().await {
+        acknowledgement.unwrap();
+    }
+    let ending = replies.trailers().await.unwrap().unwrap();
     attacker.assert_took_under(100, "a frame of empty items");
     assert_eq!(ending["gavel-code"], "too_large");
 
@@ -194,13 +210,13 @@ async fn the_longest_lists_that_an_sdk_sends_are_taken_and_one_too_long_fails_al
     // No session is open, so these are dropped unless they are refused.
     let vote = proto::shard_report::PartVote { part: 1, vote: Some(Default::default()) };
     let reports = proto::ShardReport::in_messages(1, vec![vote; 1000], (0..100_000).collect());
-    let held = vec![Held { part: 1, transaction_key: "k".into(), voted_yes: true }; 5000];
+    let held = vec![Held { part: 1, transaction_key: "k".into(), voted_yes: true, ..Default::default() }; 5000];
     let queues = Vec::from_iter((0..limits::WORKER_QUEUES).map(|n| format!("queue-{n}")));
     let claim = Some(proto::Claim { name: "w".into(), ..Default::default() });
     let mut bodies = Vec::from_iter(reports.into_iter().map(Body::ShardReport));
     bodies.extend(proto::Inventory::in_messages(1, &held).into_iter().map(Body::Inventory));
     bodies.resize(limits::FRAME_ITEMS - 1, Body::WorkerReport(Default::default()));
-    bodies.push(Body::OpenWorker(proto::OpenWorker { claim, queues, slots: 1, received: 0 }));
+    bodies.push(Body::OpenWorker(proto::OpenWorker { claim, queues, slots: 1, ..Default::default() }));
     let items = bodies
         .into_iter()
         .zip(1..)

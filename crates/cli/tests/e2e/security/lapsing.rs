@@ -172,18 +172,21 @@ async fn an_emptied_replica_obeys_no_revoked_token_and_a_good_one_once_any_other
     let (revoked, good) = (read(&left), read(&cluster.site.arg("dev/tokens/admin")));
     let trust = "cluster trust-disk replica-1 --accept-data-loss";
     let backup = format!("cluster backup {} --replica replica-1", cluster.site.arg("backup"));
-    assert_eq!(cluster.curl("GET", "/v1/queues", Some(&revoked), "").await.0, 503);
+    assert_eq!(cluster.curl("GET", "/v1/queues?stale=true", Some(&revoked), "").await.0, 503);
     for command in [trust, &backup] {
         cluster.cli(&format!("{command} --token-file {left}")).await.complains(6, &["which tokens are revoked"]);
     }
     assert_mentions(&cluster.cli("cluster status").await.exits(6).stdout, &["replica-1", "disk is empty"]);
     cluster.cli(&format!("token create --role admin --name new --out {new}")).await.exits(0);
-    assert_eq!(cluster.curl("GET", "/v1/queues", Some(&read(&new)), "").await.0, 200);
+    assert_eq!(cluster.curl("GET", "/v1/queues?stale=true", Some(&read(&new)), "").await.0, 200);
 
     // The two are no majority, so no log is sent.
     cluster.restart("replica-2");
-    until("it takes an old token", async || cluster.curl("GET", "/v1/queues", Some(&good), "").await.0 == 200).await;
-    let (status, answer) = cluster.curl("GET", "/v1/queues", Some(&revoked), "").await;
+    until("it takes an old token", async || {
+        cluster.curl("GET", "/v1/queues?stale=true", Some(&good), "").await.0 == 200
+    })
+    .await;
+    let (status, answer) = cluster.curl("GET", "/v1/queues?stale=true", Some(&revoked), "").await;
     assert!([401, 503].contains(&status) && answer.contains("revoked"), "{answer}");
     cluster.cli(trust).await.exits(0);
     cluster.until_serving("replica-1").await;

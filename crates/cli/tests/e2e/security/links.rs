@@ -106,7 +106,7 @@ fn read(key: &str) -> request::Body {
 
 fn claim_shard(name: &str) -> request::Body {
     let claim = Claim { name: name.into(), incarnation: 1, serial: 1, intent: None };
-    request::Body::OpenShard(OpenShard { claim: Some(claim), ..Default::default() })
+    request::Body::OpenShard(OpenShard { claim: Some(claim), receipts: Some(Default::default()), ..Default::default() })
 }
 
 #[tokio::test]
@@ -182,6 +182,7 @@ async fn a_malformed_link_is_ended_with_a_reason() {
         (vec![greet(LinkHello { lowest_version: 999, ..good.clone() })], "upgrade the older side"),
         // 0.1.0's gateway would drop the fields that replies have gained.
         (vec![greet(LinkHello { highest_version: 1, ..good.clone() })], "upgrade the older side"),
+        (vec![greet(LinkHello { newest_cluster_version: 5, ..good.clone() })], "from before 0.3.0"),
         (vec![greet(LinkHello { cluster: "another".into(), ..good.clone() })], "another"),
         (vec![greet(LinkHello { name: String::new(), ..good.clone() })], "name"),
         (vec![greet(LinkHello { address: "x".repeat(1000), ..good.clone() })], "address"),
@@ -223,11 +224,13 @@ async fn calls_far_beyond_the_window_are_refused() {
     let mut link = Link::greeted(&cluster, &leader).await;
     let token = cluster.token(Role::Client, "c");
 
+    // Timed: a leader that commits nothing holds them for only 1.2 s. So they are made beforehand.
+    let call = |id| relayed(2 + id, Some(&token), submit(JobSpec::new("q", vec![0; 1_000_000]).key("k")));
+    let calls = Vec::from_iter((0..CALLS).map(call));
+
     // So that none can be saved, and make room for the next.
     followers.iter().for_each(|name| cluster.signal(name, SIGSTOP));
-    for id in 0..CALLS {
-        link.send([relayed(2 + id, Some(&token), submit(JobSpec::new("q", vec![0; 1_000_000]).key("k")))]);
-    }
+    calls.into_iter().for_each(|call| link.send([call]));
     assert_problem(&link.next_refusal().await, Code::Overloaded, &["too many requests in hand"]);
     followers.iter().for_each(|name| cluster.signal(name, SIGCONT));
 
@@ -283,7 +286,11 @@ async fn a_participants_id_cannot_be_taken_over_by_another_token() {
     let mut link = Link::greeted(&cluster, "replica-1").await;
     let [victim, other] = ["victim", "other"].map(|name| cluster.token(Role::Shard, name));
     let claim = Claim { name: "other".into(), incarnation: 1, serial: 1, intent: Some(claim::Intent::Resume(999)) };
-    let hopeless = request::Body::OpenShard(OpenShard { claim: Some(claim), ..Default::default() });
+    let hopeless = request::Body::OpenShard(OpenShard {
+        claim: Some(claim),
+        receipts: Some(Default::default()),
+        ..Default::default()
+    });
     link.send([
         relayed(7, Some(&victim), claim_shard("victim")),
         item(7, Body::Release(Release {})),
@@ -348,7 +355,7 @@ async fn only_a_workers_own_token_and_latest_claim_say_that_it_has_gone() {
     let mut link = Link::greeted(&cluster, "replica-1").await;
     let [own, other] = ["w", "other"].map(|name| cluster.token(Role::Worker, name));
     let claim = Some(Claim { name: "w".into(), incarnation: 1, serial: 2, intent: None });
-    let open = OpenWorker { claim, queues: vec!["default".into()], slots: 10, received: 0 };
+    let open = OpenWorker { claim, queues: vec!["default".into()], slots: 10, ..Default::default() };
     link.send([relayed(2, Some(&own), request::Body::OpenWorker(open))]);
     let Ok(reply::Body::SessionOpened(opened)) = link.next().await else { panic!("it was not granted") };
 

@@ -200,22 +200,35 @@ async fn a_newcomer_with_a_new_certificate_copies_a_snapshot() {
     assert!(newcomer.status().await.unwrap().snapshot_index > 10);
 }
 
-#[tokio::test]
-async fn a_removed_replicas_key_fetches_nothing_even_on_a_link_that_it_already_had() {
+/// Replica-3's, to replica-1.
+fn greeting_for_a_transfer(cluster: &Cluster, version: u32) -> Vec<u8> {
     const FOR_A_TRANSFER: u8 = 1;
-    const SEND_YOUR_MARKS: u8 = 0;
-    let cluster = Cluster::start(THREE).await;
-    let version = cluster.until_serving("replica-1").await.cluster_version;
     let (id, to) = (cluster.authority().cluster().to_owned(), blake3::hash(b"replica-1"));
     let to = u64::from_le_bytes(*to.as_bytes().first_chunk().unwrap());
-    // No replica can be overheard asking for this.
-    let (mut greeting, mut request) = (Vec::new(), Vec::new());
+    let mut greeting = Vec::new();
     frame::append(&mut greeting, 0, &(0..=u32::MAX));
     frame::append(
         &mut greeting,
         0,
-        &(id, None::<u64>, "replica-3", peer_address(&cluster, "replica-3"), to, FOR_A_TRANSFER, version, version),
+        &(id, None::<u64>, "replica-3", peer_address(cluster, "replica-3"), to, FOR_A_TRANSFER, version, version),
     );
+    greeting
+}
+
+#[tokio::test]
+async fn a_replica_from_before_0_3_0_is_told_to_upgrade() {
+    let cluster = Cluster::start(THREE).await;
+    let link = dial(&cluster, "replica-1", own(&cluster, "replica-3").dialling).await;
+    assert!(turned_away(link, &greeting_for_a_transfer(&cluster, 5)).await.contains("from before 0.3.0"));
+}
+
+#[tokio::test]
+async fn a_removed_replicas_key_fetches_nothing_even_on_a_link_that_it_already_had() {
+    const SEND_YOUR_MARKS: u8 = 0;
+    let cluster = Cluster::start(THREE).await;
+    let version = cluster.until_serving("replica-1").await.cluster_version;
+    // No replica can be overheard asking for this.
+    let (greeting, mut request) = (greeting_for_a_transfer(&cluster, version), Vec::new());
     frame::append(&mut request, 0, &SEND_YOUR_MARKS);
     let connect = async || dial(&cluster, "replica-1", own(&cluster, "replica-3").dialling).await;
     let is_answered = async |link: &mut TlsStream<TcpStream>, bytes: &[u8]| {
@@ -227,10 +240,9 @@ async fn a_removed_replicas_key_fetches_nothing_even_on_a_link_that_it_already_h
         (is_answered(&mut link, &greeting).await && is_answered(&mut link, &request).await).then_some(link)
     })
     .await;
-    let (removal, ()) = tokio::join!(
-        cluster.cli("cluster remove replica-3"),
+    tokio::join!(
+        async { cluster.cli(&format!("cluster remove replica-3 {PATIENTLY}")).await.exits(0) },
         until("its link is closed", async || !is_answered(&mut link, &request).await)
     );
-    removal.exits(0);
     until("it is refused", async || turned_away(connect().await, &greeting).await.contains("only to members")).await;
 }

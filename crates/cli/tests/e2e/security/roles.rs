@@ -1,5 +1,7 @@
 //! What each role can do on the API port, and what it cannot.
 
+use std::pin::Pin;
+
 use gavel_sdk::{
     JobState, TransactionState, TransactionWait,
     proto::{request::Body, *},
@@ -11,7 +13,7 @@ use gavel_trust::token::Role::{self, *};
 use super::*;
 
 /// Written out apart from the server's own table, so that a slip in either is caught.
-const EVERYBODY: &[Role] = &[Client, Shard, Worker, Gateway, Viewer, Admin];
+const EVERYBODY: &[Role] = &[Client, Shard, Worker, Gateway, Viewer, Backup, Admin];
 const SUBMITTERS: &[Role] = &[Client, Worker, Admin];
 const READERS: &[Role] = &[Client, Worker, Viewer, Admin];
 const STEERERS: &[Role] = &[Client, Admin];
@@ -78,54 +80,62 @@ async fn each_unary_call_takes_only_its_roles() {
     let no_token = Credentials::trusting(cluster.authority().ca_file()).unwrap();
     for role in Role::ALL.map(Some).into_iter().chain([None]) {
         let credentials = role.map_or(no_token.clone(), |role| no_token.token(&cluster.token(role, "*")).unwrap());
-        let mut grpc = cluster.options_with(credentials).grpc(&cluster.endpoints()[0], PATIENCE).unwrap();
+        let grpc = cluster.options_with(credentials).grpc(&cluster.endpoints()[0], PATIENCE).unwrap();
+        // Each has a future of its own. LLVM can take ten minutes over one that holds them all.
+        macro_rules! call {
+            ($method:ident, $request:expr) => {{
+                let mut grpc = grpc.clone();
+                Box::pin(async move { grpc.$method($request).await.err() })
+                    as Pin<Box<dyn Future<Output = Option<tonic::Status>>>>
+            }};
+        }
         let transaction = Some(movement("k", &[]).completes(Completion::default()));
         let completing = SubmitTransactionRequest { transaction, ..Default::default() };
         let calls = [
-            (grpc.get_status(GetStatusRequest {}).await.err(), EVERYBODY),
-            (grpc.submit_transaction(SubmitTransactionRequest::default()).await.err(), SUBMITTERS),
-            (grpc.submit_transaction(completing).await.err(), &[Worker]),
-            (grpc.submit_job(SubmitJobRequest::default()).await.err(), SUBMITTERS),
-            (grpc.get_transaction(GetTransactionRequest::default()).await.err(), READERS),
-            (grpc.get_job(GetJobRequest::default()).await.err(), READERS),
-            (grpc.cancel_job(CancelJobRequest::default()).await.err(), STEERERS),
-            (grpc.retry_job(RetryJobRequest::default()).await.err(), STEERERS),
-            (grpc.dismiss_job(DismissJobRequest::default()).await.err(), STEERERS),
-            (grpc.list_jobs(ListJobsRequest::default()).await.err(), VIEWERS),
-            (grpc.list_queues(ListQueuesRequest::default()).await.err(), VIEWERS),
-            (grpc.get_queue(GetQueueRequest::default()).await.err(), VIEWERS),
-            (grpc.update_queue(UpdateQueueRequest::default()).await.err(), &[Admin]),
-            (grpc.change_jobs(ChangeJobsRequest::default()).await.err(), &[Admin]),
-            (grpc.list_shards(ListShardsRequest::default()).await.err(), VIEWERS),
-            (grpc.list_workers(ListWorkersRequest::default()).await.err(), VIEWERS),
-            (grpc.list_transactions(ListTransactionsRequest::default()).await.err(), VIEWERS),
-            (grpc.get_transaction_history(GetHistoryRequest::default()).await.err(), VIEWERS),
-            (grpc.get_job_history(GetHistoryRequest::default()).await.err(), VIEWERS),
-            (grpc.list_epochs(ListEpochsRequest::default()).await.err(), VIEWERS),
-            (grpc.get_cluster(GetClusterRequest::default()).await.err(), VIEWERS),
-            (grpc.get_activity(GetActivityRequest::default()).await.err(), VIEWERS),
-            (grpc.list_schedules(ListSchedulesRequest::default()).await.err(), VIEWERS),
-            (grpc.get_schedule(GetScheduleRequest::default()).await.err(), READERS),
-            (grpc.put_schedule(PutScheduleRequest::default()).await.err(), STEERERS),
-            (grpc.delete_schedule(DeleteScheduleRequest::default()).await.err(), STEERERS),
-            (grpc.abort_transaction(AbortTransactionRequest::default()).await.err(), &[Admin]),
-            (grpc.remove_shard(RemoveShardRequest::default()).await.err(), &[Admin]),
-            (grpc.report_trouble(ReportTroubleRequest::default()).await.err(), &[Shard]),
-            (grpc.report_lost_keys(ReportLostKeysRequest::default()).await.err(), &[Gateway]),
-            (grpc.audit(AuditRequest::default()).await.err(), &[Admin]),
-            (grpc.trust_disk(TrustDiskRequest::default()).await.err(), &[Admin]),
-            (grpc.add_replica(AddReplicaRequest::default()).await.err(), &[Admin]),
-            (grpc.remove_replica(RemoveReplicaRequest::default()).await.err(), &[Admin]),
-            (grpc.move_leadership(MoveLeadershipRequest::default()).await.err(), &[Admin]),
-            (grpc.backup(BackupRequest::default()).await.err(), &[Admin]),
-            (grpc.list_doubts(ListDoubtsRequest::default()).await.err(), VIEWERS),
-            (grpc.settle(SettleRequest::default()).await.err(), &[Admin]),
-            (grpc.reopen(ReopenRequest::default()).await.err(), &[Admin]),
-            (grpc.upgrade_cluster(UpgradeClusterRequest::default()).await.err(), &[Admin]),
-            (grpc.revoke_token(RevokeTokenRequest::default()).await.err(), &[Admin]),
+            (call!(get_status, GetStatusRequest {}), EVERYBODY),
+            (call!(submit_transaction, SubmitTransactionRequest::default()), SUBMITTERS),
+            (call!(submit_transaction, completing), &[Worker]),
+            (call!(submit_job, SubmitJobRequest::default()), SUBMITTERS),
+            (call!(get_transaction, GetTransactionRequest::default()), READERS),
+            (call!(get_job, GetJobRequest::default()), READERS),
+            (call!(cancel_job, CancelJobRequest::default()), STEERERS),
+            (call!(retry_job, RetryJobRequest::default()), STEERERS),
+            (call!(dismiss_job, DismissJobRequest::default()), STEERERS),
+            (call!(list_jobs, ListJobsRequest::default()), VIEWERS),
+            (call!(list_queues, ListQueuesRequest::default()), VIEWERS),
+            (call!(get_queue, GetQueueRequest::default()), VIEWERS),
+            (call!(update_queue, UpdateQueueRequest::default()), &[Admin]),
+            (call!(change_jobs, ChangeJobsRequest::default()), &[Admin]),
+            (call!(list_shards, ListShardsRequest::default()), VIEWERS),
+            (call!(list_workers, ListWorkersRequest::default()), VIEWERS),
+            (call!(list_transactions, ListTransactionsRequest::default()), VIEWERS),
+            (call!(get_transaction_history, GetHistoryRequest::default()), VIEWERS),
+            (call!(get_job_history, GetHistoryRequest::default()), VIEWERS),
+            (call!(list_epochs, ListEpochsRequest::default()), VIEWERS),
+            (call!(get_cluster, GetClusterRequest::default()), VIEWERS),
+            (call!(get_activity, GetActivityRequest::default()), VIEWERS),
+            (call!(list_schedules, ListSchedulesRequest::default()), VIEWERS),
+            (call!(get_schedule, GetScheduleRequest::default()), READERS),
+            (call!(put_schedule, PutScheduleRequest::default()), STEERERS),
+            (call!(delete_schedule, DeleteScheduleRequest::default()), STEERERS),
+            (call!(abort_transaction, AbortTransactionRequest::default()), &[Admin]),
+            (call!(remove_shard, RemoveShardRequest::default()), &[Admin]),
+            (call!(report_trouble, ReportTroubleRequest::default()), &[Shard]),
+            (call!(report_lost_keys, ReportLostKeysRequest::default()), &[Gateway]),
+            (call!(audit, AuditRequest::default()), &[Admin]),
+            (call!(trust_disk, TrustDiskRequest::default()), &[Admin]),
+            (call!(add_replica, AddReplicaRequest::default()), &[Admin]),
+            (call!(remove_replica, RemoveReplicaRequest::default()), &[Admin]),
+            (call!(move_leadership, MoveLeadershipRequest::default()), &[Admin]),
+            (call!(backup, BackupRequest::default()), &[Backup, Admin]),
+            (call!(list_doubts, ListDoubtsRequest::default()), VIEWERS),
+            (call!(settle, SettleRequest::default()), &[Admin]),
+            (call!(reopen, ReopenRequest::default()), &[Admin]),
+            (call!(upgrade_cluster, UpgradeClusterRequest::default()), &[Admin]),
+            (call!(revoke_token, RevokeTokenRequest::default()), &[Admin]),
         ];
-        for (number, (failure, allowed)) in calls.into_iter().enumerate() {
-            let code = failure.map(|status| Problem::from(status).code());
+        for (number, (call, allowed)) in calls.into_iter().enumerate() {
+            let code = call.await.map(|status| Problem::from(status).code());
             let expected: &[_] = match role {
                 None => &[Some(Code::Unauthenticated)],
                 Some(role) if allowed.contains(&role) => &[None, Some(Code::Invalid)],
@@ -156,11 +166,11 @@ fn claim(name: &str) -> Option<Claim> {
 }
 
 fn open_shard(name: &str) -> Body {
-    Body::OpenShard(OpenShard { claim: claim(name), ..Default::default() })
+    Body::OpenShard(OpenShard { claim: claim(name), receipts: Some(Default::default()), ..Default::default() })
 }
 
 fn open_worker(claim: Option<Claim>) -> Body {
-    Body::OpenWorker(OpenWorker { claim, queues: vec!["q".into()], slots: 1, received: 0 })
+    Body::OpenWorker(OpenWorker { claim, queues: vec!["q".into()], slots: 1, ..Default::default() })
 }
 
 pub(super) fn is_forbidden(answer: &reply::Body) -> bool {

@@ -144,7 +144,10 @@ async fn only_its_owner_can_read_what_a_replica_or_a_shard_stores() {
     cluster.cli(&format!("cluster backup {}", site.path("backup").display())).await.exits(0);
     in_site(site, "cluster init --data formatted --name a").await.exits(0);
     let peers = format!("a={},b={},c={}", site.address(50), site.address(51), site.address(52));
-    let restore = format!("cluster restore backup --drill --data restored --witness w --name a --peers {peers}");
+    let restore = format!(
+        "cluster restore backup --drill --data restored --witness w --name a --peers {peers} --now {}",
+        crate::disaster::now()
+    );
     in_site(site, &restore).await.exits(0);
     for node in ["replica-1", "shard-0"] {
         cluster.kill(node).await;

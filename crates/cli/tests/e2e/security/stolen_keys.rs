@@ -79,9 +79,13 @@ async fn an_sdk_sends_a_thief_nothing_once_its_ca_is_retired() {
 
 #[tokio::test]
 async fn a_gateway_leaves_a_thief_once_its_ca_is_retired_and_not_for_a_ca_that_is_added() {
-    let cluster = Cluster::start("--secure --replicas 1 --gateways 1 --shards 0 --workers 0").await;
+    let mut cluster = Cluster::start("--secure --replicas 1 --gateways 1 --shards 0 --workers 0").await;
     let thief = Thief::start(&cluster).await;
     cluster.kill("gateway-1").await;
+    // New credentials make a gateway link again, by whichever address answers first. So this one is shut until the end.
+    let advertised = cluster.site.address(51);
+    cluster.kill("replica-1").await;
+    cluster.restart_with("replica-1", &["--advertise", &advertised]);
     let mut argv = cluster.node("gateway-1").argv[1..].to_vec();
     let replicas = argv.iter().position(|argument| argument == "--replicas").unwrap() + 1;
     argv[replicas].clone_from(&thief.address);
@@ -93,5 +97,12 @@ async fn a_gateway_leaves_a_thief_once_its_ca_is_retired_and_not_for_a_ca_that_i
 
     change_certificates(&cluster, &["retire ca"]).await;
     until("the thief has lost its connections", async || thief.connections.load(Relaxed) == 0).await;
+    let (listener, replica) = (TcpListener::bind(advertised).await.unwrap(), cluster.site.address(0));
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = listener.accept().await {
+            let mut far = TcpStream::connect(&replica).await.unwrap();
+            tokio::spawn(async move { copy_bidirectional(&mut near, &mut far).await });
+        }
+    });
     cluster.until_serving("gateway-1").await;
 }

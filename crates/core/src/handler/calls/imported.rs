@@ -21,8 +21,11 @@ pub(super) fn other_job_ids(jobs: &[Keyed<JobSpec>], view: &View) -> Vec<(usize,
 }
 
 /// The position of the job whose id was at this place in a look-up, which lists the jobs' own ids and then the others.
+/// The name of the transaction's branches comes last, and has the position after the last job's.
 pub(super) fn job_at(place: usize, jobs: &[Keyed<JobSpec>], view: &View) -> usize {
-    place.checked_sub(jobs.len()).map_or(place, |other| other_job_ids(jobs, view)[other].0)
+    place
+        .checked_sub(jobs.len())
+        .map_or(place, |other| other_job_ids(jobs, view).get(other).map_or(jobs.len(), |it| it.0))
 }
 
 pub(crate) fn held_by_a_transaction() -> Refusal {

@@ -5,12 +5,6 @@
 
 use std::time::Duration;
 
-use crate::{
-    ClusterVersion, Lineage,
-    handler::{Action, Call},
-    state::View,
-};
-
 /// Callers repeat their calls for about this long after an outage, or after their gateway has changed its home.
 const RETRIES_EXPECTED_FOR: Duration = Duration::from_secs(1);
 /// Each submission that was not worth logging has this many more screened. So screening stops below that share.
@@ -22,19 +16,6 @@ const SUBMISSIONS_PER_EXCUSE: usize = 16;
 const MOST_EXCUSES: usize = 64;
 /// The detour costs little beside writing this much on every replica.
 const LARGE_BYTES: u32 = 16 << 10;
-
-/// A right clock is less far ahead of the last entry's time than this.
-const USUAL_LEAD: Duration = Duration::from_millis(500);
-
-/// Whether a submission may have a key that version 5 would take from the log, and that could run twice.
-pub(super) fn has_keys_to_screen(Call { id, action, .. }: &Call, view: &View) -> bool {
-    if view.versions().current >= ClusterVersion::SIXTH {
-        return false;
-    }
-    let completes = matches!(action, Action::Begin(transaction) if transaction.spec.completes.is_some());
-    let mut ids = action.jobs().iter().map(|job| job.id).chain([*id]);
-    (completes && view.lineage != Lineage(1)) || ids.any(|id| id.time() > Some(view.wall + USUAL_LEAD))
-}
 
 #[derive(Default)]
 pub(in crate::handler) struct Screen {

@@ -8,7 +8,7 @@ use crate::{
 
 #[test]
 fn a_claim_with_other_queues_neither_gets_nor_keeps_alive_its_session() {
-    for version in [ClusterVersion::FIRST, ClusterVersion::NEWEST] {
+    for version in [ClusterVersion::OLDEST_SERVED, ClusterVersion::NEWEST] {
         let mut fixture = Fixture::new(Settings::default());
         fixture.apply(Upgrade(version).encode());
         fixture.claim_worker();

@@ -27,7 +27,13 @@ fn cancel(key: &str) -> old::state::Command {
 
 fn transaction(job_key: &str) -> TransactionSpec {
     let parts = [PartSpec { shard: "s".into(), payload: Default::default() }].into_iter().collect();
-    TransactionSpec { parts, jobs: vec![job(job_key, 1)], completes: None, vote_timeout: Duration::from_secs(30) }
+    TransactionSpec {
+        parts,
+        jobs: vec![job(job_key, 1)],
+        completes: None,
+        vote_timeout: Duration::from_secs(30),
+        branch: None,
+    }
 }
 
 fn begin(key: &str, job_key: &str) -> old::state::Command {
@@ -210,7 +216,14 @@ fn an_imported_job_that_leaves_its_page_while_the_disk_is_read_is_still_found() 
             let (ticket, through) = (fixture.take_look_ups()[0].ticket, fixture.state().applied());
             fixture.now += Duration::from_secs(2);
             shelf::unshelve(&mut fixture, stays_in_memory);
-            fixture.handler().take_found(Found { ticket, record: None, shelved: None, taken_job: None, through });
+            fixture.handler().take_found(Found {
+                ticket,
+                record: None,
+                retried_as: None,
+                shelved: None,
+                taken_job: None,
+                through,
+            });
             fixture.settle();
             let refusal = match fixture.answer_to(call).expect("it is answered") {
                 Reply::Refused(refusal) => Some(refusal.code),

@@ -74,7 +74,7 @@ fn a_job_that_moves_while_the_disk_is_read_is_still_read_or_cancelled() {
             let through = fixture.state().applied();
             move_it(&mut fixture);
             let record = fixture.records.first().map(|(_, record)| Box::new(record.clone())).filter(|_| !sees_old_row);
-            fixture.handler().take_found(Found { ticket, record, shelved, taken_job: None, through });
+            fixture.handler().take_found(Found { ticket, record, retried_as: None, shelved, taken_job: None, through });
             fixture.settle();
             let expected = if cancels || nth == 2 { JobState::Cancelled } else { JobState::Waiting };
             assert_eq!(state_in(&fixture, call), expected);
@@ -91,7 +91,7 @@ fn a_read_that_the_disk_answers_only_after_the_job_has_finished_still_finds_it()
     fixture.settle();
 
     let (record, through) = (Some(Box::new(fixture.records[0].1.clone())), fixture.state().applied());
-    fixture.handler().take_found(Found { ticket, record, shelved: None, taken_job: None, through });
+    fixture.handler().take_found(Found { ticket, record, retried_as: None, shelved: None, taken_job: None, through });
     fixture.settle();
     assert_eq!(state_in(&fixture, read), JobState::Cancelled);
 }

@@ -10,14 +10,15 @@ const TAKE: u64 = 1000;
 
 fn send_take(fixture: &mut Fixture) {
     let (id, wait) = (TakeId::new("q", "w", "r"), Duration::from_secs(30));
-    let take = Take { id, worker: "w".into(), queue: "q".into(), epoch: Epoch(0), lease: None, wait };
+    let take = Take { id, worker: "w".into(), queue: "q".into(), epoch: Epoch(0), lease: None, wait, confirms: false };
     fixture.send(TAKE, Request::WorkerCall(Box::new(WorkerCall::Take(take))));
     fixture.settle();
 }
 
 /// The gateway has been asked to vouch for a take, for which there is an at-most-once job.
 fn with_offer() -> impl Iterator<Item = Fixture> {
-    let cases = [ClusterVersion::FIRST, ClusterVersion::NEWEST].into_iter().flat_map(|it| [(it, false), (it, true)]);
+    let cases =
+        [ClusterVersion::OLDEST_SERVED, ClusterVersion::NEWEST].into_iter().flat_map(|it| [(it, false), (it, true)]);
     cases.map(|(version, job_is_first)| {
         let mut fixture = Fixture::new(Settings::default());
         fixture.apply(Upgrade(version).encode());
@@ -76,20 +77,6 @@ fn a_job_that_has_been_sent_goes_back_only_on_the_gateways_word() {
 }
 
 #[test]
-fn a_gateway_that_cannot_vouch_is_given_jobs_only_until_the_raise() {
-    for (version, state) in [(ClusterVersion::FIRST, JobState::Running), (ClusterVersion::SIXTH, JobState::Waiting)] {
-        let mut fixture = Fixture::new(Settings::default());
-        let build = crate::Build { newest: ClusterVersion::FIRST, ..Default::default() };
-        let old = GatewayId { name: "g".into(), address: "g:1".into(), zone: "".into(), is_embedded: false, build };
-        fixture.send(0, Request::Hello(old));
-        send_take(&mut fixture);
-        fixture.apply(Upgrade(version).encode());
-        fixture.enqueue("j", 0, Milestone::Saved);
-        assert_eq!(state_after(&mut fixture, Input::Requests(vec![])), state);
-    }
-}
-
-#[test]
 fn a_replica_that_is_full_of_submissions_still_takes_heartbeats_and_completions() {
     for (max_calls, payload_bytes) in [(32, 0), (1000, 1 << 20)] {
         let mut fixture = Fixture::new(Settings { max_calls, ..Settings::default() });
@@ -109,6 +96,7 @@ fn a_replica_that_is_full_of_submissions_still_takes_heartbeats_and_completions(
             jobs: vec![],
             completes,
             vote_timeout: Duration::from_secs(1),
+            branch: None,
         };
         let begin = Action::Begin(Box::new(Keyed::new(Kind::Transaction, "t".into(), spec)));
         let completion = fixture.call(Kind::Transaction, "t", begin, Milestone::Saved);

@@ -147,6 +147,7 @@ fn a_replica_that_is_behind_catches_up_before_it_forbids_a_completion() {
             jobs: vec![],
             completes: Some(attempt.into()),
             vote_timeout: Duration::from_secs(1),
+            branch: None,
         };
         let begin = Action::Begin(Box::new(Keyed::new(Kind::Transaction, "t".into(), spec)));
         let scope = Arc::new(crate::QueueScope(vec![crate::Names(own_queue.into())]));

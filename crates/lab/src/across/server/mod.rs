@@ -146,6 +146,7 @@ impl<'a> Server<'a> {
         if is_replica {
             self.monitor.started(0, process.id());
         }
+        self.share.threads.started(self.node, process.id());
         self.process = Some(process);
         Ok(())
     }

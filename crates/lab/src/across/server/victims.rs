@@ -16,7 +16,7 @@ pub fn choose(workload: &Workload, earlier: &[Vec<Node>], leader: Option<Node>) 
         Target::Leader => (leader, leader),
         Target::Follower => (None, leader),
         Target::Any(_) => (None, None),
-        Target::Zone => unreachable!("a plan has no zones"),
+        Target::Zone | Target::Region => unreachable!("a plan has no zones"),
         Target::Named(node) => return vec![node],
         Target::VictimsOf(other) => return earlier[other].clone(),
     };

@@ -41,6 +41,9 @@ pub struct ControlCounts {
     completions_committed: usize,
     completions_aborted: usize,
     ticks: usize,
+    /// These may or may not have left a record.
+    #[serde(skip)]
+    pub(super) changes_in_doubt: u64,
 }
 
 impl ControlCounts {
@@ -76,10 +79,10 @@ pub fn check(controls: &Controls, history: &ControlHistory, faults: &[Injected],
     checker.check_pauses();
     checker.check_ticks();
 
-    let counts = checker.counts;
+    let counts = ControlCounts { changes_in_doubt: history.changes_sent - history.changes_recorded, ..checker.counts };
     let keys = history.jobs.len() + counts.completions_committed + counts.completions_aborted + counts.ticks;
     tally.counts.keys_checked += keys as u64;
-    tally.counts.keys_on_record += keys as u64;
+    tally.counts.keys_on_record += keys as u64 + history.changes_recorded;
     counts
 }
 

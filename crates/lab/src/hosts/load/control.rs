@@ -12,11 +12,18 @@ pub enum Command {
     /// Start the warm-up at this moment.
     Start(Micros),
     /// Send extra operations now, each client in turn.
-    Burst { operations: u32, abandon: bool, small: bool },
+    Burst {
+        operations: u32,
+        abandon: bool,
+        small: bool,
+    },
     /// Drop the connections of those of these clients that live here.
     Disconnect(Vec<u32>),
     /// This replica is leaving the group, so the final reads pass it over.
     Replaced(u32),
+    /// Clients in this zone have nothing new to submit, until it is back.
+    RegionLost(String),
+    RegionBack(String),
     /// Read every key once all calls have returned, and end.
     ReadBack,
 }

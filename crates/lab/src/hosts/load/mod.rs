@@ -13,7 +13,7 @@ mod sweep;
 
 use std::sync::{
     Arc, Mutex, MutexGuard, OnceLock,
-    atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
+    atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
 };
 
 use anyhow::{Context, Result, bail};
@@ -34,7 +34,7 @@ use crate::{
     clock::{self, Micros, SECOND},
     history::{Purpose, Record},
     script::{Arrivals, Op, Origin, Random},
-    workload::Kind,
+    workload::{Kind, Node},
 };
 
 const CONNECT_WITHIN: Micros = 60 * SECOND;
@@ -86,6 +86,8 @@ struct Load {
     pinned: Vec<Client>,
     /// A bit for each of those that has been replaced.
     replaced: AtomicU32,
+    /// Its region is, so its users have gone too.
+    is_lost: AtomicBool,
     serial: AtomicU64,
     /// When the warm-up starts.
     began: OnceLock<Micros>,
@@ -154,14 +156,19 @@ impl Load {
             Ok(Client::new(Connection::with_options(options)?).retry_budget(RetryBudget::default()))
         };
         let pinned = host.args.endpoints.iter().map(pin).collect::<Result<_>>()?;
-        let (serial, replaced, began) = Default::default();
+        let (serial, replaced, is_lost, began) = Default::default();
         // Room to spare, because copying millions of keys to a larger list would make the load late.
         let workload = &host.script.workload;
         let room = 1.1 * workload.expected_operations() / f64::from(workload.processes(Kind::Client));
         let register =
             Register { saved: Vec::with_capacity((room as usize).min(MOST_KEYS_RESERVED)), ..Register::default() }
                 .into();
-        Ok((Self { host, callers, pinned, replaced, serial, began, register, tasks: TaskTracker::new() }, queues))
+        let tasks = TaskTracker::new();
+        Ok((Self { host, callers, pinned, replaced, is_lost, serial, began, register, tasks }, queues))
+    }
+
+    fn is_in(&self, zone: &str) -> bool {
+        self.host.script.workload.zone_of(Node { kind: Kind::Client, index: self.host.args.process }) == Some(zone)
     }
 
     fn register(&self) -> MutexGuard<'_, Register> {
@@ -208,6 +215,9 @@ impl Load {
             for due in Arrivals::new(workload, self.host.args.process) {
                 let due = start + clock::from_seconds(due);
                 pacer.wait_until(due).await?;
+                if self.is_lost.load(Relaxed) {
+                    continue;
+                }
                 while self.tasks.len() >= MOST_IN_FLIGHT {
                     tokio::time::sleep(std::time::Duration::from_millis(1)).await;
                 }
@@ -278,7 +288,9 @@ impl Load {
                     Notice::Disconnected.print();
                 }
                 Some(Command::Replaced(replica)) => _ = self.replaced.fetch_or(1 << replica, Relaxed),
-                Some(Command::Start(_)) => {}
+                Some(Command::RegionLost(zone)) if self.is_in(&zone) => self.is_lost.store(true, Relaxed),
+                Some(Command::RegionBack(zone)) if self.is_in(&zone) => self.is_lost.store(false, Relaxed),
+                Some(Command::Start(_) | Command::RegionLost(_) | Command::RegionBack(_)) => {}
                 Some(Command::ReadBack) | None => return,
             }
         }

@@ -24,12 +24,14 @@ const EVERY: Micros = 200 * MILLISECOND;
 const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
 
 pub(super) fn start(load: &'static Load, from: Micros, to: Micros) -> Result<()> {
-    let args = &load.host.args;
+    let (args, workload) = (&load.host.args, &load.host.script.workload);
     let replicas = (0..).map(Node::replica).zip(&args.endpoints);
     let gateways = (0..).map(|index| Node { kind: Kind::Gateway, index }).zip(&args.gateways);
     let servers = Vec::from_iter(replicas.chain(gateways));
     for (turn, &(server, address)) in servers.iter().enumerate() {
-        let options = load.host.options()?;
+        let mut options = load.host.options()?;
+        // This process may be in the region that is lost, so its probes come from outside all of them.
+        options.local_address.take_if(|_| (0..workload.fault.len()).any(|fault| workload.hits_region(fault)));
         let first = from + EVERY * turn as Micros / servers.len() as Micros;
         load.tasks.spawn(async move {
             for due in (first..to).step_by(EVERY as usize) {

@@ -46,9 +46,6 @@ pub struct Args {
     /// The folder that holds each shard's data
     #[arg(long)]
     data: PathBuf,
-    /// Serve although the cluster has quarantined these shards
-    #[arg(long)]
-    accept_data_loss: bool,
 }
 
 /// One item's stock.
@@ -74,19 +71,19 @@ impl Audited for Stock {
 }
 
 /// Serves until SIGTERM, and then writes each shard's stock to the history.
-pub fn run(Args { host, data, accept_data_loss }: Args) -> Result<()> {
+pub fn run(Args { host, data }: Args) -> Result<()> {
     // It lives as long as the process, and every shard needs it.
     let host: &'static Host = Box::leak(Box::new(Host::start(host, Kind::Shard)?));
     let threads_at = |parts_per_s: f64| (host.script.peak_parts_per_s(host.args.process) / parts_per_s).ceil() as usize;
     if host.script.workload.cluster.shard_sync {
         let threads = host.hosted.len().div_ceil(SHARDS_PER_THREAD_SYNCED);
-        serve_all(host, threads, accept_data_loss, |name| on_disk(&data.join(name), Durability::Synced))
+        serve_all(host, threads, |name| on_disk(&data.join(name), Durability::Synced))
     } else if host.args.no_faults {
         let threads = threads_at(PARTS_PER_THREAD_PER_S_IN_MEMORY);
-        serve_all(host, threads, accept_data_loss, |_| Ok((Counters::default(), Discard)))
+        serve_all(host, threads, |_| Ok((Counters::default(), Discard)))
     } else {
         let threads = threads_at(PARTS_PER_THREAD_PER_S);
-        serve_all(host, threads, accept_data_loss, |name| on_disk(&data.join(name), Durability::Unsynced))
+        serve_all(host, threads, |name| on_disk(&data.join(name), Durability::Unsynced))
     }
 }
 
@@ -98,7 +95,6 @@ fn on_disk(folder: &Path, durability: Durability) -> io::Result<(Stock, Disk)> {
 fn serve_all<S: Audited, B: Backend + Send + 'static>(
     host: &'static Host,
     threads: usize,
-    accept_data_loss: bool,
     open: impl Fn(&str) -> io::Result<(S, B)>,
 ) -> Result<()> {
     let tasks = if host.uses_links() { 1 } else { host.hosted.len() };
@@ -110,7 +106,7 @@ fn serve_all<S: Audited, B: Backend + Send + 'static>(
             let logic = Recorded { stock, shard, keys: host.script.keys, history: host.history.clone() };
             let ledger = Ledger::open(&name, logic, backend)?;
             host.history.record(Record::Opened { shard, position: ledger.position() });
-            ledgers.push(if accept_data_loss { ledger.accept_data_loss() } else { ledger });
+            ledgers.push(ledger);
         }
 
         if host.uses_links() {

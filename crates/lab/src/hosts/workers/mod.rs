@@ -33,7 +33,7 @@ pub fn run(args: HostArgs) -> Result<()> {
         let mut workers = JoinSet::new();
         for &number in &host.hosted {
             let worker = Worker::new(&connection, (0..workload.jobs.queues).map(queue_name));
-            let worker = worker.name(Kind::Worker.name(number)).slots(workload.cluster.worker_slots);
+            let worker = worker.name(Kind::Worker.name(number)).slots(workload.cluster.worker_slots).sharing_runtime();
             roster.enrol(worker.id(), number);
             let handler = move |attempt| handle(host, number, attempt);
             let run = worker.run_until(stop.clone().cancelled_owned(), handler);

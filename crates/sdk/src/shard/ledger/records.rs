@@ -1,10 +1,12 @@
-//! The ledger's own records, as they are stored: a byte for the format, and then postcard.
+//! The ledger's own records, as they are stored: a byte for the format, and then postcard. A vote's context follows
+//! that, where the SDKs up to 0.3.0 do not look.
 
 use std::io;
 
 use bytes::Bytes;
 use gavel_proto::{Vote, limits};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use smallvec::SmallVec;
 
 use crate::{participant::Fence, shard::Receipts};
 
@@ -30,6 +32,9 @@ pub(super) struct Voted {
     pub(super) payload: Bytes,
     pub(super) retryable: bool,
     pub(super) truncated: bool,
+    /// That of its prepare. It is usually short enough to need no allocation.
+    #[serde(skip)]
+    pub(super) context: SmallVec<[u8; 32]>,
 }
 
 impl Voted {
@@ -44,16 +49,29 @@ pub(super) trait Record: Serialize + DeserializeOwned {
 
     fn from_format_1(old: Self::Format1) -> Self;
 
+    /// What follows the postcard, to the end of the record.
+    fn trailer(&self) -> &[u8] {
+        &[]
+    }
+
+    fn with_trailer(self, _trailer: &[u8]) -> Self {
+        self
+    }
+
     fn encode(&self) -> Bytes {
-        let size = postcard::experimental::serialized_size(self).expect("records always encode");
-        let mut bytes = vec![FORMAT; 1 + size];
-        postcard::to_slice(self, &mut bytes[1..]).expect("it was measured");
+        let end = 1 + postcard::experimental::serialized_size(self).expect("records always encode");
+        let mut bytes = vec![FORMAT; end + self.trailer().len()];
+        postcard::to_slice(self, &mut bytes[1..end]).expect("it was measured");
+        bytes[end..].copy_from_slice(self.trailer());
         bytes.into()
     }
 
     fn decode(bytes: &[u8]) -> io::Result<Self> {
         match bytes {
-            [FORMAT, record @ ..] => postcard::from_bytes(record).map_err(io::Error::other),
+            [FORMAT, record @ ..] => {
+                let (record, trailer): (Self, _) = postcard::take_from_bytes(record).map_err(io::Error::other)?;
+                Ok(record.with_trailer(trailer))
+            }
             [1, record @ ..] => postcard::from_bytes(record).map(Self::from_format_1).map_err(io::Error::other),
             _ => Err(io::Error::other("this shard's data is in a newer format; upgrade the shard")),
         }
@@ -74,10 +92,32 @@ impl Record for Voted {
     fn from_format_1((number, transaction_key, yes, detail, payload): Self::Format1) -> Self {
         // That format did not say, and a detail that fills the limit was almost certainly longer.
         let truncated = detail.len() == limits::DETAIL_BYTES;
-        Self { number, transaction_key, yes, detail, payload, retryable: false, truncated }
+        Self { number, transaction_key, yes, detail, payload, retryable: false, truncated, context: SmallVec::new() }
+    }
+
+    fn trailer(&self) -> &[u8] {
+        &self.context
+    }
+
+    fn with_trailer(self, trailer: &[u8]) -> Self {
+        Self { context: SmallVec::from_slice(trailer), ..self }
     }
 }
 
 pub(super) fn voted_key(number: u64) -> Vec<u8> {
     [VOTED_PREFIX, &number.to_be_bytes()].concat()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_vote_keeps_its_context_where_an_older_library_does_not_look() {
+        let plain = Voted { number: 7, payload: "work".into(), ..Voted::default() }.encode();
+        let voted = Voted { context: SmallVec::from_slice(b"context"), ..Voted::decode(&plain).unwrap() };
+        assert_eq!(voted.encode(), [&plain[..], b"context"].concat());
+        assert_eq!(Voted::decode(&voted.encode()).unwrap().context[..], *b"context");
+        assert_eq!(postcard::from_bytes::<Voted>(&voted.encode()[1..]).unwrap().payload, "work");
+    }
 }

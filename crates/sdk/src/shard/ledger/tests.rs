@@ -148,7 +148,11 @@ fn the_position_never_goes_back_is_claimed_only_once_saved_and_skips_only_an_acc
 
     ledger.open_session(&opened(1, 9)).unwrap();
     assert_eq!(ledger.position(), 3);
-    let mut ledger = ledger.accept_data_loss();
+    let reason = "it has lost data; use --accept-data-loss";
+    let named = ledger.judge_loss(reason).unwrap_err().to_string();
+    let mut ledger = ledger.accept_data_loss(named.rsplit(' ').next().unwrap());
+    ledger.judge_loss("it has lost other data; use --accept-data-loss").unwrap_err();
+    ledger.judge_loss(reason).unwrap();
     ledger.open_session(&opened(1, 9)).unwrap();
     assert_eq!(ledger.position(), 9);
 }

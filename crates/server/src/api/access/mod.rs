@@ -180,7 +180,8 @@ impl Caller {
         let Some(pass) = &self.0 else { return Ok(()) };
         if need.roles().contains(&pass.claims.role) {
             // Apart from its status, a replica does the rest only once it has caught up.
-            return if matches!(need, Need::View | Need::Operate) { pass.amnesia.check(&pass.claims) } else { Ok(()) };
+            let is_served_while_behind = matches!(need, Need::View | Need::Operate | Need::BackUp);
+            return if is_served_while_behind { pass.amnesia.check(&pass.claims) } else { Ok(()) };
         }
         let (role, allowed) = (pass.claims.role, Vec::from_iter(need.roles().iter().map(Role::to_string)).join(" or "));
         Err(Problem::new(Code::Forbidden, format!("the role {role} may not do this; use a token for {allowed}")))

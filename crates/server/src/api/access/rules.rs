@@ -16,8 +16,10 @@ pub(super) enum Need {
     Steer,
     /// See lists, histories and metrics.
     View,
-    /// Change the cluster or a queue, act on jobs in bulk, or copy all that the cluster holds.
+    /// Change the cluster or a queue, or act on jobs in bulk.
     Operate,
+    /// Copy all that the cluster holds.
+    BackUp,
     /// Be either of the next two.
     Participate,
     BeShard,
@@ -37,6 +39,7 @@ impl Need {
             Self::Steer => &[Client, Admin],
             Self::View => &[Viewer, Admin],
             Self::Operate => &[Admin],
+            Self::BackUp => &[Backup, Admin],
             Self::Participate => &[Shard, Worker],
             Self::BeShard => &[Shard],
             Self::BeWorker => &[Worker],
@@ -137,7 +140,7 @@ const GRPC: &[(&str, Need)] = &[
     ("/gavel.v1.Gavel/RemoveReplica", Need::Operate),
     ("/gavel.v1.Gavel/MoveLeadership", Need::Operate),
     ("/gavel.v1.Gavel/UpgradeCluster", Need::Operate),
-    ("/gavel.v1.Gavel/Backup", Need::Operate),
+    ("/gavel.v1.Gavel/Backup", Need::BackUp),
     ("/gavel.v1.Gavel/Settle", Need::Operate),
     ("/gavel.v1.Gavel/Reopen", Need::Operate),
     ("/gavel.v1.Gavel/Audit", Need::Operate),
@@ -264,6 +267,7 @@ pub(super) fn for_item(item: &Body) -> (Need, Option<&str>) {
         Body::OpenWorker(open) => (Need::BeWorker, open.claim.as_ref().map(|claim| claim.name.as_str())),
         // A report counts only for the session that was opened on the same stream.
         Body::ShardReport(_) | Body::Inventory(_) => (Need::BeShard, None),
+        Body::DoomBranch(_) | Body::AskAboutBranch(_) => (Need::BeShard, None),
         Body::WorkerReport(_) => (Need::BeWorker, None),
         Body::TakeJob(take) => (Need::BeWorker, Some(&take.worker)),
         // Whose attempt it names can be told only when it is applied.

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use gavel_core::{
-    ClusterVersion, Lineage, Token, UnixMillis,
+    Lineage, Token, UnixMillis,
     state::{BulkId, State},
 };
 use gavel_proto::JobState;
@@ -40,8 +40,6 @@ impl Position {
     pub(super) fn first(state: &State, listed: JobState) -> Self {
         let (cut_off, entered_by) = match listed {
             JobState::Running => (state.operations(), Some(EnteredBy::Running(state.last_token()))),
-            // Release 0.2.0 refuses a page that has this field. For running jobs that is as well: it would empty the queue.
-            JobState::Waiting if state.versions().current < ClusterVersion::SIXTH => (state.operations(), None),
             JobState::Waiting => (state.operations(), Some(EnteredBy::Waiting(state.wall()))),
             _ => (state.applied().0, None),
         };

@@ -56,8 +56,12 @@ impl Frame {
         self.rest.len()
     }
 
+    pub(crate) fn is_one_batch(&self) -> bool {
+        self.items <= BATCH_ITEMS
+    }
+
     pub(crate) fn take_batch(&mut self) -> Result<Self, Status> {
-        if self.items <= BATCH_ITEMS {
+        if self.is_one_batch() {
             return Ok(std::mem::take(self));
         }
         let mut after = &self.rest[..];

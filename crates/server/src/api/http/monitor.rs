@@ -30,11 +30,8 @@ pub(super) fn router() -> Router<Arc<Monitor>> {
         .route("/v1/activity", get(get_activity))
         .route("/v1/epochs", get(async |State(api): Api, _: NoQuery| ok(api.epochs().await?)))
         .route("/v1/queues", get(list_queues))
-        .route("/v1/shards", get(async |State(api): Api, _: NoQuery| ok(json!({ "shards": api.shards().await? }))))
-        .route(
-            "/v1/workers",
-            get(async |State(api): Api, Extension(caller): Who, _: NoQuery| ok(api.workers(&caller).await?)),
-        )
+        .route("/v1/shards", get(list_shards))
+        .route("/v1/workers", get(list_workers))
         .route("/v1/transactions", get(list_transactions))
         .route("/v1/transactions/{key}/history", history(Kind::Transaction))
         .route("/v1/jobs/{key}/history", history(Kind::Job))
@@ -67,8 +64,25 @@ async fn get_history(
     ok(api.history(&caller, kind, key).await?)
 }
 
-async fn list_queues(State(api): Api, Extension(caller): Who, _: NoQuery) -> Answer {
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Listing {
+    stale: bool,
+}
+
+async fn list_queues(State(api): Api, Extension(caller): Who, Params(Listing { stale }): Params<Listing>) -> Answer {
+    api.catch_up_unless(stale).await?;
     ok(json!({ "queues": api.queues(&caller).await? }))
+}
+
+async fn list_shards(State(api): Api, Params(Listing { stale }): Params<Listing>) -> Answer {
+    api.catch_up_unless(stale).await?;
+    ok(json!({ "shards": api.shards().await? }))
+}
+
+async fn list_workers(State(api): Api, Extension(caller): Who, Params(Listing { stale }): Params<Listing>) -> Answer {
+    api.catch_up_unless(stale).await?;
+    ok(api.workers(&caller).await?)
 }
 
 async fn get_readiness(State(api): Api) -> Result<&'static str, Failure> {
@@ -91,10 +105,15 @@ struct Open {
     older_than_ms: u64,
     shard: String,
     limit: Option<u32>,
+    stale: bool,
 }
 
-async fn list_transactions(State(api): Api, Params(Open { older_than_ms, shard, limit }): Params<Open>) -> Answer {
-    ok(api.list_transactions(ListTransactionsRequest { older_than_ms, shard, limit }).await?)
+async fn list_transactions(
+    State(api): Api,
+    Params(Open { older_than_ms, shard, limit, stale }): Params<Open>,
+) -> Answer {
+    api.catch_up_unless(stale).await?;
+    ok(api.list_transactions(ListTransactionsRequest { older_than_ms, shard, limit, stale }).await?)
 }
 
 async fn get_metrics(State(api): Api) -> Answer {

@@ -12,12 +12,51 @@ pub(super) static DOCUMENT: LazyLock<String> = LazyLock::new(|| {
         properties[name]["type"] = json_type.into();
         properties[name]["description"] = description.into();
     }
+    widen_integers(&mut document);
     format!("{document:#}\n")
 });
+
+/// Generators give 32 bits to an integer that has no format. Times pass that, as do epochs and tokens after a restore.
+fn widen_integers(value: &mut Value) {
+    match value {
+        Value::Array(items) => items.iter_mut().for_each(widen_integers),
+        Value::Object(members) => {
+            members.values_mut().for_each(widen_integers);
+            let is_integer = |name: &Value| name == "integer";
+            let kind = members.get("type").unwrap_or(&Value::Null);
+            if is_integer(kind) || kind.as_array().is_some_and(|names| names.iter().any(is_integer)) {
+                members.insert("format".into(), "int64".into());
+            }
+        }
+        _ => {}
+    }
+}
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Every object in the document, at any depth.
+    fn objects(value: &Value) -> Vec<&Value> {
+        match value {
+            Value::Array(items) => items.iter().flat_map(objects).collect(),
+            Value::Object(members) => members.values().flat_map(objects).chain([value]).collect(),
+            _ => Vec::new(),
+        }
+    }
+
+    #[test]
+    fn every_integer_has_64_bits_and_every_required_member_is_defined() {
+        let document: Value = serde_json::from_str(&DOCUMENT).unwrap();
+        for schema in objects(&document) {
+            if !schema["type"].is_object() && schema["type"].to_string().contains("integer") {
+                assert_eq!(schema["format"], "int64", "{schema}");
+            }
+            for name in schema["required"].as_array().into_iter().flatten() {
+                assert!(schema["properties"].get(name.as_str().unwrap()).is_some(), "{name} in {schema}");
+            }
+        }
+    }
 
     #[test]
     fn every_member_of_a_job_is_described_with_a_type_that_is_accepted() {

@@ -2,11 +2,14 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use gavel_proto::{Code, Condition, GatewayView, Problem, ReplicaView, Role};
+use gavel_proto::{Code, Condition, GatewayView, Problem, ReplicaView, Role, StandbyView};
 use prost::Message;
 
 use super::{Glance, Monitor, revocations::Revocations};
-use crate::meters::{METERS, Operation, Source};
+use crate::{
+    api::standbys,
+    meters::{METERS, Operation, Source},
+};
 
 /// Protobuf, so that replicas of different versions can show one another during an upgrade.
 #[derive(Clone, Message)]
@@ -25,6 +28,9 @@ pub(super) struct Bulletin {
     pub(super) refuses_new_work: Option<Problem>,
     #[prost(message, optional, tag = "85")]
     pub(super) revocations: Option<Revocations>,
+    /// Those that have asked it for backups.
+    #[prost(message, repeated, tag = "90")]
+    pub(super) standbys: Vec<StandbyView>,
 }
 
 /// Since the replica started, so that a lost bulletin loses nothing.
@@ -60,10 +66,7 @@ impl Bulletin {
             Role::Candidate => Condition::Candidate,
             Role::Follower | Role::Unspecified => Condition::Follower,
         };
-        let (space, draft_bytes) = {
-            let memory = monitor.memory();
-            (memory.space, memory.draft_bytes)
-        };
+        let space = monitor.memory().space;
         let replica = ReplicaView {
             name: status.name.clone(),
             address: Some(monitor.address.clone()),
@@ -77,12 +80,12 @@ impl Bulletin {
             version: Some(env!("CARGO_PKG_VERSION").into()),
             newest_cluster_version: Some(status.newest_cluster_version),
             started_at_ms: Some(monitor.started_at_ms),
-            // Room is kept for a whole snapshot. Counting one twice would make it seem that none fits, and give its room away.
-            disk_free_bytes: space.map(|space| space.free_bytes + draft_bytes),
+            disk_free_bytes: space.map(|space| space.free_bytes),
             disk_size_bytes: space.map(|space| space.size_bytes),
             disk_hung_for_ms: load.disk_hung_for.map(|time| time.as_millis() as u64),
             shedding: METERS.shedding(),
             damaged_shelf_pages: METERS.damaged_shelf_pages.load(Relaxed),
+            has_lasting_witness: Some(monitor.has_lasting_witness),
             // The rest is for whoever reads it to say.
             ..ReplicaView::default()
         };
@@ -99,11 +102,17 @@ impl Bulletin {
             gateways,
             refuses_new_work: status.refuses_new_work.clone(),
             revocations: None,
+            standbys: monitor.service.standbys.views(),
         }
     }
 }
 
 impl Heard {
+    /// The last bulletin of a replica that is out of touch grows no older, so it is left out.
+    pub(super) fn standbys(all: &[Self]) -> Vec<StandbyView> {
+        standbys::merge(all.iter().filter(|heard| heard.is_in_touch).flat_map(|heard| &heard.bulletin.standbys))
+    }
+
     pub(super) fn decode(carried: &gavel_core::Bulletin) -> Option<Self> {
         let bulletin =
             Bulletin::decode(carried.contents.clone()).inspect_err(|_| METERS.note_dropped(Source::Replica)).ok()?;

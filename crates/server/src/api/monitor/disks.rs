@@ -6,7 +6,7 @@ use std::{cmp::Reverse, collections::VecDeque, path::Path};
 
 use gavel_core::Room;
 use gavel_proto::ReplicaView;
-use gavel_storage::snapshot::draft_bytes_in;
+use gavel_storage::snapshot;
 
 use super::words::{self, Quorum};
 use crate::{
@@ -31,6 +31,12 @@ const LAST_LOG_BYTES: u64 = 16 << 20;
 const LEAST_RESULT_SHARE: u64 = 32;
 /// Disks of one size differ by up to this much when nearly full, since replicas trim their logs in turn.
 const ALIKE_WITHIN: u64 = 48 << 20;
+/// Where no snapshot fits, jobs may take this much between readings, however soon one will. A snapshot leaves as much.
+const LEAST_DRAINING_BYTES: u64 = snapshot::LOG_ROOM_BYTES as u64;
+/// A file system's own needs, and other files, are allowed one part in this many of a disk that limits the group.
+const OVERHEAD_DIVISOR: u64 = 10;
+/// A disk with less is about to stop its replica whatever is refused, so it holds nothing up.
+const PAST_SAVING_BYTES: u64 = 8 << 20;
 /// A peer's reading can be this many glances old.
 const READING_AGE: usize = 4;
 
@@ -44,25 +50,26 @@ pub(super) struct Accounts {
     held_jobs_back: bool,
 }
 
-/// The disk's space, and what a snapshot that is being saved had taken of it at that moment.
-pub(super) fn measure(data: &Path) -> (Option<Space>, u64) {
-    loop {
-        let draft_bytes = draft_bytes_in(data);
-        let space = system::space(data);
-        // Otherwise it has replaced the last one meanwhile.
-        if draft_bytes_in(data) >= draft_bytes {
-            return (space, draft_bytes);
-        }
-    }
+/// The disk's space, without the room of a snapshot that is being saved.
+pub(super) fn measure(data: &Path) -> Option<Space> {
+    // One may begin or end between any two of these readings.
+    let (before, space) = (snapshot::promised_bytes_in(data), system::space(data)?);
+    let promised = before.max(snapshot::promised_bytes_in(data));
+    Some(Space { free_bytes: space.free_bytes.saturating_sub(promised), ..space })
 }
 
-/// What the open work takes.
+/// What the open work takes, and what is stored beside it.
 #[derive(Clone, Copy, Default)]
 pub(super) struct OpenWork {
+    /// Of the last, or of the open work if that is more.
     pub(super) snapshot_bytes: u64,
+    /// Of one that has been tried since, and did not fit.
+    pub(super) skipped_bytes: u64,
     /// With room for the longest votes.
     pub(super) transaction_bytes: u64,
     pub(super) job_bytes: u64,
+    /// Finished keys and the shelf, which are the same on every replica.
+    pub(super) stored_bytes: u64,
 }
 
 impl OpenWork {
@@ -73,8 +80,15 @@ impl OpenWork {
 
     /// The log that results may take, and the room for dead letters, unless there is enough for every job to be one.
     fn room_for_endings(self, free: u64) -> (u64, Option<u64>) {
-        // If no snapshot fits as it is, only finishing jobs can make one smaller.
-        let room = free.checked_sub(self.snapshot_bytes).unwrap_or(free).saturating_sub(LAST_LOG_BYTES);
+        let next_bytes = self.skipped_bytes.max(self.transaction_bytes + self.job_bytes);
+        let shortfall = (next_bytes + snapshot::LOG_ROOM_BYTES as u64).saturating_sub(free);
+        let beside = |snapshot_bytes| free.saturating_sub(snapshot_bytes + LAST_LOG_BYTES);
+        let room = match shortfall {
+            _ if self.snapshot_bytes <= free => beside(self.snapshot_bytes),
+            0 => beside(next_bytes),
+            // Only finishing jobs can make one fit. They must have little room left by the time that it does.
+            _ => beside(0).min(shortfall.max(LEAST_DRAINING_BYTES)),
+        };
         match room.checked_sub(self.job_bytes) {
             Some(rest) if rest >= room / LEAST_RESULT_SHARE => (rest / RESULT_COPIES, None),
             _ => (room / RESULT_COPIES, Some(room)),
@@ -100,16 +114,29 @@ fn ranked(replicas: &[ReplicaView], measure: impl Fn(Space) -> u64) -> Vec<u64> 
     measures
 }
 
-/// What the best majority has. A minority may fill up and stop, as any may fail.
+/// What the best majority has. Other files may fill a minority and stop it, as any may fail.
 fn in_majority(replicas: &[ReplicaView], measure: impl Fn(Space) -> u64) -> u64 {
     ranked(replicas, measure).into_iter().take(Quorum::among(replicas).needed).min().unwrap_or(u64::MAX)
 }
 
-/// The least that is free on the best majority's disks, and on any like them.
-fn least_free_bytes(replicas: &[ReplicaView]) -> u64 {
+/// What is free on the best majority's disks, and on any like them.
+fn free_in_majority(replicas: &[ReplicaView]) -> Vec<u64> {
     let free = |space: Space| space.free_bytes;
     let alike = in_majority(replicas, free).saturating_sub(ALIKE_WITHIN);
-    ranked(replicas, free).into_iter().rfind(|&bytes| bytes >= alike).unwrap_or(u64::MAX)
+    Vec::from_iter(ranked(replicas, free).into_iter().filter(|&bytes| bytes >= alike))
+}
+
+/// The voter's disk that would have least room if no disk had other files. Every replica stores everything, so the
+/// group holds no more than that one. Going by what is really free would let one machine's fault stop all work.
+fn smallest_disk(replicas: &[ReplicaView], open: OpenWork) -> Option<Space> {
+    let voters = replicas.iter().filter(|it| it.votes && words::counts(it));
+    let spaces = voters.filter_map(|it| it.disk_free_bytes.zip(it.disk_size_bytes));
+    let own_bytes = open.stored_bytes + open.snapshot_bytes;
+    let without_others = |(free_bytes, size_bytes): (u64, u64)| Space {
+        free_bytes: free_bytes.max((size_bytes - size_bytes / OVERHEAD_DIVISOR).saturating_sub(own_bytes)),
+        size_bytes,
+    };
+    spaces.filter(|&(free, _)| free >= PAST_SAVING_BYTES).map(without_others).min_by_key(|space| space.free_bytes)
 }
 
 impl Accounts {
@@ -128,7 +155,12 @@ impl Accounts {
         }
         self.promised.push_back(allowance.votes.spent());
         self.logged.push_back(allowance.log.spent());
-        let (spare, free) = (in_majority(replicas, |space| spare_bytes(space, open)), least_free_bytes(replicas));
+        let smallest = smallest_disk(replicas, open);
+        let spare = in_majority(replicas, |space| spare_bytes(space, open));
+        let spare = smallest.map_or(spare, |space| spare.min(spare_bytes(space, open)));
+        let mut frees = free_in_majority(replicas);
+        frees.extend(smallest.map(|space| space.free_bytes));
+        let free = frees.iter().copied().min().unwrap_or(u64::MAX);
         // They are refused while jobs still start, so that those which wait can finish and free their room.
         let for_follow_ups = spare.max(free.saturating_sub(LOG_RESERVE / 2 + open.reserved_bytes()));
         let until = |bytes: u64| self.logged[0] + bytes.div_ceil(COPIES);
@@ -139,7 +171,10 @@ impl Accounts {
             room => self.promised[0] + room.div_ceil(replicas.len().max(1) as u64),
         };
         allowance.votes.grant_until(until(spare), until(for_follow_ups));
-        let (for_results, dead_letter_bytes) = open.room_for_endings(free);
+        // Where there is more room, a snapshot may fit, and leave less.
+        let rooms = Vec::from_iter(frees.iter().map(|&free| open.room_for_endings(free)));
+        let for_results = rooms.iter().map(|room| room.0).min().unwrap_or(u64::MAX / RESULT_COPIES);
+        let dead_letter_bytes = rooms.iter().filter_map(|room| room.1).min();
         let result_bytes = Some(for_results.saturating_sub(allowance.log.spent() - self.logged[0]));
         let holds_jobs_back = for_results < gavel_proto::limits::RESULT_BYTES as u64;
         if !std::mem::replace(&mut self.held_jobs_back, holds_jobs_back) && holds_jobs_back {
@@ -189,7 +224,7 @@ mod tests {
 
     #[test]
     fn open_transactions_keep_room_for_every_copy_of_their_votes() {
-        let open = OpenWork { snapshot_bytes: 2 << 30, transaction_bytes: 2 << 30, job_bytes: 0 };
+        let open = OpenWork { snapshot_bytes: 2 << 30, transaction_bytes: 2 << 30, ..OpenWork::default() };
         let are_full =
             |free| Accounts::default().review(&Allowance::default(), None, &[replica(free)], open, 0).are_disks_full;
         assert_eq!([8, 9].map(are_full), [true, false]);
@@ -197,18 +232,39 @@ mod tests {
 
     #[test]
     fn results_leave_room_for_dead_letters_beside_a_snapshot() {
-        let open = OpenWork { snapshot_bytes: 100 << 20, transaction_bytes: 0, job_bytes: 100 << 20 };
+        let open = OpenWork { snapshot_bytes: 100 << 20, job_bytes: 100 << 20, ..OpenWork::default() };
         let rooms = [316, 156, 56].map(|free_mib| open.room_for_endings(free_mib << 20));
         assert_eq!(rooms, [(50 << 20, None), (20 << 20, Some(40 << 20)), (20 << 20, Some(40 << 20))]);
     }
 
     #[test]
-    #[should_panic(expected = "jobs are given the room of a snapshot")]
-    fn known_issue_dead_letters_take_the_room_of_a_snapshot_that_is_smaller_than_the_last() {
-        let open = OpenWork { snapshot_bytes: 100 << 20, transaction_bytes: 0, job_bytes: 60 << 20 };
+    fn dead_letters_leave_the_room_of_a_snapshot_that_is_smaller_than_the_last() {
+        let open = OpenWork { snapshot_bytes: 100 << 20, job_bytes: 60 << 20, ..OpenWork::default() };
         let free = 92 << 20;
         let room = open.room_for_endings(free).1.unwrap_or(open.job_bytes);
         assert!(room + open.job_bytes <= free, "jobs are given the room of a snapshot");
+    }
+
+    #[test]
+    fn jobs_go_on_until_a_snapshot_really_fits_and_then_have_no_more_room_than_it_leaves() {
+        let open = OpenWork { snapshot_bytes: 100 << 20, job_bytes: 60 << 20, ..OpenWork::default() };
+        let room_mib = |open: OpenWork, free_mib: u64| open.room_for_endings(free_mib << 20).1.unwrap() >> 20;
+        assert_eq!([40, 50, 67, 68, 92].map(|free_mib| room_mib(open, free_mib)), [24, 18, 8, 0, 16]);
+        assert_eq!(room_mib(OpenWork { skipped_bytes: 61 << 20, ..open }, 68), 8);
+    }
+
+    #[test]
+    fn the_smallest_disk_limits_the_group_but_another_file_on_one_disk_does_not() {
+        let are_full = |free: u64, size: u64, stored: u64| {
+            let odd =
+                ReplicaView { disk_free_bytes: Some(free << 30), disk_size_bytes: Some(size << 30), ..replica(1) };
+            let open = OpenWork { stored_bytes: stored << 30, ..OpenWork::default() };
+            let replicas = [replica(800), replica(800), odd];
+            Accounts::default().review(&Allowance::default(), None, &replicas, open, 0).are_disks_full
+        };
+        assert!(!are_full(5, 100, 90) && are_full(3, 100, 90));
+        assert!(!are_full(3, 1000, 90), "something else has filled it");
+        assert!(!are_full(0, 100, 90), "nothing can save it");
     }
 
     #[test]

@@ -58,6 +58,7 @@ impl Monitor {
             key: key.as_str().into(),
             id: KeyId::new(kind, &key),
             status: known.status.clone(),
+            retried_as: None,
             duplicate: false,
             is_interrupted: false,
         };
@@ -75,7 +76,8 @@ impl Monitor {
                 let job = with_details(job, &known);
                 tell_job(&job, &known, &mut events);
                 events.extend(self.resolutions(&key, &known).await?);
-                history.job = Some(job);
+                let retry = events.iter().find(|event| event.kind == "retried").and_then(|event| event.job.clone());
+                history.job = Some(proto::Job { retried_as: retry.unwrap_or_default(), ..job });
             }
             other => unreachable!("a status became {other:?}"),
         }

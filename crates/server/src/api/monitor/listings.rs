@@ -130,6 +130,17 @@ pub(super) fn attachments(heard: &[Heard]) -> HashMap<u64, Name> {
 }
 
 impl Monitor {
+    /// Has a list show all that was acknowledged before the call, unless its caller takes a `stale` one.
+    pub(in crate::api) async fn catch_up_unless(&self, stale: bool) -> Result<()> {
+        if stale {
+            return Ok(());
+        }
+        self.service.catch_up().await.map_err(|problem| {
+            let detail = format!("{}; for a list that may be out of date, give stale=true", problem.detail);
+            proto::Problem { detail, ..problem }
+        })
+    }
+
     async fn look_at_queues(&self) -> Result<Queues> {
         let _turn = self.service.catalogs.acquire().await.expect("it is never closed");
         let look = |state: &State| (state.count_queues(), stopping_workers(state), state.job_catalog(), state.wall());
@@ -153,7 +164,7 @@ impl Monitor {
         Ok(self.listings.in_turn(build).await)
     }
 
-    /// Unlike a listing, it shows every change that was acknowledged before the call.
+    /// It shows every change that was acknowledged before the call.
     pub(in crate::api) async fn queue(&self, caller: &Caller, name: String) -> Result<Queue> {
         let name = crate::wire::queue_name(&name)?;
         caller.check_queue(&name)?;
@@ -175,7 +186,6 @@ impl Monitor {
             backlog: shard.summary.parts as u64,
             quarantined: shard.summary.quarantined,
             ahead_of_cluster: shard.summary.is_ahead,
-            outdated: shard.summary.is_outdated,
             replica: attachments.get(&shard.session.0).map(Name::to_string),
             fence: shard.reported.map(|_| shard.fence.0),
             owed_for_ms: owed_for_ms(shard, surveyed.as_of),

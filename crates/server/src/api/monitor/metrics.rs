@@ -10,12 +10,13 @@ use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
-use gavel_proto::{Condition, ReplicaView, Role, list_queues_response::Queue};
+use gavel_proto::{Condition, ReplicaView, Role, StandbyView, list_queues_response::Queue};
 use gavel_storage::{Part, Stats};
 use prometheus_client::{collector::Collector, encoding::DescriptorEncoder, metrics::MetricType};
 
 use super::{
     Glance, Monitor,
+    bulletin::Heard,
     listings::{Shards, attachments},
     versions,
     words::{Quorum, is_stalled, owed_for_ms},
@@ -41,6 +42,7 @@ const NAMED_SHARDS: usize = 10;
 struct Scrape {
     glance: Arc<Glance>,
     replicas: Vec<ReplicaView>,
+    standbys: Vec<StandbyView>,
     shards: Arc<Shards>,
     detached_shards: usize,
     queues: Vec<Queue>,
@@ -67,6 +69,7 @@ impl Monitor {
         let mut memory = self.memory();
         let scrape = Scrape {
             replicas: memory.roster.update(&glance, &heard),
+            standbys: Heard::standbys(&heard),
             detached_shards: shards.reviews.iter().filter(|shard| !attached.contains_key(&shard.session.0)).count(),
             queues,
             listed_jobs: memory.listed_jobs,
@@ -186,6 +189,10 @@ impl Scrape {
         page.gauges("gavel_zone_voters", "Members that vote, by zone.", "zone", zones.iter().map(|zone| (zone.name, zone.voters as u64)))?;
         let critical = zones.iter().filter(|zone| zone.is_critical).count();
         page.gauge("gavel_critical_zones", "Zones outside which there are too few voters for a majority.", critical as u64)?;
+        let has_lasting_witness = self.replicas.iter().any(|it| it.name == status.name && it.has_lasting_witness());
+        page.gauge("gavel_lasting_witness", "Whether it can vouch for its own disk after a reboot.", u64::from(has_lasting_witness))?;
+        let ages = self.standbys.iter().map(|it| (&it.name, it.age_ms.map_or(f64::INFINITY, seconds)));
+        page.gauges("gavel_standby_age_seconds", "The age of each standby's copy, at most.", "standby", ages)?;
         page.gauge("gavel_epoch", "The newest epoch applied.", status.epoch)?;
         if let Some(lag) = self.glance.load.lag {
             page.gauge("gavel_lag_seconds", "How much older its state is than the newest of its peers'.", lag.as_secs_f64())?;
@@ -246,8 +253,6 @@ impl Scrape {
         page.gauge("gavel_shards_quarantined", "Shards whose data does not match the cluster's.", quarantined as u64)?;
         let ahead = reviews.iter().filter(|shard| shard.summary.is_ahead).count();
         page.gauge("gavel_shards_ahead", "Quarantined shards that hold work which the cluster has lost.", ahead as u64)?;
-        let outdated = reviews.iter().filter(|shard| shard.summary.is_outdated).count();
-        page.gauge("gavel_shards_outdated", "Shards whose library is too old for every safety check.", outdated as u64)?;
         let largest = reviews.iter().map(|shard| shard.summary.parts).max().unwrap_or(0);
         page.gauge("gavel_shard_largest_backlog_parts", "The most parts that wait for any one shard.", largest as u64)?;
         let mut stalled: Vec<_> = reviews.iter().filter(|shard| is_stalled(shard, *as_of)).collect();
@@ -270,6 +275,7 @@ impl Scrape {
             ("operator", tally.operator),
             ("shard_removed", tally.shard_removed),
         ];
+        page.counter("gavel_job_results_dropped", "Jobs that succeeded without their results, since this replica started.", METERS.dropped_results.load(Relaxed))?;
         page.counters("gavel_transactions_decided", "Transactions that the cluster has decided.", "outcome", decided)?;
         let finished =
             [("succeeded", tally.succeeded), ("failed", tally.failed), ("cancelled", tally.cancelled), ("lost", tally.lost)];

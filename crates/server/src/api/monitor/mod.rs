@@ -29,7 +29,10 @@ use gavel_proto as proto;
 use prost::Message;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
-use super::service::{Result, Service, stopped};
+use super::{
+    service::{Result, Service, stopped},
+    standbys,
+};
 use crate::{gateway::GatewayHandle, meters::system::Space};
 use bulletin::{Bulletin, Heard};
 use survey::Survey;
@@ -46,6 +49,7 @@ pub(super) struct Monitor {
     address: String,
     zone: Option<String>,
     data: PathBuf,
+    has_lasting_witness: bool,
     started_at_ms: u64,
     glance: Survey<Glance>,
     status: Survey<proto::Status>,
@@ -63,8 +67,8 @@ struct Memory {
     shard_warnings: words::ShardWarnings,
     space: Option<Space>,
     snapshot_bytes: u64,
-    /// Of a snapshot that is being saved.
-    draft_bytes: u64,
+    /// Of finished keys and the shelf.
+    stored_bytes: u64,
     disks: disks::Accounts,
     /// Failed ones and lost ones.
     listed_jobs: [usize; 2],
@@ -97,7 +101,13 @@ fn now_ms() -> u64 {
 }
 
 impl Monitor {
-    pub(super) fn new(service: Arc<Service>, gateway: GatewayHandle, address: String, data: PathBuf) -> Self {
+    pub(super) fn new(
+        service: Arc<Service>,
+        gateway: GatewayHandle,
+        address: String,
+        data: PathBuf,
+        has_lasting_witness: bool,
+    ) -> Self {
         let (glance, listings, memory) = Default::default();
         Self {
             zone: gateway.with(|gateway| gateway.zone().map(String::from)),
@@ -105,6 +115,7 @@ impl Monitor {
             gateway,
             address,
             data,
+            has_lasting_witness,
             started_at_ms: now_ms(),
             glance,
             status: Survey::without_gap(),
@@ -182,14 +193,14 @@ impl Monitor {
         // Apart from the rest, because a sick disk can block it.
         let watch_disk = async {
             loop {
-                let data = self.data.clone();
-                let look = move || (disks::measure(&data), gavel_storage::snapshot::bytes_in(&data));
-                let ((space, draft_bytes), snapshot_bytes) =
-                    tokio::task::spawn_blocking(look).await.unwrap_or_default();
+                let (data, keys) = (self.data.clone(), self.service.keys.clone());
+                let look =
+                    move || (disks::measure(&data), gavel_storage::snapshot::bytes_in(&data), keys.stored_bytes());
+                let (space, snapshot_bytes, stored_bytes) = tokio::task::spawn_blocking(look).await.unwrap_or_default();
                 {
                     let mut memory = self.memory();
                     memory.space = space;
-                    memory.draft_bytes = draft_bytes;
+                    memory.stored_bytes = stored_bytes;
                     memory.snapshot_bytes = snapshot_bytes;
                 }
                 sleep(GLANCE_EVERY).await;
@@ -218,7 +229,9 @@ impl Monitor {
         let snapshot_bytes = self.memory().snapshot_bytes.max(glance.backlog_bytes.iter().sum::<usize>() as u64);
         let allowance = self.service.keys.allowance();
         let [transaction_bytes, job_bytes, _] = glance.backlog_bytes.map(|bytes| bytes as u64);
-        let open = disks::OpenWork { snapshot_bytes, transaction_bytes, job_bytes };
+        let skipped_bytes = self.service.keys.skipped_snapshot_bytes();
+        let stored_bytes = self.memory().stored_bytes;
+        let open = disks::OpenWork { snapshot_bytes, skipped_bytes, transaction_bytes, job_bytes, stored_bytes };
         let room = self.memory().disks.review(allowance, space, &replicas, open, glance.backlog_limit);
         self.service.core.send(Input::Room(room));
         let peers = heard[1..].iter().filter(|peer| peer.is_in_touch);
@@ -253,6 +266,7 @@ impl Monitor {
         let glance = self.glance().await?;
         let (status, heard) = (&glance.status, self.bulletins(&glance));
         let gateways = self.all_gateways(&status.gateways);
+        let standbys = Heard::standbys(&heard);
         let mut memory = self.memory();
         let replicas = memory.roster.update(&glance, &heard);
         let refusals = || heard.iter().filter(|it| it.is_serving).map(|it| it.bulletin.refuses_new_work.as_ref());
@@ -271,8 +285,10 @@ impl Monitor {
             warnings: words::replica_warnings(&replicas)
                 .chain(status.closed.then(|| words::CLOSED.into()))
                 .chain(zones::warning(&replicas))
+                .chain(words::reboot_warning(&replicas))
                 .chain(versions::warning(status.cluster_version, &replicas, &gateways))
                 .chain(gateways::warnings(&gateways))
+                .chain(standbys.iter().filter_map(standbys::warning))
                 .chain(memory.shard_warnings.sentences())
                 .collect(),
             open_transactions: status.open_transactions,
@@ -282,6 +298,7 @@ impl Monitor {
             oldest_open_ms: memory.shards.oldest_open_ms,
             replicas,
             gateways,
+            standbys,
         })
     }
 

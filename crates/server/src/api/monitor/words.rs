@@ -110,12 +110,23 @@ pub(super) fn replica_warnings(replicas: &[ReplicaView]) -> impl Iterator<Item =
     damaged.into_iter().chain(refused).chain(full)
 }
 
+/// A group of one is the whole of its own roll call, and so needs no witness after a reboot.
+pub(super) fn reboot_warning(replicas: &[ReplicaView]) -> Option<String> {
+    let exposed = replicas.iter().filter(|it| it.votes && it.has_lasting_witness == Some(false));
+    let exposed = list(exposed.map(|replica| &replica.name));
+    (!exposed.is_empty() && Quorum::among(replicas).voters > 1).then(|| {
+        format!(
+            "There is no lasting witness at {exposed}, so a reboot there while another replica is down can stop writes. \
+             See --lasting-witness."
+        )
+    })
+}
+
 /// The shards that need a person. It logs the news of them in one line, however many they are.
 #[derive(Default)]
 pub(super) struct ShardWarnings {
     quarantined: BTreeSet<Name>,
     ahead: BTreeSet<Name>,
-    outdated: BTreeSet<Name>,
     stalled: BTreeSet<Name>,
     /// How many were stalled when that was last logged.
     logged: usize,
@@ -140,7 +151,6 @@ impl ShardWarnings {
             );
         }
         self.ahead = ahead;
-        self.outdated = shards.iter().filter(|shard| shard.summary.is_outdated).map(name).collect();
         let is_behind = |shard: &&ShardReview| shard.summary.quarantined && !shard.summary.is_ahead;
         let quarantined: BTreeSet<_> = shards.iter().filter(is_behind).map(name).collect();
         if !quarantined.is_subset(&self.quarantined) {
@@ -178,13 +188,7 @@ impl ShardWarnings {
                 list(&self.ahead)
             )
         });
-        let outdated = (!self.outdated.is_empty()).then(|| {
-            format!(
-                "Upgrade the SDK of {}: it is too old to notice every way in which a shard or the cluster can go back in time.",
-                list(&self.outdated)
-            )
-        });
-        [ahead, quarantined, stalled, outdated].into_iter().flatten()
+        [ahead, quarantined, stalled].into_iter().flatten()
     }
 }
 

@@ -7,7 +7,7 @@ use std::{
 
 use crossbeam_channel::{Receiver, Sender};
 use gavel_core::{
-    Index, Input, Position, WriteNumber,
+    Index, Input, Position, Retention, WriteNumber,
     consensus::{SavedGenerations, Write},
 };
 use gavel_storage::{
@@ -38,10 +38,7 @@ pub(crate) enum Task {
         from: Position,
         through: Index,
     },
-    Trim {
-        snapshot: Index,
-        wanted_after: Index,
-    },
+    Trim(Retention),
     /// A read of this entry has failed, and the core has yet to be answered.
     Unreadable(Index, Error),
     /// These have been trimmed, and every read of them has ended.
@@ -110,8 +107,8 @@ fn write(
                 Task::SaveGenerations(newest) => unsaved = Some(newest),
                 Task::NoteIndispensable(is_so) => note_indispensable(root, is_so)?,
                 Task::Read { from, through } => _ = chores.send(Chore::Read(log.locate(from.index), from, through)),
-                Task::Trim { snapshot, wanted_after } => {
-                    let _ = chores.send(Chore::Release(log.trim(snapshot, wanted_after)));
+                Task::Trim(retention) => {
+                    let _ = chores.send(Chore::Release(log.trim(retention)));
                     core.send(Input::Trimmed(log.base()));
                 }
                 Task::Reuse(segments) => _ = chores.send(Chore::Remove(log.reuse(segments))),

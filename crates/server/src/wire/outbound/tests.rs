@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use gavel_core::{Epoch, KeyId, Kind, SessionId, Token, UnixMillis, Vote};
+use gavel_core::{Epoch, KeyId, Kind, SessionId, Token, UnixMillis, Vote, state::Timeout};
 
 use super::*;
 
@@ -26,6 +26,7 @@ fn answer(status: Status) -> Reply {
         key: "key".into(),
         id: KeyId::new(Kind::Job, "key"),
         status,
+        retried_as: Some(Box::new("later".into())),
         duplicate: true,
         is_interrupted: false,
     }
@@ -44,6 +45,7 @@ fn deliveries_are_written_as_the_protocol_has_them() {
             step,
             issued_at: UnixMillis(3),
             vote_within: Duration::from_millis(4),
+            other_shards: Some(gavel_core::state::OtherShards::new(["a", "b"])),
             trace: traceparent::parse(TRACE),
         };
         let sent = proto::Delivery {
@@ -54,6 +56,8 @@ fn deliveries_are_written_as_the_protocol_has_them() {
             traceparent: TRACE.into(),
             issued_at_ms: 3,
             vote_within_ms: 4,
+            context: "\x01a\nb".into(),
+            branch: String::new(),
         };
         check(
             Reply::Deliveries { epoch: Epoch(5), floor: Sequence(6), items: vec![item; 2], has_more: false },
@@ -75,6 +79,8 @@ fn assignments_are_written_as_the_protocol_has_them() {
             token: Token(3),
             trace: traceparent::parse(TRACE),
             end_within: is_retry.then_some(Duration::ZERO),
+            timeout: is_retry
+                .then_some(Timeout { length: Duration::from_secs(7), start_within: Duration::from_secs(8) }),
         };
         let sent = proto::Dispatch {
             number: 1,
@@ -86,6 +92,8 @@ fn assignments_are_written_as_the_protocol_has_them() {
             traceparent: TRACE.into(),
             retry_key: if is_retry { "own" } else { "" }.into(),
             end_within_ms: is_retry.into(),
+            timeout_ms: if is_retry { 7000 } else { 0 },
+            start_within_ms: if is_retry { 8000 } else { 0 },
         };
         let (settled, revoked) = if is_retry { (Vec::from_iter(0..200), vec![]) } else { (vec![], vec![9]) };
         let work = Assignments {
@@ -94,10 +102,21 @@ fn assignments_are_written_as_the_protocol_has_them() {
             dispatches: vec![dispatch],
             settled: settled.iter().copied().map(Sequence).collect(),
             revoked: revoked.iter().copied().map(Sequence).collect(),
+            stop: vec![Sequence(6)],
+            invites_to_end_attempts: is_retry,
             has_more: false,
         };
         let (cluster, dispatches) = ("ours".into(), vec![sent]);
-        let sent = proto::Assignments { cluster, epoch: 4, session: 5, dispatches, settled, revoked };
+        let sent = proto::Assignments {
+            cluster,
+            epoch: 4,
+            session: 5,
+            dispatches,
+            settled,
+            revoked,
+            stop: vec![6],
+            invites_to_end_attempts: is_retry,
+        };
         check(Reply::Assignments(work), Body::Assignments(sent));
     }
 }
@@ -170,6 +189,8 @@ fn jobs_are_written_as_the_protocol_has_them() {
             wait_reason: proto::WaitReason::Time.into(),
             due_at_ms: 7,
             details: None,
+            retried_as: "later".into(),
+            result_dropped: String::new(),
         };
         let status = JobStatus {
             state,

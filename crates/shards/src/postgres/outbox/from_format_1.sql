@@ -1,4 +1,4 @@
--- Upgrades the outbox, in one transaction with functions.sql and relay.sql. It takes no lock that gavel.enqueue needs.
+-- Upgrades the outbox to format 2, in one transaction with from_format_2.sql.
 SELECT pg_advisory_xact_lock(1734440549, 2);
 -- Waiting, as for a pg_dump, would hold up the relays that are running.
 LOCK gavel.outbox_relay NOWAIT;

@@ -14,6 +14,8 @@ DECLARE
     queue_hex text COLLATE "C" := encode(convert_to(queue, 'UTF8'), 'hex');
     names_hex text COLLATE "C" := encode(convert_to(concat(queue, key, concurrency_key), 'UTF8'), 'hex');
     bare_key text COLLATE "C" := regexp_replace(key COLLATE "C", '[.]job-[0-9]+$', '', 'i');
+    -- The key of a schedule's tick.
+    tick text COLLATE "C" := '^~0~[^@]+@[0-9]{4}-[0-9]{2}-[0-9]{2}T[0-9]{2}:[0-9]{2}:[0-9]{2}Z';
     mistake text := CASE
         WHEN queue IS NULL OR length(convert_to(queue, 'UTF8')) NOT BETWEEN 1 AND 128 OR queue_hex ~ ('^' || space || '|' || space || '$')
             THEN 'queue must be 1 to 128 bytes, with no space at either end'
@@ -23,7 +25,8 @@ DECLARE
         WHEN length(convert_to(concurrency_key, 'UTF8')) NOT BETWEEN 1 AND 255 THEN 'concurrency_key must be 1 to 255 bytes'
         WHEN names_hex ~ '^(..)*([01]|7f|c2[89])'
             THEN 'queue, key and concurrency_key may have no control characters'
-        WHEN key COLLATE "C" ~ '^~[0-9]+~' THEN 'a key that begins with a number between two ~ is reserved'
+        WHEN key COLLATE "C" ~ '^~[0-9]+~' AND (key COLLATE "C" !~ tick OR key COLLATE "C" ~ (tick || '([.]retry)*$'))
+            THEN 'a key that begins with a number between two ~ is reserved, unless it is the key of a tick with something added'
         WHEN bare_key ~* '^([0-9a-f]{8}-[0-9a-f]{4}-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12})$'
             OR (bare_key ~* '^0[0-9a-hjkmnp-tv-z]{25}$' AND bare_key !~ '^(000|[0-9]{26})')
             THEN 'key is a UUIDv7 or a ULID, which could expire while the row waits; give it a prefix, such as order-'
@@ -41,6 +44,7 @@ BEGIN
         RAISE invalid_parameter_value USING MESSAGE = 'gavel.enqueue: ' || mistake;
     END IF;
     -- The cluster sees no time in this key, so it never expires. The time only keeps new keys together in the index.
+    -- gavel.outbox_read knows it by its form.
     key := coalesce(key, 'outbox-' || to_hex((date_part('epoch', clock_timestamp()) * 1000)::bigint) || '-'
         || replace(gen_random_uuid()::text, '-', ''));
     priority := coalesce(priority, 0);

@@ -4,6 +4,10 @@
 //! the cluster forget a key. So each send is first recorded in the row, with the lineage that it goes to, and no other
 //! lineage may take it. Rows that went to an earlier lineage, and that the current one does not know, are *in doubt*.
 //!
+//! A key that a person chose may also be another row's: in another database, or in this one before it was restored. So a
+//! row is only ever sent in one of two transactions, its batch or one of its own, whose keys its first send records. A
+//! transaction is refused unless its jobs' keys are new, so a job is the row's own exactly if one of those two lists it.
+//!
 //! `table` runs the steps that `relay.sql` defines, `send` hands rows to the cluster, and `check` looks for them there.
 
 mod check;
@@ -16,7 +20,7 @@ use gavel_sdk::{Client, Code, Connection};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
-    COMPLAIN_EVERY, Error, Health, RECONNECT_AFTER, Server,
+    COMPLAIN_EVERY, Error, Health, Install, RECONNECT_AFTER, Server,
     address::{self, Address, silence_timeout},
 };
 use send::{Fate, Report};
@@ -45,6 +49,7 @@ pub struct Settings {
     /// How long a relayed row stays. A restore can list only the rows that are left.
     pub keep: Duration,
     pub poll_every: Duration,
+    pub install: Install,
     /// With this, the rows are counted each second.
     pub health: Option<Health>,
 }
@@ -73,6 +78,12 @@ pub async fn relay(connection: &Connection, mut settings: Settings) -> Error {
         relay.complain(&error.to_string());
         sleep(RECONNECT_AFTER).await;
     }
+}
+
+/// Installs the outbox if it is missing, and does no more.
+pub async fn install(settings: &Settings) -> Result<(), Error> {
+    let connect = |address| Table::connect(address, &settings.server, LONGEST_STEP_TIMEOUT);
+    address::search(&settings.server, None, connect).await?.install(settings.install).await
 }
 
 struct Relay {
@@ -105,7 +116,8 @@ impl Relay {
     }
 
     async fn relay_from(&mut self, table: &mut Table) -> Result<Infallible, Error> {
-        table.install().await?;
+        table.install(self.settings.install).await?;
+        self.settings.install = Install::Never;
         tracing::info!("relaying from {}", table.address);
         let (mut count_at, mut chores_at) = (Instant::now(), Instant::now());
         loop {
@@ -194,7 +206,7 @@ impl Relay {
         match fate {
             Fate::Relayed => self.relayed += 1,
             Fate::Refused => tracing::error!(key, error, "a row was refused for good"),
-            Fate::InDoubt => tracing::error!(key, error, "a row that may have been sent before is in doubt"),
+            Fate::InDoubt => tracing::error!(key, error, "a row is in doubt"),
             Fate::Deferred | Fate::Unsent | Fate::Unknown => error.iter().for_each(|error| self.complain(error)),
         }
     }

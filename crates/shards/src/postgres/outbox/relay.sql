@@ -101,6 +101,7 @@ BEGIN
     RETURN (
         SELECT coalesce(json_agg(chosen ORDER BY settled_at, id), '[]') FROM (
             SELECT id, key, encode(convert_to(key, getdatabaseencoding()), 'hex') AS key_hex, settled_at, sends, queue,
+                send_key, key ~ '^outbox-[0-9a-f]{11}-[0-9a-f]{12}4[0-9a-f]{3}[89ab][0-9a-f]{15}$' AS has_random_key,
                 payload::text, priority, concurrency_key, concurrency_limit, max_attempts, at_most_once, traceparent,
                 CASE WHEN run_at > 'epoch' THEN ceil(extract(epoch FROM run_at) * 1000) END AS run_at_ms,
                 ceil(extract(epoch FROM timeout) * 1000) AS timeout_ms, ceil(extract(epoch FROM backoff) * 1000) AS backoff_ms,
@@ -117,9 +118,11 @@ BEGIN
 END $$;
 
 -- Records that some rows are about to be sent, and gives them, oldest first. Null means that there is nothing to do.
-CREATE OR REPLACE FUNCTION gavel.outbox_claim(relay bigint, of_deferred boolean, most_rows integer, most_bytes integer)
-RETURNS json LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION gavel.outbox_claim(
+    relay bigint, of_deferred boolean, most_rows integer, most_bytes integer, batch_bytes integer
+) RETURNS json LANGUAGE plpgsql AS $$
 DECLARE
+    claim text;
     head gavel.outbox_relay;
     lease_age numeric;
     keys text[];
@@ -185,8 +188,13 @@ BEGIN
         keys := ARRAY(SELECT unnest(keys) EXCEPT SELECT unnest(blocked));
     END IF;
 
-    UPDATE gavel.outbox SET sends = sends + 1, generation = CASE sends WHEN 0 THEN head.generation ELSE generation END
-    WHERE key = ANY (keys);
+    -- At random, so that neither another database nor a restored copy of this one has the same send keys.
+    claim := 'outbox-' || replace(gen_random_uuid()::text, '-', '');
+    UPDATE gavel.outbox o SET sends = sends + 1, generation = CASE sends WHEN 0 THEN head.generation ELSE generation END,
+        send_key = CASE sends WHEN 0 THEN concat_ws('-', claim, batch, id) ELSE send_key END
+    FROM (
+        SELECT key, sum(payload_bytes) OVER (ORDER BY id) / batch_bytes AS batch FROM gavel.outbox WHERE key = ANY (keys)
+    ) claimed WHERE o.key = claimed.key;
     RETURN gavel.outbox_read(keys);
 END $$;
 

@@ -34,7 +34,10 @@ CREATE TABLE gavel.outbox (
     is_deferred       boolean NOT NULL DEFAULT false,
     -- How many of its sends may have taken effect, and the generation that they went to.
     sends             integer NOT NULL DEFAULT 0,
-    generation        integer
+    generation        integer,
+    -- The key of the transaction that enqueues it alone. Less its last number, that of its batch. Only these two can make
+    -- its job, so they tell that from another's. It changes only while sends is 0, and is null if format 2 sent the row.
+    send_key          text COLLATE "C"
 );
 CREATE INDEX outbox_fresh ON gavel.outbox (id) WHERE state = 'waiting' AND NOT is_deferred;
 CREATE INDEX outbox_deferred ON gavel.outbox (queue, id) WHERE is_deferred;
@@ -44,7 +47,7 @@ CREATE INDEX outbox_stopped ON gavel.outbox (state) WHERE state IN ('refused', '
 
 -- One row.
 CREATE TABLE gavel.outbox_relay (
-    format       integer PRIMARY KEY DEFAULT 2,
+    format       integer PRIMARY KEY DEFAULT 3,
     -- Where rows go. Each restore of that cluster, and each move to another, begins a generation.
     cluster      text,
     lineage      numeric,

@@ -1,17 +1,18 @@
 //! Sends claimed rows to the cluster, in order where that matters, and says what became of each.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 
 use gavel_sdk::{Client, Code, Problem, TransactionSpec, TransactionState};
 use serde::{Serialize, Serializer};
 use tokio::task::JoinSet;
 
-use super::table::Row;
+use super::{check, table::Row};
 
-/// The cluster admits a batch whole, so a large one would let a full queue take the room that is kept for others.
-const BATCH_BYTES: usize = 128 << 10;
 /// No cluster has this lineage, so a submission under it can find its job, and never make one.
 pub const NO_LINEAGE: u64 = u64::MAX;
+const EQUAL_JOB: &str = "an equal job has its key, and this row is not known to have made it: another database or program may \
+    use the same keys, or this database has been restored, or has deleted an earlier row. If that job does not do this \
+    row's work, enqueue it under another key. Then delete the row";
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -67,13 +68,12 @@ fn as_ascii<S: Serializer>(problem: &Option<Problem>, output: S) -> Result<S::Ok
 pub async fn send(client: &Client, mut rows: Vec<Row>) -> Vec<Report> {
     let mut reports = Vec::new();
     while rows.len() > 1 && !rows.iter().any(|row| row.was_sent_elsewhere) {
-        let mut bytes = 0;
-        let fills_batch = |row: &Row| {
-            bytes += row.payload_bytes();
-            bytes >= BATCH_BYTES
-        };
-        let count = rows.iter().position(fills_batch).map_or(rows.len(), |full| full.max(1));
-        let batch = TransactionSpec { jobs: rows[..count].iter().map(Row::job).collect(), ..Default::default() };
+        let count = rows.iter().take_while(|row| row.batch_key() == rows[0].batch_key()).count();
+        let mut batch = TransactionSpec { jobs: rows[..count].iter().map(Row::job).collect(), ..Default::default() };
+        // The cluster keeps such a key for good, so one that expires is better if no row needs the proof.
+        if let Some(row) = rows[..count].iter().find(|row| row.proof_key().is_some()) {
+            batch.key = row.batch_key().expect("it is part of the proof's key").into();
+        }
         match client.transact(batch).await {
             Ok(saved) if saved.state() == TransactionState::Committed => {
                 reports.extend(rows.drain(..count).map(|row| Report::new(row, Fate::Relayed, None)));
@@ -98,23 +98,72 @@ async fn send_each(client: &Client, rows: Vec<Row>) -> Vec<Report> {
         lines.entry(row.concurrency_key.clone().ok_or(row.id)).or_default().push_back(row);
     }
     let sending = JoinSet::from_iter(lines.into_values().map(|line| send_in_order(client.clone(), line)));
-    sending.join_all().await.into_iter().flatten().collect()
+    let (mut reports, mut unproven) = (Vec::new(), Vec::new());
+    for (row, fate, problem) in sending.join_all().await.into_iter().flatten() {
+        let is_key_taken = problem.as_ref().is_some_and(|it| matches!(it.code(), Code::KeyReused | Code::KeyExpired));
+        if is_key_taken && row.proof_key().is_some() && matches!(fate, Fate::Refused | Fate::InDoubt) {
+            unproven.push((row, fate, problem));
+        } else {
+            reports.push(Report::new(row, fate, problem));
+        }
+    }
+    reports.extend(find_owners(client, unproven).await);
+    reports
+}
+
+/// A row, and what the cluster's answer to its latest send means.
+type Sent = (Row, Fate, Option<Problem>);
+
+/// For rows that were refused alone. An earlier send of a row's batch may be what took its key.
+async fn find_owners(client: &Client, refused: Vec<Sent>) -> Vec<Report> {
+    let outside = match check::outside_their_batches(client, refused.iter().map(|(row, ..)| row)).await {
+        Ok(rows) => HashSet::<i64>::from_iter(rows.iter().map(|row| row.id)),
+        Err(problem) => {
+            return Vec::from_iter(
+                refused.into_iter().map(|(row, ..)| Report::new(row, Fate::Unsent, Some(problem.clone()))),
+            );
+        }
+    };
+    let (others, own): (Vec<_>, Vec<_>) = refused.into_iter().partition(|(row, ..)| outside.contains(&row.id));
+    let comparing = JoinSet::from_iter(others.into_iter().map(|sent| compare_with_job(client.clone(), sent)));
+    let own = own.into_iter().map(|(row, ..)| Report::new(row, Fate::Relayed, None));
+    own.chain(comparing.join_all().await).collect()
+}
+
+/// An equal job may be the row's after all, if a restore of the database has undone the record of its send.
+async fn compare_with_job(client: Client, (row, fate, problem): Sent) -> Report {
+    match client.only_in_lineage(NO_LINEAGE).enqueue(row.job()).await {
+        Ok(_) => Report::new(row, Fate::InDoubt, Some(Problem::new(Code::KeyReused, EQUAL_JOB))),
+        Err(error) if matches!(fate_after(&error.problem, &row), Fate::Refused | Fate::InDoubt) => {
+            Report::new(row, fate, problem)
+        }
+        Err(error) => Report::new(row, Fate::Unsent, Some(error.problem)),
+    }
 }
 
 /// Calls that are in flight together may be saved in either order, so each waits until the one before it is settled.
-async fn send_in_order(client: Client, mut line: VecDeque<Row>) -> Vec<Report> {
-    let mut reports = Vec::new();
+async fn send_in_order(client: Client, mut line: VecDeque<Row>) -> Vec<Sent> {
+    let mut sent = Vec::new();
     while let Some(row) = line.pop_front() {
         let client = if row.was_sent_elsewhere { &client.clone().only_in_lineage(NO_LINEAGE) } else { &client };
-        let problem = client.enqueue(row.job()).await.err().map(|error| error.problem);
+        let problem = send_alone(client, &row).await;
         let fate = problem.as_ref().map_or(Fate::Relayed, |problem| fate_after(problem, &row));
-        reports.push(Report::new(row, fate, problem));
+        sent.push((row, fate, problem));
         if matches!(fate, Fate::Deferred | Fate::Unsent | Fate::Unknown) {
             break;
         }
     }
-    reports.extend(line.into_iter().map(|row| Report::new(row, Fate::Unsent, None)));
-    reports
+    sent.extend(line.into_iter().map(|row| (row, Fate::Unsent, None)));
+    sent
+}
+
+async fn send_alone(client: &Client, row: &Row) -> Option<Problem> {
+    let error = match row.proof_key() {
+        // With no parts, a transaction commits as it is saved.
+        Some(key) => client.transact(TransactionSpec::default().key(key).job(row.job())).await.err(),
+        None => client.enqueue(row.job()).await.err(),
+    };
+    error.map(|error| error.problem)
 }
 
 fn fate_after(problem: &Problem, row: &Row) -> Fate {

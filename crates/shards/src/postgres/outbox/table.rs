@@ -6,21 +6,28 @@ use std::time::Duration;
 use gavel_sdk::{JobSpec, proto::limits};
 use postgres_protocol::escape::escape_literal;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_postgres::{Client, error::SqlState};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{SCHEMA, send::Report};
 use crate::postgres::{
-    Error, Server,
+    Error, Install, Server,
     address::Address,
     backend::{SAFE_PATH, last_row},
-    database::{DURABLY, IS_LOADING, install_if},
+    database::{DURABLY, install_if},
+    loading::IS_PG_RESTORE_HERE,
 };
 
-const FORMAT: i32 = 2;
-const FROM_FORMAT_1: &str =
-    concat!(include_str!("from_format_1.sql"), include_str!("functions.sql"), include_str!("relay.sql"));
+const FORMAT: i32 = 3;
+const FROM_FORMAT_1: &str = include_str!("from_format_1.sql");
+const FROM_FORMAT_2: &str =
+    concat!(include_str!("from_format_2.sql"), include_str!("functions.sql"), include_str!("relay.sql"));
+/// After an upgrade has not got its locks. Each try holds up the callers of `gavel.enqueue`.
+const UPGRADE_AGAIN_AFTER: Duration = Duration::from_secs(2);
+/// The cluster admits a batch whole, so a large one would let a full queue take the room that is kept for others.
+/// A batch may have one row more.
+const BATCH_BYTES: usize = 128 << 10;
 /// A dump of the schema alone lacks the row, as does a table that was truncated. The first step then begins a generation.
 /// A dump that is still being loaded will bring its own row, and only then the primary key.
 const REPLACE_MISSING_ROW: &str = "INSERT INTO gavel.outbox_relay
@@ -64,6 +71,10 @@ pub struct Row {
     pub concurrency_key: Option<String>,
     /// A cluster that has since been lost may have taken it.
     pub was_sent_elsewhere: bool,
+    /// See `schema.sql`.
+    send_key: Option<String>,
+    /// `gavel.enqueue` made the key, so no other row has it.
+    has_random_key: bool,
     settled_at: Option<String>,
     queue: String,
     /// As text, so that nothing in it can keep the rest of a claim from being read.
@@ -79,8 +90,14 @@ pub struct Row {
 }
 
 impl Row {
-    pub fn payload_bytes(&self) -> usize {
-        self.payload.len()
+    /// The key of the transaction that enqueues it with the rest of its batch.
+    pub fn batch_key(&self) -> Option<&str> {
+        Some(self.send_key.as_ref()?.rsplit_once('-')?.0)
+    }
+
+    /// The key of the transaction that enqueues it alone, if a job with the row's key could be another's.
+    pub fn proof_key(&self) -> Option<&str> {
+        self.send_key.as_deref().filter(|_| !self.has_random_key)
     }
 
     pub fn is_waiting(&self) -> bool {
@@ -128,15 +145,24 @@ impl Table {
     }
 
     /// Installs the outbox if it is missing, and upgrades an older one.
-    pub async fn install(&self) -> Result<(), Error> {
+    pub async fn install(&self, when: Install) -> Result<(), Error> {
         let is_missing = "NOT EXISTS (SELECT FROM pg_tables WHERE (schemaname, tablename) = ('gavel', 'outbox_relay'))";
-        if self.transact("", &format!("{is_missing} AND {IS_LOADING}")).await? {
-            return Err(Error::StartOver("pg_restore is loading this database"));
+        let load = format!("json_build_array({is_missing}, {}, {IS_PG_RESTORE_HERE})", when.must_wait());
+        let [was_missing, must_wait, is_pg_restore_here] = self.transact("", &load).await?;
+        if was_missing && must_wait {
+            return Err(when.reason_to_wait(is_pg_restore_here));
         }
-        let install = install_if(is_missing, SCHEMA);
-        let upgrade = install_if("(SELECT format = 1 FROM gavel.outbox_relay)", FROM_FORMAT_1);
-        let prepare = format!("{install}; {REPLACE_MISSING_ROW}; {upgrade}");
-        match self.transact(&prepare, "SELECT format FROM gavel.outbox_relay").await? {
+        let install = if was_missing { install_if(is_missing, SCHEMA) } else { String::new() };
+        let from_1 = install_if("(SELECT format = 1 FROM gavel.outbox_relay)", FROM_FORMAT_1);
+        let from_2 = install_if("(SELECT format = 2 FROM gavel.outbox_relay)", FROM_FORMAT_2);
+        let prepare = format!("{install}; {REPLACE_MISSING_ROW}; {from_1}; {from_2}");
+        let format = self.transact(&prepare, "SELECT format FROM gavel.outbox_relay").await;
+        if matches!(&format, Err(Error::Postgres(error)) if error.code() == Some(&SqlState::LOCK_NOT_AVAILABLE)) {
+            // The server has given up the locks already. This frees a pooler's connection.
+            _ = timeout(self.step_timeout, self.client.simple_query("ROLLBACK")).await;
+            sleep(UPGRADE_AGAIN_AFTER).await;
+        }
+        match format? {
             Some(FORMAT) => Ok(()),
             Some(_) => Err(Error::Setup("gavel.outbox was made by another version of the relay; run that".into())),
             None => Err(Error::StartOver("the outbox is only partly loaded from a dump")),
@@ -149,7 +175,7 @@ impl Table {
     /// So no job is made of a commit that a crash could still undo, whatever `synchronous_commit` its transaction had.
     pub async fn claim(&self, to: &Destination, relay: i64, lane: Lane) -> Result<Option<Vec<Row>>, Error> {
         let (rows, bytes) = (limits::BATCH_JOBS, limits::PAYLOAD_BYTES);
-        let claim = format!("gavel.outbox_claim({relay}, {}, {rows}, {bytes})", lane == Lane::Deferred);
+        let claim = format!("gavel.outbox_claim({relay}, {}, {rows}, {bytes}, {BATCH_BYTES})", lane == Lane::Deferred);
         self.transact(&format!("{}, {DURABLY}", enter(to)), &claim).await
     }
 

@@ -7,12 +7,13 @@ use std::time::Duration;
 
 use gavel_types::{LogTime, Name};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::{Demand, Page, PageRow, ripening::Ripening};
 use crate::{
-    State,
+    ROW_BYTES, State,
     budget::Budget,
-    collections::{Rank, Slot},
+    collections::{Rank, Slot, prefetch_start},
     jobs::Job,
     queues::{LaneKind, QueueId},
 };
@@ -21,12 +22,16 @@ use crate::{
 const FULL_PAGE_BYTES: usize = 64 << 10;
 /// A page's rows are the bits of a mask.
 const MOST_PAGE_JOBS: usize = u128::BITS as usize;
+/// The processor fetches the rest of a longer body by itself.
+const PREFETCHED_BODY_BYTES: usize = 384;
 /// Copying this much counts as a step, and so does counting this many jobs of a lane's front.
 const BYTES_PER_STEP: usize = 2 << 10;
 const COUNTED_JOBS_PER_STEP: usize = 8;
 /// Besides keeping up with arrivals, a sweep has one part in this many of an entry's steps, or about a page. Entries
 /// come every millisecond, so with much more the applying thread falls behind for as long as the sweep lasts.
 const BUDGET_DIVISOR: usize = 32;
+/// That part makes up for an entry of this size, even if its jobs are large and those that are shelved are small.
+const USUAL_ENTRY_BYTES: usize = 256 << 10;
 /// How soon a sweep that left too much in memory is repeated, if little has been added. Running jobs cannot be shelved.
 const REPEAT_AFTER: Duration = Duration::from_secs(1);
 
@@ -68,9 +73,14 @@ impl State {
         if !self.is_sweeping() && !self.start_sweep() {
             return;
         }
-        let steps_of_arrivals = arrivals + entry_bytes / BYTES_PER_STEP;
-        let mut budget =
-            Budget::new((self.head.settings.steps_per_entry / BUDGET_DIVISOR).max(1) + 2 * steps_of_arrivals);
+        let mut steps_of_arrivals = arrivals + entry_bytes / BYTES_PER_STEP;
+        if self.rules().sweeps_follow_submissions() && self.jobs.bytes > self.hot_bytes() * 5 / 4 {
+            // It is falling behind. A step may free only a small job's row, however large the jobs that arrive.
+            steps_of_arrivals += entry_bytes.saturating_sub(USUAL_ENTRY_BYTES) / ROW_BYTES;
+        }
+        let to_outrun =
+            if self.rules().sweeps_follow_submissions() { steps_of_arrivals * 3 / 2 } else { 2 * steps_of_arrivals };
+        let mut budget = Budget::new((self.head.settings.steps_per_entry / BUDGET_DIVISOR).max(1) + to_outrun);
         while budget.has_room() && self.is_sweeping() {
             self.sweep_further(&mut budget);
         }
@@ -139,8 +149,23 @@ impl State {
         count
     }
 
+    /// The jobs of a page have waited long enough to leave the cache. Fetched together, their misses overlap.
+    fn prefetch_page(&self, queue: QueueId, kind: LaneKind, most_jobs: usize) {
+        let late = self.jobs.lanes.late_rows(self.queues.lane(queue, kind), most_jobs);
+        let slots = SmallVec::<[_; MOST_PAGE_JOBS]>::from_iter(late.inspect(|&slot| self.jobs.prefetch_row(slot)));
+        let mut bytes = 0;
+        for job in slots.into_iter().filter_map(|slot| self.jobs.rows.table().peek(slot)) {
+            prefetch_start(&job.body[..], PREFETCHED_BODY_BYTES);
+            bytes += job.body.len();
+            if bytes >= FULL_PAGE_BYTES {
+                break;
+            }
+        }
+    }
+
     /// Shelves the last jobs of a lane.
     fn cut_page(&mut self, queue: QueueId, kind: LaneKind, most_jobs: usize, budget: &mut Budget) {
+        self.prefetch_page(queue, kind, most_jobs);
         let mut jobs = Vec::with_capacity(most_jobs);
         let mut bytes = 0;
         let (mut first, mut last) = (Rank::default(), Rank::default());

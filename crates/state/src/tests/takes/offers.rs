@@ -35,10 +35,11 @@ fn offers_that_nobody_claims_cost_neither_the_jobs_nor_the_worker_anything() {
     log.let_leases_lapse();
     let worker = &log.state.review_workers()[0];
     assert_eq!((worker.started, worker.failed), (0, 0));
-    assert_eq!(log.take("w", "new").unwrap().attempt, 1);
-    assert_eq!(log.job_status("job-0").unwrap().error, None);
+    let attempt = log.take("w", "new").unwrap();
+    assert_eq!((attempt.attempt, log.job_status("job-0").unwrap().error), (1, None));
+    assert!(log.report(&attempt, None).is_ok());
     log.wait(seconds(1));
-    assert!(matches!(log.job("job-0"), Some(JobState::Lost(_))), "the claim must start the timeout");
+    assert_eq!(log.report(&attempt, None), Err(Code::AttemptSuperseded), "the claim must start the timeout");
 }
 
 #[test]
@@ -185,6 +186,7 @@ proptest! {
         }
         log.wait(seconds(10));
         log.let_leases_lapse();
+        log.wait_for_silent_workers();
         log.limit_q(QueueChange { paused: Some(false), max_running: Some(None), max_per_s: Some(None) });
         for request in 0..unclaimed.len() {
             let attempt = log.take("last", &request.to_string()).unwrap();
@@ -204,7 +206,7 @@ fn a_job_that_is_heard_of_after_a_lapse_counts_among_its_workers_again() {
         let long = log.take("w", "1").unwrap();
         let lapse_of_a_new_take = |log: &mut Log, request| {
             log.take("w", request).unwrap();
-            log.direct(Directive::ExpireWorker(log.state.lease_ids().max().unwrap()));
+            log.lose(log.state.lease_ids().max().unwrap());
         };
         lapse_of_a_new_take(&mut log, "2");
         if is_heard {
@@ -214,6 +216,7 @@ fn a_job_that_is_heard_of_after_a_lapse_counts_among_its_workers_again() {
         lapse_of_a_new_take(&mut log, "3");
         assert_eq!(log.job("bystander") == Some(JobState::Waiting), is_heard);
         log.let_leases_lapse();
+        log.wait_for_silent_workers();
         assert_eq!(log.state.worker_count(), 0);
     }
 }

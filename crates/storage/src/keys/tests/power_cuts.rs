@@ -1,8 +1,7 @@
 //! Format 4's keys come through an upgrade that stops at any write, sync, rename or deletion.
 
 #[path = "../../../../archive/tests/archive/disk.rs"]
-#[expect(dead_code, reason = "the archive's own tests use the rest")]
-mod memory;
+pub(super) mod memory;
 
 use std::io;
 
@@ -15,7 +14,7 @@ use super::*;
 const UPGRADE: ArchiveFormat = ArchiveFormat { since: Index(2), import_horizon: UnixMillis(NOW + 31), ..FORMAT };
 
 /// The directory that holds the snapshot. Syncing it does nothing for the keys' directory.
-struct Root(Arc<dyn gavel_archive::Disk>, MemoryDisk);
+pub(super) struct Root(pub(super) Arc<dyn gavel_archive::Disk>, pub(super) MemoryDisk);
 
 impl Disk for Root {
     type File = Arc<dyn gavel_archive::DiskFile>;

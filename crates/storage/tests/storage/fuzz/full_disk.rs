@@ -2,7 +2,7 @@
 
 use std::{cell::Cell, io, rc::Rc};
 
-use gavel_core::{Index, consensus::Standing};
+use gavel_core::{Index, Retention, consensus::Standing};
 use gavel_storage::{
     Disk, DiskFile, Result, Start,
     log::{Limits, Log},
@@ -101,7 +101,9 @@ fn largest_log_beside_a_stuck_follower(capacity: u64) -> u64 {
         write(&mut log, index).unwrap();
         let used = disk.used();
         if index % 10 == 0 {
-            log.trim(Index(index), Index(0)).into_iter().for_each(|segment| segment.remove(&disk).unwrap());
+            log.trim(Retention { wanted_after: Index(0), ..Retention::within_budget(Index(index)) })
+                .into_iter()
+                .for_each(|segment| segment.remove(&disk).unwrap());
         }
         used
     });

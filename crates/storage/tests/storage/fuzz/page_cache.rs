@@ -4,7 +4,7 @@
 use std::{cell::RefCell, collections::BTreeMap, io, rc::Rc};
 
 use gavel_core::{
-    Index,
+    Index, Retention,
     consensus::{RecoveredLog, Standing},
 };
 use gavel_storage::{
@@ -268,7 +268,7 @@ fn no_power_cut_harms_a_log_that_writes_over_zeros_and_old_segments() {
             log.take_zeros(Some(Segment::of_zeros(&disk, limits, || ()).unwrap()));
         }
         let snapshot = index.saturating_sub(3);
-        let trimmed = log.trim(Index(snapshot), Index(index));
+        let trimmed = log.trim(Retention::within_budget(Index(snapshot)));
         log.reuse(trimmed).into_iter().for_each(|segment| segment.remove(&disk).unwrap());
 
         for files in std::mem::take(&mut disk.0.borrow_mut().power_cuts).into_iter().filter(|_| snapshot > 0) {
@@ -296,7 +296,7 @@ fn rotate_often(disk: &CachedDisk, segment_bytes: u64, writes_intents: bool, mut
         if log.owes_record() {
             log.sync_persist_record().unwrap();
         }
-        let trimmed = log.trim(Index(index - 1), Index(index));
+        let trimmed = log.trim(Retention::within_budget(Index(index - 1)));
         log.reuse(trimmed).into_iter().for_each(|segment| segment.remove(disk).unwrap());
         check(index);
     }
@@ -345,7 +345,7 @@ fn a_segment_is_not_trimmed_before_its_successor_is_durable() {
     let mut log = recover(disk.clone(), MemoryWitness::default(), limits, None, &Start::default()).unwrap().log;
     log.append(&samples::write(1..=1));
     log.sync().unwrap();
-    log.trim(Index(1), Index(1)).into_iter().for_each(|segment| segment.remove(&disk).unwrap());
+    log.trim(Retention::within_budget(Index(1))).into_iter().for_each(|segment| segment.remove(&disk).unwrap());
     let system = disk.0.borrow();
     assert!(system.names.keys().any(|name| system.durable_names.contains_key(name)));
 }

@@ -3,7 +3,7 @@
 use std::{cell::RefCell, collections::BTreeMap, io, rc::Rc};
 
 use gavel_core::{
-    Index,
+    Index, Retention,
     consensus::{RecoveredLog, Standing, Write},
 };
 use gavel_storage::{
@@ -349,7 +349,7 @@ impl SyncOverOldFrames {
         while !is_ready(newest(&mut files())) {
             log.append(&samples::write(acknowledged + 1..=acknowledged + 4));
             log.sync().unwrap();
-            let trimmed = log.trim(Index(acknowledged), Index(acknowledged));
+            let trimmed = log.trim(Retention::within_budget(Index(acknowledged)));
             log.reuse(trimmed).into_iter().for_each(|segment| segment.remove(&folder).unwrap());
             acknowledged += 4;
         }

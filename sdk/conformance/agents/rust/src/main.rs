@@ -16,16 +16,24 @@ use gavel_sdk::{
     TransactionWait, Vote,
     participant::Stopped,
     shard::{self, Disk, Durability, Ledger, Part, Shard, Store},
-    worker::{Attempt, Failure, Worker},
+    worker::{Attempt, Failure, Worker, hold},
 };
 use serde_json::{Value, json};
 use tokio::{
     io::{AsyncBufReadExt, BufReader},
+    runtime::Builder,
     signal::unix::{SignalKind, signal},
 };
 
-#[tokio::main(worker_threads = 2)]
-async fn main() {
+fn main() {
+    // A worker's connection must not dial before it has moved to the session thread, or it would dial again there, and
+    // tests count streams. With one thread, nothing runs before the worker has started.
+    let is_worker = env::args().nth(1).is_some_and(|role| role == "worker");
+    let mut runtime = if is_worker { Builder::new_current_thread() } else { Builder::new_multi_thread() };
+    runtime.worker_threads(2).enable_all().build().unwrap().block_on(run());
+}
+
+async fn run() {
     let endpoints = env::var("GAVEL_ENDPOINTS").unwrap();
     let fixed_endpoints = env::var("GAVEL_FIXED_ENDPOINTS").is_ok_and(|value| value == "true");
     let (cluster, credentials) = (env::var("GAVEL_CLUSTER").ok(), Credentials::from_env().unwrap());
@@ -41,11 +49,12 @@ async fn main() {
         ["worker", name, queue] => work(connect(), name, queue).await.err(),
         ["shard", name, directory, ref flags @ ..] => {
             let ledger = Ledger::open(name, Counter, Disk::open(directory, Durability::Synced).unwrap()).unwrap();
-            let ledger = if flags == ["accept-data-loss"] { ledger.accept_data_loss() } else { ledger };
+            let ledger = if let [word] = flags { ledger.accept_data_loss(*word) } else { ledger };
             Some(shard::serve(&connect(), Arc::new(Mutex::new(ledger))).await)
         }
         _ => panic!("unknown arguments"),
     };
+    let error = stopped.as_ref().map(ToString::to_string);
     let why = match stopped {
         None => "shutdown",
         Some(Stopped::Replaced(_)) => "replaced",
@@ -53,7 +62,7 @@ async fn main() {
         Some(Stopped::Refused(_)) => "refused",
         Some(other) => &other.to_string(),
     };
-    println!("{}", json!({"exit": why}));
+    println!("{}", json!({"exit": why, "error": error}));
 }
 
 fn text(value: &Value) -> String {
@@ -201,7 +210,16 @@ async fn work(connection: Connection, name: &str, queue: &str) -> Result<(), Sto
                                   "traceparent": traceparent})
             );
             let order: Value = serde_json::from_slice(&attempt.payload)?;
-            if let Some(gate) = order["gate"].as_str() {
+            if order["stubborn"] == true {
+                let (gate, hold) = (text(&order["gate"]), hold());
+                let wait = move || {
+                    let _hold = hold;
+                    while !Path::new(&gate).exists() {
+                        std::thread::sleep(Duration::from_millis(10));
+                    }
+                };
+                tokio::task::spawn_blocking(wait).await?;
+            } else if let Some(gate) = order["gate"].as_str() {
                 let waiting = Waiting(&attempt);
                 while !Path::new(gate).exists() {
                     tokio::time::sleep(Duration::from_millis(10)).await;

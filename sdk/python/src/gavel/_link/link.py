@@ -25,7 +25,7 @@ _WARN_AFTER_FAILURES = 3
 
 
 class Participant(Protocol):
-    def connected(self) -> None:
+    def connected(self, welcome: pb.Welcome) -> None:
         """A gateway is serving, and knows nothing of the participant."""
 
     def refused(self, error: Error) -> None:
@@ -227,7 +227,7 @@ class Link:
         if notice.HasField("welcome"):
             self.lineage = notice.welcome.lineage
         if notice.HasField("welcome") and self._participant:
-            self._participant.connected()
+            self._participant.connected(notice.welcome)
 
     def _send_or_leave(self, request: pb.Request | None) -> None:
         if self._stream and not self._stream.send(request):

@@ -3,17 +3,19 @@
 import asyncio
 from collections import deque
 from collections.abc import Callable
-from typing import TypeAlias
+from typing import TYPE_CHECKING, TypeAlias
 
-import grpc
 from google.protobuf.message import DecodeError, Message
 
-from .. import _thread, _wire
+from .. import _grpc, _thread, _wire
 from ..credentials import Credentials
 from ..errors import Denied, Error
 from ..v1 import exchange_pb2 as pb
 from .planner import unreachable
 from .resolver import target_of
+
+if TYPE_CHECKING:
+    import grpc  # `_grpc` says why it is imported only where it is used.
 
 _FRAME_TARGET_BYTES = 256 << 10
 _LARGEST_FRAME_BYTES = 2 * _wire.FRAME_BYTES
@@ -29,7 +31,9 @@ Respond = Callable[[int, pb.Reply | None], None]
 """Takes a request's id and its reply, or None if the stream is closed first."""
 
 
-def _connect(endpoint: str, target: str, ca: bytes | None) -> grpc.aio.Channel:
+def _connect(endpoint: str, target: str, ca: bytes | None) -> "grpc.aio.Channel":
+    import grpc
+
     options: list[tuple[str, int | str]] = [
         ("grpc.max_receive_message_length", _LARGEST_FRAME_BYTES),
         ("grpc.enable_http_proxy", 0),
@@ -128,7 +132,9 @@ class Stream:
 
     async def _open(self, ca: bytes | None, token: str | None) -> None:
         try:
-            channel = _connect(self.address, await target_of(self.address), ca)
+            target = await target_of(self.address)
+            with _grpc.starting():
+                channel = _connect(self.address, target, ca)
             exchange = channel.stream_stream(
                 "/gavel.v1.Gavel/Exchange", pb.Requests.SerializeToString, pb.Replies.FromString
             )
@@ -146,6 +152,8 @@ class Stream:
         self._on_news(self, unreachable(self.address, "a CA has left the CA file since this connection was made"))
 
     async def _read(self, call: _Call) -> None:
+        import grpc
+
         ending: Error = unreachable(self.address, "it closed the stream")
         pieces = bytearray()
         try:
@@ -170,6 +178,8 @@ class Stream:
 
         Neither a ping nor a full frame waits for the spacing.
         """
+        import grpc
+
         loop = asyncio.get_running_loop()
         spacing: asyncio.TimerHandle | None = None
 

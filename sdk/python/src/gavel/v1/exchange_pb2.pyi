@@ -28,7 +28,7 @@ class Replies(_message.Message):
     def __init__(self, items: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., ping_after_ms: _Optional[int] = ..., frame_spacing_ms: _Optional[int] = ..., is_mid_frame: bool = ..., piece: _Optional[bytes] = ...) -> None: ...
 
 class Request(_message.Message):
-    __slots__ = ("id", "hello", "submit_transaction", "get_transaction", "submit_job", "get_job", "cancel_job", "open_shard", "shard_report", "open_worker", "worker_report", "inventory", "moved", "reached", "unary", "take_job", "report_attempt", "lineage", "is_key_new")
+    __slots__ = ("id", "hello", "submit_transaction", "get_transaction", "submit_job", "get_job", "cancel_job", "open_shard", "shard_report", "open_worker", "worker_report", "inventory", "moved", "reached", "unary", "take_job", "report_attempt", "doom_branch", "ask_about_branch", "lineage", "is_key_new")
     ID_FIELD_NUMBER: _ClassVar[int]
     HELLO_FIELD_NUMBER: _ClassVar[int]
     SUBMIT_TRANSACTION_FIELD_NUMBER: _ClassVar[int]
@@ -46,6 +46,8 @@ class Request(_message.Message):
     UNARY_FIELD_NUMBER: _ClassVar[int]
     TAKE_JOB_FIELD_NUMBER: _ClassVar[int]
     REPORT_ATTEMPT_FIELD_NUMBER: _ClassVar[int]
+    DOOM_BRANCH_FIELD_NUMBER: _ClassVar[int]
+    ASK_ABOUT_BRANCH_FIELD_NUMBER: _ClassVar[int]
     LINEAGE_FIELD_NUMBER: _ClassVar[int]
     IS_KEY_NEW_FIELD_NUMBER: _ClassVar[int]
     id: int
@@ -65,9 +67,11 @@ class Request(_message.Message):
     unary: UnaryCall
     take_job: TakeJob
     report_attempt: ReportAttempt
+    doom_branch: DoomBranch
+    ask_about_branch: AskAboutBranch
     lineage: int
     is_key_new: bool
-    def __init__(self, id: _Optional[int] = ..., hello: _Optional[_Union[Hello, _Mapping]] = ..., submit_transaction: _Optional[_Union[_types_pb2.SubmitTransactionRequest, _Mapping]] = ..., get_transaction: _Optional[_Union[_types_pb2.GetTransactionRequest, _Mapping]] = ..., submit_job: _Optional[_Union[_types_pb2.SubmitJobRequest, _Mapping]] = ..., get_job: _Optional[_Union[_types_pb2.GetJobRequest, _Mapping]] = ..., cancel_job: _Optional[_Union[_types_pb2.CancelJobRequest, _Mapping]] = ..., open_shard: _Optional[_Union[OpenShard, _Mapping]] = ..., shard_report: _Optional[_Union[ShardReport, _Mapping]] = ..., open_worker: _Optional[_Union[OpenWorker, _Mapping]] = ..., worker_report: _Optional[_Union[WorkerReport, _Mapping]] = ..., inventory: _Optional[_Union[Inventory, _Mapping]] = ..., moved: _Optional[_Union[Moved, _Mapping]] = ..., reached: _Optional[_Union[Reached, _Mapping]] = ..., unary: _Optional[_Union[UnaryCall, _Mapping]] = ..., take_job: _Optional[_Union[TakeJob, _Mapping]] = ..., report_attempt: _Optional[_Union[ReportAttempt, _Mapping]] = ..., lineage: _Optional[int] = ..., is_key_new: bool = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., hello: _Optional[_Union[Hello, _Mapping]] = ..., submit_transaction: _Optional[_Union[_types_pb2.SubmitTransactionRequest, _Mapping]] = ..., get_transaction: _Optional[_Union[_types_pb2.GetTransactionRequest, _Mapping]] = ..., submit_job: _Optional[_Union[_types_pb2.SubmitJobRequest, _Mapping]] = ..., get_job: _Optional[_Union[_types_pb2.GetJobRequest, _Mapping]] = ..., cancel_job: _Optional[_Union[_types_pb2.CancelJobRequest, _Mapping]] = ..., open_shard: _Optional[_Union[OpenShard, _Mapping]] = ..., shard_report: _Optional[_Union[ShardReport, _Mapping]] = ..., open_worker: _Optional[_Union[OpenWorker, _Mapping]] = ..., worker_report: _Optional[_Union[WorkerReport, _Mapping]] = ..., inventory: _Optional[_Union[Inventory, _Mapping]] = ..., moved: _Optional[_Union[Moved, _Mapping]] = ..., reached: _Optional[_Union[Reached, _Mapping]] = ..., unary: _Optional[_Union[UnaryCall, _Mapping]] = ..., take_job: _Optional[_Union[TakeJob, _Mapping]] = ..., report_attempt: _Optional[_Union[ReportAttempt, _Mapping]] = ..., doom_branch: _Optional[_Union[DoomBranch, _Mapping]] = ..., ask_about_branch: _Optional[_Union[AskAboutBranch, _Mapping]] = ..., lineage: _Optional[int] = ..., is_key_new: bool = ...) -> None: ...
 
 class Reply(_message.Message):
     __slots__ = ("id", "welcome", "problem", "transaction", "job", "session_opened", "session_refused", "deliveries", "assignments", "unavailable", "go_away", "addresses", "unary", "taken_job", "attempt_status")
@@ -136,20 +140,22 @@ class Hello(_message.Message):
     def __init__(self, protocol_version: _Optional[int] = ..., cluster: _Optional[str] = ..., leader_only: bool = ..., shares_search: bool = ..., wants_pieces: bool = ..., zone: _Optional[str] = ..., is_newcomer: bool = ..., identity: _Optional[int] = ..., allows_drill: bool = ...) -> None: ...
 
 class Welcome(_message.Message):
-    __slots__ = ("cluster", "gateway", "addresses", "lineage", "identity", "is_drill")
+    __slots__ = ("cluster", "gateway", "addresses", "lineage", "invites_to_end_attempts", "identity", "is_drill")
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
     GATEWAY_FIELD_NUMBER: _ClassVar[int]
     ADDRESSES_FIELD_NUMBER: _ClassVar[int]
     LINEAGE_FIELD_NUMBER: _ClassVar[int]
+    INVITES_TO_END_ATTEMPTS_FIELD_NUMBER: _ClassVar[int]
     IDENTITY_FIELD_NUMBER: _ClassVar[int]
     IS_DRILL_FIELD_NUMBER: _ClassVar[int]
     cluster: str
     gateway: str
     addresses: _containers.RepeatedScalarFieldContainer[str]
     lineage: int
+    invites_to_end_attempts: bool
     identity: int
     is_drill: bool
-    def __init__(self, cluster: _Optional[str] = ..., gateway: _Optional[str] = ..., addresses: _Optional[_Iterable[str]] = ..., lineage: _Optional[int] = ..., identity: _Optional[int] = ..., is_drill: bool = ...) -> None: ...
+    def __init__(self, cluster: _Optional[str] = ..., gateway: _Optional[str] = ..., addresses: _Optional[_Iterable[str]] = ..., lineage: _Optional[int] = ..., invites_to_end_attempts: bool = ..., identity: _Optional[int] = ..., is_drill: bool = ...) -> None: ...
 
 class Addresses(_message.Message):
     __slots__ = ("addresses",)
@@ -210,18 +216,34 @@ class Claim(_message.Message):
     def __init__(self, name: _Optional[str] = ..., incarnation: _Optional[int] = ..., resume: _Optional[int] = ..., replace: _Optional[int] = ..., serial: _Optional[int] = ...) -> None: ...
 
 class OpenShard(_message.Message):
-    __slots__ = ("claim", "position", "accept_data_loss", "cluster", "receipts")
+    __slots__ = ("claim", "position", "accept_data_loss", "cluster", "receipts", "takes_branches")
     CLAIM_FIELD_NUMBER: _ClassVar[int]
     POSITION_FIELD_NUMBER: _ClassVar[int]
     ACCEPT_DATA_LOSS_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
     RECEIPTS_FIELD_NUMBER: _ClassVar[int]
+    TAKES_BRANCHES_FIELD_NUMBER: _ClassVar[int]
     claim: Claim
     position: int
     accept_data_loss: bool
     cluster: str
     receipts: Receipts
-    def __init__(self, claim: _Optional[_Union[Claim, _Mapping]] = ..., position: _Optional[int] = ..., accept_data_loss: bool = ..., cluster: _Optional[str] = ..., receipts: _Optional[_Union[Receipts, _Mapping]] = ...) -> None: ...
+    takes_branches: bool
+    def __init__(self, claim: _Optional[_Union[Claim, _Mapping]] = ..., position: _Optional[int] = ..., accept_data_loss: bool = ..., cluster: _Optional[str] = ..., receipts: _Optional[_Union[Receipts, _Mapping]] = ..., takes_branches: bool = ...) -> None: ...
+
+class DoomBranch(_message.Message):
+    __slots__ = ("branch",)
+    BRANCH_FIELD_NUMBER: _ClassVar[int]
+    branch: str
+    def __init__(self, branch: _Optional[str] = ...) -> None: ...
+
+class AskAboutBranch(_message.Message):
+    __slots__ = ("branch", "key")
+    BRANCH_FIELD_NUMBER: _ClassVar[int]
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    branch: str
+    key: str
+    def __init__(self, branch: _Optional[str] = ..., key: _Optional[str] = ...) -> None: ...
 
 class Receipts(_message.Message):
     __slots__ = ("session", "serial", "delivery", "issued_at_ms")
@@ -236,19 +258,21 @@ class Receipts(_message.Message):
     def __init__(self, session: _Optional[int] = ..., serial: _Optional[int] = ..., delivery: _Optional[int] = ..., issued_at_ms: _Optional[int] = ...) -> None: ...
 
 class OpenWorker(_message.Message):
-    __slots__ = ("claim", "queues", "slots", "received")
+    __slots__ = ("claim", "queues", "slots", "received", "ends_attempts")
     CLAIM_FIELD_NUMBER: _ClassVar[int]
     QUEUES_FIELD_NUMBER: _ClassVar[int]
     SLOTS_FIELD_NUMBER: _ClassVar[int]
     RECEIVED_FIELD_NUMBER: _ClassVar[int]
+    ENDS_ATTEMPTS_FIELD_NUMBER: _ClassVar[int]
     claim: Claim
     queues: _containers.RepeatedScalarFieldContainer[str]
     slots: int
     received: int
-    def __init__(self, claim: _Optional[_Union[Claim, _Mapping]] = ..., queues: _Optional[_Iterable[str]] = ..., slots: _Optional[int] = ..., received: _Optional[int] = ...) -> None: ...
+    ends_attempts: bool
+    def __init__(self, claim: _Optional[_Union[Claim, _Mapping]] = ..., queues: _Optional[_Iterable[str]] = ..., slots: _Optional[int] = ..., received: _Optional[int] = ..., ends_attempts: bool = ...) -> None: ...
 
 class SessionOpened(_message.Message):
-    __slots__ = ("cluster", "epoch", "session", "position", "running", "lease_ms", "wants_inventory", "serial", "written_off")
+    __slots__ = ("cluster", "epoch", "session", "position", "running", "lease_ms", "wants_inventory", "serial", "written_off", "stop", "invites_to_end_attempts")
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
     SESSION_FIELD_NUMBER: _ClassVar[int]
@@ -258,6 +282,8 @@ class SessionOpened(_message.Message):
     WANTS_INVENTORY_FIELD_NUMBER: _ClassVar[int]
     SERIAL_FIELD_NUMBER: _ClassVar[int]
     WRITTEN_OFF_FIELD_NUMBER: _ClassVar[int]
+    STOP_FIELD_NUMBER: _ClassVar[int]
+    INVITES_TO_END_ATTEMPTS_FIELD_NUMBER: _ClassVar[int]
     cluster: str
     epoch: int
     session: int
@@ -267,7 +293,9 @@ class SessionOpened(_message.Message):
     wants_inventory: bool
     serial: int
     written_off: int
-    def __init__(self, cluster: _Optional[str] = ..., epoch: _Optional[int] = ..., session: _Optional[int] = ..., position: _Optional[int] = ..., running: _Optional[_Iterable[int]] = ..., lease_ms: _Optional[int] = ..., wants_inventory: bool = ..., serial: _Optional[int] = ..., written_off: _Optional[int] = ...) -> None: ...
+    stop: _containers.RepeatedScalarFieldContainer[int]
+    invites_to_end_attempts: bool
+    def __init__(self, cluster: _Optional[str] = ..., epoch: _Optional[int] = ..., session: _Optional[int] = ..., position: _Optional[int] = ..., running: _Optional[_Iterable[int]] = ..., lease_ms: _Optional[int] = ..., wants_inventory: bool = ..., serial: _Optional[int] = ..., written_off: _Optional[int] = ..., stop: _Optional[_Iterable[int]] = ..., invites_to_end_attempts: bool = ...) -> None: ...
 
 class SessionRefused(_message.Message):
     __slots__ = ("reason", "session", "detail")
@@ -308,7 +336,7 @@ class Deliveries(_message.Message):
     def __init__(self, cluster: _Optional[str] = ..., epoch: _Optional[int] = ..., floor: _Optional[int] = ..., items: _Optional[_Iterable[_Union[Delivery, _Mapping]]] = ...) -> None: ...
 
 class Delivery(_message.Message):
-    __slots__ = ("number", "part", "transaction_key", "prepare", "commit", "skip", "traceparent", "issued_at_ms", "vote_within_ms")
+    __slots__ = ("number", "part", "transaction_key", "prepare", "commit", "skip", "traceparent", "issued_at_ms", "vote_within_ms", "context", "branch")
     class Skip(_message.Message):
         __slots__ = ()
         def __init__(self) -> None: ...
@@ -321,6 +349,8 @@ class Delivery(_message.Message):
     TRACEPARENT_FIELD_NUMBER: _ClassVar[int]
     ISSUED_AT_MS_FIELD_NUMBER: _ClassVar[int]
     VOTE_WITHIN_MS_FIELD_NUMBER: _ClassVar[int]
+    CONTEXT_FIELD_NUMBER: _ClassVar[int]
+    BRANCH_FIELD_NUMBER: _ClassVar[int]
     number: int
     part: int
     transaction_key: str
@@ -330,7 +360,9 @@ class Delivery(_message.Message):
     traceparent: str
     issued_at_ms: int
     vote_within_ms: int
-    def __init__(self, number: _Optional[int] = ..., part: _Optional[int] = ..., transaction_key: _Optional[str] = ..., prepare: _Optional[bytes] = ..., commit: bool = ..., skip: _Optional[_Union[Delivery.Skip, _Mapping]] = ..., traceparent: _Optional[str] = ..., issued_at_ms: _Optional[int] = ..., vote_within_ms: _Optional[int] = ...) -> None: ...
+    context: bytes
+    branch: str
+    def __init__(self, number: _Optional[int] = ..., part: _Optional[int] = ..., transaction_key: _Optional[str] = ..., prepare: _Optional[bytes] = ..., commit: bool = ..., skip: _Optional[_Union[Delivery.Skip, _Mapping]] = ..., traceparent: _Optional[str] = ..., issued_at_ms: _Optional[int] = ..., vote_within_ms: _Optional[int] = ..., context: _Optional[bytes] = ..., branch: _Optional[str] = ...) -> None: ...
 
 class ShardReport(_message.Message):
     __slots__ = ("position", "votes", "applied", "session", "serial")
@@ -356,14 +388,16 @@ class ShardReport(_message.Message):
 class Inventory(_message.Message):
     __slots__ = ("highest", "held", "total")
     class Held(_message.Message):
-        __slots__ = ("part", "transaction_key", "voted_yes")
+        __slots__ = ("part", "transaction_key", "voted_yes", "context")
         PART_FIELD_NUMBER: _ClassVar[int]
         TRANSACTION_KEY_FIELD_NUMBER: _ClassVar[int]
         VOTED_YES_FIELD_NUMBER: _ClassVar[int]
+        CONTEXT_FIELD_NUMBER: _ClassVar[int]
         part: int
         transaction_key: str
         voted_yes: bool
-        def __init__(self, part: _Optional[int] = ..., transaction_key: _Optional[str] = ..., voted_yes: bool = ...) -> None: ...
+        context: bytes
+        def __init__(self, part: _Optional[int] = ..., transaction_key: _Optional[str] = ..., voted_yes: bool = ..., context: _Optional[bytes] = ...) -> None: ...
     HIGHEST_FIELD_NUMBER: _ClassVar[int]
     HELD_FIELD_NUMBER: _ClassVar[int]
     TOTAL_FIELD_NUMBER: _ClassVar[int]
@@ -373,23 +407,27 @@ class Inventory(_message.Message):
     def __init__(self, highest: _Optional[int] = ..., held: _Optional[_Iterable[_Union[Inventory.Held, _Mapping]]] = ..., total: _Optional[int] = ...) -> None: ...
 
 class Assignments(_message.Message):
-    __slots__ = ("cluster", "epoch", "session", "dispatches", "settled", "revoked")
+    __slots__ = ("cluster", "epoch", "session", "dispatches", "settled", "revoked", "stop", "invites_to_end_attempts")
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
     SESSION_FIELD_NUMBER: _ClassVar[int]
     DISPATCHES_FIELD_NUMBER: _ClassVar[int]
     SETTLED_FIELD_NUMBER: _ClassVar[int]
     REVOKED_FIELD_NUMBER: _ClassVar[int]
+    STOP_FIELD_NUMBER: _ClassVar[int]
+    INVITES_TO_END_ATTEMPTS_FIELD_NUMBER: _ClassVar[int]
     cluster: str
     epoch: int
     session: int
     dispatches: _containers.RepeatedCompositeFieldContainer[Dispatch]
     settled: _containers.RepeatedScalarFieldContainer[int]
     revoked: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, cluster: _Optional[str] = ..., epoch: _Optional[int] = ..., session: _Optional[int] = ..., dispatches: _Optional[_Iterable[_Union[Dispatch, _Mapping]]] = ..., settled: _Optional[_Iterable[int]] = ..., revoked: _Optional[_Iterable[int]] = ...) -> None: ...
+    stop: _containers.RepeatedScalarFieldContainer[int]
+    invites_to_end_attempts: bool
+    def __init__(self, cluster: _Optional[str] = ..., epoch: _Optional[int] = ..., session: _Optional[int] = ..., dispatches: _Optional[_Iterable[_Union[Dispatch, _Mapping]]] = ..., settled: _Optional[_Iterable[int]] = ..., revoked: _Optional[_Iterable[int]] = ..., stop: _Optional[_Iterable[int]] = ..., invites_to_end_attempts: bool = ...) -> None: ...
 
 class Dispatch(_message.Message):
-    __slots__ = ("number", "job_key", "queue", "payload", "attempt", "token", "traceparent", "retry_key", "end_within_ms")
+    __slots__ = ("number", "job_key", "queue", "payload", "attempt", "token", "traceparent", "retry_key", "end_within_ms", "timeout_ms", "start_within_ms")
     NUMBER_FIELD_NUMBER: _ClassVar[int]
     JOB_KEY_FIELD_NUMBER: _ClassVar[int]
     QUEUE_FIELD_NUMBER: _ClassVar[int]
@@ -399,6 +437,8 @@ class Dispatch(_message.Message):
     TRACEPARENT_FIELD_NUMBER: _ClassVar[int]
     RETRY_KEY_FIELD_NUMBER: _ClassVar[int]
     END_WITHIN_MS_FIELD_NUMBER: _ClassVar[int]
+    TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
+    START_WITHIN_MS_FIELD_NUMBER: _ClassVar[int]
     number: int
     job_key: str
     queue: str
@@ -408,12 +448,20 @@ class Dispatch(_message.Message):
     traceparent: str
     retry_key: str
     end_within_ms: int
-    def __init__(self, number: _Optional[int] = ..., job_key: _Optional[str] = ..., queue: _Optional[str] = ..., payload: _Optional[bytes] = ..., attempt: _Optional[int] = ..., token: _Optional[int] = ..., traceparent: _Optional[str] = ..., retry_key: _Optional[str] = ..., end_within_ms: _Optional[int] = ...) -> None: ...
+    timeout_ms: int
+    start_within_ms: int
+    def __init__(self, number: _Optional[int] = ..., job_key: _Optional[str] = ..., queue: _Optional[str] = ..., payload: _Optional[bytes] = ..., attempt: _Optional[int] = ..., token: _Optional[int] = ..., traceparent: _Optional[str] = ..., retry_key: _Optional[str] = ..., end_within_ms: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., start_within_ms: _Optional[int] = ...) -> None: ...
 
 class WorkerReport(_message.Message):
     __slots__ = ("endings", "goodbye")
+    class Stopped(_message.Message):
+        __slots__ = ()
+        def __init__(self) -> None: ...
+    class Overran(_message.Message):
+        __slots__ = ()
+        def __init__(self) -> None: ...
     class Ending(_message.Message):
-        __slots__ = ("dispatch", "result", "error", "permanent_error", "not_started", "handed_back", "unknown", "snooze_ms")
+        __slots__ = ("dispatch", "result", "error", "permanent_error", "not_started", "handed_back", "unknown", "snooze_ms", "stopped", "overran")
         DISPATCH_FIELD_NUMBER: _ClassVar[int]
         RESULT_FIELD_NUMBER: _ClassVar[int]
         ERROR_FIELD_NUMBER: _ClassVar[int]
@@ -422,6 +470,8 @@ class WorkerReport(_message.Message):
         HANDED_BACK_FIELD_NUMBER: _ClassVar[int]
         UNKNOWN_FIELD_NUMBER: _ClassVar[int]
         SNOOZE_MS_FIELD_NUMBER: _ClassVar[int]
+        STOPPED_FIELD_NUMBER: _ClassVar[int]
+        OVERRAN_FIELD_NUMBER: _ClassVar[int]
         dispatch: int
         result: bytes
         error: str
@@ -430,7 +480,9 @@ class WorkerReport(_message.Message):
         handed_back: str
         unknown: str
         snooze_ms: int
-        def __init__(self, dispatch: _Optional[int] = ..., result: _Optional[bytes] = ..., error: _Optional[str] = ..., permanent_error: _Optional[str] = ..., not_started: _Optional[str] = ..., handed_back: _Optional[str] = ..., unknown: _Optional[str] = ..., snooze_ms: _Optional[int] = ...) -> None: ...
+        stopped: WorkerReport.Stopped
+        overran: WorkerReport.Overran
+        def __init__(self, dispatch: _Optional[int] = ..., result: _Optional[bytes] = ..., error: _Optional[str] = ..., permanent_error: _Optional[str] = ..., not_started: _Optional[str] = ..., handed_back: _Optional[str] = ..., unknown: _Optional[str] = ..., snooze_ms: _Optional[int] = ..., stopped: _Optional[_Union[WorkerReport.Stopped, _Mapping]] = ..., overran: _Optional[_Union[WorkerReport.Overran, _Mapping]] = ...) -> None: ...
     ENDINGS_FIELD_NUMBER: _ClassVar[int]
     GOODBYE_FIELD_NUMBER: _ClassVar[int]
     endings: _containers.RepeatedCompositeFieldContainer[WorkerReport.Ending]
@@ -438,20 +490,22 @@ class WorkerReport(_message.Message):
     def __init__(self, endings: _Optional[_Iterable[_Union[WorkerReport.Ending, _Mapping]]] = ..., goodbye: bool = ...) -> None: ...
 
 class TakeJob(_message.Message):
-    __slots__ = ("queue", "worker", "request", "epoch", "lease_ms", "wait_ms")
+    __slots__ = ("queue", "worker", "request", "epoch", "lease_ms", "wait_ms", "confirms")
     QUEUE_FIELD_NUMBER: _ClassVar[int]
     WORKER_FIELD_NUMBER: _ClassVar[int]
     REQUEST_FIELD_NUMBER: _ClassVar[int]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
     LEASE_MS_FIELD_NUMBER: _ClassVar[int]
     WAIT_MS_FIELD_NUMBER: _ClassVar[int]
+    CONFIRMS_FIELD_NUMBER: _ClassVar[int]
     queue: str
     worker: str
     request: str
     epoch: int
     lease_ms: int
     wait_ms: int
-    def __init__(self, queue: _Optional[str] = ..., worker: _Optional[str] = ..., request: _Optional[str] = ..., epoch: _Optional[int] = ..., lease_ms: _Optional[int] = ..., wait_ms: _Optional[int] = ...) -> None: ...
+    confirms: bool
+    def __init__(self, queue: _Optional[str] = ..., worker: _Optional[str] = ..., request: _Optional[str] = ..., epoch: _Optional[int] = ..., lease_ms: _Optional[int] = ..., wait_ms: _Optional[int] = ..., confirms: bool = ...) -> None: ...
 
 class TakenJob(_message.Message):
     __slots__ = ("epoch", "dispatch", "lease_ms")

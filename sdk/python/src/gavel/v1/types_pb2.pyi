@@ -158,20 +158,22 @@ class Completion(_message.Message):
     def __init__(self, job_key: _Optional[str] = ..., token: _Optional[int] = ..., result: _Optional[bytes] = ...) -> None: ...
 
 class TransactionSpec(_message.Message):
-    __slots__ = ("key", "parts", "jobs", "completes", "vote_timeout_ms", "traceparent")
+    __slots__ = ("key", "parts", "jobs", "completes", "vote_timeout_ms", "traceparent", "branch")
     KEY_FIELD_NUMBER: _ClassVar[int]
     PARTS_FIELD_NUMBER: _ClassVar[int]
     JOBS_FIELD_NUMBER: _ClassVar[int]
     COMPLETES_FIELD_NUMBER: _ClassVar[int]
     VOTE_TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
     TRACEPARENT_FIELD_NUMBER: _ClassVar[int]
+    BRANCH_FIELD_NUMBER: _ClassVar[int]
     key: str
     parts: _containers.RepeatedCompositeFieldContainer[Part]
     jobs: _containers.RepeatedCompositeFieldContainer[JobSpec]
     completes: Completion
     vote_timeout_ms: int
     traceparent: str
-    def __init__(self, key: _Optional[str] = ..., parts: _Optional[_Iterable[_Union[Part, _Mapping]]] = ..., jobs: _Optional[_Iterable[_Union[JobSpec, _Mapping]]] = ..., completes: _Optional[_Union[Completion, _Mapping]] = ..., vote_timeout_ms: _Optional[int] = ..., traceparent: _Optional[str] = ...) -> None: ...
+    branch: str
+    def __init__(self, key: _Optional[str] = ..., parts: _Optional[_Iterable[_Union[Part, _Mapping]]] = ..., jobs: _Optional[_Iterable[_Union[JobSpec, _Mapping]]] = ..., completes: _Optional[_Union[Completion, _Mapping]] = ..., vote_timeout_ms: _Optional[int] = ..., traceparent: _Optional[str] = ..., branch: _Optional[str] = ...) -> None: ...
 
 class JobSpec(_message.Message):
     __slots__ = ("key", "queue", "payload", "priority", "delay_ms", "timeout_ms", "max_attempts", "backoff_ms", "at_most_once", "traceparent", "run_at_ms", "concurrency_key", "concurrency_limit")
@@ -272,7 +274,7 @@ class JobDetails(_message.Message):
     def __init__(self, saved_at_ms: _Optional[int] = ..., started_at_ms: _Optional[int] = ..., finished_at_ms: _Optional[int] = ..., errors: _Optional[_Iterable[_Union[AttemptError, _Mapping]]] = ...) -> None: ...
 
 class Job(_message.Message):
-    __slots__ = ("key", "state", "queue", "attempts", "duplicate", "result", "error", "retry_of", "spec", "resent", "waits_for", "wait_reason", "due_at_ms", "details")
+    __slots__ = ("key", "state", "queue", "attempts", "duplicate", "result", "error", "retry_of", "spec", "resent", "waits_for", "wait_reason", "due_at_ms", "details", "retried_as", "result_dropped")
     KEY_FIELD_NUMBER: _ClassVar[int]
     STATE_FIELD_NUMBER: _ClassVar[int]
     QUEUE_FIELD_NUMBER: _ClassVar[int]
@@ -287,6 +289,8 @@ class Job(_message.Message):
     WAIT_REASON_FIELD_NUMBER: _ClassVar[int]
     DUE_AT_MS_FIELD_NUMBER: _ClassVar[int]
     DETAILS_FIELD_NUMBER: _ClassVar[int]
+    RETRIED_AS_FIELD_NUMBER: _ClassVar[int]
+    RESULT_DROPPED_FIELD_NUMBER: _ClassVar[int]
     key: str
     state: JobState
     queue: str
@@ -301,7 +305,9 @@ class Job(_message.Message):
     wait_reason: WaitReason
     due_at_ms: int
     details: JobDetails
-    def __init__(self, key: _Optional[str] = ..., state: _Optional[_Union[JobState, str]] = ..., queue: _Optional[str] = ..., attempts: _Optional[int] = ..., duplicate: bool = ..., result: _Optional[bytes] = ..., error: _Optional[str] = ..., retry_of: _Optional[str] = ..., spec: _Optional[_Union[JobSpec, _Mapping]] = ..., resent: bool = ..., waits_for: _Optional[_Iterable[str]] = ..., wait_reason: _Optional[_Union[WaitReason, str]] = ..., due_at_ms: _Optional[int] = ..., details: _Optional[_Union[JobDetails, _Mapping]] = ...) -> None: ...
+    retried_as: str
+    result_dropped: str
+    def __init__(self, key: _Optional[str] = ..., state: _Optional[_Union[JobState, str]] = ..., queue: _Optional[str] = ..., attempts: _Optional[int] = ..., duplicate: bool = ..., result: _Optional[bytes] = ..., error: _Optional[str] = ..., retry_of: _Optional[str] = ..., spec: _Optional[_Union[JobSpec, _Mapping]] = ..., resent: bool = ..., waits_for: _Optional[_Iterable[str]] = ..., wait_reason: _Optional[_Union[WaitReason, str]] = ..., due_at_ms: _Optional[int] = ..., details: _Optional[_Union[JobDetails, _Mapping]] = ..., retried_as: _Optional[str] = ..., result_dropped: _Optional[str] = ...) -> None: ...
 
 class SubmitTransactionRequest(_message.Message):
     __slots__ = ("transaction", "wait", "wait_ms")

@@ -84,19 +84,27 @@ class Claimant:
 
 class Docket:
     """A worker's record of its session. It starts each dispatch at most once, and keeps each ending until that is in
-    the log.
+    the log. The cluster awaits an ending for an attempt that it says to `stop`, and none for one to `abandon`.
     """
 
-    def __init__(self, start: Callable[[int, Attempt], None], stop: Callable[[Attempt], None]) -> None:
-        self._start, self._stop = start, stop
+    def __init__(
+        self,
+        start: Callable[[pb.Dispatch, Attempt], None],
+        abandon: Callable[[Attempt], None],
+        stop: Callable[[Attempt], None],
+    ) -> None:
+        self._start, self._abandon, self._stop = start, abandon, stop
+        self.is_invited = False
+        """Whether this stream's cluster lets a worker declare that it ends its attempts. An older one refuses that."""
         self.fence = 0
         self._session: int | None = None
         self._position = 0
         """The number of the last dispatch accounted for."""
         self._announced: set[int] = set()
         """At or below the position, and said to be running when the session was opened, but not yet received."""
-        self._held: dict[int, Attempt] = {}
-        """Started, and not yet settled."""
+        self._held: dict[int, Attempt | None] = {}
+        """Not yet settled. None stands for one that was stopped before it could start."""
+        self._unreported: list[Ending] = []
         self.unsettled: dict[int, Ending] = {}
         """The endings to report again on a new stream."""
 
@@ -127,6 +135,9 @@ class Docket:
             self._revoke(number)
         self._announced = {number for number in running if number > self._position or number in self._announced}
         self._position = max(self._position, opened.position)
+        self.is_invited |= opened.invites_to_end_attempts
+        for number in opened.stop:
+            self._take_stop(number)
 
     def close(self) -> None:
         """Stops every attempt and forgets the session, but not the fence."""
@@ -135,7 +146,7 @@ class Docket:
         self._session, self._position, self._announced = None, 0, set()
 
     def receive(self, message: pb.Assignments) -> bool:
-        """Returns False, having done nothing, if there is a gap. The session must then be opened again."""
+        """Returns False if the session must be opened again: there is a gap, or it has been invited to declare."""
         if not self._admit(message.epoch) or message.session != self._session:
             return True
         new = [dispatch.number for dispatch in message.dispatches if dispatch.number > self._position]
@@ -143,8 +154,11 @@ class Docket:
             return False
         for dispatch in message.dispatches:
             number = dispatch.number
-            if (number > self._position or number in self._announced) and number not in message.revoked:
-                self._held[number] = Attempt(
+            is_new = (number > self._position or number in self._announced) and number not in message.revoked
+            if is_new and number in message.stop:
+                self._hold_unstarted(number)
+            elif is_new:
+                attempt = self._held[number] = Attempt(
                     dispatch.job_key,
                     dispatch.queue,
                     dispatch.payload,
@@ -153,14 +167,24 @@ class Docket:
                     message.epoch,
                     traceparent=dispatch.traceparent or None,
                 )
-                self._start(number, self._held[number])
+                self._start(dispatch, attempt)
             self._announced.discard(number)
             self._position = max(self._position, number)
         for number in message.settled:
-            self._forget(number)
+            self.forget(number)
         for number in message.revoked:
             self._revoke(number)
-        return True
+        for number in message.stop:
+            self._take_stop(number)
+
+        is_newly_invited = message.invites_to_end_attempts and not self.is_invited
+        self.is_invited |= is_newly_invited
+        return not is_newly_invited and all(number <= self._position for number in message.stop)
+
+    def take_unreported(self) -> list[Ending]:
+        """The endings that it has made itself since it was last asked."""
+        endings, self._unreported = self._unreported, []
+        return endings
 
     def finish(self, attempt: Attempt, ending: Ending) -> bool:
         """Records how an attempt ended, and returns whether the cluster still cares."""
@@ -170,12 +194,24 @@ class Docket:
         self.unsettled[ending.dispatch] = ending
         return True
 
-    def _revoke(self, number: int) -> None:
-        if number in self._held:
-            self._stop(self._held[number])
-        self._forget(number)
+    def _take_stop(self, number: int) -> None:
+        if number in self._announced:
+            self._hold_unstarted(number)
+        elif (attempt := self._held.get(number)) and number not in self.unsettled:
+            self._stop(attempt)
 
-    def _forget(self, number: int) -> None:
+    def _hold_unstarted(self, number: int) -> None:
+        self._announced.discard(number)
+        self._held[number] = None
+        self.unsettled[number] = Ending(dispatch=number, not_started="it was stopped before its handler was called")
+        self._unreported.append(self.unsettled[number])
+
+    def _revoke(self, number: int) -> None:
+        if attempt := self._held.get(number):
+            self._abandon(attempt)
+        self.forget(number)
+
+    def forget(self, number: int) -> None:
         self._held.pop(number, None)
         self.unsettled.pop(number, None)
         self._announced.discard(number)

@@ -1,6 +1,6 @@
 """A running worker's conversation with the cluster: its session, its heartbeat and its orderly end.
 
-`_session_process` runs it.
+`_relay` runs it.
 """
 
 import asyncio
@@ -24,6 +24,8 @@ class Shift:
         self.link = Link(options, self)
         self._claimant = Claimant(name)
         self._docket, self._queues, self._slots = docket, queues, slots
+        self.lease = 5.0
+        """In seconds. It is a guess until a session opens."""
         self._heartbeat_every = 1.0
         self.is_winding_down = False
         self._is_busy = False
@@ -78,7 +80,13 @@ class Shift:
         if self._docket.finish(attempt, ending):
             self._report([ending])
 
-    def connected(self) -> None:
+    def drop(self, dispatch: int) -> None:
+        """Leaves an attempt without an ending, for the goodbye to end."""
+        self._docket.forget(dispatch)
+        self._changed.set()
+
+    def connected(self, welcome: pb.Welcome) -> None:
+        self._docket.is_invited = welcome.invites_to_end_attempts
         self._claim()
 
     def refused(self, error: Error) -> None:
@@ -91,6 +99,7 @@ class Shift:
         elif reply.HasField("assignments"):
             if not self._docket.receive(reply.assignments):
                 self._claim()
+            self._report(self._docket.take_unreported())
         elif reply.HasField("session_opened"):
             self._take_session(reply.session_opened)
         elif reply.HasField("session_refused"):
@@ -108,8 +117,12 @@ class Shift:
         self._docket.open(opened)
         self._claimant.opened(opened.session)
         self._is_open |= self._claimant.is_latest(opened)
-        self._heartbeat_every = opened.lease_ms / 1000 / _HEARTBEATS_PER_LEASE
+        self.lease = opened.lease_ms / 1000
+        self._heartbeat_every = self.lease / _HEARTBEATS_PER_LEASE
+        self._docket.take_unreported()
         self._report(list(self._docket.unsettled.values()))
+        if opened.invites_to_end_attempts and self._claimant.is_latest(opened):
+            self._claim()
 
     def _take_refusal(self, refusal: pb.SessionRefused) -> None:
         try:
@@ -126,6 +139,7 @@ class Shift:
             slots = 0 if self.is_winding_down or self._is_busy else self._slots
             claim = pb.OpenWorker(claim=self._claimant.claim(self._docket.fence), queues=self._queues, slots=slots)
             claim.received = self._docket.received()
+            claim.ends_attempts = self._docket.is_invited
             self.link.send(pb.Request(open_worker=claim))
 
     def _report(self, endings: list[Ending]) -> None:

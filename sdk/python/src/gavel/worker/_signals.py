@@ -48,11 +48,12 @@ def caught(action: Callable[[], None]) -> Iterator[socket.socket]:
             _restore_handlers()
 
 
-async def arrivals(reader: socket.socket) -> AsyncIterator[int]:
-    """Each SIGINT and SIGTERM that has been `caught`, but not its echo."""
+async def arrivals(reader: socket.socket, has_begun: asyncio.Event) -> AsyncIterator[int]:
+    """Each SIGINT and SIGTERM that has been `caught`, once its echo is over. The event is set without that wait."""
     reader.setblocking(False)
     while numbers := await asyncio.get_running_loop().sock_recv(reader, 64):
         if number := next((number for number in numbers if number in _SIGNALS), None):
+            has_begun.set()
             await asyncio.sleep(_ECHO_WITHIN)
             with contextlib.suppress(BlockingIOError):
                 reader.recv(64)

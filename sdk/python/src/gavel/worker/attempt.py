@@ -2,7 +2,8 @@
 
 import json
 import threading
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from contextlib import AbstractAsyncContextManager, AbstractContextManager
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -33,12 +34,17 @@ class Attempt:
         return json.loads(self.payload or "null")
 
 
+Handler = Callable[[Attempt], object]
+Hook = Callable[[Attempt], AbstractContextManager[object] | AbstractAsyncContextManager[object]]
+
+
 class Finish:
     """Return this from a handler to end the job with a transaction.
 
     The job succeeds with `result` if and only if the transaction commits, which it can do only while this attempt is
-    the current one. So its parts take effect once, however many attempts the job has. If it aborts, the attempt fails.
-    If it is refused as one that can never work, so does the job.
+    the current one. So its parts take effect once, however many attempts the job has. It is resent for as long as the
+    attempt stands, and under a new key after an abort that is `retryable`. After any other abort, the attempt fails.
+    If it is refused as one that can never work, so does the job. A shard that has never joined gets a minute.
     Its `traceparent` is the attempt's, unless it is given another.
     """
 
@@ -56,13 +62,24 @@ class Finish:
         self.vote_timeout = vote_timeout
         self.traceparent = traceparent
 
+    def __eq__(self, other: object) -> bool:
+        """So that a test can compare what a handler has returned."""
+        return isinstance(other, Finish) and vars(self) == vars(other)
+
+    def __hash__(self) -> int:
+        return hash((len(self.parts), len(self.jobs)))
+
+    def __repr__(self) -> str:
+        options = [f"{name}={value!r}" for name, value in vars(self).items() if name != "parts" and value is not None]
+        return f"Finish({', '.join([*map(repr, self.parts), *options])})"
+
 
 class PermanentFailure(Exception):
-    """Raise this from a handler to fail the job, however many attempts it has left."""
+    """Raise or return this from a handler to fail the job, however many attempts it has left."""
 
 
 class Snooze(Exception):
-    """Raise this from a handler to run the job again after a delay. It costs no attempt.
+    """Raise or return this from a handler to run the job again after a delay. It costs no attempt.
 
     Even an at-most-once job starts again.
     """

@@ -15,10 +15,11 @@ use tokio::{task::JoinSet, time::sleep};
 use super::*;
 
 /// Enqueues rows of one concurrency key, notes each in `made`, and rolls a third of its transactions back.
-async fn write(url: String, writer: u32, is_over: Arc<AtomicBool>) {
+async fn write(url: String, writer: u32, key: &'static str, is_over: Arc<AtomicBool>) {
     let enqueue = format!(
         "INSERT INTO made (writer, key)
-        SELECT '{writer}', gavel.enqueue('q' || n % 2, '1', concurrency_key => '{writer}') FROM generate_series(1, 5) n"
+        SELECT '{writer}', gavel.enqueue('q' || n % 2, '1', {key}, concurrency_key => '{writer}')
+        FROM generate_series(1, 5) n"
     );
     while !is_over.load(Relaxed) {
         sleep(Duration::from_millis(20)).await;
@@ -44,6 +45,16 @@ impl Bank {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn each_commit_makes_one_job_in_order_whatever_crashes() {
+    enqueue_through_crashes("NULL").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_row_with_a_given_key_knows_its_own_job_whatever_crashes() {
+    enqueue_through_crashes("'order-' || gen_random_uuid()").await;
+}
+
+/// `key` is an SQL expression.
+async fn enqueue_through_crashes(key: &'static str) {
     let mut cluster = Cluster::start("--replicas 3 --shards 0 --workers 0").await;
     let mut bank = Bank::with_outbox(&cluster).await;
     bank.execute("CREATE TABLE made (id serial, writer text, key text)").await;
@@ -51,7 +62,8 @@ async fn each_commit_makes_one_job_in_order_whatever_crashes() {
     let urls = [bank.server.url("postgres"), pooled];
     let mut relays = urls.clone().map(|url| relay_at(&cluster, &url, ""));
     let is_over = Arc::<AtomicBool>::default();
-    let writers = JoinSet::from_iter((0..4).map(|nth| write(urls[nth as usize % 2].clone(), nth, is_over.clone())));
+    let writers =
+        JoinSet::from_iter((0..4).map(|nth| write(urls[nth as usize % 2].clone(), nth, key, is_over.clone())));
 
     for nth in 0..2 {
         bank.until_relaying().await;

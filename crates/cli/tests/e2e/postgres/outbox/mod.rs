@@ -3,6 +3,7 @@
 mod faults;
 mod installs;
 mod neighbours;
+mod owners;
 mod restores;
 mod rows;
 
@@ -10,6 +11,7 @@ use gavel_sdk::{Job, JobFilter, JobState};
 
 use super::*;
 
+const GUIDE: &str = include_str!("../../../../../../docs/outbox.md");
 /// With no workers, every job stays listed, in the order in which it was saved.
 const IDLE_CLUSTER: &str = "--replicas 1 --shards 0 --workers 0";
 
@@ -55,5 +57,23 @@ async fn job_keys(cluster: &Cluster) -> Vec<String> {
 #[tokio::test]
 async fn the_guide_works_as_written() {
     let cluster = Cluster::start("--replicas 1 --shards 0 --workers 1").await;
-    guide::follow(&cluster, include_str!("../../../../../../docs/outbox.md"), "").await;
+    guide::follow(&cluster, GUIDE, "").await;
+}
+
+#[tokio::test]
+async fn the_guides_hand_over_enqueues_every_row_in_order_although_an_editor_fetches_few() {
+    let cluster = Cluster::start(IDLE_CLUSTER).await;
+    let bank = Bank::with_outbox(&cluster).await;
+    bank.execute(
+        "CREATE TABLE my_outbox (id int, topic text, payload jsonb, sent_at timestamptz);
+        INSERT INTO my_outbox SELECT n, 'q', '1' FROM generate_series(9, 1, -1) n",
+    )
+    .await;
+    let (_, hand_over) = GUIDE.split_once("EXECUTE FUNCTION forward();").unwrap();
+    let mut editor = bank.server.connect("postgres").await.unwrap();
+    let transaction = editor.transaction().await.unwrap();
+    let portal = transaction.bind(hand_over.split(';').next().unwrap(), &[]).await.unwrap();
+    transaction.query_portal(&portal, 2).await.unwrap();
+    transaction.commit().await.unwrap();
+    assert_eq!(bank.keys("waiting").await, Vec::from_iter((1..=9).map(|n| format!("my-outbox-{n}"))));
 }

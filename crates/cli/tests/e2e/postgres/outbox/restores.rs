@@ -5,7 +5,7 @@ use crate::disaster::{restore, restore_closed};
 
 impl Bank {
     /// Has a relay send a new row, and fail before it can mark that.
-    async fn send_without_marking(&self, cluster: &Cluster, key: &str) {
+    pub(super) async fn send_without_marking(&self, cluster: &Cluster, key: &str) {
         self.execute(&format!(
             "ALTER TABLE gavel.outbox ADD CONSTRAINT stop CHECK (state = 'waiting') NOT VALID;
             UPDATE gavel.outbox_relay SET holder = NULL; SELECT gavel.enqueue('q', '1', '{key}')"
@@ -105,7 +105,7 @@ async fn a_lost_row_is_in_doubt_although_another_job_has_taken_its_key() {
     bank.until_waiting(0, &mut relay).await;
     open.batch_execute("ROLLBACK").await.unwrap();
     until("the check is over", async || relay.output().contains("checked every relayed row")).await;
-    assert_eq!(bank.keys("in_doubt").await, ["taken"]);
+    assert_eq!(bank.keys("in_doubt").await, ["taken", "redone"]);
 }
 
 #[tokio::test]

@@ -29,6 +29,7 @@ async fn only_a_commit_makes_a_job_however_late_it_comes() {
     bank.until_waiting(0, &mut relay).await;
     assert_eq!(job_keys(&cluster).await, ["quick", "slow", "new"]);
     assert_eq!(bank.keys("refused").await, [""; 0]);
+    assert_eq!(bank.keys("in_doubt").await, ["quick"]);
 }
 
 #[tokio::test]
@@ -68,6 +69,7 @@ async fn a_mistake_fails_the_callers_own_transaction() {
     let cluster = Cluster::start(IDLE_CLUSTER).await;
     let bank = Bank::with_outbox(&cluster).await;
     bank.execute("SELECT gavel.enqueue('q', '1', 'taken'), gavel.enqueue('q', '1', lpad('7', 26, '0'))").await;
+    bank.execute("SELECT gavel.enqueue('q', '1', '~0~s.1@2027-01-31T02:00:00Z-customer-1')").await;
     let client = bank.server.connect("postgres").await.unwrap();
     for (arguments, complaint) in [
         ("NULL, '1'", "queue must"),
@@ -81,6 +83,9 @@ async fn a_mistake_fails_the_callers_own_transaction() {
         (&format!("'q', to_jsonb(repeat('x', {PAYLOAD_BYTES} - 1))"), "payload may be at most"),
         ("'q', '1', ''", "key must"),
         ("'q', '1', '~0~x'", "reserved"),
+        ("'q', '1', '~0~s.1@2027-01-31T02:00:00Z'", "reserved"),
+        ("'q', '1', '~0~s.1@2027-01-31T02:00:00Z.retry.retry'", "reserved"),
+        ("'q', '1', '~1~s.1@2027-01-31T02:00:00Z-x'", "reserved"),
         ("'q', '1', '016F5E66-e800-7000-8000-000000000000'", "could expire"),
         ("'q', '1', '01arZ3NDEKTSV4RRFFQ69G5FAV.job-2'", "could expire"),
         ("'q', '2', 'taken'", "a different job"),

@@ -72,7 +72,7 @@ impl Collector for Scrape {
 pub(super) fn encode(stats: &Stats, page: &mut Page) -> fmt::Result {
     page.gauge("gavel_gateway_serving", "Whether the gateway takes requests.", u64::from(stats.is_serving))?;
     page.gauge("gavel_gateway_draining", "Whether it is sending its streams to other gateways.", u64::from(stats.is_draining))?;
-    page.gauge("gavel_gateway_shedding", "Whether it is shedding load.", u64::from(stats.is_shedding))?;
+    page.gauge("gavel_gateway_shedding", "Whether it refuses calls that its backlog would make late.", u64::from(stats.is_shedding))?;
     page.gauge("gavel_gateway_streams", "Streams connected to it.", stats.streams as u64)?;
     page.gauges("gavel_zone_info", "The zone that this process is in. Always 1.", "zone", [(stats.zone.as_deref().unwrap_or_default(), 1u64)])?;
     page.gauge("gavel_gateway_streams_from_other_zones", "Its streams that say that they are in another zone.", stats.streams_from_other_zones as u64)?;

@@ -1,0 +1,101 @@
+//! The procedures that applications call as a branch begins, and before it is prepared.
+//!
+//! What they check against is written into their text, and is in no table. A read at the join would start a transaction,
+//! in which `XA START` is refused. A read after it would fix the branch's snapshot before its own first query.
+
+use gavel_sdk::Connection;
+
+use super::session::{IS_DURABLE, LOSES_BRANCHES, Session, literal};
+use crate::sql::Error;
+
+/// SDKs report the number as `invalid`. MySQL takes at most 128 characters.
+const REFUSE: &str =
+    "SET refusal = LEFT(refusal, 128); SIGNAL SQLSTATE 'GV100' SET MYSQL_ERRNO = 50100, MESSAGE_TEXT = refusal";
+const OWNER: &str = "shard blob, cluster blob, identity bigint unsigned";
+
+/// Replaces those that differ. The one that applications call first comes last.
+pub async fn install(session: &mut Session, shard: &str, cluster: &Connection) -> Result<(), Error> {
+    let tag = session.tag.clone();
+    let procedures = [
+        ("gavel_check_branch", OWNER.to_owned(), check(shard, cluster, session)),
+        ("gavel_mark_branch", format!("{OWNER}, branch varbinary(512)"), mark()),
+        ("gavel_begin_branch", OWNER.to_owned(), begin(&tag)),
+    ];
+    for (name, parameters, body) in procedures {
+        let compare = format!(
+            "SELECT SHA2({}, 256), (SELECT routine_comment FROM information_schema.routines
+                WHERE routine_schema = DATABASE() AND routine_type = 'PROCEDURE' AND routine_name = '{name}')",
+            literal(&body)
+        );
+        let (digest, installed): (String, Option<String>) = session.one(&compare).await?;
+        if installed.as_ref() == Some(&digest) {
+            continue;
+        }
+        if installed.is_some() {
+            session.run(&format!("DROP PROCEDURE {name}")).await?;
+        }
+        session
+            .run(&format!(
+                "CREATE PROCEDURE {name}({parameters}) SQL SECURITY INVOKER COMMENT '{digest}' BEGIN {body} END"
+            ))
+            .await?;
+    }
+    Ok(())
+}
+
+/// Fails unless this database's adapter would end the session's branch.
+fn check(shard: &str, cluster: &Connection, session: &Session) -> String {
+    let Session { tag, loses_branches, .. } = session;
+    let (own_shard, own_cluster) = (literal(shard), literal(cluster.cluster().unwrap_or_default()));
+    let own_identity = cluster.identity();
+    format!(
+        "DECLARE refusal text CHARACTER SET utf8mb4 DEFAULT CASE
+            WHEN LEFT(SHA2(DATABASE(), 256), 10) <> '{tag}' THEN
+                'this database is a copy, whose own adapter has not started; check the connection'
+            WHEN shard <> {own_shard} THEN
+                CONCAT('join each shard with a connection to its own database; this is that of ', _utf8mb4 {own_shard})
+            WHEN cluster <> {own_cluster} OR (identity <> {own_identity} AND 0 NOT IN (identity, {own_identity})) THEN
+                'this database belongs to another cluster; check the connection and the endpoints'
+            WHEN NOT @@xa_detach_on_prepare THEN
+                'the adapter could not end a branch that stays attached to its session; set xa_detach_on_prepare = ON'
+            WHEN NOT ({IS_DURABLE}) THEN
+                'a crash could undo a prepare; set innodb_flush_log_at_trx_commit = 1 and sync_binlog = 1'
+            WHEN {loses_branches} THEN
+                '{LOSES_BRANCHES}'
+            WHEN @@log_bin AND NOT @@sql_log_bin THEN
+                'this branch would reach no replica; set sql_log_bin = ON'
+        END;
+        IF refusal IS NOT NULL THEN {REFUSE}; END IF;"
+    )
+}
+
+/// Gives the tag for the branch's XID. No server sees a deadlock across databases, so the default lock timeout of 50 s
+/// is shortened until the prepare. The timeouts differ, so that one side often survives.
+fn begin(tag: &str) -> String {
+    format!(
+        "CALL gavel_check_branch(shard, cluster, identity);
+        SET @gavel_lock_wait = COALESCE(@gavel_lock_wait, @@innodb_lock_wait_timeout);
+        IF @gavel_lock_wait = 50 THEN SET innodb_lock_wait_timeout = IF(RAND() < 0.5, 1, 2); END IF;
+        SELECT '{tag}' AS tag;"
+    )
+}
+
+/// On a session that has been reset or replaced, the marker would commit by itself, so that is refused. Only a rollback
+/// tells of a write that cannot be rolled back, and one to a new savepoint undoes nothing.
+fn mark() -> String {
+    format!(
+        "DECLARE refusal text CHARACTER SET utf8mb4;
+        DECLARE CONTINUE HANDLER FOR 1196 SET refusal =
+            'this branch has written to a table that cannot roll back, and that write stands; use ENGINE = InnoDB';
+        CALL gavel_check_branch(shard, cluster, identity);
+        IF @gavel_lock_wait IS NULL THEN
+            SET refusal = 'the transaction was ended early, as by a reset or a reconnection';
+        ELSE
+            SAVEPOINT gavel_branch;
+            ROLLBACK TO SAVEPOINT gavel_branch;
+        END IF;
+        IF refusal IS NOT NULL THEN {REFUSE}; END IF;
+        INSERT INTO gavel_branches (name) VALUES (branch);
+        SET innodb_lock_wait_timeout = @gavel_lock_wait, @gavel_lock_wait = NULL;"
+    )
+}

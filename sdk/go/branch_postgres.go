@@ -1,0 +1,127 @@
+package gavel
+
+// A branch on PostgreSQL. Its SQL is that of the adapter's postgres/branches/schema.sql.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"strings"
+)
+
+const (
+	// The guard is a cursor that makes a COMMIT fail, and a savepoint. The loss of either shows that the transaction has
+	// been replaced, but only the savepoint can be looked for once a statement has failed.
+	declareGuard = "DECLARE gavel_branch NO SCROLL CURSOR WITH HOLD FOR SELECT gavel.forbid_commit(); SAVEPOINT gavel_branch"
+	closeGuard   = "CLOSE gavel_branch"
+	noAdapter    = "this database takes no branches; check the connection, and start its shard with --branches"
+
+	noSuchCursor      = "34000"
+	noSuchSavepoint   = "3B001"
+	noTransaction     = "25P01"
+	failedTransaction = "25P02"
+)
+
+// By SQLSTATE.
+var (
+	curesAtJoin = map[string]string{
+		"3F000": noAdapter,
+		"42883": noAdapter,
+		"42501": "this role may not join a branch; run `GRANT USAGE ON SCHEMA gavel TO ROLE` " +
+			"and `GRANT EXECUTE ON FUNCTION gavel.mark_branch TO ROLE`",
+		"42P03": "this connection has been joined already; give each shard its own",
+	}
+	curesAtPrepare = map[string]string{noSuchCursor: endedEarly}
+)
+
+type postgresBranch struct {
+	gid string // the name that it is prepared under, as SQL
+}
+
+func (p *postgresBranch) owner(tx *Tx, b *branch) string {
+	return fmt.Sprintf("%s, %s, %d", literal(b.shard), literal(tx.cluster), tx.identity)
+}
+
+func (p *postgresBranch) begin(ctx context.Context, tx *Tx, b *branch, isolation string) error {
+	err := b.exec(ctx, fmt.Sprintf("BEGIN %s; SELECT gavel.begin_branch(%s); %s", isolation, p.owner(tx, b), declareGuard))
+	return withCure(err, curesAtJoin)
+}
+
+func (p *postgresBranch) prepare(ctx context.Context, tx *Tx, b *branch, place int) error {
+	p.gid = literal(fmt.Sprintf("gavel-branch:%d:%s", place, tx.name))
+	mark := fmt.Sprintf("SELECT gavel.mark_branch(%s, %s)", p.owner(tx, b), literal(tx.name))
+	err := b.exec(ctx, fmt.Sprintf("%s; %s; PREPARE TRANSACTION %s", closeGuard, mark, p.gid))
+	// Any other error of the server's comes after the cursor has been found.
+	if state := sqlState(err); err == nil || (state != "" && state != noSuchCursor && state != failedTransaction) {
+		b.continuity = intact
+	}
+	return withCure(err, curesAtPrepare)
+}
+
+func (p *postgresBranch) ending(verb string) string {
+	return verb + " PREPARED " + p.gid
+}
+
+func (p *postgresBranch) undo(ctx context.Context, b *branch) error {
+	if b.continuity == unproven {
+		err := b.exec(ctx, "ROLLBACK TO SAVEPOINT gavel_branch")
+		if err == nil {
+			b.continuity = intact
+		} else if state := sqlState(err); state == noSuchSavepoint || state == noTransaction {
+			b.continuity = broken
+		}
+	}
+	return b.exec(ctx, "ROLLBACK")
+}
+
+// sqlState is empty unless the error is the server's.
+func sqlState(err error) string {
+	if found, isFound := errors.AsType[serverError](err); isFound {
+		return found.SQLState()
+	}
+	return ""
+}
+
+func literal(text string) string {
+	return "E'" + strings.NewReplacer(`\`, `\\`, `'`, `''`).Replace(text) + "'"
+}
+
+// A serverError is one of pgx's or of lib/pq's.
+type serverError interface {
+	error
+	SQLState() string
+}
+
+// fieldOf reads what both drivers' errors have as a field, and neither as a method.
+func fieldOf(err serverError, name string) string {
+	if value := reflect.Indirect(reflect.ValueOf(err)); value.Kind() == reflect.Struct {
+		if field := value.FieldByName(name); field.Kind() == reflect.String {
+			return field.String()
+		}
+	}
+	return err.Error()
+}
+
+func withCure(err error, cures map[string]string) error {
+	found, isFound := errors.AsType[serverError](err)
+	switch {
+	case !isFound:
+		return err
+	case found.SQLState() == "GV100":
+		return &Error{Code: Invalid, Detail: fieldOf(found, "Message"), cause: err}
+	case cures[found.SQLState()] != "":
+		return &Error{Code: Invalid, Detail: cures[found.SQLState()], cause: err}
+	}
+	return err
+}
+
+// A NOWAIT has a lock timeout's code too.
+func (p *postgresBranch) isConflict(err error) bool {
+	found, isFound := errors.AsType[serverError](err)
+	if !isFound {
+		return false
+	}
+	state := found.SQLState()
+	return state == "40001" || state == "40P01" || (state == "55P03" && fieldOf(found, "Routine") == "ProcessInterrupts")
+}

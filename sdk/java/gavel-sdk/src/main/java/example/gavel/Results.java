@@ -1,0 +1,187 @@
+package example.gavel;
+
+import com.google.protobuf.ByteString;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Flow;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.BaseStream;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.BeanDescription;
+import tools.jackson.databind.SerializationConfig;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.module.SimpleModule;
+import tools.jackson.databind.ser.ValueSerializerModifier;
+
+/** Waits for what a handler has returned, and encodes it. Success is never guessed. */
+final class Results {
+  private static final int LARGEST = 64 << 10;
+  /** Values that stand for work which has not been done, and which a worker cannot wait for. */
+  private static final List<Class<?>> UNDONE = List.of(Runnable.class, Callable.class, Supplier.class, Process.class,
+      BaseStream.class, Iterator.class, Flow.Publisher.class, Finish.class, TransactionSpec.class, JobSpec.class);
+  /** The like, of libraries that may not be there. */
+  private static final Pattern UNDONE_BY_NAME = Pattern.compile(String.join("|",
+      "org.reactivestreams.Publisher", "io.reactivex.*(Observable|Single|Maybe|Completable)Source", "io.smallrye.mutiny.Uni",
+      "io.vertx.core.Future", "kotlin.Function", "kotlinx.coroutines.(Job|flow.Flow)", "jakarta.persistence.Query",
+      "java.sql.Statement", "java.net.http.HttpRequest(.Builder)?", "org.springframework.*(Rest|Web|Jdbc)Client.\\w+Spec"));
+  private static final ClassValue<Boolean> IS_SPECIAL = new ClassValue<>() {
+    @Override
+    protected Boolean computeValue(Class<?> type) {
+      return Future.class.isAssignableFrom(type) || CompletionStage.class.isAssignableFrom(type)
+          || Throwable.class.isAssignableFrom(type) || UNDONE.stream().anyMatch(it -> it.isAssignableFrom(type))
+          || isLambda(type) || isUndoneByName(type);
+    }
+  };
+
+  private final JsonMapper mapper;
+
+  /** Carries a failure that was found within a result out through Jackson. */
+  private static final class Found extends Error {
+    Found(Throwable failure) {
+      super(failure);
+    }
+  }
+
+  Results(JsonMapper given) {
+    var module = new SimpleModule("gavel-results").setSerializerModifier(new ValueSerializerModifier() {
+      @Override
+      public ValueSerializer<?> modifySerializer(
+          SerializationConfig config, BeanDescription.Supplier bean, ValueSerializer<?> usual) {
+        return IS_SPECIAL.get(bean.getBeanClass()) ? new Awaiting() : usual;
+      }
+    });
+    mapper = given.rebuild().addModule(module).build();
+  }
+
+  /** The value that is left once nothing more can be waited for. An interrupt does not end the work, nor this wait. */
+  static Object await(Object returned) throws Exception {
+    Object value = returned;
+    while (value instanceof Future || value instanceof CompletionStage) {
+      value = value instanceof CompletionStage<?> stage ? get(follow(stage)) : get((Future<?>) value);
+    }
+    // Returning a Snooze or an exception is a slip for throwing it.
+    if (value instanceof Throwable thrown) {
+      throw rethrown(thrown);
+    }
+    return value;
+  }
+
+  /** The work has been done, so a result that cannot be sent does not fail the job. */
+  ByteString encode(Object result) throws Exception {
+    if (result instanceof Iterable || result instanceof Map || result instanceof Object[]) {
+      awaitAll(result, Collections.newSetFromMap(new IdentityHashMap<>()));
+    }
+    try {
+      // Here too, since the application's mapper may know how to encode what has not been done.
+      return fit(Wire.payload(mapper, checked(result)));
+    } catch (Found found) {
+      throw rethrown(found.getCause());
+    } catch (RefusedException e) {
+      return dropped(e.getCause().toString());
+    }
+  }
+
+  static ByteString fit(ByteString result) {
+    return result.size() <= LARGEST ? result : dropped("it has " + result.size() + " bytes, and the limit is " + LARGEST);
+  }
+
+  private static Exception rethrown(Throwable thrown) {
+    if (thrown instanceof Error error) {
+      throw error;
+    }
+    return thrown instanceof Exception exception ? exception : new ExecutionException(thrown);
+  }
+
+  /** One future's failure must not end the attempt while the others of its list still run. */
+  private static void awaitAll(Object returned, Set<Object> seen) throws Exception {
+    Object value = checked(await(returned));
+    Collection<?> members = value instanceof Map<?, ?> map ? map.values()
+        : value instanceof Object[] array ? Arrays.asList(array)
+        : value instanceof Optional<?> optional ? optional.stream().toList()
+        : value instanceof Collection<?> collection ? collection : List.of();
+    if (members.isEmpty() || !seen.add(value)) {
+      return;
+    }
+    Exception first = null;
+    for (Object member : members) {
+      try {
+        awaitAll(member, seen);
+      } catch (Exception e) {
+        // A snooze is free, so it must not hide a failure beside it.
+        first = first == null || first instanceof Snooze ? e : first;
+      }
+    }
+    if (first != null) {
+      throw first;
+    }
+  }
+
+  private static Object checked(Object value) {
+    if (value != null && IS_SPECIAL.get(value.getClass())) {
+      throw new PermanentFailure("the handler's result holds a " + value.getClass().getName()
+          + ", which stands for work that has not been done; do it, or return a future");
+    }
+    return value;
+  }
+
+  private static boolean isLambda(Class<?> type) {
+    return type.isHidden() && type.isSynthetic();
+  }
+
+  private static boolean isUndoneByName(Class<?> type) {
+    return type != null && (UNDONE_BY_NAME.matcher(type.getName()).matches() || isUndoneByName(type.getSuperclass())
+        || Arrays.stream(type.getInterfaces()).anyMatch(Results::isUndoneByName));
+  }
+
+  /** Not every stage has a {@code toCompletableFuture}. */
+  private static Future<?> follow(CompletionStage<?> stage) {
+    var future = new CompletableFuture<Object>();
+    stage.whenComplete((value, thrown) -> future.complete(thrown == null ? value : thrown));
+    return future;
+  }
+
+  private static Object get(Future<?> future) {
+    while (true) {
+      try {
+        return future.get();
+      } catch (ExecutionException e) {
+        return e.getCause() == null ? e : e.getCause();
+      } catch (InterruptedException e) {
+        continue;
+      }
+    }
+  }
+
+  private static ByteString dropped(String why) {
+    return ByteString.copyFromUtf8("gavel: result dropped: " + Endings.clip(why));
+  }
+
+  /** For futures and the like in an object's fields. */
+  private static final class Awaiting extends ValueSerializer<Object> {
+    @Override
+    public void serialize(Object special, JsonGenerator generator, SerializationContext context) {
+      Object value;
+      try {
+        value = checked(await(special));
+      } catch (Exception e) {
+        throw new Found(e);
+      }
+      context.writeValue(generator, value);
+    }
+  }
+}

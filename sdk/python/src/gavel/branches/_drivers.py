@@ -1,0 +1,484 @@
+"""One way to use each kind of connection that can be joined. The SDK depends on none of their libraries."""
+
+import contextlib
+import importlib
+import sys
+from collections.abc import Awaitable, Callable, Coroutine
+from typing import Any, Literal, NoReturn, Protocol
+
+from .. import _thread
+from ..errors import Invalid
+from ._statements import has_rollback
+
+MYSQL_PACKAGES = ("pymysql", "MySQLdb", "aiomysql")
+
+Database = Literal["postgresql", "mysql"]
+Execute = Callable[[str], Awaitable[object]]
+Undo = Callable[[Execute], Coroutine[Any, Any, None]]
+
+
+class Driver(Protocol):
+    """For a connection that blocks, these coroutines never yield."""
+
+    async def begin(self) -> Database:
+        """Refuses a connection that cannot be a branch, and leaves that as it was.
+
+        Until `release`, the library must commit nothing there. The database's own guard is lost in a rollback.
+        """
+
+    async def execute(self, sql: str) -> object:
+        """Runs SQL within the branch, in one round trip. On MySQL, it returns the first value of any result."""
+
+    def guard(self, undo: Undo) -> None:
+        """Until `release`, refuses each statement that would end the transaction or begin another.
+
+        If the library rolls back by itself, it runs `undo` first.
+        """
+
+    async def run_directly(self, undo: Undo) -> None:
+        """Runs it beneath the library, which may refuse statements by now. If it fails, the connection is closed."""
+
+    async def flush(self) -> bool:
+        """Runs all that the library would run before a commit. Returns whether a hook may have run."""
+
+    async def execute_alone(self, sql: str) -> None:
+        """Runs one statement outside any transaction."""
+
+    async def release(self, *, is_committed: bool) -> None:
+        """Tells the library that its transaction is over."""
+
+    async def run_hooks(self) -> None:
+        """Runs the library's hooks for a commit. Every connection has been released, so that they may use any."""
+
+
+def driver_for(connection: object, *, is_async: bool) -> Driver:
+    def is_a(module: str, *classes: str) -> bool:
+        return module in sys.modules and any(isinstance(connection, getattr(sys.modules[module], it)) for it in classes)
+
+    joined: Any = connection
+    if is_async:
+        if is_a("psycopg", "AsyncConnection"):
+            return _AsyncPsycopg(joined)
+        if is_a("sqlalchemy.ext.asyncio", "AsyncSession"):
+            return _Session(joined.sync_session, joined.run_sync)
+        if is_a("sqlalchemy.ext.asyncio", "AsyncConnection"):
+            return _Connection(joined.sync_connection, joined.run_sync)
+        kinds = "psycopg's AsyncConnection, or SQLAlchemy's AsyncSession or AsyncConnection"
+    else:
+        if is_a("psycopg", "Connection"):
+            return _Psycopg(joined)
+        if is_a("pymysql.connections", "Connection") or is_a("MySQLdb.connections", "Connection"):
+            return _Mysql(joined)
+        if is_a("sqlalchemy.orm", "Session"):
+            return _Session(joined)
+        if is_a("sqlalchemy.orm", "scoped_session"):
+            return _Session(joined())
+        if is_a("sqlalchemy.engine", "Connection"):
+            return _Connection(joined)
+        if is_a("django.db.backends.base.base", "BaseDatabaseWrapper") or is_a("django.db", "ConnectionProxy"):
+            return _Django(sys.modules["django.db"].connections[joined.alias])
+        kinds = (
+            "a Connection of psycopg, PyMySQL, mysqlclient or SQLAlchemy, a Session, or one of django.db.connections"
+        )
+    raise TypeError(f"this client can join {kinds}, and not {type(connection).__name__}")
+
+
+def _refuse(why: str) -> Invalid:
+    return Invalid("invalid", why)
+
+
+def _refuse_commit() -> NoReturn:
+    raise _refuse("a branch cannot commit by itself; leave the commit to Gavel")
+
+
+class _Guard:
+    """Refuses what would end a branch, or follow its end. A function that swallows the refusal still fails."""
+
+    def __init__(self) -> None:
+        self._is_ended = False
+
+    def note_ending(self) -> None:
+        self._is_ended = True
+
+    def check(self) -> None:
+        if self._is_ended:
+            raise _refuse(ENDED_EARLY)
+
+    def check_statement(self, raw: Any, sql: object = "") -> None:
+        is_postgres = hasattr(raw, "pgconn")  # MySQL refuses all this by itself.
+        if is_postgres and (not raw.pgconn.transaction_status or (isinstance(sql, str) and has_rollback(sql))):
+            self.note_ending()
+        self.check()
+
+
+def _run_directly(raw: Any, undo: Undo) -> None:
+    async def execute(sql: str) -> None:
+        raw.cursor().execute(sql)
+
+    try:
+        _thread.run_blocking(undo(execute))
+    except BaseException:
+        with contextlib.suppress(Exception):
+            raw.close()
+        raise
+
+
+def _database_of(raw: Any) -> Database:
+    if _is_mysql(raw):
+        return "mysql"
+    psycopg = sys.modules.get("psycopg")
+    if not psycopg or not isinstance(raw, psycopg.BaseConnection):
+        drivers = "psycopg 3, PyMySQL, mysqlclient or aiomysql"
+        raise _refuse(f"a branch needs {drivers}, and this connection uses {type(raw).__module__}")
+    return "postgresql"
+
+
+def _is_mysql(raw: object) -> bool:
+    return any(kind.__module__.partition(".")[0] in MYSQL_PACKAGES for kind in type(raw).__mro__)
+
+
+def _check_autocommit(raw: Any) -> None:
+    """`XA START` begins a transaction in either mode, so this is only for PostgreSQL."""
+    if raw.autocommit:
+        raise _refuse("this connection is in autocommit, so each statement would commit alone; turn autocommit off")
+
+
+def _first_value(cursor: Any) -> object:
+    row = cursor.fetchone() if cursor.description else (None,)
+    return next(iter(row.values() if isinstance(row, dict) else row))
+
+
+def _execute_alone(raw: Any, sql: str, database: Database) -> None:
+    if database == "mysql":
+        raw.cursor().execute(sql)
+        return
+    raw.rollback()
+    try:
+        raw.autocommit = True
+        raw.cursor().execute(sql)
+    finally:
+        try:
+            raw.autocommit = False
+        except Exception:  # It is broken, or was interrupted. This must not hide a KeyboardInterrupt.
+            raw.close()
+
+
+class _Psycopg:
+    def __init__(self, connection: Any) -> None:
+        self._connection = connection
+        self._guard = _Guard()
+
+    async def begin(self) -> Database:
+        _check_autocommit(self._connection)
+        vars(self._connection).update(commit=_refuse_commit, transaction=self._savepoint)
+        return "postgresql"
+
+    def _savepoint(self, *arguments: Any, **options: Any) -> Any:
+        self._guard.check_statement(self._connection)
+        return type(self._connection).transaction(self._connection, *arguments, **options)
+
+    def guard(self, undo: Undo) -> None:
+        # psycopg has no hook for statements. Every kind of cursor calls the first, and the usual kind the second.
+        vars(self._connection).update(_start_query=self._start_query)
+        vars(self._connection._prepared).update(get=self._look_up)
+
+    def _look_up(self, query: Any, *arguments: Any) -> Any:
+        self._guard.check_statement(self._connection, bytes(query.query).decode(errors="replace"))
+        return type(self._connection._prepared).get(self._connection._prepared, query, *arguments)
+
+    async def run_directly(self, undo: Undo) -> None:
+        self._allow_commits()
+        _run_directly(self._connection, undo)
+
+    def _start_query(self) -> Any:
+        self._guard.check_statement(self._connection)
+        return type(self._connection)._start_query(self._connection)
+
+    def _allow_commits(self) -> None:
+        for method in ("commit", "transaction", "_start_query"):
+            vars(self._connection).pop(method, None)
+        vars(self._connection._prepared).pop("get", None)
+
+    async def execute(self, sql: str) -> None:
+        self._connection.execute(sql, prepare=False)
+
+    async def flush(self) -> bool:
+        self._guard.check()
+        return False
+
+    async def execute_alone(self, sql: str) -> None:
+        self._allow_commits()
+        _execute_alone(self._connection, sql, "postgresql")
+
+    async def release(self, *, is_committed: bool) -> None:
+        self._allow_commits()
+        self._connection.rollback()
+
+    async def run_hooks(self) -> None:
+        pass
+
+
+class _AsyncPsycopg(_Psycopg):
+    async def execute(self, sql: str) -> None:
+        await self._connection.execute(sql, prepare=False)
+
+    async def run_directly(self, undo: Undo) -> None:
+        self._allow_commits()
+        try:
+            await undo(self.execute)
+        except BaseException:
+            await self._connection.close()
+            raise
+
+    async def execute_alone(self, sql: str) -> None:
+        self._allow_commits()
+        await self._connection.rollback()
+        try:
+            await self._connection.set_autocommit(True)
+            await self.execute(sql)
+        finally:
+            try:
+                await self._connection.set_autocommit(False)
+            except Exception:
+                await self._connection.close()
+
+    async def release(self, *, is_committed: bool) -> None:
+        self._allow_commits()
+        await self._connection.rollback()
+
+
+class _Mysql:
+    """PyMySQL's connection, or mysqlclient's."""
+
+    def __init__(self, connection: Any) -> None:
+        self._connection = connection
+        self._guard = _Guard()
+
+    async def begin(self) -> Database:
+        return "mysql"
+
+    def guard(self, undo: Undo) -> None:
+        # The rollback is put off, so that what follows it is still within the branch.
+        vars(self._connection).update(commit=_refuse_commit, rollback=self._guard.note_ending)
+
+    async def execute(self, sql: str) -> object:
+        with self._connection.cursor() as cursor:
+            cursor.execute(sql)
+            return _first_value(cursor)
+
+    async def run_directly(self, undo: Undo) -> None:
+        _run_directly(self._connection, undo)
+
+    async def flush(self) -> bool:
+        self._guard.check()
+        return False
+
+    async def execute_alone(self, sql: str) -> None:
+        await self.execute(sql)
+
+    async def release(self, *, is_committed: bool) -> None:
+        for method in ("commit", "rollback"):
+            vars(self._connection).pop(method, None)
+        if not is_committed:
+            self._connection.rollback()
+
+    async def run_hooks(self) -> None:
+        pass
+
+
+class _Connection:
+    """SQLAlchemy's. `run_sync` is that of its asyncio wrapper, if it has one."""
+
+    def __init__(self, owner: Any, run_sync: Any = None) -> None:
+        self._owner = owner
+        self._run_sync = run_sync
+        self._connection = owner
+        self._guard = _Guard()
+        self._listeners: list[tuple[object, str, object]] = []
+
+    async def _run(self, step: Callable[[], object]) -> object:
+        return await self._run_sync(lambda _: step()) if self._run_sync else step()
+
+    def _begin(self) -> None:
+        self._database = _database_of(self._connection.connection.driver_connection)
+        if self._database == "postgresql":
+            _check_autocommit(self._connection.connection.driver_connection)
+
+    async def begin(self) -> Database:
+        await self._run(self._begin)
+        return self._database
+
+    def _listen(self, target: object, event: str, listener: Callable[..., None]) -> None:
+        sys.modules["sqlalchemy.event"].listen(target, event, listener)
+        self._listeners.append((target, event, listener))
+
+    def guard(self, undo: Undo) -> None:
+        self._undo = undo
+        self._listen(self._connection, "before_cursor_execute", self._check_statement)
+        self._listen(self._connection, "commit", self._check_commit)
+        self._listen(self._connection, "rollback", self._before_rollback)
+
+    def _check_statement(self, connection: Any, cursor: object, sql: str, *_: object) -> None:
+        self._guard.check_statement(connection.connection.driver_connection, sql)
+
+    def _check_commit(self, connection: Any) -> None:
+        self._before_rollback(connection)
+        connection.connection.rollback()  # SQLAlchemy takes it that a failed commit has ended the transaction.
+        _refuse_commit()
+
+    def _before_rollback(self, connection: Any) -> None:
+        """A session rolls back by itself when a flush fails."""
+        self._guard.note_ending()
+        with contextlib.suppress(Exception):
+            _run_directly(connection.connection.dbapi_connection, self._undo)
+
+    async def run_directly(self, undo: Undo) -> None:
+        await self._run(lambda: _run_directly(self._connection.connection.dbapi_connection, undo))
+
+    async def execute(self, sql: str) -> object:
+        def run() -> object:
+            result = self._connection.exec_driver_sql(sql, execution_options={"no_parameters": True})
+            return result.scalar() if result.returns_rows else None
+
+        return await self._run(run)
+
+    async def flush(self) -> bool:
+        self._guard.check()
+        return False
+
+    async def execute_alone(self, sql: str) -> None:
+        await self._run(lambda: _execute_alone(self._connection.connection.dbapi_connection, sql, self._database))
+
+    async def release(self, *, is_committed: bool) -> None:
+        self._stop_listening()
+        await self._end(is_committed=is_committed)
+
+    async def run_hooks(self) -> None:
+        pass
+
+    def _stop_listening(self) -> None:
+        while self._listeners:
+            sys.modules["sqlalchemy.event"].remove(*self._listeners.pop())
+
+    async def _end(self, *, is_committed: bool) -> None:
+        try:
+            if is_committed:
+                await self._run(self._finish_commit)
+        finally:
+            await self._run(self._owner.rollback)
+
+    def _finish_commit(self) -> None:
+        self._owner.commit()
+
+
+class _Session(_Connection):
+    _prepared_state: object = None
+
+    def _begin(self) -> None:
+        session = self._owner
+        if session.new or session.deleted or any(map(session.is_modified, session.dirty)):
+            raise _refuse("this session was changed before it was joined, which a fresh attempt would not repeat")
+        self._connection = session.connection()
+        self._transaction = session.get_transaction()
+        super()._begin()
+
+    def guard(self, undo: Undo) -> None:
+        super().guard(undo)
+        self._listen(self._owner, "before_commit", lambda _: self._guard.check())
+        self._listen(self._owner, "after_begin", self._guard_successor)
+
+    def _guard_successor(self, session: Any, transaction: object, connection: Any) -> None:
+        """After a rollback, a session takes a new connection."""
+        if session.get_transaction() is not self._transaction:
+            self._guard.note_ending()
+            self._listen(connection, "before_cursor_execute", lambda *_: self._guard.check())
+
+    def _flush(self) -> None:
+        if self._owner.get_transaction() is not self._transaction:
+            self._guard.note_ending()
+        self._guard.check()
+        if self._prepared_state:
+            self._owner.flush()
+        else:
+            # The first half of `commit`: its hooks, its flush and its savepoints. The public `prepare` needs
+            # `twophase`, under which closing the session would roll back a branch whose outcome is unknown.
+            active = self._transaction._state
+            self._transaction._prepare_impl()
+            # Another session's hooks may still write here.
+            self._prepared_state, self._transaction._state = self._transaction._state, active
+        if any(used[0] is not self._connection for used in self._transaction._connections.values()):
+            raise _refuse("this session has used several databases; join a session of its own for each")
+
+    async def flush(self) -> bool:
+        session = self._owner
+        if self._prepared_state and not (session.new or session.deleted or session.dirty):
+            return False
+        await self._run(self._flush)
+        return True
+
+    async def release(self, *, is_committed: bool) -> None:
+        self._stop_listening()
+        if not is_committed:
+            await self._end(is_committed=False)
+
+    async def run_hooks(self) -> None:
+        """A session runs them in the midst of its commit, so that has waited until now."""
+        await self._end(is_committed=True)
+
+    def _finish_commit(self) -> None:
+        self._transaction._state = self._prepared_state
+        super()._finish_commit()
+
+
+class _Django:
+    def __init__(self, connection: Any) -> None:
+        self._connection = connection
+        self._atomic = importlib.import_module("django.db.transaction").atomic(using=connection.alias)
+        self._guard = _Guard()
+        self._hooks: list[object] = []
+
+    async def begin(self) -> Database:
+        self._connection.ensure_connection()
+        self._database = _database_of(self._connection.connection)
+        if not self._connection.get_autocommit():
+            raise _refuse("this connection is already in a transaction; join it outside atomic() and ATOMIC_REQUESTS")
+        self._atomic.__enter__()
+        return self._database
+
+    async def execute(self, sql: str) -> object:
+        with self._connection.cursor() as cursor:
+            cursor.execute(sql)
+            return _first_value(cursor)
+
+    async def run_directly(self, undo: Undo) -> None:
+        _run_directly(self._connection.connection, undo)
+
+    def guard(self, undo: Undo) -> None:
+        self._connection.execute_wrappers.insert(0, self._check_statement)  # Others are pushed and popped at the end.
+
+    def _check_statement(self, execute: Callable[..., object], sql: object, *arguments: object) -> object:
+        self._guard.check_statement(self._connection.connection, sql)
+        return execute(sql, *arguments)
+
+    async def flush(self) -> bool:
+        self._guard.check()
+        self._connection.validate_no_broken_transaction()
+        return False
+
+    async def execute_alone(self, sql: str) -> None:
+        _execute_alone(self._connection.connection, sql, self._database)
+
+    async def release(self, *, is_committed: bool) -> None:
+        with contextlib.suppress(ValueError):
+            self._connection.execute_wrappers.remove(self._check_statement)
+        hooks, self._connection.run_on_commit = self._connection.run_on_commit, []
+        self._connection.set_rollback(not is_committed)
+        self._atomic.__exit__(None, None, None)
+        self._hooks = hooks
+
+    async def run_hooks(self) -> None:
+        self._connection.run_on_commit = self._hooks
+        self._connection.run_and_clear_commit_hooks()
+
+
+ENDED_EARLY = "a joined connection's transaction was ended early; raise an exception to roll back, and never commit"

@@ -1,0 +1,8 @@
+# The messages are generated with each build, so they are never out of date.
+version: v2
+inputs:
+  - directory: ../../proto
+plugins:
+  - local: protoc-gen-es
+    out: src/gen
+    opt: [target=ts, import_extension=js]
