@@ -2,7 +2,7 @@
 # there; docs/containers.md has the rest. Nothing here formats a directory, so a replica on an empty one waits for the others.
 
 x-replica: &replica
-  image: ${GAVEL_IMAGE:-gavel.example/gavel:0.3.0}
+  image: ${GAVEL_IMAGE:-gavel.example/gavel:0.4.0}
   user: ${GAVEL_USER:-65532:65532}
   environment:
     # It holds the cluster's ID.

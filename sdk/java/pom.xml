@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>example.gavel</groupId>
   <artifactId>gavel-parent</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <description>The Java SDK for Gavel, a replicated coordinator for transactions and jobs</description>
   <licenses>

@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <project xmlns="http://maven.apache.org/POM/4.0.0">
   <modelVersion>4.0.0</modelVersion>
-  <parent><groupId>example.gavel</groupId><artifactId>gavel-parent</artifactId><version>0.3.0</version></parent>
+  <parent><groupId>example.gavel</groupId><artifactId>gavel-parent</artifactId><version>0.4.0</version></parent>
   <artifactId>gavel-sdk</artifactId>
   <description>A client and a worker for Gavel</description>
 
