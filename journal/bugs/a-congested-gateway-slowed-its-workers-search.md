@@ -10,6 +10,6 @@ Left open by the model that fixed [the shared search](a-caller-that-alone-can-re
 
 **Cost.** In a congested outage, each shard and worker dials each dead address every 1.5 s.
 
-**Left.** Clients are [still slowed](../../docs/known-issues/congested-gateway-slows-the-search-for-another.md), and so is a worker that arrived during the outage, since it has claimed nothing there.
+**Left.** Clients are [still slowed](../../docs/known-issues/shared-search-misses-a-gateway.md), and so is a worker that arrived during the outage, since it has claimed nothing there.
 
 **Test.** `a_worker_on_a_congested_gateway_finds_one_that_it_alone_can_reach_within_a_lease`.

@@ -21,10 +21,10 @@ Closing the table at each snapshot would have needed no second kind of file, but
 
 **Cost.** At each snapshot, a scan of each archive's table, during which its writer waits, and one small file for each.
 
-**What is left.** A page is still in the way of its neighbours if its index file is lost too, or if it is met at the first start after 0.2.0. Nothing writes off [a page of shelved jobs](../../docs/known-issues/lost-shelf-page-stops-its-queue.md).
+**What is left.** A page is still in the way of its neighbours if its index file is lost too, or if it is met at the first start after 0.2.0. Nothing writes off [a page of shelved jobs](../../docs/known-issues/page-with-no-good-copy.md).
 
 **Tests.** In `regressions/`: `damaged_page_refuses_other_pages_keys`, `damaged_page_stops_backups`, `expired_damaged_page_stops_a_replica` and `damaged_snapshot_stops_its_sender`.
 In the archive: `damaged_pages_cost_no_more_keys_after_a_start_than_before` and `a_copy_with_stand_ins_refuses_the_same_keys_until_it_is_repaired`.
 
-**The first start after 0.2.0** was later tried on real processes, and is a [known issue](../../docs/known-issues/unindexed-damaged-page.md). It cannot be mended in full: nothing on that disk says which keys the page held, so no key that is missing elsewhere can be called new.
+**The first start after 0.2.0** was later tried on real processes, and is a [known issue](../../docs/known-issues/page-with-no-good-copy.md). It cannot be mended in full: nothing on that disk says which keys the page held, so no key that is missing elsewhere can be called new.
 Serving the keys of later pages would be sound, but not those of earlier ones, which the page may have superseded. That was not built.

@@ -2,7 +2,7 @@
 
 Both bugs are still open. A model that was fixing gateways made these runs.
 
-## [A congested replica ignores new connections](../../docs/known-issues/congested-replica-ignores-new-connections.md)
+## [A congested replica ignores new connections](../../docs/known-issues/no-packets-to-spare.md)
 
 Two other rules for a replica that cannot serve were built. Each run is `short-of-packets-and-replicas` with no gateways, on four cores of a busy machine.
 
@@ -14,7 +14,7 @@ Two other rules for a replica that cannot serve were built. Each run is `short-o
 
 No other promise was broken. Neither was kept, since neither keeps the 2 s, and today's rule is there for the 5 s in the outside check's tighter `crowd`, which was not run. Try the last rule there first.
 
-## [Errors are late while a gateway's network overflows](../../docs/known-issues/errors-are-late-without-headroom.md)
+## [Errors are late while a gateway's network overflows](../../docs/known-issues/no-processor-time-to-spare.md)
 
 In the marked scenario, answers were already taking 7 s before the gateway was cut off, and successful ones too. The time goes between the caller and the gateway.
 

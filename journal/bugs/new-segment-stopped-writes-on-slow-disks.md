@@ -24,7 +24,7 @@ A power cut amid a segment's first sync can leave the log [in doubt](../decision
 
 **Other syncs in a row.** A lasting witness and `--trust-disk` each add one to every write, and neither may come sooner.
 Saving the generations adds two to one write, when some replica has started with no witness. So does the note that a replica has become indispensable, in a group of one or two.
-[That is open](../../docs/known-issues/some-writes-take-several-syncs.md): with three replicas and syncs of 0.9 s, such a start stopped writes for 4.6 to 5.5 s in four runs. No fix was tried.
+[That is open](../../docs/known-issues/very-slow-disks.md): with three replicas and syncs of 0.9 s, such a start stopped writes for 4.6 to 5.5 s in four runs. No fix was tried.
 The file must be durable before the write that names it, and consensus takes that write's end to mean that both are. Saving it in the background needs a separate report to consensus.
 
 **Tests.** `new_segment_stops_writes_on_slow_disks`, `after_a_slow_sync_the_next_waits_for_more_writes`, `no_write_waits_for_more_syncs_because_a_segment_ends` and `the_syncs_of_a_rotation_may_end_in_any_order`.

@@ -66,6 +66,6 @@ An [earlier trial](event-loops.md) had the SDK drive h2 in one task, and gained 
 
 `tallowbrook-wide` ran once, cut to 26 s with both faults, on a machine that was still disturbed. It carried the whole load and broke no promise, with two elections and 124,000 refused tries.
 Its p99 was 1.4 s after the pause, 1.3 s after the gateway's death, and 3.3 s in the worst second. Gateways took 133 µs, and the lab's clients filled their five cores throughout.
-The old code did not run beside it, and has passed once too. So [the known issue](../../docs/known-issues/wide-fleet-stalls.md) stands.
+The old code did not run beside it, and has passed once too. So [the known issue](../../docs/known-issues/no-processor-time-to-spare.md) stands.
 
 Six faults were planted in the bypass's rules, and its tests found five. The sixth lets a message be sent while the library still has data to write. That is harmless, since there is credit then only if the data is filler.

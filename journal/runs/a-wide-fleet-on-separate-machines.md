@@ -2,7 +2,7 @@
 
 ## The question, written before the run
 
-With 100,000 connections, the lab's own clients, shards and workers take half of a 32-core machine, and [the waits there](../../docs/known-issues/wide-fleet-stalls.md) say as much about that as about Gavel.
+With 100,000 connections, the lab's own clients, shards and workers take half of a 32-core machine, and [the waits there](../../docs/known-issues/no-processor-time-to-spare.md) say as much about that as about Gavel.
 
 With gateways on machines of their own, does the p99 stay under 400 ms in the 5 s after a leader's pause, a partition, and a gateway's loss?
 First with the brief's fleet, of 600 shards that sync, 2,000 workers and 20,000 clients. Then with the 100,000 connections of `tallowbrook-wide`. And what do 0.3.0's servers do on the same machines?
