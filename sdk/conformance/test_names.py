@@ -24,19 +24,24 @@ os.execv(sys.argv[1], sys.argv[1:])
 
 
 @pytest.fixture
-def resolving(tmp_path: Path) -> list[str]:
+def dark() -> list[str]:
+    return DARK
+
+
+@pytest.fixture
+def resolving(dark: list[str], tmp_path: Path) -> list[str]:
     """Runs a command in a mount namespace of its own, in which gavel.test has those addresses."""
-    (hosts := tmp_path / "hosts").write_text("".join(f"{address} gavel.test\n" for address in [*DARK, LIVE]))
+    (hosts := tmp_path / "hosts").write_text("".join(f"{address} gavel.test\n" for address in [*dark, LIVE]))
     script = f'mount --bind {hosts} /etc/hosts && RESOLV_MULTI=on exec "$@"'
     return ["unshare", "--map-root-user", "--mount", "sh", "-c", script, "-"]
 
 
 @pytest.fixture
-def port() -> Iterator[int]:
+def port(dark: list[str]) -> Iterator[int]:
     """At the dark addresses, this port and the next nine take connections, and say nothing."""
     claim, first = claim_ports()
     with claim, contextlib.ExitStack() as stack:
-        for address in DARK:
+        for address in dark:
             for port in range(first, first + 10):
                 stack.enter_context(socket.create_server((address, port)))
         yield first
@@ -58,6 +63,13 @@ def test_an_sdk_finds_the_address_that_answers(
     finally:
         gateway.terminate()
         gateway.wait()
+
+
+@pytest.mark.parametrize("sdk", ["java"], indirect=True)
+@pytest.mark.parametrize("dark", [[f"127.0.1.{n}" for n in range(1, 21)]], ids=["20-dark"])
+def test_it_is_not_left_to_luck(sdk: Sdk, cluster: Cluster, resolving: list[str], port: int, name: str) -> None:
+    """With two dark addresses, an SDK that tries one at random for each attempt passes most runs."""
+    test_an_sdk_finds_the_address_that_answers(sdk, cluster, resolving, port, name)
 
 
 def test_replicas_gateways_and_commands_find_it_too(

@@ -16,10 +16,12 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
 import java.security.cert.X509Certificate;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -27,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** One Exchange with one gateway, on a connection of its own: its frames and its pings. See docs/protocol.md. */
 final class Stream extends ClientCall.Listener<byte[]> {
@@ -35,9 +38,6 @@ final class Stream extends ClientCall.Listener<byte[]> {
   private static final int LARGEST_REPLY = 8 << 20;
   private static final Metadata.Key<String> AUTHORIZATION =
       Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
-  /** A paused process still accepts connections, so a name's first address must not always be the one tried. */
-  private static final Map<String, ?> ANY_ADDRESS =
-      Map.of("loadBalancingConfig", List.of(Map.of("pick_first", Map.of("shuffleAddressList", true))));
   private static final MethodDescriptor<byte[], byte[]> EXCHANGE =
       MethodDescriptor.newBuilder(new Bytes(), new Bytes())
           .setType(MethodDescriptor.MethodType.BIDI_STREAMING)
@@ -61,7 +61,7 @@ final class Stream extends ClientCall.Listener<byte[]> {
 
   private final Link link;
   private final Queue<Request> queued = new ArrayDeque<>();
-  private ManagedChannel channel;
+  private Dial dial;
   private ClientCall<byte[], byte[]> call;
   private Replies last;
   private ByteString pieces = ByteString.EMPTY;
@@ -81,30 +81,37 @@ final class Stream extends ClientCall.Listener<byte[]> {
   }
 
   void open(Credentials credentials, Hello hello) {
+    Consumer<Exception> onFailure = e -> onClose(Status.fromThrowable(e), null);
     try {
-      var builder = NettyChannelBuilder.forTarget("dns:///" + address).proxyDetector(target -> null)
-          .disableServiceConfigLookUp().defaultServiceConfig(ANY_ADDRESS).disableRetry().executor(link.loop)
-          .maxInboundMessageSize(LARGEST_REPLY).keepAliveTime(1, TimeUnit.MINUTES);
       var headers = new Metadata();
-      if (credentials.usesTls()) {
-        authorities = credentials.authorities();
-        builder.sslContext(GrpcSslContexts.forClient().trustManager(authorities).protocols("TLSv1.3").build());
-        builder.overrideAuthority("replica.gavel.internal");
-        String token = credentials.token();
-        if (!token.isEmpty()) {
-          headers.put(AUTHORIZATION, "Bearer " + token);
-        }
-      } else {
-        builder.usePlaintext();
-      }
-      channel = builder.build();
-      call = channel.newCall(EXCHANGE, CallOptions.DEFAULT);
-      call.start(this, headers);
-      call.request(Integer.MAX_VALUE);
-      call.sendMessage(Requests.newBuilder().addItems(Request.newBuilder().setHello(hello)).build().toByteArray());
+      SslContext tls = credentials.usesTls() ? secure(credentials, headers) : null;
+      dial = new Dial(link.loop, to -> connect(to, tls), channel -> greet(channel, headers, hello), onFailure);
+      dial.start(address);
     } catch (IOException | RuntimeException e) {
-      link.loop.execute(() -> onClose(Status.fromThrowable(e), null));
+      link.loop.execute(() -> onFailure.accept(e));
     }
+  }
+
+  private SslContext secure(Credentials credentials, Metadata headers) throws IOException {
+    authorities = credentials.authorities();
+    String token = credentials.token();
+    if (!token.isEmpty()) {
+      headers.put(AUTHORIZATION, "Bearer " + token);
+    }
+    return GrpcSslContexts.forClient().trustManager(authorities).protocols("TLSv1.3").build();
+  }
+
+  private ManagedChannel connect(InetSocketAddress to, SslContext tls) {
+    var builder = NettyChannelBuilder.forAddress(to).disableRetry().executor(link.loop)
+        .maxInboundMessageSize(LARGEST_REPLY).keepAliveTime(1, TimeUnit.MINUTES);
+    return (tls == null ? builder.usePlaintext() : builder.sslContext(tls).overrideAuthority("replica.gavel.internal")).build();
+  }
+
+  private void greet(ManagedChannel channel, Metadata headers, Hello hello) {
+    call = channel.newCall(EXCHANGE, CallOptions.DEFAULT);
+    call.start(this, headers);
+    call.request(Integer.MAX_VALUE);
+    call.sendMessage(Requests.newBuilder().addItems(Request.newBuilder().setHello(hello)).build().toByteArray());
   }
 
   void send(Request request) {
@@ -253,8 +260,8 @@ final class Stream extends ClientCall.Listener<byte[]> {
   void close() {
     isClosed = true;
     queued.clear();
-    if (channel != null) {
-      channel.shutdownNow();
+    if (dial != null) {
+      dial.close();
     }
   }
 
