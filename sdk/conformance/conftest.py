@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 import gavel
-from rig import AGENTS, BUILT, PATIENCE, Cluster, Proxy, Sdk
+from rig import AGENTS, BUILT, PATIENCE, STEADY, Cluster, Proxy, Sdk
 
 NOT_IN_JAVA = {
     "batches": r"test_batches\.py|test_a_batch_",
@@ -26,8 +26,9 @@ def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
 
 
 @pytest.fixture(scope="session")
-def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
-    cluster = Cluster(BUILT / "gavel", tmp_path_factory.mktemp("cluster"))
+def cluster(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    flags = getattr(request, "param", STEADY)
+    cluster = Cluster(BUILT / "gavel", tmp_path_factory.mktemp("cluster"), server_flags=flags)
     yield cluster
     cluster.close()
 

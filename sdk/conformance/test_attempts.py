@@ -8,10 +8,7 @@ import pytest
 import gavel
 from gavel.v1 import exchange_pb2 as pb
 from rig import BUILT, LEASE, Agent, Proxy, Sdk, Stream, state_after, until
-
-
-def endings(proxy: Proxy) -> list[str]:
-    return [str(ending.WhichOneof("outcome")) for report in proxy.sent("worker_report") for ending in report.endings]
+from test_endings import endings
 
 
 def as_of_old(stream: Stream, reply: pb.Reply) -> list[pb.Reply]:

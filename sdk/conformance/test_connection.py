@@ -11,6 +11,7 @@ import pytest
 import gavel
 from gavel.v1 import exchange_pb2 as pb
 from rig import GO_AWAY, Agent, Cluster, Proxy, Sdk, Stream, unavailable, until
+from rig.marks import pauses_replicas
 
 
 def connect(sdk: Sdk, proxy: Proxy, name: str) -> tuple[Agent, Stream]:
@@ -19,6 +20,7 @@ def connect(sdk: Sdk, proxy: Proxy, name: str) -> tuple[Agent, Stream]:
     return client, proxy.until_stream_with("job")
 
 
+@pauses_replicas
 def test_it_leaves_a_paused_replica(sdk: Sdk, cluster: Cluster, proxy: Proxy, name: str) -> None:
     sdk.keepalive_timeout = None
     client, first = connect(sdk, proxy, name)

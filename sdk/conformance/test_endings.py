@@ -16,7 +16,9 @@ from rig import AGENTS, BUILT, Agent, Cluster, Json, Proxy, Sdk, Stream, until
 
 
 def endings(proxy: Proxy) -> list[str]:
-    return [str(ending.WhichOneof("outcome")) for report in proxy.sent("worker_report") for ending in report.endings]
+    """Each is counted once, since a worker must repeat what it holds after every grant."""
+    sent = [(it.dispatch, it.WhichOneof("outcome")) for report in proxy.sent("worker_report") for it in report.endings]
+    return [str(outcome) for _, outcome in dict.fromkeys(sent)]
 
 
 def finish(*parts: Json, **more: object) -> Json:

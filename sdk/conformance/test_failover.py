@@ -5,10 +5,12 @@ import time
 
 import gavel
 from rig import LEASE, PATIENCE, Cluster, Sdk, until
+from rig.marks import pauses_replicas
 
 ORDERS_PER_SECOND = 100
 
 
+@pauses_replicas
 def test_every_order_takes_effect_once(sdk: Sdk, cluster: Cluster, control: gavel.Client, name: str) -> None:
     client, shard = sdk.client(cluster.endpoints), sdk.shard(endpoints=cluster.endpoints)
     workers = [sdk.worker(worker, cluster.endpoints) for worker in ("steady", "sleepy")]

@@ -7,12 +7,13 @@ from collections.abc import Iterator
 import pytest
 
 import gavel
-from rig import BUILT, Cluster, Proxy, Sdk, until
+from rig import BUILT, STEADY, Cluster, Proxy, Sdk, until
 
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
-    cluster = Cluster(BUILT / "gavel", tmp_path_factory.mktemp("full"), server_flags="--max-embedded-streams 6")
+    flags = f"{STEADY} --max-embedded-streams 6"
+    cluster = Cluster(BUILT / "gavel", tmp_path_factory.mktemp("full"), server_flags=flags)
     yield cluster
     cluster.close()
 

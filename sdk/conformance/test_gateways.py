@@ -10,6 +10,7 @@ import pytest
 
 import gavel
 from rig import BUILT, WITH_SHARDS, Cluster, Gateways, Proxy, Sdk, Stream, until
+from rig.marks import pauses_replicas
 
 
 @pytest.fixture
@@ -66,6 +67,7 @@ def test_a_paused_gateway_costs_under_half_a_second(
     assert 0.1 < statistics.median(costs) < 0.5 and max(costs) < 5, costs
 
 
+@pauses_replicas
 def test_a_change_of_home_moves_no_stream_and_reruns_no_job(
     sdk: Sdk, cluster: Cluster, proxy: Proxy, control: gavel.Client, name: str, tmp_path: Path
 ) -> None:
@@ -92,6 +94,7 @@ def test_a_change_of_home_moves_no_stream_and_reruns_no_job(
         assert len(stream.sent("open_worker") + stream.sent("open_shard")) > claims[stream]
 
 
+@pauses_replicas
 def test_a_lost_quorum_is_an_error_for_callers_and_moves_no_stream(
     sdk: Sdk, cluster: Cluster, proxy: Proxy, control: gavel.Client, name: str, tmp_path: Path
 ) -> None:
@@ -145,7 +148,7 @@ def test_a_rolling_restart_reaches_no_caller_as_an_error(
     (tmp_path / "gate").touch()
     assert client.answer(long_wait).get("state") == "succeeded"
     outcomes = [client.answer(call) for call in calls]
-    assert {outcome.get("state") for outcome in outcomes} == {"committed"}
+    assert {outcome.get("state") or outcome["message"] for outcome in outcomes} == {"committed"}
     jobs = [held, *(outcome["jobs"][0] for outcome in outcomes)]
     assert {control.get_job(key, wait="finished").attempts for key in jobs} == {1}
     assert sorted(worker.said("started")) == sorted(jobs)

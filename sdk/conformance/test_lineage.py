@@ -9,7 +9,7 @@ import pytest
 import gavel
 from gavel.v1 import exchange_pb2 as pb
 from gavel.v1 import types_pb2 as types
-from rig import AGENTS, BUILT, Agent, Cluster, Gateways, Proxy, Sdk, Stream, until
+from rig import AGENTS, BUILT, STEADY, Agent, Cluster, Gateways, Proxy, Sdk, Stream, until
 
 FOR_EVER_MS = 600_000
 
@@ -17,7 +17,7 @@ FOR_EVER_MS = 600_000
 @pytest.fixture
 def cluster(tmp_path: Path) -> Iterator[Cluster]:
     """The test's own, since it is lost."""
-    with contextlib.closing(Cluster(BUILT / "gavel", tmp_path)) as cluster:
+    with contextlib.closing(Cluster(BUILT / "gavel", tmp_path, server_flags=STEADY)) as cluster:
         yield cluster
 
 
@@ -64,6 +64,16 @@ def test_an_unanswered_key_does_not_run_again_after_a_restore(
         wanted = {sdk + suffix for sdk in clients}
         until("all are answered", lambda: wanted <= {getattr(reply, kind).key for reply in proxy.received(kind)})
 
+    def was_left_in_doubt(key: str) -> bool:
+        """A gateway sends a call again if its replica is 100 ms late, and then answers so in place of a refusal."""
+        return any(
+            reply.id == request.id and reply.problem.code == types.CODE_OUTCOME_UNKNOWN
+            for stream in proxy.streams
+            for request in stream.requests
+            if request.submit_job.job.key == key
+            for reply in stream.replies
+        )
+
     def withhold_answers(stream: Stream, reply: pb.Reply) -> list[pb.Reply]:
         if reply.job.key.endswith("given-up"):
             unknown = types.Problem(code=types.CODE_OUTCOME_UNKNOWN, retry_after_ms=2 * FOR_EVER_MS)
@@ -100,7 +110,8 @@ def test_an_unanswered_key_does_not_run_again_after_a_restore(
         stream.cut()
 
     assert outcomes(unanswered_own_keys) == all_say("key_expired")
-    assert outcomes({sdk: enqueue(sdk, "new") for sdk in clients}) == all_say("key_expired")
+    new = outcomes({sdk: enqueue(sdk, "new") for sdk in clients})
+    assert new == {sdk: "outcome_unknown" if was_left_in_doubt(f"{sdk}-new") else "key_expired" for sdk in clients}
     own_keys = {sdk: client.send("enqueue", queue="q", payload=1) for sdk, client in clients.items()}
     assert outcomes(own_keys) == all_say("waiting")
     work = {

@@ -13,6 +13,7 @@ import gavel
 from gavel.v1 import exchange_pb2 as pb
 from gavel.v1 import types_pb2 as types
 from rig import BUILT, PATIENCE, Cluster, Gateways
+from rig.marks import pauses_replicas
 
 NEWER_OPTION = b"\xf8\x3e\x01"
 """Field 1007, with the value 1."""
@@ -95,6 +96,7 @@ def test_on_a_stream_only_that_call_is_refused(channel: grpc.Channel, control: g
     assert_unsaved(control, name)
 
 
+@pauses_replicas
 def test_calls_that_time_out_in_a_pause_do_not_end_their_neighbours(
     cluster: Cluster, control: gavel.Client, name: str
 ) -> None:

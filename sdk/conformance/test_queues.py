@@ -10,6 +10,7 @@ import pytest
 import gavel
 from gavel.v1 import exchange_pb2 as pb
 from rig import Cluster, Proxy, Sdk, Stream, until
+from rig.marks import pauses_replicas
 
 GIVE_UP = {"do": "give_up", "text": "broken"}
 
@@ -182,6 +183,7 @@ def test_every_copy_of_a_call_has_the_same_id(sdk: Sdk, proxy: Proxy, name: str)
     assert first == copy != second
 
 
+@pauses_replicas
 def test_the_calls_go_on_when_the_leader_fails(sdk: Sdk, cluster: Cluster, control: gavel.Client, name: str) -> None:
     leader = cluster.leader()
     client = sdk.client([leader])

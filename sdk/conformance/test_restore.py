@@ -8,7 +8,7 @@ from typing import Any
 import pytest
 
 import gavel
-from rig import BUILT, WITH_SHARDS, Cluster, Proxy, Sdk, until
+from rig import BUILT, STEADY, WITH_SHARDS, Cluster, Proxy, Sdk, until
 
 pytestmark = pytest.mark.parametrize("sdk", WITH_SHARDS, indirect=True)
 
@@ -20,7 +20,7 @@ TRANSACTIONS = 20
 @pytest.fixture
 def cluster(tmp_path: Path) -> Iterator[Cluster]:
     """The test's own, since it is lost."""
-    cluster = Cluster(BUILT / "gavel", tmp_path)
+    cluster = Cluster(BUILT / "gavel", tmp_path, server_flags=STEADY)
     yield cluster
     cluster.close()
 

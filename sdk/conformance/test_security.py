@@ -8,12 +8,12 @@ from pathlib import Path
 import pytest
 
 import gavel
-from rig import BUILT, Cluster, Sdk, until
+from rig import BUILT, STEADY, Cluster, Sdk, until
 
 
 class Secured:
     def __init__(self, directory: Path) -> None:
-        self.cluster = Cluster(BUILT / "gavel", directory, "--secure")
+        self.cluster = Cluster(BUILT / "gavel", directory, "--secure", server_flags=STEADY)
         self.endpoints = self.cluster.endpoints
         self.ca_file, self._dev = directory / "dev/authority/ca.pem", directory / "dev"
         self.cluster.kill(self.endpoints[0])

@@ -339,7 +339,7 @@ def test_a_worker_that_was_away_does_not_take_its_name_back_from_a_successor(
     # Its heartbeats are lost, and the news that its lease has expired waits for it.
     stream.flowing.clear()
     proxy.on_request = lambda *_: False
-    until("its lease has expired", lambda: proxy.received("session_refused"))
+    until("its lease has expired", lambda: f"{name}-worker" not in cluster.workers())
     second = sdk.worker(endpoints=cluster.endpoints)
     key = control.enqueue(name, {"gate": "/never"}, at_most_once=True).key
     second.until_said("started", key)

@@ -1,7 +1,7 @@
 """What the tests share."""
 
 from .agent import Agent, Json
-from .cluster import LEASE, Cluster
+from .cluster import LEASE, STEADY, Cluster
 from .gateways import Gateways
 from .proxy import GO_AWAY, Proxy, Stream, unavailable
 from .sdks import AGENTS, BUILT, JAVA, ROOT, WITH_SHARDS, Sdk
@@ -15,6 +15,7 @@ __all__ = [
     "LEASE",
     "PATIENCE",
     "ROOT",
+    "STEADY",
     "WITH_SHARDS",
     "Agent",
     "Cluster",

@@ -17,6 +17,8 @@ from typing import Any
 from .waiting import PATIENCE, until
 
 LEASE = 4.0
+STEADY = "--failure-timeout 1s"
+"""With this flag a busy machine's pauses elect nobody. A leader that is killed is replaced as soon as ever."""
 
 _http = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
@@ -25,7 +27,7 @@ class Cluster:
     """Three replicas, and the stock shards shard-0 and shard-1."""
 
     def __init__(self, program: Path, directory: Path, *flags: str, server_flags: str = "") -> None:
-        self._program = program
+        self._program, self._is_steady = program, STEADY in server_flags
         self._log = (directory / "dev.log").open("w")
         self._processes: list[subprocess.Popen[bytes]] = []
         self._claim, port = claim_ports()
@@ -48,25 +50,32 @@ class Cluster:
 
     def stock(self, shard: str, item: str) -> tuple[int, int]:
         """An item's count, and how much of it is reserved."""
-        level = _get(f"{self._shards[shard]['http']}/stock/{item}")
+        level = _get(f"{self._shards[shard]['http']}/stock/{item}", PATIENCE)
         return level["count"], level["reserved"]
 
     def id(self) -> str:
-        return str(_status(self.leader())["cluster"])
+        return str(until("the leader answers", lambda: _status(self.leader()))["cluster"])
 
     def leader(self) -> str:
         return until("there is a leader", lambda: [e for e in self.endpoints if _status(e).get("role") == "leader"])[0]
 
     def workers(self) -> list[str]:
         """Those that hold a lease."""
-        return [worker["name"] for worker in _get(f"http://{self.leader()}/v1/workers")["workers"]]
+        return [worker["name"] for worker in self._workers()]
 
     def slots_of(self, worker: str) -> int:
-        workers = _get(f"http://{self.leader()}/v1/workers")["workers"]
-        return int(next(each["slots"] for each in workers if each["name"] == worker))
+        return int(next(each["slots"] for each in self._workers() if each["name"] == worker))
+
+    def _workers(self) -> Any:
+        def listing() -> Any:
+            with contextlib.suppress(OSError):
+                return _get(f"http://{self.leader()}/v1/workers")
+
+        return until("the leader lists its workers", listing)["workers"]
 
     @contextlib.contextmanager
     def paused(self, *endpoints: str) -> Iterator[None]:
+        assert not self._is_steady, "mark this test with `pauses_replicas`"
         for endpoint in endpoints:
             os.kill(self._replicas[endpoint]["pid"], signal.SIGSTOP)
         try:
@@ -92,6 +101,7 @@ class Cluster:
     def command(self, *arguments: str, of: str = "cluster") -> Any:
         """Runs `gavel cluster`, or another group's command, and returns its JSON."""
         argv = [str(self._program), of, *arguments, "--json"]
+        argv += [] if arguments[0] == "restore" else ["--retry-for", f"{PATIENCE:.0f}s"]
         env = os.environ | {"GAVEL_ENDPOINTS": ",".join(self.endpoints)}
         return json.loads(subprocess.run(argv, env=env, stdout=subprocess.PIPE, check=True).stdout)
 
@@ -129,8 +139,8 @@ class Cluster:
         return self._processes[-1]
 
 
-def _get(url: str) -> Any:
-    with _http.open(url, timeout=2) as response:
+def _get(url: str, timeout: float = 2) -> Any:
+    with _http.open(url, timeout=timeout) as response:
         return json.load(response)
 
 
