@@ -17,8 +17,9 @@ import pytest
 import gavel
 from gavel.v1 import exchange_pb2 as pb
 from gavel.v1 import types_pb2 as types
-from rig import BUILT, JAVA, PATIENCE, ROOT, Cluster, Proxy, until
+from rig import BUILT, JAVA, PATIENCE, ROOT, STEADY, Cluster, Proxy, until
 from rig.bank import Bank, Books, Server
+from rig.marks import pauses_replicas
 from rig.mysql import Mysql
 from rig.postgres import Postgres
 
@@ -49,9 +50,9 @@ def servers(request: pytest.FixtureRequest) -> Iterator[tuple[Server, Server]]:
 
 
 @pytest.fixture
-def cluster(tmp_path: Path) -> Iterator[Cluster]:
+def cluster(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Cluster]:
     """The test's own, since it may be lost."""
-    cluster = Cluster(BUILT / "gavel", tmp_path)
+    cluster = Cluster(BUILT / "gavel", tmp_path, server_flags=getattr(request, "param", STEADY))
     yield cluster
     cluster.close()
 
@@ -67,7 +68,7 @@ class Tellers:
     def __init__(self, cluster: Cluster, bank: Bank, language: str, output: Path) -> None:
         self.env = os.environ | {"GAVEL_ENDPOINTS": ",".join(cluster.endpoints)}
         self._argv = [*TELLERS[language], bank.a.shard, bank.a.url, bank.b.shard, bank.b.url]
-        self._output = output
+        self._bank, self._output = bank, output
         self.started: list[subprocess.Popen[bytes]] = []
 
     def start(self, *arguments: str) -> subprocess.Popen[bytes]:
@@ -77,12 +78,26 @@ class Tellers:
         return self.started[-1]
 
     def killed_at(self, step: str, key: str) -> None:
-        assert self.start("once", key, step, "SIGKILL").wait(PATIENCE) == -signal.SIGKILL
+        with self._adapters_held():
+            assert self.start("once", key, step, "SIGKILL").wait(PATIENCE) == -signal.SIGKILL
 
     def paused_at(self, step: str, key: str) -> subprocess.Popen[bytes]:
-        teller = self.start("once", key, step, "SIGSTOP")
-        assert os.WIFSTOPPED(os.waitpid(teller.pid, os.WUNTRACED)[1])
+        with self._adapters_held():
+            teller = self.start("once", key, step, "SIGSTOP")
+            assert os.WIFSTOPPED(os.waitpid(teller.pid, os.WUNTRACED)[1])
         return teller
+
+    @contextlib.contextmanager
+    def _adapters_held(self) -> Iterator[None]:
+        """Or they would end the branches of a teller that is 200 ms late, and it would never reach its step."""
+        adapters = [books.adapter for books in self._bank.both if books.adapter]
+        for adapter in adapters:
+            adapter.send_signal(signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            for adapter in adapters:
+                adapter.send_signal(signal.SIGCONT)
 
     def finish(self, teller: subprocess.Popen[bytes]) -> Any:
         teller.send_signal(signal.SIGCONT)
@@ -437,6 +452,7 @@ def await_commits(bank: Bank) -> None:
 
 
 @mixed_too
+@pauses_replicas
 def test_racing_attempts_under_every_fault(
     bank: Bank, tellers: Tellers, cluster: Cluster, control: gavel.Client
 ) -> None:

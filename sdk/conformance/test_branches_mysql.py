@@ -16,7 +16,7 @@ import sqlalchemy
 from sqlalchemy import orm
 
 import gavel
-from rig import BUILT, PATIENCE, Cluster, until
+from rig import BUILT, PATIENCE, STEADY, Cluster, until
 from rig.bank import Bank, Books
 from rig.mysql import Mysql, installation
 from rig.postgres import Postgres
@@ -370,7 +370,7 @@ def test_the_servers_certificate_is_checked(cluster: Cluster, name: str, tmp_pat
 def test_the_guide_is_true(tmp_path: Path) -> None:
     """It has a cluster of its own, since the other guide's shards have the same names."""
     with contextlib.ExitStack() as stack:
-        cluster = stack.enter_context(contextlib.closing(Cluster(BUILT / "gavel", tmp_path)))
+        cluster = stack.enter_context(contextlib.closing(Cluster(BUILT / "gavel", tmp_path, server_flags=STEADY)))
         mysql, postgres = (
             stack.enter_context(contextlib.closing(Mysql())),
             stack.enter_context(contextlib.closing(Postgres())),

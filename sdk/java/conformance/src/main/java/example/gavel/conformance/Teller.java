@@ -10,6 +10,8 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -52,7 +54,9 @@ public final class Teller {
     var isDue = new AtomicBoolean(arguments.length > 6);
     teller.transfer(arguments[5], 0, step -> {
       if (isDue.get() && step.equals(arguments[6]) && isDue.getAndSet(false)) {
-        new ProcessBuilder("bash", "-c", "kill -s " + arguments[7] + " " + ProcessHandle.current().pid()).start().waitFor();
+        // Sent to the process's id, a stop would wait for another thread to be scheduled, while this one ran on.
+        Path thread = Files.readSymbolicLink(Path.of("/proc/thread-self")).getFileName();
+        new ProcessBuilder("bash", "-c", "kill -s " + arguments[7] + " " + thread).start().waitFor();
       }
     });
   }
