@@ -43,7 +43,8 @@ class Members:
         return self.serving(client)
 
     def _rewrite(self, stream: Stream, reply: pb.Reply) -> list[pb.Reply]:
-        if reply.HasField("addresses"):
+        # A replica that has just been held up would otherwise lose its turn. Its welcome follows.
+        if reply.WhichOneof("body") in ("addresses", "unavailable"):
             return []
         if not reply.HasField("welcome"):
             return [reply]

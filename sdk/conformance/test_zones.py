@@ -18,7 +18,8 @@ def gateways(cluster: Cluster) -> Iterator[Gateways]:
 def test_clients_workers_and_shards_go_to_the_gateway_in_their_zone(
     sdk: Sdk, gateways: Gateways, control: gavel.Client, name: str
 ) -> None:
-    sdk.env["GAVEL_ZONE"] = "c"
+    # A stream that left its gateway for a brief silence would be sent back only 10 s later.
+    sdk.env |= {"GAVEL_ZONE": "c", "KEEPALIVE_TIMEOUT_MS": "4000"}
     sdk.client(gateways.endpoints[:1]).call("get_job", key=name)
     for start in (sdk.worker, sdk.shard):
         start(endpoints=gateways.endpoints[:1])
@@ -44,6 +45,6 @@ def test_pythons_option_outranks_the_environment(
     gateways: Gateways, name: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setenv("GAVEL_ZONE", "c")
-    with gavel.Client(gateways.endpoints[:1], zone="b") as client:
+    with gavel.Client(gateways.endpoints[:1], zone="b", keepalive_timeout=4) as client:
         client.enqueue(name)
         until("it has moved", lambda: gateways.streams() == [0, 1, 0])
