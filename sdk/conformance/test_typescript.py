@@ -368,3 +368,19 @@ def test_a_call_that_is_given_up_in_flight_has_an_unknown_outcome(cluster: Clust
         console.log(await closed);
     """
     assert run(program, cluster) == ["OutcomeUnknown"] * 2
+
+
+def test_no_try_is_made_so_near_the_deadline_that_a_refusal_could_become_a_doubt() -> None:
+    """Without jitter the seventh is due after 1,260 ms, or later on a busy machine."""
+    program = f"""
+        const {{ Caller }} = await import("{SDK.replace("index.js", "calls.js")}");
+        const {{ Code }} = await import("{SDK.replace("index.js", "pb.js")}");
+        Math.random = () => 0;
+        let tries = 0;
+        const value = {{code: Code.SHARD_UNAVAILABLE, detail: "", retryAfterMs: 0}};
+        const caller = new Caller({{call: async () => ({{reply: {{case: "problem", value}}, tries: ++tries}})}});
+        const sent = caller.send({{answer: () => undefined}}, caller.deadline({{deadlineMs: 1500}}));
+        say([await sent.catch((error) => error.code), tries]);
+    """
+    code, tries = json.loads(run(program)[0])
+    assert code == "shard_unavailable" and tries <= 6

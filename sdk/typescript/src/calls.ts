@@ -152,7 +152,8 @@ class Backoff {
       const backoff = this.#next;
       this.#next = Math.min(2 * backoff, LONGEST_BACKOFF);
       const time = now() + Math.max(backoff * (1 - Math.random() / 2), problem.retryAfterMs * (1 + Math.random() / 2));
-      if (time >= this.deadline.time) return false;
+      // A try so close to the deadline would only turn a clear refusal into doubt.
+      if (time + backoff / 2 >= this.deadline.time) return false;
 
       await sleepUntil({ ...this.deadline, time });
       if (hasPassed(this.deadline)) return false;
