@@ -124,6 +124,8 @@ def test_a_rolling_restart_reaches_no_caller_as_an_error(
     until("the shard has joined", lambda: add_one(control, name))
     held = control.enqueue(name, {"text": "", "gate": str(tmp_path / "gate")}).key
     worker.until_said("started", held)
+    # The orders have short deadlines, which are not for a process that is still starting.
+    assert client.call("get_job", key=held)["state"] == "running"
     long_wait = client.send("get_job", key=held, wait="finished", deadline_ms=300_000)
 
     order = {"parts": [{"shard": name, "payload": {"add": 1}}], "jobs": [{"queue": name, "payload": {"text": ""}}]}
