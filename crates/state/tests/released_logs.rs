@@ -47,3 +47,8 @@ fn logs_of_cluster_version_5_are_applied_as_their_release_applied_them() {
 fn logs_of_cluster_version_6_are_applied_as_their_release_applied_them() {
     check_logs("format-6");
 }
+
+#[test]
+fn logs_of_cluster_version_7_are_applied_as_their_release_applied_them() {
+    check_logs("format-7");
+}

@@ -349,7 +349,7 @@ mod tests {
         }
         let read = |name| {
             let path = |format| format!("{}/../../fixtures/format-{format}/{name}", env!("CARGO_MANIFEST_DIR"));
-            [5, 6].map(|format| std::fs::read(path(format)).unwrap()).concat()
+            [5, 6, 7].map(|format| std::fs::read(path(format)).unwrap()).concat()
         };
         let [greetings, messages] = ["greetings", "messages"].map(read);
         let (mut greetings, mut messages) = (&greetings[..], &messages[..]);
