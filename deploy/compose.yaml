@@ -1,5 +1,5 @@
 # Three replicas on one machine, with TLS and tokens. `deploy/found-compose DIR` founds a cluster and copies this
-# there; docs/containers.md has the rest. Nothing here formats a directory, so a replica on an empty one waits for the others.
+# there; docs/operating/containers.md has the rest. Nothing here formats a directory, so a replica on an empty one waits for the others.
 
 x-replica: &replica
   image: ${GAVEL_IMAGE:-gavel.example/gavel:0.4.0}
@@ -35,7 +35,7 @@ services:
     volumes:
       - ./data/replica-1:/var/lib/gavel
       - ./gavel-authority/replica-1:/etc/gavel:ro
-      - ${GAVEL_WITNESSES:?see docs/containers.md}/replica-1:/witness
+      - ${GAVEL_WITNESSES:?see docs/operating/containers.md}/replica-1:/witness
   replica-2:
     <<: *replica
     hostname: replica-2
@@ -44,7 +44,7 @@ services:
     volumes:
       - ./data/replica-2:/var/lib/gavel
       - ./gavel-authority/replica-2:/etc/gavel:ro
-      - ${GAVEL_WITNESSES:?see docs/containers.md}/replica-2:/witness
+      - ${GAVEL_WITNESSES:?see docs/operating/containers.md}/replica-2:/witness
   replica-3:
     <<: *replica
     hostname: replica-3
@@ -53,4 +53,4 @@ services:
     volumes:
       - ./data/replica-3:/var/lib/gavel
       - ./gavel-authority/replica-3:/etc/gavel:ro
-      - ${GAVEL_WITNESSES:?see docs/containers.md}/replica-3:/witness
+      - ${GAVEL_WITNESSES:?see docs/operating/containers.md}/replica-3:/witness

@@ -12,7 +12,7 @@ groups:
         annotations:
           summary: "No relay of {{ $labels.job }} reaches both its database and the cluster"
           description: "Rows wait, and none is lost. Start a relay, or read its log."
-          runbook_url: docs/outbox.md#running-it
+          runbook_url: docs/guides/outbox.md#running-it
 
       - alert: GavelOutboxBehind
         expr: max by (job) (gavel_outbox_oldest_wait_seconds and gavel_adapter_database_up == 1) > 60
@@ -21,7 +21,7 @@ groups:
         annotations:
           summary: "A row of {{ $labels.job }} has waited for {{ $value | humanizeDuration }}"
           description: "Its `error` in gavel.outbox says why, as does the relay's log."
-          runbook_url: docs/outbox.md#what-becomes-of-a-row
+          runbook_url: docs/guides/outbox.md#what-becomes-of-a-row
 
       - alert: GavelOutboxRowsRefused
         expr: max by (job) (gavel_outbox_refused_rows and gavel_adapter_database_up == 1) > 0
@@ -29,7 +29,7 @@ groups:
         annotations:
           summary: "The cluster has refused {{ $value }} rows of {{ $labels.job }} for good"
           description: "Their transactions committed. Mend the cause and resend them, or delete them."
-          runbook_url: docs/outbox.md#what-becomes-of-a-row
+          runbook_url: docs/guides/outbox.md#what-becomes-of-a-row
 
       - alert: GavelOutboxRowsInDoubt
         expr: max by (job) (gavel_outbox_in_doubt_rows and gavel_adapter_database_up == 1) > 0
@@ -37,4 +37,4 @@ groups:
         annotations:
           summary: "A restore has left {{ $value }} rows of {{ $labels.job }} in doubt"
           description: "Their jobs may or may not have run. Resend or delete each."
-          runbook_url: docs/outbox.md#after-a-restore
+          runbook_url: docs/guides/outbox.md#after-a-restore

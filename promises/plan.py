@@ -19,7 +19,8 @@ CALM_S, LEAD_S = 4, 1.5
 REOPEN_S = 12
 # How long the load goes on after the last step.
 LAST_CALM_S = 10
-# The fewest that docs/operations.md ever asks for, and as many as the replicas, which once carried the crowd by themselves.
+# The fewest that docs/operating/gateways.md ever asks for, and as many as the replicas, which once carried the crowd
+# by themselves.
 GATEWAYS, CROWD_GATEWAYS = 3, 5
 
 

@@ -1,4 +1,4 @@
-# docs/containers.md is the guide. Give `deploy/helm/found` and `helm` the same values.
+# docs/operating/containers.md is the guide. Give `deploy/helm/found` and `helm` the same values.
 
 image:
   # Where you pushed the image from scripts/release.

@@ -11,7 +11,8 @@ from common import GAVEL, RELEASE, ROOT, VERSION, attempt, run
 
 def test_every_file_names_the_same_version():
     assert run("gavel", "--version") == f"gavel {VERSION}\n"
-    for file in "deploy/compose.yaml", "deploy/helm/Chart.yaml", "docs/install.md", "docs/containers.md":
+    pages = "docs/operating/install.md", "docs/operating/containers.md"
+    for file in "deploy/compose.yaml", "deploy/helm/Chart.yaml", *pages:
         assert set(re.findall(r"(?<![\d.])\d+\.\d+\.\d+(?!\.?\d)", (ROOT / file).read_text())) == {VERSION}, file
 
 

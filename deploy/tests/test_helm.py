@@ -1,4 +1,4 @@
-"""Founds and installs the chart as docs/containers.md says, and takes pods and volumes away under load."""
+"""Founds and installs the chart as docs/operating/containers.md says, and takes pods and volumes away under load."""
 
 import json
 import os

@@ -1,4 +1,4 @@
-"""Installs each SDK as docs/install.md says, and has it commit an order and work its job."""
+"""Installs each SDK as docs/operating/install.md says, and has it commit an order and work its job."""
 
 import json
 import os

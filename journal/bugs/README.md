@@ -1,7 +1,7 @@
 # Bugs
 
 Every bug that was known at e58a434, by class, and as *new* those that were found up to 1ceb87d, with their state then. [The journal's index](../README.md#bugs) has the later ones too. Each page says how it showed, its cause, the fix, the test and the cost.
-Whatever is still open in Gavel itself is in the [known issues](../../docs/known-issues) or the [limits](../../docs/limits.md), with a test that is [expected to fail](../../regressions/README.md#expected-failures) unless it says that there is none.
+Whatever is still open in Gavel itself is in the [known issues](../../docs/known-issues) or the [limits](../../docs/reference/limits.md), with a test that is [expected to fail](../../regressions/README.md#expected-failures) unless it says that there is none.
 
 ## L. Saved work is lost
 

@@ -11,7 +11,7 @@ The cluster takes a shard to be gone if it does not answer the abort. The adapte
 
 ## Fix
 
-It sends a report with no answers at once, if a decision has to wait for a function. The [protocol](../../docs/protocol.md#shards) asks that of any shard that works out of order.
+It sends a report with no answers at once, if a decision has to wait for a function. The [protocol](../../docs/reference/protocol/shards.md) asks that of any shard that works out of order.
 The SDKs' shards run one step at a time, so one that is stuck in a step really cannot serve.
 
 ## Test

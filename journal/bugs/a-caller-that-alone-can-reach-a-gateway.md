@@ -43,6 +43,6 @@ The promise check's crowd follows the new rules. It now also keeps a straggler, 
 `minority-holds-clients` holds: the longest wait was 2.9 s. The whole conformance suite passes.
 
 Read: all three SDKs use `watched` only to pass over addresses that they know, so none can be injected. A gateway keeps 2 KiB of made-up ones. A token does see the others' addresses, and can have every stream told anew four times a second
-while the outage lasts, or until that congests the gateway. docs/security.md now says so.
+while the outage lasts, or until that congests the gateway. docs/operating/security.md now says so.
 
 The three known issues that were deleted are replaced by tests with limits as tight or tighter. They give the notice a `watched`; the case with none is the congested gateway's known issue.

@@ -6,7 +6,7 @@
 
 ## Cause
 
-The test is wrong. A restored cluster takes no new work until every replica has joined, which is a [known issue](../../docs/limits.md#after-a-reboot). The test waited only until each served and held the same state, and then put one back on its old disk, for good.
+The test is wrong. A restored cluster takes no new work until every replica has joined, which is a [known issue](../../docs/reference/limits.md#after-a-reboot). The test waited only until each served and held the same state, and then put one back on its old disk, for good.
 In the failed run that was 30 ms after it began to serve. A newcomer's vote comes a little later, and now also waits for a heartbeat from it.
 
 ## Fix

@@ -4,7 +4,7 @@ Found by a model testing the fixes to gateways and clients.
 
 **How it shows.** With a URL that has no `sslmode`, `psql` and release 0.2.0 connect, and the relay does not, in three cases. It exits if `PGSSLROOTCERT` is set and the server has no TLS, or if that names no file. It tries for ever if `~/.postgresql/root.crt` does not vouch for the server. The adapter reads its URL in the same way.
 
-**Promise.** [The URL is read as `psql` reads it](../../docs/postgres.md#what-is-promised). The note on the change gives a working `psql` as the test before an upgrade.
+**Promise.** [The URL is read as `psql` reads it](../../docs/guides/postgres.md#what-is-promised). The note on the change gives a working `psql` as the test before an upgrade.
 
 **Cause.** A root file from the variable turns `prefer` into `require`, and `prefer` does not fall back to plain text after a failed check, as `psql` does (`crates/shards/src/postgres/server.rs:57`). If that strictness is meant, the note is wrong.
 

@@ -11,7 +11,7 @@ Found in c84d6e52 by a model testing the core, by reading, and then shown on the
 
 A newcomer with a quick disk, 80 ms away, got its vote in the one run that was made, at 839 entries a second. It needs only one lull, where the zone needs 3 s of them.
 
-**The promises.** "A change that has been saved finishes by itself", under load too (docs/guarantees.md). The leader goes to the first preferred zone "once it has kept up for 3 s", and the defaults need no change at 80 ms (docs/zones.md).
+**The promises.** "A change that has been saved finishes by itself", under load too (docs/guarantees.md). The leader goes to the first preferred zone "once it has kept up for 3 s", and the defaults need no change at 80 ms (docs/operating/zones.md).
 
 **The cause.** `is_nearly_level` allows 64 entries between a follower's acknowledgement and the commit (`crates/consensus/src/membership.rs:27` and `169`).
 A follower that keeps up trails by the rate of entries times its extra round trip and syncs. `is_ready` gates the vote (`crates/core/src/steward.rs:26`), the preferred zone (`crates/consensus/src/succession.rs:206`) and `cluster lead` (`crates/core/src/replica/group.rs:18`).

@@ -17,20 +17,20 @@ At the peak, with failovers, the fixes below take [1% more processor time](../ru
   for any in `--peers` that its log has never heard of. A restored cluster's first start needs every replica.
   A disk from when the group was of one stops, and must be emptied, if it may have served by itself since the group grew.
 - In a group of one or two, a damaged replica stops, and sets nothing aside, whatever `--peers` lists.
-- **The client protocol is 2.** Upgrade the SDKs with the cluster. `Unavailable`, `GoAway` and `Addresses` replace `Leave`, and the fields for patience, pacing and balance are gone. See [docs/protocol.md](../../docs/protocol.md#the-stream).
-- A gateway that cannot serve has a crowd [share its search](../../docs/protocol.md#looking-for-another-gateway) for another (`Hello.shares_search`, `Unavailable.search_spacing_ms`, `Moved`), and tells newcomers the addresses that it knows (`Unavailable.addresses`).
+- **The client protocol is 2.** Upgrade the SDKs with the cluster. `Unavailable`, `GoAway` and `Addresses` replace `Leave`, and the fields for patience, pacing and balance are gone. See [docs/reference/protocol/README.md](../../docs/reference/protocol/stream.md).
+- A gateway that cannot serve has a crowd [share its search](../../docs/reference/protocol/gateway-search.md) for another (`Hello.shares_search`, `Unavailable.search_spacing_ms`, `Moved`), and tells newcomers the addresses that it knows (`Unavailable.addresses`).
   Streams report the addresses that greet them (`Reached`), and each tries for itself those that nobody has reported (`Unavailable.watched`). One token's reports count only for its own streams.
   The SDKs keep one late attempt open, and overlap none at an address to which their process has 16. With over ten addresses, their head starts are shorter.
 - After an outage, for as long again and up to 10 s, the SDKs give their gateway 1.9 s to answer, where they gave it 0.25 s.
 - A gateway that is cut off from the replicas no longer says that it is congested.
 - A replica that its peers found slow says so for 30 s (`LinkStatus.was_found_slow`), and gateways do not move to it for balance meanwhile.
-- A gateway [shows the progress of a large frame](../../docs/protocol.md#large-frames) (`Replies.is_mid_frame`), and sends such frames in pieces to a connection that has met silence (`Hello.wants_pieces`, `Replies.piece`).
+- A gateway [shows the progress of a large frame](../../docs/reference/protocol/stream.md#large-frames) (`Replies.is_mid_frame`), and sends such frames in pieces to a connection that has met silence (`Hello.wants_pieces`, `Replies.piece`).
 - A shard or worker whose stream has been silent for 1.9 s dials that gateway again too.
 - The SDKs' option `patience` is now `keepalive_timeout` (`KeepaliveTimeout` in Go).
 - Dispatches are paged, and a worker that claims again is sent only those that it lacks (`OpenWorker.received`). `SessionOpened` names the claim that it grants (`serial`).
 - Replicas need no capability to ignore dials, so you can take back any that you granted for that. With more than about 1,000 connections, run gateways.
 - Over HTTP, a `result` of `null` in `completes` is that JSON value, as it is over gRPC; leave it out for an empty result. An at-most-once job's `backoff_ms` must match on a retry, like any other job's.
-- [New bounds](../../docs/security.md#bounds) on waiting calls, unread answers, links and participants. Beyond 75,000 waiting calls at a replica, the oldest ends early. A gateway takes 32,768 shards and workers, where it took 131,072. At most four gateways may share a name.
+- [New bounds](../../docs/reference/bounds.md) on waiting calls, unread answers, links and participants. Beyond 75,000 waiting calls at a replica, the oldest ends early. A gateway takes 32,768 shards and workers, where it took 131,072. At most four gateways may share a name.
 - A read over 512 bytes is `too_large`, at the gateway. A process holds about 60,000 unary calls, or 30,000 streams, beyond one for each connection; then the token that holds most loses connections.
 - Shards' and workers' messages take turns when they outrun the link or the log, and a replica no longer stops serving over them. Whoever has far too many waiting loses its stream. A gateway from before this stops that participant instead, so upgrade gateways with the cluster.
 - After a restore, shards can list parts only until those take three times `--backlog-mib`, or 1.5 GiB. One token may take two thirds of what the others have left. A shard beyond that stops with `overloaded`. What they list no longer gets new transactions refused.
@@ -41,15 +41,15 @@ At the peak, with failovers, the fixes below take [1% more processor time](../ru
 
 ### Added
 
-- **`--lasting-witness`** keeps the witness on a second device, so that a majority [resumes by itself after a reboot](../../docs/operations.md#a-lasting-witness). It costs a sync for each write.
-- **[Gateways](../../docs/operations.md#gateways).** `gavel gateway` holds connections, stores nothing, and relays their work to one replica, which it changes when that fails or is slow. A replica's failure, or an outage of them all,
+- **`--lasting-witness`** keeps the witness on a second device, so that a majority [resumes by itself after a reboot](../../docs/operating/witness.md). It costs a sync for each write.
+- **[Gateways](../../docs/operating/gateways.md).** `gavel gateway` holds connections, stores nothing, and relays their work to one replica, which it changes when that fails or is slow. A replica's failure, or an outage of them all,
   closes none of its connections. Each replica embeds one, so a small cluster needs no more processes.
-- Gateways have [their own certificates and role](../../docs/security.md#a-stolen-gateway), a systemd unit, metrics, alerts and a runbook, and appear in the status and the console. `gavel dev --gateways N` starts some.
+- Gateways have [their own certificates and role](../../docs/operating/runbooks/stolen-gateway.md), a systemd unit, metrics, alerts and a runbook, and appear in the status and the console. `gavel dev --gateways N` starts some.
 - The error code `conflict`, for a job's key or an attempt that an undecided transaction holds. That used to be `overloaded`.
 - `retry_after_ms` in errors: the least time to wait before trying again. The SDKs obey it.
 - `resent`, beside `duplicate`, when the original may have been a gateway's earlier copy of the same request.
-- `ping_after_ms`, by which a gateway with many streams [slows its clients' and workers' pings](../../docs/protocol.md#pings), to 1 s apart at most. They then take longer to notice that it is silent.
-- [Congestion control](../../docs/protocol.md#congestion): a gateway whose network is full spaces out its streams' frames, both ways.
+- `ping_after_ms`, by which a gateway with many streams [slows its clients' and workers' pings](../../docs/reference/protocol/stream.md#pings), to 1 s apart at most. They then take longer to notice that it is silent.
+- [Congestion control](../../docs/reference/protocol/stream.md#congestion): a gateway whose network is full spaces out its streams' frames, both ways.
 - The settings `--max-connections` and `--window-mib`.
 
 ### Changed
@@ -64,8 +64,8 @@ At the peak, with failovers, the fixes below take [1% more processor time](../ru
 - `--failure-timeout` is 80 ms by default, where it was 200, and grows while heartbeats come late. A slow replica sends its own streams away.
 - New work is refused when it has been arriving faster than it can be saved for half a second.
 - Each process has one budget for retries after `overloaded`, and no call goes round it. It used to belong to a connection, and let any call through after a wait.
-- A retry is [the same request](../../docs/guarantees.md#the-same-request) even if its traces, `delay_ms`, `vote_timeout_ms` or the formatting of its JSON differ.
-- Gateways, like replicas, [raise their threads' priority](../../docs/operations.md#sizing) if they are allowed to.
+- A retry is [the same request](../../docs/reference/keys.md#the-same-request) even if its traces, `delay_ms`, `vote_timeout_ms` or the formatting of its JSON differ.
+- Gateways, like replicas, [raise their threads' priority](../../docs/operating/sizing.md) if they are allowed to.
 - `gavel-lab run` gives a late fault its full length, keeps the logs of an earlier run that failed, and reports the gaps between commits at the replicas.
 
 ### Fixed
@@ -77,7 +77,7 @@ At the peak, with failovers, the fixes below take [1% more processor time](../ru
 - With a `--worker-lease` under 4 s, healthy workers lost their jobs when their gateway failed. For about 4 s after the failure of any gateway or replica, such a lease now lasts 4 s, for dead workers too.
 - A follower that was restarted behind a slow link passed for a distant one, and kept its streams. The others now remember its distance.
 - In an outage, an error could take over 2 s if a gateway's link fell silent just before the replica refused the call.
-- An SDK that sent an unanswered key again after a restore from a backup ran it again, unless it carried its time. It now gets `key_expired`: calls carry [their lineage](../../docs/protocol.md#lineage) (`Welcome.lineage`, `Request.lineage`).
+- An SDK that sent an unanswered key again after a restore from a backup ran it again, unless it carried its time. It now gets `key_expired`: calls carry [their lineage](../../docs/reference/protocol/calls.md#lineage) (`Welcome.lineage`, `Request.lineage`).
   A gateway sends no call that is in doubt on to another lineage, nor does the command line (`Status.lineage`). A standalone gateway remembers the latest keys of its callers over HTTP and unary gRPC, which then get `key_expired` too.
 - Expired keys were never removed from a store of more than 256 MiB, so every disk filled in the end, and before that no replica could be rebuilt. The store now levels off.
 - Damage to a table of keys that a compaction met stopped the replica at every start. It is now rebuilt.
@@ -110,7 +110,7 @@ At the peak, with failovers, the fixes below take [1% more processor time](../ru
 - A follower whose link has become slow keeps sending its own gateway's streams away, until the link recovers or the follower is restarted.
 - A cancellation that came just before its job could be answered as a success, though the job ran. It now gets `not_found`, and cannot end a job that is submitted afterwards. The SDKs, and gateways for HTTP and unary gRPC, now read the job first, which costs a cancellation one more round trip.
   Through an SDK, a token that may read but not cancel now gets `forbidden` only for a job that is still open.
-- The SDKs' search for another gateway could outlast a worker's lease, and the 5 s. [Attempts now overlap](../../docs/protocol.md#looking-for-another-gateway), and every address is tried every 1.5 s by a participant, and every 3 s by a caller that is waiting,
+- The SDKs' search for another gateway could outlast a worker's lease, and the 5 s. [Attempts now overlap](../../docs/reference/protocol/gateway-search.md), and every address is tried every 1.5 s by a participant, and every 3 s by a caller that is waiting,
   whatever a gateway asks. A provisional notice holds the search for 0.75 s at most. So an outage brings more connection attempts than it did.
 - A call on a silent stream could wait 3 s for its error, and now has it in 1.9 s. In Go and Python a ping no longer waits for a congested gateway's spacing.
 - A shard or worker with no other gateway keeps a silent stream for 30 s, where it was 2 s. A Go worker whose handlers kept it from reading used to close its stream, and lose its lease.
@@ -129,7 +129,7 @@ At the peak, with failovers, the fixes below take [1% more processor time](../ru
 - Stuck confirms, or a slow deferred trigger, could stop all of its work. Retries now share an eighth of the connections, and such triggers have a statement timeout.
 - `gavel worker` dropped output that was still in a filter such as `tee`, and left running a program that had its own process group, as under `timeout`.
   A program's soft limit on file locks, which Linux ignores, now marks its attempt.
-  Each attempt now has a [supervisor](../../docs/cli.md#workers), which needs `CONFIG_PROC_CHILDREN` in Linux. A job whose output never ends fails.
+  Each attempt now has a [supervisor](../../docs/guides/programs.md), which needs `CONFIG_PROC_CHILDREN` in Linux. A job whose output never ends fails.
   3,000 jobs of `true` took 8.6 to 9.0 s in a debug build, against 6.5 to 8.7 s for the release build before.
 - `gavel worker` failed jobs unrun when it was short of open files, and lost its lease while it started many programs. It no longer starts if its hard limit is too low for `--slots`.
 - The example and the guide's SQL accepted a negative quantity, and could then oversell.
@@ -170,7 +170,7 @@ The first release. [docs/guarantees.md](../../docs/guarantees.md) states what it
 - **SDKs** for Rust, Python and Go, over a documented gRPC protocol, and an HTTP API. They learn the replicas' addresses, and carry a W3C `traceparent`.
 - **Security:** TLS, mutual between replicas, and tokens with roles. Both can be renewed and revoked while serving.
 - **Operations:** adding, removing and replacing replicas under load; online backup, and a restore that lists what it cannot know; Prometheus metrics, alerts and a
-  dashboard; a console; a settings file, a systemd unit, and [runbooks](../../docs/operations.md).
+  dashboard; a console; a settings file, a systemd unit, and [runbooks](../../docs/operating/runbooks/README.md).
 - **Testing tools:** `gavel-lab`, which loads and breaks a real cluster and checks every key; a deterministic simulator; and an independent check of the promises.
 
 It runs on Linux only. The formats on disk and between replicas may change before 1.0.

@@ -5,7 +5,7 @@ Found by a model testing 0e9a7ed9, which brought it in: c84d6e52 does not have i
 **How it shows.** The time then steps back and forth by 5 ms many times a second. Before `gavel cluster upgrade`, a delayed job that is held for some seconds can then overtake an earlier `run_at` job of its concurrency key.
 Of 1,000 jobs saved in turn, up to 200 were dated before the previous one. With right clocks, as in the control, they are in order. The overtaking showed in 6 runs of 8, and in none of 4 on c84d6e52: found three replicas on 0.2.0, roll them to this build with the leader 5.5 ms slow, and hold a job with a delay of 3 s behind a paused shard for 14 s under load. At version 6 the order held.
 
-**The promise.** One wrong clock changes nothing (docs/guarantees.md), and a key's jobs start in order (docs/jobs.md).
+**The promise.** One wrong clock changes nothing (docs/guarantees.md), and a key's jobs start in order (docs/guides/jobs.md).
 
 **The cause.** `cluster_time` (`crates/core/src/clocks.rs:77`) switches between the own clock and the median at 5 ms with no hysteresis, and readings jitter by 1 ms. Version 5 remembers only 256 steps.
 

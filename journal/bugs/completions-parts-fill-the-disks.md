@@ -8,7 +8,7 @@ Three replicas have disks of 256 MiB, and 1,000 small jobs are running. Each end
 
 ## The promise
 
-[Operations](../../docs/operations.md) says that open work is kept from filling the disks' reserve.
+[Operations](../../docs/operating/runbooks/README.md) says that open work is kept from filling the disks' reserve.
 
 ## Cause
 

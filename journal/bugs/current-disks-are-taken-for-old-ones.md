@@ -9,7 +9,7 @@ All three stay `recovering`, with "this replica's disk is empty, damaged or olde
 
 ## The promise
 
-[The runbook](../../docs/operations.md#a-shard-that-is-ahead-of-the-cluster) works as printed.
+[The runbook](../../docs/operating/runbooks/shard-ahead.md) works as printed.
 
 ## Cause
 

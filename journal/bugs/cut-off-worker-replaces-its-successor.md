@@ -4,7 +4,7 @@ Found by a model testing the SDKs.
 
 **How it shows.** `gavel worker --name packer` starts behind a cut. Two seconds later its replacement starts, and takes an at-most-once job. When the cut heals, the replacement is stopped, and the job is `lost`.
 
-**Promise.** [Python](../../docs/python.md#errors): a worker is stopped when a *later* process has taken its name. A worker whose lease had run out, and [a PostgreSQL adapter](cut-off-adapter-displaces-its-replacement.md), did the same, and have been fixed.
+**Promise.** [Python](../../docs/guides/python.md#errors): a worker is stopped when a *later* process has taken its name. A worker whose lease had run out, and [a PostgreSQL adapter](cut-off-adapter-displaces-its-replacement.md), did the same, and have been fixed.
 
 **Cause.** A claimant yields only if it has had a session that is older than the holder's (`Claimant::refused` in `crates/sdk/src/participant.rs`; by reading, also `sdk/go/internal/session/session.go:81` and `sdk/python/src/gavel/worker/_docket.py:44`). A claim does not say how long its process has run.
 

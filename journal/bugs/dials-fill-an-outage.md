@@ -11,7 +11,7 @@ A caller that looks alone has no choice: it cannot tell an outage from a split, 
 
 ## Fix
 
-A crowd [shares its search](../../docs/protocol.md#looking-for-another-gateway). A gateway that cannot serve spaces its streams' attempts so that they make 40 a second between them. The first that finds service says so as it leaves, and only then do the rest hurry.
+A crowd [shares its search](../../docs/reference/protocol/gateway-search.md). A gateway that cannot serve spaces its streams' attempts so that they make 40 a second between them. The first that finds service says so as it leaves, and only then do the rest hurry.
 
 | tried first | why not |
 | --- | --- |
@@ -55,7 +55,7 @@ The old bug was worse. It broke the 2 s for a whole crowd in any outage. This on
 What is left to try is for streams to tell their gateway which addresses have answered them, so that each need only try the others by itself. That needs more protocol, and more notices to every stream.
 
 - The known issue spoke only of clients. A worker's rounds after its first are as slow, so it can lose its lease. That now has a marked test too.
-- By reading: `Moved` needs a token, and starts at most one hurry in 4 s, at that gateway alone, while it cannot serve. A token can also pose as a crowd, and slow the others' search. [The security guide](../../docs/security.md#what-this-does-not-do) now says both.
+- By reading: `Moved` needs a token, and starts at most one hurry in 4 s, at that gateway alone, while it cannot serve. A token can also pose as a crowd, and slow the others' search. [The security guide](../../docs/operating/security.md#what-this-does-not-do) now says both.
 - By reading: `Unavailable` lists addresses only to those that a `Welcome` would list them to.
 - The last release's Go and Python SDKs passed 93 of their own conformance tests against the new server, and failed none. The new SDKs passed 82 of 91 against that release's server. The other nine check that a move brings no payload twice, and that a worker says goodbye, which the old server's grants do not allow.
 - `test_a_shared_search_is_slow_until_the_gateway_has_news` could have failed if the real gateway behind the proxy had a bad moment. It no longer passes on what that gateway says.

@@ -9,7 +9,7 @@ After a restore with `--rerun-jobs`, a worker gets `second` at once, before eith
 
 ## The promise
 
-[Order by key](../../docs/jobs.md#order-by-key): if a transaction completes a job, the key is held until every shard has applied that.
+[Order by key](../../docs/guides/jobs.md#order-by-key): if a transaction completes a job, the key is held until every shard has applied that.
 
 ## Cause
 

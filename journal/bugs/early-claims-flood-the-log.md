@@ -8,7 +8,7 @@ Thirty HTTP workers serve a queue that may start 20 jobs a second. Their gateway
 
 ## The promise
 
-[The guide](../../docs/http-workers.md#leases) says that a take which is waiting costs the log one small command.
+[The guide](../../docs/guides/http-workers.md#leases) says that a take which is waiting costs the log one small command.
 
 ## Cause
 

@@ -4,7 +4,7 @@ Found by a model testing the fixes to the PostgreSQL adapter and the outbox. It 
 
 **How it shows.** A database logs its DDL to a table that the trigger names without a schema. The adapter exits with `relation "ddl_log" does not exist`. When it was started beside a serving adapter of 0.2.0, that exited too, and the shard had none.
 
-**Promise.** What worked under 0.2.0 keeps working, and [to replace an adapter, you start another](../../docs/postgres.md#what-is-promised).
+**Promise.** What worked under 0.2.0 keeps working, and [to replace an adapter, you start another](../../docs/guides/postgres.md#what-is-promised).
 
 **Cause.** `Database::open` (`crates/shards/src/postgres/database.rs:74`) pins the path before the DDL, and event triggers inherit it. `take_over` (`:112`) commits the takeover before it tries the upgrade, so any upgrade that fails ends the old adapter.
 

@@ -4,7 +4,7 @@ Found by a model testing the SDKs.
 
 **How it shows.** A client is served by the live cluster, and its address then leads to a drill. The program forks, as a pre-fork server does to replace a child. The child's `enqueue` succeeds, and the live cluster reads the key as `not_found`. A cluster of another name is taken too.
 
-**Promise.** [Drills](../../docs/operations.md#drills): an SDK keeps to the identity that first served it until it is restarted. [Python](../../docs/python.md): a client works after a fork.
+**Promise.** [Drills](../../docs/operating/backups.md#drills): an SDK keeps to the identity that first served it until it is restarted. [Python](../../docs/guides/python.md): a client works after a fork.
 
 **Cause.** `RemoteCaller` keeps the options that the client was made with (`sdk/python/src/gavel/client.py:82`), and the child's link is made from those (`_client_process.py:149`). The name, the identity and the learned addresses are only in `Link.onward`. By reading, the unanswered keys are dropped too, and all of these are lost again if the process that makes the calls dies.
 

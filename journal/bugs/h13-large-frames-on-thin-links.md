@@ -44,7 +44,7 @@ After those two fixes, the incident was run four times on busy cores. No lease w
 
 ## The second fix
 
-[Progress now counts as life](../../docs/protocol.md#large-frames), in a way that Python's gRPC can see. The gateway answers the parts of a slow upload as it would pings, and sends large frames in pieces of 8 KiB to a connection that has met silence.
+[Progress now counts as life](../../docs/reference/protocol/stream.md#large-frames), in a way that Python's gRPC can see. The gateway answers the parts of a slow upload as it would pings, and sends large frames in pieces of 8 KiB to a connection that has met silence.
 The patience above remains, for a link that stalls for over 0.75 s.
 
 `test_a_payload_gets_through_though_new_streams_are_slow_to_open` failed for each SDK before. The test that was expected to fail is now in `planner/tests/large_frames.rs`, with the same late greetings, and with the signs of progress that a gateway now sends.

@@ -8,7 +8,7 @@ A queue has `max_running` 1,000, and 500 jobs with two attempts. A worker with e
 
 ## The promise
 
-[Jobs](../../docs/jobs.md#pausing-and-limiting-a-queue) says that *one slot* is kept for a limited queue's last attempt.
+[Jobs](../../docs/guides/queues.md#pausing-and-limiting-a-queue) says that *one slot* is kept for a limited queue's last attempt.
 
 ## Cause
 

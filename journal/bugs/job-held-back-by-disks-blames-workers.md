@@ -8,7 +8,7 @@ On a disk of 180 MiB, 1,280 jobs of one queue run. Another queue's job then wait
 
 ## The promise
 
-[Jobs](../../docs/jobs.md#why-a-job-waits) says that `wait_reason` tells why a job waits, and that `worker` means for a free slot.
+[Jobs](../../docs/guides/jobs.md#why-a-job-waits) says that `wait_reason` tells why a job waits, and that `worker` means for a free slot.
 
 ## Cause
 

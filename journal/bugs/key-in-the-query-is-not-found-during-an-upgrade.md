@@ -22,7 +22,7 @@ kill $gateway $dev
 
 ## The promise
 
-`not_found` means that nothing was saved under the key. In [a rolling upgrade](../../docs/upgrading.md#a-rolling-upgrade), a request that needs a new feature gets `invalid`.
+`not_found` means that nothing was saved under the key. In [a rolling upgrade](../../docs/operating/upgrading.md#a-rolling-upgrade), a request that needs a new feature gets `invalid`.
 
 ## Cause
 

@@ -4,7 +4,7 @@ Found at f0f12b34 by a model testing the fixes to the SDKs and the command line.
 
 **How it shows.** `gavel job submit -help --payload 1` prints the help, exits with 0, and saves nothing. 0.2.0 does so for every key that begins with `-h`.
 
-**Promise.** [The command line's page](../../docs/cli.md): only `-h`, or two hyphens and a lower-case name, is taken for an option, and 0 means done.
+**Promise.** [The command line's page](../../docs/reference/cli.md): only `-h`, or two hyphens and a lower-case name, is taken for an option, and 0 means done.
 
 **Cause.** `resembles_option` (`crates/cli/src/arguments.rs:90`) takes it for `--help` with a hyphen missing, and passes it on for clap to refuse. Clap reads its `-h` first.
 

@@ -4,7 +4,7 @@ Found by a model testing the command line.
 
 **How it shows.** A worker's program pipes a step into the guide's command, under `pipefail`. The step gets SIGKILL on the first attempt only. The job is `failed` after one attempt of ten.
 
-**Promise.** [The command line](../../docs/cli.md#workers): the command gives up only if it can never work, and a fault of the machine fails only the attempt. This is [a fixed bug](a-local-fault-failed-jobs-for-good.md) in another form.
+**Promise.** [The command line](../../docs/guides/programs.md): the command gives up only if it can never work, and a fault of the machine fails only the attempt. This is [a fixed bug](a-local-fault-failed-jobs-for-good.md) in another form.
 
 **Cause.** Only a failure to read is a `LocalFault`. Input that ends early is `invalid` like any other bad JSON (`crates/cli/src/client/payload.rs:36`), and `can_never_work` takes that as the request's fault.
 

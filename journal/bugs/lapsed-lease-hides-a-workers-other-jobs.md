@@ -4,7 +4,7 @@ A model testing the core found this at a65b1ea3 and cluster version 6, on real p
 
 **How it shows.** A worker over HTTP has a long job, and misses the lease of a short one. It takes a job with one attempt, sends a heartbeat for the long one, which gets 200, and dies. The job with one attempt is `failed`.
 
-**The promise.** [A job that kills its worker](../../docs/jobs.md#a-job-that-kills-its-worker): when a worker is lost with several jobs, none is charged.
+**The promise.** [A job that kills its worker](../../docs/internals/placement.md#a-job-that-kills-its-worker): when a worker is lost with several jobs, none is charged.
 
 **Cause.** The first lapse retires the worker's sessions, with the long job in them. At the second, `retire_worker` (`crates/state/src/takes/pollers.rs:192`) counts only the attempts of current sessions, whatever has since been heard of the others.
 By reading, `company` in `crates/state/src/workers/isolation.rs` has the same gap, so a suspect can be put beside such jobs.

@@ -9,8 +9,8 @@ The others are in no list, and `gavel queue list` counts them as ready. Reading 
 
 ## The promise
 
-[A restore says what it has lost](../../docs/guarantees.md#a-restore-says-what-it-has-lost), and [a lost job is listed](../../docs/jobs.md#dead-letters) until it is retried or dismissed.
-[The guide](../../docs/operations.md#waiting-jobs) allows an incomplete list only until the reopening, and a count that is too high, never too low.
+[A restore says what it has lost](../../docs/guarantees.md#a-restore-says-what-it-has-lost), and [a lost job is listed](../../docs/guides/queues.md#dead-letters) until it is retried or dismissed.
+[The guide](../../docs/operating/sizing.md#waiting-jobs) allows an incomplete list only until the reopening, and a count that is too high, never too low.
 
 ## Cause
 

@@ -4,7 +4,7 @@ Found by a model testing the outbox.
 
 **How it shows.** A relay's claim waits for a lock. Meanwhile its cluster goes down, and its address leads to another. The row that it claims becomes `refused`.
 
-**Promise.** [The outbox](../../docs/outbox.md#what-becomes-of-a-row): a row is `refused` only if the cluster will never take it. A relay that reaches another cluster exits.
+**Promise.** [The outbox](../../docs/guides/outbox.md#what-becomes-of-a-row): a row is `refused` only if the cluster will never take it. A relay that reaches another cluster exits.
 
 **Cause.** `fate_after` takes any `invalid` for a fault of the row, even a refusal of the whole connection (`crates/shards/src/postgres/outbox/send.rs:125`). `check_role` gets the same refusal, and `invalid` is what it expects (line 135). By reading, the check after a restore likewise puts sound rows in doubt (`check.rs:32`).
 

@@ -9,7 +9,7 @@ The later job runs at once, and the earlier one after `reopen`. A `run_at` does 
 
 ## The promise
 
-[Order by key](../../docs/jobs.md#order-by-key): a job with a delay or a `run_at` stands where it would if it had been saved at that time, and a job may start once those ahead of it have. No page makes an exception for a closed cluster.
+[Order by key](../../docs/guides/jobs.md#order-by-key): a job with a delay or a `run_at` stands where it would if it had been saved at that time, and a job may start once those ahead of it have. No page makes an exception for a closed cluster.
 
 ## Cause
 

@@ -25,7 +25,7 @@ Of the older command's 20 backups, 14 were the drill's, and it exited with 0 for
 
 ## The promise
 
-[Drills](../../docs/operations.md#drills): a command joins a drill only if every address that it was given answers for it, and gateways and SDKs of 0.2.0 are not served. [Upgrading](../../docs/upgrading.md#a-rolling-upgrade) has the `gavel` that takes the backups upgraded last.
+[Drills](../../docs/operating/backups.md#drills): a command joins a drill only if every address that it was given answers for it, and gateways and SDKs of 0.2.0 are not served. [Upgrading](../../docs/operating/upgrading.md#a-rolling-upgrade) has the `gavel` that takes the backups upgraded last.
 
 ## Cause
 

@@ -4,7 +4,7 @@ Found by a model testing the outbox.
 
 **How it shows.** `gavel.enqueue` takes `{"form": {"$serde_json::private::RawValue": "1"}}`. The relay exits with 1, saying "unsupported nesting of RawValue", and that row and the next stay `waiting`. The command line also refuses such a payload as not JSON, and an HTTP worker is given it as text.
 
-**Promise.** [The outbox](../../docs/outbox.md#what-is-promised): one job for each committed row, and no row holds up another.
+**Promise.** [The outbox](../../docs/guides/outbox.md#what-is-promised): one job for each committed row, and no row holds up another.
 
 **Cause.** A whole claim is read as one JSON value, with each payload as a `RawValue` (`crates/shards/src/postgres/outbox/table.rs:70`). The library refuses that name inside one, and any error in reading is fatal (`table.rs:199`).
 

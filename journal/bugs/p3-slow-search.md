@@ -12,7 +12,7 @@ Attempts went one at a time. Each had a timeout that doubled up to 2 s, and a wa
 
 A search is rounds of overlapping attempts (RFC 8305), with one wait before each round, in all three SDKs. Each address is tried once in a round, and a round comes at least every 1.5 s for a participant, and every 3 s for a caller that is waiting.
 Taking a stream that is unavailable does not end the round. Idle connections keep their old pace. The adaptive timeouts have gone, since a slow attempt no longer holds up the next.
-[protocol.md](../../docs/protocol.md#looking-for-another-gateway) has the rules, and the worst cases for ten addresses: 3.825 s of the 4 s lease, and 4.75 s of the 5.
+[protocol.md](../../docs/reference/protocol/gateway-search.md) has the rules, and the worst cases for ten addresses: 3.825 s of the 4 s lease, and 4.75 s of the 5.
 
 ## Test
 

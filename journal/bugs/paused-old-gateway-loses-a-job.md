@@ -22,7 +22,7 @@ kill -KILL $gateway $server
 
 ## The promise
 
-[Leases](../../docs/http-workers.md#leases): an offer whose gateway has failed costs the job nothing, even if it is at-most-once. That is said to hold in full once the version has been raised.
+[Leases](../../docs/guides/http-workers.md#leases): an offer whose gateway has failed costs the job nothing, even if it is at-most-once. That is said to hold in full once the version has been raised.
 
 ## Cause
 

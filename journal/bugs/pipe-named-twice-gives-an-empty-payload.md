@@ -4,7 +4,7 @@ Found by a model testing the command line.
 
 **How it shows.** `echo hi | gavel txn submit --raw --job a=@/dev/stdin --job b=@/dev/stdin` commits, and the second job has no payload.
 
-**Promise.** [The command line](../../docs/cli.md#talking-to-a-cluster): a raw payload is sent untouched. This is [a fixed bug](standard-input-named-twice.md) in another form.
+**Promise.** [The command line](../../docs/reference/cli.md#talking-to-a-cluster): a raw payload is sent untouched. This is [a fixed bug](standard-input-named-twice.md) in another form.
 
 **Cause.** Only `@-` is read once and shared (`crates/cli/src/client/payload.rs:28`).
 

@@ -10,7 +10,7 @@ A model testing the core found this at a65b1ea3 and cluster version 6, on real p
 | 50 ms | 100 | 72 |
 | 200 ms | 57 | 18 |
 
-**The promise.** [`max_per_s`](../../docs/jobs.md#pausing-and-limiting-a-queue) is how many attempts may start in a second. Only the upper bound is promised to the letter, and that holds.
+**The promise.** [`max_per_s`](../../docs/guides/queues.md#pausing-and-limiting-a-queue) is how many attempts may start in a second. Only the upper bound is promised to the letter, and that holds.
 
 **Cause.** `change_limiter` (`crates/state/src/queues/limits.rs:118`) keeps a slot for each offer, but a slot is taken only at the claim, and one that is older than `BURST`, 100 ms, is forgotten. So once a claim takes longer than that, the slots that were kept for it are lost.
 

@@ -4,7 +4,7 @@ Found in 0.2.0 by a model testing the outbox.
 
 **How it shows.** Five rows are relayed after the cluster's backup and before the database's dump. Both are restored, with a relay running, as the guide advises for a cluster's restore. `psql -f` complains that objects exist, loads the rows, and exits with 0. The cluster has none of the jobs, all five rows stay `relayed`, and the relay logs nothing.
 
-**Promise.** [The outbox](../../docs/outbox.md#after-a-restore): a row that was relayed, and that the restored cluster does not know, becomes `in_doubt`.
+**Promise.** [The outbox](../../docs/guides/outbox.md#after-a-restore): a row that was relayed, and that the restored cluster does not know, becomes `in_doubt`.
 
 **Cause.** The relay installs the outbox at every connection (`crates/shards/src/postgres/outbox/mod.rs:96`), and its first step begins generation 1 in the restored lineage (`relay.sql:14`). The dump's row of `gavel.outbox_relay` is then refused as a duplicate.
 Generations are only counted, so the dump's rows of generation 1 pass for the current one's, and `outbox_unchecked` skips them (`relay.sql:146`). A row that named its lineage would not.

@@ -4,7 +4,7 @@ Found by a model testing the outbox.
 
 **How it shows.** Five rows are relayed after the cluster's backup and before the database's dump. Both are restored: either the dump is loaded row by row under a running relay, or it goes into a spare database that a migration made earlier, and the relay starts afterwards. The cluster has none of the five jobs, and their rows are not all listed as in doubt.
 
-**Promise.** [The outbox](../../docs/outbox.md#after-a-restore): a row that was relayed, and that the restored cluster does not know, becomes `in_doubt`. This is [a fixed bug](relay-installs-over-a-database-being-restored.md) in two other forms.
+**Promise.** [The outbox](../../docs/guides/outbox.md#after-a-restore): a row that was relayed, and that the restored cluster does not know, becomes `in_doubt`. This is [a fixed bug](relay-installs-over-a-database-being-restored.md) in two other forms.
 
 **Cause.** A dump is known by a row that was relayed before `made_at` (`crates/shards/src/postgres/outbox/relay.sql:35`). The first such row clears `made_at` (line 37), so rows that are loaded after that check are never looked for. A spare database's `made_at` can be earlier than every row, and its generation equal to theirs.
 

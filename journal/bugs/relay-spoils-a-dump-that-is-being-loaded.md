@@ -4,7 +4,7 @@ Found by a model testing the fixes to the PostgreSQL adapter and the outbox. It 
 
 **How it shows.** A relay connects after `pg_restore` has made the tables, and before it has loaded `gavel.outbox_relay`. The restore reports a duplicate key. Later relays exit with `more than one row returned by a subquery`, and new rows wait.
 
-**Promise.** [The outbox](../../docs/outbox.md) makes a job of each committed row. Under 0.2.0 the early relay exits and changes nothing.
+**Promise.** [The outbox](../../docs/guides/outbox.md) makes a job of each committed row. Under 0.2.0 the early relay exits and changes nothing.
 
 **Cause.** `REPLACE_MISSING_ROW` (`crates/shards/src/postgres/outbox/table.rs:26`, `:129`) takes an empty table for a dump of the schema alone. Such a dump has the primary key, while one that is still loading does not.
 

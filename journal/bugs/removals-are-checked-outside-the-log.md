@@ -6,7 +6,7 @@ Found in c84d6e52 by a model testing the core, by reading, and then shown on the
 Two finish. The third exits with 7, and its replica stays `leaving`, and says that it is shutting down, although the majority needs it. The order cannot be taken back. Nothing is lost, and writes go on while it runs.
 **The control** makes them one after another, and the third is refused.
 
-**The promise.** A removal "is refused if it would leave no majority running" (docs/operations.md).
+**The promise.** A removal "is refused if it would leave no majority running" (docs/operating/runbooks/README.md).
 
 **The cause.** `remove_replica` checks the applied wishes, and then logs an order with no condition (`crates/server/src/api/members.rs:68`). The state asks only that one voter stays, dead or alive (`crates/state/src/orders.rs:156`).
 

@@ -8,7 +8,7 @@ A worker holds one job, and takes another with a timeout of 1 s and one attempt.
 
 ## The promise
 
-[The guide](../../docs/http-workers.md#limits) says that such an attempt is recorded as timed out at the worker's next call about it.
+[The guide](../../docs/guides/http-workers.md#limits) says that such an attempt is recorded as timed out at the worker's next call about it.
 
 ## Cause
 

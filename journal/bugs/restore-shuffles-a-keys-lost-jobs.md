@@ -9,7 +9,7 @@ The case lowers `--backlog-mib` to 8. With the defaults, it takes a backlog of o
 
 ## The promise
 
-[Order by key](../../docs/jobs.md#order-by-key): jobs that share a key start in the order in which they were saved, even from disk. A retry goes to the end of the line, so this is not broken to the letter. But retrying is the runbook's way to resume a backlog, and its order depends on where the jobs happened to be stored.
+[Order by key](../../docs/guides/jobs.md#order-by-key): jobs that share a key start in the order in which they were saved, even from disk. A retry goes to the end of the line, so this is not broken to the letter. But retrying is the runbook's way to resume a backlog, and its order depends on where the jobs happened to be stored.
 
 ## Cause
 

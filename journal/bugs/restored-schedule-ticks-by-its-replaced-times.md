@@ -8,7 +8,7 @@ After the backup, a schedule is changed from every 2 s to once a year, with anot
 
 ## The promise
 
-[Schedules](../../docs/schedules.md#after-a-restore) and step 6 of [the runbook](../../docs/operations.md#a-lost-majority) give "put or delete again" as the way to make good a lost change. A new `cron` "holds from the moment that it is put".
+[Schedules](../../docs/guides/schedules.md#after-a-restore) and step 6 of [the runbook](../../docs/operating/runbooks/lost-majority.md) give "put or delete again" as the way to make good a lost change. A new `cron` "holds from the moment that it is put".
 The same page says that ticks which were due stay due, so the code follows that rule, and the runbook no longer works. Changing either would do.
 
 ## Cause

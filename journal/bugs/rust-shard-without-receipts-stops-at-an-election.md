@@ -4,7 +4,7 @@ Found at f0f12b34 by a model testing the fixes to the SDKs and the command line.
 
 **How it shows.** A program uses `shard::Feed` without `with_receipts`. After `gavel cluster lead`, the first transaction that names it makes `Feed::next` return `Stopped::Replaced`. It is a regression: built with 0.2.0's SDK, the same source goes on against the same cluster.
 
-**Promise.** `Feed::with_receipts` is optional by its own documentation, and a failover stops no shard. The table of claims in [the protocol](../../docs/protocol.md) exempted a shard without receipts from stopping for a higher session.
+**Promise.** `Feed::with_receipts` is optional by its own documentation, and a failover stops no shard. The table of claims in [the protocol](../../docs/reference/protocol/README.md) exempted a shard without receipts from stopping for a higher session.
 
 **Cause.** Two fixes meet. The cluster challenges such a shard with `held` and an alias, which is its session plus a time (`crates/state/src/shards/nonce.rs:54`). `Claimant::refused` takes any higher session for a successor (`crates/sdk/src/participant.rs:162`), and lacks the protocol's exemption.
 

@@ -9,7 +9,7 @@ A shard that had no work meanwhile is listed as attached and not quarantined, wi
 
 ## The promise
 
-[The runbook](../../docs/operations.md#a-shard-that-is-ahead-of-the-cluster) works as printed, and leaves only a shard that took part in lost work in trouble. A cluster that has gone back is meant to be reported by its shards.
+[The runbook](../../docs/operating/runbooks/shard-ahead.md) works as printed, and leaves only a shard that took part in lost work in trouble. A cluster that has gone back is meant to be reported by its shards.
 
 ## Cause
 

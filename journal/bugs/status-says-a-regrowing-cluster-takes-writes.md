@@ -9,7 +9,7 @@ Every submission gets "the cluster has been restored, and waits for its other re
 
 ## The promise
 
-[The status](../../docs/operations.md) says whether writes are taken, and if not, why. It then exits with 6.
+[The status](../../docs/operating/runbooks/README.md) says whether writes are taken, and if not, why. It then exits with 6.
 
 ## Cause
 

@@ -4,7 +4,7 @@ A model testing the operator's tools found this in a65b1ea3, on real processes. 
 
 ## How it shows
 
-Two replicas of three are killed. A second later, step 1 of [the runbook](../../docs/operations.md#a-lost-majority) takes a backup from the third, which has never been restarted. Every clock is right.
+Two replicas of three are killed. A second later, step 1 of [the runbook](../../docs/operating/runbooks/lost-majority.md) takes a backup from the third, which has never been restarted. Every clock is right.
 
 If no client has sent a timed key, `backup` says "no second clock dates it", and the runbook's `restore` makes next week's job `lost`.
 
@@ -12,7 +12,7 @@ In two other runs, the whole cluster was down for 25 s after its only timed key.
 
 ## The promise
 
-[Guarantees](../../docs/guarantees.md#a-restore-says-what-it-has-lost): a delayed job that is due after the restore's time goes on waiting. [Limits](../../docs/limits.md#clocks) excepts only a replica "that has been restarted without a majority".
+[Guarantees](../../docs/guarantees.md#a-restore-says-what-it-has-lost): a delayed job that is due after the restore's time goes on waiting. [Limits](../../docs/reference/limits.md#clocks) excepts only a replica "that has been restarted without a majority".
 
 ## Cause
 

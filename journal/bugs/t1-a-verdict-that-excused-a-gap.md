@@ -34,6 +34,6 @@ The last lines name each run that failed and its checks. A pass now says "no che
 
 Both were read by somebody else, and not run.
 
-- `promises/record/member.py` follows the new rules for searching in docs/protocol.md, as the SDKs do. It dials more than before, and a ping counts as late at the same moment. No limit of a check moved.
+- `promises/record/member.py` follows the new rules for searching in docs/reference/protocol/README.md, as the SDKs do. It dials more than before, and a ping counts as late at the same moment. No limit of a check moved.
   Its workers now keep a silent stream, and its clients have patience, so the crowd's runs cannot be compared with those on e58a434. It is as strict.
 - `ending.drain` has the same condition, and the scenarios keep their 60 s. It now also says whether the cluster came to rest. It is as strict.

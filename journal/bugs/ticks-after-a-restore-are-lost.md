@@ -10,7 +10,7 @@ In another run, a restore lost 300,020 ticks, rightly. `gavel cluster doubts` sa
 
 ## The promise
 
-[Schedules](../../docs/schedules.md#after-a-restore): ticks are lost until the restored cluster starts, and later ones wait for the reopening.
+[Schedules](../../docs/guides/schedules.md#after-a-restore): ticks are lost until the restored cluster starts, and later ones wait for the reopening.
 
 ## Cause
 

@@ -10,7 +10,7 @@ Found in c84d6e52 by a model testing the core, on the release binary, when anoth
 | 80 ms | 5 of 8 `cluster lead` took from 3 to 21 epochs. The case failed in 6 runs of 6 |
 | 120 ms | left alone, the cluster tried 12 times in 40 s, and the zone never led. Each try stopped commits for 301 to 361 ms |
 
-**The promises.** In docs/zones.md: the leader goes to the first preferred zone; the wait "doubles, up to 192 s, while it keeps losing the leadership"; and the defaults need no change at 80 ms, or in the simulator 120.
+**The promises.** In docs/operating/zones.md: the leader goes to the first preferred zone; the wait "doubles, up to 192 s, while it keeps losing the leadership"; and the defaults need no change at 80 ms, or in the simulator 120.
 
 **The cause.** Having voted, a replica campaigns after `travel` plus 50 to 150 ms (`crates/consensus/src/election.rs:74` and `204`). `travel` is its own distance to a majority (`:122`), which is nothing here.
 The winner's first entry takes one round trip to the winner. The first of four timers usually ends sooner, and the four are a majority. Wait for the distance of the candidate that got the vote.

@@ -1,7 +1,7 @@
 # Branches: the submission is the decision, and the caller commits in order
 
 A *branch* is a database transaction that the application has run and prepared on its own connection. Gavel is to decide it together with the others of its *attempt*, and to see that each ends, whatever becomes of the application.
-This entry compares two working experiments, and then says how [the product](../../docs/branches.md) differs from the one that won.
+This entry compares two working experiments, and then says how [the product](../../docs/guides/branches.md) differs from the one that won.
 
 ## The problem
 

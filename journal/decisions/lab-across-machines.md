@@ -1,7 +1,7 @@
 # The lab across machines
 
 On one machine, a packet is nearly free and 600 shards cannot all sync. Figures that count need separate machines, and
-the same checker. [docs/lab.md](../../docs/lab.md#on-several-machines) says how to run it.
+the same checker. [docs/internals/lab.md](../../docs/internals/lab-comparisons.md#on-several-machines) says how to run it.
 
 ## Choices
 

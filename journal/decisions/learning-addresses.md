@@ -17,7 +17,7 @@ another way. And every address that stays silent costs a search its head start, 
 These were weighed, not built. One bit decides which set is the first choice: whether a listed address has ever welcomed this process. Only one set is gone round,
 so nothing has double weight. The other set is dialled *along with* the second and later first choices. So spares that are useless delay nothing, and
 first choices that are useless cost one head start for each spare that has to be tried. A replica lists its own address first, which tells a client that `localhost:7401`
-is `127.0.0.1:7401`, and which of its proxies to use when it is sent somewhere. [The protocol](../../docs/protocol.md#the-stream) has the rules.
+is `127.0.0.1:7401`, and which of its proxies to use when it is sent somewhere. [The protocol](../../docs/reference/protocol/stream.md) has the rules.
 
 `Hello` goes before the list is known, so a stream that is willing to learn says from the start that it is movable. The price, for one that can reach nothing
 that is listed, is up to three moves that each waste a head start.

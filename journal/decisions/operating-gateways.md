@@ -13,7 +13,7 @@
 The test issues one under a replica's name and tries both directions. A gateway shows replicas a token, and not its certificate, because tokens can be revoked one at a time. The token is tied to the gateway's name, as a shard's is.
 
 What this leaves: the certificate has the one name that every program checks, so it can pose as a replica's API port. A separate name would mean reissuing every replica's certificate, and telling each command which kind of node it is calling.
-It would buy little, since a stolen gateway already sees its callers' tokens. [security.md](../../docs/security.md#a-stolen-gateway) says so.
+It would buy little, since a stolen gateway already sees its callers' tokens. [security.md](../../docs/operating/runbooks/stolen-gateway.md) says so.
 
 ## Listings go through a reverse proxy
 

@@ -3,7 +3,7 @@
 ## The problem
 
 Tried as a new user would, 33 of 100 parcels with five events each were handled out of order, and 610 of 2,000 jobs failed for good against a carrier that allows five calls a second.
-The rules below are applied from the log, so they hold exactly through a failover. [docs/jobs.md](../../docs/jobs.md) states them for users.
+The rules below are applied from the log, so they hold exactly through a failover. [docs/guides/jobs.md](../../docs/guides/jobs.md) states them for users.
 
 ## Concurrency keys
 

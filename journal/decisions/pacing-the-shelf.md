@@ -72,7 +72,7 @@ The price: pages of random delays that are all overdue overlap in the order of a
 
 ## The other measurements
 
-One run each, of a lightly optimised build, with three replicas and their callers on four cores of a busy machine. Files were in the page cache. [The lab's guide](../../docs/lab.md#the-benchmarks) has the commands.
+One run each, of a lightly optimised build, with three replicas and their callers on four cores of a busy machine. Files were in the page cache. [The lab's guide](../../docs/internals/lab.md#the-benchmarks) has the commands.
 
 | | |
 | --- | --- |

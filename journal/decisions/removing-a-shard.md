@@ -1,6 +1,6 @@
 # Stuck transactions, and removing a shard
 
-[The runbook](../../docs/operations.md#a-shard-that-is-gone-for-good) has the rules.
+[The runbook](../../docs/operating/runbooks/removing-a-shard.md) has the rules.
 
 **The second word stands for the list.** A plain `--force` would also write off what committed after the operator looked. The word is a count and a hash of the parts.
 They may be too many for one entry, so the handler lists them beforehand, and the order carries only the shard's last delivery at that time. The state refuses it if a later one is a commit.

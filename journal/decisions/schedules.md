@@ -1,6 +1,6 @@
 # Schedules
 
-[The guide](../../docs/schedules.md) has the rules. These are the reasons.
+[The guide](../../docs/guides/schedules.md) has the rules. These are the reasons.
 
 **The leader works out instants, and logs them.** If every replica read the cron expression, two releases of the zone database would make two different states. So the state holds the expression as text that it never reads.
 A `Tick` names the cursor that it was worked out from, and is ignored if the schedule has moved. So a repeated or stale one does nothing, and no look-up of its key is needed.
@@ -31,4 +31,4 @@ At the limit, 10,000 schedules of a tick a second ran on three replicas, a gatew
 After 345,509 jobs, each schedule's count equalled its ticks. From 3 s after the kill, none of five listings showed a tick over 0.06 s overdue. That is one run.
 
 Of 2,000 fresh seeds from 7,000,100,000, **7000101331 fails, and is not fixed**: "a new key must be accepted for 1.5s, and is refused after 1.123s". Every clock goes 3 s ahead at 240 ms, and the horizon ends up 377 ms too far on.
-By the code, only the cluster's first timed key can move it so, if it comes from a fast client, as some do in that seed; that was not traced. It is the [limit](../../docs/limits.md#clocks) of fast replicas and a client that agrees with them. Schedules do not touch the horizon so early.
+By the code, only the cluster's first timed key can move it so, if it comes from a fast client, as some do in that seed; that was not traced. It is the [limit](../../docs/reference/limits.md#clocks) of fast replicas and a client that agrees with them. Schedules do not touch the horizon so early.

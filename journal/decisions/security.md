@@ -1,6 +1,6 @@
 # Security
 
-The aims: nobody acts as another, anything can be withdrawn while the cluster runs, and a failover is no slower. [docs/security.md](../../docs/security.md) has the result.
+The aims: nobody acts as another, anything can be withdrawn while the cluster runs, and a failover is no slower. [docs/operating/security.md](../../docs/operating/security.md) has the result.
 
 ## Decisions
 

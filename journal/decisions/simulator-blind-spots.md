@@ -10,7 +10,7 @@
 | an inventory, or restarted deadlines, stopped every replica | Applying was free, there were no bursts, and nothing was ever restored. |
 | errors and vote details were not counted as backlog | They were a few bytes long, and nothing compared the gauge with the state. |
 
-[docs/simulator.md](../../docs/simulator.md) lists the new checks.
+[docs/internals/simulator.md](../../docs/internals/simulator.md) lists the new checks.
 
 ## Each check, on the core before its fixes
 

@@ -3,7 +3,7 @@
 **The problem.** Protocol 2 left Go and Python unable to connect. The first Rust connection for it had no tests, and each of its rules had to be written twice more.
 
 **What was chosen.** All three have the same parts: a planner that does no I/O, a list of endpoints, a stream, and a loop that joins them.
-The planner's rules are tested on a made-up clock in Rust, and the conformance suite holds all three to what a user sees. [protocol.md](../../docs/protocol.md#the-stream) has the rules.
+The planner's rules are tested on a made-up clock in Rust, and the conformance suite holds all three to what a user sees. [protocol.md](../../docs/reference/protocol/stream.md) has the rules.
 
 | rule | what became of it | why |
 | --- | --- | --- |

@@ -1,7 +1,7 @@
 # Measuring against etcd
 
 **The problem.** Someone who needs a coordinator could keep its log in etcd. We wanted to know what Gavel gains over that, from a
-comparison that etcd's maintainers would accept. [docs/lab.md](../../docs/lab.md#against-etcd) gives the method; this is how we came to it.
+comparison that etcd's maintainers would accept. [docs/internals/lab.md](../../docs/internals/lab-comparisons.md#against-etcd) gives the method; this is how we came to it.
 
 | choice | the alternative, and why not |
 | --- | --- |

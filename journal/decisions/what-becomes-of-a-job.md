@@ -1,7 +1,7 @@
 # What becomes of a job
 
 Ordinary use gave wrong results in ways that had one root: the state knew only "succeeded" and "failed", and never asked whose fault an ending was, or whether a job was ready in more than name.
-[docs/jobs.md](../../docs/jobs.md) has the rules. This is why they are those.
+[docs/guides/jobs.md](../../docs/guides/jobs.md) has the rules. This is why they are those.
 
 | seen at 1ceb87d | now, on real processes |
 | --- | --- |

@@ -1,6 +1,6 @@
 # An attack on branches
 
-Somebody who had not written [branches](../decisions/branches.md) read the code behind each promise in [their guide](../../docs/branches.md), and aimed at what they read.
+Somebody who had not written [branches](../decisions/branches.md) read the code behind each promise in [their guide](../../docs/guides/branches.md), and aimed at what they read.
 Every find below was reproduced on real replicas and PostgreSQL, and has a test in `sdk/conformance/test_branches*.py` that failed before its fix.
 
 ## What broke

@@ -4,7 +4,7 @@ By a model that did not write them (238fc71e). It found no fault in the product.
 
 ## The guide
 
-The shell worker of docs/http-workers.md, cut from a clean clone, ran unchanged beside a `gavel dev` that had been built elsewhere. It completed the guide's job, and one with a slash in its key and shell syntax in its payload. It failed one that was not text.
+The shell worker of docs/guides/http-workers.md, cut from a clean clone, ran unchanged beside a `gavel dev` that had been built elsewhere. It completed the guide's job, and one with a slash in its key and shell syntax in its payload. It failed one that was not text.
 
 ## The outside check
 

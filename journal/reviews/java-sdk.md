@@ -1,6 +1,6 @@
 # An attack on the Java SDK
 
-Somebody who had not written the SDK built a service from [its guide](../../docs/java.md), and read the code behind each promise. The machine was at a load of 120 to 450 on 32 cores throughout, so no time here is a measurement.
+Somebody who had not written the SDK built a service from [its guide](../../docs/guides/java.md), and read the code behind each promise. The machine was at a load of 120 to 450 on 32 cores throughout, so no time here is a measurement.
 
 ## The service
 

@@ -1,6 +1,6 @@
 # The gateway and the request handler under simulated faults
 
-A review by somebody who wrote neither. The simulator now runs the real gateway and the SDK's real planner ([how](../../docs/simulator.md)).
+A review by somebody who wrote neither. The simulator now runs the real gateway and the SDK's real planner ([how](../../docs/internals/simulator.md)).
 
 After the last fix, 34,000 fresh seeds ran, of all four kinds. Two failed: the shard's old disk in the last table, and the first of those that are left.
 The seeds in CI now take 710 s of processor time, against 525 s before, both on a busy machine.

@@ -6,7 +6,7 @@ A model that wrote neither change checked them.
 
 **The old checks were wrong. The new ones are wider, so they are not as strict in those seeds.** No promise is broken.
 
-- A failing worker gets a job only now and then, and a retry waits for another worker: `docs/jobs.md` says both. No promise gives a backlog 60 s. The extra time needs a burst that times out, is earned only by takes that start an attempt, and is capped at two bursts. So work that is stuck still fails the seed.
+- A failing worker gets a job only now and then, and a retry waits for another worker: `docs/guides/jobs.md` says both. No promise gives a backlog 60 s. The extra time needs a burst that times out, is earned only by takes that start an attempt, and is capped at two bursts. So work that is stuck still fails the seed.
 - It is looser than it need be: any take earns its second, not only one of the burst's jobs. A stall of a minute or two that ended by itself could now pass in such a seed.
 - The endings of takes have a documented bound of their own, outside the backlog. The allowance is for each attempt ever started, so it would miss a leak of under 96 bytes for each take.
 

@@ -1,6 +1,6 @@
 # Which test passes each bound
 
-On 2027-01-09 a model went through [the bounds](../../docs/security.md#bounds), and matched each to a test, mostly by the test's name. **New** ones were written where there was none.
+On 2027-01-09 a model went through [the bounds](../../docs/reference/bounds.md), and matched each to a test, mostly by the test's name. **New** ones were written where there was none.
 
 Those on real processes cap the growth of a node's peak memory, where memory is at stake. The rest run one part by itself, which is exact and quick, but shows neither a process's memory nor how soon the refusal comes.
 

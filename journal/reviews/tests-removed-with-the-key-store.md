@@ -14,7 +14,7 @@ The new one is `imports_give_equal_bytes_wherever_the_snapshot_was_and_whatever_
 | a batch that is repeated or out of order is refused | no longer applies, since the import sorts. No test stages one id twice |
 | an id gives its key the right time | **no direct counterpart.** Writes and reads share `key_of`, so a wrong time can cancel out |
 | each record is in the expiring archive or the kept one, and not in both | **none for an import.** The test asks the whole store. Ordinary appends share that code, and their bytes are pinned |
-| a record that expires after `keep_after` is kept apart, where it holds back no deletion | **none: the behaviour is gone.** `docs/keys.md` states the limit that results |
+| a record that expires after `keep_after` is kept apart, where it holds back no deletion | **none: the behaviour is gone.** `docs/internals/storage.md#finished-keys` states the limit that results |
 | the bytes are equal after a power cut and a restart that follow every batch | **none.** An import now starts again from nothing, and the new test never reopens its store |
 
 The last matters most. `test_crashes_during_the_upgrade_are_harmless` and the upgrade incidents kill processes around an import, but drop no unsynced writes, and do not know whether they hit it.

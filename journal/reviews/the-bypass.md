@@ -35,7 +35,7 @@ Each call now has a boxed future of its own. The function is 24 KB, and the whol
 | the guards, by reading | a lapsed token, a backlogged stream, a frame of over 256 items and a unary call are all declined, and nothing overtakes them. A message that trickles never enters the lane |
 | streams of many GiB, by reading only | positions have 64 bits, and credit and debt stay under 300 KiB. The longest stream that ran carried 21 MB each way |
 
-The 48 KiB that a connection may buffer uncounted was not measured. `docs/security.md` states it.
+The 48 KiB that a connection may buffer uncounted was not measured. `docs/operating/security.md` states it.
 
 ## What gathering costs
 

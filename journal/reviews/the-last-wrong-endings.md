@@ -13,7 +13,7 @@ Of [these fixes](../bugs/the-last-wrong-endings.md), by someone who did not writ
 
 ## A paused gateway that cost 1.6 s
 
-`test_a_paused_gateway_costs_under_half_a_second` failed now and then with eight clusters on four cores, and a pause then cost 1.6 s. That is the figure of [rule 6 for pings](../../docs/protocol.md#pings):
+`test_a_paused_gateway_costs_under_half_a_second` failed now and then with eight clusters on four cores, and a pause then cost 1.6 s. That is the figure of [rule 6 for pings](../../docs/reference/protocol/stream.md#pings):
 two streams that fall silent within a second of opening earn a patience of 1.5 s, for 10 s, and the ping comes 0.125 s into a silence. A starved machine makes young streams look silent.
 
 | young streams that the proxy silenced first | the five pauses cost |

@@ -15,7 +15,7 @@ So these are leads, and the fixes still need a tester.
 | 9a2a5b55, 367e2a9e, 75df4b5c, bd21359b, 0419c6f7 | No lead. |
 
 Seen once, before the fixes: `echo x | sleep 100 & echo boom` exits with 0, but with a timeout of 5 s it ran twice and
-failed as timed out. The filters' 11 s count against the attempt's timeout, which that passage of `docs/cli.md` does not say.
+failed as timed out. The filters' 11 s count against the attempt's timeout, which that passage of `docs/reference/cli.md` does not say.
 
 ## Changed tests
 

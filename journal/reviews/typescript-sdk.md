@@ -33,7 +33,7 @@ A hook recorded each attempt's start and end, and whether its signal had been ab
 
 - no call failed, and no handler had another job's payload;
 - 1,242 jobs ended in a `Finish`, and the shard counted 1,242 effects;
-- each of 621 at-most-once jobs began exactly once. Three were `lost` as handed back, and each of those had begun and been aborted by a grace, as [jobs.md](../../docs/jobs.md#how-an-attempt-ends) says;
+- each of 621 at-most-once jobs began exactly once. Three were `lost` as handed back, and each of those had begun and been aborted by a grace, as [jobs.md](../../docs/guides/jobs.md#how-an-attempt-ends) says;
 - attempts under one concurrency key overlapped, and 17 jobs with a timeout of 150 ms finished more than once. All of that was in the first 22 s, which is about how long the roll took: at version 6 the cluster times attempts itself, and frees their keys at once. There was none in the last 18 s.
 
 **Libraries' objects.** What axios, got, superagent, undici, `fetch`, execa, nodemailer, winston and zod return failed no job.

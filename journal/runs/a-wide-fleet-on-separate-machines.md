@@ -27,7 +27,7 @@ Virtual machines (AMD EPYC, not all of one generation), 1 to 2 ms apart, with 4 
 Over a run, hosts withheld up to 28% of a replica's cores, and 34% of a gateway's. Most lost under 5%.
 The newer servers are 03b6f0de, built `--release`, **without LTO,** which 0.3.0's (f0df193d) had. Both ran under 03b6f0de's lab and SDK, with default settings and no TLS.
 
-The commands are [the guide's](../../docs/lab.md#on-several-machines), with `--parts 24`, on `tallowbrook-failover` (shards sync) and `tallowbrook-wide` (they do not), each at 45,000 operations a second, and with:
+The commands are [the guide's](../../docs/internals/lab-comparisons.md#on-several-machines), with `--parts 24`, on `tallowbrook-failover` (shards sync) and `tallowbrook-wide` (they do not), each at 45,000 operations a second, and with:
 
 ```sh
 --set duration_s=65 --set 'fault=[{at_s=5,do="pause",target="leader",for_s=8},{at_s=21,do="split",target="leader",for_s=8},

@@ -4,7 +4,7 @@
 
 0.3.0's servers (f0df193d) and the new ones ran under the same lab and workloads, the newer tree's, on an idle virtual machine with 32 cores and one disk. Its host had other tenants.
 The builds took turns, three times. Each cell has all three runs, in order, and none is left out. None of the 48 runs broke a promise.
-A gain or a loss is named only where the ranges do not overlap. Waits are in ms unless they say otherwise, and [marks](../../docs/lab.md#repeatable-figures) are in seconds.
+A gain or a loss is named only where the ranges do not overlap. Waits are in ms unless they say otherwise, and [marks](../../docs/internals/lab.md#repeatable-figures) are in seconds.
 
 ```sh
 scripts/against-release --build CHECKOUT

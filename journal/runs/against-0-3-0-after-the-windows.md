@@ -5,7 +5,7 @@
 There were two comparisons, each on an idle virtual machine of its own, with 32 cores and one disk. Their hosts had other tenants.
 The first is of 0.3.0 (f0df193d) and dfb5ca34, whose [windows of work follow what is read](../bugs/busy-replicas-starved-their-shards.md). The second is of dfb5ca34 and 462904ed, which is the same with [naps](../decisions/napping.md).
 Both sides ran under the second-named tree's lab and workloads. They took turns, three times. Each cell has all three runs, in order, and none is left out. None of the 48 runs broke a promise.
-A gain or a loss is named only where the ranges do not overlap. Waits are in ms unless they say otherwise, and [marks](../../docs/lab.md#repeatable-figures) are in seconds.
+A gain or a loss is named only where the ranges do not overlap. Waits are in ms unless they say otherwise, and [marks](../../docs/internals/lab.md#repeatable-figures) are in seconds.
 
 ```sh
 scripts/against-release --build CHECKOUT

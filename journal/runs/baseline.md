@@ -22,7 +22,7 @@ run tenfold --set duration_s=10 --set transactions.rate=150000 --set jobs.rate=7
 run tenfold --set duration_s=10 --set transactions.rate=300000 --set jobs.rate=150000    # x1
 ```
 
-The full peak ran three times, and everything else once. No run was left out. [docs/lab.md](../../docs/lab.md) defines the figures.
+The full peak ran three times, and everything else once. No run was left out. [docs/internals/lab.md](../../docs/internals/lab.md) defines the figures.
 
 ## Rates and waits
 

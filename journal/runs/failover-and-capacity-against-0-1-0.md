@@ -97,7 +97,7 @@ A@450000 362.0k/s d 187/5576/6036 c 15.9 r 2121.8k st 0.0/0.1
 ## Single runs of `1a85561c`
 
 This commit also has the fixes from the reviews of the succession, zones and snapshots. A number in brackets is `--seconds`; the other rows had their full length. Rows B to H warmed up for 2 s.
-`deep` had its delay cut to 45 s, and its faults at 20 and 30 s. [The lab's guide](../../docs/lab.md#the-benchmarks) explains the other words.
+`deep` had its delay cut to 45 s, and its faults at 20 and 30 s. [The lab's guide](../../docs/internals/lab.md#the-benchmarks) explains the other words.
 
 ```text
 deep-unserved (12) d 8.79/68.2/192 backlog 1409.3k drains 227.2k/s orders 106/17.4/28.9 read 4.1/54.1 MiB 1064 c 7.37 st 0.0/0.1

@@ -1,6 +1,6 @@
 # Trying the runbooks
 
-**The problem.** A runbook is read for the first time on the worst day, and the unit had never run under systemd. So we were the first operator of [the guide](../../docs/operations.md).
+**The problem.** A runbook is read for the first time on the worst day, and the unit had never run under systemd. So we were the first operator of [the guide](../../docs/operating/runbooks/README.md).
 
 ## Where
 

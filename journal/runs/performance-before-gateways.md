@@ -114,7 +114,7 @@ In those runs the SDK sent each waiting call again within about 32 s, whatever i
 As found before gateways.
 
 - **A to C on separate machines: packets.** A follower handles 32,000 a second each way, of which two thirds are the four packets of each client's request, and its tunnel is then 70% busy. A commit takes
-  20 to 45 ms there, of which the sync is 3. [Gateways](../../docs/operations.md#gateways) have since taken the clients' packets off the replicas.
+  20 to 45 ms there, of which the sync is 3. [Gateways](../../docs/operating/gateways.md) have since taken the clients' packets off the replicas.
 - **C on one machine: waking 2,600 processes.** A message costs a shard about 150 µs, whose caches are cold each time.
 - **D and E: the one thread that applies,** at about 6 µs an operation, mostly in cache misses. [The profile.](../decisions/the-bottleneck.md)
 - **G: compaction,** probably. Five replicas together wrote 300 to 550 MB/s to their one disk. The shards' files and the history were in memory, for want of disk space.
@@ -138,4 +138,4 @@ lab $PEAK --set keys.style=uuid4 --set duration_s=1825 --set drain_s=600 \
 lab workloads/retry-storm.toml                                                                       # H
 ```
 
-[The lab's guide](../../docs/lab.md#on-several-machines) shows how to spread a workload over machines.
+[The lab's guide](../../docs/internals/lab-comparisons.md#on-several-machines) shows how to spread a workload over machines.

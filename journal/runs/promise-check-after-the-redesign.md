@@ -20,7 +20,7 @@ Not run: `crowd`, the other route of `restore`, `upgrade`, `overload` and `membe
 | `restore`, as in CI | standalone | 1 | e6af379, debug | 84 to 171 | 3 | 206,990 | 46 of 46 | 56 of 2,044 in *writes are refused within 2 s* |
 
 - **The two jobs in `members`** had `max_attempts` of 2, and started three times. Both first attempts were among hundreds sent to `worker-probe-2`, whose recorder stalled for 3.8 s. The leader logged its loss before the second attempts began.
-  Such an attempt [does not count](../../docs/jobs.md#a-job-that-kills-its-worker), so Gavel was right. The check allows for it only if the worker hears of its loss within a lease. This one heard 16 s later, when it next claimed, and we did not trace why no sooner.
+  Such an attempt [does not count](../../docs/internals/placement.md#a-job-that-kills-its-worker), so Gavel was right. The check allows for it only if the worker hears of its loss within a lease. This one heard 16 s later, when it next claimed, and we did not trace why no sooner.
   The check is unchanged. It should go by the session of the dispatch, and not by time.
 - **The keys that were not read back.** Three recorders used up their fixed 120 s on the shards. None of their reads of replicas had failed. A timetable that waits makes the load last longer, and so leaves more to read in the same time.
   That can fail CI too, though the first `restore` needed only about 44 s.

@@ -58,7 +58,7 @@ In `leader_loses_large_packets` the recorder stalled for 0.12 s at most, against
 
 - **348 "jobs without a commit"**, in [an earlier run](../decisions/tests-in-lanes.md) whose record is gone, **were the check's.** A transaction that was never read back has no outcome, which passed for no commit.
   A sound record of `restore`, cut off at the restore, gave 322 of the same. With the check mended it gives none, and still fails as a broken record.
-- **`outcome_unknown` for a request of 2,049 entries**, on 1ceb87d, **was true.** The gateway's log shows that its home failed 0.17 s into the call. The second replica's `invalid` speaks for one copy only, as [the protocol](../../docs/protocol.md) says.
+- **`outcome_unknown` for a request of 2,049 entries**, on 1ceb87d, **was true.** The gateway's log shows that its home failed 0.17 s into the call. The second replica's `invalid` speaks for one copy only, as [the protocol](../../docs/reference/protocol/README.md) says.
 - **`shards_outlive_a_cluster_that_goes_back`: all five shards were quarantined, and applied nothing.** The incident waited 8 s for `applied`, which never comes, and counted on the state so far arriving 250 ms before the deadline. It got `outcome_unknown`.
   Our first guess was one stall, but the record showed none that long. **The cause is a small fault of Gavel's, which is still there:** `wait_ms` runs on the replica's uptime, and that leaves out every pause.
   On starved cores, waits of 3,000 and 7,750 ms took 3.6 and 9.1 s, and 3.4 and 9.1 s on 1ceb87d. The answer is true, but the SDKs' guides promise the state so far.

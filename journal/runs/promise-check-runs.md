@@ -303,7 +303,7 @@ One more was written, and dropped. In it a gateway slept through a restore with 
 ### A review of the check's changes, from 85956c9 to b11f841
 
 By reading. None had to be undone. No promise's words changed, no check left a group, and no limit moved.
-The crowd's members follow docs/protocol.md: they dial more than before, and are patient after an outage for as long as it says. The rig's new options leave the older incidents as they were.
+The crowd's members follow docs/reference/protocol/README.md: they dial more than before, and are patient after an outage for as long as it says. The rig's new options leave the older incidents as they were.
 
 42d3140 then let *a repeat is a duplicate* pass `key_expired` for any key with no time from before a restore. That was too wide. It now takes the same standalone gateway, over HTTP, and an earlier try there that was not refused.
 

@@ -1,6 +1,6 @@
 # What the simulator found
 
-[docs/simulator.md](../../docs/simulator.md) describes it. A seed takes about 57 ms, so 200,000 take three hours of one core.
+[docs/internals/simulator.md](../../docs/internals/simulator.md) describes it. A seed takes about 57 ms, so 200,000 take three hours of one core.
 
 **The lesson:** 2,000 seeds, and then 16,000, passed on code that could commit two entries at one index. Reviews had missed it too. Run the long campaign after
 any change to consensus or recovery.

@@ -21,7 +21,7 @@ It declined the look-ups, for good.
 
 The first guess was that the closing check needed another round of repair. Three rounds changed nothing, and showed the page.
 
-A server in that state [stops, and is rebuilt](../../docs/keys.md#damage). The simulator has its own copy of the repair loop, which lacked that rule.
+A server in that state [stops, and is rebuilt](../../docs/internals/storage.md#damage). The simulator has its own copy of the repair loop, which lacked that rule.
 It now applies the rule in the closing check, waits for the rebuild within the same 60 s, and then checks that replica like the others.
 In the middle of a run it still lets such a replica go on declining, and the server's own rule is not run by the simulator.
 

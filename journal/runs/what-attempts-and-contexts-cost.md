@@ -18,7 +18,7 @@ for round in 1 2 3; do
 done
 ```
 
-Every run kept every promise, carried 45,000 a second, had five elections for its five faults, and refused nothing. None is left out. Times are in ms, and [docs/lab.md](../../docs/lab.md) explains the figures.
+Every run kept every promise, carried 45,000 a second, had five elections for its five faults, and refused nothing. None is left out. Times are in ms, and [docs/internals/lab.md](../../docs/internals/lab.md) explains the figures.
 
 | in the order run | 0.3.0 | c8a23d32 | 0.3.0 | c8a23d32 | 0.3.0 | c8a23d32 |
 | --- | --: | --: | --: | --: | --: | --: |

@@ -87,7 +87,7 @@ def elections_rerun_nothing(history, expect):
 
 
 def a_gateway_stops_within_5_s(history, expect):
-    """operations.md says about 4 s."""
+    """docs/operating/gateways.md says about 4 s."""
     for fault, exit_ in terminations(history):
         expect(exit_ and exit_["at"] - fault["began"] <= STOP_S and exit_["code"] == 0, "no clean exit", fault, exit_)
 

@@ -1,4 +1,4 @@
-"""An application that follows docs/branches.md. It takes orders as an SDK's agent does, one line of JSON each.
+"""An application that follows docs/guides/branches.md. It takes orders as an SDK's agent does, one line of JSON each.
 
 Its arguments are each shard's name and its database's URL, in the order of joining.
 """

@@ -139,7 +139,7 @@ async def overlapping_backups(cluster, load):
 
 
 async def keys_are_rotated_and_nodes_restarted(cluster, load):
-    """The steps of security.md for a stolen authority, and then those of operations.md for an upgrade."""
+    """The manual's steps for a stolen authority, and then those for a rolling upgrade."""
     site = cluster.site
     cluster.secure()
     names = await cluster.found()

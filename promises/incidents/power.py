@@ -1,4 +1,4 @@
-"""Power cuts that drop what was not synced, on replicas with lasting witnesses: "A lasting witness" in docs/operations.md."""
+"""Power cuts that drop what was not synced, on replicas with lasting witnesses: docs/operating/witness.md."""
 
 import asyncio
 import shutil

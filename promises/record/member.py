@@ -1,4 +1,4 @@
-"""One process of the crowd, and its stream: "The stream" in docs/protocol.md.
+"""One process of the crowd, and its stream: docs/reference/protocol/stream.md.
 
 It does not learn addresses. Its frames are small, so it opens no second stream to prolong its patience.
 It stands for a process with one connection, so no address is ever busy. It has ten addresses at most.

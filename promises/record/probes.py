@@ -1,4 +1,4 @@
-"""A shard and a worker written from docs/protocol.md, which record everything that they are sent, fenced or not.
+"""A shard and a worker written from docs/reference/protocol, which record all that they are sent, fenced or not.
 
 They keep listening to the gateways that they have left, since that is where a deposed leader would speak.
 """

@@ -12,7 +12,8 @@ from ..wire.grpc import Call
 REFUSALS = "no_quorum", "recovering", "overloaded", "conflict", "shard_unavailable"
 CLAIM = {"name": "victim", "incarnation": 7, "serial": 1}
 SUBMISSION = {"submit_job": {"job": {"key": "key", "queue": "default"}, "wait_ms": 3000}}
-# docs/security.md allows a stream 2 MiB of unread replies, and 256 more. The rest is for what two TCP connections hold.
+# docs/reference/bounds.md allows a stream 2 MiB of unread replies, and 256 more.
+# The rest is for what two TCP connections hold.
 MOST_UNREAD_MIB = 2 + 256 + 14
 
 

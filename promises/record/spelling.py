@@ -1,4 +1,4 @@
-"""The ways in which tries of one request may differ, by "Two requests are the same" in docs/guarantees.md."""
+"""The ways in which tries of one request may differ, by "The same request" in docs/reference/keys.md."""
 
 import json
 import random

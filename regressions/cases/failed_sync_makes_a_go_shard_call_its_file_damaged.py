@@ -36,7 +36,7 @@ def log_after_failure(sync):
 
 
 def test():
-    source = re.search(r"// seats/main.go\n(.*?)```", (ROOT / "docs/go.md").read_text(), re.S)[1]
+    source = re.search(r"// seats/main.go\n(.*?)```", (ROOT / "docs/guides/go.md").read_text(), re.S)[1]
     source = source.replace("log.Fatal(server.Run(context.Background()))", RUN_AGAIN)
     build_go("seats", source.replace('"log"', '"log"; "runtime"; "time"') + ONE_THREAD)
     need("damaged" not in log_after_failure(SYNC_OF_DATA), "the control's file was called damaged")

@@ -16,7 +16,8 @@ SEAT = "seat-14C"
 
 def build_the_guides_shard():
     sdk, module = ROOT / "sdk/go", "gavel.example/gavel.git/sdk/go"
-    Path("main.go").write_text(re.search(r"// seats/main.go\n(.*?)```", (ROOT / "docs/go.md").read_text(), re.S)[1])
+    source = re.search(r"// seats/main.go\n(.*?)```", (ROOT / "docs/guides/go.md").read_text(), re.S)[1]
+    Path("main.go").write_text(source)
     requirements = (sdk / "go.mod").read_text().replace(f"module {module}", "module seats")
     Path("go.mod").write_text(f"{requirements}\nrequire {module} v0.0.0\nreplace {module} => {sdk}\n")
     shutil.copy(sdk / "go.sum", "go.sum")

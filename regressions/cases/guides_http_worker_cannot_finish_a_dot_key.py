@@ -6,7 +6,7 @@ from pathlib import Path
 from ..rig import Cluster, expect, gavel, need, spawn
 
 CORES, SECONDS = 1, 8
-GUIDE = Path(__file__).resolve().parents[2] / "docs/http-workers.md"
+GUIDE = Path(__file__).resolve().parents[2] / "docs/guides/http-workers.md"
 STILL_WAITING = 8
 
 

@@ -16,7 +16,7 @@ WAITING_WORK = "work() { touch started; until rm go 2>/dev/null; do sleep 0.05; 
 def test():
     cluster = Cluster(1, gateways=1)
     (replica,), (gateway,) = cluster.replicas, cluster.gateways
-    script = re.search(r"```bash\n(.*?)```", (ROOT / "docs/http-workers.md").read_text(), re.S)[1]
+    script = re.search(r"```bash\n(.*?)```", (ROOT / "docs/guides/http-workers.md").read_text(), re.S)[1]
     script = script.replace("localhost", gateway.ip).replace("work() {", WAITING_WORK)
     spawn("worker", "-c", script, program="bash", no_proxy="*")
 

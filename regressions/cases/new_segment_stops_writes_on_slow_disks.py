@@ -1,4 +1,4 @@
-"""Every sync takes 0.9 s, which docs/limits.md allows. Writes must not stop for 5 s when the log begins a segment."""
+"""Every sync takes 0.9 s, which the limits allow. Writes must not stop for 5 s when the log begins a segment."""
 
 import itertools
 import time

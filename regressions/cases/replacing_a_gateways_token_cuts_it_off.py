@@ -1,4 +1,4 @@
-"""A gateway's token is replaced as docs/security.md says, and the old one is revoked. That must cause no downtime."""
+"""A gateway's token is replaced as the manual says, and the old one is revoked. That must cause no downtime."""
 
 import time
 

@@ -1,4 +1,4 @@
-"""The CA is replaced as docs/security.md says. A gateway must refuse no call meanwhile.
+"""The CA is replaced as docs/operating/security.md says. A gateway must refuse no call meanwhile.
 
 By design, a link outlasts its CA by only half a second. So a replacement during which the machine stood still proves
 nothing by a refusal, and is made again. Any other refusal fails the case, and only a replacement with none passes it.

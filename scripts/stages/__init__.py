@@ -1,1 +1,1 @@
-"""What `scripts/test` runs. See docs/testing.md."""
+"""What `scripts/test` runs. See docs/internals/testing.md."""

@@ -655,7 +655,7 @@ def test_the_guide_is_true(cluster: Cluster, server: Postgres, tmp_path: Path) -
 
 def follow_guide(page: str, cluster: Cluster, variables: dict[str, str], tmp_path: Path) -> None:
     script, expected = ["set -e"], []
-    for kind, text in re.findall(r"^```(\w*)\n(.*?)^```$", (ROOT / "docs" / page).read_text(), re.M | re.S):
+    for kind, text in re.findall(r"^```(\w*)\n(.*?)^```$", (ROOT / "docs/guides" / page).read_text(), re.M | re.S):
         if kind in ("python", "go"):
             script.append(f"cat >{text.split()[1]} <<'END'\n{text}END")
         elif kind == "console":

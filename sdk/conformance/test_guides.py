@@ -17,7 +17,7 @@ BLOCK = re.compile(r"^```(\w*)\n(.*?)^```$", re.MULTILINE | re.DOTALL)
 
 @pytest.mark.parametrize("language", ["python", "go", "typescript"])
 def test_the_guide_is_true(language: str, cluster: Cluster, tmp_path: Path) -> None:
-    blocks = BLOCK.findall((ROOT / f"docs/{language}.md").read_text())
+    blocks = BLOCK.findall((ROOT / f"docs/guides/{language}.md").read_text())
     first_worker = next(text for kind, text in blocks if kind == language)
     assert len(first_worker.splitlines()) < 20
     follow(blocks, [language], cluster, tmp_path, {})
@@ -34,8 +34,8 @@ def test_the_guide_to_java_is_true(tmp_path: Path) -> None:
             server.sql(f"CREATE DATABASE {database}")
             env[f"{database.upper()}_DB"] = server.url(database)
             env[f"{database.upper()}_JDBC"] = f"jdbc:postgresql://127.0.0.1:{server.port}/{database}?user=postgres"
-        kind, setup = BLOCK.findall((ROOT / "docs/branches.md").read_text())[0]
-        blocks = [(kind, f"{setup}$ disown -a\n"), *BLOCK.findall((ROOT / "docs/java.md").read_text())]
+        kind, setup = BLOCK.findall((ROOT / "docs/guides/branches.md").read_text())[0]
+        blocks = [(kind, f"{setup}$ disown -a\n"), *BLOCK.findall((ROOT / "docs/guides/java.md").read_text())]
         follow(blocks, ["java", "xml"], cluster, tmp_path, env)
 
 

@@ -238,7 +238,7 @@ impl World {
         }
     }
 
-    /// Whether a fault, at this moment after a restore, is among the limits in docs/guarantees.md.
+    /// Whether a fault, at this moment after a restore, is among the limits in docs/reference/restores.md.
     pub(crate) fn is_beyond_a_restores_promises(&self, fault: &Fault) -> bool {
         match *fault {
             // A shard that has gone back to a time after the backup is not noticed.

@@ -8,7 +8,7 @@
 //! Each struct is taken apart without `..`, so a new field does not compile until it is put in or left out here.
 //! Fingerprints are stored with finished keys, some for good, so a request's must never change. An option counts only
 //! when it is set, which leaves the fingerprints of all earlier requests as they were.
-//! `docs/guarantees.md` states the same rule for users.
+//! `docs/reference/keys.md` states the same rule for users.
 
 use std::borrow::Cow;
 

@@ -2,7 +2,7 @@
 //!
 //! Each is a constant here, named after its field of `JobSpec` in `types.proto`. A job keeps the ones that are set as
 //! [`Tagged`](crate::Tagged) fields, so one that is left out changes neither its stored bytes nor its fingerprint.
-//! Whoever reads an option supplies its default. `docs/upgrading.md` has an example.
+//! Whoever reads an option supplies its default. `docs/internals/compatibility.md` has an example.
 
 use crate::Tag;
 

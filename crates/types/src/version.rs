@@ -1,6 +1,6 @@
 //! The cluster version, which says what may be written to the log, to disks and to other replicas.
 //!
-//! `docs/upgrading.md` says how a release adds one.
+//! `docs/internals/compatibility.md` says how a release adds one.
 
 use std::fmt;
 

@@ -1,4 +1,4 @@
-"""A worker that uses only the five calls of docs/http-workers.md, and records every try."""
+"""A worker that uses only the five calls of docs/guides/http-workers.md, and records every try."""
 
 import asyncio
 import time

@@ -1,4 +1,4 @@
-/** Gavel's client and worker. docs/typescript.md is the guide. */
+/** Gavel's client and worker. docs/guides/typescript.md is the guide. */
 
 export type { BatchOptions } from "./batch.js";
 export type { CallOptions } from "./calls.js";

@@ -1,4 +1,4 @@
-/** Transactions and jobs, as they are submitted and as they are reported. docs/jobs.md explains the options. */
+/** Transactions and jobs, as they are submitted and as they are reported. docs/guides/jobs.md explains the options. */
 
 import type { Payload } from "./payload.js";
 

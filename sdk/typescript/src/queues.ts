@@ -1,4 +1,4 @@
-/** Running queues: their limits, their listings, and changes to many jobs at once. docs/jobs.md has the rules. */
+/** Running queues: their limits, their listings, and changes to many jobs at once. docs/guides/queues.md has the rules. */
 
 import type { MessageInitShape } from "@bufbuild/protobuf";
 import type { Caller, CallOptions } from "./calls.js";

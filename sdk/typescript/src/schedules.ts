@@ -1,4 +1,4 @@
-/** Cron schedules, each tick of which makes one job. docs/schedules.md has the rules. */
+/** Cron schedules, each tick of which makes one job. docs/guides/schedules.md has the rules. */
 
 import type { Caller, CallOptions } from "./calls.js";
 import type { JobSpec } from "./model.js";

@@ -1,6 +1,6 @@
 /**
  * The keys whose writes have had an unknown outcome, each with the lineage that it was first sent to. That keeps such
- * a key from being new to a cluster that has been restored from a backup. See "Lineage" in docs/protocol.md.
+ * a key from being new to a cluster that has been restored from a backup. See "Lineage" in docs/reference/protocol/calls.md.
  */
 
 /** At least so many of the latest keys are in each table, and at most twice as many. */

@@ -220,7 +220,7 @@ async fn a_bad_call_is_refused_and_changes_nothing() {
 async fn the_guides_worker_completes_and_fails_jobs() {
     let cluster = Cluster::start(LONE).await;
     let http = cluster.http("replica-1");
-    let script = snippets(include_str!("../../../../docs/http-workers.md"), "bash")[0];
+    let script = snippets(include_str!("../../../../docs/guides/http-workers.md"), "bash")[0];
     // Its work also warns, and for one payload prints what is not JSON.
     let script = script.replace("jq -c 'ascii_upcase';", "echo warning >&2; jq -c ascii_upcase | sed 's/.GARBLE//';");
     let mut shell = Command::new("bash");

@@ -10,7 +10,7 @@ use uuid::{NoContext, Timestamp, Uuid};
 
 use crate::harness::*;
 
-const GUARANTEES: &str = include_str!("../../../../docs/guarantees.md");
+const REFERENCE: &str = include_str!("../../../../docs/reference/keys.md");
 /// What `key_reused` must say, since a caller who only changed the key would have the work done twice.
 const READ_FIRST: [&str; 2] = ["may have taken effect", "read it before using a new key"];
 
@@ -203,7 +203,7 @@ async fn the_guarantees_say_which_keys_expire() {
         key.replace("016f5e66-e800", &uuid_made_at(then)[..13]).replace("01ARZ3NDEK", &ulid_made_at(then)[..10])
     };
     let examples = |verdict: &str| {
-        let rows = GUARANTEES.lines().filter(|line| line.ends_with(&format!("| {verdict} |")));
+        let rows = REFERENCE.lines().filter(|line| line.ends_with(&format!("| {verdict} |")));
         let cells = rows.map(|row| row.split('|').nth(2).unwrap());
         Vec::from_iter(cells.flat_map(|cell| cell.split('`').skip(1).step_by(2)))
     };

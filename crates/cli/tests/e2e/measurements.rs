@@ -1,4 +1,4 @@
-//! The archive and the shelf with millions of keys. Each prints its figures; `docs/lab.md` has the commands.
+//! The archive and the shelf with millions of keys. Each prints its figures; `docs/internals/lab.md` has the commands.
 
 use std::{
     env, fs,

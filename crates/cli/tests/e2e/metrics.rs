@@ -8,7 +8,7 @@ use crate::{harness::*, members::add_in_vain};
 
 const ALERTS: &str = include_str!("../../../../deploy/alerts.yml");
 const DASHBOARD: &str = include_str!("../../../../deploy/grafana.json");
-const GUIDE: &str = include_str!("../../../../docs/monitoring.md");
+const GUIDE: &str = include_str!("../../../../docs/reference/metrics.md");
 const TUNING: &str = concat!(
     include_str!("../../../gateway/src/tuning.rs"),
     include_str!("../../../core/src/tuning.rs"),

@@ -1,4 +1,4 @@
-//! Runs the commands in `docs/operations.md`, with folders and loopback addresses for machines.
+//! Runs the commands in `docs/operating`, with folders and loopback addresses for machines.
 
 use std::{
     env, fs,
@@ -8,7 +8,22 @@ use std::{
 
 use crate::{harness::*, readme::snippets};
 
-const GUIDE: &str = include_str!("../../../../docs/operations.md");
+const PAGES: &[&str] = &[
+    include_str!("../../../../docs/operating/setup.md"),
+    include_str!("../../../../docs/operating/gateways.md"),
+    include_str!("../../../../docs/operating/backups.md"),
+    include_str!("../../../../docs/operating/runbooks/certificate-expiring.md"),
+    include_str!("../../../../docs/operating/runbooks/full-disk.md"),
+    include_str!("../../../../docs/operating/runbooks/gateway-down.md"),
+    include_str!("../../../../docs/operating/runbooks/lost-disk.md"),
+    include_str!("../../../../docs/operating/runbooks/lost-machine.md"),
+    include_str!("../../../../docs/operating/runbooks/lost-majority.md"),
+    include_str!("../../../../docs/operating/runbooks/power-cut.md"),
+    include_str!("../../../../docs/operating/runbooks/quarantined-shard.md"),
+    include_str!("../../../../docs/operating/runbooks/removing-a-shard.md"),
+    include_str!("../../../../docs/operating/runbooks/replica-down.md"),
+    include_str!("../../../../docs/operating/runbooks/rolling-upgrade.md"),
+];
 const ALERTS: &str = include_str!("../../../../deploy/alerts.yml");
 
 /// `cut N...` takes the power from those machines. `scrap N...` loses their disks too.
@@ -81,7 +96,7 @@ impl Drop for Operator {
 }
 
 fn section(title: &str) -> Vec<&'static str> {
-    section_of(GUIDE, title)
+    snippets(PAGES.iter().find(|page| page.starts_with(&format!("# {title}\n"))).unwrap(), "sh")
 }
 
 fn section_of(guide: &'static str, title: &str) -> Vec<&'static str> {
@@ -140,7 +155,7 @@ async fn gateways_are_installed_and_come_through_their_runbook() {
 
 #[tokio::test]
 async fn a_standby_is_installed_and_takes_over_from_a_lost_region() {
-    const STANDBY_GUIDE: &str = include_str!("../../../../docs/standby.md");
+    const STANDBY_GUIDE: &str = include_str!("../../../../docs/operating/standby.md");
     let (_turn, operator) = (take_turn().await, Operator::new());
     operator.follows_all(&section("Setting up")).await;
     operator.types("gavel job submit first --payload 1 --retry-for 40s").await;
@@ -155,10 +170,9 @@ async fn a_standby_is_installed_and_takes_over_from_a_lost_region() {
 
 #[test]
 fn every_alert_points_at_a_runbook() {
-    let anchors = GUIDE
-        .lines()
-        .filter_map(|line| Some(line.strip_prefix("### ")?.to_lowercase().replace(' ', "-").replace(',', "")));
-    let links = Vec::from_iter(anchors.map(|anchor| format!("runbook_url: docs/operations.md#{anchor}\n")));
+    let files = fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/operating/runbooks")).unwrap();
+    let runbooks = files.map(|file| file.unwrap().file_name().into_string().unwrap()).filter(|it| it != "README.md");
+    let links = Vec::from_iter(runbooks.map(|page| format!("runbook_url: docs/operating/runbooks/{page}\n")));
     for alert in ALERTS.split("- alert: ").skip(1) {
         assert!(links.iter().any(|link| alert.contains(link)), "{alert}");
     }

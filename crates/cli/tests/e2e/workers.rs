@@ -357,7 +357,7 @@ async fn kill_with_its_supervisor(cluster: &Cluster, doomed: &Process) -> i32 {
     escaped
 }
 
-/// Nothing can end every process, so this is the limit that docs/guarantees.md states.
+/// Nothing can end every process, so this is the limit that docs/reference/fault-model.md states.
 #[tokio::test]
 async fn a_process_that_outlives_its_attempt_cannot_complete_the_job_or_change_a_shard() {
     let cluster = Cluster::start("--replicas 1 --shards 1 --workers 0").await;

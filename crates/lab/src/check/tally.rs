@@ -11,7 +11,7 @@ use crate::{clock::Micros, history::Answer, workload::Node};
 /// All are counted, but only this many of each kind are spelled out.
 const MOST_VIOLATIONS_EACH: usize = 50;
 
-/// `docs/lab.md` says how each is checked.
+/// `docs/internals/lab-reports.md` says how each is checked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Promise {

@@ -52,7 +52,7 @@ pub enum Pool {
     Participants,
 }
 
-/// `docs/lab.md` defines each figure.
+/// `docs/internals/lab-reports.md` defines each figure.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct HostSecond {
     pub stolen_cores: f64,
@@ -90,7 +90,7 @@ pub struct StageWaits {
     pub within_us: BTreeMap<u32, u64>,
 }
 
-/// One machine of a run that had several. `docs/lab.md` defines each figure.
+/// One machine of a run that had several. `docs/internals/lab-comparisons.md` defines each figure.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Machine {
     pub name: String,

@@ -10,7 +10,7 @@ use crate::{
     workload::Kind,
 };
 
-/// `docs/lab.md` defines each figure.
+/// `docs/internals/lab-reports.md` defines each figure.
 #[derive(Serialize)]
 pub struct Processor {
     pub lab_cpu_s: BTreeMap<Kind, f64>,

@@ -22,7 +22,7 @@ const IN_FLIGHT_MS: u32 = 500;
 const NORMAL_P99_MS: f64 = 50.0;
 pub(super) const SLICE_MS: u32 = 100;
 
-/// `docs/lab.md` defines each figure.
+/// `docs/internals/lab-reports.md` defines each figure.
 #[derive(Serialize)]
 pub struct FaultReport {
     #[serde(rename = "do")]

@@ -13,7 +13,7 @@ const MOST_STOLEN_CORES: f64 = 0.5;
 const MOST_WRITE_MS: f64 = 1.0;
 const MOST_BUSY_PERCENT: f64 = 95.0;
 
-/// `docs/lab.md` defines each figure.
+/// `docs/internals/lab.md` defines each figure.
 #[derive(Serialize)]
 pub struct HostReport {
     cores: BTreeMap<Pool, Vec<usize>>,

@@ -36,7 +36,7 @@ use crate::{
     workload::{Kind, Workload},
 };
 
-/// `docs/lab.md` defines each figure.
+/// `docs/internals/lab-reports.md` defines each figure.
 #[derive(Serialize)]
 pub struct Report {
     pub passed: bool,

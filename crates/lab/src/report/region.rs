@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{check::Timing, history::Injected};
 
-/// `docs/lab.md` defines each figure.
+/// `docs/internals/lab-reports.md` defines each figure.
 #[derive(Serialize)]
 pub struct RegionReport {
     name: String,

@@ -26,7 +26,7 @@ const CLIENTS_PER_LOAD_PROCESS: u32 = 2_000;
 const UNBATCHED_RATE_PER_LOAD_PROCESS: f64 = 3_000.0;
 const BATCHED_RATE_PER_LOAD_PROCESS: f64 = 40_000.0;
 const CLIENTS_THAT_BATCH: u32 = 8;
-/// The sizing rule of `docs/operations.md`.
+/// The sizing rule of `docs/operating/gateways.md`.
 const MOST_CONNECTIONS_WITHOUT_GATEWAYS: u32 = 1_000;
 const CONNECTIONS_PER_GATEWAY: u32 = 3_000;
 const PACKETS_PER_OPERATION: f64 = 10.0;

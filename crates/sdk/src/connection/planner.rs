@@ -1,5 +1,5 @@
 //! Decides when a connection pings, when it looks for another gateway, and where. Nothing here does I/O, so the
-//! simulator runs it too. docs/protocol.md states the same rules for other SDKs.
+//! simulator runs it too. docs/reference/protocol states the same rules for other SDKs.
 
 mod dials;
 mod search;

@@ -338,7 +338,7 @@ fn open_shard(open: proto::OpenShard, cluster: &str) -> Result<OpenShard> {
         invalid(
             "this shard sends no receipts, so it could commit the wrong payload; upgrade its SDK or adapter to release \
              0.2.0 or later, and start it on the same data. With Rust's `Feed`, call `with_receipts`. With your own \
-             library, see \"Shards\" in docs/protocol.md",
+             library, see docs/reference/protocol/shards.md",
         )
     })?;
     Ok(OpenShard {

@@ -1,4 +1,4 @@
-//! What "A restore says what it has lost" promises, in docs/guarantees.md.
+//! What "A restore says what it has lost" promises, in docs/reference/restores.md.
 //!
 //! At a restore, all that the referee knows of each key goes back to what the backup holds. Whatever shards and workers
 //! still do for the lost cluster is told by its epoch, and is judged at the end, from the shards' diaries.

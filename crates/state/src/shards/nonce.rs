@@ -12,7 +12,8 @@ use gavel_types::{ClusterVersion, SessionId};
 
 use crate::{Claim, Dismissal, Intent, OpenShard, ShardId, State, session::Holder};
 
-/// An alias is at least this far above its session, so that no library takes it for a successor's. See docs/protocol.md.
+/// An alias is at least this far above its session, so that no library takes it for a successor's.
+/// See docs/reference/protocol/sessions.md.
 const ALIAS_DISTANCE: u64 = 1 << 52;
 
 #[derive(Clone, Copy)]

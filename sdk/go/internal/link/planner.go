@@ -63,7 +63,8 @@ const (
 	doGiveUp               // close the current stream, which is silent
 )
 
-// A planner decides when a link pings, when it looks for another gateway, and where, as docs/protocol.md describes.
+// A planner decides when a link pings, when it looks for another gateway, and where, as
+// docs/reference/protocol describes.
 // It does no I/O, and its times are since any fixed moment.
 type planner struct {
 	endpoints        endpoints

@@ -1,4 +1,4 @@
-/** When to ping a gateway, and when it counts as silent. The numbered rules are those under "Pings" in docs/protocol.md. */
+/** When to ping a gateway, and when it counts as silent. The rules are numbered in docs/reference/protocol/stream.md. */
 
 import type * as pb from "../pb.js";
 

@@ -1,4 +1,4 @@
-/** Looking for another gateway: which attempts are open, and when and where the next is made. See docs/protocol.md. */
+/** Looking for another gateway: which attempts are open, and when and where the next is made. See docs/reference/protocol. */
 
 import { problem } from "../errors.js";
 import * as pb from "../pb.js";

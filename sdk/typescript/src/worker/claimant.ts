@@ -1,4 +1,4 @@
-/** One process's claim on a worker's name, and its epoch fence. See "Sessions" in docs/protocol.md. No I/O. */
+/** One process's claim on a worker's name, and its epoch fence. See docs/reference/protocol/sessions.md. No I/O. */
 
 import { randomBytes } from "node:crypto";
 import * as pb from "../pb.js";

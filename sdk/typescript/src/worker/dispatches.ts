@@ -1,5 +1,5 @@
 /**
- * A session's dispatch table, as under "Workers" in docs/protocol.md. It starts each dispatch at most once, and keeps
+ * A session's dispatch table, as in docs/reference/protocol/workers.md. It starts each dispatch at most once, and keeps
  * each ending until that is in the log. No I/O.
  */
 

@@ -1,4 +1,4 @@
-/** A worker's session: when it claims, reports and leaves. It runs on a thread of its own. See docs/protocol.md. */
+/** A worker's session: when it claims, reports and leaves. It runs on a thread of its own. See docs/reference/protocol/workers.md. */
 
 import { Link, type Participant } from "../link/link.js";
 import type * as pb from "../pb.js";

@@ -1,4 +1,4 @@
-//! A standby's probes and metrics. docs/standby.md lists them.
+//! A standby's probes and metrics. docs/operating/standby.md lists them.
 
 use std::{
     sync::{Arc, Mutex, MutexGuard},

@@ -188,8 +188,10 @@ async fn with_a_token_for_backups_it_finds_the_replicas_behind_a_gateway_and_sho
     assert_mentions(&page, &[r#"gavel_standby_age_seconds{standby="west"}"#]);
 
     let page = standby.http.get("/metrics").await.text;
-    let (guide, alerts) =
-        (include_str!("../../../../../docs/standby.md"), include_str!("../../../../../deploy/standby-alerts.yml"));
+    let (guide, alerts) = (
+        include_str!("../../../../../docs/operating/standby.md"),
+        include_str!("../../../../../deploy/standby-alerts.yml"),
+    );
     let names = Vec::from_iter(page.lines().filter_map(|line| line.strip_prefix("# TYPE ")?.split(' ').next()));
     assert_mentions(guide, &names);
     assert_mentions(alerts, &["gavel_standby_age_seconds", "gavel_standby_damaged_pages"]);

@@ -1,4 +1,4 @@
-//! The reserve-mode functions that readers copy: those of `docs/postgres.md`.
+//! The reserve-mode functions that readers copy: those of `docs/guides/postgres.md`.
 
 use super::*;
 

@@ -1,10 +1,10 @@
-//! Runs the commands in `docs/postgres.md`.
+//! Runs the commands in `docs/guides/postgres.md`.
 
 use std::{env, path::Path};
 
 use super::*;
 
-pub const GUIDE: &str = include_str!("../../../../../docs/postgres.md");
+pub const GUIDE: &str = include_str!("../../../../../docs/guides/postgres.md");
 
 #[tokio::test]
 async fn the_guide_works_as_written_after_the_readme() {

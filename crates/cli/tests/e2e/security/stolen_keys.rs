@@ -15,7 +15,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::*;
 
-/// What security.md allows for a change of the CA file to take effect.
+/// What docs/operating/security.md allows for a change of the CA file to take effect.
 const TAKES_EFFECT_WITHIN: Duration = Duration::from_secs(2);
 
 /// Passes everything on to the real replica, so that its victims have no other reason to leave.

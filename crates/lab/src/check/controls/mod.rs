@@ -26,7 +26,7 @@ use crate::{
     workload::{Control, Controls},
 };
 
-/// How often each rule had something to do. `docs/lab.md` defines them.
+/// How often each rule had something to do. `docs/internals/lab-reports.md` defines them.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct ControlCounts {
     waited_for_key: usize,

@@ -1,4 +1,4 @@
-//! Prometheus metrics. docs/monitoring.md lists them.
+//! Prometheus metrics. docs/reference/metrics.md lists them.
 
 mod gateway;
 mod page;

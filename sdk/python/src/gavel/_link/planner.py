@@ -1,4 +1,4 @@
-"""Decides when a link pings, when it looks for another gateway, and where, as docs/protocol.md describes.
+"""Decides when a link pings, when it looks for another gateway, and where, as in docs/reference/protocol.
 
 Nothing here does I/O. Times are in seconds, and infinite for what is not due at all.
 """

@@ -11,7 +11,7 @@ use gavel_sdk::{Job, JobFilter, JobState};
 
 use super::*;
 
-const GUIDE: &str = include_str!("../../../../../../docs/outbox.md");
+const GUIDE: &str = include_str!("../../../../../../docs/guides/outbox.md");
 /// With no workers, every job stays listed, in the order in which it was saved.
 const IDLE_CLUSTER: &str = "--replicas 1 --shards 0 --workers 0";
 

@@ -1,4 +1,4 @@
-//! The table of worst cases in docs/protocol.md: ten addresses, of which one serves.
+//! The table of worst cases in docs/reference/protocol/gateway-search.md: ten addresses, of which one serves.
 
 use gavel_proto::Watched;
 

@@ -5,7 +5,7 @@ import gavel.v1.Exchange.SessionOpened;
 import gavel.v1.Exchange.SessionRefused;
 import java.security.SecureRandom;
 
-/** One process's claim on a worker's name, and its epoch fence. See "Sessions" in docs/protocol.md. No I/O. */
+/** One process's claim on a worker's name, and its epoch fence. See docs/reference/protocol/sessions.md. No I/O. */
 final class Claimant {
   /** Serials count the worker's age in milliseconds from here, so that the cluster leaves its name to a later one. */
   private static final long SERIAL_AT_AGE_ZERO = 1L << 62;

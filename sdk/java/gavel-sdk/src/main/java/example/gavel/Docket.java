@@ -14,7 +14,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
- * A session's dispatches, as under "Workers" in docs/protocol.md. It starts each at most once, and keeps each ending
+ * A session's dispatches, as in docs/reference/protocol/workers.md. It starts each at most once, and keeps each ending
  * until that is in the log. Everything here runs on the loop.
  */
 final class Docket {

@@ -9,7 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 
-/** How attempts end, in the protocol's words. docs/jobs.md says what each does. */
+/** How attempts end, in the protocol's words. docs/guides/jobs.md says what each does. */
 final class Endings {
   static final Ending STOPPED = Ending.newBuilder().setStopped(WorkerReport.Stopped.getDefaultInstance()).build();
   static final Ending OVERRAN = Ending.newBuilder().setOverran(WorkerReport.Overran.getDefaultInstance()).build();

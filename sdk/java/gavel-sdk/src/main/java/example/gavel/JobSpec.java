@@ -6,7 +6,7 @@ import java.time.Instant;
 import java.util.Objects;
 import tools.jackson.databind.json.JsonMapper;
 
-/** A job to enqueue, with the options of docs/jobs.md. Each method gives a changed copy. */
+/** A job to enqueue, with the options of docs/guides/jobs.md. Each method gives a changed copy. */
 public final class JobSpec {
   private final Types.JobSpec options;
   private final Object payload;

@@ -15,7 +15,7 @@ import java.util.concurrent.Future;
 
 /**
  * Keeps a stream to some gateway that serves. While it has none, it dials the addresses in turn, and takes the first
- * that welcomes it. That is the plain core of the search in docs/protocol.md, without what that adds for crowds.
+ * that welcomes it. That is the plain core of the search in docs/reference/protocol, without what that adds for crowds.
  * Everything here runs on the loop.
  */
 final class Link {

@@ -31,7 +31,7 @@ import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** One Exchange with one gateway, on a connection of its own: its frames and its pings. See docs/protocol.md. */
+/** One Exchange with one gateway, on a connection of its own: its frames and its pings. See docs/reference/protocol/stream.md. */
 final class Stream extends ClientCall.Listener<byte[]> {
   private static final int FULL_FRAME_BYTES = 256 << 10;
   private static final int FULL_FRAME_ITEMS = 4096;
