@@ -17,9 +17,10 @@ from . import marks, sandbox
 # Far more than any case takes. Each has deadlines of its own, so this only ends one that hangs.
 TIME_LIMIT_S = 300
 # A pause of the machine could fail a case that reads a clock, itself or through the rig's load, that allows under 10 s,
-# or that counts on a leader or a lease.
+# that counts on a leader or a lease, or that gives a job under 10 s.
 TIMED = re.compile(
     r"\bnow\(\)|monotonic|\.time\(\)|Writers|steady|within\(\s*\d(\.\d+)?,|\bepoch\b|election|leader|(?<![a-z])lease"
+    r"|timeout_ms\W+\d{1,4}\b|timeout=0\."
 )
 
 

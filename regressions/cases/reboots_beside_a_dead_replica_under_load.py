@@ -19,11 +19,12 @@ def give_lasting_witness(cluster: Cluster, node: Node) -> None:
     cluster.await_ready([node])
 
 
-def check_status(cluster: Cluster, node: Node) -> None:
-    def witnesses() -> list[bool]:
-        return [it["has_lasting_witness"] for it in node.read("/v1/cluster")["replicas"]]
+def check_status(cluster: Cluster) -> None:
+    def has_heard(node: Node) -> bool:
+        return [it["has_lasting_witness"] for it in node.read("/v1/cluster")["replicas"]] == [True, True, False]
 
-    until("every replica's word", lambda: witnesses() == [True, True, False])
+    # The command may show any replica's view.
+    until("every replica's word", lambda: all(map(has_heard, cluster.replicas)))
     printed = gavel("cluster", "status", *cluster.reach()).stdout
     expect("no lasting witness at r3," in printed, "the status does not name the replica with no lasting witness")
     gauges = [it.metric("gavel_lasting_witness") for it in cluster.replicas]
@@ -35,7 +36,7 @@ def test() -> None:
     *living, dead = cluster.replicas
     for node in living:
         give_lasting_witness(cluster, node)
-    check_status(cluster, living[0])
+    check_status(cluster)
 
     dead.kill()
     with Writers(4 * living, pause_s=0.005) as writers:

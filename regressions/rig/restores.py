@@ -12,10 +12,20 @@ def back_up(cluster: Cluster, path: str = "backup") -> None:
     gavel("cluster", "backup", path, *cluster.reach())
 
 
+def post(node: Node, path: str, body: dict[str, Any]) -> tuple[int, dict[str, Any]]:
+    """Repeats a call, as a worker must, while the node is out of touch with its majority."""
+
+    def attempt() -> tuple[int, dict[str, Any]] | None:
+        status, answer = node.call("POST", path, body)
+        return None if answer.get("code") in ("no_quorum", "outcome_unknown") else (status, answer)
+
+    return until(f"a majority to answer {path}", attempt)
+
+
 def take(node: Node, queue: str = "default", wait_ms: int = 1000) -> dict[str, Any] | None:
     """An attempt, or None if no job came."""
     body = {"worker": "worker-http", "request": uuid.uuid4().hex, "lease_ms": 60_000}
-    status, attempt = node.call("POST", f"/v1/queues/{queue}/take?wait_ms={wait_ms}", body)
+    status, attempt = post(node, f"/v1/queues/{queue}/take?wait_ms={wait_ms}", body)
     need(status in (200, 204), f"a take got {attempt}")
     return attempt if status == 200 else None
 
@@ -25,7 +35,7 @@ def run_all(node: Node, queue: str = "default") -> list[str]:
     keys = []
     while attempt := take(node, queue, 2000):
         keys.append(attempt["key"])
-        status, answer = node.call("POST", f"/v1/jobs/{attempt['key']}/complete", {"token": attempt["token"]})
+        status, answer = post(node, f"/v1/jobs/{attempt['key']}/complete", {"token": attempt["token"]})
         need(status == 200, f"a completion got {answer}")
     return keys
 
