@@ -94,7 +94,7 @@ async fn a_cancellation_takes_only_what_matched_when_it_began_and_a_bad_filter_t
 
 #[tokio::test]
 async fn the_totals_are_exact_although_the_first_answer_to_each_step_is_lost() {
-    let cluster = Cluster::start("--replicas 3 --shards 0 --workers 0").await;
+    let cluster = Cluster::start_steady("--replicas 3 --shards 0 --workers 0").await;
     let client = cluster.client();
     let fail = |_| async { Err(Failure::permanent("a bad deploy")) };
     let _worker = tokio::spawn(Worker::new(&cluster.connect(), ["retry", "dismiss"]).slots(50).run(fail));

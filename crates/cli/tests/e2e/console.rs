@@ -33,7 +33,7 @@ async fn assert_is_sound(page: &mut Browser) {
 
 #[tokio::test]
 async fn it_follows_a_failover_and_says_when_its_own_replica_goes() {
-    let mut cluster = Cluster::start("--replicas 3 --shards 1 --workers 0").await;
+    let mut cluster = Cluster::start_steady("--replicas 3 --shards 1 --workers 0").await;
     let (leader, followers) = cluster.roles().await;
     let mut page = open(&cluster, &followers[0]).await;
     page.sees("#banner", &["Taking writes", "3 of 3"]).await;

@@ -27,7 +27,7 @@ async fn listed(cluster: &Cluster, state: &str) -> Vec<String> {
 }
 
 async fn with_failed_job(options: &str, key: &str) -> (Cluster, ManualWorker) {
-    let cluster = Cluster::start(options).await;
+    let cluster = Cluster::start_steady(options).await;
     let mut worker = ManualWorker::start(&cluster.connect(), &["default"], 4);
     cluster.client().enqueue(once(key)).await.unwrap();
     worker.next().await.fail("broken");

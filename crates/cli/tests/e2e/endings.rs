@@ -102,6 +102,7 @@ async fn a_program_that_crashes_while_its_worker_is_stopping_is_charged() {
 
 #[tokio::test]
 async fn a_program_that_times_out_is_gone_before_its_keys_next_job_starts() {
+    // Timed: the program has 1 s to begin, and the wait must be answered within its 3 s.
     let cluster = Cluster::start(NO_WORKERS).await;
     let client = cluster.client();
     let mut command = cluster.command(["worker", "--slots", "2", "--", "sh", "-c", r#"eval "$(cat)""#]);

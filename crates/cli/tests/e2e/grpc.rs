@@ -24,7 +24,7 @@ fn assert_refused(status: tonic::Status, grpc: tonic::Code, gavel: &str) {
 
 #[tokio::test]
 async fn unary_calls_work_through_a_follower() {
-    let cluster = Cluster::start("--replicas 3 --shards 1 --workers 1").await;
+    let cluster = Cluster::start_steady("--replicas 3 --shards 1 --workers 1").await;
     let (leader, followers) = cluster.roles().await;
     let mut grpc = GavelClient::new(channel(&cluster, &followers[0]).await);
 

@@ -69,7 +69,7 @@ async fn answers_have_the_fields_that_the_schema_lists() {
 
 #[tokio::test]
 async fn probes_metrics_and_the_console_are_on_every_replica() {
-    let cluster = Cluster::start("--replicas 3 --shards 0 --workers 0").await;
+    let cluster = Cluster::start_steady("--replicas 3 --shards 0 --workers 0").await;
     let (leader, _) = cluster.roles().await;
     for name in cluster.replicas() {
         let http = cluster.http(&name);

@@ -54,7 +54,7 @@ async fn persist(call: impl AsyncFn() -> Answer) -> Answer {
 
 #[tokio::test]
 async fn every_call_can_be_repeated_through_any_node_and_across_a_failover() {
-    let cluster = Cluster::start("--replicas 3 --gateways 1 --shards 0 --workers 0").await;
+    let cluster = Cluster::start_steady("--replicas 3 --gateways 1 --shards 0 --workers 0").await;
     let (leader, others) = cluster.roles().await;
     let [first, second, gateway] = [&*leader, &*others[0], "gateway-1"].map(|name| cluster.http(name));
     for key in ["a", "b"] {
@@ -186,8 +186,9 @@ async fn a_long_poll_whose_replica_has_died_loses_no_job() {
         answer = persist(async || doomed.take("orphaned", 50_000).await) => panic!("{answer:?}"),
         () = polling => {}
     }
-    http.enqueue("job", json!({"at_most_once": true})).await;
-    assert_eq!(http.next_job("r").await["key"], "job");
+    let job = json!({"queue": "q", "payload": 1, "at_most_once": true});
+    persist(async || http.put("/v1/jobs/job", &job).await).await.with_status(200);
+    assert_eq!(persist(async || http.take("r", 30_000).await).await.with_status(200)["key"], "job");
 }
 
 #[tokio::test]

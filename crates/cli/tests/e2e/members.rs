@@ -97,7 +97,7 @@ async fn growth_needs_the_operators_word_only_if_the_replaced_replica_was_away()
 
 #[tokio::test]
 async fn the_leadership_moves_and_a_leader_can_be_removed() {
-    let cluster = Cluster::start("--replicas 3 --shards 1 --workers 0").await;
+    let cluster = Cluster::start_steady("--replicas 3 --shards 1 --workers 0").await;
     let (_, followers) = cluster.roles().await;
     let chosen = &followers[0];
     cluster.cli(&format!("cluster lead {chosen}")).await.exits(0);

@@ -98,7 +98,7 @@ async fn a_jobs_history_names_its_worker_its_failures_and_its_retry() {
 
 #[tokio::test]
 async fn one_endpoint_shows_every_replica_and_says_why_writes_are_refused() {
-    let cluster = Cluster::start("--replicas 3 --shards 1 --workers 0 -- --shard-backlog 1").await;
+    let cluster = Cluster::start_steady("--replicas 3 --shards 1 --workers 0 -- --shard-backlog 1").await;
     let (leader, followers) = cluster.roles().await;
     let command = format!("cluster status --endpoints {}", cluster.http(&followers[0]).0);
     let says = async |words: &[&str]| {
@@ -130,7 +130,7 @@ fn json_lines(cluster: &Cluster, replica: &str) -> Vec<Value> {
 
 #[tokio::test]
 async fn the_log_tells_a_failover_by_name_in_json() {
-    let cluster = Cluster::start("--replicas 3 --shards 0 --workers 0 -- --log-format json").await;
+    let cluster = Cluster::start_steady("--replicas 3 --shards 0 --workers 0 -- --log-format json").await;
     let (leader, followers) = cluster.roles().await;
     let earlier = json_lines(&cluster, &followers[0]).len();
     cluster.kill(&leader).await;

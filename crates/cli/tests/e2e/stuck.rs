@@ -8,7 +8,7 @@ use crate::harness::*;
 
 #[tokio::test]
 async fn an_abort_frees_the_other_shards_and_outlasts_the_leader() {
-    let mut cluster = Cluster::start("--replicas 3 --gateways 1 --shards 2 --workers 0").await;
+    let mut cluster = Cluster::start_steady("--replicas 3 --gateways 1 --shards 2 --workers 0").await;
     let (client, gateway) = (cluster.client(), cluster.http("gateway-1"));
     cluster.commit(movement("restock", &[(0, 5)])).await;
     cluster.kill("shard-1").await;
@@ -32,7 +32,7 @@ async fn an_abort_frees_the_other_shards_and_outlasts_the_leader() {
 
 #[tokio::test]
 async fn a_shard_is_removed_only_with_a_word_for_what_that_writes_off() {
-    let mut cluster = Cluster::start("--replicas 3 --gateways 1 --shards 2 --workers 1").await;
+    let mut cluster = Cluster::start_steady("--replicas 3 --gateways 1 --shards 2 --workers 1").await;
     let (client, gateway) = (cluster.client(), cluster.http("gateway-1"));
     cluster.kill("shard-0").await;
     let order = movement("order", &[(0, 1), (1, 1)]).job(job("ship"));

@@ -8,7 +8,7 @@ use tokio::io::AsyncReadExt;
 use super::*;
 
 async fn start() -> (Cluster, Http) {
-    let cluster = Cluster::start("--replicas 3 --gateways 1 --shards 0 --workers 0").await;
+    let cluster = Cluster::start_steady("--replicas 3 --gateways 1 --shards 0 --workers 0").await;
     let http = cluster.http("gateway-1");
     (cluster, http)
 }

@@ -58,6 +58,13 @@ impl Cluster {
         Self { nodes, dev, restarted: Vec::new(), options: options.into(), site, _turn: turn }
     }
 
+    /// For a test that counts on its leader or its majority, and is not about noticing a silence. A pause of the machine
+    /// then costs neither. A replica that is killed is still replaced at once, since its connections close.
+    pub async fn start_steady(options: &str) -> Self {
+        let separator = if options.contains(" -- ") { "" } else { " --" };
+        Self::start(&format!("{options}{separator} --failure-timeout 1s")).await
+    }
+
     /// Ends `gavel dev` with this signal, and waits until every node is gone.
     pub async fn stop(&mut self, signal: Signal) {
         self.dev.signal(signal);

@@ -6,7 +6,7 @@ use super::*;
 
 #[tokio::test]
 async fn each_intervention_names_its_token_after_a_failover() {
-    let cluster = Cluster::start("--secure --replicas 3 --shards 1 --workers 0").await;
+    let cluster = Cluster::start_steady("--secure --replicas 3 --shards 1 --workers 0").await;
     let ann = cluster.client_with(&cluster.token(Role::Admin, "ann"));
     let shop = cluster.client_with(&cluster.token(Role::Client, "shop"));
     let mut worker = cluster.command(["worker", "--queue", "failing", "--", "false"]);

@@ -75,22 +75,26 @@ impl Attacker {
 
 /// The stream's next reply, given that it is a refusal, which travels alone.
 async fn refusal(replies: &mut RecvStream) -> (u64, Problem) {
+    match next_reply(replies).await {
+        Some(proto::Reply { id, body: Some(reply::Body::Problem(problem)) }) => (id, problem),
+        other => panic!("{other:?}"),
+    }
+}
+
+/// Absent if the stream ends first.
+pub(super) async fn next_reply(replies: &mut RecvStream) -> Option<proto::Reply> {
     let mut unread = Vec::new();
     // Frames with no items come first if the request was slow to arrive, since they acknowledge its parts.
-    let reply = loop {
+    loop {
         let length = unread.get(1..5).map(|bytes| u32::from_be_bytes(bytes.try_into().unwrap()) as usize);
         let Some(length) = length.filter(|length| unread.len() >= 5 + length) else {
-            unread.extend_from_slice(&replies.data().await.unwrap().unwrap());
+            unread.extend_from_slice(&replies.data().await?.ok()?);
             continue;
         };
         if let Some(reply) = Replies::decode(&unread[5..][..length]).unwrap().items.into_iter().next() {
-            break reply;
+            return Some(reply);
         }
         unread.drain(..5 + length);
-    };
-    match reply {
-        proto::Reply { id, body: Some(reply::Body::Problem(problem)) } => (id, problem),
-        other => panic!("{other:?}"),
     }
 }
 

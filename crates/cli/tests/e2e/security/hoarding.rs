@@ -12,6 +12,7 @@ use tokio::{
 use tokio_stream::StreamExt;
 
 use super::{
+    decoding::next_reply,
     hostile::{ALONE, request},
     *,
 };
@@ -119,13 +120,19 @@ async fn a_connection_whose_streams_have_grown_large_buffers_is_closed() {
     let length = ping.len() as u32 - 5;
     ping[1..5].copy_from_slice(&length.to_be_bytes());
 
+    // A slow ping's parts are acknowledged, and `h2` hangs up once about 130 such small frames lie unread.
+    // So a read follows it, and all is taken up to that one's answer.
+    let read = Request { id: 1, body: Some(Body::GetJob(Default::default())), ..Default::default() };
+    let read = Requests { items: vec![read] }.encode_to_vec();
+    ping.extend([0, 0, 0, 0, read.len() as u8].into_iter().chain(read));
+
     let (ping, mut idle) = (Bytes::from(ping), Vec::new());
     let mut open_another = async || {
         let exchange = request("POST", "/gavel.v1.Gavel/Exchange", Some(&token));
         let (answer, mut frames) = connection.send_request(exchange, false).ok()?;
         frames.send_data(ping.clone(), false).ok()?;
         let mut answers = answer.await.ok()?.into_body();
-        answers.data().await?.ok()?;
+        next_reply(&mut answers).await?;
         idle.push((frames, answers));
         Some(idle.len())
     };

@@ -147,6 +147,7 @@ async fn a_stranger_cannot_pose_as_a_replica_to_a_participant() {
 
 #[tokio::test]
 async fn the_ca_and_every_certificate_are_replaced_under_load_with_no_election() {
+    // Timed: its client never tries again, and leaves a replica that is silent for 250 ms.
     let cluster = Cluster::start("--secure --replicas 3 --shards 2 --workers 0 -- --failure-timeout 3s").await;
     let epoch = cluster.until_serving(&cluster.roles().await.0).await.epoch;
     let old_ca = cluster.site.path("old-ca.pem");
