@@ -8,7 +8,14 @@ CASES = sorted(path.stem for path in (ROOT / "regressions/cases").glob("[a-z]*.p
 MARKS = ROOT / "regressions/expected-failures"
 KNOWN_ISSUES = ROOT / "docs/known-issues"
 # Pages that state limits, which are not bugs, and keep a marked test for each.
-LIMITS = [ROOT / f"docs/{name}.md" for name in ("reference/limits", "reference/fault-model", "internals/simulator")]
+LIMITS = [
+    ROOT / "docs/guarantees.md",
+    ROOT / "docs/reference/limits.md",
+    ROOT / "docs/reference/fault-model.md",
+    ROOT / "docs/operating/security.md",
+    ROOT / "docs/internals/storage.md",
+    ROOT / "docs/internals/simulator.md",
+]
 NO_TEST = "No test shows"
 FULL_SIZE = "full-size/"
 RUST_TEST = re.compile(r"((?:#\[.*\]\s*)*)(?:async )?fn (known_issue_\w+)")
