@@ -7,12 +7,16 @@ from collections.abc import Iterator
 import pytest
 
 import gavel
-from rig import BUILT, STEADY, Cluster, Proxy, Sdk, until
+from gavel.v1 import exchange_pb2 as pb
+from rig import BUILT, STEADY, Cluster, Proxy, Sdk, Stream, until
+
+LIMIT = 12
+"""It leaves room for the cluster's own shards, each of which reads a stream for 30 s after leaving it for a silence."""
 
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
-    flags = f"{STEADY} --max-embedded-streams 6"
+    flags = f"{STEADY} --max-embedded-streams {LIMIT}"
     cluster = Cluster(BUILT / "gavel", tmp_path_factory.mktemp("full"), server_flags=flags)
     yield cluster
     cluster.close()
@@ -37,7 +41,7 @@ def filled(cluster: Cluster) -> Iterator[None]:
     # Timed: the limit is lifted while any replica seems slow.
     with contextlib.ExitStack() as crowd:
         # Each replica is beyond the limit by itself, whatever it has yet heard of the others.
-        for endpoint in cluster.endpoints * 7:
+        for endpoint in cluster.endpoints * (LIMIT + 1):
             client = gavel.AsyncClient(endpoint, fixed_endpoints=True, skip_stream_limit=True)
             crowd.callback(asyncio.run, client.close())
             asyncio.run(client.list_schedules())
@@ -50,13 +54,21 @@ def filled(cluster: Cluster) -> Iterator[None]:
 def test_a_caller_is_told_to_try_later_and_a_worker_waits_for_room(
     sdk: Sdk, cluster: Cluster, proxy: Proxy, name: str
 ) -> None:
+    def hang_up_on_a_welcome(stream: Stream, reply: pb.Reply) -> list[pb.Reply]:
+        """The limit is lifted while any replica seems slow. Whoever gets in then must knock again."""
+        if reply.HasField("welcome"):
+            stream.cut()
+        return [reply]
+
     with filled(cluster):
+        proxy.on_reply = hang_up_on_a_welcome
         sdk.worker()
         until("the worker is refused", lambda: proxy.received("problem"))
         client = sdk.client()
         # It would take an hour, were the call tried until its deadline.
         refusal = client.call("enqueue", queue=name, payload={}, deadline_ms=3_600_000)
         assert (refusal["code"], refusal["kind"]) == ("overloaded", "refused")
+        proxy.on_reply = lambda stream, reply: [reply]
 
     def is_served() -> bool:
         return client.call("enqueue", queue=name, payload={"text": ""}, wait="finished").get("state") == "succeeded"
