@@ -77,6 +77,7 @@ def test_a_worker_stops_a_handler_at_its_timeout(sdk: Sdk, control: gavel.Client
 def test_the_time_that_a_job_spends_on_its_way_is_not_its_own(
     sdk: Sdk, control: gavel.Client, proxy: Proxy, name: str
 ) -> None:
+    sdk.keepalive_timeout = 600  # Or it might fetch the job over another stream.
     sdk.worker()
     stream = proxy.until_declared()
     stream.flowing.clear()

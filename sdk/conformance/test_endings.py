@@ -210,6 +210,7 @@ def test_a_finish_waits_a_minute_for_a_shard_that_has_never_joined_and_longer_fo
     control: gavel.Client, proxy: Proxy, name: str, tmp_path: Path
 ) -> None:
     """Every SDK and `--completes` at once. The jobs have no timeout, so nothing else would free their slots."""
+    # Timed: the minute's last try may have only 0.5 s, and one that goes unanswered leaves its job in doubt.
 
     def refuse_shard_0(stream: Stream, request: pb.Request) -> bool:
         is_refused = any(part.shard == "shard-0" for part in request.submit_transaction.transaction.parts)

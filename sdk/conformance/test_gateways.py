@@ -118,6 +118,7 @@ def test_a_lost_quorum_is_an_error_for_callers_and_moves_no_stream(
 def test_a_rolling_restart_reaches_no_caller_as_an_error(
     sdk: Sdk, gateways: Gateways, control: gavel.Client, name: str, tmp_path: Path
 ) -> None:
+    # Timed: orders come at a fixed rate, however slowly they are served, and each has 10 s.
     client = sdk.client(gateways.endpoints)
     worker = sdk.worker(endpoints=gateways.endpoints)
     sdk.shard(endpoints=gateways.endpoints)
