@@ -138,9 +138,13 @@ pub async fn replica_named(
         let asked = Instant::now();
         let sightings = survey(endpoints, |_| false).await?;
         let have_all_answered = sightings.iter().all(|seen| seen.status.is_some() || seen.denial.is_some());
-        let named = sightings.into_iter().find(is_named);
-        if named.is_some() || have_all_answered || !has_time_for_another(started, asked, retry_for) {
-            return Ok(named);
+        if let Some(named) = sightings.iter().find(|seen| is_named(seen)) {
+            return Ok(Some(named.clone()));
+        }
+        if have_all_answered || !has_time_for_another(started, asked, retry_for) {
+            // A replica that refuses the token does not give its name, so it may be the one.
+            let mut denials = sightings.into_iter().filter_map(|seen| seen.denial);
+            return denials.find(|denial| denial.code() == Code::Unauthenticated).map_or(Ok(None), Err);
         }
         sleep(ASK_AGAIN_AFTER).await;
     }

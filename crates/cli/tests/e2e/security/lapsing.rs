@@ -152,6 +152,19 @@ async fn a_restarted_replica_takes_no_token_that_its_log_revokes_although_it_can
 }
 
 #[tokio::test]
+async fn a_command_for_one_replica_says_that_its_token_was_refused() {
+    let cluster = Cluster::start("--secure --replicas 1 --shards 0 --workers 0").await;
+    let left = cluster.site.arg("left");
+    cluster.cli(&format!("token create --role admin --name left --out {left}")).await.exits(0);
+    cluster.cli(&format!("token revoke {}", id_of(&cluster, "left"))).await.exits(0);
+
+    let backup = format!("cluster backup {} --replica replica-1", cluster.site.arg("backup"));
+    for command in ["cluster trust-disk replica-1 --accept-data-loss", &backup] {
+        cluster.cli(&format!("{command} --token-file {left}")).await.complains(9, &["revoked"]);
+    }
+}
+
+#[tokio::test]
 async fn an_emptied_replica_obeys_no_revoked_token_and_a_good_one_once_any_other_has_told_it_which_is_which() {
     let mut cluster = Cluster::start("--secure --replicas 3 --shards 0 --workers 0").await;
     let [left, new] = ["left", "new"].map(|name| cluster.site.arg(name));
