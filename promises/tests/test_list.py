@@ -11,7 +11,7 @@ ROWS = {cells[1].strip(): cells[3] for cells in (line.split("|") for line in re.
 
 class ListOfPromises(unittest.TestCase):
     def test_no_promise_has_been_dropped(self):
-        numbers = {f"B{n}" for n in range(1, 17)} | {f"D{n}" for n in range(1, 244)}
+        numbers = {f"B{n}" for n in range(1, 17)} | {f"D{n}" for n in [*range(1, 252), *range(270, 276)]}
         self.assertLessEqual(numbers, set(ROWS))
 
     def test_each_check_that_it_names_exists(self):
