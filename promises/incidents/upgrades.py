@@ -8,6 +8,7 @@ from dataclasses import replace
 
 from ..record import releases
 from ..record.load import timed_key
+from ..record.site import command
 from . import follow_ups
 from .clocks import restore_rightly
 from .disks import SMALL_LOG, return_alone
@@ -22,7 +23,9 @@ async def _store_finished_work(load):
     keys = [timed_key(now, rng), timed_key(now, rng).upper(), ulid(now, rng), ulid(now, rng).lower(), "Order-1"]
     works = [load.transaction(key=key) for key in keys[::2]] + [load.job(key=key) for key in keys[1::2]]
     failed = load.job(key=timed_key(now, rng), may_fail=True, payload={"do": "give_up"})
-    twin = timed_key(now, rng)
+    # Only 0.1.0 kept a UUID's two spellings apart.
+    is_first_release = " 0.1.0" in (await command(load.site.options.old_gavel, "--version"))[1]
+    twin = timed_key(now, rng) if is_first_release else "twin"
     twins = [load.job(key=key, payload={"text": key}) for key in (twin, twin.upper())]
     for work in *works, failed, *twins:
         await load.call("submit", work)
