@@ -225,12 +225,17 @@ class Faults:
     @asynccontextmanager
     async def retire(self, node):
         await node.kill()
+        await command("rm", "-rf", node.data)
         yield
 
     @asynccontextmanager
     async def join(self, node, replaces=None):
         await node.start()
-        await self._operate(*(["replace", replaces] if replaces else ["add"]), self.site.peer(node.name))
+        argv = ["replace", replaces] if replaces else ["add"]
+        # A replica was replaced while it was dead, so the group grows only on the word that its disk is erased.
+        if not replaces and await releases.offers(self.site, "cluster", "add", "--removed-disks-erased"):
+            argv.append("--removed-disks-erased")
+        await self._operate(*argv, self.site.peer(node.name))
         yield
 
     @asynccontextmanager
