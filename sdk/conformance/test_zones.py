@@ -18,7 +18,7 @@ def gateways(cluster: Cluster) -> Iterator[Gateways]:
 def test_clients_workers_and_shards_go_to_the_gateway_in_their_zone(
     sdk: Sdk, gateways: Gateways, control: gavel.Client, name: str
 ) -> None:
-    # A stream that left its gateway for a brief silence would be sent back only 10 s later.
+    # Timed: a stream that leaves a gateway for a stall is sent back only after 10 s without one.
     sdk.env |= {"GAVEL_ZONE": "c", "KEEPALIVE_TIMEOUT_MS": "4000"}
     sdk.client(gateways.endpoints[:1]).call("get_job", key=name)
     for start in (sdk.worker, sdk.shard):
@@ -44,6 +44,7 @@ def test_a_zone_that_no_gateway_could_have_is_refused(sdk: Sdk, cluster: Cluster
 def test_pythons_option_outranks_the_environment(
     gateways: Gateways, name: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
+    # Timed: a detour costs 10 s.
     monkeypatch.setenv("GAVEL_ZONE", "c")
     with gavel.Client(gateways.endpoints[:1], zone="b", keepalive_timeout=4) as client:
         client.enqueue(name)
