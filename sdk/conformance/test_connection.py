@@ -160,7 +160,8 @@ def test_after_go_away_it_is_served_until_it_has_moved_and_no_call_fails(sdk: Sd
     waiting = client.send("get_job", key=name, wait="finished")
     until("the call is waiting", lambda: old.sent("get_job"))
 
-    proxy.on_reply = lambda stream, reply: [unavailable() if reply.HasField("welcome") else reply]
+    # The old stream is welcomed again after an outage.
+    proxy.on_reply = lambda stream, reply: [unavailable() if stream is not old and reply.HasField("welcome") else reply]
     streams = len(proxy.streams)
     old.inject(GO_AWAY)
     until("it has tried the others", lambda: len(proxy.streams) >= streams + 2)
@@ -168,7 +169,7 @@ def test_after_go_away_it_is_served_until_it_has_moved_and_no_call_fails(sdk: Sd
     assert not old.is_cut and len(old.sent("submit_job")) == 2
 
     # This one takes effect, and its answer is lost in the move.
-    proxy.on_reply = lambda stream, reply: [] if stream is old else [unavailable()]
+    proxy.on_reply = lambda stream, reply: [unavailable()] if stream is not old else [] if reply.job.key else [reply]
     unanswered = client.send("enqueue", key=f"{name}-unanswered", queue=name, payload=1)
     until("it is saved", lambda: any(reply.job.key == f"{name}-unanswered" for reply in old.replies))
     proxy.on_reply = lambda stream, reply: [reply]
