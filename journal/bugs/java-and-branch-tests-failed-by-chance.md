@@ -28,12 +28,12 @@ Java's teller had a second race, which was read and never seen. It sent SIGSTOP 
 ## A test hid a real Welcome
 
 `test_after_go_away_it_is_served_until_it_has_moved_and_no_call_fails` turned every Welcome into a notice of an outage, to keep the client from moving. After a real outage, the old stream's own Welcome was turned too, and the client rightly held its calls for ever.
-The streams of the failed runs all showed a real outage. A first guess, that any election would do, was wrong: a pause of the leader alone failed nothing.
+Six failed runs had their streams recorded, and each showed a real outage. A first guess, that any election would do, was wrong: a pause of the leader alone failed nothing.
 
 | | before | after |
 | --- | --- | --- |
 | two replicas paused for 0.6 s at that point, for each SDK | 6 of 6 failed | 0 of 6 |
-| Java, with the stutter | 8 of 271 | 0 of 336, with a `STEADY` cluster too |
+| Java, with the stutter | 7 of 270 | 0 of 336, with a `STEADY` cluster too |
 
 ## Changed tests
 
