@@ -49,6 +49,9 @@ This was only read. The new test calls straight after `token revoke`, which look
 | more tests count as timed | only their turn changes | read |
 | the outside check erases a retired disk, and gives later releases untimed twins | no assertion changed, and each follows a documented change | read |
 
+The longer failure timeout changes fault tests, so it had a second look. Of the tests that have it and kill a replica, none pauses one, or reads a clock to time the failover.
+They check what outlives it, so none was put back. What is lost is the elections that a busy machine used to add by chance.
+
 ## Runs that failed
 
 90 of the changed tests and their neighbours ran once, at a low priority, where some took several times as long as usual. Four failed.
