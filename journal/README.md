@@ -2,7 +2,7 @@
 
 How Gavel came to be as it is: each problem, what was tried, the numbers, and the wrong guesses.
 Entries describe the code as it was when they were written. Those that speak of *fronts* are from before
-[gateways](decisions/gateways.md).
+[gateways](decisions/gateways.md). The commits between releases 0.3.0 and 0.4.0 [are lost](runs/the-lost-commits.md).
 
 `scripts/index-journal` writes this page, so do not edit it. To mark a decision as outdated, begin its first paragraph
 with `*Superseded` or `*Partly superseded`, and link to what replaced it.
@@ -164,6 +164,7 @@ Measurements and checks, as they came.
 - [Failover and capacity against 0.1.0](runs/failover-and-capacity-against-0-1-0.md)
 - [Failover, millisecond by millisecond](runs/failover-timelines.md)
 - [The figures of 0.2.0](runs/figures-of-0-2-0.md)
+- [The figures of 0.4.0](runs/figures-of-0-4-0.md)
 - [Five replicas on separate machines](runs/five-replicas-on-separate-machines.md)
 - [Trying the fixes to PostgreSQL, backups and identity](runs/fixes-to-postgres-backups-and-identity.md)
 - [Testing the fixes to the SDKs, the command line and keys at the edge](runs/fixes-to-the-sdks-and-the-edge.md)
@@ -215,11 +216,14 @@ Measurements and checks, as they came.
 - [The core's record after the second fixes](runs/the-cores-record-after-the-second-fixes.md)
 - [The core's record after the third fixes](runs/the-cores-record-after-the-third-fixes.md)
 - [The last check of 0.3.0](runs/the-last-check-of-0-3-0.md)
+- [The last check of 0.4.0](runs/the-last-check-of-0-4-0.md)
 - [The log's path, change by change](runs/the-logs-path.md)
+- [The commits between 0.3.0 and 0.4.0 are lost](runs/the-lost-commits.md)
 - [The operator's tools after the second fixes](runs/the-operators-tools-after-the-second-fixes.md)
 - [The operator's tools after the third fixes](runs/the-operators-tools-after-the-third-fixes.md)
 - [The redesign against 0.1.0](runs/the-redesign-against-0-1-0.md)
 - [The redesign, merged](runs/the-redesign-merged.md)
+- [The release of 0.4.0: its fixtures and packages](runs/the-release-of-0-4-0.md)
 - [The simulator on the merge of the shelf, schedules, the succession and zones](runs/the-simulator-on-the-merge.md)
 - [Timing the queues' controls](runs/timing-the-queues-controls.md)
 - [Runs while trimming the hot path](runs/trimming-the-hot-path.md)
@@ -298,6 +302,7 @@ Reviews of the code, and of tests that were changed.
 - [Checks of the fourth fixes after 0.2.0](reviews/the-fourth-fixes-after-0-2-0.md)
 - [An attack on the last fixes after 0.2.0](reviews/the-last-fixes-after-0-2-0.md)
 - [The last fixes before 0.3.0](reviews/the-last-fixes-before-0-3-0.md)
+- [An attack on the last fixes of 0.4.0](reviews/the-last-fixes-of-0-4-0.md)
 - [The last fixes to the state machine, the connectors and the gateways](reviews/the-last-fixes-to-state-and-links.md)
 - [An attack on the last wrong endings](reviews/the-last-wrong-endings.md)
 - [The late fixes after 0.2.0, and the tests that changed with them](reviews/the-late-fixes-and-their-changed-tests.md)
@@ -487,6 +492,7 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [Cancelling a job missed its retry](bugs/cancelling-missed-the-retry.md)
 - [Cancelling the running jobs emptied the queue](bugs/cancelling-the-running-jobs-emptied-the-queue.md)
 - [Broken chains of backups passed until the restore](bugs/chains-pass-until-the-restore.md)
+- [Chance failures before 0.4.0](bugs/chance-failures-before-0-4-0.md)
 - [Every change before the first release](bugs/changes-before-the-first-release.md)
 - [A step of the cluster's clock lets a worker replace its successor](bugs/clock-step-lets-a-worker-replace-its-successor.md)
 - [A leader whose clock is about 5 ms off makes the cluster's time flutter](bugs/close-clock-makes-the-time-flutter.md)
@@ -494,6 +500,7 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [`committed`, beside a write that had committed alone](bugs/committed-after-a-rollback.md)
 - [Completing an attempt let a chosen key run again](bugs/completing-an-attempt-reruns-a-chosen-key.md)
 - [Transactions that complete jobs can fill the disks with their parts](bugs/completions-parts-fill-the-disks.md)
+- [Conformance tests failed by chance](bugs/conformance-tests-failed-by-chance.md)
 - [Copies of a bulk call drew their own cut-offs](bugs/copies-of-a-bulk-call-drew-their-own-cut-offs.md)
 - [A cron expression that matches only in the gap held a thread](bugs/cron-in-the-gap-holds-a-thread.md)
 - [Going back to the current disks, as the runbook says, leaves every replica recovering](bugs/current-disks-are-taken-for-old-ones.md)
@@ -560,6 +567,7 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [A last attempt that waits for an HTTP worker stops a limited queue for every worker](bugs/idle-poller-stalls-a-limited-queue.md)
 - [A replica with room for its keys, but not for their index, exits at every start](bugs/index-fills-a-rebuilt-replicas-disk.md)
 - [After a restore, shards' lists of parts had no bound](bugs/inventories-without-bound.md)
+- [Tests of Java and of branches failed by chance](bugs/java-and-branch-tests-failed-by-chance.md)
 - [A job that waits for room on the disks is said to wait for a worker](bugs/job-held-back-by-disks-blames-workers.md)
 - [After a restore, a job can be cancelled although the transaction that completes it commits](bugs/job-is-cancelled-although-its-doubt-commits.md)
 - [With `--completes` and `--wait saved`, a job succeeds although its transaction aborts](bugs/job-succeeds-although-its-transaction-aborts.md)
