@@ -91,3 +91,9 @@ None of the lab's eight runs lost work or gave a wrong answer.
 | `tallowbrook-outage` | 7.8, 10.4 | **failed in another way:** 10 reconnects, against none, and a p99 before the fault of 811 ms, against 100. An error waited 8.0 s, as marked. The cluster carried 39,000 of 45,000 a second |
 | `tallowbrook-wide` | 3.0, 7.1 | **failed in another way:** every probe failed for 5.8 s, from 7 s after a gateway was killed, which breaks the promise of 5 s. The worst second's p99 was 29 s, as marked. It was 17 s before any fault. This was not traced |
 | `one-token-floods` | 2.8, 6.8 | failed as marked: the others' p99 was 15 times as long, against 2 |
+| `crowd`, standalone | | **failed in another way:** one job of 61,000 never finished, as below. Every limit of time held |
+| `crowd`, embedded | | **failed in another way:** likewise one job. It also failed on timing, as marked, but nothing was saved for 16.3 s after the leader was killed, against 6.3 s after another fault on 0.3.0 |
+| `crowd_at_the_limit` | | **no result,** as on 0.3.0: the check's PostgreSQL exited in the set-up. Its socket's path would have had about 111 bytes, and 107 are allowed, which is the likely cause |
+
+**The unfinished jobs.** Each was still `running` its second attempt at the final read, which the check counts as a broken safety promise. In the standalone run that was the job's last attempt, and had begun just as many of the crowd's workers fell silent, about a minute before the read.
+From cluster version 7 such an attempt waits 2 minutes for its worker, and the check's end does not allow for that. This is an inference: no log names that worker, and the embedded run's record was not kept. Neither job was seen to finish.
