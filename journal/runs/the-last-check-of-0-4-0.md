@@ -36,7 +36,7 @@ But for the first two runs of `members`, the longest gap in service was 1.02 s.
 
 **`members` was out of date.** It replaces a dead replica and then adds one, which from cluster version 7 needs `--removed-disks-erased`. The `add` was refused as documented, and the check went on as if it had five members.
 So it reported that the stranger's digest differed, that it could not read the keys back, that 643 and 723 jobs had an effect and no final read, and that killing two of what were four stopped writes for 6 s.
-It now erases that disk, and gives the flag. No limit or assertion changed. Nobody else has read that change.
+It now erases that disk, and gives the flag. No limit or assertion changed, as a second reader agreed.
 
 **The lease's trial** ran on 0.3.0's servers, two minutes before the upgrade. It found that a worker which only pings had kept its session. The leader logged that lease's end 15 ms before the trial noted its verdict, and 1.4 s after the first of the six.
 
@@ -44,7 +44,7 @@ It now erases that disk, and gives the flag. No limit or assertion changed. Nobo
 
 These incidents were written for 0.1.0, and had not run since 0.2.0. Three were run from 0.3.0, through embedded gateways, and **all three failed.**
 
-- `upgrade_of_three_after_a_kill` and `old_backup_is_restored_by_the_new_release` wanted two jobs under a UUID's two spellings. 0.3.0 rightly refused the second, before any upgrade. After any release but 0.1.0 they now use two spellings of an untimed key, with the same assertions. Nobody else has read that change.
+- `upgrade_of_three_after_a_kill` and `old_backup_is_restored_by_the_new_release` wanted two jobs under a UUID's two spellings. 0.3.0 rightly refused the second, before any upgrade. After any release but 0.1.0 they now use two spellings of an untimed key, with the same assertions, as a second reader agreed.
   They and `upgrade_of_five_after_a_reboot` then passed by both routes, with 0.3.0's three SDKs.
 - `copy_from_a_smaller_group` needs a group of one to grow, which only 0.1.0 allows. That release's shards are now refused, so it cannot run on any.
 
@@ -74,7 +74,7 @@ The last fix before this check had not been tried by anybody else. In a group of
 
 A trial with a lasting witness gave no result, since its two files shared a device.
 
-It found a small bug, which is open, in code that 0.3.0 has too. Once the replica knows of the revocation, `gavel cluster backup --replica r1` says that no replica of that name answers, and exits with 4. It should say `unauthenticated`, and exit with 9. `replica_named` drops the refusal.
+It found a small bug, which e7d93255 has since fixed, in code that 0.3.0 has too. Once the replica knows of the revocation, `gavel cluster backup --replica r1` says that no replica of that name answers, and exits with 4. It should say `unauthenticated`, and exit with 9. `replica_named` drops the refusal.
 
 ## Full size
 
