@@ -23,7 +23,7 @@ ON_DISK = {"archive", "folders", "storage", "tables"}
 # Likewise, these packages and end-to-end modules. They wait for their syncs, so no compiler may be writing beside them.
 ON_A_QUIET_DISK = {"server", "shards"}
 E2E_ON_A_QUIET_DISK = ("archive::", "backups::", "disks::", "plumbing::", "postgres::durability::", "shelf::")
-LAST = {"faults::orphan_suffix_with_its_whole_burst", "faults::retry_storm"}
+LAST = {"faults::orphan_suffix_with_its_whole_burst", "faults::retry_storm", "gateways::an_outage_causes_no_reconnects"}
 INCIDENTS = ["fences", "cancellation_in_doubt", "aborts_race_votes", "batches_across_failovers"]
 # Starting pytest and a cluster takes a few seconds, so tests are dealt into shares of about this long.
 SHARE_S = 40

@@ -22,6 +22,8 @@ def is_noisy(job: Job) -> bool:
 class Schedule:
     def __init__(self, cores: list[int]) -> None:
         self.cores, self.lanes = cores, divide(cores)
+        # The more clusters wake and sleep at once, the longer a virtual machine's host keeps each one waiting.
+        self.timed_cores = max(len(cores) // 2, *map(len, self.lanes))
         self.waiting: list[Job] = []
         # The cores that each has reserved.
         self.running: dict[Job, list[int]] = {}
@@ -74,6 +76,8 @@ class Schedule:
                 number = max(lanes, key=lambda number: len(lanes[number]))
                 lane = self.lanes[number]
                 wanted = min(job.cores, len(lane))
+                if job.kind is Kind.TIMED and self._reserved() + wanted > self.timed_cores:
+                    return
                 if len(lanes[number]) < wanted:
                     # The lane is left to drain, or small jobs would keep a large one waiting for ever.
                     del lanes[number]
@@ -82,6 +86,9 @@ class Schedule:
             self.waiting.remove(job)
             self.running[job] = reserved
             yield job, {Pin.OWN: reserved or lane, Pin.LANE: lane, Pin.MACHINE: self.cores}[job.pin]
+
+    def _reserved(self) -> int:
+        return sum(map(len, self.running.values()))
 
     def _free(self) -> list[list[int]]:
         taken = {core for cores in self.running.values() for core in cores}

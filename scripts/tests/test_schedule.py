@@ -67,6 +67,11 @@ class Scheduling(unittest.TestCase):
         jobs = [job("idle", Kind.IDLE, seconds=7), job("patient"), job("timed", Kind.TIMED, seconds=9)]
         self.assertEqual(starts(jobs, 2), {"idle": 0, "patient": 7, "timed": 8})
 
+    def test_timed_jobs_take_half_of_the_cores_or_one_lane(self):
+        jobs = [job(str(n), Kind.TIMED, cores=4) for n in range(10)]
+        for core_count, at_once in [(8, 2), (20, 2), (32, 4)]:
+            self.assertEqual(list(starts(jobs, core_count).values()).count(0), at_once)
+
     def test_timed_jobs_wait_for_jobs_that_are_not_yet_listed(self):
         schedule = Schedule([0, 1])
         schedule.add([job("timed", Kind.TIMED), job("last", Kind.LAST)])
