@@ -97,3 +97,5 @@ None of the lab's eight runs lost work or gave a wrong answer.
 
 **The unfinished jobs.** Each was still `running` its second attempt at the final read, which the check counts as a broken safety promise. In the standalone run that was the job's last attempt, and had begun just as many of the crowd's workers fell silent, about a minute before the read.
 From cluster version 7 such an attempt waits 2 minutes for its worker, and the check's end does not allow for that. This is an inference: no log names that worker, and the embedded run's record was not kept. Neither job was seen to finish.
+
+The standalone crowd then ran once more, with the check's wait raised from 60 to 200 s for that run only. **Every job finished, and the cluster came to rest 127 s after the load ended,** which fits the 2 minutes. No safety check failed. Builds and other clusters shared the machine, and two limits of time broke: 13 of 2,352 refusals were late, and most of one gateway's streams were slow to leave. The check's wait is unchanged, so `crowd` can fail this way again.

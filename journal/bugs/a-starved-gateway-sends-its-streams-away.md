@@ -1,0 +1,32 @@
+# A starved gateway sends its streams away after an outage
+
+**Open.** It loses no work. It breaks "an outage closes no connection", on a machine that is short of processor time.
+
+## How it showed
+
+In a full CI before 0.4.0, the one failure of 4,480 tests was the lab's `an_outage_causes_no_reconnects`, with 162 reconnects. The host was withholding 7 to 17 of the 32 cores. The test had failed once before, under a similar host. It then ran seven times beside the outside check's crowd, and failed once, with 19.
+
+Both logs tell one story. The outage ended, a gateway gave up a home that was late, and 1.1 or 1.6 s after the end it drained, because it was "much slower than the others". Ten seconds of held calls arrive at that moment. The full-size run of the same workload had 10 reconnects, whose cause was not looked into.
+
+## A fix that was not taken
+
+[The patch](../unmerged/rush-after-an-outage.patch) lets no drain begin for as long as the outage lasted, up to 4 s. Old and new servers ran the test's workload at the same time, each pair on two or three cores, 14 times each.
+
+| | runs with a reconnect | runs with a drain before the outage | after it |
+| --- | --: | --: | --: |
+| old | 11 | 9 | 1, after 2.0 s |
+| patched | 12 | 8 | 1, after 4.0 s |
+
+So this trial showed no gain. Starved that hard, gateways drain during the warm-up, when one really is slower than the rest. The patch may still help in the milder case, but nothing showed that, and it would have come after the release's seeds and outside check. Its unit test fails too, probably because the fixture acknowledges no ping.
+
+## What CI does instead
+
+The trial did show that the host's theft is partly provoked. The machine was idle and lost nothing, and then lost 12 cores while it ran 16 small clusters. So the same workload ran at three densities, once each, beside about three cores of other work:
+
+| clusters at once | how late the load's generator was at p99, ms | runs with a reconnect |
+| --: | --: | --: |
+| 8, two to a lane, as CI ran them | 140 to 504 | 7 of 8 |
+| 4, one to a lane | 72 to 184 | 1 of 4 |
+| 1, on every core | 13 | 0 of 1 |
+
+These were in step, so their rushes coincided, which is worse than CI. Timed jobs now reserve only half of the cores, and this test runs alone, at the end. No limit, timing or workload changed. That makes the failure rarer in CI, and mends nothing in the product.
