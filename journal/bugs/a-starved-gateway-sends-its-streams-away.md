@@ -19,6 +19,8 @@ Both logs tell one story. The outage ended, a gateway gave up a home that was la
 
 So this trial showed no gain. Starved that hard, gateways drain during the warm-up, when one really is slower than the rest. The patch may still help in the milder case, but nothing showed that, and it would have come after the release's seeds and outside check. Its unit test fails too, probably because the fixture acknowledges no ping.
 
+**It also breaks the promise of 5 s,** as somebody who had not written it found within minutes. Three of five replicas were killed for 5 s, and just before they returned, the callers' gateway began to lose large packets. The grace held back that gateway's drain too. In three seeds the longest wait was 6.6, 8.3 and 7.2 s, against 3.3, 4.4 and 4.6 s without the patch, though only the last of those was a clean control. A later fix must let a stall drain at once.
+
 ## What CI does instead
 
 The trial did show that the host's theft is partly provoked. The machine was idle and lost nothing, and then lost 12 cores while it ran 16 small clusters. So the same workload ran at three densities, once each, beside about three cores of other work:
