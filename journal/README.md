@@ -435,6 +435,7 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [A snapshot that was ahead of the simulator's keys](bugs/a-snapshot-ahead-of-the-simulators-keys.md)
 - [A stalled replica forgot its shards, and they were not told](bugs/a-stalled-replica-forgot-its-shards.md)
 - [The wide fleet collapsed on a full machine](bugs/a-starved-gateway-kept-to-one-loop.md)
+- [A starved gateway sends its streams away after an outage](bugs/a-starved-gateway-sends-its-streams-away.md)
 - [A starved replica sat on its workers' heartbeats](bugs/a-starved-replica-sat-on-heartbeats.md)
 - [A successor died in a hand-over, on slow disks](bugs/a-successor-died-in-a-hand-over.md)
 - [A take outlived its worker behind a balancer](bugs/a-take-outlived-its-worker-behind-a-balancer.md)
