@@ -1,6 +1,6 @@
 # A starved gateway sends its streams away after an outage
 
-**Open.** It loses no work. It breaks "an outage closes no connection", on a machine that is short of processor time.
+**Open.** It loses no work. It breaks "an outage closes no connection", on a machine that is short of processor time, and [perhaps on any at full size](#at-full-size-it-looks-like-a-regression).
 
 ## How it showed
 
@@ -32,3 +32,18 @@ The trial did show that the host's theft is partly provoked. The machine was idl
 | 1, on every core | 13 | 0 of 1 |
 
 These were in step, so their rushes coincided, which is worse than CI. Timed jobs now reserve only half of the cores, and this test runs alone, at the end. No limit, timing or workload changed. That makes the failure rarer in CI, and mends nothing in the product.
+
+## At full size it looks like a regression
+
+The two scenarios that had failed on the starved machine then ran on another, with 0.3.0 and 0.4.0 taking turns under one lab, as `scripts/full-size-faults` runs them. No run broke a promise of safety. The logs were not kept, so nothing shows that these reconnects were drains.
+
+| turn | version | `tallowbrook-outage`: seconds with steal | reconnects | longest wait for an error, ms | p99 before, ms | `lossy-leader`: seconds with steal | p99 before, ms | slowest error, ms |
+| --: | --- | --: | --: | --: | --: | --: | --: | --: |
+| 1 | 0.3.0 | 30 | 1,750 | 6,289 | 43,564 | 35 | 8,150 | 2,097 |
+| 2 | 0.4.0 | 4 | **1,499** | **4,274** | 35 | 35 | 3,350 | 1,464 |
+| 3 | 0.3.0 | 0 | 1 | 1,902 | 55 | 27 | 405 | 957 |
+| 4 | 0.4.0 | 3 | 0 | **3,982** | 38 | 4 | 43 | 1,036 |
+| 5 | 0.3.0 | 0 | 0 | 1,478 | 59 | 0 | 49 | 378 |
+| 6 | 0.4.0 | 1 | **2,803** | **5,177** | 28 | 1 | 29 | 1,532 |
+
+`lossy-leader` fails only under steal, on both versions. **The outage does not need starvation to fail on 0.4.0,** so blaming the host was a wrong guess, at least at this size. Errors within the outage took under 1 s, so look at the recovery first, and at the backlog that gateways now serve in order. Neither has been traced.

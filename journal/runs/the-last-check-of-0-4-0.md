@@ -78,7 +78,7 @@ It found a small bug, which e7d93255 has since fixed, in code that 0.3.0 has too
 
 ## Full size
 
-`scripts/full-size-faults` ran once, and **exited with 1.** Nothing else ran on the machine, but its host withheld cores in most seconds, so the times say little about the release. They do not rule out a regression either: 0.3.0 was not run beside it.
+`scripts/full-size-faults` ran once, and **exited with 1.** Nothing else ran on the machine, but its host withheld cores in most seconds, so the times say little about the release. They do not rule out a regression either: 0.3.0 was not run beside it. [A later comparison](../bugs/a-starved-gateway-sends-its-streams-away.md#at-full-size-it-looks-like-a-regression) found a likely one in `tallowbrook-outage`, and none in `lossy-leader`.
 None of the lab's eight runs lost work or gave a wrong answer.
 
 | scenario | cores stolen: mean, most | result |
