@@ -20,11 +20,13 @@ impl ClusterVersion {
     pub const SIXTH: Self = Self(6);
     /// The first after release 0.3.0. [`Rules`](crate::Rules) names what differs from that release.
     pub const SEVENTH: Self = Self(7);
+    /// The first after release 0.4.0.
+    pub const EIGHTH: Self = Self(8);
     /// The oldest that this build serves at, and that a replica or gateway must support to be let in. A log that is at
     /// an older one is replayed, and then raised to this by its first leader.
     pub const OLDEST_SERVED: Self = Self::SIXTH;
     /// The newest that this build supports.
-    pub const NEWEST: Self = Self(7);
+    pub const NEWEST: Self = Self(8);
 
     /// The end of a sentence that refuses something of this version, such as "the cluster is at".
     pub fn beyond_this_build(self) -> String {
