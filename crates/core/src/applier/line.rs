@@ -57,6 +57,8 @@ pub(super) struct Line {
     stop: Vec<Sequence>,
     /// It is a worker that has not declared that it ends its own attempts. Only a new claim can change that.
     is_undeclared: bool,
+    /// Its last message has invited it to.
+    is_invited: bool,
 }
 
 /// A shard that has lost a decision holds its part until the floor passes, and there may be no delivery to bring that.
@@ -123,6 +125,7 @@ impl Line {
             revoked: Vec::new(),
             stop: Vec::new(),
             is_undeclared: grant.participant == Participant::Worker && !state.ends_attempts(grant.session),
+            is_invited: false,
         }
     }
 
@@ -138,6 +141,7 @@ impl Line {
         };
         let lease = state.worker_lease(session).unwrap_or_default();
         let written_off = if let Participant::Shard(shard) = participant { state.written_off(shard) } else { None };
+        self.is_invited = self.invites(state);
         Reply::Opened {
             epoch: state.epoch(),
             session,
@@ -145,7 +149,7 @@ impl Line {
             position,
             running,
             stop: state.dispatches_to_stop(session),
-            invites_to_end_attempts: self.invites(state),
+            invites_to_end_attempts: self.is_invited,
             lease,
             wants_inventory,
             written_off,
@@ -163,9 +167,9 @@ impl Line {
         }
     }
 
-    /// Whether it is owed something that only lets it forget, or raise its fence.
+    /// Whether it is owed something that only lets it forget, raise its fence, or declare itself after an upgrade.
     pub(super) fn is_untidy(&self, state: &State) -> bool {
-        if self.epoch < state.epoch() {
+        if self.epoch < state.epoch() || self.is_invited != self.invites(state) {
             return true;
         }
         match (self.grant.participant, self.floors) {
@@ -295,6 +299,7 @@ impl Line {
             numbers.shrink_to(KEPT_NUMBERS);
             count
         });
-        Contents::Worker { session, dispatches: load.items, settled, revoked, stop, invites: self.invites(state) }
+        self.is_invited = self.invites(state);
+        Contents::Worker { session, dispatches: load.items, settled, revoked, stop, invites: self.is_invited }
     }
 }

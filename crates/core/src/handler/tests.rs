@@ -3,6 +3,7 @@
 mod claims;
 mod gathering;
 mod imported;
+mod invitations;
 mod shelf;
 mod takes;
 mod threads;
