@@ -210,6 +210,7 @@ impl Image {
     ) -> Result<Snapshot, E> {
         assert!(self.format4.is_none(), "a backup is converted as it is read");
         let mut state = State::restore(self);
+        let attempted = state.jobs_with_silent_attempts();
         state.forget_stops();
         state.forget_lapses();
         state.keep_identity();
@@ -243,7 +244,7 @@ impl Image {
             state.hold_jobs_for_doubts();
         }
         state.out.finished.format = state.archive_format();
-        state.lose_open_jobs(plan.rerun_jobs, read, store)?;
+        state.lose_open_jobs(plan.rerun_jobs, &attempted, read, store)?;
         state.workers = Default::default();
         state.takes.keep_only_endings();
         state.shards.await_inventories();

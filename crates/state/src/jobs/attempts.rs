@@ -290,7 +290,8 @@ impl State {
         let view = CompletionView::of(completion);
         match self.jobs.completed_by(&view).or_else(|| self.released_job(&view)) {
             Some(slot) => scope.includes(self.queues.name(self.jobs.rows[slot].queue)),
-            None => completion.token <= self.head.counters.token,
+            // A job that is on the shelf now may be back by the time that the completion is applied.
+            None => completion.token <= self.head.counters.token && self.has_lapsed_within(completion.token, scope),
         }
     }
 

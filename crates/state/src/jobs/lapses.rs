@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use gavel_types::{AttemptError, KeyId, Names, Sequence, SessionId, Token};
+use gavel_types::{AttemptError, KeyId, Names, QueueScope, Sequence, SessionId, Token};
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
@@ -145,6 +145,11 @@ impl State {
     pub(crate) fn restore_lapses(&mut self, LapseRows { by_token, returned }: LapseRows) {
         self.lapses.rows.returned = returned;
         by_token.into_values().for_each(|lapse| self.add_lapse(lapse));
+    }
+
+    /// The jobs that a worker could still end by returning.
+    pub(crate) fn jobs_with_silent_attempts(&self) -> BTreeSet<KeyId> {
+        self.lapses.by_job.keys().copied().collect()
     }
 
     /// A restore from a backup ends every session and attempt.
@@ -330,6 +335,18 @@ impl State {
         let slot = self.jobs.rows.find(lapse.job)?;
         let job = &self.jobs.rows[slot];
         (job.attempt().is_none() && (job.id == completion.job || job.is_called(completion.job))).then_some(slot)
+    }
+
+    /// False if the token is that of a lapsed attempt which may be outside these queues. A lapse does not name its
+    /// queue, so one on a stream goes by all of its worker's.
+    pub(super) fn has_lapsed_within(&self, token: Token, scope: &QueueScope) -> bool {
+        match self.lapses.rows.by_token.get(&token) {
+            None => true,
+            Some(Lapse { take: Some(_), .. }) => self.takes.ended_in(token).is_none_or(|queue| scope.includes(queue)),
+            Some(Lapse { attempt, .. }) => self.workers.entry_if_kept(attempt.worker).is_none_or(|entry| {
+                self.workers.pools().queues(entry.pool()).iter().all(|queue| scope.includes(queue))
+            }),
+        }
     }
 
     /// Whether the lapsed attempt is one of these workers'.

@@ -41,6 +41,11 @@ impl Takes {
     pub(crate) fn ended_on(&self, token: Token) -> Option<&Name> {
         self.endings.find(token).ok().map(|ended| &ended.taken.poller.worker)
     }
+
+    /// Its queue.
+    pub(crate) fn ended_in(&self, token: Token) -> Option<&Name> {
+        self.endings.find(token).ok().map(|ended| &ended.taken.poller.queue)
+    }
 }
 
 impl State {

@@ -3,6 +3,7 @@
 mod confirming;
 mod late;
 mod offers;
+mod silent;
 mod walks;
 
 use super::*;

@@ -3,9 +3,9 @@
 //! Lost jobs are listed and retried in the order of their records. So those are made in the order in which the jobs were
 //! saved, except that each concurrency key's jobs are in the order of its line.
 
-use std::collections::hash_map::Entry;
+use std::collections::{BTreeSet, hash_map::Entry};
 
-use gavel_types::{HashMap, PageNumber, UnixMillis};
+use gavel_types::{HashMap, KeyId, PageNumber, UnixMillis};
 
 use super::Page;
 use crate::{
@@ -88,11 +88,13 @@ impl Casualties {
 }
 
 impl State {
-    /// After a restore, any job may have run, unless its delay has yet to end.
+    /// After a restore, any job may have run, unless its delay has yet to end. A backoff is no such proof for a job
+    /// that is `attempted`, since its silent worker may have returned and finished it.
     /// See [`Image::restore_from_backup`](crate::Image::restore_from_backup) for `read` and `store`.
     pub(crate) fn lose_open_jobs<E>(
         &mut self,
         rerun: bool,
+        attempted: &BTreeSet<KeyId>,
         mut read: impl FnMut(PageNumber) -> Result<Option<Page>, E>,
         mut store: impl FnMut(Finished) -> Result<(), E>,
     ) -> Result<(), E> {
@@ -100,9 +102,9 @@ impl State {
         self.refile_pages(&point);
         // All are judged before any is lost, since a loss lets the next job of its key go.
         let mut casualties = Casualties::default();
-        self.judge_jobs_in_memory(&point, &mut casualties);
+        self.judge_jobs_in_memory(&point, attempted, &mut casualties);
         for number in self.live_pages().iter() {
-            read(number)?.inspect(|page| self.judge_page(page, &mut casualties));
+            read(number)?.inspect(|page| self.judge_page(page, &point, attempted, &mut casualties));
         }
 
         let (mut cache, mut cached_bytes) = (HashMap::default(), 0);
@@ -117,7 +119,12 @@ impl State {
                         let page: &Page = place.insert(read(number)?.expect("it has been read once"));
                         cached_bytes += page.bytes.len();
                     }
-                    assert!(self.recall(&cache[&number].job(row.into()).expect("the page has that row")));
+                    let job = cache[&number].job(row.into()).expect("the page has that row");
+                    assert!(self.recall(&job));
+                    // The recall has lost it, unless only its attempt speaks against it.
+                    if let Some(slot) = self.jobs.rows.find(job.id()) {
+                        self.lose_by_restore(slot);
+                    }
                 }
             }
             if self.out.finished.len() >= BATCH_RECORDS || self.out.finished.bytes() >= BATCH_BYTES {
@@ -135,11 +142,11 @@ impl State {
         store(self.out.finished.take())
     }
 
-    fn judge_jobs_in_memory(&mut self, point: &RestorePoint, casualties: &mut Casualties) {
+    fn judge_jobs_in_memory(&mut self, point: &RestorePoint, attempted: &BTreeSet<KeyId>, casualties: &mut Casualties) {
         for slot in self.jobs.rows.slots_by_age() {
             let in_backup = self.jobs.rows[slot].clone();
             let may_rerun = point.may_rerun(&in_backup);
-            if self.hold_if_not_due(slot, point, may_rerun) {
+            if (may_rerun || !attempted.contains(&in_backup.id)) && self.hold_if_not_due(slot, point, may_rerun) {
                 continue;
             }
             match in_backup.phase {
@@ -153,13 +160,19 @@ impl State {
         }
     }
 
-    fn judge_page(&mut self, contents: &Page, casualties: &mut Casualties) {
+    fn judge_page(
+        &mut self,
+        contents: &Page,
+        point: &RestorePoint,
+        attempted: &BTreeSet<KeyId>,
+        casualties: &mut Casualties,
+    ) {
         let (number, shelf) = (contents.number, &self.jobs.shelf);
         let restoration = self.restoration().expect("it is being restored");
         let mut first_held = None;
         for shelved in contents.jobs().filter(|job| shelf.pages.holding(job).is_some()) {
             let job = shelf.row_of(&shelved);
-            if restoration.has_lost(number, &job) {
+            if restoration.has_lost(number, &job) || (attempted.contains(&job.id) && !point.may_rerun(&job)) {
                 casualties.add(self, &job, Spot::Shelf(number, shelved.row));
             } else if let Some(held) = restoration.hold_on(number, &job) {
                 first_held = first_held.into_iter().chain([held.times.soonest]).min();
