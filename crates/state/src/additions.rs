@@ -9,12 +9,12 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use super::{
     ShardId, State,
-    jobs::{LapseRows, StopRows},
+    jobs::{LapseRows, StopRows, TableRows},
     queues::Paces,
     restoration::LostKeys,
     schedules::{EditRows, OwnChanges},
     takes::{OfferRows, Offers, Overdue, Revived},
-    workers::{Ages, Drains, OverdueDispatches},
+    workers::{Ages, CompletionRows, Drains, OverdueDispatches},
 };
 
 const SCHEDULE_EDITS: Tag<EditRows> = Tag::new(ClusterVersion::SIXTH, 20);
@@ -29,6 +29,8 @@ const OVERDUE_DISPATCHES: Tag<OverdueDispatches> = Tag::new(ClusterVersion::SIXT
 const OWN_CHANGES: Tag<OwnChanges> = Tag::new(ClusterVersion::SIXTH, 113);
 const STOPS: Tag<StopRows> = Tag::new(ClusterVersion::SEVENTH, 40);
 const LAPSES: Tag<LapseRows> = Tag::new(ClusterVersion::SEVENTH, 41);
+const ATTEMPTS: Tag<TableRows> = Tag::new(ClusterVersion::EIGHTH, 200);
+const COMPLETIONS: Tag<CompletionRows> = Tag::new(ClusterVersion::EIGHTH, 201);
 const TAKING_BRANCHES: Tag<BTreeSet<ShardId>> = Tag::new(ClusterVersion::SEVENTH, 42);
 
 impl State {
@@ -40,6 +42,7 @@ impl State {
         let paces = Some(self.queues.paces.clone()).filter(|rows| !rows.is_empty());
         let overdue = Some(self.takes.overdue.clone()).filter(|rows| !rows.is_empty());
         let revived = Some(self.takes.revived.clone()).filter(|rows| !rows.is_empty());
+        let completions = CompletionRows::from_iter(self.workers.completions.clone());
         let drains = Some(self.workers.drains.clone()).filter(|rows| !rows.is_empty());
         let ages = Some(self.workers.ages.clone()).filter(|rows| !rows.is_empty());
         let dispatches = Some(self.workers.overdue.clone()).filter(|rows| !rows.is_empty());
@@ -53,6 +56,8 @@ impl State {
             .with(&AGES, ages)
             .with(&STOPS, Some(self.stops.rows.clone()).filter(|rows| !rows.is_empty()))
             .with(&LAPSES, Some(self.lapses.rows.clone()).filter(|rows| !rows.is_empty()))
+            .with(&ATTEMPTS, Some(self.table.rows.clone()).filter(|rows| !rows.is_empty()))
+            .with(&COMPLETIONS, Some(completions).filter(|rows| !rows.is_empty()))
             .with(&TAKING_BRANCHES, Some(self.shards.taking_branches.clone()).filter(|rows| !rows.is_empty()))
             .with(&OVERDUE_DISPATCHES, dispatches)
             .with(&PACES, paces)
@@ -76,6 +81,9 @@ impl State {
         self.restore_stops(stops);
         let lapses = self.take_addition(&LAPSES);
         self.restore_lapses(lapses);
+        let attempts = self.take_addition(&ATTEMPTS);
+        self.restore_table(attempts);
+        self.workers.completions = self.take_addition(&COMPLETIONS).into_iter().collect();
         self.shards.taking_branches = self.take_addition(&TAKING_BRANCHES);
         self.workers.overdue = self.take_addition(&OVERDUE_DISPATCHES);
     }

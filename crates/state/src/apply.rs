@@ -7,6 +7,7 @@ use super::{
     BatchView, Command, Directive, Dismissal, Ending, State, Take, Verdict,
     budget::Budget,
     encoding::{CommandView, List, READABLE, ShardReportView, WorkerReportView},
+    jobs::Event,
     lookahead::Lookahead,
     transactions::Candidate,
 };
@@ -168,7 +169,10 @@ impl State {
             let job = self.workers.job_of(report.session, ending.dispatch);
             if let Some(job) = job.or_else(|| self.reinstate_dispatch(report.session, ending.dispatch)) {
                 let ending = ending.to_ending(|result| self.results.copy(result)).expect(READABLE);
-                self.end_attempt(job, ending);
+                self.report_ending(job, ending);
+            } else if let Some(token) = self.table.token_of(report.session, ending.dispatch) {
+                let ending = ending.to_ending(|result| self.results.copy(result)).expect(READABLE);
+                self.tell_row(token, Event::Report(ending));
             } else if ending.to_ending(|_| Bytes::new()) != Some(Ending::Overran) {
                 self.forget_reported_lapse(report.session, ending.dispatch);
                 self.note_stopped(report.session, ending.dispatch);

@@ -28,6 +28,9 @@ impl State {
 
     /// Each start takes a step, so a smaller budget keeps to the limit, and leaves the rest due.
     pub(super) fn assign_jobs_within_limit(&mut self, budget: &mut Budget) {
+        if self.table.has_returning_workers() {
+            return;
+        }
         budget.lower_to(self.starts_left());
         self.assign_jobs(budget);
     }

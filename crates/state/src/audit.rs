@@ -49,6 +49,7 @@ impl State {
         self.takes.note_indexes(&mut indexes);
         self.stops.note_indexes(&mut indexes);
         self.lapses.note_indexes(&mut indexes);
+        self.table.note_indexes(&mut indexes);
         indexes
     }
 }

@@ -13,6 +13,7 @@ mod row;
 mod setbacks;
 pub(crate) mod shelf;
 mod stops;
+mod table;
 mod timers;
 
 use bytes::Bytes;
@@ -38,6 +39,7 @@ pub(super) use setbacks::{ALONE_FOR_LONGER, Circumstances, Setbacks};
 use shelf::{Shelf, ShelfRows};
 pub(super) use stops::{Late, StopRows, Stops};
 pub use stops::{START_WITHIN, STOP_WITHIN};
+pub(super) use table::{Event, Process, Stage, Table as AttemptTable, TableRows};
 pub(super) use timers::Due;
 
 use super::{
@@ -397,6 +399,7 @@ impl State {
         self.jobs.rows.remove(slot);
         self.queues.close_if_empty(queue);
         self.finish(id, fingerprint, Status::Job(status), saved, started);
+        self.supersede_attempt_of(id);
         if let Some((key, key_use)) = key_use {
             self.leave_key(key, key_use);
         }

@@ -177,6 +177,7 @@ pub struct State {
     takes: takes::Takes,
     stops: jobs::Stops,
     lapses: jobs::Lapses,
+    table: jobs::AttemptTable,
     /// What is left, in the entry being applied, for deciding transactions as their votes arrive.
     decision_budget: budget::Budget,
     /// No record that the entry being applied finishes expires before this. It is worked out for the first of them.
@@ -299,6 +300,7 @@ impl State {
             .flatten()
             .chain(self.takes.next_deadline())
             .chain(self.stops.next_timer())
+            .chain(self.table.next_timer())
             .min()
     }
 

@@ -213,6 +213,7 @@ impl Image {
         let attempted = state.jobs_with_silent_attempts();
         state.forget_stops();
         state.forget_lapses();
+        state.forget_table();
         state.keep_identity();
         let backup_time = state.head.wall;
         let birth = state.head.birth();

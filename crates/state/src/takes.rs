@@ -11,6 +11,7 @@
 //! only at a *claim*, which a handler logs once the gateway has seen, after the offer, that the caller is still there.
 //! A balancer can hide that it has gone. So the claims of a take that *confirms* do not count, and its first call does.
 
+mod calls;
 mod endings;
 mod late;
 mod offers;
@@ -37,7 +38,7 @@ use pollers::{PollerKey, PollerRows, Pollers};
 pub use reports::{AttemptReport, AttemptState, AttemptStatus};
 pub(crate) use timeouts::Overdue;
 
-use crate::{Dispatch, Effect, Ending, State, Verdict, budget::Budget, collections::Slot};
+use crate::{Dispatch, Effect, Ending, State, Verdict, budget::Budget, collections::Slot, jobs::Event};
 
 /// A digest of a take's queue, its worker and its `request`, which all its copies share.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -311,7 +312,9 @@ impl State {
     fn claim_or_wait(&mut self, take: Take, offer: Option<OfferId>, copy: SessionId) -> Result<(), Refusal> {
         self.check_take(&take)?;
         if let Some(&token) = self.takes.held_by_take.get(&take.id) {
-            if self.rules().workers_end_attempts() {
+            if self.is_tabled(token) {
+                self.take_repeat(token, take.confirms)?;
+            } else if self.rules().workers_end_attempts() {
                 self.restart_timeout(token, take.confirms)?;
             }
             let held = self.takes.set_lease(token, Some(copy));
@@ -454,6 +457,10 @@ impl State {
         }
         let Some(&token) = self.takes.held_by_lease.get(&lease_id) else { return };
         let Held { taken, session, claims, .. } = self.takes.set_lease(token, None).clone();
+        if self.is_tabled(token) {
+            let company = if claims == 0 { 1 } else { self.retire_worker(&taken.poller, session) };
+            return self.tell_attempt(self.job_held_under(token), Event::LeaseEnded(Ending::lost_among(company)));
+        }
         if claims == 0 {
             // A worker that fails to confirm is no sign of a failed replica, and may do that at every job.
             if !self.rules().takes_may_confirm() {
@@ -488,7 +495,7 @@ impl State {
         if has_not_run && self.versions().current >= ClusterVersion::SIXTH {
             self.take_attempt_back(slot);
         } else {
-            self.conclude_attempt(slot, ending.clone(), false);
+            self.close_attempt(slot, ending.clone(), false);
         }
         self.review_session(&taken.poller, session);
         // If nobody knows of it, its take may still have another attempt.

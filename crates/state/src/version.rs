@@ -104,6 +104,9 @@ impl State {
         if Rules::of(version).workers_end_attempts() && !self.rules().workers_end_attempts() {
             self.stops.note_raise(self.head.counters.token);
         }
+        if Rules::of(version).attempts_have_rows() && !self.rules().attempts_have_rows() {
+            self.table.note_raise(self.head.counters.token);
+        }
         self.head.versions = Versions { current: version, proposed: None };
         self.time_busy_pollers();
         self.shards.note_all_unused();

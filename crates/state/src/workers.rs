@@ -1,5 +1,6 @@
 //! Worker sessions, and the attempts that each is running.
 
+mod completions;
 mod health;
 mod isolation;
 mod lapsing;
@@ -19,6 +20,7 @@ use gavel_types::{
 };
 use serde::{Deserialize, Serialize};
 
+pub(super) use completions::CompletionRows;
 use health::Health;
 pub(super) use isolation::Drains;
 use isolation::Isolation;
@@ -32,7 +34,7 @@ use super::{
     audit::Indexes,
     budget::Budget,
     collections::{Places, Row, SequenceMap, Slot},
-    jobs::Job,
+    jobs::{Job, Process},
     limits,
     pools::{Load, PoolId, Pools, Standing},
     queues::Queues,
@@ -117,6 +119,7 @@ pub(super) struct Workers {
     pools: Pools,
     pub(super) drains: Drains,
     pub(super) ages: Ages,
+    pub(super) completions: completions::Completions,
     pub(super) overdue: OverdueDispatches,
 }
 
@@ -528,12 +531,25 @@ impl State {
         self.workers.overdue.note_life(session);
     }
 
+    /// How many the session's process may be running, any of which could kill it.
+    fn handlers(&self, entry: &WorkerEntry) -> u32 {
+        entry.attempts() as u32 + self.table.strays(&Process::Stream(entry.session()))
+    }
+
+    /// The first of the session's dispatches, from this one on, that its worker could have back by returning.
+    #[inline]
+    fn first_silent_dispatch(&self, session: SessionId, first: Sequence) -> Option<Sequence> {
+        // Those from before the table have the lower numbers.
+        self.lapses.dispatches(session, first).next().or_else(|| self.table.silent_dispatches(session, first).next())
+    }
+
     /// Ends the session at once. Its attempts, of which there may be thousands, are ended as due work.
     pub(super) fn end_worker(&mut self, session: SessionId, why: Dismissal) {
         let Some(name) = self.worker_name(session).cloned() else { return };
         let entry = self.workers.entry(session);
         let attempts =
-            if let Life::Lapsed { attempts, .. } = entry.worker.life { attempts } else { entry.attempts() as u32 };
+            if let Life::Lapsed { attempts, .. } = entry.worker.life { attempts } else { self.handlers(entry) };
+        self.workers.completions.remove(&session);
         self.workers.change(session, |entry| entry.worker.leave(self.head.counters.session));
         self.workers.set_life(session, Life::Ended { next_to_release: Sequence(0), attempts });
         self.stops.forget_session(session);
@@ -557,7 +573,12 @@ impl State {
     /// A dispatch that still stands.
     pub fn dispatch(&self, session: SessionId, number: Sequence) -> Dispatch {
         let job = &self.jobs.rows()[self.workers.entry(session).running.get(number).expect("the dispatch stands")];
-        job.dispatch(self.queues.name(job.queue()), &self.head.outages, self.time(), self.timeout_for_worker(job))
+        let timeout = self.timeout_for_worker(job);
+        let mut dispatch = job.dispatch(self.queues.name(job.queue()), &self.head.outages, self.time(), timeout);
+        if timeout.is_some() && dispatch.end_within.is_none() {
+            dispatch.end_within = self.time_in_stage(dispatch.token);
+        }
+        dispatch
     }
 
     /// The number of an open session's latest dispatch, and of those from `first` on that may be sent, in order.
@@ -568,7 +589,7 @@ impl State {
         first: Sequence,
     ) -> (Sequence, impl Iterator<Item = Sequence>) {
         let entry = self.workers.entry(session);
-        let lapsed = self.lapses.dispatches(session, first).next().unwrap_or(Sequence(u64::MAX));
+        let lapsed = self.first_silent_dispatch(session, first).unwrap_or(Sequence(u64::MAX));
         let running = entry.running.iter_from(first).map(|(number, _)| number).take_while(move |&it| it < lapsed);
         (entry.worker.issued, running.filter(move |&number| !self.workers.overdue.contains(session, number)))
     }
@@ -578,6 +599,8 @@ impl State {
         let running = self.workers.entry(session).running.iter_from(Sequence(0)).map(|(number, _)| number);
         let mut awaited = Vec::from_iter(running.filter(|&number| !self.workers.overdue.contains(session, number)));
         awaited.extend(self.lapses.dispatches(session, Sequence(0)).chain(self.stops.lingering_dispatches(session)));
+        awaited
+            .extend(self.table.silent_dispatches(session, Sequence(0)).chain(self.table.dispatches_to_stop(session)));
         awaited.sort();
         awaited.dedup();
         awaited

@@ -19,6 +19,11 @@ impl Rules {
         self.0 >= ClusterVersion::SEVENTH
     }
 
+    /// One table decides what becomes of an attempt, on a stream and over HTTP alike.
+    pub fn attempts_have_rows(self) -> bool {
+        self.0 >= ClusterVersion::EIGHTH
+    }
+
     /// A prepare names its transaction's shards, so a doubt after a restore waits for exactly those.
     pub fn prepares_name_their_shards(self) -> bool {
         self.0 >= ClusterVersion::SEVENTH

@@ -136,7 +136,11 @@ impl Line {
             Participant::Shard(shard) => (state.shard_position(shard), Vec::new(), state.wants_inventory(shard)),
             Participant::Worker => {
                 self.announced = state.standing_dispatches(session, Sequence(0)).0;
-                (self.announced, state.awaited_dispatches(session), false)
+                // It stops any handler that is not listed, and these are only to be forgotten.
+                self.settled.extend(state.completed_dispatches(session));
+                let mut listed = [&self.settled[..], &state.awaited_dispatches(session)].concat();
+                listed.sort();
+                (self.announced, listed, false)
             }
         };
         let lease = state.worker_lease(session).unwrap_or_default();

@@ -9,7 +9,7 @@ use gavel_types::{
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use super::{Attempt, Jobs, Phase, Setbacks, setbacks::Fate};
+use super::{Attempt, Event, Jobs, Phase, Setbacks, setbacks::Fate};
 use crate::{
     BulkId, Effect, Ending, OfferId, ROW_BYTES, State,
     collections::Slot,
@@ -133,7 +133,10 @@ impl State {
     }
 
     pub(crate) fn start_attempt(&mut self, slot: Slot, worker: SessionId) -> Sequence {
-        self.forget_lapse_of(self.jobs.rows[slot].id);
+        if self.jobs.rows[slot].attempts > 0 {
+            self.forget_lapse_of(self.jobs.rows[slot].id);
+            self.supersede_attempt_of(self.jobs.rows[slot].id);
+        }
         let token = self.head.counters.token.next();
         self.head.counters.token = token;
         let job = &mut self.jobs.rows[slot];
@@ -173,18 +176,45 @@ impl State {
         self.conclude_attempt(slot, ending, may_still_run);
     }
 
+    /// For the worker's own word about the attempt that this job is running.
+    #[inline]
+    pub(crate) fn report_ending(&mut self, slot: Slot, ending: Ending) {
+        let may_still_run = matches!(ending, Ending::Cancelled | Ending::Overran);
+        if self.is_plain(slot, may_still_run) {
+            self.close_attempt(slot, ending, may_still_run);
+        } else {
+            self.tell_attempt(slot, Event::Report(ending));
+        }
+    }
+
     /// If its handler `may_still_run`, and its worker will say when that has stopped, the attempt lingers.
+    #[inline]
     pub(crate) fn conclude_attempt(&mut self, slot: Slot, ending: Ending, may_still_run: bool) {
+        if self.is_plain(slot, may_still_run) {
+            self.close_attempt(slot, ending, may_still_run);
+        } else {
+            self.tell_attempt(slot, Event::End { ending, may_still_run });
+        }
+    }
+
+    /// Whether the table has no say in an ending, or would only have it recorded, as for nearly all.
+    #[inline]
+    fn is_plain(&self, slot: Slot, may_still_run: bool) -> bool {
+        let token = || self.jobs.rows[slot].attempt().expect("only a running job has an attempt to end").token;
+        if may_still_run { !self.is_tabled(token()) } else { self.table.rows.is_idle() || !self.table.has_row(token()) }
+    }
+
+    /// Records the ending, or holds it back. Only an attempt from before the table `may_still_run` here.
+    pub(crate) fn close_attempt(&mut self, slot: Slot, ending: Ending, may_still_run: bool) {
         let job = &self.jobs.rows[slot];
         let attempt = job.attempt().expect("only a running job has an attempt to end");
         if attempt.pin.is_some() {
-            return self.defer_ending(slot, ending);
+            self.defer_ending(slot, ending);
+            return;
         }
         if self.takes.holds(attempt.token) {
             return self.end_taken_attempt(attempt.token, job.id, slot, ending, may_still_run);
         }
-        let id = job.id;
-        let Attempt { token, worker, dispatch, .. } = *attempt;
         let notice = if may_still_run && self.linger_on_stream(slot) {
             Effect::Stop
         } else if ending.is_workers_own() {
@@ -192,6 +222,13 @@ impl State {
         } else {
             Effect::Revoke
         };
+        self.record_ending(slot, ending, notice);
+    }
+
+    #[inline(always)]
+    pub(super) fn record_ending(&mut self, slot: Slot, ending: Ending, notice: fn(SessionId, Sequence) -> Effect) {
+        let job = &self.jobs.rows[slot];
+        let (id, &Attempt { token, worker, dispatch, .. }) = (job.id, job.attempt().expect("it has yet to end"));
         self.out.effects.push(notice(worker, dispatch));
         self.workers.overdue.remove(worker, dispatch);
         self.stops.rows.late.remove(&(worker, dispatch));
@@ -233,7 +270,8 @@ impl State {
         self.finish_job(slot, state(self.jobs.rows[slot].for_the_record()), error);
     }
 
-    fn defer_ending(&mut self, slot: Slot, ending: Ending) {
+    /// Returns false if there is no room for it, so that its worker must send it again.
+    pub(super) fn defer_ending(&mut self, slot: Slot, ending: Ending) -> bool {
         // To set room aside for the largest in every transaction would leave little else.
         let fits = ending.bytes() <= ROW_BYTES || self.jobs.bytes + ending.bytes() <= self.head.settings.backlog_bytes;
         self.change_attempt(slot, |attempt| {
@@ -245,6 +283,7 @@ impl State {
                 _ => (pin.is_ending_owed, attempt.deadline) = (true, None),
             }
         });
+        fits
     }
 
     /// For a job whose cancellation has just been deferred, and which may yet succeed.
@@ -287,6 +326,9 @@ impl State {
 
     /// Whether a completion can never end an attempt outside these queues. A token that is yet to be issued may be any's.
     pub fn completes_within(&self, completion: &Completion, scope: &QueueScope) -> bool {
+        if let Some(queue) = self.table.queue_of(completion.token) {
+            return scope.includes(queue);
+        }
         let view = CompletionView::of(completion);
         match self.jobs.completed_by(&view).or_else(|| self.released_job(&view)) {
             Some(slot) => scope.includes(self.queues.name(self.jobs.rows[slot].queue)),
@@ -319,6 +361,10 @@ impl State {
     /// A transaction is a result like any other, and may reach the log before its worker's claim does.
     fn pin_released_attempt(&mut self, completion: &CompletionView, by: Option<&Names>) -> Pinning {
         let token = completion.token;
+        if let Some(slot) = self.reopen_to_complete(token, completion.job, by) {
+            self.change_attempt(slot, |attempt| attempt.pin = Some(Box::default()));
+            return Pinning::Pinned;
+        }
         if self.released_job(completion).is_none() || by.is_some_and(|by| !self.has_lapsed_among(token, by)) {
             return Pinning::Stale;
         }
@@ -336,6 +382,10 @@ impl State {
         let slot = self.jobs.completed_by(completion).expect("a pinned attempt stays");
         if committed {
             self.pass_key_to(transaction, slot);
+            if self.rules().attempts_have_rows() {
+                let &Attempt { worker, dispatch, .. } = self.jobs.rows[slot].attempt().expect("it holds the token");
+                self.workers.note_completion(worker, dispatch);
+            }
         }
         let mut pin = None;
         self.change_attempt(slot, |attempt| pin = attempt.pin.take());
@@ -352,7 +402,8 @@ impl State {
                 if is_ending_owed {
                     self.ask_for_ending_again(slot);
                 }
-                return self.review_lapse(slot);
+                self.tell_row(completion.token, Event::Aborted);
+                return self.review_lapse(completion.token);
             }
         };
         self.end_attempt(slot, ending);

@@ -41,7 +41,8 @@ impl State {
         }
 
         let mut counts = BTreeMap::<KeyId, [u64; 3]>::new();
-        let held = self.jobs.concurrency.held_by_transactions().chain(self.stops.held_keys());
+        let held =
+            self.jobs.concurrency.held_by_transactions().chain(self.stops.held_keys()).chain(self.table.held_keys());
         for (key, key_use) in jobs.iter().filter_map(Job::key_use).chain(held.map(|key| (key, KeyUse::Started))) {
             counts.entry(key).or_default()[key_use as usize] += 1;
         }

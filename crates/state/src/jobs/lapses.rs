@@ -1,4 +1,5 @@
-//! Attempts whose workers have fallen silent, and may yet return with their results. From cluster version 7 on.
+//! Attempts whose workers have fallen silent, and may yet return with their results. Only for attempts that began at
+//! cluster version 7: see `table` for later ones.
 //!
 //! When a lease runs out, the attempt *lapses*. A job that may run again is *released*: it waits for another worker, as
 //! after any loss. One that the loss would end for good stays open instead, since giving it up would gain nothing.
@@ -15,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use super::{
-    Attempt, Phase, Setbacks,
+    Attempt, Event, Phase, Setbacks,
     setbacks::Fate,
     stops::{Late, of_session},
 };
@@ -113,6 +114,7 @@ impl State {
     /// Whether some job stays open only because its worker may return.
     pub fn awaits_a_silent_worker(&self) -> bool {
         self.lapses.rows.by_token.values().any(|lapse| matches!(lapse.stage, Stage::Open(_)))
+            || self.table.awaits_a_silent_worker()
     }
 
     fn add_lapse(&mut self, lapse: Lapse) {
@@ -149,7 +151,7 @@ impl State {
 
     /// The jobs that a worker could still end by returning.
     pub(crate) fn jobs_with_silent_attempts(&self) -> BTreeSet<KeyId> {
-        self.lapses.by_job.keys().copied().collect()
+        self.lapses.by_job.keys().copied().chain(self.table.released_jobs()).collect()
     }
 
     /// A restore from a backup ends every session and attempt.
@@ -176,6 +178,10 @@ impl State {
     /// Gives up an attempt whose worker is silent, as far as that helps its job.
     #[cold]
     pub(crate) fn lapse_attempt(&mut self, slot: Slot, ending: Ending) {
+        let &Attempt { token, worker, dispatch, .. } = self.jobs.rows[slot].attempt().expect("it is running");
+        if self.is_tabled(token) && !self.workers.overdue.contains(worker, dispatch) {
+            return self.tell_attempt(slot, Event::LeaseEnded(ending));
+        }
         let until = self.head.outages.served(self.time()) + RETURN_WITHIN;
         self.lapse_until(slot, ending, until);
     }
@@ -208,8 +214,9 @@ impl State {
     }
 
     /// Follows the abort of a transaction, which may be all that kept a lapsed attempt open.
-    pub(super) fn review_lapse(&mut self, slot: Slot) {
-        let Some(&token) = self.lapses.by_job.get(&self.jobs.rows[slot].id) else { return };
+    pub(super) fn review_lapse(&mut self, token: Token) {
+        let Some(lapse) = self.lapses.rows.by_token.get(&token) else { return };
+        let slot = self.jobs.rows.find(lapse.job).expect("a running job is in memory");
         if self.workers.has_lease(self.lapses.rows.by_token[&token].attempt.worker) {
             // Its worker has just returned, and has been told that it stands.
             return;

@@ -1,4 +1,5 @@
-//! Attempts whose handlers are to stop. From cluster version 7 on.
+//! Attempts whose handlers are to stop. These rules are for attempts that began at cluster version 7: see `table`
+//! for later ones.
 //!
 //! Only a worker knows when a handler began, and whether it has stopped. So a worker that has *declared* that it ends its
 //! attempts times them itself, and the deadline in the log only makes an attempt *late*. A worker over HTTP is treated
@@ -20,7 +21,7 @@ use std::{
 use gavel_types::{KeyId, LogTime, Name, Sequence, SessionId, Token};
 use serde::{Deserialize, Serialize};
 
-use super::{Attempt, Job, Phase, concurrency::KeyUse};
+use super::{Attempt, Event, Job, Phase, concurrency::KeyUse};
 use crate::{Effect, Ending, ROW_BYTES, State, Timeout, audit::Indexes, budget::Budget, collections::Slot};
 
 /// How long after its dispatch a handler may begin, and still have its whole timeout.
@@ -131,7 +132,7 @@ impl State {
     pub fn dispatches_to_stop(&self, session: SessionId) -> Vec<Sequence> {
         let late = self.stops.rows.late.range(of_session(session, Sequence(0)));
         let told = late.filter(|(_, late)| **late == Late::ToldToStop).map(|(&(_, dispatch), _)| dispatch);
-        told.chain(self.stops.lingering_dispatches(session)).collect()
+        told.chain(self.stops.lingering_dispatches(session)).chain(self.table.dispatches_to_stop(session)).collect()
     }
 
     /// What a worker needs to time the job's attempt.
@@ -145,7 +146,8 @@ impl State {
 
         let left = attempt.deadline.map_or(length, |deadline| self.head.outages.time_left(deadline, self.time()));
         let end_within = match self.stops.late(attempt.worker, attempt.dispatch) {
-            None => left + START_WITHIN,
+            None if attempt.deadline.is_some() => left + START_WITHIN,
+            None => self.time_before_backstop(attempt).unwrap_or(left + START_WITHIN),
             Some(Late::Untold) => left.saturating_sub(self.lease_for(attempt)),
             Some(Late::ToldToStop) => Duration::ZERO,
         };
@@ -170,12 +172,18 @@ impl State {
         if !self.rules().workers_end_attempts() {
             return false;
         }
-        if self.takes.holds(token) {
+        let is_taken = self.takes.holds(token);
+        if is_taken && !self.is_tabled(token) {
             return self.pass_deadline_of_take(token);
         }
-        let is_timed = self.ends_attempts(worker) && token > self.stops.rows.untimed_through;
+        let is_timed = is_taken || (self.ends_attempts(worker) && token > self.stops.rows.untimed_through);
         if !is_timed || self.workers.overdue.contains(worker, dispatch) {
             return false;
+        }
+        if self.is_tabled(token) {
+            self.clear_deadline(slot);
+            self.tell_attempt(slot, Event::Timeout);
+            return true;
         }
 
         match self.stops.late(worker, dispatch) {

@@ -45,6 +45,9 @@ impl State {
     /// A job with a concurrency key goes on to wait for that, unless it holds the key already.
     fn end_wait(&mut self, slot: Slot) {
         let job = &self.jobs.rows[slot];
+        if let Some(wait) = self.wait_for_own_handler(job.id) {
+            return self.delay_until(slot, self.time() + wait);
+        }
         let Some(key) = job.awaited_key() else { return self.set_phase(slot, Phase::Ready) };
         let place = job.place_in(self.jobs.concurrency.line_of(key));
         self.set_phase(slot, Phase::Blocked(place, self.fell_due(place)));

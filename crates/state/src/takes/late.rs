@@ -1,4 +1,5 @@
-//! A taken attempt past its timeout, and one whose worker returns. From cluster version 7 on.
+//! A taken attempt past its timeout, and one whose worker returns. Only for attempts that began at
+//! cluster version 7: see `calls` for later ones.
 //!
 //! As on a stream (`jobs::stops`), the timeout only makes the attempt *late*. Its next heartbeat is refused, which tells
 //! the worker to stop, and its ending is still taken. The backstop comes the cluster's lease after the timeout, or after
@@ -19,12 +20,12 @@ use crate::{
 /// Leases may last for hours, which a job that has timed out must not wait for.
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
 /// A worker that is started again and again with one `request` must not keep its job for ever.
-const RESTARTS_OF_TIMEOUT: u32 = 10;
+pub(super) const RESTARTS_OF_TIMEOUT: u32 = 10;
 
 /// What it takes to hold an attempt again, besides its remembered ending.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct TakeTerms {
-    lease: Duration,
+    pub(crate) lease: Duration,
     claims: u32,
 }
 

@@ -14,7 +14,7 @@ use std::{
 use gavel_types::{ClusterVersion, Code, Name, Refusal, SessionId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Dismissal, State, budget::Budget, limits};
+use crate::{Dismissal, State, budget::Budget, jobs::Process, limits};
 
 /// How long a poller that has left keeps its health, and counts as serving its queue. It may poll only now and then.
 const KEPT_AFTER_LEAVING: Duration = Duration::from_secs(60);
@@ -166,7 +166,7 @@ impl State {
     }
 
     /// Follows a call about one of the session's jobs.
-    pub(super) fn hear_poller(&mut self, session: SessionId) {
+    pub(crate) fn hear_poller(&mut self, session: SessionId) {
         if self.versions().current >= ClusterVersion::SIXTH
             && let Some(key) = self.takes.pollers.by_session.get(&session).cloned()
         {
@@ -204,7 +204,10 @@ impl State {
     /// Likewise, or else how many it has now, on all queues.
     pub(super) fn company_if_lost(&self, key: &PollerKey, session: SessionId) -> u32 {
         let attempts = |session| self.workers.entry(session).attempts() as u32;
-        self.company_at_loss(key, session).unwrap_or_else(|| self.takes.sessions_of(&key.worker).map(attempts).sum())
+        self.company_at_loss(key, session).unwrap_or_else(|| {
+            let strays = self.table.strays(&Process::Poller(key.worker.clone()));
+            strays + self.takes.sessions_of(&key.worker).map(attempts).sum::<u32>()
+        })
     }
 
     /// A lease of this session has lapsed. Returns how many jobs its worker had, on all queues, when the first did.

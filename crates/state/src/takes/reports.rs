@@ -7,7 +7,7 @@ use super::{
     HEARD, Taken,
     endings::{Outcome, superseded},
 };
-use crate::{Ending, State, Verdict};
+use crate::{Ending, State, Verdict, jobs::Event};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AttemptReport {
@@ -39,7 +39,7 @@ pub struct AttemptStatus {
 }
 
 impl AttemptReport {
-    fn check_sender(&self, Taken { poller, keys, .. }: &Taken) -> Result<(), Refusal> {
+    pub(super) fn check_sender(&self, Taken { poller, keys, .. }: &Taken) -> Result<(), Refusal> {
         if let Some(queues) = &self.queues {
             QueueScope(queues.clone()).check(&poller.queue)?;
         }
@@ -52,6 +52,9 @@ impl AttemptReport {
 
 impl State {
     pub(crate) fn report_attempt(&mut self, report: AttemptReport) -> Verdict {
+        if self.is_tabled(report.token) {
+            return self.take_call(report).map_or_else(Verdict::Refused, Verdict::Reported);
+        }
         if !self.takes.holds(report.token) {
             self.take_late_report(&report);
         }
@@ -75,7 +78,9 @@ impl State {
             held.claims = HEARD;
             self.stops.rows.late.remove(&(held.session, held.dispatch));
             let slot = self.job_held_under(token);
-            if let Some(timeout) = self.jobs.rows()[slot].timeout() {
+            if self.is_tabled(token) {
+                self.tell_attempt(slot, Event::Begin);
+            } else if let Some(timeout) = self.jobs.rows()[slot].timeout() {
                 self.set_deadline_in(slot, timeout);
             }
         }
@@ -117,7 +122,7 @@ impl State {
         self.report_ended(&report).map(|status| AttemptStatus { duplicate: false, ..status })
     }
 
-    fn report_ended(&self, report: &AttemptReport) -> Result<AttemptStatus, Refusal> {
+    pub(super) fn report_ended(&self, report: &AttemptReport) -> Result<AttemptStatus, Refusal> {
         let ended = self.takes.endings.find(report.token)?;
         report.check_sender(&ended.taken)?;
         match ended.outcome {

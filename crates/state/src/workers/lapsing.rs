@@ -1,12 +1,12 @@
 //! A session whose lease has run out while it had jobs. From cluster version 7 on.
 //!
 //! It gets no jobs, and is not listed, but its worker may resume it for as long as one of its attempts could be
-//! reinstated: see `jobs::lapses`.
+//! reinstated: see `jobs::table`.
 
 use gavel_types::{Sequence, SessionId};
 
 use super::{Life, Workers};
-use crate::{Dismissal, Effect, Ending, State, budget::Budget};
+use crate::{Dismissal, Effect, Ending, State, budget::Budget, jobs::Event};
 
 impl Workers {
     /// Whether the session is open, has a stream or may have one, and has not lapsed.
@@ -51,8 +51,8 @@ impl State {
     pub(crate) fn expire_worker(&mut self, session: SessionId) {
         let Some(entry) = self.workers.open(session).filter(|_| !self.has_lapsed(session)) else { return };
         self.head.annals.tally.workers_lost += 1;
-        let attempts = entry.attempts() as u32;
-        let has_jobs = attempts > 0 || self.lapses.dispatches(session, Sequence(0)).next().is_some();
+        let attempts = self.handlers(entry);
+        let has_jobs = attempts > 0 || self.first_silent_dispatch(session, Sequence(0)).is_some();
         if !(self.rules().workers_end_attempts() && has_jobs && self.workers.has_lease(session)) {
             return self.end_worker(session, Dismissal::Expired(session));
         }
@@ -67,6 +67,7 @@ impl State {
         if self.has_lapsed(session) {
             self.workers.set_life(session, Life::Open);
             self.lapses.note_return(session);
+            self.table.note_return(session);
         }
     }
 
@@ -80,6 +81,12 @@ impl State {
                 unreachable!("it is listed as lapsing")
             };
             let next = entry.running.iter_from(first).next();
+            let lingering = self.table.lingering(session, first).next();
+            if let Some((dispatch, token)) = lingering.filter(|&(it, _)| next.is_none_or(|(next, _)| it < next)) {
+                self.workers.set_life(session, Life::Lapsed { next_to_lapse: Some(dispatch.next()), attempts });
+                self.tell_row(token, Event::LeaseEnded(Ending::lost_among(attempts)));
+                continue;
+            }
             let next_to_lapse = next.map(|(dispatch, _)| dispatch.next());
             self.workers.set_life(session, Life::Lapsed { next_to_lapse, attempts });
             match next {
@@ -92,7 +99,7 @@ impl State {
     /// Ends a lapsed session once its worker has nothing to return for.
     pub(crate) fn end_worker_if_hopeless(&mut self, session: SessionId) {
         let has_only_lapses = self.has_lapsed(session) && !self.workers.lapsing.contains(&session);
-        if has_only_lapses && self.lapses.dispatches(session, Sequence(0)).next().is_none() {
+        if has_only_lapses && self.first_silent_dispatch(session, Sequence(0)).is_none() {
             self.end_worker(session, Dismissal::Expired(session));
         }
     }

@@ -201,6 +201,7 @@ impl Walk {
 
         let state = &log.state;
         assert!(state.lapses.rows.is_empty() && state.stops.rows.late.is_empty() && state.stops.next_timer().is_none());
+        assert!(state.table.rows.is_idle() && state.workers.completions.is_empty());
         assert_eq!(state.open_transactions(), 0);
         assert_eq!((state.concurrency_keys(), state.workers.rows().len(), state.job_bytes()), (0, 0, 0));
     }
