@@ -65,9 +65,9 @@ const BUGS: &[Bug] = &[
     },
     Bug {
         name: "attempts: a cancellation frees the key of a handler that has not stopped",
-        file: "state/src/jobs/stops.rs",
-        sound: "let is_awaited = self.ends_attempts(worker)",
-        broken: "let is_awaited = !PLANTED && self.ends_attempts(worker)",
+        file: "state/src/jobs/table/steps.rs",
+        sound: "let lingers = lingers &&",
+        broken: "let lingers = !PLANTED && lingers &&",
         caught_by: Tests { verdict: "must not overlap", ..JOB_CONTROLS },
     },
     Bug {

@@ -30,7 +30,7 @@ impl fmt::Display for Act {
 
 impl State {
     pub(super) fn cancel_by(&mut self, job: KeyId, row: Option<ShelvedJob>, by: Actor) -> Verdict {
-        let is_first = !self.jobs.has_deferred_cancellation(job);
+        let is_first = !self.has_deferred_cancellation(job);
         let verdict = match row {
             Some(row) => self.cancel_shelved(&row),
             None => self.cancel(job),

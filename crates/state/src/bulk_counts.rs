@@ -62,10 +62,10 @@ impl State {
             Command::CancelShelved(job) => Some(job.id()),
             _ => None,
         };
-        let is_repeat = cancelled.is_some_and(|job| self.jobs.has_deferred_cancellation(job));
+        let is_repeat = cancelled.is_some_and(|job| self.has_deferred_cancellation(job));
         let verdict = self.execute_rare(command);
         if matches!(verdict, Verdict::Accepted | Verdict::Done) && !is_repeat {
-            match cancelled.filter(|&job| self.jobs.has_deferred_cancellation(job)) {
+            match cancelled.filter(|&job| self.has_deferred_cancellation(job)) {
                 Some(job) => self.count_if_cancelled(job, bulk),
                 None => self.head.bulk_counts.count(bulk),
             }

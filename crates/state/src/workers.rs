@@ -30,7 +30,7 @@ pub(super) use seniority::SERIAL_AT_AGE_ZERO;
 pub(super) use timeouts::OverdueDispatches;
 
 use super::{
-    Dismissal, Dispatch, Effect, Ending, OpenWorker, Participant, State, Verdict, WorkerReview,
+    Dismissal, Dispatch, Effect, Ending, Intent, OpenWorker, Participant, State, Verdict, WorkerReview,
     audit::Indexes,
     budget::Budget,
     collections::{Places, Row, SequenceMap, Slot},
@@ -457,9 +457,13 @@ impl Workers {
 impl State {
     pub(super) fn open_worker(&mut self, OpenWorker { claim, queues, slots }: OpenWorker) -> Verdict {
         let earlier = self.worker_session(&claim.name).and_then(|session| self.workers.holder(session));
-        // A lapsed session keeps its name only until another process wants it.
-        let current = earlier.filter(|holder| holder.made(&claim) || !self.has_lapsed(holder.session));
-        if let Some(Err(why)) = current.map(|holder| self.check_seniority(holder, &claim)) {
+        // A lapsed session keeps its name only until a later process wants it. One that resumes is an earlier one.
+        let is_kept = self.rules().lapsed_workers_keep_their_names();
+        let is_earlier = is_kept && matches!(claim.intent, Intent::Resume(_));
+        let current = earlier.filter(|holder| holder.made(&claim) || is_earlier || !self.has_lapsed(holder.session));
+        if let Some(Err(why)) =
+            if is_kept { earlier } else { current }.map(|holder| self.check_seniority(holder, &claim))
+        {
             return Verdict::Dismissed(why);
         }
         let holder = match judge(current, &claim) {

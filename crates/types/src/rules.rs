@@ -24,6 +24,11 @@ impl Rules {
         self.0 >= ClusterVersion::EIGHTH
     }
 
+    /// A worker whose lease has run out keeps its name against an earlier process, for as long as it could return.
+    pub fn lapsed_workers_keep_their_names(self) -> bool {
+        self.0 >= ClusterVersion::EIGHTH
+    }
+
     /// A prepare names its transaction's shards, so a doubt after a restore waits for exactly those.
     pub fn prepares_name_their_shards(self) -> bool {
         self.0 >= ClusterVersion::SEVENTH

@@ -4,6 +4,7 @@ mod claims;
 mod gathering;
 mod imported;
 mod invitations;
+mod settlements;
 mod shelf;
 mod takes;
 mod threads;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use gavel_core::{
-    Decision, Index, JobSpec, KeyId, Keyed, Kind, LogTime, Name, Sequence, SessionId, Status, TransactionSpec,
+    Decision, Index, JobSpec, KeyId, Keyed, Kind, LogTime, Name, Sequence, SessionId, Status, Token, TransactionSpec,
     state::{Command, Dispatch, Effect, Order, QueueChange, QueueLimits},
 };
 
@@ -19,6 +19,10 @@ pub(super) struct ControlReferee {
     /// Every body that each transaction has been submitted with, if it has jobs or completes one.
     transactions: BTreeMap<KeyId, Vec<Keyed<TransactionSpec>>>,
     queues: BTreeMap<Name, Queue>,
+    /// The queue and the entry of each attempt that began under the table's rules.
+    attempts: BTreeMap<Token, (Name, Index)>,
+    /// Those that stand again in a queue which had no room for them.
+    surplus: BTreeMap<(SessionId, Sequence), Token>,
 }
 
 struct Job {
@@ -79,6 +83,7 @@ impl Queue {
 impl ControlReferee {
     pub(super) fn note_restore(&mut self, backup: Index) {
         self.jobs.retain(|_, job| job.saved <= backup);
+        self.surplus.clear();
         for job in self.jobs.values_mut() {
             job.delayed_until = None;
             job.due.take_if(|at| *at > backup);
@@ -120,15 +125,46 @@ impl Referee {
                     for queue in self.controls.queues.values_mut() {
                         queue.running.remove(&(session, number));
                     }
+                    self.controls.surplus.remove(&(session, number));
                 }
+                Effect::Reinstate(session, number, token) => self.note_return((session, number), token),
                 Effect::Dispatch(session, number) => {
                     let dispatch = self.log.model.dispatch(session, number);
                     self.check_limits(session, &dispatch);
                     self.check_first_start(KeyId::new(Kind::Job, &dispatch.job));
+                    if self.log.model.rules().attempts_have_rows() {
+                        self.controls.attempts.insert(dispatch.token, (dispatch.queue, position.index));
+                    }
                 }
                 _ => {}
             }
         }
+        for &token in self.controls.surplus.values() {
+            assert!(self.may_be_completed(token), "an attempt that returns must keep to its queue's limits");
+        }
+    }
+
+    fn note_return(&mut self, dispatch: (SessionId, Sequence), token: Token) {
+        let Some((name, began)) = self.controls.attempts.get(&token) else { return };
+        let queue = self.controls.queues.get_mut(name).expect("it has had a start");
+        queue.running.insert(dispatch);
+        let QueueLimits { paused, max_running, .. } = queue.limits();
+        // A limit that was lowered meanwhile ends no attempt, and a pause may have come later in this entry.
+        let changed = queue.limits.keys().next_back().copied().unwrap_or_default();
+        let is_full = changed < *began && max_running.is_some_and(|most| queue.running.len() as u32 > most);
+        if is_full || (paused && changed < self.log.model.applied()) {
+            self.controls.surplus.insert(dispatch, token);
+            self.count("attempts reinstated with no room");
+        }
+    }
+
+    /// Whether an undecided transaction would complete the attempt.
+    fn may_be_completed(&self, token: Token) -> bool {
+        let bodies = self.controls.transactions.values().flatten();
+        let mut completing = bodies.filter(|body| body.spec.completes.as_ref().is_some_and(|it| it.token == token));
+        completing.any(
+            |body| matches!(self.log.model.status(body.id), Some(Status::Transaction(it)) if it.decision.is_none()),
+        )
     }
 
     /// The submission's status, if its key is on record with its body.

@@ -5,11 +5,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use gavel_types::{
     AttemptError, ClusterVersion, Completion, JobSpec, JobState, KeyId, Keyed, Names, QueueScope, Sequence, SessionId,
+    Token,
 };
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use super::{Attempt, Event, Jobs, Phase, Setbacks, setbacks::Fate};
+use super::{Attempt, Event, Jobs, Phase, Setbacks, Stage, setbacks::Fate};
 use crate::{
     BulkId, Effect, Ending, OfferId, ROW_BYTES, State,
     collections::Slot,
@@ -94,11 +95,6 @@ impl Jobs {
         let is_alias = |&slot: &Slot| self.rows[slot].is_called(completion.job);
         let named = self.rows.find(completion.job).filter(holds_token);
         named.or_else(|| self.by_token.get(&completion.token).copied().filter(is_alias))
-    }
-
-    /// Whether the job has been cancelled, and stays open only until a transaction that would complete it is decided.
-    pub(crate) fn has_deferred_cancellation(&self, id: KeyId) -> bool {
-        self.rows.get(id).and_then(|job| job.attempt()?.pin.as_ref()).is_some_and(|pin| pin.cancelled)
     }
 
     pub(crate) fn is_pinned(&self, slot: Slot) -> bool {
@@ -286,6 +282,16 @@ impl State {
         fits
     }
 
+    /// Whether the job has been cancelled, and stays open only because a transaction or a result may have come first.
+    pub(crate) fn has_deferred_cancellation(&self, id: KeyId) -> bool {
+        let attempt = self.jobs.rows.get(id).and_then(|job| job.attempt());
+        attempt.is_some_and(|it| it.pin.as_ref().is_some_and(|pin| pin.cancelled) || self.is_recalled(it.token))
+    }
+
+    fn is_recalled(&self, token: Token) -> bool {
+        self.table.has_row(token) && matches!(self.stage_of(token), Stage::Recalled(_))
+    }
+
     /// For a job whose cancellation has just been deferred, and which may yet succeed.
     pub(crate) fn count_if_cancelled(&mut self, job: KeyId, bulk: BulkId) {
         let slot = self.jobs.rows.find(job).expect("a pinned attempt stays");
@@ -344,7 +350,7 @@ impl State {
             return Pinning::Taken;
         }
         // The attempt is over once its session is, although ending it may still be due work.
-        if self.workers.holder(attempt.worker).is_none() {
+        if self.workers.holder(attempt.worker).is_none() || self.is_recalled(attempt.token) {
             return Pinning::Stale;
         }
         if by.is_some_and(|by| !self.workers.is_among(attempt.worker, by)) {
@@ -392,6 +398,11 @@ impl State {
         let ending = match *pin.expect("a pinned attempt stays") {
             _ if committed => Ending::Succeeded(self.results.copy(completion.result)),
             Pin { deferred: Some(success @ Ending::Succeeded(_)), .. } => success,
+            Pin { cancelled: true, cancelled_in, deferred: None, is_ending_owed: true }
+                if self.is_tabled(completion.token) && !self.table.has_row(completion.token) =>
+            {
+                return self.tell_attempt(slot, Event::CancelledBehindAnEnding(cancelled_in));
+            }
             Pin { cancelled: true, cancelled_in, deferred, is_ending_owed } => {
                 cancelled_in.into_iter().for_each(|bulk| self.head.bulk_counts.count(bulk));
                 let may_still_run = !is_ending_owed && deferred.is_none_or(|ending| ending == Ending::Overran);

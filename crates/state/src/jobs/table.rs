@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use rows::{Process, Table, TableRows};
 
 use super::{START_WITHIN, STOP_WITHIN};
-use crate::Ending;
+use crate::{BulkId, Ending};
 
 /// A take's lease may last for hours, which a job that has timed out must not wait for.
 const LONGEST_WAIT_FOR_A_CALL: Duration = Duration::from_secs(10);
@@ -41,6 +41,8 @@ pub(crate) enum Stage {
     Silent(Silence),
     /// Its ending is recorded, and its handler has yet to stop.
     Lingering,
+    /// It has been cancelled, perhaps in bulk. But its worker had ended it first, and is to say how again.
+    Recalled(Option<BulkId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -80,6 +82,8 @@ pub(crate) enum Event {
     Completing,
     /// That has aborted, and no ending was held back.
     Aborted,
+    /// That has aborted, and held back both a cancellation and an earlier ending that there was no room to keep.
+    CancelledBehindAnEnding(Option<BulkId>),
     /// Its job, which was waiting, has started again or finished.
     Superseded,
     /// The cluster ends it: by a cancellation, a commit, or the end of its session.
@@ -152,6 +156,11 @@ fn step(stage: &Stage, event: &Event, facts: Facts) -> Step {
         ) => end(ending, *may_still_run),
         (Silent(silence), _) => step_in_silence(silence, event, facts),
 
+        (Running, CancelledBehindAnEnding(bulk)) => Step::Wait(Recalled(*bulk), STOP_WITHIN),
+        (Recalled(_), Report(ending)) if ending.is_result() => end(ending, false),
+        (Recalled(_), Life | End { ending: Ending::Cancelled, .. }) => Step::Stay,
+        (Recalled(_), Report(_) | Due | LeaseEnded(_) | End { .. }) => end(&Ending::Cancelled, false),
+
         (Sent | Running | Overdue, Begin) => Step::Start,
         // Its timeout has yet to start. The deadline is for a worker that repeats its take for ever.
         (Sent, Timeout) => Step::Wait(Sent, START_WITHIN + lease),
@@ -188,6 +197,8 @@ fn step(stage: &Stage, event: &Event, facts: Facts) -> Step {
 
         (Sent, Report(_) | Completing | Aborted)
         | (Running, Due)
+        | (Sent | Overdue | Stopping | Lingering, CancelledBehindAnEnding(_))
+        | (Recalled(_), Begin | Timeout | Completing | Aborted | Superseded | CancelledBehindAnEnding(_))
         | (Sent | Running | Overdue | Stopping, Superseded)
         | (Lingering, Begin | Timeout | Completing | Aborted | End { .. }) => {
             unreachable!("{event:?} cannot happen to an attempt that is {stage:?}")
@@ -231,7 +242,7 @@ fn step_in_silence(silence: &Silence, event: &Event, facts: Facts) -> Step {
         (Released, Superseded) if polls && is_leased => Step::Linger,
         (Released, Superseded) => Step::Over,
 
-        (Open | Surplus, Superseded) | (Released, Aborted) | (_, End { .. }) => {
+        (Open | Surplus, Superseded) | (Released, Aborted) | (_, End { .. } | CancelledBehindAnEnding(_)) => {
             unreachable!("{event:?} cannot happen to a silent attempt whose job is {job:?}")
         }
     }

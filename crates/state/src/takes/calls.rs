@@ -79,7 +79,7 @@ impl State {
         match self.stage_of(token) {
             Stage::Sent | Stage::Running | Stage::Overdue => Ok(()),
             Stage::Stopping => Err(Outcome::TimedOut.refusal()),
-            Stage::Silent(_) | Stage::Lingering => Err(Outcome::LeaseLapsed.refusal()),
+            Stage::Silent(_) | Stage::Lingering | Stage::Recalled(_) => Err(Outcome::LeaseLapsed.refusal()),
         }
     }
 }

@@ -17,7 +17,11 @@ thread_local! {
 
 /// Runs tests of [`Log::raised`] again, on a cluster that has not been raised.
 pub(super) fn run_at_version_5(tests: &[fn()]) {
-    VERSION.set(ClusterVersion::FIRST);
+    run_at_version(ClusterVersion::FIRST, tests);
+}
+
+pub(super) fn run_at_version(version: ClusterVersion, tests: &[fn()]) {
+    VERSION.set(version);
     tests.iter().for_each(|test| test());
     VERSION.set(ClusterVersion::NEWEST);
 }

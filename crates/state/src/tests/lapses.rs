@@ -192,3 +192,22 @@ fn an_attempt_that_is_reported_while_its_job_is_on_the_shelf_never_stands_again(
     log.finish_due_work();
     assert!(!log.state.awaited_dispatches(worker).contains(&Sequence(200)), "its worker has no more to say of it");
 }
+
+#[test]
+fn all_of_this_holds_by_the_rules_of_cluster_version_7_too() {
+    run_at_version(
+        ClusterVersion::SEVENTH,
+        &[
+            a_result_in_hand_is_taken_although_the_lease_and_the_timeout_have_passed,
+            a_worker_that_stays_away_is_given_up_and_an_outage_does_not_count,
+            a_process_that_takes_the_name_ends_the_wait,
+            a_later_attempt_supersedes_one_that_has_lapsed,
+            a_report_or_a_transaction_need_not_wait_for_the_claim,
+            a_job_moves_on_once_the_transaction_of_its_silent_worker_has_aborted,
+            a_queue_that_has_no_room_takes_only_the_result,
+            many_attempts_lapse_and_stand_again_a_few_in_each_entry_and_keep_their_slots,
+            a_session_that_is_resumed_before_the_leader_has_looked_has_a_lease_again,
+            an_attempt_that_is_reported_while_its_job_is_on_the_shelf_never_stands_again,
+        ],
+    );
+}

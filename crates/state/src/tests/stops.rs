@@ -164,3 +164,20 @@ fn a_restore_frees_the_key_of_a_handler_that_had_yet_to_stop() {
     log.restore(restores::plan(&log));
     assert_eq!(log.state.concurrency_keys(), 0);
 }
+
+#[test]
+fn all_of_this_holds_by_the_rules_of_cluster_version_7_too() {
+    run_at_version(
+        ClusterVersion::SEVENTH,
+        &[
+            a_handler_that_begins_late_has_its_whole_timeout,
+            the_backstop_asks_first_so_a_job_that_never_began_is_not_charged,
+            an_attempt_that_its_worker_does_not_time_is_timed_out_by_the_cluster,
+            an_attempt_that_began_before_the_declaration_is_the_workers_to_time,
+            a_key_a_slot_and_a_limit_are_each_held_until_the_handler_has_stopped_or_for_a_bounded_time,
+            a_job_with_a_key_does_not_run_beside_its_own_earlier_attempt_and_keeps_its_backoff,
+            a_cancellation_that_a_transaction_held_back_waits_only_for_a_handler_that_has_not_reported,
+            a_restore_frees_the_key_of_a_handler_that_had_yet_to_stop,
+        ],
+    );
+}

@@ -4,6 +4,8 @@ mod confirming;
 mod late;
 mod offers;
 mod silent;
+mod stories;
+mod table;
 mod walks;
 
 use super::*;

@@ -217,7 +217,7 @@ impl Table {
     fn by_dispatch(&mut self, row: &Row) -> Option<&mut ByDispatch> {
         match row.stage {
             _ if row.take.is_some() => None,
-            Stage::Sent | Stage::Running | Stage::Overdue => None,
+            Stage::Sent | Stage::Running | Stage::Overdue | Stage::Recalled(_) => None,
             Stage::Stopping => Some(&mut self.stopping),
             Stage::Silent(_) => Some(&mut self.silent),
             Stage::Lingering => Some(&mut self.lingering),

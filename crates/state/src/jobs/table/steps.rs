@@ -105,7 +105,7 @@ impl State {
         let job = slot.map(|slot| &self.jobs.rows[slot]);
         let is_leased = match (&row.take, &row.stage) {
             (None, _) => self.workers.has_lease(worker) && !self.workers.overdue.contains(worker, dispatch),
-            (Some(_), Stage::Sent) => false,
+            (Some(_), Stage::Sent | Stage::Recalled(_)) => false,
             (Some(_), Stage::Running | Stage::Overdue) => self.takes.has_lease(token),
             (Some(_), Stage::Stopping) => true,
             (Some(_), Stage::Silent(_) | Stage::Lingering) => row.lease.is_some(),
@@ -147,6 +147,7 @@ impl State {
                     (Stage::Stopping, None) => self.out.effects.push(Effect::Stop(worker, dispatch)),
                     // It owes no more heartbeats.
                     (Stage::Stopping, Some(_)) => self.takes.end_lease(token),
+                    (Stage::Recalled(_), _) => self.out.effects.push(Effect::RepeatEndings(worker)),
                     _ => {}
                 }
                 self.put_row(token, Some(Row { stage, due: self.deadline_in(wait), ..row }));
@@ -233,6 +234,9 @@ impl State {
                 self.put_row(token, None);
             }
             return;
+        }
+        if let (Stage::Recalled(Some(bulk)), Ending::Cancelled) = (&row.stage, &ending) {
+            self.head.bulk_counts.count(*bulk);
         }
         // Any other worker will never say that the handler has stopped.
         let lingers = lingers && (polls || self.ends_attempts(worker));

@@ -3,7 +3,7 @@
 use super::*;
 
 fn offered_to_a_confirming_worker(spec: JobSpec) -> (Log, Dispatch) {
-    let mut log = Log::at_version(ClusterVersion::SEVENTH);
+    let mut log = newest_log();
     log.enqueue("job", spec);
     let attempt = take_to_confirm(&mut log);
     (log, attempt)
@@ -111,4 +111,20 @@ fn a_worker_that_never_confirms_ends_no_other_workers_wait() {
     assert_eq!(log.ask(elsewhere), Ok(TakeProgress::Waiting));
     log.let_leases_lapse();
     assert_eq!(log.state.take_progress(id_of("other", "r"), None), TakeProgress::Waiting);
+}
+
+#[test]
+fn all_of_this_holds_by_the_rules_of_cluster_version_7_too() {
+    run_at_version(
+        ClusterVersion::SEVENTH,
+        &[
+            a_job_that_is_never_confirmed_goes_to_another_worker_uncharged,
+            a_confirmed_job_is_never_started_again,
+            its_timeout_runs_from_the_confirmation,
+            a_timeout_that_is_shorter_than_the_way_to_the_worker_does_not_keep_the_job_from_starting,
+            a_worker_that_repeats_its_take_for_ever_does_not_keep_a_job_that_has_a_timeout,
+            the_withdrawal_of_a_copy_that_does_not_confirm_leaves_a_confirmation_standing,
+            a_worker_that_never_confirms_ends_no_other_workers_wait,
+        ],
+    );
 }

@@ -141,3 +141,19 @@ fn a_cancelled_attempt_keeps_its_key_until_it_is_ended_or_falls_silent_or_for_a_
         assert_eq!((1..100).find(next_is_taken), Some(held_for));
     }
 }
+
+#[test]
+fn all_of_this_holds_by_the_rules_of_cluster_version_7_too() {
+    run_at_version(
+        ClusterVersion::SEVENTH,
+        &[
+            a_heartbeat_after_the_timeout_is_refused_and_the_ending_is_still_taken_for_a_lease,
+            a_repeated_take_starts_the_timeout_afresh,
+            a_worker_that_repeats_its_take_for_ever_does_not_keep_its_job_from_timing_out,
+            an_attempt_among_others_ends_soon_after_its_timeout_and_is_charged_only_if_its_worker_has_spoken_of_it,
+            a_result_is_taken_after_the_lease_unless_a_later_attempt_has_begun,
+            a_worker_that_stops_because_its_queue_had_no_room_for_it_does_not_fail_the_job,
+            a_cancelled_attempt_keeps_its_key_until_it_is_ended_or_falls_silent_or_for_a_bounded_time,
+        ],
+    );
+}

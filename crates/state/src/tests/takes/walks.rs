@@ -210,11 +210,11 @@ impl Walk {
 proptest! {
     #[test]
     fn attempts_end_soundly_in_any_order(
-        is_old in prop::bool::weighted(0.25),
+        version in prop::sample::select(&[ClusterVersion::SIXTH, ClusterVersion::SEVENTH, ClusterVersion::NEWEST, ClusterVersion::NEWEST]),
         steps in vec((0..25u8, 0..10_000usize), 0..120),
         restore in prop::option::weighted(0.25, any::<bool>()),
     ) {
-        let mut log = Log::at_version(if is_old { ClusterVersion::SIXTH } else { ClusterVersion::NEWEST });
+        let mut log = Log::at_version(version);
         let shard = log.shard("a");
         let (attempts, jobs, takes, directives, commands) = Default::default();
         let mut walk = Walk { log, shard, attempts, steps: 0, jobs, takes, directives, commands };
