@@ -38,12 +38,13 @@ pub enum RequestKind {
     ParticipantMessage,
 }
 
-/// A [`Request`] whose body is left as bytes.
+/// A [`Request`] whose body is left as bytes. It only routes: a replica acts on what its own decoder finds, and that
+/// refuses a request with two bodies.
 #[derive(Message)]
 struct Outline {
     #[prost(uint64, tag = 1)]
     id: u64,
-    #[prost(oneof = "Body", tags = "2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17")]
+    #[prost(oneof = "Body", tags = "2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19")]
     body: Option<Body>,
 }
 
@@ -81,6 +82,10 @@ enum Body {
     TakeJob(Bytes),
     #[prost(bytes = "bytes", tag = 17)]
     ReportAttempt(Bytes),
+    #[prost(bytes = "bytes", tag = 18)]
+    DoomBranch(Bytes),
+    #[prost(bytes = "bytes", tag = 19)]
+    AskAboutBranch(Bytes),
 }
 
 /// The way from a `SubmitTransactionRequest` to its `completes`.
@@ -121,7 +126,9 @@ impl EncodedRequest {
             Some(Body::GetTransaction(_) | Body::GetJob(_)) => RequestKind::Read,
             Some(Body::SubmitTransaction(it)) if completes_a_job(it.clone()) => RequestKind::Completion,
             Some(Body::SubmitTransaction(_)) => RequestKind::Transaction,
-            Some(Body::SubmitJob(_) | Body::CancelJob(_)) | None => RequestKind::Write,
+            Some(Body::SubmitJob(_) | Body::CancelJob(_) | Body::DoomBranch(_) | Body::AskAboutBranch(_)) | None => {
+                RequestKind::Write
+            }
             Some(
                 Body::OpenShard(_)
                 | Body::ShardReport(_)
@@ -162,11 +169,20 @@ mod tests {
     use super::*;
     use crate::request;
 
+    fn empty_body(tag: u32) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        prost::encoding::bytes::encode(tag, &Bytes::new(), &mut bytes);
+        bytes
+    }
+
+    /// The tags come from the whole decoder, so a body that the outline lacks cannot be missed.
     #[test]
-    fn the_outline_agrees_with_the_whole_message_on_every_kind() {
-        for tag in 2..20u8 {
-            let bytes =
-                Bytes::from(if tag < 16 { vec![8, 7, tag << 3 | 2, 0] } else { vec![8, 7, tag << 3 | 2, 1, 0] });
+    fn the_outline_agrees_with_the_whole_message_on_every_pair_of_bodies() {
+        let is_body = |&tag: &u32| Request::decode(&empty_body(tag)[..]).is_ok_and(|request| request.body.is_some());
+        let tags = Vec::from_iter((1..1000).filter(is_body));
+        assert!(tags.len() >= 18);
+        for (first, last) in tags.iter().flat_map(|&first| tags.iter().map(move |&last| (first, last))) {
+            let bytes = Bytes::from([vec![8, 7], empty_body(first), empty_body(last)].concat());
             let expected = match Request::decode(bytes.clone()).unwrap().body {
                 Some(request::Body::Hello(hello)) => RequestKind::Hello(Box::new(hello)),
                 Some(request::Body::Moved(_)) => RequestKind::Moved,
@@ -181,7 +197,7 @@ mod tests {
                 Some(_) => RequestKind::ParticipantMessage,
             };
             let read = EncodedRequest::read(bytes).unwrap();
-            assert_eq!((read.id, read.kind), (7, expected), "field {tag}");
+            assert_eq!((read.id, read.kind), (7, expected), "fields {first} and {last}");
         }
     }
 }

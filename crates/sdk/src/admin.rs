@@ -224,8 +224,9 @@ impl Admin {
     /// What a restore has lost, and what it has left for a person to settle.
     pub async fn doubts(&self) -> Result<ListDoubtsResponse, Problem> {
         let mut listed = self.0.clone().list_doubts(ListDoubtsRequest::default()).await?.into_inner();
-        while let Some(after) = listed.doubts.last().map(|doubt| doubt.key.clone()) {
-            let page = self.0.clone().list_doubts(ListDoubtsRequest { after }).await?.into_inner().doubts;
+        while let Some(last) = listed.doubts.last() {
+            let next = ListDoubtsRequest { after: last.key.clone(), after_origin: last.origin.clone() };
+            let page = self.0.clone().list_doubts(next).await?.into_inner().doubts;
             if page.is_empty() {
                 break;
             }

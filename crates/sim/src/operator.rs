@@ -60,7 +60,7 @@ impl World {
             let earlier = self.operator.verdicts.get(&doubt.key).copied();
             let Some(commit) = earlier.or_else(|| self.reach_verdict(&doubt)) else { continue };
             let despite_silent_shards = self.operator.must_vouch_for_shards && !self.awaits_inventories();
-            self.give_order(machine, Order::Settle { key: doubt.key, commit, despite_silent_shards });
+            self.give_order(machine, Order::Settle { key: doubt.qualified_key(), commit, despite_silent_shards });
         }
     }
 
@@ -110,7 +110,7 @@ impl World {
     }
 
     /// Returns whether to commit, unless it is too early to say.
-    fn reach_verdict(&mut self, Doubt { key, is_in_backup, parts }: &Doubt) -> Option<bool> {
+    fn reach_verdict(&mut self, Doubt { key, is_in_backup, parts, .. }: &Doubt) -> Option<bool> {
         let has_committed = (0..self.env.profile.shards).any(|party| self.parties[party].shard().has_committed(key));
         // A shard that has not reported is not fenced, and may yet take a commit from the lost cluster.
         let names_its_shards = self.env.referee.log.model.rules().prepares_name_their_shards();

@@ -4,7 +4,8 @@
 
 use std::collections::BTreeSet;
 
-use gavel_types::{ClusterVersion, Tag, Tagged};
+use gavel_types::{ClusterVersion, KeyId, Tag, Tagged};
+use rpds::RedBlackTreeSetSync;
 use serde::{Serialize, de::DeserializeOwned};
 
 use super::{
@@ -30,6 +31,8 @@ const OWN_CHANGES: Tag<OwnChanges> = Tag::new(ClusterVersion::SIXTH, 113);
 const STOPS: Tag<StopRows> = Tag::new(ClusterVersion::SEVENTH, 40);
 const LAPSES: Tag<LapseRows> = Tag::new(ClusterVersion::SEVENTH, 41);
 const TAKING_BRANCHES: Tag<BTreeSet<ShardId>> = Tag::new(ClusterVersion::SEVENTH, 42);
+const ORIGINS_AFTER: Tag<u64> = Tag::new(ClusterVersion::EIGHTH, 260);
+const COMPLETED_BY_VERDICTS: Tag<RedBlackTreeSetSync<KeyId>> = Tag::new(ClusterVersion::EIGHTH, 261);
 
 impl State {
     pub(super) fn all_additions(&self) -> Tagged {
@@ -46,6 +49,8 @@ impl State {
         self.head
             .additions
             .clone()
+            .with(&ORIGINS_AFTER, self.transactions.origins_after)
+            .with(&COMPLETED_BY_VERDICTS, Some(self.jobs.verdicts.committed.clone()).filter(|ids| !ids.is_empty()))
             .with(&SCHEDULE_EDITS, edits)
             .with(&OWN_CHANGES, own_changes)
             .with(&OFFERS, offers)
@@ -62,6 +67,9 @@ impl State {
     }
 
     pub(super) fn restore_additions(&mut self) {
+        self.transactions.origins_after = self.head.additions.get(&ORIGINS_AFTER);
+        self.take_addition(&ORIGINS_AFTER);
+        self.jobs.verdicts.committed = self.take_addition(&COMPLETED_BY_VERDICTS);
         self.lost_keys = self.take_addition(&LOST_KEYS);
         let edits = self.take_addition(&SCHEDULE_EDITS);
         self.head.schedules.restore_edits(edits);

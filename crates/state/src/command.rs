@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use super::{
-    AttemptReport, BulkId, OfferId, OtherShards, Page, Parcel, QueueChange, RemovalMark, ScheduleChange, ShelvedJob,
-    Take, TakeId, Tick, Trouble, parcel::ParcelView, shards::StoredHeld,
+    AttemptReport, BulkId, Context, OfferId, Page, Parcel, QueueChange, RemovalMark, ScheduleChange, ShelvedJob, Take,
+    TakeId, Tick, Trouble, parcel::ParcelView, shards::StoredHeld,
 };
 
 /// Tells a batch from the entries that consensus writes for itself, and from format 4's, which start with `B`.
@@ -321,7 +321,7 @@ pub struct Held {
     pub key: Key,
     pub voted_yes: bool,
     /// Absent before cluster version 7, if the part was prepared before that, or if the shard's library is of 0.3.0.
-    pub other_shards: Option<OtherShards>,
+    pub context: Option<Context>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

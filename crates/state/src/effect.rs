@@ -78,7 +78,7 @@ pub struct Delivery {
     /// For a prepare, how long remains until the vote timeout.
     pub vote_within: Duration,
     /// For a prepare, from cluster version 7.
-    pub other_shards: Option<crate::OtherShards>,
+    pub context: Option<crate::Context>,
     pub trace: Option<Box<Trace>>,
 }
 

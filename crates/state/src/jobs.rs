@@ -14,6 +14,7 @@ mod setbacks;
 pub(crate) mod shelf;
 mod stops;
 mod timers;
+mod verdicts;
 
 use bytes::Bytes;
 use gavel_types::{
@@ -60,6 +61,7 @@ pub(super) struct Jobs {
     pub(super) concurrency: ConcurrencyKeys,
     pub(super) shelf: Shelf,
     holds: Holds,
+    pub(super) verdicts: verdicts::Verdicts,
     /// The running jobs that a completion cannot find by their ids: see [`Job::has_alias`].
     by_token: HashMap<Token, Slot>,
     bytes: usize,

@@ -90,7 +90,7 @@ pub use queue_names::check_queue_name;
 pub use queues::{Failures, QueueChange, QueueCounts, QueueLimits, QueueSummary};
 pub use restoration::{KeyDigest, Restoration, RestorePlan, key_digest};
 pub use schedules::{Schedule, ScheduleChange, Tick, TickKind};
-pub use shards::{Hindrance, OtherShards, Removal, RemovalMark, ShardSummary, Trouble, UnappliedPart};
+pub use shards::{Context, Hindrance, Origin, Removal, RemovalMark, ShardSummary, Trouble, UnappliedPart};
 pub use survey::*;
 pub use takes::{AttemptReport, AttemptState, AttemptStatus, OfferId, Take, TakeId, TakeProgress};
 pub use transactions::{Doubt, Evidence};

@@ -11,12 +11,12 @@ mod identity;
 mod lost_keys;
 mod points;
 mod reopening;
+mod verdicts;
 
 use std::{sync::Arc, time::Duration};
 
 use gavel_types::{
-    ClusterVersion, Epoch, KeyId, Kind, Lineage, LogTime, Member, PageNumber, ReplicaId, Roster, SessionId, Token,
-    UnixMillis,
+    ClusterVersion, Epoch, KeyId, Lineage, LogTime, Member, PageNumber, ReplicaId, Roster, SessionId, Token, UnixMillis,
 };
 use rpds::{RedBlackTreeMapSync, RedBlackTreeSetSync};
 use serde::{Deserialize, Serialize};
@@ -25,6 +25,7 @@ pub(crate) use lost_keys::LostKeys;
 pub use lost_keys::{KeyDigest, key_digest};
 pub(crate) use points::RestorePoint;
 pub(crate) use reopening::NEVER;
+pub(crate) use verdicts::verdict_id;
 
 use super::{Head, Image, State, Wish};
 use crate::{Finished, Page, Snapshot};
@@ -92,62 +93,21 @@ pub struct Restoration {
     numbered_from: u64,
     /// How far the lost cluster's numbers were ahead of its time. It is taken once the new replicas have all joined.
     lost_lead: Option<u64>,
-    /// Whether each doubt that has been settled commits. One that only shards knew of is here from the start.
+    /// Whether each doubt that has been settled commits, and what else `verdicts.rs` remembers of doubts.
     /// The map is persistent, or the first change after each snapshot would copy all of it.
     verdicts: RedBlackTreeMapSync<KeyId, Option<bool>>,
     /// The doubts of which some shard holds parts from two transactions, so that a commit would take effect twice.
+    /// Also the summaries of keys that several origins share.
     #[serde(default)]
     held_twice: RedBlackTreeSetSync<KeyId>,
-}
-
-/// Two transactions from format 4 may differ only in their keys' letter case, and each needs a verdict of its own.
-pub(super) fn verdict_id(key: &str) -> KeyId {
-    KeyId::as_written(Kind::Transaction, key)
 }
 
 impl Restoration {
     /// How far an operator's time may be from a machine's, or from the cluster's.
     pub const CLOCK_TOLERANCE: Duration = Duration::from_secs(60);
 
-    /// Whether a transaction with this key has been in doubt. Verdicts go by a key's exact text, as shards list it.
-    pub(super) fn has_doubted(&self, kind: Kind, key: &str) -> bool {
-        kind == Kind::Transaction
-            && !self.verdicts.is_empty()
-            && KeyId::of_each_spelling(kind, key).iter().any(|id| self.verdicts.contains_key(id))
-    }
-
-    /// Remembers a key that only a shard knew of. It `is_repeat` if that shard holds two transactions under it.
-    pub(super) fn note_stray(&mut self, key: &str, is_repeat: bool) {
-        // A repeat in any letter case must be refused.
-        for id in [verdict_id(key), KeyId::new(Kind::Transaction, key)] {
-            if !self.verdicts.contains_key(&id) {
-                self.verdicts.insert_mut(id, None);
-            }
-        }
-        if is_repeat {
-            self.held_twice.insert_mut(verdict_id(key));
-        }
-    }
-
-    pub(super) fn is_held_twice(&self, key: &str) -> bool {
-        self.held_twice.contains(&verdict_id(key))
-    }
-
-    /// Whether the doubt with this key commits, if it has been settled.
-    pub(super) fn verdict_on(&self, key: &str) -> Option<bool> {
-        *self.verdicts.get(&verdict_id(key))?
-    }
-
-    pub(super) fn record_verdict(&mut self, key: &str, commit: bool) {
-        self.verdicts.insert_mut(verdict_id(key), Some(commit));
-    }
-
     pub(super) fn planned_size(&self) -> usize {
         1 + self.newcomers.len()
-    }
-
-    pub fn doubts_remembered(&self) -> usize {
-        self.verdicts.size()
     }
 }
 

@@ -2,10 +2,10 @@
 
 mod backlog;
 mod census;
+mod context;
 mod forgetting;
 mod inventory;
 mod nonce;
-mod other_shards;
 mod quarantine;
 mod removal;
 mod trouble;
@@ -21,10 +21,10 @@ use gavel_types::{ClusterVersion, Code, Epoch, LogTime, Name, Refusal, Sequence,
 use serde::{Deserialize, Serialize};
 
 use backlog::Backlog;
+pub use context::{Context, Origin};
+pub(super) use context::{ORIGIN_MARK, StoredHeld};
 pub(super) use forgetting::Tombstones;
 use inventory::{Listed, Listing};
-pub use other_shards::OtherShards;
-pub(super) use other_shards::StoredHeld;
 use quarantine::Comparison;
 pub(super) use removal::Removals;
 pub use removal::{Removal, RemovalMark, UnappliedPart};
@@ -546,8 +546,7 @@ impl State {
             if let Some(delivery) = &mut delivery {
                 delivery.issued_at = self.with_count(delivery.issued_at);
                 if matches!(delivery.step, Step::Prepare(_)) && self.rules().prepares_name_their_shards() {
-                    let names = self.transactions.other_shards(part).map(|other| self.shards.name(other).as_str());
-                    delivery.other_shards = Some(OtherShards::new(names));
+                    delivery.context = Some(self.context_of(part));
                 }
             }
             (number, delivery)

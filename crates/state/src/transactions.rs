@@ -5,6 +5,7 @@ mod branches;
 mod doubts;
 mod format4;
 mod interventions;
+mod origins;
 mod queries;
 mod row;
 mod submitted;
@@ -17,6 +18,7 @@ pub(super) use begin::{Candidate, PartShards, voting_bytes};
 pub(super) use doubts::Finding;
 pub use doubts::{Doubt, Evidence};
 pub(super) use format4::OldTransaction;
+pub(super) use origins::split_name;
 use row::{Body, Part, Phase, Stage, Voting};
 pub(super) use row::{PartRef, Transaction};
 
@@ -51,11 +53,13 @@ pub(super) struct Transactions {
     bytes: usize,
     /// How much of that is in strays.
     stray_bytes: usize,
+    /// The last serial before cluster version 8. Later rows have origins.
+    pub(super) origins_after: Option<u64>,
 }
 
 impl Transactions {
     pub(super) fn note_indexes(&self, indexes: &mut Indexes) {
-        let Self { rows, lanes, deadlines, doubts, reserved_job_keys, branch_names: _, bytes, stray_bytes } = self;
+        let Self { rows, lanes, deadlines, doubts, reserved_job_keys, bytes, stray_bytes, .. } = self;
         indexes.note("transactions' bytes", (bytes, stray_bytes));
         indexes.note("votes' deadlines", Vec::from_iter(lanes.iter(deadlines)));
         indexes.note("doubts", doubts);
@@ -128,8 +132,17 @@ impl State {
     }
 
     fn index_transaction(&mut self, slot: Slot) {
-        let Transactions { rows, lanes, deadlines, doubts, reserved_job_keys, branch_names, bytes, stray_bytes } =
-            &mut self.transactions;
+        let Transactions {
+            rows,
+            lanes,
+            deadlines,
+            doubts,
+            reserved_job_keys,
+            branch_names,
+            bytes,
+            stray_bytes,
+            origins_after,
+        } = &mut self.transactions;
         rows.table().soon_filled().inspect(|&soon| lanes.prefetch(soon));
         let transaction = &rows[slot];
         *bytes += transaction.bytes;
@@ -138,7 +151,8 @@ impl State {
             *bytes -= voting.unused_bytes as usize;
             lanes.put(deadlines, Rank::by_time(voting.due, transaction.serial), slot);
         } else if transaction.phase.is_in_doubt() {
-            doubts.add(transaction, slot);
+            self.jobs.verdicts.note_doubt(transaction.job_of_stray());
+            doubts.add(transaction.origin(*origins_after).name_doubt(&transaction.key), transaction, slot);
         } else if let Some(name) = transaction.branch() {
             branch_names.insert(name.id, slot);
         }
@@ -232,8 +246,8 @@ impl State {
         let holds_jobs = decision == Decision::Commit && self.head.versions.current >= ClusterVersion::SIXTH;
         transaction.bytes = transaction.bytes_once_decided() + if holds_jobs { job_bytes } else { 0 };
         self.transactions.bytes = self.transactions.bytes - bytes_before + transaction.bytes;
-        if let Phase::Stray(others) = &transaction.phase {
-            self.transactions.stray_bytes -= others.context().len();
+        if let Phase::Stray(context) = &transaction.phase {
+            self.transactions.stray_bytes -= context.as_bytes().len();
         }
         for (position, part) in (0..).zip(&mut transaction.parts).filter(|(_, part)| !part.is_applied()) {
             if part.is_owed() {

@@ -7,7 +7,7 @@
 use gavel_types::{ClusterVersion, Code, Index, LogTime, Refusal, Rules};
 use serde::{Deserialize, Serialize};
 
-use super::{Order, State, Verdict};
+use super::{Order, State, Verdict, transactions::split_name};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Versions {
@@ -62,6 +62,7 @@ impl Order {
             Self::WithToken(_, order) => order.version().max(ClusterVersion::SIXTH),
             Self::EndBulk(_) | Self::RemoveIfSpare { .. } | Self::NoteLostKeys(_) => ClusterVersion::SIXTH,
             Self::VouchErased => ClusterVersion::SEVENTH,
+            Self::Settle { key, .. } if split_name(key).1.is_some() => ClusterVersion::EIGHTH,
             Self::Schedule(change) => change.spec.as_ref().map(|spec| spec.job.options.version()).unwrap_or_default(),
             Self::Revoke(_)
             | Self::Add { .. }
@@ -103,6 +104,9 @@ impl State {
         }
         if Rules::of(version).workers_end_attempts() && !self.rules().workers_end_attempts() {
             self.stops.note_raise(self.head.counters.token);
+        }
+        if Rules::of(version).doubts_name_one_transaction() {
+            self.transactions.origins_after.get_or_insert(self.head.counters.operations);
         }
         self.head.versions = Versions { current: version, proposed: None };
         self.time_busy_pollers();

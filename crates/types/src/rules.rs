@@ -24,6 +24,11 @@ impl Rules {
         self.0 >= ClusterVersion::SEVENTH
     }
 
+    /// A prepare also gives its transaction's origin and the job that it completes, and a verdict binds only those.
+    pub fn doubts_name_one_transaction(self) -> bool {
+        self.0 >= ClusterVersion::EIGHTH
+    }
+
     /// A client may use a tick's key with something added. See [`extends_a_tick`](crate::extends_a_tick).
     pub fn keys_may_extend_ticks(self) -> bool {
         self.0 >= ClusterVersion::SEVENTH

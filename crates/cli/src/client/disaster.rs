@@ -84,6 +84,9 @@ pub struct Settle {
     #[arg(required_unless_present = "from", requires = "outcome")]
     key: Option<String>,
     outcome: Option<Outcome>,
+    /// Which transaction is meant, if `gavel cluster doubts` gives its key an origin
+    #[arg(long, value_name = "HEX", requires = "key")]
+    origin: Option<String>,
     /// Settle many, from a file whose lines are `commit KEY` or `abort KEY`. It is safe to run again
     #[arg(long, value_name = "FILE", conflicts_with = "key")]
     from: Option<PathBuf>,
@@ -276,7 +279,11 @@ fn describe_doubts(list: &ListDoubtsResponse) -> String {
             Vec::from_iter(doubt.parts.iter().map(|part| format!("{}: {}", part.shard, part.evidence().name())));
         let (begun, more) =
             if doubt.in_backup { ("before the backup", "") } else { ("after the backup", ", perhaps others") };
-        format!("{}\t{begun}\t{}{more}", cell(&doubt.key), cell(parts.join(", ")))
+        let origin = match doubt.origin.as_str() {
+            "" => String::new(),
+            origin => format!("; another transaction had this key, so give --origin {}", cell(origin)),
+        };
+        format!("{}\t{begun}\t{}{more}{origin}", cell(&doubt.key), cell(parts.join(", ")))
     }));
     table(rows)
 }
@@ -293,8 +300,8 @@ impl Settle {
     }
 
     fn request(&self, key: &str, outcome: Outcome) -> SettleRequest {
-        let despite_silent_shards = self.despite_silent_shards;
-        SettleRequest { key: key.into(), commit: outcome == Outcome::Commit, despite_silent_shards }
+        let (despite_silent_shards, origin) = (self.despite_silent_shards, self.origin.clone().unwrap_or_default());
+        SettleRequest { key: key.into(), commit: outcome == Outcome::Commit, despite_silent_shards, origin }
     }
 
     /// Nothing is sent unless every line is understood. One that is refused does not hold up the rest.

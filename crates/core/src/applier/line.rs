@@ -252,8 +252,8 @@ impl Line {
         state.prefetch_deliveries(shard, self.next);
         let earlier = batch.deliveries.len();
         for (number, delivery) in state.deliveries_from(shard, self.next) {
-            let payload_bytes = if let Some(Delivery { step: Step::Prepare(payload), other_shards, .. }) = &delivery {
-                payload.len() + other_shards.as_ref().map_or(0, |others| others.context().len())
+            let payload_bytes = if let Some(Delivery { step: Step::Prepare(payload), context, .. }) = &delivery {
+                payload.len() + context.as_ref().map_or(0, |context| context.as_bytes().len())
             } else {
                 0
             };

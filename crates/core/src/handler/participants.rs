@@ -16,8 +16,8 @@ use crate::{
     CallerId, ClientKeyedMap, Code, Refusal, Sequence, SessionId,
     mail::{HandlerToApplier, HandlerToReplica, Waiter},
     state::{
-        Ending, Grant, Intent, Inventory, OpenWorker, Outgoing, ParcelWriter, Participant, PoolId, ShardReport,
-        WorkerReport,
+        Context, Ending, Grant, Intent, Inventory, OpenWorker, Outgoing, ParcelWriter, Participant, PoolId,
+        ShardReport, WorkerReport,
     },
     work_batch::WorkBatch,
 };
@@ -121,9 +121,11 @@ impl Handler {
     }
 
     pub(super) fn take_inventory(&mut self, from: Reporter, mut inventory: Inventory) {
-        // Shards hold contexts before cluster version 7 if a backup from before the raise has been restored.
+        // Shards hold contexts of a later cluster version if a backup from before the raise has been restored.
         if !self.view.versions().rules().prepares_name_their_shards() {
-            inventory.held.iter_mut().for_each(|held| held.other_shards = None);
+            inventory.held.iter_mut().for_each(|held| held.context = None);
+        } else if !self.view.versions().rules().doubts_name_one_transaction() {
+            inventory.held.iter_mut().flat_map(|held| &mut held.context).for_each(Context::forget_origin);
         }
         if let Some(Grant { participant: Participant::Shard(shard), session, .. }) = self.participants.grant(from.id) {
             let follow_up = FollowUp::Verdict(Waiter::Inventory(from.id));

@@ -792,7 +792,7 @@ fn no_flood_of_a_participants_messages_holds_up_calls_or_other_participants() {
         })
     };
     let vote = (Sequence(9), Vote::new(true, (&bytes::Bytes::from(vec![0; 4096])).into()));
-    let held = Held { part: Sequence(1), key: "k".repeat(255).as_str().into(), voted_yes: true, other_shards: None };
+    let held = Held { part: Sequence(1), key: "k".repeat(255).as_str().into(), voted_yes: true, context: None };
     let claim = Claim { name: FLOODER.to_string().into(), incarnation: 1, serial: 0, intent: Intent::StartIfFree };
     let queues = Vec::from_iter((0..1024).map(|n| format!("{n:x<128}").into()));
     let floods = [

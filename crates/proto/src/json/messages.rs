@@ -135,7 +135,7 @@ object!(ListDoubtsResponse, |list| {
     backup_time_ms, restore_time_ms, lost_jobs, lost_deliveries, silent_shards, total, doubts, held_jobs, cut_off_ms,
 });
 
-object!(list_doubts_response::Doubt, |doubt| { key, in_backup, parts });
+object!(list_doubts_response::Doubt, |doubt| { key, in_backup, parts, origin });
 
 object!(list_doubts_response::Part, |part| { shard, evidence: part.evidence().name() });
 

@@ -9,7 +9,7 @@ use std::{
 
 use gavel_core::{
     Key, Refusal, Replica, Snapshot, UnixMillis,
-    state::{Doubt, Evidence, Order, State},
+    state::{Doubt, Evidence, Order, Origin, State},
 };
 use gavel_proto::{self as proto, BackupChunk, Code, Problem, list_doubts_response as listed};
 use gavel_storage::{
@@ -131,14 +131,16 @@ impl Service {
         }
     }
 
-    pub(super) async fn doubts(&self, after: String) -> Result<proto::ListDoubtsResponse> {
+    pub(super) async fn doubts(&self, page: proto::ListDoubtsRequest) -> Result<proto::ListDoubtsResponse> {
+        let after = qualify(page.after.into(), &page.after_origin)?;
         self.catch_up().await?;
-        self.inspect_state(move |state| list_doubts(state, after.into())).await
+        self.inspect_state(move |state| list_doubts(state, after)).await
     }
 
     pub(super) async fn settle(&self, caller: &Caller, settle: proto::SettleRequest) -> Result<proto::SettleResponse> {
-        let proto::SettleRequest { key, commit, despite_silent_shards } = settle;
-        self.order(caller, Order::Settle { key: wire::key(&key)?, commit, despite_silent_shards }).await?;
+        let proto::SettleRequest { key, commit, despite_silent_shards, origin } = settle;
+        let key = qualify(wire::key(&key)?, &origin)?;
+        self.order(caller, Order::Settle { key, commit, despite_silent_shards }).await?;
         Ok(proto::SettleResponse {})
     }
 
@@ -151,6 +153,14 @@ impl Service {
         self.inspect_state(|state| proto::ListDoubtsResponse { doubts: Vec::new(), ..list_doubts(state, Key::new()) })
             .await
     }
+}
+
+fn qualify(key: Key, origin: &str) -> Result<Key> {
+    if origin.is_empty() {
+        return Ok(key);
+    }
+    let invalid = |()| Problem::new(Code::Invalid, "an origin is 16 hex digits, as `gavel cluster doubts` gives it");
+    Ok(origin.parse::<Origin>().map_err(invalid)?.qualify(&key))
 }
 
 fn list_doubts(state: &State, after: Key) -> proto::ListDoubtsResponse {
@@ -174,7 +184,7 @@ fn list_doubts(state: &State, after: Key) -> proto::ListDoubtsResponse {
     }
 }
 
-fn describe(Doubt { key, is_in_backup, parts }: Doubt) -> listed::Doubt {
+fn describe(Doubt { key, origin, is_in_backup, parts }: Doubt) -> listed::Doubt {
     let parts = parts.into_iter().map(|(shard, evidence)| {
         let evidence = match evidence {
             Evidence::NotReported => proto::Evidence::NotReported,
@@ -185,5 +195,6 @@ fn describe(Doubt { key, is_in_backup, parts }: Doubt) -> listed::Doubt {
         };
         listed::Part { shard: shard.into(), evidence: evidence.into() }
     });
-    listed::Doubt { key: key.into_string(), in_backup: is_in_backup, parts: parts.collect() }
+    let origin = origin.map(|origin| origin.to_string()).unwrap_or_default();
+    listed::Doubt { key: key.into_string(), origin, in_backup: is_in_backup, parts: parts.collect() }
 }

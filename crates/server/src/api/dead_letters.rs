@@ -242,8 +242,9 @@ impl Service {
             let detail = format!("job {key:?} is {state}; only failed and lost jobs can be {verb}");
             return Err(Problem::new(Code::Invalid, detail));
         };
-        let record = self.read_keys(move |keys| keys.get(id)).await?.expect("a failed or lost job's record is kept");
-        Ok(Unfinished::of(&record))
+        // One that 0.1.0 stored can expire between the two reads.
+        let expired = || Problem::new(Code::KeyExpired, format!("job {key:?} has just expired"));
+        Ok(Unfinished::of(&self.read_keys(move |keys| keys.get(id)).await?.ok_or_else(expired)?))
     }
 
     async fn stored_retry(&self, job: KeyId) -> Result<Option<Retry>> {

@@ -201,7 +201,7 @@ impl gavel_server::Gavel for Grpc {
     }
 
     async fn list_doubts(&self, request: Request<ListDoubtsRequest>) -> Answer<ListDoubtsResponse> {
-        answer(self.replica()?.service.doubts(request.into_inner().after).await)
+        answer(self.replica()?.service.doubts(request.into_inner()).await)
     }
 
     async fn settle(&self, request: Request<SettleRequest>) -> Answer<SettleResponse> {

@@ -78,7 +78,9 @@ impl UnaryCalls {
             return Err(Problem::new(Code::Overloaded, detail));
         }
         let request = decode::relayed(item.bytes)?;
-        let Some(request::Body::Unary(call)) = request.body else { unreachable!("its outline had this body") };
+        let Some(request::Body::Unary(call)) = request.body else {
+            return Err(Problem::new(Code::Invalid, "this request has another body than `unary`; give it one"));
+        };
 
         // A restored cluster cannot know what an earlier copy of the call did.
         if !call.is_read() && ![0, gateway.with(|gateway| gateway.latest_lineage())].contains(&request.lineage) {

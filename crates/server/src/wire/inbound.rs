@@ -8,7 +8,7 @@ use gavel_core::{
     Retries, Sequence, SessionId, Token, TransactionSpec, UnixMillis, Vote, derived_job_key, first_repeat,
     handler::{Action, Call, Request},
     state::{
-        Claim, Ending, Held, Intent, Inventory, OpenShard, OpenWorker, OtherShards, Receipts, SavedClaim, ShardReport,
+        Claim, Context, Ending, Held, Intent, Inventory, OpenShard, OpenWorker, Receipts, SavedClaim, ShardReport,
         WorkerReport,
     },
 };
@@ -382,8 +382,8 @@ fn inventory(proto::Inventory { highest, held, total }: proto::Inventory) -> Res
         return Err(invalid(format!("an inventory lists at most {} parts", limits::INVENTORY_PARTS)));
     }
     let held = held.into_iter().map(|proto::inventory::Held { part, transaction_key, voted_yes, context }| {
-        let other_shards = OtherShards::from_context(&context);
-        Ok(Held { part: Sequence(part), key: key(&transaction_key)?, voted_yes, other_shards })
+        let context = Context::from_listed(&context);
+        Ok(Held { part: Sequence(part), key: key(&transaction_key)?, voted_yes, context })
     });
     let held = held.collect::<Result<_>>()?;
     Ok(Inventory { highest: Sequence(highest), held, total: total as usize, token: None })

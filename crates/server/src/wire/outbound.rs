@@ -323,8 +323,8 @@ fn write_delivery(out: &mut Writer, delivery: &Delivery) {
     out.text(7, &traceparent::format(delivery.trace.as_deref()));
     out.number(8, delivery.issued_at.0);
     out.number(9, delivery.vote_within.as_millis() as u64);
-    if let Some(others) = &delivery.other_shards {
-        out.bytes(10, others.context());
+    if let Some(context) = &delivery.context {
+        out.bytes(10, context.as_bytes());
     }
     if let Step::CommitBranch(name) = &delivery.step {
         out.text(11, name);

@@ -86,7 +86,7 @@ impl World {
     }
 
     /// The person can read every shard's data, and waits for the shards that the cluster has never heard of.
-    fn settle(&mut self, Doubt { key, is_in_backup, parts }: &Doubt) {
+    fn settle(&mut self, Doubt { key, is_in_backup, parts, .. }: &Doubt) {
         if self.cluster.state.shards().len() == self.nodes.len() {
             let is_free = *is_in_backup && parts.iter().all(|&(_, evidence)| evidence == Evidence::Held);
             let commit = self.commits(key).contains(&1) || (is_free && self.luck.bool());

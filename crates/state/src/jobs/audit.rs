@@ -9,7 +9,8 @@ use crate::{Page, State, audit::Indexes};
 
 impl Jobs {
     pub(crate) fn note_indexes(&self, indexes: &mut Indexes) {
-        let Self { rows, lanes, deadlines, concurrency, shelf, holds, by_token, bytes, error_bytes } = self;
+        let Self { rows, lanes, deadlines, concurrency, shelf, holds, by_token, bytes, error_bytes, verdicts } = self;
+        indexes.note("jobs in doubt", &verdicts.in_doubt);
         assert!(
             rows.table().iter().all(|(slot, job)| rows.find(job.id) == Some(slot)),
             "a job must be found by its id"

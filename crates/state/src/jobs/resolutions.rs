@@ -27,7 +27,8 @@ impl State {
         if self.keys.may_have_finished_after(resolution.id(), check.through) {
             return Verdict::CheckAgain;
         }
-        if let Err(refusal) = self.admit_job(&job.spec) {
+        let first_key = resolution.retry.as_ref().map_or("", |retry| &retry.chain.first_key);
+        if let Err(refusal) = self.check_that_no_stray_completes(first_key).and_then(|()| self.admit_job(&job.spec)) {
             return Verdict::Refused(refusal);
         }
 

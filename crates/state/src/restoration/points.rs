@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Restoration, reopening::HeldJob};
 use crate::{
-    State,
+    Saved, State,
     collections::Row,
     jobs::{Due, Job},
 };
@@ -119,6 +119,12 @@ impl State {
     /// Such a job may be read from the shelf long afterwards, and the cluster's time may be wrong by then.
     pub(crate) fn wall_since_reopening(&self) -> UnixMillis {
         self.checked_origin().map_or(self.wall(), |(time, wall)| wall + self.time().since(time))
+    }
+
+    /// Whether a job that was saved then is from the backup, and has been kept although it may have run since.
+    pub(crate) fn is_rerun(&self, saved: Saved) -> bool {
+        let point = self.restoration().and_then(|restoration| restoration.points.last());
+        point.is_some_and(|point| point.rerun_jobs) && saved.epoch.0 <= self.lineage().0
     }
 
     /// Records the restore that is under way, and forgets those that no page is left from.

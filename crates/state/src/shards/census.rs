@@ -2,7 +2,7 @@
 //!
 //! Every shard saves its highest delivery's `issued_at` without reading it, and repeats it in its claims. The bits above
 //! the time count the cluster's shards, and a restored cluster waits for as many as the highest count that any brings.
-//! A count names nobody, so one shard can stand in for another. Cluster version 7 has `other_shards` instead.
+//! A count names nobody, so one shard can stand in for another. Cluster version 7 has `context` instead.
 
 use gavel_types::{ClusterVersion, Tag, UnixMillis};
 use serde::{Deserialize, Serialize};

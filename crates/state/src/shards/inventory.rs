@@ -5,7 +5,8 @@ use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Dismissal, Effect, Held, Inventory, ROW_BYTES, SavedClaim, ShardId, State, Verdict, limits, transactions::Finding,
+    Context, Dismissal, Effect, Held, Inventory, Origin, ROW_BYTES, SavedClaim, ShardId, State, Verdict, limits,
+    transactions::Finding,
 };
 
 /// Adopting a part adds to several large trees, which takes about as long as this many ordinary steps.
@@ -117,8 +118,12 @@ impl super::Shards {
 }
 
 impl Held {
+    pub(crate) fn origin(&self) -> Origin {
+        self.context.as_ref().map_or(Origin::UNKNOWN, Context::origin)
+    }
+
     pub(crate) fn context_bytes(&self) -> usize {
-        self.other_shards.as_ref().map_or(0, |others| others.context().len())
+        self.context.as_ref().map_or(0, |context| context.as_bytes().len())
     }
 }
 
@@ -154,9 +159,12 @@ impl Listing {
         self.remove(*self.held.first()?.0)
     }
 
-    /// Takes off the list a part that began after the backup, and says whether another transaction had its key.
+    /// Takes off the list a part that began after the backup, and says whether another transaction shares its doubt.
     fn pop_stray(&mut self) -> Option<(Held, bool)> {
         let stray = self.pop_first()?;
+        if stray.origin() != Origin::UNKNOWN {
+            return Some((stray, false));
+        }
         let id = KeyId::as_written(Kind::Transaction, &stray.key);
         let is_repeat = self.next_parts.get(&id).is_some_and(|&next| next != Some(stray.part));
         self.next_parts.insert_mut(id, (!is_repeat).then(|| stray.part.next()));
@@ -164,10 +172,11 @@ impl Listing {
     }
 
     /// Looks up a part that the backup had open, and takes it off the list. It `is_stray` if an earlier restore adopted it.
-    fn find(&mut self, number: Sequence, key: &str, is_stray: bool, highest: Sequence) -> Finding {
+    fn find(&mut self, number: Sequence, key: &str, origin: Origin, is_stray: bool, highest: Sequence) -> Finding {
         self.stage = Stage::Comparing { next: number.next(), highest };
+        let may_be_same = |other: Origin| other == origin || [origin, other].contains(&Origin::UNKNOWN);
         match self.held.get(&number) {
-            Some(same) if same.key == *key => {
+            Some(same) if same.key == *key && may_be_same(same.origin()) => {
                 let voted_yes = same.voted_yes;
                 self.remove(number);
                 self.next_parts.insert_mut(KeyId::as_written(Kind::Transaction, key), is_stray.then(|| number.next()));
@@ -296,7 +305,9 @@ impl State {
                     return Some(1);
                 };
                 let (key, is_stray) = (self.transactions.key_of(part), self.transactions.is_stray(part));
-                let finding = self.shards.change_listing(id, |listing| listing.find(number, key, is_stray, highest))?;
+                let origin = self.transactions.origin_of(part);
+                let finding =
+                    self.shards.change_listing(id, |listing| listing.find(number, key, origin, is_stray, highest))?;
                 Some(self.weigh_part(part, finding))
             }
             Stage::Reissuing { next } => {

@@ -56,6 +56,9 @@ impl State {
     /// Gives a ready job to a worker with a free slot. If that polls, the job goes to its take that has waited longest.
     #[inline]
     pub(crate) fn place_job(&mut self, slot: Slot, session: SessionId) {
+        if self.divert_for_verdict(slot) {
+            return;
+        }
         match self.takes.any_waits().then(|| self.takes.pollers.first_wait_of(session)).flatten() {
             None => _ = self.start_attempt(slot, session),
             Some(wait) if self.versions().current >= ClusterVersion::SIXTH => self.offer(slot, session, wait),

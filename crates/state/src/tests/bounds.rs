@@ -374,7 +374,7 @@ fn a_snapshot_copies_neither_an_inventory_nor_the_verdicts() {
 
     let mut image = None;
     let taking = allocation_counter::measure(|| image = Some(log.state.image())).bytes_total;
-    let settling = allocation_counter::measure(|| log.state.settle(&"t-1".into(), true, true).unwrap()).bytes_total;
+    let settling = allocation_counter::measure(|| log.state.settle("t-1", true, true).unwrap()).bytes_total;
     assert!(taking < 2 * PARTS && settling < 2 * PARTS, "{taking} bytes for the image, {settling} for one verdict");
 }
 
@@ -523,7 +523,7 @@ fn shards_can_list_only_so_many_parts_between_them() {
     let mut send = |shard: Grant, parts: &[u64], total| {
         let held = parts
             .iter()
-            .map(|&part| Held { part: Sequence(part), key: "k".into(), voted_yes: true, other_shards: None })
+            .map(|&part| Held { part: Sequence(part), key: "k".into(), voted_yes: true, context: None })
             .collect();
         log.state.execute_rare(Command::Inventory(
             shard_id(shard),
@@ -562,7 +562,7 @@ fn what_a_shard_has_listed_and_left_takes_no_room_from_new_transactions() {
 
 fn listing(shard: Grant, token: &str, parts: Range<u64>, total: usize) -> Command {
     let held =
-        parts.map(|part| Held { part: Sequence(part), key: "k".into(), voted_yes: true, other_shards: None }).collect();
+        parts.map(|part| Held { part: Sequence(part), key: "k".into(), voted_yes: true, context: None }).collect();
     let inventory = Inventory { highest: Sequence(1 << 20), held, total, token: Some(token.into()) };
     Command::Inventory(shard_id(shard), shard.session, inventory)
 }

@@ -8,12 +8,12 @@ fn name_at(log: &Log, made: UnixMillis) -> BranchName {
     BranchName::parse(&format!("{}.{:016x}.a", key_made_at(made), log.state.lineage().0)).unwrap()
 }
 
-fn fresh_name(log: &mut Log) -> BranchName {
+pub(super) fn fresh_name(log: &mut Log) -> BranchName {
     log.wait(Duration::from_millis(1));
     name_at(log, log.wall)
 }
 
-fn open_for_branches(log: &mut Log, name: &str, incarnation: u64, position: u64) -> Grant {
+pub(super) fn open_for_branches(log: &mut Log, name: &str, incarnation: u64, position: u64) -> Grant {
     let claim = claim(name, incarnation, 1, Intent::StartIfFree);
     let open = OpenShard { claim, position: Sequence(position), accept_data_loss: false, receipts: None };
     granted(log.run(Command::OpenForBranches(open)))
@@ -25,7 +25,7 @@ fn with_two_adapters() -> (Log, Grant, Grant) {
     (log, a, b)
 }
 
-fn commit_with(log: &mut Log, key: &str, name: &BranchName, spec: TransactionSpec) -> Verdict {
+pub(super) fn commit_with(log: &mut Log, key: &str, name: &BranchName, spec: TransactionSpec) -> Verdict {
     let parts = ["a", "b"].map(|shard| PartSpec { shard: shard.into(), payload: Default::default() }).into();
     let mut check = log.check(&spec.jobs);
     check.taken_job = check.taken_job.or(log.disk.contains_key(&name.id).then_some(spec.jobs.len()));

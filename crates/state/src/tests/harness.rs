@@ -48,6 +48,7 @@ pub(super) struct Log {
     time: LogTime,
 }
 
+#[derive(Clone)]
 pub(super) struct Backup {
     image: Image,
     disk: BTreeMap<KeyId, Record>,

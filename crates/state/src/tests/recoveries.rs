@@ -296,7 +296,7 @@ impl Cluster {
     fn settle(&mut self) {
         let order = |doubt: Doubt| {
             let commit = self.told.get(&doubt.key) == Some(&true);
-            Command::Order(Order::Settle { key: doubt.key, commit, despite_silent_shards: false })
+            Command::Order(Order::Settle { key: doubt.qualified_key(), commit, despite_silent_shards: false })
         };
         let orders = Vec::from_iter(self.log.state.doubts().map(order));
         self.log.entry(Vec::new(), &orders);

@@ -33,7 +33,7 @@ pub(super) fn list(log: &mut Log, grant: Grant, highest: u64, held: &[(u64, &str
         part: Sequence(part),
         key: key.into(),
         voted_yes,
-        other_shards: None,
+        context: None,
     });
     let inventory = Inventory { highest: Sequence(highest), held: held.collect(), total, token: None };
     log.run(Command::Inventory(shard_id(grant), grant.session, inventory));
@@ -64,7 +64,10 @@ fn an_open_transaction_never_times_out_and_is_finished_only_where_it_is_held() {
     assert_eq!(refused(settle(&mut log, "t", true)), Code::Invalid, "b has not reported");
     let b = report(&mut log, "b", 7, &[(1, "t", true)]);
     let parts = vec![("a".into(), Evidence::Finished), ("b".into(), Evidence::Held)];
-    assert_eq!(Vec::from_iter(log.state.doubts()), [Doubt { key: "t".into(), is_in_backup: true, parts }]);
+    assert_eq!(
+        Vec::from_iter(log.state.doubts()),
+        [Doubt { key: "t".into(), origin: None, is_in_backup: true, parts }]
+    );
     assert_eq!((log.transaction("t").decision, log.state.floor(shard_id(b))), (None, Sequence(1)));
 
     assert_eq!(settle(&mut log, "t", true), Verdict::Done);
@@ -449,7 +452,7 @@ fn a_stray_is_not_aborted_until_the_shards_that_joined_after_the_backup_have_ret
 
 /// Brings back a shard that holds one prepare, as it was delivered.
 fn return_with(log: &mut Log, name: &str, prepare: &Delivery) {
-    let Delivery { number, transaction, issued_at, other_shards, .. } = prepare.clone();
+    let Delivery { number, transaction, issued_at, context, .. } = prepare.clone();
     let latest = SavedClaim { session: SessionId(u64::MAX), serial: 1 };
     let receipts = Some(Receipts { claim: latest, delivery: number, issued_at });
     let open = OpenShard {
@@ -459,7 +462,7 @@ fn return_with(log: &mut Log, name: &str, prepare: &Delivery) {
         receipts,
     };
     let grant = granted(log.run(Command::OpenShard(open)));
-    let held = vec![Held { part: number, key: transaction, voted_yes: true, other_shards }];
+    let held = vec![Held { part: number, key: transaction, voted_yes: true, context }];
     let inventory = Inventory { highest: number, held, total: 1, token: None };
     log.run(Command::Inventory(shard_id(grant), grant.session, inventory));
 }
@@ -489,7 +492,10 @@ fn a_stray_waits_for_the_shards_that_it_names_through_a_second_restore_too() {
     report(&mut log, "new", 0, &[]);
     assert!(refusal_to_abort(&mut log).contains("\"late\""));
     let parts = vec![("early".into(), Evidence::Held), ("late".into(), Evidence::NotReported)];
-    assert_eq!(Vec::from_iter(log.state.doubts()), [Doubt { key: "stray".into(), is_in_backup: false, parts }]);
+    assert_eq!(
+        Vec::from_iter(log.state.doubts()),
+        [Doubt { key: "stray".into(), origin: None, is_in_backup: false, parts }]
+    );
 
     log.restore(plan(&log));
     return_with(&mut log, "early", &to_early);
@@ -502,7 +508,8 @@ fn a_stray_waits_for_the_shards_that_it_names_through_a_second_restore_too() {
 
 #[test]
 fn a_key_that_two_lost_histories_used_on_different_shards_is_not_aborted_for_the_first_alone() {
-    let mut log = Log::at_version(ClusterVersion::NEWEST);
+    // From version 8 on, a verdict binds one of them: see `origins`.
+    let mut log = Log::at_version(ClusterVersion::SEVENTH);
     let [a, b, c, _] = ["a", "b", "c", "d"].map(|name| shard_id(log.shard(name)));
     let (first, second) = (log.backup(), log.backup());
     log.begin("stray", across(&["a", "b"]));
@@ -532,7 +539,7 @@ fn a_stray_that_names_no_shards_is_aborted_only_on_the_operators_word() {
         let mut log = Log::at_version(version);
         let (backup, [to_early, _]) = lose_with_a_late_shard(&mut log);
         log.restore_from(backup, plan(&log));
-        let nameless = Delivery { other_shards: None, ..to_early };
+        let nameless = Delivery { context: None, ..to_early };
         return_with(&mut log, "early", &nameless);
         report(&mut log, "idle", 0, &[]);
         return_with(&mut log, "new", &Delivery { transaction: "other".into(), ..nameless });
@@ -550,8 +557,8 @@ fn contexts_take_room_in_a_list_and_outlast_a_snapshot() {
     let grant = granted(log.run(open_shard(claim("a", 2, 1, Intent::StartIfFree), 2)));
     let name = "n".repeat(128);
     let send = |log: &mut Log, part| {
-        let other_shards = Some(OtherShards::new([name.as_str(); 63]));
-        let held = vec![Held { part: Sequence(part), key: "stray".into(), voted_yes: true, other_shards }];
+        let context = Some(Context::new([name.as_str(); 63]));
+        let held = vec![Held { part: Sequence(part), key: "stray".into(), voted_yes: true, context }];
         let inventory = Inventory { highest: Sequence(2), held, total: 2, token: None };
         log.run(Command::Inventory(shard_id(grant), grant.session, inventory));
     };

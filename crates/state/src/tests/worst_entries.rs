@@ -104,7 +104,7 @@ impl Stopwatch {
                 part: Sequence(part),
                 key: format!("{part:0255}").into(),
                 voted_yes: true,
-                other_shards: None,
+                context: None,
             };
             let held = parts.map(held).collect();
             let inventory = Inventory { highest: Sequence(MILLION), held, total: MILLION as usize, token: None };

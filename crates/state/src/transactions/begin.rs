@@ -74,6 +74,10 @@ impl State {
             return Verdict::Refused(refusal);
         }
 
+        if let Some(Err(refusal)) = body.terms.completes.as_ref().map(|it| self.check_for_lost_completion(it)) {
+            return Verdict::Refused(refusal);
+        }
+
         self.note_accepted(header.id);
         body.terms.jobs.iter().for_each(|job| self.note_accepted(job.id()));
         match body.terms.completes.as_ref().map(|completion| self.pin_attempt(completion, by)) {

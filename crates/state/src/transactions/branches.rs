@@ -6,7 +6,9 @@
 
 use std::mem;
 
-use gavel_types::{AbortCause, BranchName, Code, Decision, Few, KeyId, Refusal, Status, TransactionStatus, UnixMillis};
+use gavel_types::{
+    AbortCause, BranchName, Code, Decision, Few, KeyId, Refusal, Sequence, Status, TransactionStatus, UnixMillis,
+};
 
 use super::{PartRef, Phase, Stage, Transaction, Transactions};
 use crate::{DeliveryKind, KeyCheck, KeyOrigin, Saved, ShardId, State, Verdict, collections::Slot, keys::NotFree};
@@ -130,6 +132,18 @@ impl State {
         });
         assert!(self.transactions.awaits_reissue(at), "only a part that the shard never saw has so high a number");
         self.send_commit_again(at);
+    }
+
+    /// A branch keeps its number whatever its shard lists, and an earlier restore may have given that to a stray.
+    pub(super) fn take_number_from_branch(&mut self, shard: ShardId, number: Sequence) {
+        let Some(at) = self.shards.part(shard, number) else { return };
+        let part = &mut self.transactions.rows[at.slot].parts[usize::from(at.position)];
+        // The shard has been sent nothing yet, and its numbers must have no gap.
+        part.prepare =
+            part.decision().expect("only a branch, whose commit has been issued, is left under a listed number");
+        self.shards.remove_delivery(shard, number, DeliveryKind::Prepare);
+        self.shards.add_delivery(shard, part.prepare, DeliveryKind::Prepare, at);
+        self.renumber_decision(at);
     }
 
     fn send_commit_again(&mut self, at: PartRef) {

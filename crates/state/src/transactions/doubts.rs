@@ -8,10 +8,10 @@ use std::{
 
 use gavel_types::{AbortCause, ClusterVersion, Decision, Detail, Fingerprint, Key, KeyId, Kind, Name, Sequence, Vote};
 
-use super::{Body, Part, PartRef, Phase, Stage, Transaction};
+use super::{Body, Part, PartRef, Phase, Stage, Transaction, split_name};
 use crate::{
-    DeliveryKind, Held, OtherShards, ROW_BYTES, ShardId, State, budget::Budget, collections::Slot, key_bytes,
-    restoration::verdict_id,
+    Context, DeliveryKind, Held, Origin, ROW_BYTES, ShardId, State, budget::Budget, collections::Slot, key_bytes,
+    restoration::verdict_id, shards::ORIGIN_MARK,
 };
 
 /// The most parts that one [`Doubt`] shows. A transaction has 64 at most, but a faulty shard can list any number.
@@ -23,9 +23,18 @@ const MOST_CONTEXTS: usize = 128;
 #[derive(Clone, Debug, PartialEq)]
 pub struct Doubt {
     pub key: Key,
+    /// Given only if another transaction has been in doubt under the same key. A verdict must then say which it is for.
+    pub origin: Option<Origin>,
     /// Otherwise it began after the backup, and may have had parts that are not listed.
     pub is_in_backup: bool,
     pub parts: Vec<(Name, Evidence)>,
+}
+
+impl Doubt {
+    /// What [`Order::Settle`](crate::Order::Settle) takes.
+    pub fn qualified_key(&self) -> Key {
+        self.origin.map_or_else(|| self.key.clone(), |origin| origin.qualify(&self.key))
+    }
 }
 
 /// What a shard's inventory says of a part.
@@ -56,7 +65,7 @@ pub(crate) enum Finding {
     BeyondLostData,
 }
 
-/// The rows that are in doubt, by their transactions' keys, oldest first.
+/// The rows that are in doubt, by their doubts' [names](super::origins), oldest first.
 #[derive(Debug, Default)]
 pub(crate) struct Doubts {
     open: BTreeMap<Key, OpenDoubt>,
@@ -70,7 +79,7 @@ struct OpenDoubt {
     /// Kept up to date, so that judging a key takes the same time however many rows it has.
     counts: EvidenceCounts,
     /// The different ones among its rows, for the same reason.
-    contexts: Vec<OtherShards>,
+    contexts: Vec<Context>,
     /// Some row has no context, or one for which there was no room.
     lacks_context: bool,
 }
@@ -122,11 +131,11 @@ impl EvidenceCounts {
 }
 
 impl Doubts {
-    pub(super) fn add(&mut self, row: &Transaction, slot: Slot) {
-        if let Some(rows) = self.settled.get_mut(&row.key) {
+    pub(super) fn add(&mut self, name: Key, row: &Transaction, slot: Slot) {
+        if let Some(rows) = self.settled.get_mut(&name) {
             return rows.push_back(slot);
         }
-        let doubt = self.open.entry(row.key.clone()).or_default();
+        let doubt = self.open.entry(name).or_default();
         doubt.rows.push_back(slot);
         doubt.note_context(&row.phase);
         for part in &row.parts {
@@ -135,8 +144,8 @@ impl Doubts {
     }
 
     /// Changes the stage of a part of a row that is in doubt.
-    pub(super) fn restage(&mut self, key: &Key, is_stray: bool, part: &mut Part, stage: Stage) {
-        let mut unsettled = self.open.get_mut(key);
+    pub(super) fn restage(&mut self, name: &Key, is_stray: bool, part: &mut Part, stage: Stage) {
+        let mut unsettled = self.open.get_mut(name);
         unsettled.iter_mut().for_each(|doubt| doubt.counts.count(part, is_stray, -1));
         part.stage = stage;
         unsettled.iter_mut().for_each(|doubt| doubt.counts.count(part, is_stray, 1));
@@ -214,6 +223,10 @@ impl State {
                     part.stage = Stage::AwaitingInventory;
                 }
             }
+            if transaction.phase.is_in_doubt() {
+                let name = self.transactions.doubt_name(&self.transactions.rows[slot]);
+                self.restoration_mut().note_origin(&name);
+            }
         }
     }
 
@@ -264,10 +277,11 @@ impl State {
             Finding::BeyondLostData if self.versions().current < ClusterVersion::SIXTH => Finding::NeverAsked,
             finding => finding,
         };
+        let name = self.transactions.doubt_name(&self.transactions.rows[at.slot]);
         let transaction = &mut self.transactions.rows[at.slot];
         let is_stray = transaction.is_stray();
         let part = &mut transaction.parts[usize::from(at.position)];
-        let doubt = self.transactions.doubts.open.get_mut(&transaction.key);
+        let doubt = self.transactions.doubts.open.get_mut(&name);
         let counts = &mut doubt.expect("no verdict is applied while a part awaits its inventory").counts;
         counts.count(part, is_stray, -1);
         if part.is_owed() {
@@ -289,9 +303,7 @@ impl State {
         if part.is_applied() {
             self.shards.remove_delivery(part.shard(), part.prepare, DeliveryKind::Prepare);
         }
-
-        let key = transaction.key.clone();
-        self.settle_if_certain(&key);
+        self.settle_if_certain(&name);
     }
 
     /// Takes in a part of a transaction that began after the backup. Each gets a row of its own, under no client's key,
@@ -299,10 +311,13 @@ impl State {
     /// a part of an earlier transaction with this key.
     pub(crate) fn adopt_stray(&mut self, shard: ShardId, held: Held, is_repeat: bool) {
         let context_bytes = held.context_bytes();
-        let Held { part, key, voted_yes, other_shards } = held;
+        let name = held.origin().name_doubt(&held.key);
+        let Held { part, key, voted_yes, context } = held;
+        self.take_number_from_branch(shard, part);
         let is_repeat = is_repeat && !self.is_part_in_backup(&key, shard, part);
-        let verdict = self.verdict_on(&key);
+        let verdict = self.verdict_on(&name);
         self.restoration_mut().note_stray(&key, is_repeat);
+        self.restoration_mut().note_origin(&name);
         // It is too late to refuse a verdict that has been given, so only the earlier part commits.
         let voted_yes = voted_yes && !(is_repeat && verdict == Some(true));
 
@@ -319,11 +334,11 @@ impl State {
             bytes: ROW_BYTES + key_bytes(&key) + context_bytes,
             parts: [part].into_iter().collect(),
             job_keys: Box::default(),
-            phase: other_shards.map_or(Phase::InDoubt(Body::default()), Phase::Stray),
+            phase: context.map_or(Phase::InDoubt(Body::default()), Phase::Stray),
             trace: None,
         });
         self.index_transaction(slot);
-        self.settle_if_certain(&key);
+        self.settle_if_certain(&name);
     }
 
     /// A shard that has lost data may list again a part of an open transaction that the backup has as applied.
@@ -335,42 +350,82 @@ impl State {
     }
 
     /// Settles a doubt if the inventories, or an earlier word of a person's, leave no choice about it.
-    pub(super) fn settle_if_certain(&mut self, key: &Key) {
-        let Some(OpenDoubt { counts, .. }) = self.transactions.doubts.open.get(key) else { return };
+    pub(super) fn settle_if_certain(&mut self, name: &Key) {
+        let Some(OpenDoubt { counts, .. }) = self.transactions.doubts.open.get(name) else { return };
         if counts.not_reported == 0
-            && let Some(commit) = self.verdict_on(key).or(counts.prove_abort(self.versions().current).then_some(false))
+            && let Some(commit) = self.verdict_on(name).or(counts.prove_abort(self.versions().current).then_some(false))
         {
-            self.record_verdict(key, commit);
+            self.record_verdict(name, commit);
         }
     }
 
     /// Finds again, in a state that is being rebuilt from its image, the verdicts that were being applied.
     pub(super) fn resume_verdicts(&mut self) {
         let open = self.transactions.doubts.open.keys();
-        let with_verdicts: Vec<_> = open.filter(|key| self.verdict_on(key).is_some()).cloned().collect();
-        for key in with_verdicts {
-            self.settle_if_certain(&key);
+        let with_verdicts: Vec<_> = open.filter(|name| self.verdict_on(name).is_some()).cloned().collect();
+        for name in with_verdicts {
+            self.settle_if_certain(&name);
         }
     }
 
-    fn verdict_on(&self, key: &str) -> Option<bool> {
-        self.restoration()?.verdict_on(key)
+    fn verdict_on(&self, name: &str) -> Option<bool> {
+        self.restoration()?.verdict_on(name)
     }
 
-    fn record_verdict(&mut self, key: &Key, commit: bool) {
-        self.restoration_mut().record_verdict(key, commit);
+    fn record_verdict(&mut self, name: &Key, commit: bool) {
+        self.restoration_mut().record_verdict(name, commit);
         let Doubts { open, settled } = &mut self.transactions.doubts;
-        let (key, doubt) = open.remove_entry(key).expect("it is in doubt");
-        settled.insert(key, doubt.rows);
+        let (name, doubt) = open.remove_entry(name).expect("it is in doubt");
+        settled.insert(name, doubt.rows);
     }
 
-    pub(crate) fn settle(&mut self, key: &Key, commit: bool, despite_silence: bool) -> Result<(), String> {
-        match self.verdict_on(key) {
+    /// The names of the open doubts under this key that have origins.
+    fn open_origins<'a>(&'a self, key: &'a str) -> impl Iterator<Item = &'a Key> {
+        let from = Key::from(format!("{key}{ORIGIN_MARK}"));
+        self.transactions
+            .doubts
+            .open
+            .range(from..)
+            .map(|(name, _)| name)
+            .take_while(move |name| split_name(name).0 == key)
+    }
+
+    /// Whether several transactions have been in doubt under this key. A verdict that is given again, as from a file,
+    /// must not reach one that has come to light since.
+    fn is_key_shared(&self, key: &str) -> bool {
+        let origins = self.restoration().map_or(0, |restoration| restoration.origins_under(key));
+        let has_bare_doubt = || self.transactions.doubts.open.contains_key(key) || self.verdict_on(key).is_some();
+        origins > 1 || (origins == 1 && has_bare_doubt())
+    }
+
+    /// The name of the doubt that a person means, and its verdict if it has one.
+    fn find_doubt(&self, qualified_key: &str) -> Result<(Key, Option<bool>), String> {
+        let name = match split_name(qualified_key) {
+            (key, Some(origin)) => origin.name_doubt(key),
+            (key, None) if self.is_key_shared(key) => {
+                return Err(format!(
+                    "several transactions have been in doubt under {key:?}, from before and after a loss; \
+                     `gavel cluster doubts` gives each one's origin, so settle each by itself, with --origin"
+                ));
+            }
+            (key, None) => match self.restoration().and_then(|restoration| restoration.verdict_on_only_origin(key)) {
+                Some(verdict) => return Ok((key.into(), Some(verdict))),
+                None => self.open_origins(key).next().cloned().unwrap_or_else(|| key.into()),
+            },
+        };
+        let verdict = self.verdict_on(&name);
+        Ok((name, verdict))
+    }
+
+    pub(crate) fn settle(&mut self, qualified_key: &str, commit: bool, despite_silence: bool) -> Result<(), String> {
+        let (name, verdict) = self.find_doubt(qualified_key)?;
+        let key = split_name(&name).0;
+        match verdict {
             Some(verdict) if verdict == commit => return Ok(()),
             Some(_) => return Err(format!("{key:?} has been settled the other way, which cannot be undone")),
             None => {}
         }
-        let Some(doubt) = self.transactions.doubts.open.get(key) else {
+        let Some(doubt) = self.transactions.doubts.open.get(&name) else {
             return Err(format!("{key:?} is not in doubt; see `gavel cluster doubts`"));
         };
         if doubt.counts.not_reported > 0 {
@@ -380,7 +435,7 @@ impl State {
             let shard = silent.map_or("a shard".into(), |name| format!("shard {name:?}"));
             return Err(format!("{shard} has not said what it holds of {key:?}; start it first"));
         }
-        if commit && self.restoration().is_some_and(|restoration| restoration.is_held_twice(key)) {
+        if commit && self.restoration().is_some_and(|restoration| restoration.is_held_twice(&name)) {
             return Err(format!(
                 "a shard holds {key:?} twice, from before and after a loss of data, and a commit would apply both; \
                  abort it, and if any shard has committed it, submit what is missing under a new key"
@@ -392,12 +447,12 @@ impl State {
             }
             self.check_that_all_shards_are_fenced(key)?;
         }
-        self.record_verdict(key, commit);
+        self.record_verdict(&name, commit);
         Ok(())
     }
 
     /// Until a shard is, a commit that the lost cluster sent it may still take effect.
-    fn check_that_its_shards_are_fenced(&self, key: &Key, doubt: &OpenDoubt) -> Result<(), String> {
+    fn check_that_its_shards_are_fenced(&self, key: &str, doubt: &OpenDoubt) -> Result<(), String> {
         if let Some(shard) = self.silent_shards_of(doubt).first() {
             return Err(format!(
                 "shard {shard:?} has a part of {key:?}, has not said what it holds, and may commit it; start it first \
@@ -416,7 +471,7 @@ impl State {
 
     /// Those that the doubt's listed parts name, and that have yet to finish their inventories, known here or not.
     fn silent_shards_of<'a>(&self, doubt: &'a OpenDoubt) -> BTreeSet<&'a str> {
-        let mut named = BTreeSet::from_iter(doubt.contexts.iter().flat_map(OtherShards::names));
+        let mut named = BTreeSet::from_iter(doubt.contexts.iter().flat_map(Context::names));
         named.retain(|name| match self.shards.named(name) {
             Some(shard) => self.shards.owes_inventory(shard),
             None => self.shard_removal(name).is_none(),
@@ -424,8 +479,9 @@ impl State {
         named
     }
 
-    /// A verdict binds every part under its key, and another lost history may have used the key on other shards.
-    fn check_that_all_shards_are_fenced(&self, key: &Key) -> Result<(), String> {
+    /// A verdict with no origin binds every such part under its key, which another lost history may have used on other
+    /// shards.
+    fn check_that_all_shards_are_fenced(&self, key: &str) -> Result<(), String> {
         let shard = match (self.shards_owing_inventories().next(), self.missing_shards()) {
             (Some(name), _) => format!("shard {name:?}"),
             (None, 0) => return Ok(()),
@@ -448,7 +504,9 @@ impl State {
 
     fn apply_verdict(&mut self, slot: Slot) {
         let transaction = &self.transactions.rows[slot];
-        let verdict = self.verdict_on(&transaction.key).expect("a settled doubt has a verdict");
+        let verdict =
+            self.verdict_on(&self.transactions.doubt_name(transaction)).expect("a settled doubt has a verdict");
+        let job_of_stray = transaction.job_of_stray();
         let commit = verdict && !transaction.parts.iter().any(Part::holds_a_no);
         let decision = if commit { Decision::Commit } else { Decision::Abort(AbortCause::Restored) };
         let body = match self.record_decision(slot, decision) {
@@ -459,6 +517,9 @@ impl State {
 
         if let Some(completion) = body.terms().and_then(|terms| terms.completes) {
             self.end_by_verdict(self.transactions.rows[slot].id, commit.then_some(completion.result));
+        }
+        if let Some(job) = job_of_stray {
+            self.take_verdict_on_job(job, commit);
         }
         if commit {
             for job in body.jobs() {
@@ -477,14 +538,16 @@ impl State {
         doubt.rows.iter().flat_map(|&slot| &self.transactions.rows[slot].parts).take(PARTS_SHOWN)
     }
 
-    fn describe_doubt(&self, (key, doubt): (&Key, &OpenDoubt)) -> Doubt {
+    fn describe_doubt(&self, (name, doubt): (&Key, &OpenDoubt)) -> Doubt {
         let parts = self.parts_shown(doubt).map(|part| (self.shards.name(part.shard()).clone(), part.evidence()));
         let mut parts = Vec::from_iter(parts);
         let mut silent = self.silent_shards_of(doubt);
         silent.retain(|name| parts.iter().all(|(listed, _)| listed != name));
         parts.extend(silent.into_iter().map(|name| (name.into(), Evidence::NotReported)));
         parts.truncate(PARTS_SHOWN);
-        Doubt { key: key.clone(), is_in_backup: self.is_in_backup(doubt), parts }
+        let (key, origin) = split_name(name);
+        let origin = self.is_key_shared(key).then(|| origin.unwrap_or(Origin::UNKNOWN));
+        Doubt { key: key.into(), origin, is_in_backup: self.is_in_backup(doubt), parts }
     }
 
     /// In the order of their keys.
@@ -492,8 +555,11 @@ impl State {
         self.transactions.doubts.open.iter().map(|doubt| self.describe_doubt(doubt))
     }
 
-    pub fn doubts_after(&self, key: Key) -> impl Iterator<Item = Doubt> {
-        let later = self.transactions.doubts.open.range((Bound::Excluded(key), Bound::Unbounded));
+    /// A bare key stands for all its origins.
+    pub fn doubts_after(&self, qualified_key: Key) -> impl Iterator<Item = Doubt> {
+        let (key, origin) = split_name(&qualified_key);
+        let last = origin.unwrap_or(Origin(u64::MAX)).name_doubt(key);
+        let later = self.transactions.doubts.open.range((Bound::Excluded(last), Bound::Unbounded));
         later.map(|doubt| self.describe_doubt(doubt))
     }
 }

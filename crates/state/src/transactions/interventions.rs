@@ -60,9 +60,9 @@ impl State {
         let is_stray = self.transactions.is_stray(at);
         self.abort_if_voting(at.slot, AbortCause::ShardRemoved);
 
+        let name = self.transactions.doubt_name(&self.transactions.rows[at.slot]);
         let transaction = &mut self.transactions.rows[at.slot];
-        let (id, key, steps, decision) =
-            (transaction.id, transaction.key.clone(), transaction.steps(), transaction.decision());
+        let (id, steps, decision) = (transaction.id, transaction.steps(), transaction.decision());
         let part = &mut transaction.parts[usize::from(at.position)];
         let shard = part.shard();
         if part.is_owed() {
@@ -74,8 +74,8 @@ impl State {
         self.shards.remove_delivery(shard, part.prepare, DeliveryKind::Prepare);
 
         if decision.is_none() {
-            self.transactions.doubts.restage(&key, is_stray, part, Stage::WrittenOff);
-            self.settle_if_certain(&key);
+            self.transactions.doubts.restage(&name, is_stray, part, Stage::WrittenOff);
+            self.settle_if_certain(&name);
             return steps;
         }
         part.stage = Stage::WrittenOff;

@@ -85,16 +85,9 @@ impl Transactions {
             step,
             issued_at: self.issued_at(at, kind),
             vote_within: voting.map_or(Duration::ZERO, |voting| voting.deadline.at.since(now)),
-            other_shards: None,
+            context: None,
             trace: transaction.trace.clone(),
         })
-    }
-
-    /// Those of the transaction's parts that are not on this part's shard.
-    pub(crate) fn other_shards(&self, at: PartRef) -> impl Iterator<Item = crate::ShardId> {
-        let transaction = &self.rows[at.slot];
-        let own = transaction.part(at).shard();
-        transaction.parts.iter().map(|part| part.shard()).filter(move |&shard| shard != own)
     }
 }
 

@@ -12,7 +12,7 @@ use gavel_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    OtherShards, ROW_BYTES, Saved, ShardId,
+    Context, ROW_BYTES, Saved, ShardId,
     collections::{Row, Slot},
     deadline::Deadline,
     encoding::{JobView, List, PartView, Section, Terms},
@@ -48,7 +48,7 @@ pub(super) enum Phase {
     /// After a restore.
     InDoubt(Body),
     /// In doubt too: a part that began after the backup, and that its shard has listed with its context.
-    Stray(OtherShards),
+    Stray(Context),
     /// Committed since this time, with parts that are branches. From cluster version 7 on.
     Branches(Box<BranchName>, UnixMillis),
 }
@@ -207,6 +207,11 @@ impl Transaction {
     /// Whether a shard listed it after a restore, and no client submitted it here. Its size changes only as a verdict frees its context.
     pub(super) fn is_stray(&self) -> bool {
         self.fingerprint == Fingerprint::NONE
+    }
+
+    /// The job that it would complete, if it is a stray in doubt.
+    pub(super) fn job_of_stray(&self) -> Option<KeyId> {
+        if let Phase::Stray(context) = &self.phase { context.completes() } else { None }
     }
 
     fn undecided_body(&self) -> Option<&Body> {

@@ -2,6 +2,7 @@
 //!
 //! It counts what the request's lists hold, and finds any field or enum value that this build does not know. Prost
 //! would drop such a field, and the work would then be acknowledged without an option that its sender relies on.
+//! It would also drop all but the last choice of a `oneof`, or merge two, so it finds those as well.
 
 use std::sync::LazyLock;
 
@@ -37,6 +38,8 @@ struct Field {
     name: String,
     /// A map is a list of pairs.
     is_list: bool,
+    /// The bit of the `oneof` that it is a choice of, or 0.
+    oneof: u64,
     holds: Holds,
 }
 
@@ -54,6 +57,8 @@ struct Findings {
     numbers: usize,
     /// The first field or value that this build does not know, in words.
     unknown: Option<String>,
+    /// The first field that is a second choice of its `oneof`, in words.
+    second_choice: Option<String>,
 }
 
 /// Every message and enum, with its full name.
@@ -82,6 +87,7 @@ impl<'a> Listed<'a> {
             number: field.number() as u32,
             name: field.name().into(),
             is_list: field.label() == Label::Repeated,
+            oneof: field.oneof_index.filter(|_| !field.proto3_optional()).map_or(0, |index| 1 << index),
             holds: match field.r#type() {
                 Type::Message => Holds::Message(Shape(place(&self.messages, field))),
                 Type::Enum => Holds::Enum(place(&self.enums, field)),
@@ -117,7 +123,7 @@ impl Shape {
 pub(super) fn check(shape: Shape, bytes: &[u8], most_entries: usize) -> Result<Option<Problem>, DecodeError> {
     let mut findings = Findings::default();
     findings.add(shape, bytes)?;
-    let Findings { entries, numbers, unknown } = findings;
+    let Findings { entries, numbers, unknown, second_choice } = findings;
     if entries > most_entries || numbers > limits::LISTED_NUMBERS {
         let (transaction, queues, most_numbers) =
             (limits::of_transaction(), limits::WORKER_QUEUES, limits::LISTED_NUMBERS);
@@ -127,6 +133,9 @@ pub(super) fn check(shape: Shape, bytes: &[u8], most_entries: usize) -> Result<O
         );
         return Ok(Some(Problem::new(Code::Invalid, detail)));
     }
+    if let Some(what) = second_choice {
+        return Ok(Some(Problem::new(Code::Invalid, format!("{what} follows another choice of its oneof; send one"))));
+    }
     let refusal = |what| format!("{what} is unknown to this version of Gavel; leave it out, or upgrade the cluster");
     Ok(unknown.map(|what| Problem::new(Code::Invalid, refusal(what))))
 }
@@ -135,12 +144,18 @@ impl Findings {
     /// It goes only as deep as the protocol's messages do, and none of them contains itself.
     fn add(&mut self, shape: Shape, mut bytes: &[u8]) -> Result<(), DecodeError> {
         let Described { full_name: message, fields } = &SCHEMA.messages[shape.0];
+        let mut chosen = 0;
         while !bytes.is_empty() {
             let (number, value) = take_field(&mut bytes)?;
-            let Some(Field { name, is_list, holds, .. }) = fields.iter().find(|field| field.number == number) else {
+            let Some(Field { name, is_list, oneof, holds, .. }) = fields.iter().find(|field| field.number == number)
+            else {
                 self.unknown.get_or_insert_with(|| format!("field {number} of {message}"));
                 continue;
             };
+            if chosen & oneof != 0 {
+                self.second_choice.get_or_insert_with(|| format!("{name} in {message}"));
+            }
+            chosen |= oneof;
             match (is_list, holds, value) {
                 (false, ..) => {}
                 (true, Holds::Message(_) | Holds::Text, _) => self.entries += 1,
@@ -263,6 +278,25 @@ mod tests {
         let bytes = [&once[..], &once, b"\x4a\x02\x18\x07"].concat();
         assert_eq!(held(Request::decode(&bytes[..]).unwrap()), (6, 7));
         assert_eq!(count(&bytes).unwrap(), (6, 7));
+    }
+
+    #[test]
+    fn a_request_with_any_two_bodies_is_refused() {
+        let shape = Shape::of::<Request>();
+        let bodies = SCHEMA.messages[shape.0].fields.iter().filter(|field| field.oneof != 0).map(|field| {
+            let mut bytes = Vec::new();
+            prost::encoding::bytes::encode(field.number, &Vec::new(), &mut bytes);
+            bytes
+        });
+        let bodies = Vec::from_iter(bodies);
+        assert!(bodies.len() >= 18);
+        for first in &bodies {
+            assert_eq!(check(shape, first, 1).unwrap(), None);
+            for second in &bodies {
+                let refusal = check(shape, &[&first[..], second].concat(), 1).unwrap().unwrap();
+                assert!(refusal.detail.contains("another choice"), "{refusal}");
+            }
+        }
     }
 
     #[test]

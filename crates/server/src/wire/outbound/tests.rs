@@ -45,7 +45,7 @@ fn deliveries_are_written_as_the_protocol_has_them() {
             step,
             issued_at: UnixMillis(3),
             vote_within: Duration::from_millis(4),
-            other_shards: Some(gavel_core::state::OtherShards::new(["a", "b"])),
+            context: Some(gavel_core::state::Context::new(["a", "b"])),
             trace: traceparent::parse(TRACE),
         };
         let sent = proto::Delivery {
