@@ -1,8 +1,11 @@
 //! Keeps each stream to the cluster that first welcomed its sender, and the live cluster's streams out of a drill.
+//! It also keeps a restored cluster's streams from the replicas that it has replaced.
+
+use std::mem;
 
 use gavel_proto::{Code, Hello, LinkStatus, Problem};
 
-use crate::Gateway;
+use crate::{Gateway, StreamId};
 
 /// As in a `Welcome`.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -16,16 +19,17 @@ pub(crate) struct Identity {
 pub(crate) struct Wanted {
     identity: u64,
     allows_drill: bool,
+    pub(crate) lineage: u64,
 }
 
 impl From<&Hello> for Wanted {
     fn from(hello: &Hello) -> Self {
-        Self { identity: hello.identity, allows_drill: hello.allows_drill }
+        Self { identity: hello.identity, allows_drill: hello.allows_drill, lineage: hello.lineage }
     }
 }
 
 impl Identity {
-    pub(crate) fn check(self, Wanted { identity: wanted, allows_drill }: Wanted) -> Result<(), Problem> {
+    pub(crate) fn check(self, Wanted { identity: wanted, allows_drill, .. }: Wanted) -> Result<(), Problem> {
         let own = self.number;
         if own == 0 || own == wanted || (wanted == 0 && (allows_drill || !self.is_drill)) {
             Ok(())
@@ -46,6 +50,19 @@ impl Identity {
 impl Gateway {
     pub fn is_in_drill(&self) -> bool {
         self.identity.is_drill
+    }
+
+    /// Only this stream is refused. Any caller can name a lineage, so its word must not stop the others.
+    pub(crate) fn refuse_for_later_lineage(&mut self, stream: StreamId, id: u64) {
+        if !mem::replace(&mut self.has_heard_of_a_restore, true) {
+            tracing::warn!(
+                "a program says that this cluster has been restored elsewhere; if so, stop these replicas for good, \
+                 since work that they take is lost"
+            );
+        }
+        let detail = "this gateway serves replicas from before the restore that this program has seen; it waits for the \
+                      restored cluster, unless it is restarted";
+        self.refuse_stream(stream, id, Problem::new(Code::NoQuorum, detail));
     }
 
     /// Learns the identity from the first replica that serves. The host gives it no frame from another cluster after that.

@@ -144,6 +144,9 @@ impl Gateway {
         let cluster_version = self.home_link().map_or(0, |link| link.directory.cluster_version);
         let Some(stream) = self.streams.live(to) else { return };
         let Some(greeting) = stream.greeting.as_mut() else { return };
+        if told == Told::Welcome && lineage < greeting.wanted.lineage {
+            return self.refuse_for_later_lineage(to, id);
+        }
         (greeting.told, greeting.search, greeting.cluster) = (told, search, [lineage, identity.number]);
         if told == Told::Welcome {
             self.streams.never_welcomed.remove(&to);
@@ -618,6 +621,18 @@ mod tests {
         fixture.gateway.close_link(fixture.link);
         let Poll::Ready(Ok(frame)) = fixture.gateway.poll_stream(stream) else { panic!("it was not told") };
         assert!(matches!(&frame.decoded().unwrap().items[0].body, Some(Body::Welcome(Welcome { lineage: 7, .. }))));
+    }
+
+    #[test]
+    fn only_a_stream_that_has_seen_a_later_lineage_is_refused() {
+        let mut fixture = Fixture::serving();
+        let status = Some(LinkStatus { lineage: 7, ..LinkStatus::default() });
+        fixture.gateway.take_frame(fixture.link, LinkReplies { status, ..LinkReplies::default() });
+        for (lineage, is_welcomed) in [(8, false), (7, true), (0, true)] {
+            let stream = fixture.gateway.open_stream(None);
+            fixture.gateway.greet(stream, 0, Hello { protocol_version: PROTOCOL_VERSION, lineage, ..Hello::default() });
+            assert_eq!(fixture.news(stream) == ["welcome"], is_welcomed);
+        }
     }
 
     #[test]

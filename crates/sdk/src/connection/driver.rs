@@ -95,9 +95,9 @@ impl Driver {
                 }
                 Some(frame) = async { Some(self.replies.as_mut()?.next().await) } => {
                     self.advance();
-                    match frame {
+                    match frame.map_err(Problem::from).and_then(|frame| self.check_lineage(&frame).map(|()| frame)) {
                         Ok(frame) => self.take_frame(frame),
-                        Err(status) => self.lose_stream(status.into()),
+                        Err(why) => self.lose_stream(why),
                     }
                 }
                 (id, outcome) = first_to_end(&mut self.attempts) => self.end_attempt(id, outcome),
@@ -129,6 +129,17 @@ impl Driver {
         need
     }
 
+    /// A gateway of 0.4.0 does not check it, and a `Hello` may have left before the restored cluster's `Welcome` came.
+    fn check_lineage(&self, frame: &Replies) -> Result<(), Problem> {
+        let is_outdated =
+            |body: &_| matches!(body, reply::Body::Welcome(it) if it.lineage < self.multiplexer.lineage());
+        if frame.items.iter().flat_map(|reply| &reply.body).any(is_outdated) {
+            let detail = "a gateway serves replicas from before the restore that this program has seen; stop them";
+            return Err(Problem::new(Code::NoQuorum, detail));
+        }
+        Ok(())
+    }
+
     fn take_frame(&mut self, frame: Replies) {
         self.options.observe(&frame);
         self.planner.hear(&frame);
@@ -148,6 +159,7 @@ impl Driver {
     fn end_attempt(&mut self, id: AttemptId, outcome: Result<Greeted, Problem>) {
         self.attempts.retain(|&(other, ..)| other != id);
         self.advance();
+        let outcome = outcome.and_then(|greeted| self.check_lineage(&greeted.2).map(|()| greeted));
         let Ok((requests, replies, frame)) = outcome.map_err(|why| self.planner.fail_attempt(id, why)) else { return };
         let (was_silent, shared_search) = (self.planner.is_silent(), self.planner.shares_search());
         if let Some(reached) = self.planner.report_of(id, &frame) {
@@ -192,6 +204,7 @@ impl Driver {
             is_newcomer: Some(!self.multiplexer.skips_stream_limit.load(Relaxed)),
             identity: self.multiplexer.identity.get().map_or(0, |&(identity, _)| identity),
             allows_drill: self.multiplexer.cluster.get().is_none() && self.planner.was_given_only_drills(),
+            lineage: self.multiplexer.lineage(),
             leader_only: self.options.leader_only,
             wants_pieces: self.planner.has_met_silence(),
             shares_search: self.planner.can_share_search(),

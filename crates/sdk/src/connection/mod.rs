@@ -81,7 +81,8 @@ impl Connection {
         self.multiplexer.identity.get().is_some_and(|&(_, is_drill)| is_drill)
     }
 
-    /// The lineage of the cluster that last welcomed it, or 0 if none has. Each restore from a backup raises it.
+    /// The lineage of the cluster that last welcomed it, or 0 if none has. Each restore from a backup raises it,
+    /// and the connection never goes back to a lower one.
     pub fn lineage(&self) -> u64 {
         self.multiplexer.lineage()
     }

@@ -76,6 +76,7 @@ func (d *driver) perform(ctx context.Context, action action, a *attempt) {
 		hello.SharesSearch, hello.WantsPieces = d.endpoints.mayHaveSeveral(), d.hasMetSilence
 		hello.IsNewcomer = new(!d.options.SkipStreamLimit)
 		hello.Identity, hello.AllowsDrill = d.identity.Load(), d.lineage.Load() == 0 && d.endpoints.areAllDrills()
+		hello.Lineage = d.leastLineage.Load()
 		d.dialled[a] = dial(ctx, a.target.address, d.creds, hello)
 		go awaitGreeting(a, d.dialled[a], d.greetings)
 	case doCancelAttempt:
@@ -102,6 +103,8 @@ func (d *driver) endAttempt(ctx context.Context, a *attempt, frame *pb.Replies) 
 	wasSilent, sharedSearch := d.isSilent(), d.sharesSearch()
 	if frame == nil {
 		d.failAttempt(a, s.ending)
+	} else if why := d.checkLineage(frame); why != nil {
+		d.failAttempt(a, why)
 	} else if d.takeGreeting(a, frame) {
 		old := d.current
 		d.current = s
@@ -132,11 +135,29 @@ func (l *Link) finishCalls(old *stream) {
 	}
 }
 
+// checkLineage is needed because a gateway of 0.4.0 does not check it, and a Hello may have left before the restored
+// cluster's Welcome came.
+func (d *driver) checkLineage(frame *pb.Replies) *pb.Problem {
+	for _, reply := range frame.Items {
+		if welcome := reply.GetWelcome(); welcome != nil && welcome.Lineage < d.leastLineage.Load() {
+			return pb.Problemf(pb.Code_CODE_NO_QUORUM,
+				"a gateway serves replicas from before the restore that this program has seen; stop them")
+		}
+	}
+	return nil
+}
+
 // takeFrame takes the current stream's next frame, or nil if it has ended.
 func (d *driver) takeFrame(ctx context.Context, frame *pb.Replies) {
+	var why *pb.Problem
 	if frame == nil {
-		d.options.Logger.Debug("gavel: lost the stream", "why", d.current.ending.Detail)
-		d.loseStream(d.current.ending)
+		why = d.current.ending
+	} else {
+		why = d.checkLineage(frame)
+	}
+	if why != nil {
+		d.options.Logger.Debug("gavel: lost the stream", "why", why.Detail)
+		d.loseStream(why)
 		d.closeStream()
 		return
 	}
@@ -145,6 +166,9 @@ func (d *driver) takeFrame(ctx context.Context, frame *pb.Replies) {
 		if welcome := reply.GetWelcome(); welcome != nil {
 			d.options.Cluster, d.options.SkipStreamLimit = welcome.Cluster, true
 			d.lineage.Store(welcome.Lineage)
+			for least := d.leastLineage.Load(); least < welcome.Lineage; least = d.leastLineage.Load() {
+				d.leastLineage.CompareAndSwap(least, welcome.Lineage)
+			}
 			d.identity.CompareAndSwap(0, welcome.Identity)
 		}
 	}

@@ -33,6 +33,8 @@ type Link struct {
 	onward   atomic.Pointer[Options]
 	lineage  atomic.Uint64 // that of the latest Welcome
 	identity atomic.Uint64 // the first that a Welcome stated
+	// The highest that has welcomed it, or the link that it shares this with.
+	leastLineage *atomic.Uint64
 
 	mu      sync.Mutex
 	stream  *stream
@@ -66,7 +68,7 @@ func open(options Options, events chan *pb.Reply) (*Link, error) {
 	if err != nil {
 		return nil, err
 	}
-	return start(options, creds, 0, events), nil
+	return start(options, creds, 0, new(atomic.Uint64), events), nil
 }
 
 // NewClient makes a *gavel.Client of a link. Package gavel sets it, so that its own API need not name a Link.
@@ -74,14 +76,16 @@ var NewClient func(*Link) any
 
 // ForOwnCalls starts a link for a participant's calls. It has what this one has learned, and shares its credentials,
 // whose last good contents stand while their files are being replaced.
-func (l *Link) ForOwnCalls() *Link { return start(*l.onward.Load(), l.creds, l.identity.Load(), nil) }
+func (l *Link) ForOwnCalls() *Link {
+	return start(*l.onward.Load(), l.creds, l.identity.Load(), l.leastLineage, nil)
+}
 
 // Greeting returns what gateways have said of their cluster. Until one has served, the name or the lineage is missing.
 func (l *Link) Greeting() (cluster string, identity, lineage uint64) {
 	return l.onward.Load().Cluster, l.identity.Load(), l.lineage.Load()
 }
 
-func start(options Options, creds credentials, identity uint64, events chan *pb.Reply) *Link {
+func start(options Options, creds credentials, identity uint64, leastLineage *atomic.Uint64, events chan *pb.Reply) *Link {
 	ctx, cancel := context.WithCancel(context.Background())
 	l := &Link{
 		creds:   creds,
@@ -96,6 +100,7 @@ func start(options Options, creds credentials, identity uint64, events chan *pb.
 	}
 	l.onward.Store(&options)
 	l.identity.Store(identity)
+	l.leastLineage = leastLineage
 	known := newEndpoints(options.Endpoints, !options.FixedEndpoints)
 	plan := planner{endpoints: known, options: options, stream: closed, lastFailure: l.trouble.Detail}
 	d := driver{Link: l, planner: plan, current: noStream, dialled: map[*attempt]*stream{}, greetings: make(chan greeting)}

@@ -953,7 +953,9 @@ type Hello struct {
 	Identity uint64 `protobuf:"fixed64,30,opt,name=identity,proto3" json:"identity,omitempty"`
 	// A drill answers `conflict` unless it has that identity, or this is set. Set it only if no Welcome has come yet, and
 	// every address that you were given has last answered so.
-	AllowsDrill   bool `protobuf:"varint,31,opt,name=allows_drill,json=allowsDrill,proto3" json:"allows_drill,omitempty"`
+	AllowsDrill bool `protobuf:"varint,31,opt,name=allows_drill,json=allowsDrill,proto3" json:"allows_drill,omitempty"`
+	// The highest that a Welcome has stated. A gateway of a lower one refuses the stream, where it would have welcomed it.
+	Lineage       uint64 `protobuf:"varint,55,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1051,6 +1053,13 @@ func (x *Hello) GetAllowsDrill() bool {
 	return false
 }
 
+func (x *Hello) GetLineage() uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return 0
+}
+
 // The gateway is serving, and may know of no participant on this stream, so each must claim its session.
 // It comes again, with id 0, after an Unavailable and, on a stream with participants, whenever the gateway changes its home.
 type Welcome struct {
@@ -1060,7 +1069,7 @@ type Welcome struct {
 	Gateway string `protobuf:"bytes,2,opt,name=gateway,proto3" json:"gateway,omitempty"`
 	// The host:port of each gateway that could take this stream instead.
 	Addresses []string `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty"`
-	// Changes when the cluster is restored from a backup, and at no other time. See Request.
+	// Rises when the cluster is restored from a backup, and at no other time. See Request.
 	Lineage uint64 `protobuf:"varint,4,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// The cluster takes `ends_attempts` in an OpenWorker.
 	InvitesToEndAttempts bool `protobuf:"varint,20,opt,name=invites_to_end_attempts,json=invitesToEndAttempts,proto3" json:"invites_to_end_attempts,omitempty"`
@@ -3619,7 +3628,7 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\tUnaryCall\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12'\n" +
-	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\"\xc4\x02\n" +
+	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\"\xde\x02\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\tR\acluster\x12\x1f\n" +
@@ -3631,7 +3640,8 @@ const file_gavel_v1_exchange_proto_rawDesc = "" +
 	"\vis_newcomer\x18\f \x01(\bH\x00R\n" +
 	"isNewcomer\x88\x01\x01\x12\x1a\n" +
 	"\bidentity\x18\x1e \x01(\x06R\bidentity\x12!\n" +
-	"\fallows_drill\x18\x1f \x01(\bR\vallowsDrillB\x0e\n" +
+	"\fallows_drill\x18\x1f \x01(\bR\vallowsDrill\x12\x18\n" +
+	"\alineage\x187 \x01(\x04R\alineageB\x0e\n" +
 	"\f_is_newcomerJ\x04\b\x04\x10\x05\"\xe3\x01\n" +
 	"\aWelcome\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +

@@ -55,6 +55,8 @@ export class Link {
   #cluster: string;
   /** The first that a welcome has stated, or 0. */
   #identity = 0n;
+  /** The highest that has welcomed it, or a link that it shares this with. */
+  #lineage = { least: 0n };
   #hasBeenWelcomed = false;
   #credentials: CredentialFiles;
   #wasStalled = false;
@@ -120,6 +122,7 @@ export class Link {
     });
     link.#cluster = this.#cluster;
     link.#identity = this.#identity;
+    link.#lineage = this.#lineage;
     link.#hasBeenWelcomed = this.#hasBeenWelcomed;
     link.#credentials = this.#credentials;
     return link;
@@ -151,6 +154,7 @@ export class Link {
       protocolVersion: PROTOCOL_VERSION,
       cluster: this.#cluster,
       identity: this.#identity,
+      lineage: this.#lineage.least,
       isNewcomer: !this.#hasBeenWelcomed,
       allowsDrill: !this.#hasBeenWelcomed && this.#endpoints.areAllDrills(),
       sharesSearch: !fixedEndpoints || this.#endpoints.count > 1,
@@ -160,6 +164,12 @@ export class Link {
     const keepalive = new Keepalive(keepaliveTimeoutMs, this.#patience, this.participant !== undefined, now());
     return new Stream(address, hello, this.#credentials, keepalive, {
       onReply: (stream, reply, isGreeting) => {
+        // A gateway of 0.4.0 does not check, and a hello may have left before the restored cluster's welcome came.
+        if (reply.body.case === "welcome" && reply.body.value.lineage < this.#lineage.least) {
+          stream.close();
+          const why = `${address} serves replicas from before the restore that this program has seen; stop them`;
+          return this.#takeEnd(stream, problem(pb.Code.NO_QUORUM, why), now());
+        }
         if (isGreeting) this.#takeGreeting(stream, now());
         if (stream === this.#stream) this.#takeReply(stream, reply);
       },
@@ -241,6 +251,7 @@ export class Link {
     if (body.case === "welcome") {
       this.#cluster ||= body.value.cluster;
       this.#identity ||= body.value.identity;
+      this.#lineage.least = body.value.lineage;
       this.#hasBeenWelcomed = true;
       this.#endpoints.learn(body.value.addresses);
       this.participant?.onWelcome(body.value);

@@ -161,6 +161,7 @@ class Link:
                 hello = pb.Hello(protocol_version=_wire.VERSION, cluster=self.onward.cluster, zone=self.onward.zone)
                 hello.is_newcomer = self.onward.is_newcomer
                 hello.identity = self.onward.identity
+                hello.lineage = self.onward.least_lineage
                 hello.allows_drill = not self.lineage and self._planner.endpoints.are_all_drills()
                 hello.shares_search = self._planner.endpoints.may_have_several()
                 hello.wants_pieces = self._planner.has_met_silence
@@ -177,6 +178,8 @@ class Link:
     def _on_news(self, stream: Stream, news: pb.Replies | Error) -> None:
         """Takes a stream's next frame, or why it has ended."""
         self._advance()
+        if not isinstance(news, Error) and self._is_from_before_a_restore(news):
+            news = unreachable(stream.address, "it serves replicas from before the restore that this program has seen")
         if attempt := self._attempts.pop(stream, None):
             self._end_attempt(attempt, stream, news)
         if stream is self._stream:
@@ -192,6 +195,11 @@ class Link:
             for reply in news.items:
                 stream.answer(reply)
         self.poll()
+
+    def _is_from_before_a_restore(self, frame: pb.Replies) -> bool:
+        """A gateway of 0.4.0 does not check, and a `Hello` may have left before the restored cluster's `Welcome` came."""
+        least = self.onward.least_lineage
+        return least > 1 and any(it.HasField("welcome") and it.welcome.lineage < least for it in frame.items)
 
     def _end_attempt(self, attempt: Attempt, stream: Stream, news: pb.Replies | Error) -> None:
         was_silent, shared_search = self._planner.is_silent(), self._planner.shares_search()
@@ -222,6 +230,7 @@ class Link:
         onward.endpoints = self._planner.endpoints.addresses()
         onward.cluster = notice.welcome.cluster or onward.cluster
         onward.identity = onward.identity or notice.welcome.identity
+        onward.least_lineage = max(onward.least_lineage, notice.welcome.lineage)
         onward.is_newcomer &= not notice.HasField("welcome")
         self.onward = onward
         if notice.HasField("welcome"):

@@ -34,6 +34,7 @@ class Options:
         self.cluster = cluster or os.environ.get("GAVEL_CLUSTER", "")
         self.is_newcomer = True
         self.identity = 0
+        self.least_lineage = 0
         # With fixed endpoints, it could not go where it was sent.
         self.zone = "" if self.fixed_endpoints else zone or os.environ.get("GAVEL_ZONE", "")
         self.keepalive_timeout = keepalive_timeout

@@ -118,7 +118,7 @@ class UnaryCall(_message.Message):
     def __init__(self, method: _Optional[str] = ..., request: _Optional[bytes] = ..., idempotency_key: _Optional[str] = ...) -> None: ...
 
 class Hello(_message.Message):
-    __slots__ = ("protocol_version", "cluster", "leader_only", "shares_search", "wants_pieces", "zone", "is_newcomer", "identity", "allows_drill")
+    __slots__ = ("protocol_version", "cluster", "leader_only", "shares_search", "wants_pieces", "zone", "is_newcomer", "identity", "allows_drill", "lineage")
     PROTOCOL_VERSION_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
     LEADER_ONLY_FIELD_NUMBER: _ClassVar[int]
@@ -128,6 +128,7 @@ class Hello(_message.Message):
     IS_NEWCOMER_FIELD_NUMBER: _ClassVar[int]
     IDENTITY_FIELD_NUMBER: _ClassVar[int]
     ALLOWS_DRILL_FIELD_NUMBER: _ClassVar[int]
+    LINEAGE_FIELD_NUMBER: _ClassVar[int]
     protocol_version: int
     cluster: str
     leader_only: bool
@@ -137,7 +138,8 @@ class Hello(_message.Message):
     is_newcomer: bool
     identity: int
     allows_drill: bool
-    def __init__(self, protocol_version: _Optional[int] = ..., cluster: _Optional[str] = ..., leader_only: bool = ..., shares_search: bool = ..., wants_pieces: bool = ..., zone: _Optional[str] = ..., is_newcomer: bool = ..., identity: _Optional[int] = ..., allows_drill: bool = ...) -> None: ...
+    lineage: int
+    def __init__(self, protocol_version: _Optional[int] = ..., cluster: _Optional[str] = ..., leader_only: bool = ..., shares_search: bool = ..., wants_pieces: bool = ..., zone: _Optional[str] = ..., is_newcomer: bool = ..., identity: _Optional[int] = ..., allows_drill: bool = ..., lineage: _Optional[int] = ...) -> None: ...
 
 class Welcome(_message.Message):
     __slots__ = ("cluster", "gateway", "addresses", "lineage", "invites_to_end_attempts", "identity", "is_drill")

@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Keeps a stream to some gateway that serves. While it has none, it dials the addresses in turn, and takes the first
@@ -32,6 +33,8 @@ final class Link {
   final Loop loop = new Loop();
   /** The latest. */
   volatile Welcome welcome;
+  /** The highest that has welcomed it, or a link that it shares this with. */
+  final AtomicLong leastLineage;
 
   private final Endpoints endpoints;
   private final Credentials credentials;
@@ -67,6 +70,11 @@ final class Link {
   }
 
   Link(Settings settings) {
+    this(settings, new AtomicLong());
+  }
+
+  Link(Settings settings, AtomicLong leastLineage) {
+    this.leastLineage = leastLineage;
     endpoints = new Endpoints(settings);
     credentials = new Credentials(settings);
     timeout = Math.max(settings.keepaliveTimeout.toMillis(), 1);
@@ -201,6 +209,10 @@ final class Link {
   private void takeNotice(Stream from, Reply reply) {
     if (reply.hasProblem()) {
       drop(from, reply.getProblem());
+    } else if (reply.hasWelcome() && reply.getWelcome().getLineage() < leastLineage.get()) {
+      // A gateway of 0.4.0 does not check, and a Hello may have left before the restored cluster's Welcome came.
+      drop(from, GavelException.problem(Code.CODE_NO_QUORUM,
+          from.address + " serves replicas from before the restore that this program has seen; stop them"));
     } else if (attempts.contains(from) && !moveTo(from, reply) || from != stream) {
       return;
     } else if (reply.hasWelcome()) {
@@ -268,6 +280,7 @@ final class Link {
 
   private void noteWelcome(Welcome latest) {
     welcome = latest;
+    leastLineage.accumulateAndGet(latest.getLineage(), Math::max);
     hello.setCluster(latest.getCluster()).setIsNewcomer(false);
     if (hello.getIdentity() == 0) {
       hello.setIdentity(latest.getIdentity());
@@ -407,7 +420,7 @@ final class Link {
     var attempt = new Stream(this, address);
     attempts.add(attempt);
     boolean allowsDrill = welcome == null && endpoints.allLeadToADrill();
-    attempt.open(credentials, hello.setAllowsDrill(allowsDrill).build());
+    attempt.open(credentials, hello.setAllowsDrill(allowsDrill).setLineage(leastLineage.get()).build());
 
     int size = endpoints.size();
     long headStart = 4 * timeout / Math.max(size, 10) + slack;

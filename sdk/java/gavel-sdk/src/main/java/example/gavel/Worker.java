@@ -39,7 +39,7 @@ public final class Worker implements AutoCloseable {
   /** Throws a {@link RefusedException} for settings that can never work. */
   public Worker(Settings settings) {
     link = new Link(settings);
-    finishLink = new Link(settings);
+    finishLink = new Link(settings, link.leastLineage);
     mapper = settings.mapper;
   }
 
