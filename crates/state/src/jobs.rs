@@ -15,6 +15,7 @@ pub(crate) mod shelf;
 mod stops;
 mod table;
 mod timers;
+mod verdicts;
 
 use bytes::Bytes;
 use gavel_types::{
@@ -62,6 +63,7 @@ pub(super) struct Jobs {
     pub(super) concurrency: ConcurrencyKeys,
     pub(super) shelf: Shelf,
     holds: Holds,
+    pub(super) verdicts: verdicts::Verdicts,
     /// The running jobs that a completion cannot find by their ids: see [`Job::has_alias`].
     by_token: HashMap<Token, Slot>,
     bytes: usize,
