@@ -19,7 +19,9 @@ impl State {
     }
 
     fn starts_left(&self) -> usize {
-        self.attempt_limit().map_or(usize::MAX, |limit| (limit as usize).saturating_sub(self.queues.placed_jobs()))
+        // A silent worker's results are still taken, although its jobs have been released.
+        let awaited = || self.queues.placed_jobs() + self.table.released_jobs().len();
+        self.attempt_limit().map_or(usize::MAX, |limit| (limit as usize).saturating_sub(awaited()))
     }
 
     pub(super) fn is_at_attempt_limit(&self) -> bool {

@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, time::Duration};
 use gavel_types::{Code, JobState, KeyId, Kind, Refusal};
 use rpds::RedBlackTreeSetSync;
 
-use super::{Job, Phase};
+use super::{Event, Job, Phase};
 use crate::{Ending, State, collections::Slot, encoding::CompletionView};
 
 /// How long a job whose turn has come waits before it asks again for its verdict.
@@ -101,11 +101,16 @@ impl State {
         if self.restoration().is_none() || !self.rules().doubts_name_one_transaction() {
             return Ok(());
         }
-        let Some(slot) = self.slot_of_completed(completion) else { return Ok(()) };
+        let released = self.job_released_by(completion.token, completion.job);
+        let Some(slot) = released.or_else(|| self.slot_of_completed(completion)) else { return Ok(()) };
         let job = &self.jobs.rows[slot];
         let why = match self.jobs.verdicts.standing(|| job.first_id()) {
             Some(Standing::Completed) => {
-                self.end_attempt(slot, Ending::Succeeded(Default::default()));
+                let success = Ending::Succeeded(Default::default());
+                match released {
+                    Some(_) => self.tell_row(completion.token, Event::Report(success)),
+                    None => self.end_attempt(slot, success),
+                }
                 return Ok(());
             }
             Some(Standing::InDoubt) => "a transaction that is in doubt may have completed this job".into(),

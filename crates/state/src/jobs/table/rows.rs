@@ -202,7 +202,7 @@ impl Table {
         self.rows.by_token.get(&token).map(|row| &row.queue)
     }
 
-    pub(crate) fn released_jobs(&self) -> impl Iterator<Item = KeyId> {
+    pub(crate) fn released_jobs(&self) -> impl ExactSizeIterator<Item = KeyId> {
         self.released.keys().copied()
     }
 

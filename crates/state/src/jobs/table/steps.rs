@@ -111,8 +111,8 @@ impl State {
             (Some(_), Stage::Silent(_) | Stage::Lingering) => row.lease.is_some(),
         };
         let has_room = |job: &Job| {
-            matches!(job.phase, Phase::Offered { .. })
-                || (self.queues.room_to_run(job.queue) > 0 && !self.is_at_attempt_limit())
+            let has_a_place = matches!(job.phase, Phase::Offered { .. }) || row.lease.is_some();
+            (has_a_place && !self.queues.limits(job.queue).paused) || self.queues.room_to_run(job.queue) > 0
         };
         Facts {
             polls_with: row.take.as_ref().map(|(_, terms)| terms.lease),
@@ -121,13 +121,8 @@ impl State {
             is_pinned: row.stands() && slot.is_some_and(|slot| self.jobs.is_pinned(slot)),
             is_leased,
             can_stand: job.is_some() && (row.take.is_some() || self.workers.holder(worker).is_some()),
-            // One that has kept its place needs no other.
-            has_room: job.is_some_and(|job| has_room(job) || (row.lease.is_some() && !self.is_paused(job))),
+            has_room: job.is_some_and(has_room),
         }
-    }
-
-    fn is_paused(&self, job: &Job) -> bool {
-        self.queues.limits(job.queue).paused
     }
 
     /// Gives the row back if it was to stand again, and cannot.
@@ -350,6 +345,12 @@ impl State {
         }
     }
 
+    /// The job in memory that a released attempt could still complete under this name.
+    pub(in crate::jobs) fn job_released_by(&self, token: Token, name: KeyId) -> Option<Slot> {
+        let row = self.table.rows.by_token.get(&token).filter(|row| row.is_released())?;
+        self.jobs.rows.find(row.job).filter(|&slot| row.job == name || self.jobs.rows[slot].is_called(name))
+    }
+
     /// Has the job of a released attempt run again, for a transaction that names it, and that these workers may send.
     pub(in crate::jobs) fn reopen_to_complete(
         &mut self,
@@ -357,9 +358,8 @@ impl State {
         name: KeyId,
         by: Option<&Names>,
     ) -> Option<Slot> {
-        let row = self.table.rows.by_token.get(&token).filter(|row| row.is_released())?;
-        let slot =
-            self.jobs.rows.find(row.job).filter(|&slot| row.job == name || self.jobs.rows[slot].is_called(name))?;
+        let slot = self.job_released_by(token, name)?;
+        let row = &self.table.rows.by_token[&token];
         let is_own = by.is_none_or(|by| match &row.take {
             Some((worker, _)) => by.include(worker),
             None => self.workers.is_among(row.attempt.worker, by),

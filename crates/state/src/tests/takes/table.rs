@@ -167,3 +167,18 @@ fn a_result_that_there_was_no_room_to_hold_back_still_beats_a_later_cancellation
         assert_eq!(outcome(newest_log(), repeated), JobState::Cancelled);
     }
 }
+
+#[test]
+fn the_room_on_the_disks_for_a_silent_workers_results_goes_to_no_other_job() {
+    holds_only_now(|mut log| {
+        log.direct(Directive::LimitAttempts(Some(2)));
+        let silent = log.worker("w", &["q"], 2);
+        log.enqueue_many("job", 2, |_| job_in("q"));
+        log.direct(Directive::ExpireWorker(silent));
+        log.enqueue_many("other", 2, |_| job_in("r"));
+        log.worker("other", &["r"], 2);
+        let has_waited = log.started().is_empty();
+        granted(log.run(log.resumption("w", 2)));
+        has_waited && log.state.dispatches(silent).1.len() == 2
+    });
+}
