@@ -365,7 +365,9 @@ impl State {
         }
         match self.takes.held_by_take.get(&take).map(|token| &self.takes.held[token]) {
             Some(held) if copy.is_some() && held.lease_id == copy => {
-                TakeProgress::Given(Box::new(self.dispatch(held.session, held.dispatch)), held.lease)
+                // Its number is its session's affair, and changes if it stands again in another.
+                let dispatch = Dispatch { number: Sequence(0), ..self.dispatch(held.session, held.dispatch) };
+                TakeProgress::Given(Box::new(dispatch), held.lease)
             }
             Some(_) => TakeProgress::Unclaimed(None),
             None if self.takes.waits_by_take.contains_key(&take) => TakeProgress::Waiting,

@@ -165,6 +165,17 @@ fn a_job_that_runs_again_before_its_shards_report_is_not_completed_twice() {
 }
 
 #[test]
+fn nor_is_it_by_a_worker_that_returns_after_its_lease() {
+    let (mut log, to_a) = lose_a_completion(true);
+    let worker = log.worker("w", &["q"], 1);
+    let again = TransactionSpec { completes: completing("pay", log.dispatched()[0].token), ..across(&["c"]) };
+    log.direct(Directive::ExpireWorker(worker));
+    assert_eq!(log.job("pay"), Some(JobState::Waiting));
+    return_with(&mut log, "a", &[&to_a]);
+    assert_eq!(refused(log.begin("again", again)), Code::ShardUnavailable);
+}
+
+#[test]
 fn a_lost_job_is_retried_only_once_its_stray_is_aborted() {
     for commit in [true, false] {
         let (mut log, to_a) = lose_a_completion(false);

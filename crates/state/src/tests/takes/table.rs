@@ -174,11 +174,23 @@ fn the_room_on_the_disks_for_a_silent_workers_results_goes_to_no_other_job() {
         log.direct(Directive::LimitAttempts(Some(2)));
         let silent = log.worker("w", &["q"], 2);
         log.enqueue_many("job", 2, |_| job_in("q"));
+        log.finish_due_work();
         log.direct(Directive::ExpireWorker(silent));
-        log.enqueue_many("other", 2, |_| job_in("r"));
-        log.worker("other", &["r"], 2);
-        let has_waited = log.started().is_empty();
+        log.enqueue("other", job_in("r"));
+        log.worker("other", &["r"], 1);
+        log.finish_due_work();
+        let has_waited = log.job("other") == Some(JobState::Waiting);
         granted(log.run(log.resumption("w", 2)));
         has_waited && log.state.dispatches(silent).1.len() == 2
     });
+}
+
+#[test]
+fn a_repeated_take_gets_the_same_answer_after_its_attempt_has_stood_again() {
+    let mut log = newest_log();
+    log.enqueue_many("job", 2, |_| job_in("q"));
+    let (_, second) = log.take("w", "1").zip(log.take("w", "2")).unwrap();
+    log.let_leases_lapse();
+    assert_eq!(log.report(&second, None), Ok((AttemptState::Running, false)));
+    assert_eq!(log.take("w", "2"), Some(second));
 }
