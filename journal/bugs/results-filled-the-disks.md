@@ -1,19 +1,14 @@
-# Open jobs' results filled the disks
+# Results that were already owed filled the disks
 
-**Found by** a model testing the fix for [a burst](a-burst-ran-through-the-reserve.md).
+**Found by** a tester, in two ways, with default settings and nothing else on the disks.
 
-**How it showed.** 8,000 small jobs were taken onto disks of 256 MiB, and each ended with 60 KB. Replicas stopped.
+- 3,000 long jobs began on disks of 500 MiB. Other jobs were then submitted until work was refused. The 3,000 finished with results of 60 KB, and two replicas of three exited with `ENOSPC`. There was no fault.
+- A worker with 5,500 such jobs was paused beyond its lease, and returned when the disks were at their reserve. All three exited, and the cluster stayed down.
 
-**Cause.** The reserve stopped only new work, and nothing bounded what finishing the old could add.
+**Cause.** A result cannot be refused, so the limit on attempts lets one start only if its result has room. But nothing kept that room afterwards: the reserve had no term for running attempts. And a lapsed attempt stopped counting against the limit, although its result is taken for 2 more minutes.
 
-**Fix.** A result cannot be refused, so the start is held back. The leader works out how many of the largest results the disks could still take, counting each twice, and logs that as a limit on running attempts.
-The state keeps to it by lowering the budget of placement, so what is left simply stays due. It leaves 16 MiB and a snapshot, for cancellations and expiry.
+**Fix.** The reserve is now at least 64 MiB plus 128 KiB for each running or lapsed attempt, beside the snapshots' room. The leader also takes lapsed attempts' room off the limit that it logs. Both are judgements of the replicas' monitor, so neither needs a cluster version.
 
-**Not chosen.**
-- *Charge 64 KiB for each job that is admitted.* A million waiting jobs would need 61 GiB.
-- *Hold results back at the gateway.* That needs no new cluster version, but timeouts would then charge jobs whose work was done.
-- *Only pause all starts below a threshold.* The results of 20,000 running jobs can be ten times the least reserve.
+**Test:** `neither_new_work_nor_new_attempts_take_the_room_of_results_that_are_awaited`. With the tester's scripts, new work was refused with 461 and 748 MiB free, and no replica stopped.
 
-**Cost.** It waits for cluster version 6. About 8,000 attempts can run for each GiB that is free, however small their results turn out. Transactions' results are still not charged beforehand.
-
-**Tests.** `large_results_fill_the_disks` in `regressions/`, and `no_more_attempts_run_than_the_leader_has_found_room_for`.
+**Cost.** Nothing changes up to 512 attempts. At 20,000 the reserve is 2.5 GiB, which a disk of 50 GiB had anyway. On disks that are full enough to limit attempts, a dead worker's jobs can wait up to 2 minutes for its room.

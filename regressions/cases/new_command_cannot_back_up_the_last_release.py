@@ -1,7 +1,7 @@
 """The runbook for a rolling upgrade begins: put the new `gavel` on your PATH, and take a backup. The replicas still run
-0.3.0. So may the survivor of a lost majority, during the upgrade or after a roll back.
+0.4.0. So may the survivor of a lost majority, during the upgrade or after a roll back.
 
-The control takes both backups with the command of 0.3.0."""
+The control takes both backups with the command of 0.4.0."""
 
 import os
 import shutil
@@ -28,7 +28,7 @@ def complaint_about_backup(cluster, *flags):
 
 
 def test():
-    need(shutil.which(RELEASED), "run fixtures/build-release, or set RELEASED_GAVEL to the binary of 0.3.0")
+    need(shutil.which(RELEASED), "run fixtures/build-release, or set RELEASED_GAVEL to the binary of 0.4.0")
     with ReleasedCluster(3) as cluster:
         serving = complaint_about_backup(cluster)
         survivor, *others = cluster.replicas

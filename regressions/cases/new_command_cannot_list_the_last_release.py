@@ -1,4 +1,4 @@
-"""During an upgrade the `gavel` command is new, and the survivor of an outage may still run 0.3.0. It must list."""
+"""During an upgrade the `gavel` command is new, and the survivor of an outage may still run 0.4.0. It must list."""
 
 import shutil
 
@@ -9,7 +9,7 @@ CORES, SECONDS = 1, 6
 
 
 def test() -> None:
-    need(shutil.which(RELEASED), "run fixtures/build-release, or set RELEASED_GAVEL to the binary of 0.3.0")
+    need(shutil.which(RELEASED), "run fixtures/build-release, or set RELEASED_GAVEL to the binary of 0.4.0")
     cluster = ReleasedCluster(3)
     survivor, *others = cluster.replicas
     survivor.save("job", queue="shipping")

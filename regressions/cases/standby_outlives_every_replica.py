@@ -1,7 +1,7 @@
 """Every replica is destroyed under load, and a new group is restored from the standby, at other addresses.
 
 At most 2 s of acknowledged work is lost, writes resume within 60 s of the restore, and no transaction is torn.
-The cluster begins at cluster version 6, and the standby follows it through the upgrade.
+The cluster begins on the last release, and the standby follows it through the upgrade.
 """
 
 import itertools
@@ -15,7 +15,7 @@ from gavel import Client, Error, Part
 
 from ..rig import GAVEL, Cluster, expect, gavel, in_parallel, need, now, spawn, until, within
 from ..rig.cluster import Node
-from .compressed_entries_wait_for_the_raise import RELEASED, ReleasedCluster
+from .compressed_entries_outlast_a_roll import RELEASED, ReleasedCluster
 
 CORES, SECONDS = 3, 25
 CALLERS = 8
@@ -60,7 +60,7 @@ def settle(cluster: Cluster) -> int:
 
 
 def test() -> None:
-    need(shutil.which(RELEASED), "run fixtures/build-release, or set RELEASED_GAVEL to the binary of 0.3.0")
+    need(shutil.which(RELEASED), "run fixtures/build-release, or set RELEASED_GAVEL to the binary of 0.4.0")
     old = ReleasedCluster(3)
     # Shards are told of both regions from the start. The rig gives the next cluster these addresses.
     everywhere = old.replicas + [Node(old, "", f"127.2.1.{n}") for n in (1, 2, 3)]
@@ -68,7 +68,7 @@ def test() -> None:
         old.participant("shard", name, "--data", name, "--http", f"{ip}:7401", through=everywhere)
         until(f"the shard {name}", lambda name=name: old.has_shard(name))
     spawn("standby", "standby", "--data", "standby", *old.reach(everywhere))
-    until("a copy of 0.3.0", lambda: gavel("cluster", "verify", "--standby", "standby", check=False).returncode == 0)
+    until("a copy of 0.4.0", lambda: gavel("cluster", "verify", "--standby", "standby", check=False).returncode == 0)
 
     numbers, has_ended = itertools.count(), threading.Event()
     sent: list[str] = []
@@ -111,7 +111,7 @@ def test() -> None:
         has_resumed = within(RESUMES_WITHIN_S, writes)
     resumed_after = now() - restored_at
     expect(has_resumed and resumed_after <= RESUMES_WITHIN_S, "writes did not resume within 60 s of the restore")
-    need(new.replicas[0].status()["cluster_version"] > 6, "the copy is from before the upgrade")
+    need(new.replicas[0].status()["cluster_version"] > 7, "the copy is from before the upgrade")
     doubts = settle(new)
     until("all to be applied", lambda: new.replicas[0].status().get("open_transactions") == 0)
 

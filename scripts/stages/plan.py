@@ -24,6 +24,11 @@ ON_DISK = {"archive", "folders", "storage", "tables"}
 ON_A_QUIET_DISK = {"server", "shards"}
 E2E_ON_A_QUIET_DISK = ("archive::", "backups::", "disks::", "plumbing::", "postgres::durability::", "shelf::")
 LAST = {"faults::orphan_suffix_with_its_whole_burst", "faults::retry_storm", "gateways::an_outage_causes_no_reconnects"}
+LONG_SWEEPS = {
+    "random_faults_break_no_promise",
+    "changing_the_group_meanwhile_breaks_none",
+    "restoring_a_backup_breaks_none",
+}
 INCIDENTS = ["fences", "cancellation_in_doubt", "aborts_race_votes", "batches_across_failovers"]
 # Starting pytest and a cluster takes a few seconds, so tests are dealt into shares of about this long.
 SHARE_S = 40
@@ -116,7 +121,9 @@ def integration(_times: Times) -> list[Job]:
 
 def simulator(_times: Times) -> list[Job]:
     cores = {program_named("seeds"): 4, program_named("scenarios"): 1}
-    return [one_test("simulator", it, test, Kind.IDLE, cores[it]) for it in cores for test in tests_of(it)]
+    jobs = [one_test("simulator", it, test, Kind.IDLE, cores[it]) for it in cores for test in tests_of(it)]
+    # A sweep has a thread for each core that it may use, so the longest share out whatever the other jobs leave.
+    return [replace(job, pin=Pin.MACHINE) if job.name.partition("/")[2] in LONG_SWEEPS else job for job in jobs]
 
 
 def planted_bugs(_times: Times) -> list[Job]:

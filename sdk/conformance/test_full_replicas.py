@@ -9,6 +9,7 @@ import pytest
 import gavel
 from gavel.v1 import exchange_pb2 as pb
 from rig import BUILT, STEADY, Cluster, Proxy, Sdk, Stream, until
+from rig.cluster import metric
 
 LIMIT = 12
 """It leaves room for the cluster's own shards, each of which reads a stream for 30 s after leaving it for a silence."""
@@ -60,7 +61,11 @@ def test_a_caller_is_told_to_try_later_and_a_worker_waits_for_room(
             stream.cut()
         return [reply]
 
+    def let_in_while_lifted() -> float:
+        return sum(metric(endpoint, "gavel_gateway_unlimited_newcomers_total") for endpoint in cluster.endpoints)
+
     with filled(cluster):
+        before = let_in_while_lifted()
         proxy.on_reply = hang_up_on_a_welcome
         sdk.worker()
         until("the worker is refused", lambda: proxy.received("problem"))
@@ -68,6 +73,8 @@ def test_a_caller_is_told_to_try_later_and_a_worker_waits_for_room(
         # It would take an hour, were the call tried until its deadline.
         refusal = client.call("enqueue", queue=name, payload={}, deadline_ms=3_600_000)
         assert (refusal["code"], refusal["kind"]) == ("overloaded", "refused")
+        welcomed = sum(any(reply.HasField("welcome") for reply in stream.replies) for stream in proxy.streams)
+        assert welcomed <= let_in_while_lifted() - before, "one got in while the limit held"
         proxy.on_reply = lambda stream, reply: [reply]
 
     def is_served() -> bool:

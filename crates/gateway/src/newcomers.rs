@@ -27,6 +27,8 @@ impl Gateway {
             if self.is_at_stream_limit() {
                 self.refuse_stream(stream, id, self.no_room());
             } else {
+                let is_lifted = self.settings.is_embedded && self.most_streams().is_none();
+                self.counters.unlimited_newcomers += u64::from(is_lifted);
                 self.greet(stream, id, hello);
             }
         }

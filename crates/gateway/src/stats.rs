@@ -12,6 +12,8 @@ pub struct Counters {
     pub homes_slow: u64,
     pub homes_balanced: u64,
     pub unreadable_replies: u64,
+    /// Those that an embedded gateway let in while the limit on streams was lifted.
+    pub unlimited_newcomers: u64,
 }
 
 #[derive(Clone, Debug)]

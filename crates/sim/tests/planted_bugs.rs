@@ -1020,14 +1020,26 @@ fn every_bug_compiles() {
     build();
 }
 
-#[test]
-fn with_no_bug_on_the_tests_pass() {
+fn pass_with_no_bug_on(tests: &[Tests]) {
     let sources = build();
-    for tests in [Tests { filter: "seeds_that_once_failed", ..SEEDS }, SCENARIOS, SCHEDULES, POWER_CUTS] {
-        if let Some(printed) = failure(&sources, &tests, "none") {
-            panic!("with no bug on, it must pass: {printed}");
-        }
+    if let Some(printed) = tests.iter().find_map(|tests| failure(&sources, tests, "none")) {
+        panic!("with no bug on, it must pass: {printed}");
     }
+}
+
+#[test]
+fn with_no_bug_on_the_seeds_pass() {
+    pass_with_no_bug_on(&[Tests { filter: "seeds_that_once_failed", ..SEEDS }]);
+}
+
+#[test]
+fn with_no_bug_on_the_scenarios_pass() {
+    pass_with_no_bug_on(&[SCENARIOS]);
+}
+
+#[test]
+fn with_no_bug_on_the_other_tests_pass() {
+    pass_with_no_bug_on(&[SCHEDULES, POWER_CUTS]);
 }
 
 #[test]

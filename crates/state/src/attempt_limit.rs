@@ -14,6 +14,11 @@ impl State {
         self.head.additions.get(&ATTEMPT_LIMIT)
     }
 
+    /// How many attempts count against that limit, and how many more may have results if their workers return.
+    pub fn awaited_results(&self) -> [usize; 2] {
+        [self.queues.placed_jobs(), self.lapses.len()]
+    }
+
     pub(super) fn limit_attempts(&mut self, limit: Option<u32>) {
         self.head.additions = std::mem::take(&mut self.head.additions).with(&ATTEMPT_LIMIT, limit);
     }

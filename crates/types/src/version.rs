@@ -22,9 +22,11 @@ impl ClusterVersion {
     pub const SEVENTH: Self = Self(7);
     /// The first after release 0.4.0.
     pub const EIGHTH: Self = Self(8);
-    /// The oldest that this build serves at, and that a replica or gateway must support to be let in. A log that is at
-    /// an older one is replayed, and then raised to this by its first leader.
+    /// The oldest that this build serves at. A log that is at an older one is replayed, and then raised to this by its
+    /// first leader.
     pub const OLDEST_SERVED: Self = Self::SIXTH;
+    /// What a replica or gateway must support to be let in. Only the last release is tested beside this one.
+    pub const OF_LAST_RELEASE: Self = Self::SEVENTH;
     /// The newest that this build supports.
     pub const NEWEST: Self = Self(8);
 

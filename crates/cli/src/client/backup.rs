@@ -7,19 +7,23 @@ use std::{
     io::Write,
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, anyhow, ensure};
 use gavel_sdk::{Code, Problem};
 use gavel_server::{Base, Contents, verify_backup, verify_increment};
 use nix::fcntl::OFlag;
-use tokio::{task::spawn_blocking, time::timeout};
+use tokio::{
+    task::spawn_blocking,
+    time::{sleep, timeout},
+};
 
 use super::Common;
 
 /// How long a backup that has failed waits for its draft to be removed. The next backup removes one that is left.
 const TIDY_WITHIN: Duration = Duration::from_secs(1);
+const ASK_EVERY: Duration = Duration::from_millis(100);
 
 pub(super) async fn take(
     path: &Path,
@@ -72,7 +76,16 @@ fn read_base(since: &Path, replaced: &Path) -> anyhow::Result<Base> {
 async fn copy(to: &Path, base: Option<Base>, replica: Option<String>, common: &Common) -> anyhow::Result<Contents> {
     let admin = if let Some(name) = &replica { common.admin_of(name).await? } else { common.admin().await? };
     let since = base.as_ref().map(Base::request).unwrap_or_default();
-    let mut chunks = admin.backup_since(since, replica.is_some(), true).await?;
+    let began = Instant::now();
+    let mut chunks = loop {
+        // A replica gives one backup at a time, and may still be tidying up after one that has ended.
+        match admin.backup_since(since.clone(), replica.is_some(), true).await {
+            Err(busy) if busy.code() == Code::Overloaded && began.elapsed() < common.retry_for => {
+                sleep(ASK_EVERY).await
+            }
+            outcome => break outcome?,
+        }
+    };
     let path = to.to_owned();
     let creating = spawn_blocking(move || File::options().write(true).create_new(true).mode(0o600).open(path));
     let mut file = creating.await?.with_context(|| cannot_write(to))?;

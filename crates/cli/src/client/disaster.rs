@@ -321,21 +321,33 @@ impl Settle {
             }
         }
 
-        let (admin, mut refused) = (self.common.admin().await?, 0);
+        let (admin, mut settled, mut refused) = (self.common.admin().await?, 0, 0);
         for some in requests.chunks(SETTLED_AT_ONCE) {
             let calls = some.iter().cloned().map(|request| {
                 let admin = admin.clone();
                 async move { admin.settle(request).await }
             });
-            for problem in JoinSet::from_iter(calls).join_all().await.into_iter().filter_map(Result::err) {
-                if problem.code() != Code::Invalid {
-                    return Err(problem.into());
+            let mut failures = Vec::new();
+            for outcome in JoinSet::from_iter(calls).join_all().await {
+                match outcome {
+                    Ok(()) => settled += 1,
+                    Err(problem) if problem.code() == Code::Invalid => {
+                        warn(format_args!("error: {problem}"));
+                        refused += 1;
+                    }
+                    Err(problem) => failures.push(problem),
                 }
-                warn(format_args!("error: {problem}"));
-                refused += 1;
+            }
+            // A refusal would say that nothing was done.
+            match failures.into_iter().max_by_key(|problem| problem.code() == Code::OutcomeUnknown) {
+                Some(problem) if settled == 0 => return Err(problem.into()),
+                Some(problem) => {
+                    let detail = format!("at least {settled} have been settled; run it again for the rest ({problem})");
+                    return Err(Problem::new(Code::OutcomeUnknown, detail).into());
+                }
+                None => {}
             }
         }
-        let settled = requests.len() - refused;
         let counts = json!({"settled": settled, "refused": refused});
         self.common.format.print(&counts, |_| format!("{settled} settled, {refused} refused"));
         Ok(if refused == 0 { Exit::Success } else { Exit::Unsuccessful })

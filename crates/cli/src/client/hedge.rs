@@ -37,9 +37,7 @@ impl Common {
             return Err(trouble);
         };
         let admin = self.endpoints.admin(address, self.timeout())?;
-        // During an upgrade it may run 0.3.0, whose lists are all stale, and which refuses to be asked for one.
-        let knows_stale = status.newest_cluster_version > 6;
-        let list = call(if knows_stale { admin.allowing_stale() } else { admin }).await?;
+        let list = call(admin.allowing_stale()).await?;
         output::warn(format_args!("this is what {} knows, which may be out of date ({trouble})", status.name));
         Ok(list)
     }

@@ -251,6 +251,10 @@ async fn thousands_of_doubts_are_listed_and_settled_in_bulk() {
 
     let settle = format!("cluster settle --from {} --json", cluster.site.arg("verdicts"));
     assert_eq!(cluster.cli(&settle).await.exits(3).json()["refused"], DOUBTS, "shard-1 is silent");
+    // A request that is too large to be read ends the command, as the loss of its replica would.
+    fs::write(cluster.site.path("cut"), format!("abort {key}\nabort {}\n", "k".repeat(8 << 20))).unwrap();
+    let cut_short = format!("cluster settle --from {} --despite-silent-shards", cluster.site.arg("cut"));
+    cluster.cli(&cut_short).await.complains(7, &["at least 1 have been settled"]);
     for _ in 0..2 {
         assert_eq!(cluster.cli(&format!("{settle} --despite-silent-shards")).await.exits(0).json()["settled"], DOUBTS);
     }

@@ -411,11 +411,15 @@ async fn replicas_together_refuse_a_crowd_but_never_a_stream_that_moves() {
     let name = cluster.until_serving("replica-3").await.cluster;
     let named = Options { cluster: Some(name), fixed_endpoints: true, ..Options::new([cluster.site.address(2)]) };
     let with_another = Options { endpoints: vec![cluster.site.address(2), "127.0.0.1:1".into()], ..named.clone() };
+    let unlimited =
+        async || crate::shelf::metric(&cluster, "replica-2", "gavel_gateway_unlimited_newcomers_total").await;
     // The limit lifts whenever a replica seems slow or absent, and one that gets in then is no newcomer afterwards.
     let refusal = until_some("a newcomer that names the cluster is refused", async || {
+        let before = unlimited().await;
         let client = Client::new(Connection::with_options(with_another.clone()).unwrap());
-        let refusal = client.retry_for(Duration::from_millis(100)).enqueue(job("j")).await.err()?;
-        refusal.to_string().contains("gavel gateway").then_some(refusal)
+        let refusal = client.retry_for(Duration::from_millis(100)).enqueue(job("j")).await.err();
+        assert!(refusal.is_some() || unlimited().await > before, "it got in while the limit held");
+        refusal.filter(|why| why.to_string().contains("gavel gateway"))
     });
     assert_eq!(refusal.await.code(), Code::NoQuorum, "the other address may be the gateway's, which would take it");
     // Its Hello is that of a stream which has been welcomed before.

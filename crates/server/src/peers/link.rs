@@ -308,8 +308,8 @@ impl Greeting {
                 on_outdated(self.version);
             }
             Err(format!("the cluster is at {}; upgrade gavel on {}", self.version.beyond_this_build(), group.own.name))
-        } else if self.newest_version < ClusterVersion::OLDEST_SERVED {
-            Err(format!("it does not run beside a release from before 0.3.0; upgrade gavel on {}", self.name))
+        } else if self.newest_version < ClusterVersion::OF_LAST_RELEASE {
+            Err(format!("it does not run beside a release from before 0.4.0; upgrade gavel on {}", self.name))
         } else if self.newest_version < group.version() {
             let (version, Self { name, newest_version, .. }) = (group.version(), self);
             Err(format!(

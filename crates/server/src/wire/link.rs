@@ -40,10 +40,10 @@ pub fn link_hello(hello: LinkHello, cluster: &str) -> Result<GatewayId, Problem>
     let release =
         if hello.release.is_empty() { "unknown".into() } else { name("a gateway's release", &hello.release)? };
     let build = Build { release, newest: ClusterVersion(hello.newest_cluster_version) };
-    if build.newest < ClusterVersion::OLDEST_SERVED {
+    if build.newest < ClusterVersion::OF_LAST_RELEASE {
         return Err(Problem::new(
             Code::Invalid,
-            "this replica takes no gateway from before 0.3.0; upgrade the gateway",
+            "this replica takes no gateway from before 0.4.0; upgrade the gateway",
         ));
     }
     Ok(GatewayId { name: name("a gateway's name", &hello.name)?, address, zone, is_embedded: false, build })

@@ -65,6 +65,12 @@ pub(crate) struct Lapses {
     by_time: BTreeSet<(Duration, Token)>,
 }
 
+impl Lapses {
+    pub(crate) fn len(&self) -> usize {
+        self.rows.by_token.len()
+    }
+}
+
 impl Lapse {
     /// Its memory, which counts as backlog.
     fn bytes(&self) -> usize {

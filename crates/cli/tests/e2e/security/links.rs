@@ -77,7 +77,7 @@ fn hello(cluster: &Cluster) -> LinkHello {
     let cluster = cluster.authority().cluster().into();
     LinkHello {
         release: "test".into(),
-        newest_cluster_version: 6,
+        newest_cluster_version: 7,
         lowest_version: 1,
         highest_version: 1000,
         cluster,
@@ -182,7 +182,7 @@ async fn a_malformed_link_is_ended_with_a_reason() {
         (vec![greet(LinkHello { lowest_version: 999, ..good.clone() })], "upgrade the older side"),
         // 0.1.0's gateway would drop the fields that replies have gained.
         (vec![greet(LinkHello { highest_version: 1, ..good.clone() })], "upgrade the older side"),
-        (vec![greet(LinkHello { newest_cluster_version: 5, ..good.clone() })], "from before 0.3.0"),
+        (vec![greet(LinkHello { newest_cluster_version: 6, ..good.clone() })], "from before 0.4.0"),
         (vec![greet(LinkHello { cluster: "another".into(), ..good.clone() })], "another"),
         (vec![greet(LinkHello { name: String::new(), ..good.clone() })], "name"),
         (vec![greet(LinkHello { address: "x".repeat(1000), ..good.clone() })], "address"),

@@ -217,10 +217,10 @@ fn greeting_for_a_transfer(cluster: &Cluster, version: u32) -> Vec<u8> {
 }
 
 #[tokio::test]
-async fn a_replica_from_before_0_3_0_is_told_to_upgrade() {
+async fn a_replica_from_before_0_4_0_is_told_to_upgrade() {
     let cluster = Cluster::start(THREE).await;
     let link = dial(&cluster, "replica-1", own(&cluster, "replica-3").dialling).await;
-    assert!(turned_away(link, &greeting_for_a_transfer(&cluster, 5)).await.contains("from before 0.3.0"));
+    assert!(turned_away(link, &greeting_for_a_transfer(&cluster, 6)).await.contains("from before 0.4.0"));
 }
 
 #[tokio::test]

@@ -25,6 +25,7 @@ const COPIES: u64 = 3;
 const VOTE_COPIES: u64 = 4;
 /// A result is stored in the log, and then with its key.
 const RESULT_COPIES: u64 = 2;
+const RESULT_BYTES: u64 = gavel_proto::limits::RESULT_BYTES as u64;
 /// Results leave room for one snapshot and this much log, so that cancellations and expiry can still free room.
 const LAST_LOG_BYTES: u64 = 16 << 20;
 /// If all jobs' payloads would leave results under one part in this many, more attempts run when each is charged for one.
@@ -70,12 +71,22 @@ pub(super) struct OpenWork {
     pub(super) job_bytes: u64,
     /// Finished keys and the shelf, which are the same on every replica.
     pub(super) stored_bytes: u64,
+    /// Attempts, whose results cannot be refused.
+    pub(super) running: u64,
+    /// Those of silent workers. The limit on attempts does not count them, but their results are taken too.
+    pub(super) lapsed: u64,
 }
 
 impl OpenWork {
     /// Two snapshots, and the other copies of votes, which may come long after their parts were admitted.
     fn reserved_bytes(self) -> u64 {
         2 * self.snapshot_bytes + (VOTE_COPIES - 2) * self.transaction_bytes
+    }
+
+    /// The least reserve. Attempts may have begun when there was plenty of room, and must keep theirs.
+    fn least_reserve(self) -> u64 {
+        let results = (self.running + self.lapsed) * RESULT_COPIES * RESULT_BYTES;
+        self.reserved_bytes() + LOG_RESERVE.max(LOG_RESERVE / 2 + results)
     }
 
     /// The log that results may take, and the room for dead letters, unless there is enough for every job to be one.
@@ -98,8 +109,7 @@ impl OpenWork {
 
 /// How much must be written before less than the reserve is free.
 fn spare_bytes(Space { free_bytes, size_bytes }: Space, open: OpenWork) -> u64 {
-    (free_bytes + 1)
-        .saturating_sub((size_bytes / RESERVE_DIVISOR).min(LARGEST_PART).max(LOG_RESERVE + open.reserved_bytes()))
+    (free_bytes + 1).saturating_sub((size_bytes / RESERVE_DIVISOR).min(LARGEST_PART).max(open.least_reserve()))
 }
 
 /// Each voter's disk by this measure, best first.
@@ -175,8 +185,9 @@ impl Accounts {
         let rooms = Vec::from_iter(frees.iter().map(|&free| open.room_for_endings(free)));
         let for_results = rooms.iter().map(|room| room.0).min().unwrap_or(u64::MAX / RESULT_COPIES);
         let dead_letter_bytes = rooms.iter().filter_map(|room| room.1).min();
-        let result_bytes = Some(for_results.saturating_sub(allowance.log.spent() - self.logged[0]));
-        let holds_jobs_back = for_results < gavel_proto::limits::RESULT_BYTES as u64;
+        let taken = allowance.log.spent() - self.logged[0] + open.lapsed * RESULT_BYTES;
+        let result_bytes = Some(for_results.saturating_sub(taken));
+        let holds_jobs_back = for_results < RESULT_BYTES;
         if !std::mem::replace(&mut self.held_jobs_back, holds_jobs_back) && holds_jobs_back {
             tracing::error!("the replicas' disks have no room for another job's result; make room");
         }
@@ -228,6 +239,19 @@ mod tests {
         let are_full =
             |free| Accounts::default().review(&Allowance::default(), None, &[replica(free)], open, 0).are_disks_full;
         assert_eq!([8, 9].map(are_full), [true, false]);
+    }
+
+    #[test]
+    fn neither_new_work_nor_new_attempts_take_the_room_of_results_that_are_awaited() {
+        // Each has room for 8 GiB of results, in two copies.
+        let review = |running, lapsed| {
+            let open = OpenWork { running, lapsed, ..OpenWork::default() };
+            let room = Accounts::default().review(&Allowance::default(), None, &[replica(16)], open, 0);
+            (room.are_disks_full, room.result_bytes.unwrap() >> 30)
+        };
+        let many = (8 << 30) / RESULT_BYTES;
+        assert_eq!([review(0, 0), review(many / 2, 0)], [(false, 7); 2]);
+        assert_eq!([review(many, 0), review(0, many), review(many / 2, many / 2)], [(true, 7), (true, 0), (true, 3)]);
     }
 
     #[test]

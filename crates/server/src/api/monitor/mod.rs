@@ -83,6 +83,7 @@ struct Glance {
     /// The memory of transactions, of jobs, and of what is kept of shelved jobs.
     backlog_bytes: [usize; 3],
     backlog_limit: u64,
+    awaited_results: [usize; 2],
     shelf: Shelf,
     unstored_keys: usize,
     attached: Vec<SessionId>,
@@ -149,7 +150,8 @@ impl Monitor {
                 limit_bytes: state.settings().shelf_bytes,
             };
             let backlog_limit = state.settings().backlog_bytes as u64;
-            (state.tally(), backlog_bytes, backlog_limit, shelf, applier.attached(), applier.unstored_keys())
+            let backlog = (backlog_bytes, backlog_limit, state.awaited_results());
+            (state.tally(), backlog, shelf, applier.attached(), applier.unstored_keys())
         };
         let (status, load, peers, bulletins) = {
             let describe = self.service.describer();
@@ -158,7 +160,7 @@ impl Monitor {
             };
             self.service.inspect(look).await?
         };
-        let (tally, backlog_bytes, backlog_limit, shelf, attached, unstored_keys) =
+        let (tally, (backlog_bytes, backlog_limit, awaited_results), shelf, attached, unstored_keys) =
             self.service.core.inspect_applier(look).await.ok_or_else(stopped)?;
         Ok(Glance {
             status,
@@ -166,6 +168,7 @@ impl Monitor {
             tally,
             backlog_bytes,
             backlog_limit,
+            awaited_results,
             shelf,
             unstored_keys,
             attached,
@@ -231,7 +234,16 @@ impl Monitor {
         let [transaction_bytes, job_bytes, _] = glance.backlog_bytes.map(|bytes| bytes as u64);
         let skipped_bytes = self.service.keys.skipped_snapshot_bytes();
         let stored_bytes = self.memory().stored_bytes;
-        let open = disks::OpenWork { snapshot_bytes, skipped_bytes, transaction_bytes, job_bytes, stored_bytes };
+        let [running, lapsed] = glance.awaited_results.map(|attempts| attempts as u64);
+        let open = disks::OpenWork {
+            snapshot_bytes,
+            skipped_bytes,
+            transaction_bytes,
+            job_bytes,
+            stored_bytes,
+            running,
+            lapsed,
+        };
         let room = self.memory().disks.review(allowance, space, &replicas, open, glance.backlog_limit);
         self.service.core.send(Input::Room(room));
         let peers = heard[1..].iter().filter(|peer| peer.is_in_touch);

@@ -86,6 +86,7 @@ pub(super) fn encode(stats: &Stats, page: &mut Page) -> fmt::Result {
 
     let counters = &stats.counters;
     page.counter("gavel_gateway_frames", "Frames sent to replicas.", counters.frames)?;
+    page.counter("gavel_gateway_unlimited_newcomers", "New streams let in while --max-embedded-streams was lifted.", counters.unlimited_newcomers)?;
     let dropped = [("replica", METERS.dropped(Source::Replica) + counters.unreadable_replies), ("gateway", METERS.dropped(Source::Gateway))];
     page.counters("gavel_messages_dropped", "Messages that this release cannot read.", "from", dropped)?;
     let changes = [("failed", counters.homes_failed), ("slow", counters.homes_slow), ("balance", counters.homes_balanced)];

@@ -1,7 +1,7 @@
-"""A cluster of 0.3.0 is rolled forward, back and forward again, and takes busy entries at each step.
+"""A cluster of the last release is rolled forward, back and forward again, and takes busy entries at each step.
 
-None may be compressed before the raise, since 0.3.0 could not read it. Those after it must outlast a crash of every
-replica, reach one that was away, and be in a backup.
+Each release must read what the other has compressed. Such entries must also outlast a crash of every replica, reach one
+that was away, and be in a backup.
 """
 
 import itertools
@@ -31,7 +31,7 @@ def copies_in_log(node: Node, text: str) -> int:
 
 
 def test() -> None:
-    need(shutil.which(RELEASED), "run fixtures/build-release, or set RELEASED_GAVEL to the binary of 0.3.0")
+    need(shutil.which(RELEASED), "run fixtures/build-release, or set RELEASED_GAVEL to the binary of 0.4.0")
     cluster, queues = ReleasedCluster(3), []
 
     def is_a_batch_compressed() -> bool:
@@ -51,7 +51,7 @@ def test() -> None:
             node.start()
             cluster.await_ready(cluster.replicas)
             cluster.lead(node)
-            expect(not is_a_batch_compressed(), "an entry was compressed while 0.3.0 could be sent it")
+            until("an entry to be compressed", is_a_batch_compressed)
 
     def expect_every_job(nodes: list[Node]) -> None:
         for node, queue in itertools.product(nodes, queues):

@@ -1,0 +1,32 @@
+# A settled commit from after the backup left its job to run again
+
+**Found by** a review, and reproduced by a tester. A transaction that began after the backup completed a job, and one shard still held its part. It was settled as committed. With the standby runbook's `--rerun-jobs`, the job then ran again, and both shards applied the parts twice. Without it the job was `lost`, and a retry did the same.
+
+**Cause.** The restored cluster knew such a transaction only by what a shard listed, and that did not name the job. [The earlier fix](a-settled-commit-leaves-its-job-lost.md) covered only a transaction that is in the backup.
+
+## Fix
+
+From cluster version 8, a prepare's context names the job, by the key that its handler is given, so that retries count too. The list can come at any time, when the job may be waiting, on the shelf, running or finished. So the job is not sought. It is stopped at the three places where it could take effect again (`jobs/verdicts.rs`):
+
+| | while in doubt | after a commit |
+| --- | --- | --- |
+| its start | put off for 5 s | it succeeds, with no result |
+| a transaction that completes it | `shard_unavailable` | aborted as stale, and the job succeeds |
+| a person's retry | refused | refused |
+
+Before its shard has reported, nothing names the job. So after `--rerun-jobs`, no job of the backup can be completed by a transaction while any known shard is silent.
+
+| option for that time | |
+| --- | --- |
+| Start no job until every shard has reported | One dead shard of 600 stops every job, new ones too, in the middle of a disaster |
+| Hold only the backup's jobs | There may be millions, on the shelf, and each would need releasing |
+| **Refuse only their completions** | built. `--rerun-jobs` already allows a handler's other effects to repeat, and the SDKs wait out `shard_unavailable` |
+
+**Tests:** the last three in `crates/state/src/tests/origins.rs`. The tester's script passes.
+
+## What is left
+
+- A completion that every shard had applied leaves no doubt, so `--rerun-jobs` repeats it, as its documents say. That needs shards which remember recent outcomes.
+- A completion by branches has no prepare, and so no context.
+- A shard that joined after the backup is not waited for.
+- A lying shard can now hold a job back, until its doubt is aborted.

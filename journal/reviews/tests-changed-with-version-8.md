@@ -1,0 +1,14 @@
+# Tests that changed with cluster version 8
+
+A rolling upgrade is from 0.4.0 only, so replicas and gateways of 0.3.0 are refused, and the tests build 0.4.0 in its place. The cluster still serves at version 6, so that a cluster of 0.4.0 which was never raised can roll forward and back.
+
+| test | change |
+| --- | --- |
+| `test_next_release.py`, the rolling upgrade's workload | each version is one higher |
+| the two tests of a release that is too old | they offer version 6, where they offered 5 |
+| `test_a_majority_raises_version_5…` | 0.3.0 used to run the fixture first, so that its copied directories counted. They are now trusted by hand. The assertions are the same |
+| `test_a_roll_from_version_5…` | deleted. It rolled beside replicas of 0.3.0 |
+| `backup_of_version_5_misses_a_later_shard` | 0.4.0 cannot stay at version 5, so it restores the fixture's own backup twice. All three shards are now later than the backup. The assertions are the same |
+| `compressed_entries_wait_for_the_raise` | now `compressed_entries_outlast_a_roll`, since 0.4.0 compresses too. That version 6 never does is held by the simulator's `busy_entries_are_compressed_from_version_7_on…` |
+| `replicas_together_refuse_a_crowd…`, `test_a_caller_is_told_to_try_later…` | stricter. Both had come to accept any newcomer that got in, because the limit is sometimes lifted. A replica now counts those that it lets in for that reason, and the tests demand that each is counted |
+| `with_no_bug_on_the_tests_pass` | split in three, to run side by side |
