@@ -22,6 +22,7 @@ mod late_commands;
 mod leases;
 mod limited_queues;
 mod lists;
+mod long_jobs;
 mod losses;
 mod measures;
 mod memory;
