@@ -7,6 +7,8 @@
 //! its calls are sorted into [`Line`]s, which take turns too: reads, transactions and other writes, each from streams and
 //! from unary calls. So a flood of jobs sheds no order, and a backlog on streams sheds no call over HTTP.
 
+#[cfg(test)]
+mod fairness;
 mod line;
 
 use std::{

@@ -573,3 +573,20 @@ fn contexts_take_room_in_a_list_and_outlast_a_snapshot() {
     assert_eq!(log.state.shards.listed_parts(), 0);
     assert!(refusal_to_abort(&mut log).contains(&name));
 }
+
+/// A shard stops at the commit of a part that it lacks, unless the part has been written off.
+#[test]
+#[should_panic(expected = "a declared loss must cover")]
+fn known_issue_a_loss_that_is_declared_after_a_restore_writes_nothing_off() {
+    let mut log = Log::raised();
+    let a = log.shard("a");
+    log.begin("t", across(&["a"]));
+    log.vote(a, 1, true);
+    log.restore(plan(&log));
+    let claim = claim("a", 2, 1, Intent::StartIfFree);
+    let open = OpenShard { claim, position: Sequence(2), accept_data_loss: true, receipts: None };
+    let a = granted(log.run(Command::OpenShard(open)));
+    list(&mut log, a, 2, &[], 0);
+    assert_eq!(log.owed(a), [(3, 1, Step::Commit)]);
+    assert!(log.state.written_off(shard_id(a)) >= Some(Sequence(1)), "a declared loss must cover the commit");
+}

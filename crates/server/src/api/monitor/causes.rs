@@ -7,11 +7,11 @@ use gavel_core::{
 };
 
 use super::{Monitor, listings::attachments};
-use crate::api::service::Result;
+use crate::api::{access::Caller, service::Result};
 
 impl Monitor {
     /// For an open transaction, or a job that is held for one.
-    pub(super) async fn causes_of(&self, id: KeyId, awaited: &Awaited) -> Result<Vec<String>> {
+    pub(super) async fn causes_of(&self, caller: &Caller, id: KeyId, awaited: &Awaited) -> Result<Vec<String>> {
         let Awaited::Shards(shards) = awaited.clone() else { return Ok(Vec::new()) };
         let look = move |state: &State| {
             let hindrances = match id.kind() {
@@ -21,6 +21,7 @@ impl Monitor {
             (hindrances, state.wall())
         };
         let (hindrances, now) = self.service.inspect_state(look).await?;
+        let hindrances = if caller.queues().is_some() { without_words(hindrances) } else { hindrances };
         Ok(explain(&hindrances, &self.attached_sessions().await?, now))
     }
 
@@ -28,6 +29,14 @@ impl Monitor {
         let glance = self.glance().await?;
         Ok(attachments(&self.bulletins(&glance)))
     }
+}
+
+/// A shard's words may quote any team's data, so a token that is limited to some queues learns only that there are some.
+fn without_words(mut hindrances: Vec<Hindrance>) -> Vec<Hindrance> {
+    for (words, _) in hindrances.iter_mut().flat_map(|hindrance| &mut hindrance.report) {
+        *words = "a trouble that this token may not read".into();
+    }
+    hindrances
 }
 
 pub(super) fn explain(hindrances: &[Hindrance], attached: &HashMap<u64, Name>, now: UnixMillis) -> Vec<String> {
@@ -49,4 +58,12 @@ pub(super) fn explain(hindrances: &[Hindrance], attached: &HashMap<u64, Name>, n
         }
     }
     causes
+}
+
+#[test]
+fn a_limited_token_is_not_shown_what_a_shard_has_said() {
+    let report = Some(("cannot charge the card 4111".into(), UnixMillis(0)));
+    let hindrance = Hindrance { shard: "db".into(), session: gavel_core::SessionId(1), is_quarantined: false, report };
+    let causes = explain(&without_words(vec![hindrance]), &HashMap::default(), UnixMillis(0)).concat();
+    assert!(causes.starts_with("db reported") && !causes.contains("4111"), "{causes}");
 }

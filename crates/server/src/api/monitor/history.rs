@@ -84,7 +84,7 @@ impl Monitor {
         let is_decided = history.transaction.as_ref().is_some_and(|it| it.state() != TransactionState::Pending);
         self.name_actor(&history, known.id, &mut events).await?;
         if let End::Awaits(awaited) = &known.end {
-            history.causes = self.causes_of(known.id, awaited).await?;
+            history.causes = self.causes_of(caller, known.id, awaited).await?;
         }
         Ok(History { events, waiting: waiting(&known.end, kind, is_decided), ..history })
     }
