@@ -188,3 +188,19 @@ fn among_many_more_addresses_it_takes_no_longer() {
         }
     }
 }
+
+/// The balancer leads one attempt in three to the gateway that is cut off, so one worker in 60,000 needs over ten.
+#[test]
+#[should_panic(expected = "a worker behind a balancer")]
+fn known_issue_a_worker_behind_a_balancer_draws_too_few_gateways_to_keep_its_lease() {
+    let (mut rig, own) = Rig::connected(&["balancer"], Need::Deliveries, 1);
+    // As a gateway with many streams spreads its participants' attempts.
+    let cut_off = unavailable(750);
+    rig.planner.hear(&cut_off);
+    let began = rig.now;
+    for _ in 0..10 {
+        assert_eq!(rig.next_attempt().1, own);
+        rig.greet(&cut_off);
+    }
+    assert!(rig.now - began <= ms(2000), "a worker behind a balancer took {:?} for ten attempts", rig.now - began);
+}
