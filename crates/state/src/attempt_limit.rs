@@ -14,9 +14,10 @@ impl State {
         self.head.additions.get(&ATTEMPT_LIMIT)
     }
 
-    /// How many attempts count against that limit, and how many more may have results if their workers return.
+    /// How many attempts count against that limit, and how many more may have results if their workers return. A silent
+    /// one counts, although its job has been released, unless it began before cluster version 8.
     pub fn awaited_results(&self) -> [usize; 2] {
-        [self.queues.placed_jobs(), self.lapses.len()]
+        [self.queues.placed_jobs() + self.table.released_jobs().len(), self.lapses.len()]
     }
 
     pub(super) fn limit_attempts(&mut self, limit: Option<u32>) {
@@ -24,9 +25,7 @@ impl State {
     }
 
     fn starts_left(&self) -> usize {
-        // A silent worker's results are still taken, although its jobs have been released.
-        let awaited = || self.queues.placed_jobs() + self.table.released_jobs().len();
-        self.attempt_limit().map_or(usize::MAX, |limit| (limit as usize).saturating_sub(awaited()))
+        self.attempt_limit().map_or(usize::MAX, |limit| (limit as usize).saturating_sub(self.awaited_results()[0]))
     }
 
     pub(super) fn is_at_attempt_limit(&self) -> bool {
@@ -35,7 +34,7 @@ impl State {
 
     /// Each start takes a step, so a smaller budget keeps to the limit, and leaves the rest due.
     pub(super) fn assign_jobs_within_limit(&mut self, budget: &mut Budget) {
-        if self.table.has_returning_workers() {
+        if self.table.has_sessions_to_review() {
             return;
         }
         budget.lower_to(self.starts_left());

@@ -50,7 +50,7 @@ impl State {
             Self::end_overdue_takes,
             Self::lapse_attempts_of_silent_workers,
             Self::reinstate_for_returned_workers,
-            Self::hear_returning_workers,
+            Self::review_silent_attempts,
             Self::run_attempt_timers,
             Self::end_expired_lapses,
             Self::give_up_lingering_handlers,
@@ -88,7 +88,7 @@ impl State {
             || self.workers.has_ended_sessions()
             || self.workers.has_sessions_to_lapse()
             || self.lapses.has_due_work()
-            || self.table.has_returning_workers()
+            || self.table.has_sessions_to_review()
             || self.workers.overdue.has_due_work()
             || self.takes.overdue.has_due_work()
             || self.takes.first_doubted_wait().is_some()

@@ -557,6 +557,7 @@ impl State {
         self.workers.change(session, |entry| entry.worker.leave(self.head.counters.session));
         self.workers.set_life(session, Life::Ended { next_to_release: Sequence(0), attempts });
         self.stops.forget_session(session);
+        self.table.review_later(session);
         if self.worker_session(&name) == Some(session) {
             self.workers.by_name.remove(&name);
         }

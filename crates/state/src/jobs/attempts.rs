@@ -227,7 +227,9 @@ impl State {
         let (id, &Attempt { token, worker, dispatch, .. }) = (job.id, job.attempt().expect("it has yet to end"));
         self.out.effects.push(notice(worker, dispatch));
         self.workers.overdue.remove(worker, dispatch);
-        self.stops.rows.late.remove(&(worker, dispatch));
+        if !self.stops.rows.late.is_empty() {
+            self.stops.rows.late.remove(&(worker, dispatch));
+        }
 
         let job = &self.jobs.rows[slot];
         let is_repeat = job.has_failed_on(worker);

@@ -238,7 +238,9 @@ impl State {
     /// The job's latest attempt can no longer be reinstated, if it ever could.
     #[inline]
     pub(super) fn forget_lapse_of(&mut self, job: KeyId) {
-        if let Some(&token) = self.lapses.by_job.get(&job) {
+        if !self.lapses.by_job.is_empty()
+            && let Some(&token) = self.lapses.by_job.get(&job)
+        {
             self.forget_lapse(token);
         }
     }

@@ -86,6 +86,8 @@ pub(crate) enum Event {
     CancelledBehindAnEnding(Option<BulkId>),
     /// Its job, which was waiting, has started again or finished.
     Superseded,
+    /// Its session has ended, so its worker cannot return.
+    Abandoned,
     /// The cluster ends it: by a cancellation, a commit, or the end of its session.
     End {
         ending: Ending,
@@ -198,6 +200,7 @@ fn step(stage: &Stage, event: &Event, facts: Facts) -> Step {
         (Sent, Report(_) | Completing | Aborted)
         | (Running, Due)
         | (Sent | Overdue | Stopping | Lingering, CancelledBehindAnEnding(_))
+        | (_, Abandoned)
         | (Recalled(_), Begin | Timeout | Completing | Aborted | Superseded | CancelledBehindAnEnding(_))
         | (Sent | Running | Overdue | Stopping, Superseded)
         | (Lingering, Begin | Timeout | Completing | Aborted | End { .. }) => {
@@ -240,7 +243,9 @@ fn step_in_silence(silence: &Silence, event: &Event, facts: Facts) -> Step {
         (Open | Surplus, Aborted) => Step::Release,
 
         (Released, Superseded) if polls && is_leased => Step::Linger,
-        (Released, Superseded) => Step::Over,
+        (Released, Superseded | Abandoned) => Step::Over,
+        // It ends with the session's other running attempts.
+        (Open | Surplus, Abandoned) => Step::Stay,
 
         (Open | Surplus, Superseded) | (Released, Aborted) | (_, End { .. } | CancelledBehindAnEnding(_)) => {
             unreachable!("{event:?} cannot happen to a silent attempt whose job is {job:?}")

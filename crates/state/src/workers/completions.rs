@@ -2,7 +2,7 @@
 //!
 //! Their handlers run on. A worker stops whatever a new claim's answer does not list, so it must be told of these again
 //! if its stream ended first. It never says what it has heard. But all that it has missed were running when it last
-//! heard anything, so they are no more than the most attempts that it has had at once.
+//! heard anything, so they are no more than the most slots that it has had in use, silent attempts' included.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -26,7 +26,7 @@ pub(crate) type CompletionRows = BTreeMap<SessionId, Completed>;
 impl Workers {
     /// For an attempt that is about to end.
     pub(crate) fn note_completion(&mut self, session: SessionId, dispatch: Sequence) {
-        let Some(attempts) = self.open(session).filter(|it| !it.polls()).map(|it| it.attempts()) else { return };
+        let Some(attempts) = self.open(session).filter(|it| !it.polls()).map(|it| it.used_slots()) else { return };
         let Completed { most_attempts, dispatches } = self.completions.entry(session).or_default();
         *most_attempts = attempts.max(*most_attempts);
         if dispatches.len() == *most_attempts {

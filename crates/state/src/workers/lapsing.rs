@@ -67,7 +67,7 @@ impl State {
         if self.has_lapsed(session) {
             self.workers.set_life(session, Life::Open);
             self.lapses.note_return(session);
-            self.table.note_return(session);
+            self.table.review_later(session);
         }
     }
 

@@ -36,6 +36,8 @@ pub(super) struct Row {
     pub(super) due: Option<Deadline>,
     /// The end of a take's lease, once the leader no longer watches that.
     pub(super) lease: Option<Deadline>,
+    /// It lingers, and its worker was in touch when it ended. A handler that fell silent may have died long ago.
+    pub(super) is_company: bool,
     /// What its release has changed in the job.
     pub(super) undo: (Option<Box<Setbacks>>, Option<SmolStr>),
 }
@@ -59,8 +61,8 @@ pub(crate) struct TableRows {
     /// The last token before the cluster version was raised.
     pub(super) starts_after: Token,
     pub(super) by_token: BTreeMap<Token, Row>,
-    /// The sessions that have been resumed, whose silent attempts from this dispatch on have yet to learn of it.
-    pub(super) returning: BTreeMap<SessionId, Sequence>,
+    /// The sessions that have been resumed or ended, whose silent attempts from this dispatch on have yet to learn of it.
+    pub(super) to_review: BTreeMap<SessionId, Sequence>,
 }
 
 type ByDispatch = BTreeMap<(SessionId, Sequence), Token>;
@@ -119,7 +121,7 @@ impl Row {
 
     fn stray_of(&self) -> Option<Process> {
         let process = |(name, _): &(Name, _)| Process::Poller(name.clone());
-        (self.stage == Stage::Lingering || self.holds_place())
+        self.is_company
             .then(|| self.take.as_ref().map_or(Process::Stream(self.attempt.worker), process))
     }
 
@@ -135,7 +137,7 @@ impl TableRows {
     }
 
     pub(crate) fn is_idle(&self) -> bool {
-        self.by_token.is_empty() && self.returning.is_empty()
+        self.by_token.is_empty() && self.to_review.is_empty()
     }
 }
 
@@ -153,15 +155,15 @@ impl Table {
         self.rows.starts_after = last_token;
     }
 
-    pub(crate) fn note_return(&mut self, session: SessionId) {
+    pub(crate) fn review_later(&mut self, session: SessionId) {
         if self.silent_dispatches(session, Sequence(0)).next().is_some() {
-            self.rows.returning.insert(session, Sequence(0));
+            self.rows.to_review.insert(session, Sequence(0));
         }
     }
 
-    /// No job is placed meanwhile, or a worker could be given the very jobs that it has finished.
-    pub(crate) fn has_returning_workers(&self) -> bool {
-        !self.rows.returning.is_empty()
+    /// No job is placed meanwhile, or a worker that has returned could be given the very jobs that it has finished.
+    pub(crate) fn has_sessions_to_review(&self) -> bool {
+        !self.rows.to_review.is_empty()
     }
 
     #[inline]

@@ -52,6 +52,7 @@ impl State {
             stage: self.stage_of(attempt.token).clone(),
             due: None,
             lease: None,
+            is_company: false,
             undo: (None, None),
         });
         self.advance(row, event);
@@ -236,7 +237,7 @@ impl State {
         // Any other worker will never say that the handler has stopped.
         let lingers = lingers && (polls || self.ends_attempts(worker));
         if lingers {
-            self.linger_in_table(row);
+            self.linger_in_table(Row { is_company: !matches!(row.stage, Stage::Silent(_)), ..row });
         } else {
             self.put_row(token, None);
         }
@@ -332,15 +333,15 @@ impl State {
         }
     }
 
-    pub(crate) fn hear_returning_workers(&mut self, budget: &mut Budget) {
+    pub(crate) fn review_silent_attempts(&mut self, budget: &mut Budget) {
         while budget.has_room()
-            && let Some((session, first)) = self.table.rows.returning.pop_first()
+            && let Some((session, first)) = self.table.rows.to_review.pop_first()
         {
             budget.spend(1);
             let next = self.table.silent.range(of_session(session, first)).next();
-            if let Some((&(_, dispatch), &token)) = next.filter(|_| self.workers.has_lease(session)) {
-                self.table.rows.returning.insert(session, dispatch.next());
-                self.tell_row(token, Event::Life);
+            if let Some((&(_, dispatch), &token)) = next.filter(|_| !self.has_lapsed(session)) {
+                self.table.rows.to_review.insert(session, dispatch.next());
+                self.tell_row(token, if self.workers.has_lease(session) { Event::Life } else { Event::Abandoned });
             }
         }
     }

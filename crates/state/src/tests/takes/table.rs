@@ -56,6 +56,19 @@ fn a_job_is_not_charged_for_a_crash_beside_a_handler_that_would_not_stop() {
 }
 
 #[test]
+fn a_job_that_kills_its_worker_is_not_its_own_company() {
+    let mut log = newest_log();
+    log.enqueue("job", timed(with_attempts(2)));
+    for request in ["1", "2"] {
+        take_for_long(&mut log, request);
+        log.wait(seconds(2));
+        log.wait(LEASE);
+    }
+    log.wait_for_silent_workers();
+    assert!(matches!(log.job("job"), Some(JobState::Failed(_))), "{:?}", log.job("job"));
+}
+
+#[test]
 fn a_handler_that_runs_under_a_long_lease_keeps_its_key_and_its_result_after_its_job_is_released() {
     for has_result in [true, false] {
         let mut log = newest_log();
@@ -129,6 +142,19 @@ fn a_session_remembers_as_many_completions_as_it_has_had_attempts_at_once() {
 }
 
 #[test]
+fn so_does_one_whose_jobs_are_completed_while_it_is_silent() {
+    let mut log = newest_log();
+    let worker = log.worker("w", &["q"], 4);
+    log.enqueue_many("job", 4, |_| job_in("q"));
+    let attempts = log.dispatched();
+    log.direct(Directive::ExpireWorker(worker));
+    for Dispatch { job, token, .. } in &attempts[..3] {
+        log.begin(job, TransactionSpec { completes: completing(job, *token), ..across(&[]) });
+    }
+    assert_eq!(Vec::from_iter(log.state.completed_dispatches(worker)), [1, 2, 3].map(Sequence));
+}
+
+#[test]
 fn an_attempt_from_before_the_raise_finishes_by_the_old_rules() {
     let mut log = Log::at_version(ClusterVersion::SEVENTH);
     log.enqueue_many("job", 2, |_| timed(at_most_once()));
@@ -183,6 +209,17 @@ fn the_room_on_the_disks_for_a_silent_workers_results_goes_to_no_other_job() {
         granted(log.run(log.resumption("w", 2)));
         has_waited && log.state.dispatches(silent).1.len() == 2
     });
+}
+
+#[test]
+fn that_room_is_free_once_another_process_has_taken_its_name() {
+    let mut log = newest_log();
+    let silent = log.worker("w", &["q"], 1);
+    log.enqueue("job", job_in("q"));
+    log.entry(vec![Directive::LimitAttempts(Some(1)), Directive::ExpireWorker(silent)], &[]);
+    granted(log.run(open_worker(claim("w", 2, 1, Intent::StartIfFree), &["q"], 1)));
+    log.finish_due_work();
+    assert_eq!(log.job("job"), Some(JobState::Running));
 }
 
 #[test]
