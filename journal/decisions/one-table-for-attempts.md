@@ -44,10 +44,11 @@ PERF
 
 - The first stories did not find two of version 7's faults. They excused a refused result once the job had failed, which was the fault itself, and had no timeout that was longer than the lease.
 - A session first remembered as many completions as it had running attempts. A tester's script had three jobs completed while their worker was silent, when none counts as running.
+- Any attempt that held a place first counted as company. A tester showed that a job which killed its HTTP worker was then its own company, and was never charged. Only a handler whose worker was in touch at its ending counts.
 - A released attempt first kept its room on the disks even after another process had taken its worker's name.
 
 ## What is left
 
-- On nearly full disks, a dead worker's released attempts keep their room for 2 minutes, and may hold up every start.
+- On nearly full disks, a dead worker's released attempts keep their room for 2 minutes, and [may hold up every start](../../docs/known-issues/dead-workers-room-holds-up-jobs.md). That is new, and is kept because results stopped every replica without it. The fix to try is to let released jobs start at the limit, since each takes its own silent attempt's room.
 - A session ends once it has no silent attempt. So if transactions complete all the jobs of a worker whose lease has ended, it stops their handlers when it returns.
 - A retry that waits for its own earlier handler looks again when its timer fires. If it is on the shelf, and an outage has put the handler's deadline back, its page may ripen without that look. That is read, and not run.

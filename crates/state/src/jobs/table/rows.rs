@@ -121,8 +121,7 @@ impl Row {
 
     fn stray_of(&self) -> Option<Process> {
         let process = |(name, _): &(Name, _)| Process::Poller(name.clone());
-        self.is_company
-            .then(|| self.take.as_ref().map_or(Process::Stream(self.attempt.worker), process))
+        self.is_company.then(|| self.take.as_ref().map_or(Process::Stream(self.attempt.worker), process))
     }
 
     fn timers(&self) -> impl Iterator<Item = (LogTime, Token, Timer)> {

@@ -231,3 +231,15 @@ fn a_repeated_take_gets_the_same_answer_after_its_attempt_has_stood_again() {
     assert_eq!(log.report(&second, None), Ok((AttemptState::Running, false)));
     assert_eq!(log.take("w", "2"), Some(second));
 }
+
+#[test]
+#[should_panic(expected = "a dead worker's job must move on")]
+fn known_issue_a_dead_workers_room_on_full_disks_holds_up_every_start() {
+    let mut log = newest_log();
+    let dead = log.worker("w", &["q"], 1);
+    log.enqueue("job", job_in("q"));
+    log.entry(vec![Directive::LimitAttempts(Some(1)), Directive::ExpireWorker(dead)], &[]);
+    log.worker("other", &["q"], 1);
+    log.finish_due_work();
+    assert_eq!(log.job("job"), Some(JobState::Running), "a dead worker's job must move on");
+}
