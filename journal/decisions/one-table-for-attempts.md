@@ -38,7 +38,13 @@ The simulator's referee now counts reinstated attempts against a queue's limits.
 
 ## Cost
 
-PERF
+Instructions in `State::apply`, by callgrind, for one second of the `tallowbrook` mix of `examples/apply`, raised to version 8. This is the dev profile, and no release build was measured. The mix has no completing transactions.
+
+| | millions | |
+| --- | --- | --- |
+| before | 4,899.5 | |
+| the table | 4,913.2 | +0.28% |
+| and skipping two of version 7's maps while they are empty | 4,907.9 | +0.17% |
 
 ## Wrong guesses
 
