@@ -24,7 +24,9 @@ impl State {
     }
 
     fn starts_left(&self) -> usize {
-        self.attempt_limit().map_or(usize::MAX, |limit| (limit as usize).saturating_sub(self.queues.placed_jobs()))
+        // A silent worker's results are still taken, although its jobs have been released.
+        let awaited = || self.queues.placed_jobs() + self.table.released_jobs().len();
+        self.attempt_limit().map_or(usize::MAX, |limit| (limit as usize).saturating_sub(awaited()))
     }
 
     pub(super) fn is_at_attempt_limit(&self) -> bool {
@@ -33,6 +35,9 @@ impl State {
 
     /// Each start takes a step, so a smaller budget keeps to the limit, and leaves the rest due.
     pub(super) fn assign_jobs_within_limit(&mut self, budget: &mut Budget) {
+        if self.table.has_returning_workers() {
+            return;
+        }
         budget.lower_to(self.starts_left());
         self.assign_jobs(budget);
     }
