@@ -34,6 +34,14 @@ impl Consensus {
         self.generation
     }
 
+    pub fn newest_generation_of(&self, id: ReplicaId) -> Option<Generation> {
+        self.knowledge.newest.of(id)
+    }
+
+    pub fn boot(&self) -> gavel_types::BootId {
+        self.boot
+    }
+
     pub(super) fn claim_generation(&mut self) {
         let known = self.knowledge.newest.of(self.id).unwrap_or_default();
         self.generation = Generation { number: self.written_hard.least_claim.max(known.number + 1), boot: self.boot };

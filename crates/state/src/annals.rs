@@ -1,5 +1,5 @@
 //! What the state keeps only so that people can see it: who led when, and how work has ended.
-//! No rule reads it, but for the time at which the epoch opened, which `shards::nonce` uses.
+//! No rule reads it, but for the time at which the epoch opened, which `shards::nonce` and `history` use.
 
 use gavel_types::{AbortCause, Decision, Epoch, Index, JobState, Name, Position, UnixMillis};
 use serde::{Deserialize, Serialize};
@@ -9,7 +9,7 @@ use super::{EPOCH_HISTORY, State};
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Annals {
     /// The latest, oldest first.
-    reigns: Vec<Reign>,
+    pub(super) reigns: Vec<Reign>,
     pub(super) tally: Tally,
 }
 

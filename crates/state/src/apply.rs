@@ -78,7 +78,12 @@ impl State {
             Directive::LimitAttempts(limit) => self.limit_attempts(limit),
             Directive::AcknowledgeRemoval(replica, names) => self.acknowledge_removal(replica, names),
             Directive::Tick(tick) => self.take_tick(*tick),
-            Directive::Introduce(leader) => self.head.annals.crown(self.epoch(), leader, self.head.wall),
+            Directive::Introduce(leader) => {
+                self.head.annals.crown(self.epoch(), leader, self.head.wall);
+                self.reign_id = self.head.reign_id();
+            }
+            Directive::Draw(draw) => self.take_draw(draw),
+            Directive::SkipTokens => self.skip_tokens(),
             Directive::FormatArchive(secret, version) => {
                 let (since, import_horizon) = (self.applied(), self.head.failed_jobs_kept_from);
                 self.head.archive_format.get_or_insert(ArchiveFormat { since, secret, version, import_horizon });

@@ -99,6 +99,10 @@ pub enum Directive {
     /// A replica that is leaving has stored a roster with this [`Roster::names`](gavel_types::Roster::names). It is new
     /// in cluster version 7.
     AcknowledgeRemoval(ReplicaId, usize),
+    /// The random part of the reign's id, in the leader's first batch. It is new in cluster version 8.
+    Draw(u64),
+    /// Nothing vouches for the disks that elected the leader, so others may have run since. It is new in cluster version 8.
+    SkipTokens,
 }
 
 pub type Command = CommandOf<Keyed<TransactionSpec>, Keyed<JobSpec>>;

@@ -168,6 +168,7 @@ impl State {
         }
         let shards = Shards::restore(shards, head.applied.epoch);
         let mut state = Self { head, keys: RecentKeys::restore(keys), shards, ..Self::default() };
+        state.reign_id = state.head.reign_id();
         for queues in pools {
             state.workers.pools_mut().ensure(PoolId::of(&queues), queues, &mut state.queues);
         }

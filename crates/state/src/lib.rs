@@ -30,6 +30,7 @@ mod effect;
 mod encoding;
 mod finished;
 mod growth;
+mod history;
 mod image;
 mod jobs;
 mod keys;
@@ -65,9 +66,9 @@ use std::{
 };
 
 use gavel_types::{
-    ArchiveFormat, BootId, ClusterSettings, Entry, Epoch, Fingerprint, Generation, Generations, Index, Key, KeyId,
-    Kind, LogTime, Milestone, Position, Record, ReplicaId, Roster, Sequence, SessionId, Status, Times, Token,
-    UnixMillis,
+    ArchiveFormat, BootId, ClusterSettings, EPOCH_HISTORY, Entry, Epoch, Fingerprint, Generation, Generations, Index,
+    Key, KeyId, Kind, LogTime, Milestone, Position, Record, ReplicaId, Roster, Sequence, SessionId, Status, Times,
+    Token, UnixMillis,
 };
 use serde::{Deserialize, Serialize};
 
@@ -78,6 +79,7 @@ pub use command::*;
 pub use deadline::COUNTED_OF_AN_OUTAGE;
 pub use effect::*;
 pub use finished::Finished;
+pub use history::reign_named_by;
 pub use image::{Image, Snapshot};
 pub use jobs::{
     EncodedJob, JobCatalog, JobFilter, JobScan, ListedJob, RETURN_WITHIN, START_WITHIN, STOP_WITHIN,
@@ -98,8 +100,6 @@ pub use upgrade::{Upgrade, convert_record};
 pub use version::{ProposedVersion, Versions};
 pub use view::View;
 
-/// How many epochs' openings are remembered. The log cannot be sent to a follower from before the oldest.
-const EPOCH_HISTORY: usize = 1024;
 /// Roughly what an open transaction or job takes in memory besides its payloads.
 const ROW_BYTES: usize = 512;
 
@@ -167,6 +167,8 @@ struct Counters {
 #[derive(Debug, Default)]
 pub struct State {
     head: Head,
+    /// It follows from the head.
+    reign_id: gavel_types::ReignId,
     keys: keys::RecentKeys,
     lost_keys: restoration::LostKeys,
     transactions: transactions::Transactions,

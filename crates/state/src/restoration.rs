@@ -142,6 +142,10 @@ impl Restoration {
         self.verdicts.insert_mut(verdict_id(key), Some(commit));
     }
 
+    pub(super) fn first_token(&self) -> Token {
+        Token(self.numbered_from * 1000)
+    }
+
     pub(super) fn planned_size(&self) -> usize {
         1 + self.newcomers.len()
     }
@@ -364,7 +368,8 @@ impl State {
         let Some(restoration) = self.restoration() else { return 0 };
         let own = restoration.numbered_from.saturating_sub(self.resumed_wall(restoration).0);
         let of_epoch = self.epoch().0.saturating_sub(self.wall().0);
-        own.max(of_epoch).max(restoration.lost_lead.unwrap_or_default())
+        let of_tokens = (self.head.counters.token.0 / 1000).saturating_sub(self.wall().0);
+        own.max(of_epoch).max(of_tokens).max(restoration.lost_lead.unwrap_or_default())
     }
 
     /// No cluster opens an epoch each millisecond, so the time is past the lost cluster's last.

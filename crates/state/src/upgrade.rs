@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use gavel_format4 as old;
-use gavel_types::{ClusterVersion, Entry, Index, LogTime, Record, UnixMillis};
+use gavel_types::{ClusterVersion, Entry, Index, LogTime, Name, Record, UnixMillis};
 
 use super::{Effect, Image, Snapshot, State, encoding::READABLE, image::OldImage};
 
@@ -130,4 +130,13 @@ impl State {
 /// How many transactions and jobs an entry of format 4 submits.
 pub(super) fn operations_in(data: &[u8]) -> u64 {
     old::state::Batch::operations_in(data)
+}
+
+/// The leader that an entry of format 4 introduces, and that entry's time.
+pub(super) fn leader_introduced_in(data: &[u8]) -> Option<(Name, UnixMillis)> {
+    let batch = old::state::Batch::decode(data).ok()?;
+    batch.directives.into_iter().find_map(|directive| match directive {
+        old::state::Directive::Introduce(leader) => Some((leader, UnixMillis(batch.wall.0))),
+        _ => None,
+    })
 }

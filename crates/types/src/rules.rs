@@ -24,6 +24,11 @@ impl Rules {
         self.0 >= ClusterVersion::SEVENTH
     }
 
+    /// A leader draws a random number for its reign, and skips fencing tokens if it may be continuing from old disks.
+    pub fn reigns_are_random(self) -> bool {
+        self.0 >= ClusterVersion::EIGHTH
+    }
+
     /// A client may use a tick's key with something added. See [`extends_a_tick`](crate::extends_a_tick).
     pub fn keys_may_extend_ticks(self) -> bool {
         self.0 >= ClusterVersion::SEVENTH
