@@ -158,7 +158,7 @@ def test_an_upgrade_keeps_witnesses_in_memory_until_they_are_switched_as_the_gui
         assert "witness" not in run("kubectl", "get", "pvc")
 
         run("kubectl", "delete", "statefulset", "gavel", "--cascade=orphan")
-        run("helm", "upgrade", "gavel", chart, THREE, "--set=replicas.witness.lasting=true")
+        run("helm", "upgrade", "gavel", chart, THREE, "--set=replicas.witness.lasting=true", SECOND_DEVICE)
         for pod in pods:
             run("kubectl", "delete", "pod", pod)
             run("kubectl", "wait", f"pod/{pod}", "--for=create", "--timeout=2m")

@@ -5,7 +5,7 @@ The status names the replicas that have no such witness. One that is restored wi
 
 import shutil
 
-from ..rig import Cluster, Writers, expect, gavel, in_parallel, now, until, within
+from ..rig import Cluster, Writers, expect, gavel, in_parallel, now, shell, until, within
 from ..rig.cluster import Node
 from .lasting_witness_outlives_a_reboot import reboot
 
@@ -14,7 +14,11 @@ CORES, SECONDS = 2, 8
 
 def give_lasting_witness(cluster: Cluster, node: Node) -> None:
     node.kill()
-    node.arguments += ["--lasting-witness", "--witness-shares-device"]
+    device = node.witness.with_suffix(".device")
+    shell(f"mkdir {device} && mount -t tmpfs -o size=1m witness {device}")
+    node.arguments[node.arguments.index(node.witness)] = device / "witness"
+    node.witness = device / "witness"
+    node.arguments.append("--lasting-witness")
     node.start()
     cluster.await_ready([node])
 

@@ -13,6 +13,7 @@ use crate::{
     held::Held,
     index::{self, Entries, Part, filter::Line, run::Run, table::Table},
     pages::{Pages, checksum, previous_checksum},
+    range_hold::RangeHold,
     reclaim::Needed,
     stand_in::{StandIn, count_stand_ins},
 };
@@ -46,6 +47,8 @@ pub(crate) struct View {
     pub first_held: u64,
     /// One for each [`Hold`].
     holds: Vec<Arc<Needed>>,
+    /// The pages of each [`RangeHold`].
+    pub held_ranges: Vec<Range<u64>>,
 }
 
 impl View {
@@ -114,6 +117,7 @@ impl Shared {
             retained: mark.held(),
             first_held: 0,
             holds: Vec::new(),
+            held_ranges: Vec::new(),
         };
         Ok(Self { pages, settings, view: RwLock::new(view) })
     }
@@ -310,6 +314,11 @@ impl<C: Codec> Archive<C> {
         Hold { shared: self.shared.clone(), serial: view.saved.serial }
     }
 
+    /// Keeps only these pages. A [`Hold`] must be keeping them at the time.
+    pub fn hold_range(&self, pages: Range<u64>) -> RangeHold {
+        RangeHold::new(self.shared.clone(), pages)
+    }
+
     /// The records of the blocks that start in these pages, and the first page after those blocks.
     pub fn records(&self, pages: Range<u64>) -> Result<(Vec<C::Record>, u64)> {
         self.check_held(&pages)?;
@@ -353,6 +362,9 @@ impl<C: Codec> Archive<C> {
     fn check_held(&self, wanted: &Range<u64>) -> Result<Range<u64>> {
         let view = self.shared.view();
         let held = view.needed().pages.start.max(view.first_held)..view.pages.end;
+        let covers = |range: &&Range<u64>| range.start <= wanted.start && wanted.end <= range.end;
+        let start = view.held_ranges.iter().find(covers).map_or(held.start, |range| range.start.min(held.start));
+        let held = start..held.end;
         if wanted.start < held.start || wanted.end > held.end || wanted.start > wanted.end {
             return Err(Error::OutOfRange { wanted: wanted.clone(), held });
         }

@@ -15,6 +15,7 @@ use crate::{
         run::{Run, Shape},
         table::Table,
     },
+    range_hold::{outside, overlap},
     reclaim::Needed,
     scrub::Scrub,
 };
@@ -40,6 +41,8 @@ pub struct Maintainer {
     released: Option<Arc<Needed>>,
     garbage: Vec<String>,
     holes: Vec<Range<u64>>,
+    /// The range holds that spared some pages, as they were then. Those pages are looked at again once these have moved.
+    spared_for: Vec<Range<u64>>,
     /// The pages of the runs in which most keys are of freed blocks. Each is written again without those.
     stale_runs: Vec<Range<u64>>,
     interim: InterimRuns,
@@ -52,7 +55,7 @@ impl Maintainer {
         let is_tidy = !view.live.may_have_holes() && !shared.settings.has_outside_readers;
         let released = is_tidy.then(|| view.saved.clone());
         drop(view);
-        let (merges, garbage, holes, stale_runs, interim) = Default::default();
+        let (merges, garbage, holes, spared_for, stale_runs, interim) = Default::default();
         Self {
             shared,
             flush: None,
@@ -61,6 +64,7 @@ impl Maintainer {
             released,
             garbage,
             holes,
+            spared_for,
             stale_runs,
             interim,
             scrub: Scrub::from(0),
@@ -136,14 +140,24 @@ impl Maintainer {
 
     /// Deletes an expired segment, a run that has been merged, or an abandoned draft, or punches a hole.
     fn delete(&mut self) -> Result<bool> {
-        let needed = self.shared.view().needed().clone();
-        if self.holes.is_empty() && self.released.as_ref().is_none_or(|released| needed.frees_more_than(released)) {
+        let view = self.shared.view();
+        let (needed, held) = (view.needed().clone(), view.held_ranges.clone());
+        drop(view);
+        let frees_more = self.released.as_ref().is_none_or(|released| needed.frees_more_than(released));
+        if self.holes.is_empty() && (frees_more || self.spared_for.iter().any(|range| !held.contains(range))) {
+            let is_held = |pages: &Range<u64>| held.iter().any(|range| overlap(range, pages));
             let segments = self.shared.pages.segments()?.into_iter();
-            self.garbage.extend(segments.filter(|(_, pages)| needed.frees(pages.clone())).map(|(name, _)| name));
+            let freed = segments.filter(|(_, pages)| needed.frees(pages.clone()) && !is_held(pages));
+            self.garbage.extend(freed.map(|(name, _)| name));
             self.garbage.sort();
             self.garbage.dedup();
-            self.holes = needed.holes_since(self.released.as_deref());
-            self.stale_runs = self.find_stale_runs();
+            let let_go = self.spared_for.iter().flat_map(|range| outside(range.clone(), &held));
+            let holes = needed.holes_since(self.released.as_deref(), &Vec::from_iter(let_go));
+            self.holes = holes.into_iter().flat_map(|hole| outside(hole, &held)).collect();
+            self.spared_for = held.into_iter().filter(|range| needed.frees_some(range)).collect();
+            if frees_more {
+                self.stale_runs = self.find_stale_runs();
+            }
             self.released = Some(needed);
         }
         if let Some(name) = self.garbage.last() {

@@ -2,7 +2,7 @@
 
 use std::{ops::Range, sync::Arc};
 
-use crate::{Disk, Layout, Mark, Result, held::Held, pages::segments};
+use crate::{Disk, Layout, Mark, Result, held::Held, pages::segments, range_hold::overlap};
 
 /// Gives back the room of every page but the `kept` ones, which are in order. Those pages then read as damaged.
 ///
@@ -47,9 +47,17 @@ impl Needed {
         pages.end <= self.pages.start || (pages.end <= self.pages.end && !self.held.has_any(pages))
     }
 
-    /// Its holes that `earlier` did not have just so. Each is whole, since a file system frees only whole blocks.
-    pub fn holes_since(&self, earlier: Option<&Self>) -> Vec<Range<u64>> {
-        let was_needed = |earlier: &Self, hole: &Range<u64>| !earlier.frees(hole.clone());
+    pub fn frees_some(&self, pages: &Range<u64>) -> bool {
+        let has_hole = || self.held.holes(self.pages.end).iter().any(|hole| overlap(hole, pages));
+        !pages.is_empty() && (pages.start < self.pages.start || has_hole())
+    }
+
+    /// Its holes that `earlier` did not have just so, or of which a hold has `let_go`. Each is whole, since a file system
+    /// frees only whole blocks.
+    pub fn holes_since(&self, earlier: Option<&Self>, let_go: &[Range<u64>]) -> Vec<Range<u64>> {
+        let was_needed = |earlier: &Self, hole: &Range<u64>| {
+            !earlier.frees(hole.clone()) || let_go.iter().any(|pages| overlap(pages, hole))
+        };
         let holes = self.held.holes(self.pages.end).into_iter();
         holes.filter(|hole| earlier.is_none_or(|earlier| was_needed(earlier, hole))).collect()
     }

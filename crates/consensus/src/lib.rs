@@ -8,6 +8,7 @@
 //! - `generation` does the same for a disk that the replica has left for another;
 //! - `rollback` does so for one that has gone back with its witness;
 //! - `promises` does so if only a vote or an acknowledgement shows that;
+//! - `foreign` keeps a replica of another history from unseating anybody;
 //! - `trust` says when an operator's word may stand in for a witness;
 //! - `membership` changes the group, by rosters in the log;
 //! - `peers` knows who is alive, and which run of each process it is talking to;
@@ -27,6 +28,7 @@ mod disks;
 mod durable;
 mod election;
 mod flow;
+mod foreign;
 mod generation;
 mod hindered_leader;
 mod log;

@@ -54,6 +54,8 @@ pub enum Input {
     Room(Room),
     /// An operator's word that the disk is current.
     TrustDisk(Assurance),
+    /// At the start, if an earlier run's [`Output::StayOut`] still stands.
+    StayOut,
     /// Hand over and finish, until [`Replica::has_stopped`](crate::Replica::has_stopped).
     Stop,
 }
@@ -91,6 +93,8 @@ pub enum Output {
     SaveGenerations(SavedGenerations),
     /// Durably mark the data directory, so that a binary which does not support this cluster version refuses it.
     MarkVersion(ClusterVersion),
+    /// Durably note that the data directory is of another history than the group's, until a person says otherwise.
+    StayOut,
     /// Read back a run of committed entries of one epoch. Any number from one up will do.
     ReadLog {
         from: Position,

@@ -75,8 +75,8 @@ pub struct Config {
     #[arg(long, env = "GAVEL_LASTING_WITNESS")]
     pub lasting_witness: bool,
 
-    /// Allow a lasting witness on the device of --data. That is for containers, whose volumes may share a device and
-    /// yet be restored one by one
+    /// Start even if the lasting witness is on the device of --data, as a container's volumes may be. It then counts as
+    /// none, and one is kept in memory
     #[arg(long, env = "GAVEL_WITNESS_SHARES_DEVICE")]
     pub witness_shares_device: bool,
 
@@ -273,6 +273,20 @@ impl Config {
         let zone = self.zone.as_deref().unwrap_or_default().into();
         let leader_zones = self.leader_zones.iter().map(|zone| zone.as_str().into()).collect();
         Settings { name, address, secret, zone, leader_zones, shelf_bytes, ..self.tuning.settings() }
+    }
+
+    /// Takes a witness in memory in place of a lasting one that a copy could pass for.
+    pub(crate) fn give_up_unprovable_witness(&mut self) {
+        let witness = self.witness();
+        let why = self.lasting_witness.then(|| gavel_storage::why_witness_cannot_last(&witness, &self.data));
+        let Some(why) = why.flatten() else { return };
+        (self.witness, self.lasting_witness) = (None, false);
+        let instead = self.witness();
+        tracing::warn!(witness = %witness.display(), instead = %instead.display(), "the witness cannot last: {why}");
+        // It will fall behind, and could make a sound disk look stale to an earlier release.
+        if witness != instead && witness.is_file() {
+            _ = std::fs::remove_file(witness);
+        }
     }
 
     pub(crate) fn witness(&self) -> PathBuf {

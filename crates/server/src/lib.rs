@@ -88,11 +88,12 @@ pub fn check(config: &Config) -> anyhow::Result<()> {
 /// Runs a replica until `shutdown` completes and it has handed over, or until its disk fails.
 ///
 /// Its threads and its peer port are only released when the process ends, which should follow.
-pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> anyhow::Result<()> {
+pub async fn run(mut config: Config, shutdown: impl Future<Output = ()>) -> anyhow::Result<()> {
     let group = Arc::new(config.group()?);
     config.security.check_exposure(config.listen)?;
     let owner = Owner { cluster: config.cluster.clone(), replica: config.name.clone() };
     let mut directory = DataDirectory::lock(&config.data, owner).with_context(|| cannot_use(&config.data))?;
+    config.give_up_unprovable_witness();
     directory.key_sizes.settings.filter_bytes = config.tuning.key_filter_mib << 20;
     let (mut shutdown, mut pause) = (std::pin::pin!(shutdown), FIRST_REREAD_AFTER);
     let (api_socket, peer_listener, opened) = loop {

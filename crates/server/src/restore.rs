@@ -92,6 +92,10 @@ pub struct Restore {
     #[arg(long)]
     trust_backup_time: bool,
 
+    /// The backups are of one history, although too many leaders came between two of them to prove it
+    #[arg(long, conflicts_with = "standby")]
+    trust_chain: bool,
+
     /// This machine's clock is right, although the backup's time is later
     #[arg(long)]
     trust_clock: bool,
@@ -184,7 +188,7 @@ impl Restore {
         }
         let (standby, chain) = match &self.standby {
             Some(path) => open_standby(path).map(|(copy, backup)| (Some(copy), backup))?,
-            None => (None, read_chain(&self.backup, None)?),
+            None => (None, read_chain(&self.backup, self.trust_chain, None)?),
         };
         let newest = chain.header.as_ref().map(|header| header.marks.clone());
         let verified = Contents::of(chain);
@@ -220,7 +224,7 @@ impl Restore {
         let into = Some(Destination { store: &keys, newest: newest.as_ref() });
         let Backup { header, label, snapshot: Snapshot { image, .. }, keys: count, damaged_pages, .. } = match standby {
             Some(copy) => read_standby(&copy, into)?,
-            None => read_chain(&self.backup, into)?,
+            None => read_chain(&self.backup, self.trust_chain, into)?,
         };
         if let Some(header) = header {
             keys.adopt(keys.expect(header.marks)?, &image)?.context("the last backup needs pages that none has")?;

@@ -57,6 +57,20 @@ const ROLLBACK: &str = "consensus/src/rollback.rs";
 
 const BUGS: &[Bug] = &[
     Bug {
+        name: "histories: a reign is known by its epoch alone",
+        file: "types/src/history.rs",
+        sound: "let facts = postcard::to_stdvec(&(epoch, leader, from, draw))",
+        broken: "let facts = postcard::to_stdvec(&(epoch, (!PLANTED).then_some((leader, from, draw))))",
+        caught_by: Tests { filter: "forks::", verdict: "only a prefix must be continued", ..SCENARIOS },
+    },
+    Bug {
+        name: "histories: a replica takes no notice of another's",
+        file: "core/src/replica/histories.rs",
+        sound: "is_other || self.own.has_rival_in(excerpt)",
+        broken: "!PLANTED && (is_other || self.own.has_rival_in(excerpt))",
+        caught_by: Tests { filter: "forks::no_replica", ..SCENARIOS },
+    },
+    Bug {
         name: "attempts: the cluster times out an attempt whose handler has not stopped",
         file: "state/src/jobs/stops.rs",
         sound: "if !is_timed ||",

@@ -9,7 +9,7 @@ use std::{
 
 use crate::{
     Disk, Folder, KeyStore, Pinned, Result, bytes_under,
-    directory::{DAMAGE_NOTE, KEYS, LOG},
+    directory::{ANOTHER_HISTORY, DAMAGE_NOTE, KEYS, LOG},
     disk::unless_absent,
     snapshot,
 };
@@ -36,7 +36,7 @@ fn places(root: &Folder) -> impl Iterator<Item = PathBuf> {
     };
     let entries = fs::read_dir(root.path.join(NAME)).into_iter().flatten().flatten();
     let numbered = entries.filter(|entry| entry.file_name().to_string_lossy().parse::<u32>().is_ok());
-    numbered.map(|entry| entry.path()).filter(move |place| !may_be_fork(place))
+    numbered.map(|entry| entry.path()).filter(move |place| !may_be_fork(place) && !place.join(ANOTHER_HISTORY).exists())
 }
 
 /// What [`free_all`] would give back.

@@ -5,6 +5,7 @@
 //! founders        the names of the replicas, as of a founder's first start
 //! not-alone       present if it must not found a group of one
 //! indispensable   present while the other replicas are too few to rebuild this one
+//! another-history present once it has been found not to be of the group's history; a person may delete it
 //! generations     the newest that is known of each replica
 //! log/            segments
 //! snapshot        open work as of one entry
@@ -42,6 +43,7 @@ use crate::{
 const FOUNDERS: &str = "founders";
 const NOT_ALONE: &str = "not-alone";
 const INDISPENSABLE: &str = "indispensable";
+pub(crate) const ANOTHER_HISTORY: &str = "another-history";
 pub(crate) const LOG: &str = "log";
 pub(crate) const KEYS: &str = "keys";
 /// Left by a replica that found damage while running, for its next start.
@@ -377,7 +379,7 @@ impl DataDirectory {
     /// Empties the directory. The log goes first, and without it the replica knows that it is stale.
     pub fn set_aside(&self) -> Result<()> {
         let aside = aside::create_place(&self.root())?;
-        for name in [LOG, snapshot::NAME, generations::NAME, KEYS, DAMAGE_NOTE] {
+        for name in [LOG, snapshot::NAME, generations::NAME, KEYS, ANOTHER_HISTORY, DAMAGE_NOTE] {
             unless_absent(fs::rename(self.path.join(name), aside.join(name)))?;
             self.root().sync()?;
         }
@@ -398,6 +400,15 @@ pub fn bytes_under(path: &Path) -> u64 {
 pub fn awaits_founding(data: &Path) -> bool {
     let has = |name| data.join(name).exists();
     has(LOG) && ![FOUNDERS, generations::NAME, snapshot::NAME].into_iter().any(has)
+}
+
+pub fn is_of_another_history(root: &Folder) -> bool {
+    root.path.join(ANOTHER_HISTORY).exists()
+}
+
+/// The file is empty, so that a full disk can take it.
+pub fn note_another_history(root: &Folder) -> Result<()> {
+    Ok(disk::replace(root, ANOTHER_HISTORY, &[])?)
 }
 
 /// See [`note_indispensable`].

@@ -7,6 +7,7 @@
 mod aligned;
 pub mod aside;
 pub mod backup;
+mod devices;
 mod directory;
 mod disk;
 pub mod frame;
@@ -26,11 +27,17 @@ use std::io;
 
 use gavel_core::ClusterVersion;
 
-pub use directory::{DataDirectory, Opened, awaits_founding, bytes_under, is_indispensable, note_indispensable};
+pub use devices::why_witness_cannot_last;
+pub use directory::{
+    DataDirectory, Opened, awaits_founding, bytes_under, is_indispensable, is_of_another_history, note_another_history,
+    note_indispensable,
+};
 pub use disk::{Disk, DiskFile, Folder};
 pub use gavel_archive::Stats;
 pub use identity::Owner;
-pub use keys::{Attention, Base, Extent, KeyFolder, KeySizes, KeyStore, Marks, Page, Part, Pinned, SetId, Span};
+pub use keys::{
+    Attention, Base, Extent, KeyFolder, KeySizes, KeyStore, Marks, Page, Part, Pinned, SetId, Span, Unsent,
+};
 pub use recovery::{Recovered, Start, format, recover};
 pub use seal::Seal;
 pub use version_mark::VersionMark;

@@ -3,6 +3,7 @@
 //! ```text
 //! latest    the newest increment without its pages: the marks, the snapshot and the label, in a backup's format
 //! pages/    a key store, with every page that those marks need
+//! another-history   present once the cluster has offered one. Nothing is taken until a person deletes it
 //! ```
 //!
 //! Pages are only ever added beyond the marks in `latest`. They are synced before that file is replaced, and deleted
@@ -17,23 +18,29 @@ use std::{
     sync::Arc,
 };
 
-use gavel_core::{ClusterIdentity, ClusterVersion, Lineage, Position};
+use gavel_core::{ClusterIdentity, ClusterVersion, Continuity, History, Lineage, Position};
 
 use crate::{
     Base, Disk, Error, Folder, KeyFolder, KeySizes, KeyStore, Marks, Part, Result, Seal, Span,
     backup::{Backup, Header, Incoming, Label, Writer},
-    damaged, disk,
+    damaged,
+    directory::ANOTHER_HISTORY,
+    disk,
 };
 
 const LATEST: &str = "latest";
 const PAGES: &str = "pages";
 const GONE_BACK: &str = "the cluster has gone back in time since this copy was taken, as on old disks";
+const KEPT_APART: &str = "the cluster has gone back in time since this copy was taken, as on old disks, or remembers no \
+    leader that the copy does. This may be the only copy of lost work, so it is kept as it is. To protect the cluster as it \
+    is now, start the standby on an empty directory. If it is back on its right disks, delete the file `another-history` here";
 
 /// What a standby's backup is of.
 #[derive(Clone)]
 pub struct Held {
     pub label: Label,
     pub position: Position,
+    history: History,
     pub identity: ClusterIdentity,
     /// As a replica's status gives it.
     pub lineage: Lineage,
@@ -47,6 +54,7 @@ impl Held {
         Self {
             label: label.clone(),
             position: image.position(),
+            history: image.history(),
             identity: image.identity(),
             lineage: image.lineage(),
             marks,
@@ -64,16 +72,19 @@ impl Held {
         Ok(())
     }
 
-    fn check_next(&self, backup: &Backup) -> Result<()> {
+    fn check_next(&self, backup: &Backup, root: &impl Disk) -> Result<()> {
         let next = Self::of(backup);
         if (&next.label.cluster, next.identity, next.lineage) != (&self.label.cluster, self.identity, self.lineage) {
             return refused("that cluster has another name, identity or lineage than the one that this copy is of");
         }
-        if next.position < self.position || next.position.index < self.position.index || backup.contradicts(&self.marks)
-        {
-            return refused(GONE_BACK);
+        match next.history.continues(&self.history) {
+            Continuity::Continues if !backup.contradicts(&self.marks) => Ok(()),
+            Continuity::FallsShort => refused(GONE_BACK),
+            _ => {
+                disk::replace(root, ANOTHER_HISTORY, &[])?;
+                refused(KEPT_APART)
+            }
         }
-        Ok(())
     }
 }
 
@@ -139,6 +150,10 @@ impl<D: Disk> Standby<D> {
         Ok(self.keys.insert(KeyStore::open(self.folder.clone(), saved, fastrand::u64(..))?).clone())
     }
 
+    fn check_not_kept_apart(&self) -> Result<()> {
+        if disk::read_if_present(&self.root, ANOTHER_HISTORY)?.is_some() { refused(KEPT_APART) } else { Ok(()) }
+    }
+
     /// `None` until its first backup is whole.
     pub fn held(&self) -> Option<&Held> {
         self.held.as_ref()
@@ -146,6 +161,7 @@ impl<D: Disk> Standby<D> {
 
     /// What the next backup must continue.
     pub fn base(&mut self) -> Result<Option<Base>> {
+        self.check_not_kept_apart()?;
         self.keys()?;
         Ok(self.held.as_ref().map(|held| held.marks.as_base()))
     }
@@ -153,6 +169,7 @@ impl<D: Disk> Standby<D> {
     /// Stores a backup that continues [`Self::base`], durably. [`Error::Unusable`] means that it is of another history,
     /// or of a later release. After any error the directory holds this backup or the last.
     pub fn take(&mut self, from: impl Read) -> Result<()> {
+        self.check_not_kept_apart()?;
         let keys = self.keys()?;
         let incoming = Incoming::start(from)?;
         let Header { marks, base } = incoming.header();
@@ -167,7 +184,7 @@ impl<D: Disk> Standby<D> {
         self.keys = None;
         let received = keys.expect(marks.clone())?;
         let latest = Latest::read(incoming, |span, bytes| received.receive(span, bytes))?;
-        self.held.iter().try_for_each(|held| held.check_next(&latest.backup))?;
+        self.held.iter().try_for_each(|held| held.check_next(&latest.backup, &self.root))?;
         let next = Held::of(&latest.backup);
         if self.held.as_ref().is_none_or(|held| held.position != next.position) {
             let image = &latest.backup.snapshot.image;

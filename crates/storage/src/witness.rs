@@ -5,25 +5,43 @@
 //! and so is good for one boot of the machine only.
 //!
 //! The mark is followed by the seal of the directory that it is about. Release 0.2.0 neither writes nor reads that.
-//! In a lasting witness the file's own place comes next, which 0.3.0 neither writes nor reads.
+//! In a lasting witness the file's own place comes next, which 0.3.0 neither writes nor reads, and then a [`Proof`],
+//! which 0.4.0 neither writes nor reads.
 
 use std::{
     fs::{self, File, TryLockError},
     io,
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     time::{Duration, Instant},
 };
 
 use gavel_core::consensus::Place;
+use serde::{Deserialize, Serialize};
 
 use crate::{Disk, Folder, Seal, frame, log::Mark, place};
 
-/// More than the longest mark, seal and place take with their frames.
-const RECORD_BYTES: usize = 128;
+/// More than the longest mark, seal, place and proof take with their frames.
+const RECORD_BYTES: usize = 192;
 /// A lasting witness moves to a new file this often, and at each start, at the cost of one more sync. So a backup that
 /// is written over it, as by `cp` or `rsync --inplace`, names a place that it has left.
 const MOVE_EVERY: Duration = Duration::from_secs(60);
+/// Files' times move in ticks of up to 10 ms. No replica is stopped and restored this soon after a write.
+const WRITTEN_WITHIN: Duration = Duration::from_millis(20);
+const MOST_WRITES: usize = 8;
+
+/// Shows that a lasting witness is the file that its replica wrote, where it wrote it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Proof {
+    around: Place,
+    /// The latest that the file's change time can be. No tool can set that, so a copy that is written over it is later.
+    changed_by: Duration,
+}
+
+fn change_time(file: &File) -> io::Result<Duration> {
+    let metadata = file.metadata()?;
+    Ok(Duration::new(metadata.ctime().try_into().unwrap_or_default(), metadata.ctime_nsec() as u32))
+}
 
 pub trait Witness {
     /// The last mark recorded, unless a later one may have been lost.
@@ -66,7 +84,15 @@ impl WitnessPlace {
         let lasts_at = Some(place::of_file(&witness.file)?);
         // A link or a device must not be replaced.
         let next_move = witness.file.metadata()?.is_file().then_some((fs::canonicalize(&self.path)?, Instant::now()));
-        Ok(WitnessFile { seed: crc32fast::hash(subject.as_bytes()), lasts_at, next_move, ..witness })
+        let around = place::around(&witness.file)?;
+        let witness = WitnessFile { seed: crc32fast::hash(subject.as_bytes()), lasts_at, around, next_move, ..witness };
+        if witness.file.metadata()?.len() > 0 && matches!(witness.read(), Ok(None)) {
+            tracing::warn!(
+                "the lasting witness counts as none for this start: it is a copy, is on another disk or machine, or has \
+                 been changed, as by chown, since this replica wrote it"
+            );
+        }
+        Ok(witness)
     }
 }
 
@@ -80,6 +106,9 @@ pub struct WitnessFile {
     /// The file's place, if the witness is lasting. A backup tool that restores the data may well restore this file too,
     /// and the copy must not vouch for the old disk.
     lasts_at: Option<Place>,
+    around: Place,
+    /// Its change time after the last write, and when that was. The file system's clock need not be this machine's.
+    changed: Option<(Duration, Instant)>,
     /// Its path, and when a new file should take that.
     next_move: Option<(PathBuf, Instant)>,
 }
@@ -93,7 +122,7 @@ impl WitnessFile {
         }
         let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
         let seed = crc32fast::hash(format!("{machine_boot}{subject}").as_bytes());
-        Ok(Self { file, seed, seal: 0, lasts_at: None, next_move: None })
+        Ok(Self { file, seed, seal: 0, lasts_at: None, around: Place(0), changed: None, next_move: None })
     }
 
     /// Keeps other replicas from it for as long as the result lives.
@@ -111,19 +140,35 @@ impl WitnessFile {
         let mut rest = &bytes[..length];
         let Some((mark, checksum)) = frame::take(&mut rest, self.seed) else { return Ok(None) };
         let Some((seal, checksum)) = frame::take(&mut rest, checksum) else { return Ok(Some((mark, None))) };
-        let is_copy = frame::take(&mut rest, checksum).is_some_and(|(place, _)| Some(place) != self.lasts_at);
+        let Some((place, checksum)) = frame::take(&mut rest, checksum) else { return Ok(Some((mark, Some(seal)))) };
+        let changed = change_time(&self.file)?;
+        let is_disproved = |(proof, _): (Proof, _)| proof.around != self.around || changed > proof.changed_by;
+        let is_copy = Some(place) != self.lasts_at || frame::take(&mut rest, checksum).is_some_and(is_disproved);
         Ok((!is_copy).then_some((mark, Some(seal))))
     }
 
-    fn write(&self, file: &File, place: Option<Place>, mark: Mark) -> io::Result<()> {
+    /// Does not sync. Returns what [`Self::changed`] becomes.
+    fn write(&self, file: &File, place: Option<Place>, mark: Mark) -> io::Result<Option<(Duration, Instant)>> {
         let mut bytes = Vec::with_capacity(RECORD_BYTES);
         let checksum = frame::append(&mut bytes, self.seed, &mark);
         let checksum = frame::append(&mut bytes, checksum, &self.seal);
-        let Some(place) = place else { return file.write_all_at(&bytes, 0) };
+        let Some(place) = place else { return file.write_all_at(&bytes, 0).map(|()| None) };
 
-        frame::append(&mut bytes, checksum, &place);
-        file.write_all_at(&bytes, 0)?;
-        file.sync_data()
+        let checksum = frame::append(&mut bytes, checksum, &place);
+        let mut changed = self.changed.map_or_else(|| change_time(file).map(|time| (time, Instant::now())), Ok)?;
+        // It is written again if the thread was held up, or the clock has jumped. A write that is always slow, as over a
+        // network, leaves a witness that counts as none.
+        for _ in 0..MOST_WRITES {
+            let proof = Proof { around: self.around, changed_by: changed.0 + changed.1.elapsed() + WRITTEN_WITHIN };
+            let mut record = bytes.clone();
+            frame::append(&mut record, checksum, &proof);
+            file.write_all_at(&record, 0)?;
+            changed = (change_time(file)?, Instant::now());
+            if changed.0 <= proof.changed_by {
+                break;
+            }
+        }
+        Ok(Some(changed))
     }
 
     /// Puts a new file with this mark at `path`. After an error, the old one is still there.
@@ -135,7 +180,10 @@ impl WitnessFile {
         let file = File::options().read(true).write(true).create_new(true).open(&draft)?;
         file.try_lock()?;
         let place = Some(place::of_file(&file)?);
-        self.write(&file, place, mark)?;
+        self.changed = self.write(&file, place, mark)?;
+        file.sync_data()?;
+        // The sync may have been slow, and renaming a file counts as a change.
+        self.changed = self.write(&file, place, mark)?;
         fs::rename(&draft, path)?;
         (self.file, self.lasts_at) = (file, place);
         Ok(())
@@ -152,17 +200,18 @@ impl Witness for WitnessFile {
     }
 
     fn record(&mut self, mark: Mark) -> io::Result<()> {
+        let mut has_moved_in = None;
         if let Some((path, _)) = self.next_move.take_if(|(_, at)| Instant::now() >= *at) {
             self.next_move = Some((path.clone(), Instant::now() + MOVE_EVERY));
             match self.move_to_new_file(&path, mark) {
-                Ok(()) => return Folder::new(path.with_file_name(".")).sync(),
+                Ok(()) => has_moved_in = Some(Folder::new(path.with_file_name("."))),
                 // A full disk, for one, must not stop the replica.
-                Err(error) => {
-                    tracing::warn!(%error, "the witness cannot move to a new file; never restore it in place")
-                }
+                Err(error) => tracing::warn!(%error, "the witness cannot move to a new file"),
             }
         }
-        self.write(&self.file, self.lasts_at, mark)
+        self.changed = self.write(&self.file, self.lasts_at, mark)?;
+        self.lasts_at.map_or(Ok(()), |_| self.file.sync_data())?;
+        has_moved_in.map_or(Ok(()), |folder| folder.sync())
     }
 }
 
@@ -185,14 +234,14 @@ mod tests {
     }
 
     #[test]
-    fn a_copy_of_a_lasting_witness_vouches_for_nothing_but_a_renamed_one_does() {
+    fn a_copy_of_a_lasting_witness_vouches_for_nothing_but_one_in_a_renamed_folder_does() {
         let directory = tempfile::tempdir().unwrap();
         let path = |name| directory.path().join(name);
         let open = |name| WitnessPlace { path: path(name), is_lasting: true }.open("a", &Seal::default()).unwrap();
-        open("first").record(Mark::default()).unwrap();
-        fs::copy(path("first"), path("copy")).unwrap();
+        open("first/witness").record(Mark::default()).unwrap();
+        fs::copy(path("first/witness"), path("copy")).unwrap();
         fs::rename(path("first"), path("renamed")).unwrap();
-        assert_eq!([open("copy").recall(), open("renamed").recall()], [None, Some(Mark::default())]);
+        assert_eq!([open("copy").recall(), open("renamed/witness").recall()], [None, Some(Mark::default())]);
 
         open("copy").record(Mark::default()).unwrap();
         assert_eq!(open("copy").recall(), Some(Mark::default()), "it is a witness again once it has been written");
@@ -219,6 +268,33 @@ mod tests {
             fs::write(&path, backup).unwrap();
             assert_eq!(open().recall(), None);
         }
+    }
+
+    #[test]
+    fn a_copy_from_the_last_minute_that_is_written_over_a_lasting_witness_vouches_for_nothing() {
+        let directory = tempfile::tempdir().unwrap();
+        let place = WitnessPlace { path: directory.path().join("witness"), is_lasting: true };
+        let mut witness = place.open("a", &Seal::default()).unwrap();
+        witness.record(Mark::default()).unwrap();
+        let (backup, (written, _)) = (fs::read(&place.path).unwrap(), witness.changed.unwrap());
+        // The replica goes on for longer than a write can take.
+        while witness.changed.unwrap().0 < written + 50 * WRITTEN_WITHIN {
+            witness.record(Mark::default()).unwrap();
+            assert_eq!(witness.recall(), Some(Mark::default()));
+        }
+        fs::write(&place.path, backup).unwrap();
+        assert_eq!(place.open("a", &Seal::default()).unwrap().recall(), None);
+    }
+
+    #[test]
+    fn a_lasting_witness_in_an_image_of_its_disk_vouches_for_nothing() {
+        let directory = tempfile::tempdir().unwrap();
+        let place = WitnessPlace { path: directory.path().join("witness"), is_lasting: true };
+        let mut elsewhere = place.open("a", &Seal::default()).unwrap();
+        elsewhere.around.0 ^= 1;
+        elsewhere.record(Mark::default()).unwrap();
+        assert_eq!(elsewhere.recall(), Some(Mark::default()));
+        assert_eq!(place.open("a", &Seal::default()).unwrap().recall(), None);
     }
 
     #[test]

@@ -6,6 +6,7 @@ mod disk;
 mod encoding;
 mod faults;
 mod model;
+mod range_holds;
 mod replica;
 mod sparse;
 mod threads;

@@ -84,7 +84,7 @@ async fn copy(to: &Path, base: Option<Base>, replica: Option<String>, common: &C
     let to = to.to_owned();
     spawn_blocking(move || {
         file.sync_all().with_context(|| cannot_write(&to))?;
-        if let Some(base) = base { verify_increment(&to, &base) } else { verify_backup(&[to]) }
+        if let Some(base) = base { verify_increment(&to, &base) } else { verify_backup(&[to], false) }
     })
     .await?
 }

@@ -48,6 +48,9 @@ pub enum Command {
         /// Check the copy in this directory of `gavel standby`, in place of files
         #[arg(long, value_name = "DIR", conflicts_with = "file")]
         standby: Option<PathBuf>,
+        /// The backups are of one history, although too many leaders came between two of them to prove it
+        #[arg(long, conflicts_with = "standby")]
+        trust_chain: bool,
         #[command(flatten)]
         format: Format,
     },
@@ -110,8 +113,9 @@ impl Command {
             Self::Doubts(common) => return common.conclude(doubts(&common).await),
             Self::Settle(settle) => return settle.common.conclude(settle.run().await),
             Self::Reopen { trust_clock, common } => return common.conclude(reopen(trust_clock, &common).await),
-            Self::Verify { file, standby, format } => {
-                let contents = standby.map_or_else(|| verify_backup(&file), |path| verify_standby(&path))?;
+            Self::Verify { file, standby, trust_chain, format } => {
+                let contents =
+                    standby.map_or_else(|| verify_backup(&file, trust_chain), |path| verify_standby(&path))?;
                 format.print(&contents, describe_backup);
                 if contents.damaged_pages > 0 {
                     return Ok(Exit::Failure);

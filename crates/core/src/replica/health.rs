@@ -14,6 +14,11 @@ use crate::{
     tuning::{CATCHING_UP_LAG, ELECTION_TIMEOUT, HOLD, LEAVE_WITHIN, LOOK_UP_STALL, WAIT_FOR_LAGGARDS},
 };
 
+pub(super) const OF_ANOTHER_HISTORY: &str = "this replica's disk holds another history than most of the group's, or is too \
+    old to compare, so it stays out, and keeps what may be the only copy of lost work. To rebuild it from the others, stop \
+    it, move its data directory aside, and start it on an empty one. If the others are the ones on wrong disks, mend that, \
+    delete the file `another-history` in this directory, and restart";
+
 #[derive(Default)]
 pub(super) struct Health {
     /// When this replica last applied an entry that left it level with the current leader.
@@ -35,6 +40,7 @@ pub(super) struct Health {
 
 #[derive(Debug, PartialEq)]
 enum Trouble {
+    AnotherHistory,
     StaleDisk,
     UnvouchedDisk { absent: Vec<Member> },
     NoMajority,
@@ -71,6 +77,7 @@ impl Trouble {
     fn refusal(&self) -> Refusal {
         const TRUST: &str = "If you are sure that its disk is current, run `gavel cluster trust-disk` against it";
         let (code, detail) = match self {
+            Self::AnotherHistory => (Code::Recovering, OF_ANOTHER_HISTORY.into()),
             Self::StaleDisk => (
                 Code::Recovering,
                 "this replica's disk is empty, damaged or older than it was, so it waits for a majority of the others \
@@ -157,6 +164,7 @@ impl Replica {
     fn trouble(&mut self) -> Option<Trouble> {
         let is_left_behind = self.is_left_behind();
         match self.consensus.durable_standing() {
+            _ if self.stays_out() => return Some(Trouble::AnotherHistory),
             Standing::Stale => return Some(Trouble::StaleDisk),
             Standing::Unvouched => return Some(Trouble::UnvouchedDisk { absent: self.consensus.absent() }),
             Standing::Confirmed => {}
@@ -289,6 +297,7 @@ impl Replica {
 
     pub fn status(&self) -> ReplicaStatus {
         let role = match self.consensus.durable_standing() {
+            _ if self.stays_out() => Role::Recovering,
             // It leads an epoch only once it has opened it.
             _ if self.settled_leader() == Some(self.id) => Role::Leader,
             Standing::Stale | Standing::Unvouched => Role::Recovering,

@@ -8,6 +8,7 @@ mod bulletins;
 mod gateways;
 mod group;
 mod health;
+mod histories;
 pub(crate) mod intake;
 mod outbox;
 mod reports;
@@ -91,6 +92,7 @@ pub struct Replica {
     steadiness: spreading::Steadiness,
     order_to_lead: zones::OrderToLead,
     health: health::Health,
+    histories: histories::Histories,
     snapshots: snapshots::Snapshots,
     story: story::Story,
     versions: versions::Versions,
@@ -116,7 +118,9 @@ impl Replica {
         now: Now,
     ) -> (Self, Applier, Board) {
         let image = snapshot.map_or_else(Image::of_empty_log, |snapshot| snapshot.image);
+        let mut histories = histories::Histories::new(&image, &log.entries);
         let mut consensus = Consensus::new(identity, &settings, log, image.outline());
+        histories.commit(consensus.commit());
         consensus.set_preference(zones::leader_preference(&settings));
         let applier = Applier::new(identity.boot, settings.clone(), State::restore(image));
         let board = Board::new(applier.notice());
@@ -147,6 +151,7 @@ impl Replica {
             stream_limit: Default::default(),
             order_to_lead: Default::default(),
             health: health::Health::default(),
+            histories,
             story: story::Story::default(),
             bulletins: BTreeMap::new(),
             now,
@@ -221,6 +226,7 @@ impl Replica {
                     tracing::warn!(?assurance, "an operator has vouched for this replica's disk");
                 }
             }
+            Input::StayOut => self.stay_out(),
             Input::Stop => self.ask_to_stop(),
         }
     }
@@ -249,15 +255,28 @@ impl Replica {
     fn take_envelope(&mut self, Envelope { header, message }: Envelope) {
         if self.has_removed(header.from) {
             match message {
-                Message::Pulse(..) => return self.turn_away(header),
+                Message::Pulse(..) if !self.stays_out() => return self.turn_away(header),
                 // It takes workers' heartbeats until it learns of its removal, and they will not send those again.
                 Message::ToLeader(_, Relay::Alive(_)) if self.recent_members.contains_key(&header.from) => {}
                 _ => return,
             }
-        } else if !self.consensus.hear(header) {
-            return;
+        } else {
+            match &message {
+                Message::Pulse(pulse, report) => self.compare_histories(header, pulse, report),
+                // A replica that has been removed is sent no heartbeats.
+                Message::Removed if !self.histories.shuns(header.from) => {}
+                _ if self.histories.admits(header) => {}
+                _ => return,
+            }
+            if !self.histories.shuns(header.from) && !self.consensus.hear(header) {
+                return;
+            }
         }
         match message {
+            Message::Pulse(pulse, _) if self.histories.shuns(header.from) => {
+                self.reports.remove(&header.from);
+                self.consensus.take_foreign_pulse(header, *pulse);
+            }
             Message::Raft(RaftMessage { body: RaftBody::Append { .. }, .. }) if self.can_do_without_log() => {}
             Message::Raft(message) => self.consensus.step(header, message),
             Message::Pulse(pulse, report) => {
@@ -306,7 +325,9 @@ impl Replica {
     }
 
     fn post(&mut self, to: ReplicaId, message: Message) {
-        self.outgoing.entry(to).or_default().push(Envelope { header: self.consensus.header(to), message });
+        if !self.histories.shuns(to) {
+            self.outgoing.entry(to).or_default().push(Envelope { header: self.consensus.header(to), message });
+        }
     }
 
     fn leadership(&self) -> Leadership {
@@ -371,13 +392,17 @@ impl Replica {
         }
         for action in self.consensus.take_actions() {
             match action {
+                Action::Send(to, ..) if self.histories.shuns(to) => {}
                 Action::Send(to, header, message) => {
                     if let Some(notice) = self.notice_of_oversized(to, &message) {
                         out(Output::Send(to, vec![Envelope { header, message: notice }]));
                     }
                     self.outgoing.entry(to).or_default().push(Envelope { header, message: Message::Raft(message) })
                 }
-                Action::Write(number, write) => out(Output::Write(number, write)),
+                Action::Write(number, write) => {
+                    self.histories.append(&write.entries);
+                    out(Output::Write(number, write));
+                }
                 Action::SaveGenerations(generations) => out(Output::SaveGenerations(generations)),
                 Action::Adopt(roster) => out(Output::Adopt(roster)),
                 Action::Introduce(member) => out(Output::Introduce(member)),
@@ -390,6 +415,7 @@ impl Replica {
                 }
             }
         }
+        self.histories.commit(self.consensus.commit());
         std::mem::take(&mut self.outgoing).into_iter().for_each(|(to, envelopes)| out(Output::Send(to, envelopes)));
     }
 }

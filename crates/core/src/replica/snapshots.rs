@@ -261,6 +261,7 @@ impl Replica {
         if !self.consensus.install(image.outline(), term) {
             return;
         }
+        self.histories.restart_from(&image);
         tracing::info!(index = image.position().index.0, "continuing from a fetched snapshot");
         // The entries that are skipped hold verdicts and deliveries that the handlers will never see.
         self.close(Refusal::new(Code::Recovering, "this replica is catching up; try another"));

@@ -59,6 +59,8 @@ impl Replica {
         let versions = self.view.versions();
         let proposed = versions.proposed.map(|proposed| proposed.version);
         let wanted = proposed.filter(|&version| version <= self.settings.newest_version).unwrap_or(versions.current);
+        // An earlier release would let a replica that stays out join.
+        let wanted = if self.stays_out() { wanted.max(ClusterVersion::EIGHTH) } else { wanted };
         let may_lower = proposed.is_none() && self.view.applied >= self.versions.last_at_start && self.intake.is_open();
         if wanted > mark || (wanted < mark && may_lower) {
             self.versions.mark = None;

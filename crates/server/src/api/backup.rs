@@ -2,7 +2,7 @@
 
 use std::{
     io::{self, BufWriter, Write},
-    sync::Arc,
+    sync::{Arc, Mutex},
     thread,
     time::{Duration, Instant},
 };
@@ -16,7 +16,7 @@ use gavel_storage::{
     Error, KeyStore, Span,
     backup::{Header, Label, Writer},
 };
-use tokio::{runtime, sync::mpsc};
+use tokio::{sync::mpsc, time::timeout};
 use tokio_stream::wrappers::ReceiverStream;
 
 use super::{
@@ -28,6 +28,8 @@ use crate::{machine, wire};
 const CHUNK_BYTES: usize = 256 << 10;
 /// A reader that is slower than this would keep expired keys on the disk for good.
 const READ_WITHIN: Duration = Duration::from_secs(30);
+const REVIEW_EVERY: Duration = Duration::from_millis(100);
+const POISONED: &str = "nothing panics under this lock";
 /// How long a backup waits for a damaged page to be fetched, or for every other replica to have been asked.
 const REPAIR_WITHIN: Duration = Duration::from_secs(4);
 const NOT_A_BASE: &str = "this replica's keys do not continue from the earlier backup: it is another cluster's, is \
@@ -37,24 +39,40 @@ const PAGE_PARTS: usize = 2000;
 
 pub(super) type Chunks = ReceiverStream<std::result::Result<BackupChunk, tonic::Status>>;
 
-struct Pipe {
-    chunks: mpsc::Sender<std::result::Result<BackupChunk, tonic::Status>>,
-    reader: Caller,
-}
+/// The end that a backup's thread writes to. It waits on no timer of the runtime's, which it may outlive.
+struct Pipe(mpsc::Sender<BackupChunk>);
 
 impl Write for Pipe {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        if self.reader.has_lapsed() {
-            return Err(io::Error::other("its reader's token is no longer good"));
-        }
         let bytes = &bytes[..bytes.len().min(CHUNK_BYTES)];
-        let sent = self.chunks.send_timeout(Ok(BackupChunk { bytes: bytes.to_vec().into() }), READ_WITHIN);
-        runtime::Handle::current().block_on(sent).map(|()| bytes.len()).map_err(|_| io::ErrorKind::BrokenPipe.into())
+        let sent = self.0.blocking_send(BackupChunk { bytes: bytes.to_vec().into() });
+        sent.map(|()| bytes.len()).map_err(|_| io::ErrorKind::BrokenPipe.into())
     }
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
     }
+}
+
+/// Passes a backup on until it ends. Otherwise it returns why the backup must give way.
+async fn pass_on(
+    mut written: mpsc::Receiver<BackupChunk>,
+    to: &mpsc::Sender<std::result::Result<BackupChunk, tonic::Status>>,
+    objection: impl Fn() -> Option<&'static str>,
+) -> Option<&'static str> {
+    while let Some(chunk) = written.recv().await {
+        let began = Instant::now();
+        let room = loop {
+            if let Some(why) = objection().or((began.elapsed() > READ_WITHIN).then_some("its reader is too slow")) {
+                return Some(why);
+            }
+            if let Ok(room) = timeout(REVIEW_EVERY, to.reserve()).await {
+                break room.ok()?;
+            }
+        };
+        room.send(Ok(chunk));
+    }
+    None
 }
 
 impl Service {
@@ -93,21 +111,39 @@ impl Service {
         let label =
             Label { cluster: self.sender.cluster.clone(), is_complete, horizon: image.horizon(), time_by_caller };
         let snapshot = Snapshot { term: image.position().epoch, image };
-        let (sender, chunks) = mpsc::channel(4);
+        let header = Header { marks: keys.marks.clone(), base: base.map(|base| base.extent) };
+        let unsent = Arc::new(Mutex::new(keys.keep_only(&spans)));
+        let ((pipe, written), (sender, chunks)) = (mpsc::channel(1), mpsc::channel(3));
+        let objection = {
+            let (keys, unsent) = (self.keys.clone(), unsent.clone());
+            move || {
+                if reader.has_lapsed() {
+                    return Some("its reader's token is no longer good");
+                }
+                let is_in_the_way =
+                    !keys.allowance().has_room_for_backups() && unsent.lock().expect(POISONED).takes_room();
+                is_in_the_way.then_some("it is so slow that it keeps expired pages, and the disk needs their room")
+            }
+        };
+        tokio::spawn(async move {
+            if let Some(why) = pass_on(written, &sender, objection).await {
+                tracing::warn!("breaking off a backup, since {why}");
+                let status = tonic::Status::unavailable(format!("the backup was broken off, since {why}"));
+                _ = timeout(READ_WITHIN, sender.send(Err(status))).await;
+            }
+        });
         let write = move || {
-            let out = BufWriter::with_capacity(CHUNK_BYTES, Pipe { chunks: sender, reader });
-            let header = Header { marks: keys.marks.clone(), base: base.map(|base| base.extent) };
+            let out = BufWriter::with_capacity(CHUNK_BYTES, Pipe(pipe));
             let mut writer = Writer::new(out, snapshot.image.version(), &header)?;
             for piece in spans.iter().flat_map(Span::pieces) {
                 let pages = self.read_pages(&piece, even_if_partial)?;
+                unsent.lock().expect(POISONED).note_sent(&piece);
                 writer.add(piece, pages)?;
             }
-            drop(keys);
             writer.finish(&snapshot, label)
         };
-        let runtime = runtime::Handle::current();
         machine::spawn("backup", move || {
-            let (_turn, _runtime) = (turn, runtime.enter());
+            let _turn = turn;
             // Encoding the open work takes long, and no caller waits for it.
             machine::stop_hurrying();
             match write() {

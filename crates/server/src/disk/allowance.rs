@@ -1,6 +1,6 @@
 //! How much more log the disks have room for. It is granted at each reading of the free space, and spent in between.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use gavel_core::{LookUp, Vote};
 
@@ -10,6 +10,7 @@ pub(crate) struct Allowance {
     pub(crate) log: Account,
     /// Of the longest votes on the parts that this replica admits. No reading shows those until they have been applied.
     pub(crate) votes: Account,
+    lacks_room_for_backups: AtomicBool,
 }
 
 /// Bytes since the process started.
@@ -45,6 +46,15 @@ impl Account {
 impl Allowance {
     pub(crate) fn spend(&self, logged_bytes: usize) {
         self.log.spent.fetch_add(logged_bytes as u64, Relaxed);
+    }
+
+    pub(crate) fn set_room_for_backups(&self, has_room: bool) {
+        self.lacks_room_for_backups.store(!has_room, Relaxed);
+    }
+
+    /// Whether a backup may keep pages that this replica would otherwise delete.
+    pub(crate) fn has_room_for_backups(&self) -> bool {
+        !self.lacks_room_for_backups.load(Relaxed)
     }
 
     /// Whether the call must be declined, if its key is new.

@@ -144,6 +144,10 @@ impl Outputs {
                     }
                 });
             }
+            Output::StayOut => {
+                let (root, core) = (self.shared.keys.folder.clone(), self.shared.core.clone());
+                spawn("stay-out", move || _ = core.check(gavel_storage::note_another_history(&root)));
+            }
             Output::Introduce(member) => self.group.note_stranger(member),
             Output::Post(advice) => self.shared.board().advice = advice,
             Output::ToApplier(mail) => {

@@ -78,6 +78,9 @@ pub(crate) fn start(
     let (mut replica, applier, board) = Replica::new(&identity, settings, recovered.contents, snapshot, now(started));
     let version_mark = directory.version_mark();
     replica.handle(Input::VersionMarked(version_mark.get()));
+    if gavel_storage::is_of_another_history(&directory.root()) {
+        replica.handle(Input::StayOut);
+    }
     handle.revoked.send_replace(applier.state().revoked().clone());
     handle.suspended.send_replace(gavel_core::compression::revocations_in(unapplied, applier.state().revoked()));
     let shared = Arc::new(Shared { started, board: Mutex::new(board), core: handle.clone(), keys: keys.clone() });

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use gavel_core::{
-    Position, UnixMillis,
+    Continuity, History, UnixMillis,
     consensus::Member,
     state::{Restoration, State},
 };
@@ -92,7 +92,7 @@ fn read(path: &Path, into: Option<Destination>) -> anyhow::Result<Backup> {
 pub struct Base {
     path: PathBuf,
     marks: Marks,
-    position: Position,
+    history: History,
     is_drill: bool,
 }
 
@@ -113,8 +113,8 @@ impl Base {
         let in_format4 =
             || format!("{} is in format 4, which no backup can continue; take a whole one", path.display());
         let marks = header.as_ref().with_context(in_format4)?.marks.clone();
-        let (position, is_drill) = (snapshot.image.position(), snapshot.image.identity().is_drill);
-        Ok(Self { path: path.into(), marks, position, is_drill })
+        let (history, is_drill) = (snapshot.image.history(), snapshot.image.identity().is_drill);
+        Ok(Self { path: path.into(), marks, history, is_drill })
     }
 
     /// What a replica must be told for a backup that continues this one.
@@ -122,29 +122,37 @@ impl Base {
         postcard::to_stdvec(&self.marks.as_base()).expect("numbers always encode")
     }
 
-    fn check_next(&self, path: &Path, backup: &Backup) -> anyhow::Result<()> {
+    fn check_next(&self, path: &Path, backup: &Backup, trust_chain: bool) -> anyhow::Result<()> {
         let Backup { header, snapshot, .. } = backup;
         let (next, earlier) = (path.display(), self.path.display());
         ensure!(
             header.as_ref().is_some_and(|header| header.base == Some(self.marks.extent())),
             "{next} was not made with --since {earlier}; give every backup of one chain, oldest first"
         );
+        let continuity = snapshot.image.history().continues(&self.history);
         ensure!(
-            !backup.contradicts(&self.marks),
-            "the cluster has gone back in time since {earlier} was taken, so no backup can continue that; take a whole one"
+            continuity != Continuity::Diverges && !backup.contradicts(&self.marks),
+            "the cluster has gone back in time since {earlier} was taken, so no backup can continue that; take a whole one, \
+             or use the chain only as far as that file"
         );
         ensure!(snapshot.image.identity().is_drill == self.is_drill, "only one of {earlier} and {next} is a drill's");
         ensure!(
-            snapshot.image.position() >= self.position,
+            snapshot.image.position().index >= self.history.last(),
             "{next} is older than {earlier}, and cannot continue it; give the oldest first, and take each from a \
              replica that has caught up"
+        );
+        ensure!(
+            continuity == Continuity::Continues || trust_chain,
+            "{next} remembers no leader that {earlier} does, so nothing shows that they are of one history; take a whole \
+             backup. To verify or restore them if you know that the cluster has not gone back to old disks in between, \
+             give --trust-chain"
         );
         Ok(())
     }
 }
 
 /// Reads a whole backup, and those that continue it, as if they were one.
-pub(super) fn read_chain(paths: &[PathBuf], into: Option<Destination>) -> anyhow::Result<Backup> {
+pub(super) fn read_chain(paths: &[PathBuf], trust_chain: bool, into: Option<Destination>) -> anyhow::Result<Backup> {
     let mut chain = read(&paths[0], into)?;
     ensure!(
         chain.header.as_ref().is_none_or(|header| header.base.is_none()),
@@ -154,7 +162,7 @@ pub(super) fn read_chain(paths: &[PathBuf], into: Option<Destination>) -> anyhow
     for (earlier, path) in paths.iter().zip(&paths[1..]) {
         let (base, spans, damaged_pages) = (Base::of(earlier, &chain)?, chain.spans, chain.damaged_pages);
         chain = read(path, into)?;
-        base.check_next(path, &chain)?;
+        base.check_next(path, &chain, trust_chain)?;
         chain.spans.splice(..0, spans);
         chain.damaged_pages += damaged_pages;
     }
@@ -181,8 +189,8 @@ pub(super) fn read_standby(copy: &StandbyCopy, into: Option<Destination>) -> any
 }
 
 /// Reads all that a restore would, and rebuilds the state.
-pub fn verify_backup(paths: &[PathBuf]) -> anyhow::Result<Contents> {
-    read_chain(paths, None).map(Contents::of)
+pub fn verify_backup(paths: &[PathBuf], trust_chain: bool) -> anyhow::Result<Contents> {
+    read_chain(paths, trust_chain, None).map(Contents::of)
 }
 
 /// The same for a standby's copy.
@@ -197,6 +205,6 @@ pub(super) fn open_standby(path: &Path) -> anyhow::Result<(StandbyCopy, Backup)>
 /// The same for one backup, of whose chain only the `base` is at hand.
 pub fn verify_increment(path: &Path, base: &Base) -> anyhow::Result<Contents> {
     let backup = read(path, None)?;
-    base.check_next(path, &backup)?;
+    base.check_next(path, &backup, false)?;
     Ok(Contents::of(backup))
 }

@@ -529,6 +529,7 @@ impl Process {
             Output::Send(to, _) if to == group::id(group::STRANGER) => {}
             Output::Send(to, envelopes) => env.send_to_peer(self.machine, group::machine(to), envelopes),
             Output::Adopt(_) | Output::Introduce(_) => {}
+            Output::StayOut => panic!("a replica of the one history must not be taken for another's"),
             Output::Post(advice) => self.threads.board.advice = advice,
             Output::ToApplier(mail) => {
                 let is_urgent = mail.is_urgent;

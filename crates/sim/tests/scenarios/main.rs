@@ -5,6 +5,7 @@ mod cancellation;
 mod changes;
 mod congestion;
 mod disks;
+mod forks;
 mod grey_faults;
 mod hung_threads;
 mod large_frames;

@@ -12,6 +12,7 @@ mod divergence;
 mod due_order;
 mod entries;
 mod harness;
+mod histories;
 mod holds;
 mod imported_jobs;
 mod interventions;

@@ -6,7 +6,7 @@ use std::{
     sync::{Arc, atomic::Ordering::SeqCst},
 };
 
-use gavel_archive::{Hold, count_stand_ins};
+use gavel_archive::{Hold, RangeHold, count_stand_ins};
 use gavel_core::Record;
 use serde::{Deserialize, Serialize};
 
@@ -161,6 +161,16 @@ impl Pinned {
         Ok(Some(spans))
     }
 
+    /// Lets go of all but these spans, which are its own, and in order.
+    pub fn keep_only(self, spans: &[Span]) -> Unsent {
+        let holds = Part::ALL.map(|part| {
+            let mut runs = spans.iter().filter(|span| span.part == part).map(|span| &span.pages);
+            let first = runs.next().cloned().unwrap_or_default();
+            self.set.of(part).archive.hold_range(first.start..runs.next_back().map_or(first.end, |last| last.end))
+        });
+        Unsent { _set: self.set, holds }
+    }
+
     /// Whether the pages that it holds below `end` are those of an [`Extent`] with this checksum or history.
     /// `None` if the page that would tell has expired, although an earlier one has not.
     fn continues(&self, part: Part, end: u64, check: u64) -> Result<Option<bool>> {
@@ -197,6 +207,24 @@ impl Pinned {
             })?;
         }
         Ok(count)
+    }
+}
+
+/// The pages that a backup has yet to send. They stay on the disk for as long as this lives.
+pub struct Unsent {
+    _set: Arc<Set>,
+    holds: [RangeHold; Part::ALL.len()],
+}
+
+impl Unsent {
+    /// Lets go of this piece, and all before it.
+    pub fn note_sent(&mut self, piece: &Span) {
+        self.holds[piece.part as usize].release_before(piece.pages.end);
+    }
+
+    /// Whether it keeps pages that the replica would otherwise delete.
+    pub fn takes_room(&self) -> bool {
+        self.holds.iter().any(RangeHold::takes_room)
     }
 }
 

@@ -33,7 +33,7 @@ use gavel_core::{
 };
 
 pub use attention::{Attention, Page};
-pub use copies::{Base, Extent, Pinned, Span};
+pub use copies::{Base, Extent, Pinned, Span, Unsent};
 use set::Set;
 pub use set::{Marks, Part, SetId};
 

@@ -102,6 +102,11 @@ fn spare_bytes(Space { free_bytes, size_bytes }: Space, open: OpenWork) -> u64 {
         .saturating_sub((size_bytes / RESERVE_DIVISOR).min(LARGEST_PART).max(LOG_RESERVE + open.reserved_bytes()))
 }
 
+/// Whether backups may keep pages that have expired. They give way well before any work is refused.
+pub(super) fn has_room_for_backups(own: Space, open: OpenWork) -> bool {
+    spare_bytes(own, open) > LOG_RESERVE / 2
+}
+
 /// Each voter's disk by this measure, best first.
 fn ranked(replicas: &[ReplicaView], measure: impl Fn(Space) -> u64) -> Vec<u64> {
     let counts = |it: &&ReplicaView| it.votes && words::counts(it);

@@ -88,6 +88,7 @@ struct Glance {
     attached: Vec<SessionId>,
     peers: Vec<gavel_core::PeerTiming>,
     bulletins: Vec<gavel_core::Bulletin>,
+    of_other_histories: Vec<gavel_core::Name>,
 }
 
 struct Shelf {
@@ -151,10 +152,16 @@ impl Monitor {
             let backlog_limit = state.settings().backlog_bytes as u64;
             (state.tally(), backlog_bytes, backlog_limit, shelf, applier.attached(), applier.unstored_keys())
         };
-        let (status, load, peers, bulletins) = {
+        let (status, load, peers, bulletins, of_other_histories) = {
             let describe = self.service.describer();
             let look = move |replica: &Replica| {
-                (describe(replica), replica.load(), replica.peer_timings(), replica.bulletins())
+                (
+                    describe(replica),
+                    replica.load(),
+                    replica.peer_timings(),
+                    replica.bulletins(),
+                    replica.of_other_histories(),
+                )
             };
             self.service.inspect(look).await?
         };
@@ -171,6 +178,7 @@ impl Monitor {
             attached,
             peers,
             bulletins,
+            of_other_histories,
         })
     }
 
@@ -233,6 +241,7 @@ impl Monitor {
         let stored_bytes = self.memory().stored_bytes;
         let open = disks::OpenWork { snapshot_bytes, skipped_bytes, transaction_bytes, job_bytes, stored_bytes };
         let room = self.memory().disks.review(allowance, space, &replicas, open, glance.backlog_limit);
+        allowance.set_room_for_backups(space.is_none_or(|space| disks::has_room_for_backups(space, open)));
         self.service.core.send(Input::Room(room));
         let peers = heard[1..].iter().filter(|peer| peer.is_in_touch);
         self.memory().gateways_elsewhere = peers.flat_map(|peer| peer.bulletin.gateways.clone()).collect();
@@ -283,6 +292,7 @@ impl Monitor {
             takes_writes,
             summary,
             warnings: words::replica_warnings(&replicas)
+                .chain(words::history_warning(&glance.of_other_histories))
                 .chain(status.closed.then(|| words::CLOSED.into()))
                 .chain(zones::warning(&replicas))
                 .chain(words::reboot_warning(&replicas))

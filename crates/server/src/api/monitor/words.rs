@@ -117,7 +117,18 @@ pub(super) fn reboot_warning(replicas: &[ReplicaView]) -> Option<String> {
     (!exposed.is_empty() && Quorum::among(replicas).voters > 1).then(|| {
         format!(
             "There is no lasting witness at {exposed}, so a reboot there while another replica is down can stop writes. \
-             See --lasting-witness."
+             See --lasting-witness. One on its data's disk, or where files have no birth times, counts as none."
+        )
+    })
+}
+
+pub(super) fn history_warning(names: &[gavel_core::Name]) -> Option<String> {
+    let names = Vec::from_iter(names.iter().map(ToString::to_string));
+    (!names.is_empty()).then(|| {
+        format!(
+            "Another history is on the disk of {}, which therefore stays out, and may have the only copy of lost work. \
+             Its log says what to do.",
+            list(names.iter())
         )
     })
 }

@@ -249,3 +249,28 @@ fn a_page_that_rots_is_found_and_mended() {
     standby.mend(&whole[..]).unwrap();
     assert!(standby.scrub().unwrap().is_empty() && machine.export().unwrap() == *whole);
 }
+
+#[test]
+fn it_refuses_another_history_that_has_grown_longer_until_a_person_lifts_that() {
+    let led_by = |leader: &str| {
+        let mut source = Source::new(FORMAT);
+        source.step(&[]);
+        let directives = vec![gavel_core::state::Directive::Introduce(leader.into())];
+        let batch = Batch { time: LogTime(1), wall: UnixMillis(NOW), directives, parcels: Vec::new() };
+        let entry = Entry { position: Position { epoch: Epoch(1), index: Index(2) }, data: batch.encode() };
+        source.state.apply(&entry, BootId(1), &mut Default::default());
+        source
+    };
+    let (mut own, mut other, machine) = (led_by("a"), led_by("b"), Machine::default());
+    let mut standby = machine.open().unwrap();
+    standby.take(&own.backup(None)[..]).unwrap();
+    let (base, copy) = (standby.base().unwrap(), machine.export().unwrap());
+    [&mut own, &mut other].into_iter().for_each(|source| source.step(&[]));
+
+    assert!(matches!(standby.take(&other.backup(base)[..]), Err(Error::Unusable(_))));
+    let mut standby = machine.open().unwrap();
+    assert!(matches!(standby.take(&own.backup(base)[..]), Err(Error::Unusable(_))));
+    assert!(machine.export().unwrap() == copy);
+    crate::Disk::remove(&machine.root(), "another-history").unwrap();
+    standby.take(&own.backup(base)[..]).unwrap();
+}
