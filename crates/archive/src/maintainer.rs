@@ -79,6 +79,11 @@ impl Maintainer {
         self.run_first(&[Self::discard, Self::fit_filters, Self::rebuild, Self::flush, Self::delete, Self::merge])
     }
 
+    /// The same for an archive in which nobody looks keys up. Each run keeps a file open, so it merges before it makes more.
+    pub fn step_offline(&mut self) -> Result<bool> {
+        self.run_first(&[Self::discard, Self::fit_filters, Self::flush, Self::delete, Self::merge, Self::rebuild])
+    }
+
     /// Steps until every page is indexed and the filters are loaded. Look-ups before then are slow or refused.
     pub fn warm_up(&mut self) -> Result<()> {
         while self.run_first(&[Self::discard, Self::fit_filters, Self::rebuild, Self::flush_for_rebuild])? {}

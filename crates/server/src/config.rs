@@ -276,17 +276,15 @@ impl Config {
     }
 
     /// Takes a witness in memory in place of a lasting one that a copy could pass for.
-    pub(crate) fn give_up_unprovable_witness(&mut self) {
-        let witness = self.witness();
-        let why = self.lasting_witness.then(|| gavel_storage::why_witness_cannot_last(&witness, &self.data));
-        let Some(why) = why.flatten() else { return };
-        (self.witness, self.lasting_witness) = (None, false);
-        let instead = self.witness();
-        tracing::warn!(witness = %witness.display(), instead = %instead.display(), "the witness cannot last: {why}");
-        // It will fall behind, and could make a sound disk look stale to an earlier release.
-        if witness != instead && witness.is_file() {
-            _ = std::fs::remove_file(witness);
+    pub(crate) fn give_up_unprovable_witness(&mut self) -> anyhow::Result<()> {
+        let Some(path) = self.witness.clone().filter(|_| self.lasting_witness) else { return Ok(()) };
+        let witness = path.display();
+        let why = gavel_storage::disqualify_witness(&path, &self.data);
+        if let Some(why) = why.with_context(|| format!("the witness {witness} cannot be opened; choose another"))? {
+            (self.witness, self.lasting_witness) = (None, false);
+            tracing::warn!(%witness, instead = %self.witness().display(), "the lasting witness counts as none: {why}");
         }
+        Ok(())
     }
 
     pub(crate) fn witness(&self) -> PathBuf {

@@ -93,7 +93,7 @@ pub async fn run(mut config: Config, shutdown: impl Future<Output = ()>) -> anyh
     config.security.check_exposure(config.listen)?;
     let owner = Owner { cluster: config.cluster.clone(), replica: config.name.clone() };
     let mut directory = DataDirectory::lock(&config.data, owner).with_context(|| cannot_use(&config.data))?;
-    config.give_up_unprovable_witness();
+    config.give_up_unprovable_witness()?;
     directory.key_sizes.settings.filter_bytes = config.tuning.key_filter_mib << 20;
     let (mut shutdown, mut pause) = (std::pin::pin!(shutdown), FIRST_REREAD_AFTER);
     let (api_socket, peer_listener, opened) = loop {

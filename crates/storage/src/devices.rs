@@ -2,10 +2,12 @@
 
 use std::{
     collections::BTreeSet,
-    fs::{self, Metadata},
+    fs, io,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
+
+use crate::WitnessFile;
 
 /// Either names a volume in all the world, so it is the same one even on another machine.
 const WORLD_WIDE_NAMES: [&str; 2] = ["wwid", "device/wwid"];
@@ -57,19 +59,22 @@ impl Devices<'_> {
     }
 }
 
-/// Of the file, or else of the nearest folder above it.
-fn nearest(path: &Path) -> Option<Metadata> {
-    std::path::absolute(path).ok()?.ancestors().find_map(|it| it.metadata().ok())
-}
-
-/// Why a lasting witness at this path could not show that it is the original, if it could not.
-pub fn why_witness_cannot_last(witness: &Path, data: &Path) -> Option<&'static str> {
-    let (witness, data) = nearest(witness).zip(nearest(data))?;
-    if Devices::of_this_machine().share_a_disk(witness.dev(), data.dev()) {
-        Some("it is on the same disk as the data, so a snapshot of that would hold both")
+/// Says why a lasting witness at this path could not show that it is the original, if it could not.
+///
+/// It is then emptied, since it will fall behind, and could make a sound disk look stale.
+pub fn disqualify_witness(witness: &Path, data: &Path) -> io::Result<Option<&'static str>> {
+    let file = WitnessFile::create(witness)?;
+    let metadata = file.metadata()?;
+    let why = if Devices::of_this_machine().share_a_disk(metadata.dev(), data.metadata()?.dev()) {
+        "it is on the same disk as the data, so a snapshot of that would hold both"
+    } else if metadata.created().is_err() {
+        "its file system has no birth times, so a copy could pass for it"
     } else {
-        witness.created().is_err().then_some("its file system has no birth times, so a copy could pass for it")
-    }
+        return Ok(None);
+    };
+    let _lock = WitnessFile::lock(witness)?;
+    file.set_len(0)?;
+    Ok(Some(why))
 }
 
 #[cfg(test)]

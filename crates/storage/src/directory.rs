@@ -276,7 +276,7 @@ impl DataDirectory {
     pub fn format_from(&self, snapshot: &Snapshot, keys: &KeyStore) -> Result<()> {
         self.version_mark().keep_at_least(snapshot.image.version())?;
         keys.save_first(&self.root(), snapshot)?;
-        while keys.tidy()? {}
+        while keys.tidy_offline()? {}
         self.format()?;
         note_indispensable(&self.root(), true)?;
         self.root().remove(DAMAGE_NOTE)?;

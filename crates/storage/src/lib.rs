@@ -27,7 +27,7 @@ use std::io;
 
 use gavel_core::ClusterVersion;
 
-pub use devices::why_witness_cannot_last;
+pub use devices::disqualify_witness;
 pub use directory::{
     DataDirectory, Opened, awaits_founding, bytes_under, is_indispensable, is_of_another_history, note_another_history,
     note_indispensable,

@@ -198,7 +198,7 @@ impl<D: Disk> Standby<D> {
 
     /// Does a step of indexing, or of deleting what has expired. Returns false if none is left.
     pub fn tidy(&mut self) -> Result<bool> {
-        self.keys()?.tidy().inspect_err(|_| self.keys = None)
+        self.keys()?.tidy_offline().inspect_err(|_| self.keys = None)
     }
 
     /// Checks some more pages, and returns all the damage that is known.
@@ -208,6 +208,10 @@ impl<D: Disk> Standby<D> {
             keys.scrub(part)?;
         }
         keys.damage()
+    }
+
+    pub fn damage(&mut self) -> Result<Vec<Span>> {
+        self.keys()?.damage()
     }
 
     /// Overwrites damaged pages with those of a whole backup, which it reads no further than it must.

@@ -117,12 +117,16 @@ impl WitnessFile {
     /// `subject` names the cluster and the replica.
     pub fn open(path: &Path, subject: &str) -> io::Result<Self> {
         let machine_boot = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
+        let file = Self::create(path)?;
+        let seed = crc32fast::hash(format!("{machine_boot}{subject}").as_bytes());
+        Ok(Self { file, seed, seal: 0, lasts_at: None, around: Place(0), changed: None, next_move: None })
+    }
+
+    pub(crate) fn create(path: &Path) -> io::Result<File> {
         if let Some(parent) = path.parent() {
             fs::create_dir_all(parent)?;
         }
-        let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
-        let seed = crc32fast::hash(format!("{machine_boot}{subject}").as_bytes());
-        Ok(Self { file, seed, seal: 0, lasts_at: None, around: Place(0), changed: None, next_move: None })
+        File::options().read(true).write(true).create(true).truncate(false).open(path)
     }
 
     /// Keeps other replicas from it for as long as the result lives.

@@ -10,8 +10,6 @@ use crate::{Epoch, Index, Position, UnixMillis};
 
 /// How many epochs' openings are remembered. The log cannot be sent to a follower from before the oldest.
 pub const EPOCH_HISTORY: usize = 1024;
-/// An excerpt has this many reigns before those that it needs, to show up a replica that an earlier release let in.
-const EARLIER_IN_EXCERPT: usize = 3;
 
 /// Names a reign, in every history.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -44,6 +42,18 @@ pub struct History {
     /// Oldest first, with none left out in between.
     openings: Vec<Opening>,
     last: Index,
+}
+
+/// The end of a [`History`], small enough for each heartbeat.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Excerpt {
+    pub latest: History,
+    /// A number of the reigns before those, and their digest. It shows up a replica that an earlier release let in.
+    earlier: (usize, u64),
+}
+
+fn digest(openings: &[Opening]) -> u64 {
+    openings.iter().filter_map(|opening| opening.named).fold(0, |digest, (_, id)| digest ^ id.0)
 }
 
 /// What one history is to another.
@@ -97,10 +107,15 @@ impl History {
 
     /// Enough for a longer history to tell whether it continues this one, as far as `committed`.
     #[must_use]
-    pub fn excerpt(&self, committed: Index) -> Self {
+    pub fn excerpt(&self, committed: Index) -> Excerpt {
         let named = self.openings.iter().rposition(|opening| opening.id_as_of(committed).is_some());
-        let first = named.unwrap_or_default().saturating_sub(EARLIER_IN_EXCERPT);
-        Self { openings: self.openings[first..].to_vec(), last: self.last }
+        let (earlier, latest) = self.openings.split_at(named.unwrap_or_default());
+        // A peer that is further on has forgotten the oldest.
+        let earlier = &earlier[earlier.len().saturating_sub(EPOCH_HISTORY / 2)..];
+        Excerpt {
+            latest: Self { openings: latest.to_vec(), last: self.last },
+            earlier: (earlier.len(), digest(earlier)),
+        }
     }
 
     /// See [`Prefix::continues`].
@@ -109,13 +124,15 @@ impl History {
     }
 
     /// Whether some epoch has had another leader in `other`. No one history has two, even in entries that it has cut.
-    pub fn has_rival_in(&self, other: &Self) -> bool {
-        other.openings.iter().any(|theirs| {
-            let own = self.openings.binary_search_by_key(&theirs.at.epoch, |opening| opening.at.epoch);
-            own.map(|at| self.openings[at]).is_ok_and(|own| {
+    pub fn has_rival_in(&self, Excerpt { latest, earlier: (count, theirs) }: &Excerpt) -> bool {
+        let find = |theirs: &Opening| self.openings.binary_search_by_key(&theirs.at.epoch, |own| own.at.epoch).ok();
+        let is_rival = |theirs: &Opening| {
+            find(theirs).map(|at| self.openings[at]).is_some_and(|own| {
                 own.at != theirs.at || own.named.zip(theirs.named).is_some_and(|(own, theirs)| own.1 != theirs.1)
             })
-        })
+        };
+        let earlier = latest.openings.first().and_then(find).and_then(|end| Some(end.checked_sub(*count)?..end));
+        latest.openings.iter().any(is_rival) || earlier.is_some_and(|range| digest(&self.openings[range]) != *theirs)
     }
 
     /// The epoch of an entry, unless that is too long ago or still to come.

@@ -24,7 +24,7 @@ pub use archive::{ArchiveFormat, Secret};
 pub use branch::BranchName;
 pub use detail::Detail;
 pub use fingerprint::{Fingerprint, Fingerprinted};
-pub use history::{Continuity, EPOCH_HISTORY, History, Prefix, ReignId};
+pub use history::{Continuity, EPOCH_HISTORY, Excerpt, History, Prefix, ReignId};
 pub use identity::ClusterIdentity;
 pub use ids::*;
 pub use key::*;

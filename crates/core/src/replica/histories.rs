@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use super::Replica;
 use crate::{
-    BootId, ClusterVersion, Continuity, Envelope, History, Index, Message, Name, Output, PeerReport, ReplicaId, Tag,
-    compression,
+    BootId, ClusterVersion, Continuity, Envelope, Excerpt, History, Index, Message, Name, Output, PeerReport,
+    ReplicaId, Tag, compression,
     consensus::{Entry, Header, Pulse},
     state::{Image, reign_named_by},
 };
@@ -27,7 +27,7 @@ const COMPARED_FOR: Duration = Duration::from_secs(1);
 /// What a replica tells one peer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Account {
-    excerpt: History,
+    excerpt: Excerpt,
     committed: Index,
     /// The run that the message is addressed to is of another history.
     finds_you_foreign: bool,
@@ -80,7 +80,7 @@ impl Histories {
     }
 
     fn contradicts(&self, Account { excerpt, committed, .. }: &Account) -> bool {
-        let is_other = match self.own.through(self.committed).continues(excerpt.through(*committed)) {
+        let is_other = match self.own.through(self.committed).continues(excerpt.latest.through(*committed)) {
             Continuity::Continues | Continuity::FallsShort => false,
             Continuity::Diverges => true,
             // An excerpt does not reach back to a laggard, so then the peer decides.
@@ -176,6 +176,11 @@ impl Replica {
         let is_heard = |id| self.histories.peers.get(&id).is_some_and(|it| self.uptime < it.heard_at + COMPARED_FOR);
         let others = self.roster().members.iter().filter(|member| !self.stays_out() && is_heard(member.id));
         others.filter(|member| self.histories.shuns(member.id)).map(|member| member.name.clone()).collect()
+    }
+
+    /// Whether nothing may be taken from this peer.
+    pub fn shuns(&self, peer: ReplicaId) -> bool {
+        self.histories.shuns(peer)
     }
 
     pub fn stays_out(&self) -> bool {

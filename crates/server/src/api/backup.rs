@@ -9,7 +9,7 @@ use std::{
 
 use gavel_core::{
     Key, Refusal, Replica, Snapshot, UnixMillis,
-    state::{Doubt, Evidence, Order, State},
+    state::{Doubt, Evidence, Order, Origin, State},
 };
 use gavel_proto::{self as proto, BackupChunk, Code, Problem, list_doubts_response as listed};
 use gavel_storage::{
@@ -167,14 +167,16 @@ impl Service {
         }
     }
 
-    pub(super) async fn doubts(&self, after: String) -> Result<proto::ListDoubtsResponse> {
+    pub(super) async fn doubts(&self, page: proto::ListDoubtsRequest) -> Result<proto::ListDoubtsResponse> {
+        let after = qualify(page.after.into(), &page.after_origin)?;
         self.catch_up().await?;
-        self.inspect_state(move |state| list_doubts(state, after.into())).await
+        self.inspect_state(move |state| list_doubts(state, after)).await
     }
 
     pub(super) async fn settle(&self, caller: &Caller, settle: proto::SettleRequest) -> Result<proto::SettleResponse> {
-        let proto::SettleRequest { key, commit, despite_silent_shards } = settle;
-        self.order(caller, Order::Settle { key: wire::key(&key)?, commit, despite_silent_shards }).await?;
+        let proto::SettleRequest { key, commit, despite_silent_shards, origin } = settle;
+        let key = qualify(wire::key(&key)?, &origin)?;
+        self.order(caller, Order::Settle { key, commit, despite_silent_shards }).await?;
         Ok(proto::SettleResponse {})
     }
 
@@ -187,6 +189,14 @@ impl Service {
         self.inspect_state(|state| proto::ListDoubtsResponse { doubts: Vec::new(), ..list_doubts(state, Key::new()) })
             .await
     }
+}
+
+fn qualify(key: Key, origin: &str) -> Result<Key> {
+    if origin.is_empty() {
+        return Ok(key);
+    }
+    let invalid = |()| Problem::new(Code::Invalid, "an origin is 16 hex digits, as `gavel cluster doubts` gives it");
+    Ok(origin.parse::<Origin>().map_err(invalid)?.qualify(&key))
 }
 
 fn list_doubts(state: &State, after: Key) -> proto::ListDoubtsResponse {
@@ -210,7 +220,7 @@ fn list_doubts(state: &State, after: Key) -> proto::ListDoubtsResponse {
     }
 }
 
-fn describe(Doubt { key, is_in_backup, parts }: Doubt) -> listed::Doubt {
+fn describe(Doubt { key, origin, is_in_backup, parts }: Doubt) -> listed::Doubt {
     let parts = parts.into_iter().map(|(shard, evidence)| {
         let evidence = match evidence {
             Evidence::NotReported => proto::Evidence::NotReported,
@@ -221,5 +231,37 @@ fn describe(Doubt { key, is_in_backup, parts }: Doubt) -> listed::Doubt {
         };
         listed::Part { shard: shard.into(), evidence: evidence.into() }
     });
-    listed::Doubt { key: key.into_string(), in_backup: is_in_backup, parts: parts.collect() }
+    let origin = origin.map(|origin| origin.to_string()).unwrap_or_default();
+    listed::Doubt { key: key.into_string(), origin, in_backup: is_in_backup, parts: parts.collect() }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+    use super::*;
+
+    fn write_until_broken(pipe: mpsc::Sender<BackupChunk>) -> thread::JoinHandle<io::ErrorKind> {
+        thread::spawn(move || io::copy(&mut io::repeat(0), &mut Pipe(pipe)).unwrap_err().kind())
+    }
+
+    #[tokio::test]
+    async fn a_backup_gives_way_while_its_reader_reads_nothing() {
+        let ((pipe, written), (sender, _unread)) = (mpsc::channel(1), mpsc::channel(1));
+        let (writer, reviews) = (write_until_broken(pipe), AtomicU32::new(0));
+        let objection = || (reviews.fetch_add(1, Relaxed) == 3).then_some("the disk needs the room");
+        assert_eq!(pass_on(written, &sender, objection).await, Some("the disk needs the room"));
+        assert_eq!(writer.join().unwrap(), io::ErrorKind::BrokenPipe);
+    }
+
+    #[test]
+    fn a_backups_thread_outlives_the_runtime_without_a_panic() {
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        let ((pipe, written), (sender, mut chunks)) = (mpsc::channel(1), mpsc::channel(1));
+        let writer = write_until_broken(pipe);
+        runtime.spawn(async move { pass_on(written, &sender, || None).await });
+        chunks.blocking_recv().unwrap().unwrap();
+        drop(runtime);
+        assert_eq!(writer.join().unwrap(), io::ErrorKind::BrokenPipe);
+    }
 }

@@ -208,3 +208,53 @@ pub fn verify_increment(path: &Path, base: &Base) -> anyhow::Result<Contents> {
     base.check_next(path, &backup, false)?;
     Ok(Contents::of(backup))
 }
+
+#[cfg(test)]
+mod tests {
+    use gavel_core::{
+        BootId, EPOCH_HISTORY, Entry, Epoch, LogTime, Position, Snapshot,
+        state::{Batch, Directive},
+    };
+    use gavel_storage::{
+        DataDirectory, Owner,
+        backup::{Header, Writer},
+    };
+
+    use super::*;
+
+    /// A chain of two backups with no keys, each of a log with these leaders.
+    fn verify(leaders: [&[&str]; 2], trust_chain: bool) -> Result<(), String> {
+        let folder = tempfile::tempdir().unwrap();
+        let owner = Owner { cluster: "shop".into(), replica: "a".into() };
+        let keys = DataDirectory::lock(&folder.path().join("data"), owner).unwrap().create_keys().unwrap();
+        let marks = keys.pin_current().unwrap().marks;
+        let paths = ["whole", "increment"].map(|name| folder.path().join(name));
+        for ((path, leaders), base) in paths.iter().zip(leaders).zip([None, Some(marks.extent())]) {
+            let mut state = State::default();
+            for (epoch, &leader) in (1..).map(Epoch).zip(leaders) {
+                let directives = vec![Directive::Introduce(leader.into())];
+                let batch = Batch { time: LogTime(1), wall: UnixMillis(1), directives, parcels: Vec::new() };
+                for data in [Default::default(), batch.encode()] {
+                    let position = Position { epoch, index: state.applied().next() };
+                    state.apply(&Entry { position, data }, BootId(0), &mut Default::default());
+                }
+            }
+            let snapshot = Snapshot { term: state.epoch(), image: state.image() };
+            let label =
+                Label { cluster: "shop".into(), is_complete: true, horizon: UnixMillis(0), time_by_caller: None };
+            let header = Header { marks: marks.clone(), base };
+            let writer = Writer::new(File::create(path).unwrap(), snapshot.image.version(), &header).unwrap();
+            writer.finish(&snapshot, label).unwrap();
+        }
+        verify_backup(&paths, trust_chain).map(drop).map_err(|error| error.to_string())
+    }
+
+    #[test]
+    fn a_chain_must_be_of_one_history_and_trust_stands_in_only_for_missing_evidence() {
+        assert_eq!(verify([&["a"], &["a", "b"]], false), Ok(()));
+        assert!(verify([&["a", "b"], &["a", "c", "b"]], true).unwrap_err().contains("gone back in time"));
+        let many = ["a"; EPOCH_HISTORY + 1];
+        assert!(verify([&["a"], &many], false).unwrap_err().contains("--trust-chain"));
+        assert_eq!(verify([&["a"], &many], true), Ok(()));
+    }
+}

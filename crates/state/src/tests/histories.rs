@@ -21,6 +21,16 @@ fn a_history_that_has_forgotten_every_reign_of_another_does_not_continue_it() {
 }
 
 #[test]
+fn an_excerpt_shows_up_a_replica_that_an_earlier_release_let_in_many_reigns_ago() {
+    let [own, same, mixed] = [1, 1, 2].map(|first| {
+        let mut log = Log::new();
+        [first].into_iter().chain(10..100).for_each(|draw| reign(&mut log, draw));
+        log.state.image().history()
+    });
+    assert_eq!([same, mixed].map(|it| own.has_rival_in(&it.excerpt(it.last()))), [false, true]);
+}
+
+#[test]
 fn a_reigns_id_takes_in_its_draw_and_outlasts_a_snapshot() {
     let [one, other] = [1, 2].map(|draw| {
         let mut log = Log::new();

@@ -47,6 +47,8 @@ pub(crate) struct Replay {
     /// The entries after the snapshot, unless the log does not lead up to the snapshot.
     pub(crate) entries: Option<Vec<Entry>>,
     pub(crate) testimony: Testimony,
+    /// The witness's mark is from before the oldest segment.
+    pub(crate) has_outrun_witness: bool,
     /// As it was at the witness's mark, if that would vouch for the disk.
     witnessed: Option<HardState>,
 }
@@ -79,6 +81,7 @@ impl Replay {
             snapshot,
             entries: (summary.last == snapshot).then(Vec::new),
             testimony: witnessed.map_or(Testimony::Absent, |_| Testimony::Missed),
+            has_outrun_witness: witnessed.is_some_and(|mark| mark.frames < chain[0].0.before.mark.frames),
             witnessed: None,
         };
         replay.compare_with(witnessed);
