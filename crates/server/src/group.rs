@@ -14,7 +14,7 @@ use gavel_core::{
     consensus::{Member, Roster},
 };
 
-use crate::trust::Trust;
+use crate::{peers::names::Names, trust::Trust};
 
 /// Far more than a group has members.
 const MOST_STRANGERS: usize = 256;
@@ -48,6 +48,7 @@ pub(crate) struct Group {
     pub(crate) trust: Option<Trust>,
     /// Connections are made from the address that is listened on, so that a firewall sees one address for a replica.
     pub(crate) source: OnceLock<IpAddr>,
+    pub(crate) names: Names,
     learned: RwLock<Learned>,
     /// The cluster version, as far as this replica has applied the log.
     version: AtomicU32,
@@ -70,6 +71,7 @@ impl Group {
             listed,
             trust,
             source: OnceLock::new(),
+            names: Names::default(),
             learned: RwLock::default(),
             version: ClusterVersion::FIRST.0.into(),
         }

@@ -50,8 +50,12 @@ impl State {
 
     /// Passes the fencing tokens that another history can have issued by now.
     pub(super) fn skip_tokens(&mut self) {
-        let (since, first) = self.restoration().map_or((0, 0), |it| (it.time.0, it.first_token().0));
-        let by_clock = first.saturating_add(self.wall().0.saturating_sub(since).saturating_mul(TOKENS_PER_MS));
+        // Until it is reopened, a restored cluster may go by one fast clock, which the next restore would not pass.
+        if self.is_closed() {
+            return;
+        }
+        let since = self.restoration().map_or(0, |restoration| restoration.numbered_from);
+        let by_clock = self.wall().0.saturating_sub(since).saturating_mul(TOKENS_PER_MS).saturating_add(since * 1000);
         self.head.counters.token = self.head.counters.token.max(Token(by_clock));
     }
 }

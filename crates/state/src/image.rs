@@ -82,6 +82,15 @@ impl Image {
         self.head.roster.as_ref()
     }
 
+    /// For a backup, whose roster no replica will go by.
+    #[must_use]
+    pub fn with_addresses(mut self, address_of: impl Fn(gavel_types::ReplicaId) -> Option<Name>) -> Self {
+        for member in self.head.roster.iter_mut().flat_map(|roster| &mut roster.members) {
+            member.address = address_of(member.id).unwrap_or_else(|| member.address.clone());
+        }
+        self
+    }
+
     pub fn outline(&self) -> Outline<'_> {
         Outline {
             last: self.position(),

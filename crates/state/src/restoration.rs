@@ -90,7 +90,7 @@ pub struct Restoration {
     #[serde(default)]
     lineage: Option<Lineage>,
     /// Its tokens began at a thousand times this, and so did its epochs, roughly.
-    numbered_from: u64,
+    pub(super) numbered_from: u64,
     /// How far the lost cluster's numbers were ahead of its time. It is taken once the new replicas have all joined.
     lost_lead: Option<u64>,
     /// Whether each doubt that has been settled commits, and what else `verdicts.rs` remembers of doubts.
@@ -105,10 +105,6 @@ pub struct Restoration {
 impl Restoration {
     /// How far an operator's time may be from a machine's, or from the cluster's.
     pub const CLOCK_TOLERANCE: Duration = Duration::from_secs(60);
-
-    pub(super) fn first_token(&self) -> Token {
-        Token(self.numbered_from * 1000)
-    }
 
     pub(super) fn planned_size(&self) -> usize {
         1 + self.newcomers.len()

@@ -211,3 +211,18 @@ fn a_replica_that_went_back_is_found_out_by_a_member_that_its_disk_has_never_hea
     cluster.start(B, backup, Standing::Confirmed);
     cluster.run_until(|cluster| cluster[B].durable_standing() == Standing::Stale);
 }
+
+#[test]
+#[should_panic(expected = "its leader had its acknowledgement")]
+fn known_issue_a_leader_that_has_restarted_forgets_what_a_reverted_replica_acknowledged() {
+    let mut cluster = Cluster::new(5);
+    cluster.partition(&[D, E]);
+    cluster.run(10);
+    let copy = cluster.backup(C);
+    cluster.commit(A, "saved");
+    cluster.partition(&[A, C]);
+    cluster.restart(A, Standing::Confirmed);
+    cluster.start(C, copy, Standing::Confirmed);
+    cluster.run(200);
+    assert!(!cluster[C].counts(), "it must not count, since its leader had its acknowledgement");
+}

@@ -110,6 +110,8 @@ impl Service {
             .map(|(now, asked_at)| UnixMillis(now.saturating_add(image.wall().0).saturating_sub(asked_at.0)));
         let label =
             Label { cluster: self.sender.cluster.clone(), is_complete, horizon: image.horizon(), time_by_caller };
+        // A restore dials these, and the roster has only the addresses that the replicas joined at.
+        let image = image.with_addresses(|id| Some(self.group.member(id)?.address));
         let snapshot = Snapshot { term: image.position().epoch, image };
         let header = Header { marks: keys.marks.clone(), base: base.map(|base| base.extent) };
         let unsent = Arc::new(Mutex::new(keys.keep_only(&spans)));
@@ -132,6 +134,7 @@ impl Service {
                 _ = timeout(READ_WITHIN, sender.send(Err(status))).await;
             }
         });
+        let keeps_stream_open = pipe.clone();
         let write = move || {
             let out = BufWriter::with_capacity(CHUNK_BYTES, Pipe(pipe));
             let mut writer = Writer::new(out, snapshot.image.version(), &header)?;
@@ -143,7 +146,8 @@ impl Service {
             writer.finish(&snapshot, label)
         };
         machine::spawn("backup", move || {
-            let _turn = turn;
+            // They are dropped in this order, so that a reader who has seen the end finds the turn free.
+            let _held = (turn, keeps_stream_open);
             // Encoding the open work takes long, and no caller waits for it.
             machine::stop_hurrying();
             match write() {

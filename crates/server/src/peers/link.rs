@@ -7,7 +7,7 @@
 
 use std::{
     io::{self, Read},
-    net::{IpAddr, Ipv4Addr, SocketAddr, TcpStream, ToSocketAddrs},
+    net::{IpAddr, Ipv4Addr, SocketAddr, TcpStream},
     ops::RangeInclusive,
     sync::Arc,
     time::{Duration, Instant},
@@ -94,7 +94,7 @@ impl Link {
     /// Tries each address of the member's host until one greets as that member. The others may be stale, or dark.
     pub(super) fn dial_member(group: &Group, member: &Member, purpose: Purpose) -> io::Result<Self> {
         let source = group.source.get().copied().unwrap_or(Ipv4Addr::UNSPECIFIED.into());
-        let mut addresses = Vec::from_iter(member.address.to_socket_addrs()?);
+        let mut addresses = group.names.resolve(&member.address)?;
         addresses.sort_by_key(|address| address.is_ipv4() != source.is_ipv4());
         let mut errors = Vec::new();
         for address in addresses {

@@ -1,6 +1,7 @@
 //! Traffic between replicas. Each sends on a connection of its own making, and fetches snapshots on another.
 
 mod link;
+pub(crate) mod names;
 mod outbound;
 mod pacer;
 mod pipe;
