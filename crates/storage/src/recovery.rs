@@ -108,6 +108,10 @@ pub(crate) fn resume<D: Disk, W: Witness>(
             if is_new && replay.testimony == Testimony::Missed && witness.is_of_another_directory() {
                 replay.testimony = Testimony::Absent;
             }
+            // Nor has one that this directory stopped using so long ago that its mark has been trimmed.
+            if replay.has_outrun_witness && !witness.is_of_another_directory() {
+                replay.testimony = Testimony::Absent;
+            }
             let caveats = start.caveats_of(&replay.hard());
             let is_trusted = start.trust_disk && !may_lack_last_write && !is_new && caveats.objection().is_none();
             let mut standing = judge(replay.hard(), replay.testimony, replay.last(), is_trusted);

@@ -34,6 +34,11 @@ impl Rules {
         self.0 >= ClusterVersion::SEVENTH
     }
 
+    /// A leader draws a random number for its reign, and skips fencing tokens if it may be continuing from old disks.
+    pub fn reigns_are_random(self) -> bool {
+        self.0 >= ClusterVersion::EIGHTH
+    }
+
     /// A prepare also gives its transaction's origin and the job that it completes, and a verdict binds only those.
     pub fn doubts_name_one_transaction(self) -> bool {
         self.0 >= ClusterVersion::EIGHTH

@@ -43,7 +43,9 @@ impl Service {
         };
         let may_lack_last_write = self.may_lack_last_write && !request.accept_data_loss;
         let objection = move |replica: &Replica| {
-            if replica.awaits_second_clock() {
+            if replica.stays_out() {
+                return replica.refusal().map(|refusal| refusal.detail);
+            } else if replica.awaits_second_clock() {
                 return Some(HAS_ONE_CLOCK.into());
             } else if may_lack_last_write && replica.status().standing == Standing::Unvouched {
                 return Some(MAY_LACK_LAST_WRITE.into());

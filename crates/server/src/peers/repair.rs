@@ -16,7 +16,12 @@ use super::{
     scrub::Scrub,
     transfer::{Reply, Request},
 };
-use crate::{disk::KeyKeeper, group::Group, handle::Handle, meters::METERS};
+use crate::{
+    disk::{KeyKeeper, ask},
+    group::Group,
+    handle::Handle,
+    meters::METERS,
+};
 
 /// A step of the scrub reads a megabyte, so it covers 800 GB a day.
 const STEP_EVERY: Duration = Duration::from_millis(100);
@@ -86,6 +91,7 @@ impl Repairer<'_> {
 
     fn repair(&mut self, span: &Span) -> Result<Outcome> {
         let (group, mut others, mut outcome) = (self.group, self.group.others(), Outcome::Unrepaired);
+        others.retain(|&peer| !ask(self.core, move |replica| replica.shuns(peer)));
         others.sort_by_key(|&peer| Some(peer) != self.last_source);
         for peer in others {
             let asked = Link::dial(group, peer, Purpose::Transfer).and_then(|mut link| {

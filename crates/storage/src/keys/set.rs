@@ -188,6 +188,8 @@ pub(super) fn key_of(id: KeyId) -> Key {
     Key { digest: *id.0.last_chunk().expect("an id is longer than a digest"), time: id.time().map(|time| time.0) }
 }
 
+pub(super) type Step = fn(&mut Maintainer) -> gavel_archive::Result<bool>;
+
 impl Set {
     /// Cuts the set's files back to the marks.
     pub(super) fn open(marks: &Marks, folder: &KeyFolder) -> Result<Self> {
@@ -319,20 +321,20 @@ impl Set {
 
     pub(super) fn limit_tables(&self, part: Part) -> Result<()> {
         while self.of(part).archive.unwritten_tables() > MOST_UNWRITTEN_TABLES {
-            self.tidy(part)?;
+            self.tidy(part, Maintainer::step)?;
         }
         Ok(())
     }
 
     /// Does a step of an archive's background work. Returns false if none is left that can be done.
-    pub(super) fn tidy(&self, part: Part) -> Result<bool> {
+    pub(super) fn tidy(&self, part: Part, step: Step) -> Result<bool> {
         let member = self.of(part);
         let end = member.archive.written_bytes();
         if end.saturating_sub(member.synced_bytes.load(Relaxed)) >= SYNC_EVERY_BYTES {
             member.synced_bytes.store(end, Relaxed);
             member.archive.sync()?;
         }
-        let step = member.maintainer().step();
+        let step = step(&mut member.maintainer());
         self.unless_damaged(part, step)
     }
 

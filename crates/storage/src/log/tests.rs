@@ -386,3 +386,29 @@ fn a_persist_record_that_is_torn_within_its_sector_does_not_make_the_disk_stale(
     assert_eq!([standing(true, false), standing(false, true)], [Standing::Confirmed; 2], "the controls");
     assert_eq!(standing(true, true), Standing::Confirmed, "a torn persist record must not cost a whole log");
 }
+
+#[test]
+fn a_witness_whose_mark_has_been_trimmed_says_nothing_against_the_disk() {
+    struct Left(Mark);
+    impl crate::Witness for Left {
+        fn recall(&self) -> Option<Mark> {
+            Some(self.0)
+        }
+        fn record(&mut self, _: Mark) -> std::io::Result<()> {
+            Ok(())
+        }
+    }
+    let standing_by = |mark| {
+        let fixture = Fixture::new(TINY, &[]);
+        let mut log = fixture.log;
+        for _ in 0..5 {
+            log.append(&Write { hard: HARD, restart_after: None, entries: Vec::new() });
+            log.sync().unwrap();
+        }
+        let mut replay = Replay::run(&fixture.disk, NO_SNAPSHOT, None).unwrap().unwrap();
+        replay.trim(&fixture.disk, TINY).unwrap();
+        crate::recover(fixture.disk, Left(mark), TINY, None, &Default::default()).unwrap().contents.hard.standing
+    };
+    let marks = [1, 100].map(|frames| Mark { frames, checksum: 0 });
+    assert_eq!(marks.map(standing_by), [Standing::Unvouched, Standing::Stale]);
+}

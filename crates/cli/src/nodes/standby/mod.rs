@@ -17,7 +17,11 @@ use std::{
 use anyhow::{Context, ensure};
 use gavel_sdk::StandbyReport;
 use gavel_server::check_name;
-use gavel_storage::standby::{Held, StandbyDirectory};
+use gavel_storage::{
+    Span,
+    standby::{Held, StandbyDirectory},
+};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Handle;
 
 use crate::{endpoints::Endpoints, process::StopSignals};
@@ -31,6 +35,8 @@ const SLOWEST_RETRY: Duration = Duration::from_secs(2);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 /// Mending reads a whole backup, and is in vain if no replica has the page either.
 const MEND_EVERY: Duration = Duration::from_secs(3600);
+/// The pause after a mend that was broken off.
+const MEND_AGAIN_AFTER: Duration = Duration::from_secs(10);
 /// Tidying gets at least this fraction of the time that copying takes, or nothing would ever be deleted.
 const TIDYING_SHARE: u32 = 4;
 
@@ -84,6 +90,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     for address in &endpoints.addresses {
         endpoints.admin(address, every)?;
     }
+    // Release 0.4.0 may have left an index file for each increment.
+    setrlimit(
+        Resource::Nofile,
+        Rlimit { current: getrlimit(Resource::Nofile).maximum, ..getrlimit(Resource::Nofile) },
+    )?;
     let directory = StandbyDirectory::lock(&data).map_err(|error| {
         let is_damaged = matches!(error, gavel_storage::Error::Damaged(_));
         let remedy = if is_damaged { ", so move it aside, and the standby will copy afresh" } else { "" };
@@ -100,7 +111,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 
     let mut signals = StopSignals::catch()?;
     let source = Source::new(endpoints, Handle::current());
-    let copier = Copier { directory, source, name, health, mended_at: None };
+    let copier = Copier { directory, source, name, health, unmended: (Vec::new(), Instant::now()) };
     thread::Builder::new().name("copy".into()).spawn(move || copier.run(every))?;
     // The directory holds a whole backup at every moment, so nothing needs finishing.
     tokio::select! {
@@ -119,7 +130,8 @@ struct Copier {
     source: Source,
     name: String,
     health: Health,
-    mended_at: Option<Instant>,
+    /// The damage that the last mend has left, and until when that alone starts no other.
+    unmended: (Vec<Span>, Instant),
 }
 
 impl Copier {
@@ -181,14 +193,17 @@ impl Copier {
 
     fn find_and_mend_damage(&mut self) -> anyhow::Result<()> {
         let standby = &mut self.directory.standby;
-        let pages = standby.scrub()?.iter().map(|span| span.pages.end - span.pages.start).sum();
+        let damage = standby.scrub()?;
+        let pages = damage.iter().map(|span| span.pages.end - span.pages.start).sum();
         self.health.note_damage(pages);
-        if pages > 0 && self.mended_at.is_none_or(|at| at.elapsed() >= MEND_EVERY) {
+        let (unmended, until) = &self.unmended;
+        if damage.iter().any(|span| Instant::now() >= *until || !unmended.contains(span)) {
             tracing::error!(pages, "pages of the copy are damaged; fetching them again. Check the disk");
             let report = StandbyReport { name: self.name.clone(), age: self.health.age() };
-            let backup = self.source.ask(standby.held(), None, &report)?;
-            self.mended_at = Some(Instant::now());
-            standby.mend(backup)?;
+            let mended = self.source.ask(standby.held(), None, &report).and_then(|backup| Ok(standby.mend(backup)?));
+            let pause = if mended.is_ok() { MEND_EVERY } else { MEND_AGAIN_AFTER };
+            self.unmended = (standby.damage()?, Instant::now() + pause);
+            mended?;
         }
         Ok(())
     }

@@ -206,3 +206,22 @@ async fn with_a_token_for_backups_it_finds_the_replicas_behind_a_gateway_and_sho
         .await
         .complains(1, &["not a standby's"]);
 }
+
+#[tokio::test]
+async fn it_mends_each_page_that_rots() {
+    let cluster = Cluster::start("--replicas 1 --shards 0 --workers 0 -- --backlog-mib 2").await;
+    fill(&cluster, 0..200).await;
+    let standby = Standby::start(&cluster, "");
+    standby.catch_up().await;
+    let files = sorted_entries(cluster.site.path("standby/pages"));
+    let pages = files.iter().filter(|name| name.ends_with(".pages")).max_by_key(|it| fs::metadata(it).unwrap().len());
+    let pages = fs::File::options().write(true).open(pages.unwrap()).unwrap();
+    let verify = format!("cluster verify --standby {}", standby.data);
+    for offset in [pages.metadata().unwrap().len() - 100, pages.metadata().unwrap().len() - 50_000] {
+        let mends = standby.process.output().matches("fetching them again").count();
+        std::os::unix::fs::FileExt::write_all_at(&pages, b"rotten", offset).unwrap();
+        until("it mends", async || standby.process.output().matches("fetching them again").count() > mends).await;
+        standby.catch_up().await;
+        cluster.cli(&verify).await.exits(0);
+    }
+}
