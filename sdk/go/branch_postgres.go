@@ -17,6 +17,11 @@ const (
 	closeGuard   = "CLOSE gavel_branch"
 	noAdapter    = "this database takes no branches; check the connection, and start its shard with --branches"
 
+	// A prepare succeeds even if its wait for the synchronous standbys is cancelled.
+	promiseProof = "SET LOCAL gavel.awaits_standbys = on"
+	proof        = "DO $$ BEGIN IF pg_catalog.current_setting('synchronous_standby_names') <> '' " +
+		"THEN PERFORM gavel.await_standbys(); END IF; END $$"
+
 	noSuchCursor      = "34000"
 	noSuchSavepoint   = "3B001"
 	noTransaction     = "25P01"
@@ -51,7 +56,7 @@ func (p *postgresBranch) begin(ctx context.Context, tx *Tx, b *branch, isolation
 func (p *postgresBranch) prepare(ctx context.Context, tx *Tx, b *branch, place int) error {
 	p.gid = literal(fmt.Sprintf("gavel-branch:%d:%s", place, tx.name))
 	mark := fmt.Sprintf("SELECT gavel.mark_branch(%s, %s)", p.owner(tx, b), literal(tx.name))
-	err := b.exec(ctx, fmt.Sprintf("%s; %s; PREPARE TRANSACTION %s", closeGuard, mark, p.gid))
+	err := b.exec(ctx, fmt.Sprintf("%s; %s; %s; PREPARE TRANSACTION %s; %s", closeGuard, promiseProof, mark, p.gid, proof))
 	// Any other error of the server's comes after the cursor has been found.
 	if state := sqlState(err); err == nil || (state != "" && state != noSuchCursor && state != failedTransaction) {
 		b.continuity = intact

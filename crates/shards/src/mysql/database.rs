@@ -14,7 +14,9 @@ use serde::de::DeserializeOwned;
 use tokio::sync::Mutex;
 
 use super::{
+    Server,
     branches::BranchTable,
+    durability::{FILTERED, LOGGED_WRITES},
     error::{self, NULL_IN_COLUMN},
     session::{Session, literal},
 };
@@ -33,6 +35,7 @@ const CHANGED: &str = "gavel_shard has been restored or changed under the adapte
 pub struct Database {
     cluster: Connection,
     session: Arc<Mutex<Session>>,
+    server: Server,
     token: i64,
     /// A promoted replica is another server, and a dump makes another table. A copy of the files has neither.
     origin: String,
@@ -60,6 +63,15 @@ pub async fn install(session: &mut Session) -> Result<(), Error> {
     Ok(())
 }
 
+/// Fails if a filter keeps this database out of the binary log. Only a restart changes that. No part has the number 0.
+pub async fn check_logged(session: &mut Session) -> Result<(), Error> {
+    let probe = format!(
+        "SET @logged = {LOGGED_WRITES}; BEGIN; INSERT INTO gavel_votes VALUES (0, '', '', FALSE, '', FALSE, FALSE);
+        SELECT @@log_bin AND {LOGGED_WRITES} + 0 = @logged + 0; ROLLBACK"
+    );
+    if session.one(&probe).await? { Err(Error::Unsafe(FILTERED)) } else { Ok(()) }
+}
+
 /// The deliveries that the last checkpoint has.
 pub async fn saved_deliveries(session: &mut Session) -> Result<RangeSet<u64>, Error> {
     let done: Vec<Range<u64>> = from_json(session.one("SELECT done FROM gavel_shard").await?)?;
@@ -68,7 +80,11 @@ pub async fn saved_deliveries(session: &mut Session) -> Result<RangeSet<u64>, Er
 
 impl Database {
     /// Reads what no other connection can now change.
-    pub async fn load(shared: Arc<Mutex<Session>>, adapter: &Adapter<'_>) -> Result<(Self, Saved), Error> {
+    pub async fn load(
+        shared: Arc<Mutex<Session>>,
+        server: &Server,
+        adapter: &Adapter<'_>,
+    ) -> Result<(Self, Saved), Error> {
         let mut session = shared.lock().await;
         let origin: String =
             session.one(&format!("SELECT CONCAT(@@server_uuid, '/', create_time) {HEAD_TABLE}")).await?;
@@ -92,7 +108,8 @@ impl Database {
             is_copy: saved_origin.is_some_and(|saved| saved != origin),
         };
         let (cluster, token) = (adapter.connection.clone(), adapter.token);
-        Ok((Self { cluster, session: shared, token, origin, checkpoints: AtomicU64::new(checkpoints) }, saved))
+        let (server, checkpoints) = (server.clone(), AtomicU64::new(checkpoints));
+        Ok((Self { cluster, session: shared, server, token, origin, checkpoints }, saved))
     }
 
     /// It fails, by a null, unless the row is the one that this tenure last read or wrote.
@@ -122,6 +139,20 @@ impl sql::Database for Database {
 
     fn cluster(&self) -> &Connection {
         &self.cluster
+    }
+
+    async fn has_synchronous_standbys(&self) -> Result<bool, Error> {
+        Ok(self.session.lock().await.awaits_replica)
+    }
+
+    /// The URL's name or address may have moved, and left this connection open.
+    async fn check_not_replaced(&self) -> Result<(), Error> {
+        let reached: String = Session::connect(&self.server).await?.one("SELECT @@server_uuid").await?;
+        if self.origin.starts_with(&reached) {
+            Ok(())
+        } else {
+            Err(Error::StartOver("--url leads to another server now"))
+        }
     }
 
     /// InnoDB's redo log is one sequence, and so is the binary log, so this commit covers all before it.

@@ -2,9 +2,11 @@
 //!
 //! One connection, the `session`, does all the work. `server` reads its URL, `fence` shuts other adapters out, `database`
 //! holds the checkpoints, `branches` reads markers and ends XA transactions, and `procedures` is what applications call.
+//! `durability` lists the settings that both refuse.
 
 mod branches;
 mod database;
+mod durability;
 pub(crate) mod error;
 mod fence;
 mod procedures;
@@ -36,25 +38,17 @@ struct Mysql {
 impl Driver for Mysql {
     async fn hold_database(&mut self, adapter: &mut Adapter<'_>) -> Result<Infallible, Error> {
         let mut session = Session::connect(&self.server).await?;
-        match session.check().await {
-            // Once the shard has been served, a setting may be changed for a while, as during a bulk load.
-            Err(Error::StartOver(session::NOT_DURABLE)) if !adapter.is_holder => {
-                return Err(Error::Setup(session::NOT_DURABLE.into()));
-            }
-            checked => checked?,
-        }
+        session.check().await?;
         branches::list_prepared(&mut session).await?;
         if !adapter.is_holder {
-            if session.one(&format!("SELECT {}", session.loses_branches)).await? {
-                return Err(Error::Setup(session::LOSES_BRANCHES.into()));
-            }
             database::install(&mut session).await?;
         }
+        database::check_logged(&mut session).await?;
         fence::take_over(&mut session, &self.settings.name, adapter).await?;
         adapter.is_holder = true;
 
         let session = Arc::new(Mutex::new(session));
-        let (database, saved) = Database::load(session.clone(), adapter).await?;
+        let (database, saved) = Database::load(session.clone(), &self.server, adapter).await?;
         let table = BranchTable::new(session, self.sightings.clone(), self.settings.health.clone());
         let branches = Some(Branches::new(table, &self.settings, adapter.connection));
         // It needs no watchdog, since each sweep for orphans probes the server, and every statement has a timeout.

@@ -8,7 +8,11 @@ use mysql_async::{
 };
 use tokio::time::timeout;
 
-use super::{Server, error};
+use super::{
+    Server,
+    durability::{self, AWAITS_REPLICA, Hazard, NEVER_FALLS_BACK, UNREPLICATED},
+    error,
+};
 use crate::sql::Error;
 
 /// How long a login or a statement may take before the server is left. No wait for a lock is longer than a second.
@@ -16,15 +20,6 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Well within the server's `max_allowed_packet`.
 const MESSAGE_BYTES: usize = 1 << 20;
 const SILENT: &str = "MySQL does not answer";
-pub const NOT_DURABLE: &str = "a crash could undo MySQL's commits; set innodb_flush_log_at_trx_commit = 1 and, if it has \
-                               a binary log, sync_binlog = 1";
-/// No session can choose its own durability, so this is checked with every checkpoint and every branch.
-pub const IS_DURABLE: &str = "@@innodb_flush_log_at_trx_commit = 1 AND (@@sync_binlog = 1 OR NOT @@log_bin)";
-pub const LOSES_BRANCHES: &str =
-    "with its semisynchronous plugin loaded, this MySQL can lose a prepared branch; upgrade it to 8.4 or later";
-/// Before 8.4, an `XA COMMIT` that a `KILL` interrupts in this plugin's hook rolls the branch back, even if it is disabled.
-const HAS_SEMISYNC: &str = "@@log_bin AND EXISTS (SELECT 1 FROM information_schema.plugins
-    WHERE plugin_name IN ('rpl_semi_sync_source', 'rpl_semi_sync_master') AND plugin_status = 'ACTIVE')";
 /// Whatever the server's own defaults. Read committed takes no gap locks, which would hold up applications' markers.
 const SETTINGS: &str = "SET NAMES utf8mb4; SET autocommit = 1, completion_type = 0, time_zone = '+00:00',
     transaction_isolation = 'READ-COMMITTED', innodb_lock_wait_timeout = 1, lock_wait_timeout = 1, wait_timeout = 28800,
@@ -36,8 +31,9 @@ pub struct Session {
     id: u32,
     /// Ten hex digits that tell this database's XA transactions and locks from others on its server.
     pub tag: String,
-    /// A condition in SQL, since a plugin can be loaded at any time.
-    pub loses_branches: &'static str,
+    pub hazards: Vec<Hazard>,
+    /// Whether any check has found that commits wait for a replica.
+    pub awaits_replica: bool,
 }
 
 impl Session {
@@ -45,9 +41,8 @@ impl Session {
         let log_in = timeout(SILENCE_TIMEOUT, Conn::new(server.options.clone()));
         let connection = log_in.await.map_err(|_| Error::StartOver(SILENT))??;
         let number = connection.server_version();
-        let loses_branches = if number < (8, 4, 0) { HAS_SEMISYNC } else { "FALSE" };
-        let mut session =
-            Self { id: connection.id(), connection: Some(connection), tag: String::new(), loses_branches };
+        let (id, hazards) = (connection.id(), durability::hazards(number));
+        let mut session = Self { id, connection: Some(connection), tag: String::new(), hazards, awaits_replica: false };
 
         let facts = "SELECT VERSION(), @@log_bin, LEFT(SHA2(DATABASE(), 256), 10)";
         let (version, has_binary_log, tag): (String, bool, String) = session.one(facts).await?;
@@ -56,18 +51,27 @@ impl Session {
         Ok(Self { tag, ..session })
     }
 
-    /// Fails unless this is still the same session of a server that takes writes, and whose commits are durable.
+    /// Fails unless this is still the same session of a server that takes writes, and whose commits until now are durable.
+    /// A source that shuts down answers OK to commits that no replica has.
     pub async fn check(&mut self) -> Result<(), Error> {
-        let facts = format!("SELECT CONNECTION_ID(), @@read_only, {IS_DURABLE}");
-        let (id, is_read_only, is_durable): (u64, bool, bool) = self.one(&facts).await?;
+        let hazards = self.hazards.iter().enumerate().map(|(at, (holds, _))| format!("WHEN {holds} THEN {at} "));
+        let hazards = String::from_iter(hazards);
+        let facts = format!("SELECT CONNECTION_ID(), @@read_only, CASE {hazards} END, {AWAITS_REPLICA}");
+        let (id, is_read_only, hazard, awaits_replica): (u64, bool, Option<usize>, Option<bool>) =
+            self.one(&facts).await?;
+        let has_given_up = awaits_replica == Some(false)
+            && (self.awaits_replica || self.one(&format!("SELECT {NEVER_FALLS_BACK}")).await?);
+        self.awaits_replica |= awaits_replica == Some(true);
         if id as u32 != self.id {
             let why = "--url leads to a proxy that may share server connections among its clients. The shard's fence \
                        needs a connection of its own; give it the database's direct address";
             Err(Error::Setup(why.into()))
         } else if is_read_only {
             Err(Error::StartOver("MySQL is read-only"))
-        } else if !is_durable {
-            Err(Error::StartOver(NOT_DURABLE))
+        } else if let Some(at) = hazard {
+            Err(Error::Unsafe(self.hazards[at].1))
+        } else if has_given_up {
+            Err(Error::StartOver(UNREPLICATED))
         } else {
             Ok(())
         }

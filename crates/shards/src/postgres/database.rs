@@ -13,6 +13,7 @@ use super::{
     branches::{BranchTable, IS_INSTALLED},
     loading::{HAS_UNCOMMITTED_TABLES, IS_PG_RESTORE_HERE},
     runner::Runner,
+    succession::Succession,
 };
 use crate::sql::{
     self, Database as _,
@@ -35,6 +36,7 @@ const SESSION: &str = "SET statement_timeout = 0; SET lock_timeout = 0; SET clie
 /// the session, since a reload changes the setting.
 pub const DURABLY: &str = "set_config('synchronous_commit',
     CASE current_setting('synchronous_commit') WHEN 'remote_apply' THEN 'remote_apply' ELSE 'on' END, true)";
+const HAS_STANDBYS: &str = "current_setting('synchronous_standby_names') <> ''";
 /// A dump makes its indexes after all its rows, whichever program loads it.
 const HAS_INDEX: &str = "EXISTS (SELECT FROM pg_indexes WHERE (schemaname, tablename) = ('gavel', 'votes'))";
 const LOCKS_HERE: &str =
@@ -63,6 +65,7 @@ pub struct Database {
     /// That of the tables, as they were found.
     format: i32,
     most_prepared: usize,
+    succession: Succession,
 }
 
 impl Database {
@@ -113,7 +116,8 @@ impl Database {
         let Some(format) = format.first().map(|row| row.get(0)).filter(|format| FORMATS.contains(format)) else {
             return Err(Error::Setup("the schema gavel was made by another version of this shard; run that".into()));
         };
-        Ok(Self { gid_prefix: facts.get(3), format, most_prepared: most_prepared as usize, backend, cluster })
+        let (gid_prefix, succession) = (facts.get(3), Succession::new(&backend, settings).await);
+        Ok(Self { gid_prefix, format, most_prepared: most_prepared as usize, succession, backend, cluster })
     }
 
     /// Fails if the database may belong to a cluster of another name, or is being served for a namesake.
@@ -125,6 +129,17 @@ impl Database {
         let head = self.backend.query_unchecked(&head, &[]).await?;
         let head = head.first().ok_or(Error::StartOver("the row of gavel.shard has gone"))?;
         check_cluster(&self.cluster, head.get(0), head.get::<_, Option<i64>>(1).map(i64::cast_unsigned), head.get(2))
+    }
+
+    /// Fails if no branch could join. It comes before the takeover, so that an earlier release's adapter serves on.
+    pub async fn check_standbys_are_seen(&self) -> Result<(), Error> {
+        let blind = format!(
+            "SELECT quote_ident(current_user) WHERE {HAS_STANDBYS} AND NOT pg_has_role('pg_read_all_stats', 'USAGE')"
+        );
+        let Some(role) = self.backend.value(&blind).await? else { return Ok(()) };
+        Err(Error::Setup(format!(
+            "a branch must be seen to have reached the synchronous standbys; run `GRANT pg_read_all_stats TO {role}`"
+        )))
     }
 
     /// An upgrade would end the old adapter's connections, and then wait for as long as a dump takes.
@@ -236,6 +251,14 @@ impl sql::Database for Database {
 
     fn most_prepared(&self) -> usize {
         self.most_prepared
+    }
+
+    async fn has_synchronous_standbys(&self) -> Result<bool, Error> {
+        Ok(self.backend.query(&format!("SELECT {HAS_STANDBYS}"), &[]).await?[0].get(0))
+    }
+
+    async fn check_not_replaced(&self) -> Result<(), Error> {
+        self.succession.check().await
     }
 
     async fn blockages(&self, waiters: &[i32]) -> Vec<Blockage> {

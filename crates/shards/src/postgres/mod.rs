@@ -2,7 +2,8 @@
 //!
 //! [`sql`] has what it shares with other databases. `database` holds the shard's own tables and its fence, which the SQL
 //! files define, and `runner` is a connection that runs the user's functions. Beneath them, `address` finds the server,
-//! `backend` is a connection that no pooler can move unnoticed, and `watchdog` leaves a server that has fallen silent.
+//! `backend` is a connection that no pooler can move unnoticed, and `watchdog` leaves a server that has fallen silent,
+//! or whose `succession` shows that it has been replaced.
 //! `loading` keeps the tables from being installed under a dump that brings its own, and `locks` finds who holds parts up.
 
 mod address;
@@ -15,6 +16,7 @@ mod locks;
 pub mod outbox;
 mod runner;
 mod server;
+mod succession;
 mod url;
 mod verifier;
 mod watchdog;
@@ -91,6 +93,10 @@ async fn serve_from(
     let take_over = async {
         let database = Database::open(backend.clone(), settings, adapter.connection.clone()).await?;
         database.check_cluster().await?;
+        // A holder must go on ending branches. Their joins are refused by themselves.
+        if settings.shard.takes_branches && !adapter.is_holder {
+            database.check_standbys_are_seen().await?;
+        }
         database.take_over(&settings.shard.name, adapter.token, !adapter.is_holder, adapter.started).await?;
         adapter.is_holder = true;
         let saved = database.load(adapter.token).await?;

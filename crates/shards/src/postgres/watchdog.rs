@@ -8,24 +8,19 @@ use std::{pin::pin, time::Duration};
 
 use tokio::time::{sleep, timeout};
 
-use super::{
-    Error, Health, Settings,
-    address::{self, Address, silence_timeout},
-    backend::Backend,
-};
+use super::{Error, Health, Settings, address::silence_timeout, backend::Backend, succession::Succession};
 
 const PROBE_EVERY: Duration = Duration::from_millis(500);
 
 pub struct Watchdog<'a> {
     backend: &'a Backend,
     settings: &'a Settings,
-    /// Read at the start, since a primary on which every commit hangs soon has no connections left to give.
-    timeline: Option<String>,
+    succession: Succession,
 }
 
 impl<'a> Watchdog<'a> {
     pub async fn new(backend: &'a Backend, settings: &'a Settings) -> Self {
-        Self { backend, settings, timeline: timeline(backend, settings).await }
+        Self { backend, settings, succession: Succession::new(backend, settings).await }
     }
 
     /// Runs `work`, unless the server has to be left first.
@@ -66,31 +61,11 @@ impl<'a> Watchdog<'a> {
                 // It is alive, if only to say that it has too many connections.
                 Ok(Err(refusal)) => tracing::warn!("waiting for PostgreSQL at {address}, which says: {refusal}"),
             }
-            if let Some(promoted) = self.find_promoted().await {
-                return Error::Superseded { old: address.to_string(), new: promoted.to_string() };
+            if let Err(superseded) = self.succession.check().await {
+                return superseded;
             }
         }
     }
-
-    /// Another of the URL's servers that takes writes. A standby is promoted to a later timeline than its primary's.
-    async fn find_promoted(&self) -> Option<Address> {
-        let ours = self.timeline.as_ref()?;
-        for address in address::resolve(&self.settings.server).await {
-            if address != self.backend.address
-                && let Ok(other) = Backend::connect(&address, self.settings).await
-                && timeline(&other, self.settings).await.is_some_and(|theirs| theirs > *ours)
-            {
-                return Some(address);
-            }
-        }
-        None
-    }
-}
-
-/// In hex, if the server will say.
-async fn timeline(backend: &Backend, settings: &Settings) -> Option<String> {
-    let query = backend.value("SELECT left(pg_walfile_name(pg_current_wal_lsn()), 8)");
-    timeout(silence_timeout(&settings.server), query).await.ok()?.ok()?
 }
 
 /// What the backend is waiting for, as a new connection sees it. `None` if it is not working on any request of ours.

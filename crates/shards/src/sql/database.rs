@@ -28,6 +28,12 @@ pub trait Database: Send + Sync + 'static {
         is_behind: bool,
     ) -> impl Future<Output = Result<(), Error>> + Send;
 
+    /// If so, a checkpoint hangs once one of them has been promoted.
+    fn has_synchronous_standbys(&self) -> impl Future<Output = Result<bool, Error>> + Send;
+
+    /// Fails if the URL now leads to a server that has taken this one's place.
+    fn check_not_replaced(&self) -> impl Future<Output = Result<(), Error>> + Send;
+
     // The rest is about calls of functions. The defaults are for a database that runs none.
 
     /// How many prepared transactions the server can hold.

@@ -40,6 +40,9 @@ pub enum Error {
     /// The next tenure must tell a restored cluster that the database may lack something.
     #[error("the restored cluster must be told of the loss")]
     MustDeclareLoss,
+    /// The server could forget what it is given. It ends an adapter that is starting, and one that has served waits.
+    #[error("{0}")]
+    Unsafe(&'static str),
     /// The next tenure deals with it, from what the database then holds.
     #[error("{0}")]
     StartOver(&'static str),
@@ -57,7 +60,7 @@ pub enum Error {
     Silent(String),
     #[error("the name {0:?} has no address")]
     Unresolved(String),
-    #[error("PostgreSQL at {old} finishes no commit, and a standby has been promoted at {new}")]
+    #[error("PostgreSQL at {old} is no longer the primary, since a standby has been promoted at {new}")]
     Superseded { old: String, new: String },
     #[error("connections to {0} have reached different servers, or it has restarted")]
     Scattered(String),

@@ -131,7 +131,9 @@ async fn keep_serving(connection: &Connection, settings: Settings, trouble: Trou
             return Error::Cluster(refusal.into());
         }
         let Err(error) = driver.hold_database(&mut adapter).await;
-        if !error.may_pass() {
+        // Once the shard has been served, a setting may be changed for a while, as during a bulk load.
+        let is_for_a_while = adapter.is_holder && matches!(error, Error::Unsafe(_));
+        if !error.may_pass() && !is_for_a_while {
             return error;
         }
         adapter.settings.health.iter().for_each(Health::note_failure);

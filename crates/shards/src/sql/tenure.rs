@@ -24,7 +24,7 @@ use tokio::{
 use super::{
     Error, Health, Settings,
     book::{Book, Checkpoint, Task, Voted},
-    branches::{Branches, Event},
+    branches::{Branches, Commit, Event},
     database::{Blockage, Database, Outcome, Runner, Saved},
     lanes::{Lane, Lanes},
     suspects::Suspects,
@@ -43,6 +43,9 @@ const INVENTORY_WAITS_FOR: Duration = Duration::from_secs(3);
 /// How often slow parts are looked for. A part is slow once it has been there for this many looks.
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 const LOOKS_UNTIL_SLOW: usize = 4;
+/// How long a shard that takes branches may go without a checkpoint, if it has synchronous standbys. Applications move to
+/// a promoted one by themselves, and only a commit that hangs would tell the adapter.
+const PROVE_PRIMARY_EVERY: Duration = Duration::from_secs(2);
 
 enum Finished<R> {
     Task(R, Lane, Outcome),
@@ -55,8 +58,12 @@ enum Finished<R> {
         receipts: Receipts,
         inventory: Option<Vec<Held>>,
         then_claim: bool,
+        absent: Vec<Commit>,
         was_open: bool,
     },
+    /// The server was still the primary after these were found missing.
+    Lost(Vec<Commit>),
+    HasStandbys(bool),
     Backoff(u64),
     PrepareBackoff(u64),
     /// With the part that each server process was running when the server was asked.
@@ -89,6 +96,11 @@ pub struct Tenure<'a, D: Database> {
     database: Arc<D>,
     book: Book,
     branches: Option<Branches<D::Table>>,
+    /// The branches that have been found missing since the last checkpoint began.
+    absent: Vec<Commit>,
+    is_seeking_successor: bool,
+    /// Counted from the last checkpoint, or from the last look for standbys.
+    prove_primary_at: Option<Instant>,
     suspects: &'a mut Suspects,
     idle: Vec<D::Runner>,
     lanes: Lanes,
@@ -131,6 +143,9 @@ impl<'a, D: Database> Tenure<'a, D> {
             database: Arc::new(database),
             book,
             branches: None,
+            absent: Vec::new(),
+            is_seeking_successor: false,
+            prove_primary_at: None,
             suspects,
             lanes: Lanes::new(runners.len()),
             idle: runners,
@@ -161,7 +176,10 @@ impl<'a, D: Database> Tenure<'a, D> {
                 arrival = feed.next() => self.take(arrival.map_err(|why| self.explain(why))?, feed).await?,
                 Some(finished) = self.running.join_next() => self.finish(finished??, feed)?,
                 Some(event) = async { Some(self.branches.as_mut()?.next().await) } => self.note_branches(event?),
-                _ = looks.tick() => self.explain_slow_parts(trouble),
+                _ = looks.tick() => {
+                    self.explain_slow_parts(trouble);
+                    self.look_for_standbys();
+                }
                 Some(()) = async { sleep_until(self.awaits_vote_until?.into()).await; Some(()) } => {}
             }
             self.must_save |= feed.fence().epoch() > epoch;
@@ -227,6 +245,29 @@ impl<'a, D: Database> Tenure<'a, D> {
         self.running.spawn(async move { Ok(Finished::Blockages(database.blockages(&waiters).await, busy)) });
     }
 
+    fn look_for_standbys(&mut self) {
+        if self.branches.is_some() && self.prove_primary_at.take_if(|at| *at <= Instant::now()).is_some() {
+            let database = self.database.clone();
+            self.running.spawn(async move { database.has_synchronous_standbys().await.map(Finished::HasStandbys) });
+        }
+    }
+
+    /// A checkpoint has followed their absence. Without a synchronous standby, a replaced primary finishes those too.
+    fn look_for_successor(&mut self, absent: Vec<Commit>) {
+        let database = self.database.clone();
+        self.running.spawn(async move { database.check_not_replaced().await.map(|()| Finished::Lost(absent)) });
+    }
+
+    fn note_losses(&mut self, lost: &[Commit]) {
+        self.is_seeking_successor = false;
+        let branches = self.branches.as_mut().expect("it has found them missing");
+        for commit in lost {
+            if branches.report_loss(commit) && self.book.write_off_branch(commit) {
+                branches.write_off(commit);
+            }
+        }
+    }
+
     async fn take(&mut self, arrival: Arrival, feed: &Feed) -> Result<(), Error> {
         match arrival {
             Arrival::MustClaim => self.must_claim = true,
@@ -268,11 +309,7 @@ impl<'a, D: Database> Tenure<'a, D> {
     fn note_branches(&mut self, event: Event) {
         match event {
             Event::Committed(commits) => commits.iter().for_each(|commit| self.book.acknowledge_branch(commit)),
-            Event::Missing(commit) => {
-                if self.book.write_off_branch(&commit) {
-                    self.branches.iter_mut().for_each(|branches| branches.write_off(&commit));
-                }
-            }
+            Event::Missing(commit) => self.absent.push(commit),
             Event::Answered { part, vote } => self.book.voted(part, vote, None),
         }
     }
@@ -329,6 +366,9 @@ impl<'a, D: Database> Tenure<'a, D> {
             return;
         }
         let inventory = self.owes_inventory_since.and_then(|_| self.book.take_inventory());
+        let absent = if self.is_seeking_successor { Vec::new() } else { mem::take(&mut self.absent) };
+        self.is_seeking_successor |= !absent.is_empty();
+        self.must_save |= !absent.is_empty();
         let is_urgent = self.must_save || self.must_claim || self.book.owes_votes() || inventory.is_some();
         if !is_urgent && (!self.book.has_unsaved() || self.awaits_vote()) {
             return;
@@ -344,7 +384,7 @@ impl<'a, D: Database> Tenure<'a, D> {
             if (saved.repeats_a_yes || inventory.is_some()) && !database.ended_parts().await?.missing.is_empty() {
                 return Err(Error::StartOver("a prepared transaction has gone"));
             }
-            Ok(Finished::Checkpoint { saved, receipts, inventory, then_claim, was_open })
+            Ok(Finished::Checkpoint { saved, receipts, inventory, then_claim, absent, was_open })
         });
     }
 
@@ -377,7 +417,16 @@ impl<'a, D: Database> Tenure<'a, D> {
             }
             Finished::Backoff(part) => self.book.settle_again(part),
             Finished::PrepareBackoff(part) => self.book.try_again(part),
-            Finished::Checkpoint { saved, receipts, inventory, then_claim, was_open } => {
+            Finished::Lost(lost) => self.note_losses(&lost),
+            Finished::HasStandbys(has_standbys) => {
+                self.must_save |= has_standbys;
+                self.prove_primary_at = Some(Instant::now() + PROVE_PRIMARY_EVERY);
+            }
+            Finished::Checkpoint { saved, receipts, inventory, then_claim, absent, was_open } => {
+                self.prove_primary_at = was_open.then(|| Instant::now() + PROVE_PRIMARY_EVERY);
+                if !absent.is_empty() {
+                    self.look_for_successor(absent);
+                }
                 feed.note_saved(receipts);
                 self.book.note_saved(&saved);
                 self.claim = receipts.claim;

@@ -1,5 +1,5 @@
 //! The connection that reads markers and ends prepared branches. It is behind the shard's fence, like a runner.
-//! `schema.sql` is what applications call.
+//! `schema.sql` has its tables, and `joins.sql` is what applications call.
 
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use tokio_postgres::{error::SqlState, types::Type};
 use super::{
     Error,
     backend::{Attempt, Backend, SAFE_PATH},
-    database::install_if,
+    database::{DURABLY, install_if},
     error::{explain, must_start_over},
 };
 use crate::sql::branches::{Heard, Name, Outcome, Table};
@@ -23,6 +23,8 @@ const SESSION: &str = "SET lock_timeout = '100ms'; SET statement_timeout = 0; SE
 /// A prepared transaction is called `gavel-branch:PLACE:NAME`. The place tells apart two shards on one server.
 const GID_PREFIX: &str = "gavel-branch:";
 pub const IS_INSTALLED: &str = "to_regclass('gavel.branch_settings') IS NOT NULL";
+/// By the newest function in `joins.sql`.
+const ARE_JOINS_CURRENT: &str = "to_regprocedure('gavel.await_standbys()') IS NOT NULL";
 const PREPARED_HERE: &str = "FROM pg_prepared_xacts WHERE database = current_database() AND starts_with(gid, $1)";
 /// How many rows one round of pruning looks at.
 const PRUNED_AT_ONCE: i32 = 20_000;
@@ -39,7 +41,9 @@ pub struct BranchTable(Mutex<Backend>);
 impl BranchTable {
     pub async fn open(backend: Backend) -> Attempt<Self> {
         backend.execute(&format!("SET {SAFE_PATH}")).await?;
-        backend.execute(&install_if(&format!("NOT {IS_INSTALLED}"), include_str!("schema.sql"))).await?;
+        let tables = install_if(&format!("NOT {IS_INSTALLED}"), include_str!("schema.sql"));
+        let joins = install_if(&format!("NOT {ARE_JOINS_CURRENT}"), include_str!("joins.sql"));
+        backend.execute(&format!("{tables}; {joins}")).await?;
         backend.execute(SESSION).await?;
         Ok(Self(Mutex::new(backend)))
     }
@@ -78,7 +82,8 @@ impl Table for BranchTable {
         let (shard, name) = (escape_literal(shard), escape_literal(cluster.cluster().unwrap_or_default()));
         let row = format!("{shard}, {name}, {}, session_user, {is_open}", cluster.identity());
         let replace = format!("DELETE FROM gavel.branch_settings; INSERT INTO gavel.branch_settings VALUES ({row})");
-        Ok(self.0.lock().await.execute(&replace).await?)
+        // Applications act on the row as soon as they see it, and no checkpoint comes between.
+        Ok(self.0.lock().await.execute(&format!("SELECT {DURABLY}; {replace}")).await?)
     }
 
     async fn match_markers(&self, names: &[String], parts: &[i64]) -> Result<Vec<(u64, String)>, Error> {

@@ -1,4 +1,4 @@
--- What branches need. Installed once, when an adapter first starts with --branches.
+-- What the adapter needs for branches. Installed once, when it first starts with --branches.
 
 -- One row, for applications' transactions to read. They must not read gavel.shard, which every checkpoint rewrites, and
 -- which no upgrade could alter while a prepared transaction had it locked.
@@ -29,70 +29,6 @@ CREATE TABLE gavel.branch_horizons (
     lineage text PRIMARY KEY,
     name    text COLLATE "C" NOT NULL
 );
-
--- Fails unless this database's adapter would end a branch that `owner` prepared. SDKs report GV100 as `invalid`.
-CREATE FUNCTION gavel.check_branch(shard text, cluster text, identity numeric, owner name) RETURNS void
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-    here gavel.branch_settings;
-BEGIN
-    SELECT * INTO here FROM gavel.branch_settings;
-    IF here.shard <> shard THEN
-        RAISE 'this connection is to the database of shard "%", and not "%"; join each shard with a connection to its own',
-            here.shard, shard USING ERRCODE = 'GV100';
-    ELSIF here.is_open IS NOT TRUE THEN
-        RAISE 'shard "%" takes no branches; start its adapter with --branches', shard USING ERRCODE = 'GV100';
-    ELSIF here.cluster <> cluster OR (here.identity <> identity AND 0 NOT IN (here.identity, identity)) THEN
-        RAISE 'this database belongs to another cluster, "%"; check the connection and the endpoints', here.cluster
-            USING ERRCODE = 'GV100';
-    ELSIF current_setting('max_prepared_transactions') = '0' THEN
-        RAISE 'max_prepared_transactions is 0; run `ALTER SYSTEM SET max_prepared_transactions = 1000` and restart PostgreSQL, on every standby first'
-            USING ERRCODE = 'GV100';
-    ELSIF NOT pg_has_role(here.adapter, owner,
-        CASE WHEN current_setting('server_version_num')::int < 160000 THEN 'MEMBER' ELSE 'SET' END)
-    THEN
-        RAISE 'the adapter could not end this role''s branch; run `GRANT % TO %`', quote_ident(owner), quote_ident(here.adapter)
-            USING ERRCODE = 'GV100';
-    ELSIF NOT has_function_privilege(owner, 'gavel.mark_branch(text, text, numeric, text, name)', 'EXECUTE') THEN
-        RAISE 'this role may not write markers; run `GRANT EXECUTE ON FUNCTION gavel.mark_branch TO %`', quote_ident(owner)
-            USING ERRCODE = 'GV100';
-    END IF;
-END $$;
-
--- Called as a transaction becomes a branch.
-CREATE FUNCTION gavel.begin_branch(shard text, cluster text, identity numeric) RETURNS void LANGUAGE plpgsql
-SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-    PERFORM gavel.check_branch(shard, cluster, identity, current_user);
-    IF pg_current_xact_id_if_assigned() IS NOT NULL THEN
-        RAISE 'this transaction has written before it was joined, which a fresh attempt would not repeat; join it first'
-            USING ERRCODE = 'GV100';
-    END IF;
-    -- No server sees a deadlock across databases. The timeouts differ, so that one side of it usually survives.
-    IF current_setting('lock_timeout') = '0' THEN
-        PERFORM set_config('lock_timeout', (1000 + 1000 * random())::int::text, true);
-    END IF;
-END $$;
-
--- A branch declares a cursor WITH HOLD for this, and closes that as it is prepared. A COMMIT would run the cursor, so it
--- fails instead of committing one database's share alone.
-CREATE FUNCTION gavel.forbid_commit() RETURNS void LANGUAGE plpgsql AS $$
-BEGIN
-    RAISE 'a branch cannot commit by itself; turn autocommit off, and leave the commit to Gavel' USING ERRCODE = 'GV100';
-END $$;
-
--- Called just before PREPARE TRANSACTION, which would silently roll back a transaction that has failed.
-CREATE FUNCTION gavel.mark_branch(shard text, cluster text, identity numeric, branch text, owner name DEFAULT current_user)
-RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-    PERFORM gavel.check_branch(shard, cluster, identity, owner);
-    INSERT INTO gavel.branches VALUES (branch);
-    -- The cluster commits on the strength of the prepare, so that must have reached any synchronous standby.
-    IF current_setting('synchronous_commit') <> 'remote_apply' THEN
-        PERFORM set_config('synchronous_commit', 'on', true);
-    END IF;
-END $$;
-REVOKE EXECUTE ON FUNCTION gavel.mark_branch FROM PUBLIC;
 
 -- Gives `committed` or `rolled back`, or null if no row says. With `bury`, a branch that has not committed never will.
 -- A branch that is being prepared makes that wait, on the primary key.

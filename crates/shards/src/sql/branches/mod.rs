@@ -51,7 +51,7 @@ pub struct Commit {
 pub enum Event {
     /// These may be acknowledged.
     Committed(Vec<Commit>),
-    /// The database lacks the branch. It stays unacknowledged until it is repaired or [written off](Branches::write_off).
+    /// This server lacks the branch, as would a primary that has been replaced. See [`Branches::report_loss`].
     Missing(Commit),
     /// The vote on another shard's question.
     Answered { part: u64, vote: Vote },
@@ -60,14 +60,14 @@ pub enum Event {
 /// A branch that the resolver has, or has failed to end.
 #[derive(Default)]
 struct Case {
-    /// Absent while the resolver has it.
+    /// Absent while the resolver has it, or the server is yet to prove that it has been lost.
     retry_at: Option<Instant>,
     setback: Option<String>,
 }
 
 enum Finished {
     Matched { last: u64, parts: Result<Vec<(u64, String)>, Error> },
-    Swept { old: Result<Vec<Name>, Error>, pruned_to: Result<String, Error> },
+    Swept { old: Result<Vec<Name>, Error>, pruned_to: Result<String, Error>, published: Result<(), Error> },
     Resolved { name: Name, part: Option<u64>, outcome: Result<Outcome, Setback> },
     Answered { part: u64, outcome: Result<Outcome, Setback> },
 }
@@ -75,6 +75,8 @@ enum Finished {
 pub struct Branches<T> {
     resolver: Arc<Resolver<T>>,
     is_open: bool,
+    /// Until then, each sweep tries again. Whatever has locked the settings may be waiting for an orphan.
+    is_published: bool,
     orphan_timeout: Duration,
     /// By part. The cluster's cap on a shard's backlog bounds them.
     commits: BTreeMap<u64, Commit>,
@@ -96,6 +98,7 @@ impl<T: Table> Branches<T> {
         Self {
             resolver: Arc::new(Resolver::new(&settings.name, table, cluster)),
             is_open: settings.takes_branches,
+            is_published: false,
             orphan_timeout: settings.orphan_timeout,
             commits: BTreeMap::new(),
             cases: HashMap::new(),
@@ -112,7 +115,7 @@ impl<T: Table> Branches<T> {
     /// Lets applications in, and starts to look for orphans. A database that is quarantined must stay as it was found.
     pub async fn start(&mut self) -> Result<(), Error> {
         if self.heard.is_none() {
-            self.resolver.table.publish(&self.resolver.shard, self.resolver.cluster(), self.is_open).await?;
+            self.is_published = unless_locked::<T, _>(self.resolver.publish(self.is_open).await.map(|()| true))?;
             self.sweep_at = Some(Instant::now());
         }
         self.heard = Some(Heard { at: Instant::now().into(), lineage: self.resolver.cluster().lineage() });
@@ -134,6 +137,23 @@ impl<T: Table> Branches<T> {
     /// A restored cluster gives out the numbers again. The branches that are still prepared become orphans.
     pub fn forget_deliveries(&mut self) {
         self.commits.clear();
+    }
+
+    /// Tells a person to repair a missing branch, which stays unacknowledged until then. The server must have proved
+    /// since that it is the primary. Returns false if the branch is no longer awaited.
+    pub fn report_loss(&mut self, Commit { part, transaction, name, .. }: &Commit) -> bool {
+        let is_awaited = self.commits.get(part).is_some_and(|commit| commit.name == *name);
+        if is_awaited {
+            let setback = format!(
+                "the database lacks the branch of {transaction:?}, which has committed. Make its changes by hand, \
+                 in one transaction with {}",
+                T::repair(name)
+            );
+            self.note_setback(name.clone(), setback, true);
+        } else {
+            self.cases.remove(name);
+        }
+        is_awaited
     }
 
     pub fn write_off(&mut self, commit: &Commit) {
@@ -201,10 +221,12 @@ impl<T: Table> Branches<T> {
         self.sweep_at = None;
         let (resolver, age, after) = (self.resolver.clone(), self.orphan_timeout, self.pruned_to.clone());
         let heard = self.heard.expect("sweeps begin once a cluster has accepted the database");
+        let (is_published, is_open) = (self.is_published, self.is_open);
         self.running.spawn(async move {
+            let published = if is_published { Ok(()) } else { resolver.publish(is_open).await };
             let old = resolver.table.prepared_before(age).await;
             let pruned_to = resolver.table.prune(heard, &after).await;
-            Finished::Swept { old, pruned_to }
+            Finished::Swept { old, pruned_to, published }
         });
     }
 
@@ -228,7 +250,8 @@ impl<T: Table> Branches<T> {
                 let parts = unless_locked::<T, _>(parts)?;
                 Ok(self.take_matches(last, parts))
             }
-            Finished::Swept { old, pruned_to } => {
+            Finished::Swept { old, pruned_to, published } => {
+                self.is_published = unless_locked::<T, _>(published.map(|()| true))?;
                 self.sweep_at = Some(Instant::now() + SWEEP_EVERY.min(self.orphan_timeout));
                 self.pruned_to = unless_locked::<T, _>(pruned_to)?;
                 self.take_orphans(unless_locked::<T, _>(old)?);
@@ -279,15 +302,7 @@ impl<T: Table> Branches<T> {
     ) -> Result<Option<Event>, Error> {
         let commit = part.and_then(|part| self.commits.get(&part)).filter(|commit| commit.name == name).cloned();
         match (outcome, commit) {
-            (Ok(Outcome::RolledBack | Outcome::Unknown), Some(commit)) => {
-                let (transaction, repair) = (&commit.transaction, T::repair(&name));
-                let setback = format!(
-                    "the database lacks the branch of {transaction:?}, which has committed. Make its changes by hand, \
-                     in one transaction with {repair}"
-                );
-                self.note_setback(name, setback, true);
-                Ok(Some(Event::Missing(commit)))
-            }
+            (Ok(Outcome::RolledBack | Outcome::Unknown), Some(commit)) => Ok(Some(Event::Missing(commit))),
             (Ok(_), _) => {
                 self.cases.remove(&name);
                 Ok(None)

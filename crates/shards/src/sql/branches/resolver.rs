@@ -63,6 +63,10 @@ impl<T: Table> Resolver<T> {
         self.client.connection()
     }
 
+    pub async fn publish(&self, is_open: bool) -> Result<(), Error> {
+        self.table.publish(&self.shard, self.cluster(), is_open).await
+    }
+
     /// Ends the branch if it is still prepared, and returns what the database then records. `is_delivered` says that
     /// the cluster has sent its commit. Any number of these may run at once, beside the application.
     pub async fn resolve(&self, name: &Name, is_delivered: bool) -> Result<Outcome, Setback> {

@@ -66,12 +66,14 @@ class MysqlBranch(Branch):
 
     async def prepare(self, name: str, place: int) -> None:
         assert name == self._name
-        await self._execute(f"CALL gavel_mark_branch({self._arguments()}, {_literal(name)})")
+        needs_proof = await self._execute(f"CALL gavel_mark_branch({self._arguments()}, {_literal(name)})")
         self.continuity = Continuity.INTACT
         await self._execute(f"XA END {self._xid}")
         self._prepared_as = self._xid
         await self._execute(f"XA PREPARE {self._xid}")
         self._needs_undo = False
+        if needs_proof:  # A source that shuts down answers OK to prepares that no replica has.
+            await self._execute("CALL gavel_prove_branch()")
 
     async def _undo(self, execute: Execute) -> None:
         try:

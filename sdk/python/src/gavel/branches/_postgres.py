@@ -9,6 +9,12 @@ from ._drivers import ENDED_EARLY, Execute
 _GUARD = "gavel_branch"
 """A cursor that makes a COMMIT fail, and a savepoint. The loss of either shows that the transaction has been replaced,
 but only the savepoint can be looked for once a statement has failed."""
+_PROMISE_PROOF = "SET LOCAL gavel.awaits_standbys = on"
+_PROOF = (
+    "DO $$ BEGIN IF pg_catalog.current_setting('synchronous_standby_names') <> '' "
+    "THEN PERFORM gavel.await_standbys(); END IF; END $$"
+)
+"""A prepare succeeds even if its wait for the synchronous standbys is cancelled."""
 _NO_CURSOR, _NO_SAVEPOINT, _NO_TRANSACTION, _FAILED_TRANSACTION = "34000", "3B001", "25P01", "25P02"
 _NO_ADAPTER = "this database takes no branches; check the connection, and start shard {shard!r} there with --branches"
 _CURES_AT_JOIN = {
@@ -45,11 +51,11 @@ class PostgresBranch(Branch):
 
     async def prepare(self, name: str, place: int) -> None:
         gid = _literal(f"gavel-branch:{place}:{name}")
-        mark = f"SELECT gavel.mark_branch({self._arguments()}, {_literal(name)})"
+        mark = f"{_PROMISE_PROOF}; SELECT gavel.mark_branch({self._arguments()}, {_literal(name)})"
         # A library may roll back as soon as this fails, when the savepoint may rightly be gone.
         self._prepared_as, self._needs_undo = gid, False
         try:
-            await self._execute(f"CLOSE {_GUARD}; {mark}; PREPARE TRANSACTION {gid}", {_NO_CURSOR: ENDED_EARLY})
+            await self._execute(f"CLOSE {_GUARD}; {mark}; PREPARE TRANSACTION {gid}; {_PROOF}", {_NO_CURSOR: ENDED_EARLY})
         except Exception as error:
             state = _state(error)
             if state in (_FAILED_TRANSACTION, _NO_CURSOR):

@@ -60,10 +60,16 @@ final class MysqlBranch extends Branch {
   @Override
   void prepare(int place, String name) throws SQLException {
     try {
-      execute("CALL gavel_mark_branch(" + where() + ", " + literal(name) + ")");
+      boolean needsProof;
+      try (Statement statement = connection.createStatement()) {
+        needsProof = statement.execute("CALL gavel_mark_branch(" + where() + ", " + literal(name) + ")");
+      }
       execute("XA END " + xid);
       fate = Fate.INTACT;
       execute("XA PREPARE " + xid);
+      if (needsProof) { // A source that shuts down answers OK to prepares that no replica has.
+        execute("CALL gavel_prove_branch()");
+      }
     } catch (SQLException e) {
       throw withCure(e, null);
     }

@@ -12,6 +12,10 @@ final class PostgresBranch extends Branch {
   /** The cursor makes a COMMIT fail. Its loss, or the savepoint's, shows that the transaction has been replaced. */
   private static final String GUARD =
       "DECLARE gavel_branch NO SCROLL CURSOR WITH HOLD FOR SELECT gavel.forbid_commit(); SAVEPOINT gavel_branch";
+  private static final String PROMISE_PROOF = "SET LOCAL gavel.awaits_standbys = on";
+  /** A prepare succeeds even if its wait for the synchronous standbys is cancelled. */
+  private static final String PROOF = "DO $$ BEGIN IF pg_catalog.current_setting('synchronous_standby_names') <> '' "
+      + "THEN PERFORM gavel.await_standbys(); END IF; END $$";
   private static final String NO_SUCH_CURSOR = "34000";
   private static final String TRANSACTION_HAS_FAILED = "25P02";
   private static final Set<String> NO_SUCH_SAVEPOINT = Set.of("3B001", "25P01");
@@ -43,7 +47,8 @@ final class PostgresBranch extends Branch {
   void prepare(int place, String name) throws SQLException {
     gid = literal("gavel-branch:" + place + ":" + name);
     try {
-      execute("CLOSE gavel_branch; SELECT gavel.mark_branch(" + where() + ", " + literal(name) + "); PREPARE TRANSACTION " + gid);
+      String mark = "SELECT gavel.mark_branch(" + where() + ", " + literal(name) + ")";
+      execute(String.join("; ", "CLOSE gavel_branch", PROMISE_PROOF, mark, "PREPARE TRANSACTION " + gid, PROOF));
     } catch (SQLException e) {
       String state = stateOf(e);
       // Class 08 is the connection's, and 57P0 the server's end. Any other error came after the cursor was found.

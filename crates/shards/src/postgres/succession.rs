@@ -1,0 +1,46 @@
+//! Finds out whether another server has taken the place of the one that the adapter is on.
+
+use tokio::time::timeout;
+
+use super::{
+    Error, Settings,
+    address::{self, Address, silence_timeout},
+    backend::Backend,
+};
+
+pub struct Succession {
+    address: Address,
+    settings: Settings,
+    /// Read at the start, since a primary on which every commit hangs soon has no connections left to give.
+    timeline: Option<String>,
+}
+
+impl Succession {
+    pub async fn new(backend: &Backend, settings: &Settings) -> Self {
+        Self {
+            address: backend.address.clone(),
+            settings: settings.clone(),
+            timeline: timeline(backend, settings).await,
+        }
+    }
+
+    /// Fails if the URL leads to a server that takes writes on a later timeline, as a promoted standby does. That may be
+    /// at the same address, if a proxy has been pointed elsewhere and has left the old connections open.
+    pub async fn check(&self) -> Result<(), Error> {
+        let Some(ours) = &self.timeline else { return Ok(()) };
+        for address in address::resolve(&self.settings.server).await {
+            if let Ok(other) = Backend::connect(&address, &self.settings).await
+                && timeline(&other, &self.settings).await.is_some_and(|theirs| theirs > *ours)
+            {
+                return Err(Error::Superseded { old: self.address.to_string(), new: address.to_string() });
+            }
+        }
+        Ok(())
+    }
+}
+
+/// In hex, if the server will say.
+async fn timeline(backend: &Backend, settings: &Settings) -> Option<String> {
+    let query = backend.value("SELECT left(pg_walfile_name(pg_current_wal_lsn()), 8)");
+    timeout(silence_timeout(&settings.server), query).await.ok()?.ok()?
+}
