@@ -93,7 +93,7 @@ pub use schedules::{Schedule, ScheduleChange, Tick, TickKind};
 pub use shards::{Context, Hindrance, Origin, Removal, RemovalMark, ShardSummary, Trouble, UnappliedPart};
 pub use survey::*;
 pub use takes::{AttemptReport, AttemptState, AttemptStatus, OfferId, Take, TakeId, TakeProgress};
-pub use transactions::{Doubt, Evidence};
+pub use transactions::{Crowding, Doubt, Evidence};
 pub use upgrade::{Upgrade, convert_record};
 pub use version::{ProposedVersion, Versions};
 pub use view::View;

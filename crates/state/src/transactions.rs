@@ -15,6 +15,7 @@ use std::mem;
 use gavel_types::{AbortCause, ClusterVersion, Decision, Few, KeyId, Kind, LogTime, Status, TransactionStatus, Vote};
 
 pub(super) use begin::{Candidate, PartShards, voting_bytes};
+pub use branches::Crowding;
 pub(super) use doubts::Finding;
 pub use doubts::{Doubt, Evidence};
 pub(super) use format4::OldTransaction;

@@ -48,6 +48,10 @@ class Cluster:
         self._claim.close()
         self._log.close()
 
+    def log(self) -> str:
+        """That of every process that it has started."""
+        return Path(self._log.name).read_text()
+
     def stock(self, shard: str, item: str) -> tuple[int, int]:
         """An item's count, and how much of it is reserved."""
         level = _get(f"{self._shards[shard]['http']}/stock/{item}", PATIENCE)

@@ -54,8 +54,8 @@ class Mysql:
             cursor.execute(text)
             return list(cursor.fetchall())
 
-    def start(self) -> None:
-        self._server = self._spawn(self._data, self.port)
+    def start(self, *settings: str) -> None:
+        self._server = self._spawn(self._data, self.port, *settings)
 
     def crash(self) -> None:
         self._server.kill()

@@ -75,6 +75,16 @@ class Postgres:
             self.sql("SELECT pg_reload_conf()")
             until("it follows", lambda: self.sql("SELECT sync_state FROM pg_stat_replication") == [("sync",)])
 
+    def start_standby_beside(self) -> None:
+        """Starts one that follows, and is not synchronous."""
+        self.start_standby(is_synchronous=False)
+        self._helpers.append(self._spawn("postgres", "-D", "standby", "-p", str(self.port + 10)))
+        self._until_it_answers(self.port + 10)
+
+    def lose_standby(self) -> None:
+        self._stop_helpers()
+        until("it is missed", lambda: not self.sql("TABLE pg_stat_replication"))
+
     def fail_over(self) -> None:
         """The standby takes the place of the primary, at its address."""
         self.crash()

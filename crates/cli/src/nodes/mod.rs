@@ -1,6 +1,7 @@
 //! The processes that run until they are told to stop.
 
 pub mod gateway;
+mod http;
 mod mysql;
 pub mod outbox;
 mod postgres;
@@ -10,16 +11,14 @@ pub mod shard;
 pub mod standby;
 pub mod worker;
 
-use std::{future, net::SocketAddr};
-
-use anyhow::{Context, anyhow};
 use std::time::Duration;
-use tokio::net::TcpListener;
 
+use anyhow::anyhow;
 use gavel_sdk::{Connection, Credentials};
 use tokio::time::timeout;
 
 use crate::endpoints::Endpoints;
+use http::listen;
 
 const COMPLAIN_EVERY: Duration = Duration::from_secs(3);
 
@@ -53,25 +52,4 @@ fn check_credential_files(endpoints: &Endpoints) -> anyhow::Result<()> {
         None => trusting,
     };
     checked.map(drop).map_err(|problem| anyhow!(problem.detail))
-}
-
-/// Binds a shard's `--http`, if it has one. The result serves it, and ends only by failing.
-async fn listen(
-    address: Option<SocketAddr>,
-    router: axum::Router,
-) -> anyhow::Result<impl Future<Output = anyhow::Result<()>>> {
-    let listener = match address {
-        Some(address) => Some(
-            TcpListener::bind(address)
-                .await
-                .with_context(|| format!("cannot listen on {address}; choose another address with --http"))?,
-        ),
-        None => None,
-    };
-    Ok(async {
-        match listener {
-            Some(listener) => axum::serve(listener, router).await.context("the HTTP server failed"),
-            None => future::pending().await,
-        }
-    })
 }

@@ -323,6 +323,7 @@ impl Reader {
                         call.bind(lineage, is_key_new);
                         self.service.lost_keys.bind(call);
                     }
+                    self.service.vet_branches(&caller, &request, bytes)?;
                     weigh(request, bytes)
                 });
                 // Refusing only this call would read as a refusal of the earlier one, which may yet take effect.

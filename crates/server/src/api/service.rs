@@ -13,7 +13,7 @@ use tokio::sync::Semaphore;
 
 use super::{
     access::Caller, dead_letters::OldRetrySearch, link_places::LinkPlaces, lost_keys::LostKeys, monitor::gateways,
-    standbys::Standbys,
+    standbys::Standbys, vetting::Vetting,
 };
 use crate::{
     disk::{DISKS_FULL, KeyKeeper},
@@ -57,6 +57,7 @@ pub(super) struct Service {
     pub(super) old_retry_search: OldRetrySearch,
     pub(super) links: LinkPlaces,
     pub(super) lost_keys: LostKeys,
+    pub(super) vetting: Vetting,
     pub(super) group: Arc<Group>,
 }
 
@@ -92,6 +93,7 @@ impl Service {
             old_retry_search: OldRetrySearch::default(),
             links: LinkPlaces::default(),
             lost_keys: LostKeys::default(),
+            vetting: Vetting::default(),
             group,
         }
     }

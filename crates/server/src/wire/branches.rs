@@ -1,9 +1,12 @@
 //! Checks what is asked about branches.
 
-use gavel_core::{BranchName, Keyed, Kind, PartSpec, TransactionSpec};
+use gavel_core::{
+    BranchName, Keyed, Kind, Milestone, PartSpec, TransactionSpec,
+    handler::{Action, Request},
+};
 use gavel_proto::{self as proto, limits};
 
-use super::inbound::{DEFAULT_VOTE_TIMEOUT, Result, invalid, key, name, text};
+use super::inbound::{DEFAULT_VOTE_TIMEOUT, Result, call, decide, invalid, key, name, text};
 
 fn branch_name(branch: &str) -> Result<BranchName> {
     let parsed = BranchName::parse(&text::<String>("branch", branch, limits::KEY_BYTES)?).ok_or_else(|| {
@@ -41,4 +44,35 @@ pub(super) fn question(request: &proto::AskAboutBranch) -> Result<Keyed<Transact
     let question = Keyed::new(Kind::Transaction, key(&request.key)?, spec);
     // Otherwise a shard's token could take the keys that clients will choose.
     question.id.time().map(|_| question).ok_or_else(|| invalid("a question's key must be a fresh UUIDv7"))
+}
+
+/// Reads whether the name has been doomed, or committed and applied.
+pub(crate) fn read_branch_name(name: &BranchName) -> Request {
+    Request::Call(call(name.text.clone(), name.id, Action::Read, Milestone::Saved, None))
+}
+
+/// Asks a shard whether its branch of that name is prepared. Unlike a [`question`], it ends nothing. It has the form of
+/// one, so a restore leaves no doubt about it.
+pub(crate) fn ask_if_prepared(name: &BranchName, shard: &str) -> Request {
+    let payload = format!(r#"{{"gavel_branch":{},"is":"prepared"}}"#, serde_json::json!(name.text.as_str()));
+    let parts = [PartSpec { shard: shard.into(), payload: payload.into() }].into_iter().collect();
+    let spec = TransactionSpec { parts, vote_timeout: DEFAULT_VOTE_TIMEOUT, ..Default::default() };
+    let mut request = decide(Keyed::new(Kind::Transaction, gavel_sdk::new_key().as_str().into(), spec));
+    if let Request::Call(call) = &mut request {
+        call.bind(name.lineage.0, true);
+    }
+    request
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_restore_takes_a_look_for_a_question() {
+        let name = BranchName::parse("01900000-0000-7000-8000-000000000000.0000000000000001.orders").unwrap();
+        let Request::Call(call) = ask_if_prepared(&name, "stock") else { panic!("it is a call") };
+        let Action::Begin(transaction) = call.action else { panic!("it is a transaction") };
+        assert!(BranchName::is_question(&transaction.spec.parts[0].payload));
+    }
 }

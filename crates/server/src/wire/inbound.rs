@@ -154,7 +154,7 @@ pub(super) fn same_cluster(expected: &str, cluster: &str) -> Result<()> {
     if expected.is_empty() || expected == cluster { Ok(()) } else { Err(invalid(detail())) }
 }
 
-fn call(key: Key, id: KeyId, action: Action, until: Milestone, wait_ms: Option<u64>) -> Call {
+pub(super) fn call(key: Key, id: KeyId, action: Action, until: Milestone, wait_ms: Option<u64>) -> Call {
     let wait = Duration::from_millis(wait_ms.unwrap_or(limits::DEFAULT_WAIT_MS));
     Call {
         key,
@@ -172,7 +172,7 @@ fn call(key: Key, id: KeyId, action: Action, until: Milestone, wait_ms: Option<u
     }
 }
 
-fn decide(transaction: Keyed<TransactionSpec>) -> Request {
+pub(super) fn decide(transaction: Keyed<TransactionSpec>) -> Request {
     let (key, id) = (transaction.key.clone(), transaction.id);
     Request::Call(call(key, id, Action::Begin(Box::new(transaction)), Milestone::Underway, None))
 }

@@ -10,6 +10,7 @@ mod takes;
 mod traceparent;
 mod writer;
 
+pub(crate) use branches::{ask_if_prepared, read_branch_name};
 pub use inbound::request;
 pub(crate) use inbound::{
     DERIVED_KEY_BYTES, cancel, key, key_prefix, queue_name, resolve, retry, retry_key, shard_name,

@@ -73,8 +73,8 @@ fn check(shard: &str, cluster: &Connection, session: &Session) -> String {
     )
 }
 
-/// Gives the tag for the branch's XID. No server sees a deadlock across databases, so the default lock timeout of 50 s
-/// is shortened until the prepare. The timeouts differ, so that one side often survives.
+/// Gives the tag for the branch's XID. No server sees a deadlock across databases, so the default timeouts, of 50 s for
+/// a row and a year for a table, are shortened until the prepare. The timeouts differ, so that one side often survives.
 ///
 /// A second result says what that of [`mark`] does, for drivers that run that as a statement with no rows.
 fn begin(tag: &str) -> String {
@@ -82,6 +82,8 @@ fn begin(tag: &str) -> String {
         "CALL gavel_check_branch(shard, cluster, identity);
         SET @gavel_lock_wait = COALESCE(@gavel_lock_wait, @@innodb_lock_wait_timeout);
         IF @gavel_lock_wait = 50 THEN SET innodb_lock_wait_timeout = IF(RAND() < 0.5, 1, 2); END IF;
+        SET @gavel_table_wait = COALESCE(@gavel_table_wait, @@lock_wait_timeout);
+        IF @gavel_table_wait = 31536000 THEN SET lock_wait_timeout = IF(RAND() < 0.5, 1, 2); END IF;
         SELECT '{tag}' AS tag;
         IF {AWAITS_REPLICA} THEN SELECT TRUE AS needs_proof; END IF;"
     )
@@ -122,7 +124,8 @@ fn mark(tag: &str) -> String {
             IF logged = {LOGGED_WRITES} THEN SET refusal = '{FILTERED}'; {REFUSE}; END IF;
             SET @gavel_logged_{tag} = TRUE;
         END IF;
-        SET innodb_lock_wait_timeout = @gavel_lock_wait, @gavel_lock_wait = NULL;
+        SET innodb_lock_wait_timeout = @gavel_lock_wait, @gavel_lock_wait = NULL,
+            lock_wait_timeout = COALESCE(@gavel_table_wait, @@lock_wait_timeout), @gavel_table_wait = NULL;
         IF awaits_replica THEN SELECT TRUE AS needs_proof; END IF;"
     )
 }

@@ -21,7 +21,7 @@ use gavel_sdk::{
 };
 use rangemap::RangeSet;
 
-use super::{Error, Mode, branches::Name, call::Call, turns::Turns};
+use super::{Error, Mode, branches::Question, call::Call, turns::Turns};
 pub use conflicts::Conflict;
 
 /// What a yes vote leaves in the database until its decision.
@@ -122,7 +122,7 @@ pub struct Book {
     /// Which parts it takes, beside branches: calls of functions, and questions about branches.
     pub takes_calls: bool,
     pub takes_questions: bool,
-    questions: Vec<(u64, Name)>,
+    questions: Vec<(u64, Question)>,
     /// An accepted loss may have taken deliveries up to this number. Unless the cluster says, it may have taken any.
     written_off: u64,
     /// The numbers of the deliveries that need nothing more. It is every abort's tombstone.
@@ -272,9 +272,9 @@ impl Book {
             None => {}
         }
         if self.takes_questions
-            && let Some(name) = Name::in_question(payload)
+            && let Some(question) = Question::parse(payload)
         {
-            return self.take_question(number, transaction, context, name);
+            return self.take_question(number, transaction, context, question);
         }
         let call = Call::parse(payload).and_then(|call| {
             if !self.takes_calls {

@@ -131,8 +131,13 @@ async fn keep_serving(connection: &Connection, settings: Settings, trouble: Trou
             return Error::Cluster(refusal.into());
         }
         let Err(error) = driver.hold_database(&mut adapter).await;
-        // Once the shard has been served, a setting may be changed for a while, as during a bulk load.
-        let is_for_a_while = adapter.is_holder && matches!(error, Error::Unsafe(_));
+        let is_for_a_while = match error {
+            // As during a bulk load.
+            Error::Unsafe(_) => adapter.is_holder,
+            // MySQL has many numbers for an interrupted statement or a failing disk, and what it refuses is known by now.
+            Error::Mysql(_) => adapter.has_served,
+            _ => false,
+        };
         if !error.may_pass() && !is_for_a_while {
             return error;
         }

@@ -298,8 +298,8 @@ impl<'a, D: Database> Tenure<'a, D> {
                     branches.deliver(commit)?;
                 }
                 self.book.receive(deliveries)?;
-                for (part, name) in self.book.new_questions() {
-                    branches.answer(part, name);
+                for (part, question) in self.book.new_questions() {
+                    branches.answer(part, question);
                 }
             }
         }

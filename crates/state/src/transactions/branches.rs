@@ -36,7 +36,33 @@ impl Transactions {
     }
 }
 
+/// How much a shard has yet to finish, beside the most that it may have.
+#[derive(Clone, Copy, Debug)]
+pub struct Crowding {
+    pub parts: usize,
+    pub most_parts: usize,
+    pub bytes: usize,
+    pub most_bytes: usize,
+}
+
 impl State {
+    /// Fails as a branch on that shard would be refused, if it takes none.
+    pub fn crowding_of_branches(&self, shard: &str) -> Result<Crowding, Refusal> {
+        self.check_not_removed(shard)?;
+        let Some(id) = self.shards.named(shard) else {
+            let detail = format!("shard {shard:?} has not joined; check its name, or start it");
+            return Err(Refusal::new(Code::ShardUnavailable, detail));
+        };
+        self.check_shards_take_branches(&[id])?;
+        let ((parts, bytes), settings) = (self.shards.owed(id), &self.head.settings);
+        Ok(Crowding { parts, most_parts: settings.shard_backlog, bytes, most_bytes: settings.backlog_bytes / 4 })
+    }
+
+    /// Whether no submission can commit it from now on, as far as can be told without the disk.
+    pub fn is_branch_name_spent(&self, name: &BranchName) -> bool {
+        name.lineage != self.lineage() || self.transactions.holder_of_branch(name.id).is_some()
+    }
+
     /// `is_on_disk` is the handler's finding.
     fn check_branch_name(&self, name: &BranchName, check: KeyCheck, is_on_disk: bool) -> Result<(), NotFree> {
         if is_on_disk || self.transactions.holder_of_branch(name.id).is_some() {

@@ -1,7 +1,7 @@
 //! The connection that reads markers and ends prepared branches. It is behind the shard's fence, like a runner.
 //! `schema.sql` has its tables, and `joins.sql` is what applications call.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use gavel_sdk::Connection;
 use postgres_protocol::escape::{escape_identifier, escape_literal};
@@ -86,10 +86,22 @@ impl Table for BranchTable {
         Ok(self.0.lock().await.execute(&format!("SELECT {DURABLY}; {replace}")).await?)
     }
 
+    /// The database's encoding may lack a letter of some first shard's name. No such branch is here, and it must not keep
+    /// the others from being matched.
     async fn match_markers(&self, names: &[String], parts: &[i64]) -> Result<Vec<(u64, String)>, Error> {
-        let parameters = [(&names as _, Type::TEXT_ARRAY), (&parts as _, Type::INT8_ARRAY)];
-        let rows = self.0.lock().await.query("SELECT * FROM gavel.match_markers($1, $2)", &parameters).await?;
-        Ok(rows.iter().map(|row| (row.get::<_, i64>(0).cast_unsigned(), row.get(1))).collect())
+        let mut by_first: BTreeMap<_, (Vec<&String>, Vec<&i64>)> = BTreeMap::new();
+        for (name, part) in names.iter().zip(parts) {
+            by_first.entry(name.splitn(3, '.').nth(2).filter(|it| !it.is_ascii())).or_default().extend([(name, part)]);
+        }
+        let (backend, mut matched) = (self.0.lock().await, Vec::new());
+        for (names, parts) in by_first.values() {
+            let parameters = [(names as _, Type::TEXT_ARRAY), (parts as _, Type::INT8_ARRAY)];
+            match backend.query("SELECT * FROM gavel.match_markers($1, $2)", &parameters).await {
+                Err(error) if error.code() == Some(&SqlState::UNTRANSLATABLE_CHARACTER) => {}
+                rows => matched.extend(rows?.iter().map(|row| (row.get::<_, i64>(0).cast_unsigned(), row.get(1)))),
+            }
+        }
+        Ok(matched)
     }
 
     /// With those from before the server's clock was set back.

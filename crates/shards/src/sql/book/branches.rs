@@ -5,7 +5,7 @@ use std::mem;
 use gavel_sdk::{Vote, proto::Delivery};
 
 use super::{Book, Decision, Part, Stage};
-use crate::sql::branches::{Commit, Name};
+use crate::sql::branches::{Commit, Question};
 
 impl Book {
     /// Whether it is the commit of a branch that has yet to be acknowledged.
@@ -27,13 +27,13 @@ impl Book {
     }
 
     /// A question holds nothing, whatever its vote.
-    pub(super) fn take_question(&mut self, number: u64, transaction: String, context: Vec<u8>, name: Name) {
+    pub(super) fn take_question(&mut self, number: u64, transaction: String, context: Vec<u8>, question: Question) {
         self.parts.insert(number, Part::new(transaction, context, Stage::Preparing, None));
-        self.questions.push((number, name));
+        self.questions.push((number, question));
     }
 
     /// The parts that have arrived as questions since the last call. Each needs [`Book::voted`].
-    pub fn new_questions(&mut self) -> Vec<(u64, Name)> {
+    pub fn new_questions(&mut self) -> Vec<(u64, Question)> {
         mem::take(&mut self.questions)
     }
 

@@ -24,7 +24,8 @@ use tokio::{
 };
 
 use super::{Error, Settings};
-pub use name::Name;
+use name::PREPARED;
+pub use name::{Name, Question};
 use resolver::{Resolver, Setback};
 pub use table::{Heard, Outcome, Table};
 
@@ -53,7 +54,7 @@ pub enum Event {
     Committed(Vec<Commit>),
     /// This server lacks the branch, as would a primary that has been replaced. See [`Branches::report_loss`].
     Missing(Commit),
-    /// The vote on another shard's question.
+    /// The vote on a question.
     Answered { part: u64, vote: Vote },
 }
 
@@ -69,7 +70,7 @@ enum Finished {
     Matched { last: u64, parts: Result<Vec<(u64, String)>, Error> },
     Swept { old: Result<Vec<Name>, Error>, pruned_to: Result<String, Error>, published: Result<(), Error> },
     Resolved { name: Name, part: Option<u64>, outcome: Result<Outcome, Setback> },
-    Answered { part: u64, outcome: Result<Outcome, Setback> },
+    Answered { part: u64, word: Result<&'static str, Setback> },
 }
 
 pub struct Branches<T> {
@@ -161,17 +162,26 @@ impl<T: Table> Branches<T> {
         self.cases.remove(&commit.name);
     }
 
-    /// Starts on another shard's question, which is that `part`.
-    pub fn answer(&mut self, part: u64, name: Name) {
-        let is_delivered = self.commits.values().any(|commit| commit.name == name);
+    /// Starts on a question, which is that `part`.
+    pub fn answer(&mut self, part: u64, question: Question) {
+        let is_delivered = |name: &Name| self.commits.values().any(|commit| commit.name == *name);
+        let is_delivered = matches!(&question, Question::HowHasItEnded(name) if is_delivered(name));
         let resolver = self.resolver.clone();
         self.running.spawn(async move {
-            let outcome = if name.first == resolver.shard {
-                resolver.resolve(&name, is_delivered).await
-            } else {
-                Err(Setback::Cluster("only a branch's first shard can be asked about it".into()))
+            let word = match question {
+                Question::HowHasItEnded(name) if name.first == resolver.shard => {
+                    resolver.resolve(&name, is_delivered).await.map(Outcome::word)
+                }
+                Question::HowHasItEnded(_) => {
+                    Err(Setback::Cluster("only a branch's first shard can be asked about it".into()))
+                }
+                Question::IsItPrepared(name) => match resolver.table.find_prepared(&name).await {
+                    Ok(Some(_)) => Ok(PREPARED),
+                    Ok(None) => Ok("its database has none of that name prepared"),
+                    Err(error) => Err(error.into()),
+                },
             };
-            Finished::Answered { part, outcome }
+            Finished::Answered { part, word }
         });
     }
 
@@ -258,10 +268,10 @@ impl<T: Table> Branches<T> {
                 Ok(None)
             }
             Finished::Resolved { name, part, outcome } => self.take_outcome(name, part, outcome),
-            Finished::Answered { part, outcome } => {
+            Finished::Answered { part, word } => {
                 // Always a yes, since an inventory could not tell a no from a function's, and would list it.
-                let vote = match outcome {
-                    Ok(outcome) => Vote::yes(outcome.word()),
+                let vote = match word {
+                    Ok(word) => Vote::yes(word),
                     Err(setback) => Vote::yes(describe::<T>(setback)?),
                 };
                 Ok(Some(Event::Answered { part, vote }))

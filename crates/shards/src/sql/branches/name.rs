@@ -4,6 +4,8 @@ use serde::Deserialize;
 
 const UUID_BYTES: usize = 36;
 const LINEAGE_DIGITS: usize = 16;
+/// In a replica's question, and in the vote that confirms the branch.
+pub const PREPARED: &str = "prepared";
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Name {
@@ -14,11 +16,31 @@ pub struct Name {
     pub first: String,
 }
 
-/// The payload of the part by which one shard asks the first how its branch has ended.
+/// A part that asks about a branch.
+pub enum Question {
+    /// Another shard asks the first, which ends the branch if it has to.
+    HowHasItEnded(Name),
+    /// A replica asks, before it takes a caller's word.
+    IsItPrepared(Name),
+}
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Question {
+struct Payload {
     gavel_branch: String,
+    is: Option<String>,
+}
+
+impl Question {
+    pub fn parse(payload: &[u8]) -> Option<Self> {
+        let Payload { gavel_branch, is } = serde_json::from_slice(payload).ok()?;
+        let name = Name::parse(&gavel_branch)?;
+        match is.as_deref() {
+            None => Some(Self::HowHasItEnded(name)),
+            Some(PREPARED) => Some(Self::IsItPrepared(name)),
+            Some(_) => None,
+        }
+    }
 }
 
 impl Name {
@@ -32,9 +54,5 @@ impl Name {
             && !first.contains('\0');
         let lineage = u64::from_str_radix(lineage, 16).ok().filter(|_| is_valid)?;
         Some(Self { text: text.into(), lineage, first: first.into() })
-    }
-
-    pub fn in_question(payload: &[u8]) -> Option<Self> {
-        Self::parse(&serde_json::from_slice::<Question>(payload).ok()?.gavel_branch)
     }
 }
