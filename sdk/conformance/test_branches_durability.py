@@ -21,11 +21,15 @@ bank, cluster, servers, tellers = faults.bank, faults.cluster, faults.servers, f
 on_postgres = pytest.mark.parametrize("servers", ["postgres+postgres"], indirect=True)
 on_mysql = pytest.mark.parametrize("servers", ["postgres+mysql"], indirect=True)
 ALL_REPLAYED = "SELECT replay_lsn >= pg_current_wal_flush_lsn() FROM pg_stat_replication"
-HOLDERS = "SELECT backend_xid::text FROM pg_stat_activity WHERE state = 'idle in transaction' AND backend_xid IS NOT NULL"
+HOLDERS = (
+    "SELECT backend_xid::text FROM pg_stat_activity WHERE state = 'idle in transaction' AND backend_xid IS NOT NULL"
+)
 
 
 def writer(books: Books, connection: Any, key: str = "key") -> Callable[[gavel.OpenTransaction], object]:
-    return lambda tx: tx.join(books.shard, connection).cursor().execute(f"INSERT INTO ledger VALUES (DEFAULT, '{key}', '')")
+    return lambda tx: (
+        tx.join(books.shard, connection).cursor().execute(f"INSERT INTO ledger VALUES (DEFAULT, '{key}', '')")
+    )
 
 
 def refusal_of(books: Books, user: str = "") -> str:
@@ -174,9 +178,6 @@ def test_settings_under_which_mysql_forgets_a_prepare_are_refused(
             server.sql(change)
             check_refused(cure)
             server.sql(f"SET GLOBAL {cure}")
-        server.sql("ALTER INSTANCE DISABLE INNODB REDO_LOG")
-        check_refused("ENABLE INNODB REDO_LOG")
-        server.sql("ALTER INSTANCE ENABLE INNODB REDO_LOG")
 
         server.crash()
         server.start(f"--binlog-ignore-db={name}")
@@ -184,6 +185,18 @@ def test_settings_under_which_mysql_forgets_a_prepare_are_refused(
         server.crash()
         server.start("--plugin-load=semisync_source.so", "--rpl-semi-sync-source-enabled", "--log-replica-updates=OFF")
         check_refused("log_replica_updates = ON", by_the_adapter=False)
+
+
+@on_mysql
+@faults.only_python
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues/mysql-replica-forgets-a-prepare.md")
+def test_a_replica_that_logs_no_updates_keeps_its_branches(bank: Bank, tellers: Tellers) -> None:
+    bank.open(*NEVER)
+    bank.close()
+    bank.b.server.start_standby("--log-replica-updates=OFF", is_synchronous=True)
+    tellers.killed_at("before committing b", "key")
+    bank.b.server.fail_over()
+    assert bank.b.prepared()
 
 
 def test_group_replication_is_refused_before_8_4(cluster: Cluster, name: str) -> None:
@@ -208,7 +221,9 @@ def test_a_branch_that_waits_for_a_table_is_made_again(bank: Bank, tellers: Tell
 def test_the_mysql_adapter_outlasts_any_error_of_the_servers(bank: Bank, control: gavel.Client) -> None:
     bank.open(*NEVER)
     apply_alone(bank.b, control)
-    bank.b.sql("CREATE TRIGGER fail BEFORE UPDATE ON gavel_branches FOR EACH ROW SIGNAL SQLSTATE 'HY000' SET MYSQL_ERRNO = 1105")
+    bank.b.sql(
+        "CREATE TRIGGER fail BEFORE UPDATE ON gavel_branches FOR EACH ROW SIGNAL SQLSTATE 'HY000' SET MYSQL_ERRNO = 1105"
+    )
     with bank.b.connect() as connection:
         key = control.run_transaction(writer(bank.b, connection)).key
     until("it has met the error", lambda: "error 1105" in bank.cluster.log())

@@ -1,6 +1,6 @@
 package gavel
 
-// A branch on PostgreSQL. Its SQL is that of the adapter's postgres/branches/schema.sql.
+// A branch on PostgreSQL. Its SQL is that of the adapter's postgres/branches/joins.sql.
 
 import (
 	"context"
@@ -17,10 +17,10 @@ const (
 	closeGuard   = "CLOSE gavel_branch"
 	noAdapter    = "this database takes no branches; check the connection, and start its shard with --branches"
 
-	// A prepare succeeds even if its wait for the synchronous standbys is cancelled.
+	// A prepare succeeds even if its wait for the synchronous standbys is cancelled. An older adapter has no proof.
 	promiseProof = "SET LOCAL gavel.awaits_standbys = on"
 	proof        = "DO $$ BEGIN IF pg_catalog.current_setting('synchronous_standby_names') <> '' " +
-		"THEN PERFORM gavel.await_standbys(); END IF; END $$"
+		"AND pg_catalog.to_regproc('gavel.await_standbys') IS NOT NULL THEN PERFORM gavel.await_standbys(); END IF; END $$"
 
 	noSuchCursor      = "34000"
 	noSuchSavepoint   = "3B001"

@@ -61,14 +61,15 @@ class Mysql:
         self._server.kill()
         self._server.wait()
 
-    def start_standby(self, *, is_synchronous: bool) -> None:
+    def start_standby(self, *settings: str, is_synchronous: bool) -> None:
         """One that is not synchronous stays as far behind as it can: it never follows."""
         self.crash()
         shutil.copytree(self._home / "data", self._home / "standby", ignore=shutil.ignore_patterns("auto.cnf", "sock*"))
         self._settings += (SEMISYNC,)
         self.start()
         if is_synchronous:
-            self._replica = self._spawn("standby", self.port + 10, "--server-id=2", "--rpl-semi-sync-replica-enabled")
+            settings += ("--server-id=2", "--rpl-semi-sync-replica-enabled")
+            self._replica = self._spawn("standby", self.port + 10, *settings)
             since_restart = self.sql("SHOW BINARY LOGS")[-1][0]
             source = f"SOURCE_HOST = '127.0.0.1', SOURCE_PORT = {self.port}, SOURCE_LOG_FILE = '{since_restart}'"
             self.sql("SET GLOBAL rpl_semi_sync_source_enabled = ON, GLOBAL rpl_semi_sync_source_timeout = 1000000000")

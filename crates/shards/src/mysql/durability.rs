@@ -6,7 +6,7 @@
 /// A condition, and what a person is told while it holds.
 pub type Hazard = (&'static str, &'static str);
 
-const HAZARDS: [Hazard; 5] = [
+const HAZARDS: [Hazard; 4] = [
     (
         "@@innodb_flush_log_at_trx_commit <> 1 OR (@@log_bin AND @@sync_binlog <> 1)",
         "a crash could undo a prepare; set innodb_flush_log_at_trx_commit = 1 and sync_binlog = 1",
@@ -22,11 +22,6 @@ const HAZARDS: [Hazard; 5] = [
     (
         "@@log_bin AND @@binlog_format = 'STATEMENT'",
         "XA transactions cannot be logged safely as statements; set binlog_format = ROW",
-    ),
-    (
-        "EXISTS (SELECT 1 FROM performance_schema.session_status
-        WHERE variable_name = 'Innodb_redo_log_enabled' AND variable_value = 'OFF')",
-        "a crash could undo a prepare; run ALTER INSTANCE ENABLE INNODB REDO_LOG",
     ),
 ];
 

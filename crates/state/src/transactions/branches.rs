@@ -60,7 +60,7 @@ impl State {
 
     /// Whether no submission can commit it from now on, as far as can be told without the disk.
     pub fn is_branch_name_spent(&self, name: &BranchName) -> bool {
-        name.lineage != self.lineage() || self.transactions.holder_of_branch(name.id).is_some()
+        name.lineage < self.lineage() || self.transactions.holder_of_branch(name.id).is_some()
     }
 
     /// `is_on_disk` is the handler's finding.

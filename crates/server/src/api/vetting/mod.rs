@@ -91,8 +91,8 @@ impl Service {
         }
         match self.ask(wire::read_branch_name(name), 0).await {
             Ok(reply) => Ok(matches!(reply, Reply::Status { .. })),
-            Err(problem) if problem.code() == Code::NotFound => Ok(false),
-            Err(problem) if problem.code() == Code::KeyExpired => Ok(true),
+            // After a restore, a name that is too old to be read may still be committed.
+            Err(problem) if matches!(problem.code(), Code::NotFound | Code::KeyExpired) => Ok(false),
             Err(problem) => Err(problem),
         }
     }

@@ -1,4 +1,4 @@
-"""A branch on PostgreSQL. Its SQL is that of the adapter's postgres/branches/schema.sql."""
+"""A branch on PostgreSQL. Its SQL is that of the adapter's postgres/branches/joins.sql."""
 
 from typing import Any
 
@@ -12,9 +12,9 @@ but only the savepoint can be looked for once a statement has failed."""
 _PROMISE_PROOF = "SET LOCAL gavel.awaits_standbys = on"
 _PROOF = (
     "DO $$ BEGIN IF pg_catalog.current_setting('synchronous_standby_names') <> '' "
-    "THEN PERFORM gavel.await_standbys(); END IF; END $$"
+    "AND pg_catalog.to_regproc('gavel.await_standbys') IS NOT NULL THEN PERFORM gavel.await_standbys(); END IF; END $$"
 )
-"""A prepare succeeds even if its wait for the synchronous standbys is cancelled."""
+"""A prepare succeeds even if its wait for the synchronous standbys is cancelled. An older adapter has no proof."""
 _NO_CURSOR, _NO_SAVEPOINT, _NO_TRANSACTION, _FAILED_TRANSACTION = "34000", "3B001", "25P01", "25P02"
 _NO_ADAPTER = "this database takes no branches; check the connection, and start shard {shard!r} there with --branches"
 _CURES_AT_JOIN = {
@@ -55,7 +55,9 @@ class PostgresBranch(Branch):
         # A library may roll back as soon as this fails, when the savepoint may rightly be gone.
         self._prepared_as, self._needs_undo = gid, False
         try:
-            await self._execute(f"CLOSE {_GUARD}; {mark}; PREPARE TRANSACTION {gid}; {_PROOF}", {_NO_CURSOR: ENDED_EARLY})
+            await self._execute(
+                f"CLOSE {_GUARD}; {mark}; PREPARE TRANSACTION {gid}; {_PROOF}", {_NO_CURSOR: ENDED_EARLY}
+            )
         except Exception as error:
             state = _state(error)
             if state in (_FAILED_TRANSACTION, _NO_CURSOR):

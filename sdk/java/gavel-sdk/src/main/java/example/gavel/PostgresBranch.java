@@ -7,15 +7,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 
-/** A branch on PostgreSQL. Its SQL is that of the adapter's branches/schema.sql. */
+/** A branch on PostgreSQL. Its SQL is that of the adapter's branches/joins.sql. */
 final class PostgresBranch extends Branch {
   /** The cursor makes a COMMIT fail. Its loss, or the savepoint's, shows that the transaction has been replaced. */
   private static final String GUARD =
       "DECLARE gavel_branch NO SCROLL CURSOR WITH HOLD FOR SELECT gavel.forbid_commit(); SAVEPOINT gavel_branch";
   private static final String PROMISE_PROOF = "SET LOCAL gavel.awaits_standbys = on";
-  /** A prepare succeeds even if its wait for the synchronous standbys is cancelled. */
+  /** A prepare succeeds even if its wait for the synchronous standbys is cancelled. An older adapter has no proof. */
   private static final String PROOF = "DO $$ BEGIN IF pg_catalog.current_setting('synchronous_standby_names') <> '' "
-      + "THEN PERFORM gavel.await_standbys(); END IF; END $$";
+      + "AND pg_catalog.to_regproc('gavel.await_standbys') IS NOT NULL THEN PERFORM gavel.await_standbys(); END IF; END $$";
   private static final String NO_SUCH_CURSOR = "34000";
   private static final String TRANSACTION_HAS_FAILED = "25P02";
   private static final Set<String> NO_SUCH_SAVEPOINT = Set.of("3B001", "25P01");

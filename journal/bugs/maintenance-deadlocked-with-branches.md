@@ -1,0 +1,12 @@
+# Maintenance deadlocked with branches
+
+**Found by** testers, twice. Both lasted until a person ended a session.
+
+**On MySQL,** two shards got the same `ALTER TABLE`, and two transfers each waited behind one of them. A join shortened only the timeout for rows, and that for tables is a year.
+Both are now shortened, and both restored. An SDK of 0.4.0 restores only the first after a failed try, so its connection keeps the short one until its next branch.
+The procedure cannot tell the SDKs apart without an argument that an older adapter would refuse. Test: `test_a_branch_that_waits_for_a_table_is_made_again`.
+
+**On PostgreSQL,** a `REINDEX` waited for a branch that was left. A new adapter had to rewrite `gavel.branch_settings` before it ended any branch, and that write waited for the `REINDEX`.
+It now goes on if the table is locked, and tries again at each sweep. Test: `test_a_new_adapter_ends_a_branch_that_a_reindex_waits_for`.
+
+Neither costs a round trip.
