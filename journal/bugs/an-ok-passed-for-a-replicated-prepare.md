@@ -8,7 +8,7 @@ Every call answered `committed`, and the promoted standby had none of the branch
 **Fix.** The SDK asks for proof after the prepare. [The decision](../decisions/proving-a-prepare.md) has the options and the cost.
 
 - On PostgreSQL, `gavel.await_standbys()` waits until enough synchronous standbys have flushed the server's present position.
-- On MySQL, `gavel_prove_branch` fails unless the source is still waiting for its replicas. The adapter makes the same check after each checkpoint.
+- On MySQL, `gavel_prove_branch` fails unless a source that was waiting is still waiting for its replicas. The adapter makes the same check after each checkpoint.
 
 The report also suspected the PostgreSQL adapter's and the relay's own waits. They were sound: each drops its connection at the server's warning.
 

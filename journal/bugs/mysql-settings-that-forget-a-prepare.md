@@ -14,6 +14,6 @@ That held on 8.0.33 and 9.6, for a user with no global privilege, and with the P
 **What is left.** A source cannot see its replicas' settings. Nothing that it replicates can test them either: rows are not evaluated, and a statement that failed there would stop the replica.
 So a semisynchronous source is refused only if its own `log_replica_updates` is off, which catches servers that share a configuration. The adapter must serve such a server, since it may be a promoted replica whose branches a restart would lose. The rest is a known issue.
 
-**Cost.** No round trip. A branch reads the session's status twice, and a session's first branch four times. One such read took 85 µs at best, on a busy machine.
+**Cost.** No round trip. A session's first branch reads its status twice more. One such read took 85 µs at best, on a busy machine.
 
 **Tests.** `test_settings_under_which_mysql_forgets_a_prepare_are_refused` and `test_group_replication_is_refused_before_8_4`.

@@ -22,7 +22,8 @@ A source that gives up sets `Rpl_semi_sync_source_status` to off, and sets it on
 
 A source that has fallen back by its timeout is asynchronous by its owner's choice, and must go on taking branches. One that is shutting down has the same status. They are told apart by the settings: with a timeout of an hour or more, off is a refusal.
 
-XA statements cannot be built in a procedure, and drivers refuse several statements in one request. So the proof is a request of its own, and an earlier answer says whether it is needed.
+XA statements cannot be built in a procedure, and drivers refuse several statements in one request. So the proof is a request of its own.
+At first an earlier answer said whether it was needed, and it was skipped without semisynchronous replication. Then a tester [tore a transaction in a planned switchover](../bugs/a-read-only-mysql-still-prepared.md), which any server can have, so it is always made.
 
 ## Cost, for each branch
 
@@ -30,8 +31,8 @@ XA statements cannot be built in a procedure, and drivers refuse several stateme
 | --- | --- | --- | --- |
 | PostgreSQL, with no synchronous standby | 3 | 3 | a `SET LOCAL`, and a `DO` block that reads a setting |
 | PostgreSQL, with one | 3 | 3 | also a read of the standbys' positions. If others have written since the prepare, it waits for those writes too, in steps of 1 ms or more |
-| MySQL, not semisynchronous | 6 | 6 | two reads of the session's status |
-| MySQL, semisynchronous | 6 | 7 | three such reads |
+| MySQL, not semisynchronous | 6 | 7 | one read of the session's status |
+| MySQL, semisynchronous | 6 | 7 | two such reads |
 
 These are Go's requests, from the join to the commit, without the application's own. They are counted from the code. The machine was too busy for times.
 

@@ -83,6 +83,19 @@ def test_a_prepare_that_mysql_gives_up_replicating_is_made_again(
     assert violations(bank, tellers, control) == []
 
 
+@on_mysql
+def test_a_prepare_on_a_mysql_that_has_become_read_only_is_not_submitted(
+    bank: Bank, tellers: Tellers, control: gavel.Client
+) -> None:
+    """The server's answers are the same whether it became so just before the prepare or, as here, just after."""
+    bank.open(*NEVER)
+    bank.close()
+    teller = tellers.paused_at("before submitting", "key")
+    bank.b.sql("SET GLOBAL super_read_only = ON")
+    assert tellers.finish(teller)["answer"] == "database_error"
+    assert (violations(bank, tellers, control), bank.a.ledger()) == ([], [])
+
+
 def test_the_standbys_must_be_seen_and_counted(cluster: Cluster, control: gavel.Client, name: str) -> None:
     with contextlib.closing(Postgres()) as server:
         books = Books(cluster, server, name)

@@ -4,7 +4,6 @@ package gavel
 // server itself refuses a COMMIT, a ROLLBACK and DDL, and every statement once a deadlock has undone it.
 
 import (
-	"cmp"
 	"context"
 	"database/sql"
 	"fmt"
@@ -25,6 +24,7 @@ const (
 	noPrivilege = "this user may not join a branch; run `GRANT EXECUTE, INSERT ON DATABASE.* TO USER`"
 
 	mysqlRefusal = 50100
+	noProcedure  = 1305
 	unknownXID   = 1397
 	wrongXAState = 1399
 )
@@ -63,7 +63,6 @@ func isMySQL(ctx context.Context, db *sql.DB, conn *sql.Conn) (bool, error) {
 type mysqlBranch struct {
 	conn          *sql.Conn
 	xid           string // as SQL
-	needsProof    bool   // a source that shuts down answers OK to prepares that no replica has
 	hasConflicted bool
 }
 
@@ -77,8 +76,8 @@ func (m *mysqlBranch) begin(ctx context.Context, tx *Tx, b *branch, isolation st
 		detail := fmt.Sprintf("with MySQL, the shard that is joined first needs a name of at most %d bytes", qualifierBytes)
 		return &Error{Code: Invalid, Detail: detail}
 	}
-	tag, err := m.join(ctx, m.owner(tx, b))
-	if err != nil {
+	var tag string
+	if err := m.conn.QueryRowContext(ctx, fmt.Sprintf("CALL gavel_begin_branch(%s)", m.owner(tx, b))).Scan(&tag); err != nil {
 		return withMySQLCure(err)
 	}
 	m.xid = fmt.Sprintf("X'%x', X'%x', %d", name[0]+"."+name[1]+"."+tag, name[2], xaFormat)
@@ -90,20 +89,6 @@ func (m *mysqlBranch) begin(ctx context.Context, tx *Tx, b *branch, isolation st
 	return withMySQLCure(b.exec(ctx, "XA START "+m.xid))
 }
 
-// join reads the procedure's first result, which is the tag. A second says that commits wait for a replica.
-func (m *mysqlBranch) join(ctx context.Context, owner string) (tag string, err error) {
-	rows, err := m.conn.QueryContext(ctx, "CALL gavel_begin_branch("+owner+")")
-	if err != nil {
-		return "", err
-	}
-	defer rows.Close()
-	if rows.Next() {
-		err = rows.Scan(&tag)
-		m.needsProof = rows.NextResultSet() && rows.Next()
-	}
-	return tag, cmp.Or(err, rows.Err())
-}
-
 func (m *mysqlBranch) prepare(ctx context.Context, tx *Tx, b *branch, _ int) error {
 	if err := b.exec(ctx, fmt.Sprintf("CALL gavel_mark_branch(%s, X'%x')", m.owner(tx, b), tx.name)); err != nil {
 		return withMySQLCure(err)
@@ -112,10 +97,15 @@ func (m *mysqlBranch) prepare(ctx context.Context, tx *Tx, b *branch, _ int) err
 	if err := b.exec(ctx, "XA END "+m.xid); err != nil {
 		return err
 	}
-	if err := b.exec(ctx, "XA PREPARE "+m.xid); err != nil || !m.needsProof {
+	if err := b.exec(ctx, "XA PREPARE "+m.xid); err != nil {
 		return err
 	}
-	return b.exec(ctx, "CALL gavel_prove_branch()")
+	// A source that is read-only, or shutting down, answers OK to prepares that its successor will lack.
+	err := b.exec(ctx, "CALL gavel_prove_branch()")
+	if code, _ := mysqlError(err); code == noProcedure { // An older adapter has no proof.
+		return nil
+	}
+	return err
 }
 
 func (m *mysqlBranch) ending(verb string) string {

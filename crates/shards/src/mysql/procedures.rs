@@ -75,8 +75,6 @@ fn check(shard: &str, cluster: &Connection, session: &Session) -> String {
 
 /// Gives the tag for the branch's XID. No server sees a deadlock across databases, so the default timeouts, of 50 s for
 /// a row and a year for a table, are shortened until the prepare. The timeouts differ, so that one side often survives.
-///
-/// A second result says what that of [`mark`] does, for drivers that run that as a statement with no rows.
 fn begin(tag: &str) -> String {
     format!(
         "CALL gavel_check_branch(shard, cluster, identity);
@@ -84,8 +82,7 @@ fn begin(tag: &str) -> String {
         IF @gavel_lock_wait = 50 THEN SET innodb_lock_wait_timeout = IF(RAND() < 0.5, 1, 2); END IF;
         SET @gavel_table_wait = COALESCE(@gavel_table_wait, @@lock_wait_timeout);
         IF @gavel_table_wait = 31536000 THEN SET lock_wait_timeout = IF(RAND() < 0.5, 1, 2); END IF;
-        SELECT '{tag}' AS tag;
-        IF {AWAITS_REPLICA} THEN SELECT TRUE AS needs_proof; END IF;"
+        SELECT '{tag}' AS tag;"
     )
 }
 
@@ -94,8 +91,6 @@ fn begin(tag: &str) -> String {
 ///
 /// A session's first marker shows whether the binary log takes this database. A replica forgets its prepared branches at
 /// a crash unless it logs them. Its settings cannot be seen from here, but they are usually those of its source.
-///
-/// It gives a row if the prepare is to be followed by [`prove`].
 fn mark(tag: &str) -> String {
     format!(
         "DECLARE refusal text CHARACTER SET utf8mb4;
@@ -125,13 +120,20 @@ fn mark(tag: &str) -> String {
             SET @gavel_logged_{tag} = TRUE;
         END IF;
         SET innodb_lock_wait_timeout = @gavel_lock_wait, @gavel_lock_wait = NULL,
-            lock_wait_timeout = COALESCE(@gavel_table_wait, @@lock_wait_timeout), @gavel_table_wait = NULL;
-        IF awaits_replica THEN SELECT TRUE AS needs_proof; END IF;"
+            lock_wait_timeout = COALESCE(@gavel_table_wait, @@lock_wait_timeout), @gavel_table_wait = NULL,
+            @gavel_awaits_replica = awaits_replica IS TRUE;"
     )
 }
 
-/// A source that gives up on its replicas, as at a shutdown, answers OK to every prepare that was waiting. It waits again
-/// only once they have caught up.
+/// Follows the prepare, whose OK proves little. A server that was made read-only for a switchover still prepares. And a
+/// source that gives up on its replicas, as at a shutdown, answers OK, and waits again only once they have caught up.
 fn prove() -> String {
-    format!("IF {AWAITS_REPLICA} IS NOT TRUE THEN {TRY_AGAIN} = '{UNREPLICATED}'; END IF;")
+    format!(
+        "IF @@read_only THEN
+            SIGNAL SQLSTATE 'HY000' SET MYSQL_ERRNO = 1290,
+                MESSAGE_TEXT = 'MySQL has become read-only, so its successor may lack this branch';
+        ELSEIF @gavel_awaits_replica THEN
+            IF {AWAITS_REPLICA} IS NOT TRUE THEN {TRY_AGAIN} = '{UNREPLICATED}'; END IF;
+        END IF;"
+    )
 }

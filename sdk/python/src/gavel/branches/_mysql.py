@@ -13,14 +13,14 @@ _RESTORE = (
     "SET innodb_lock_wait_timeout = COALESCE(@gavel_lock_wait, @@innodb_lock_wait_timeout), @gavel_lock_wait = NULL, "
     "lock_wait_timeout = COALESCE(@gavel_table_wait, @@lock_wait_timeout), @gavel_table_wait = NULL"
 )
-_REFUSAL, _UNKNOWN_XID, _WRONG_STATE = 50100, 1397, 1399
+_REFUSAL, _NO_PROCEDURE, _UNKNOWN_XID, _WRONG_STATE = 50100, 1305, 1397, 1399
 _CONFLICTS = (1205, 1213, 1613, 1614)
 """A lock timeout and a deadlock, and the same as XA reports them."""
 _NO_ADAPTER = "this database takes no branches; check the connection, and start `gavel shard mysql` for {shard!r} there"
 _NO_PRIVILEGE = "this user may not join a branch; run `GRANT EXECUTE, INSERT ON DATABASE.* TO USER`"
 _CURES = {
     1046: "this connection has no default database; give it that of shard {shard!r}",
-    1305: _NO_ADAPTER,
+    _NO_PROCEDURE: _NO_ADAPTER,
     1142: _NO_PRIVILEGE,
     1370: _NO_PRIVILEGE,
     1400: "this connection is in a transaction, which MySQL cannot make a branch; commit or roll back before the join",
@@ -67,14 +67,18 @@ class MysqlBranch(Branch):
 
     async def prepare(self, name: str, place: int) -> None:
         assert name == self._name
-        needs_proof = await self._execute(f"CALL gavel_mark_branch({self._arguments()}, {_literal(name)})")
+        await self._execute(f"CALL gavel_mark_branch({self._arguments()}, {_literal(name)})")
         self.continuity = Continuity.INTACT
         await self._execute(f"XA END {self._xid}")
         self._prepared_as = self._xid
         await self._execute(f"XA PREPARE {self._xid}")
         self._needs_undo = False
-        if needs_proof:  # A source that shuts down answers OK to prepares that no replica has.
-            await self._execute("CALL gavel_prove_branch()")
+        # A source that is read-only, or shutting down, answers OK to prepares that its successor will lack.
+        try:
+            await self._driver.execute("CALL gavel_prove_branch()")
+        except Exception as error:
+            if _code(error) != _NO_PROCEDURE:  # An older adapter has no proof.
+                raise
 
     async def _undo(self, execute: Execute) -> None:
         try:

@@ -14,6 +14,7 @@ import java.util.Set;
 final class MysqlBranch extends Branch {
   private static final int FORMAT_ID = 1_734_440_549;
   private static final int LONGEST_QUALIFIER = 64;
+  private static final int NO_PROCEDURE = 1305;
   private static final int NO_SUCH_XID = 1397;
   private static final Set<Integer> WAS_ROLLED_BACK = Set.of(1613, 1614);
   private static final Set<Integer> CONFLICTS = Set.of(1205, 1213, 1613, 1614);
@@ -61,18 +62,20 @@ final class MysqlBranch extends Branch {
   @Override
   void prepare(int place, String name) throws SQLException {
     try {
-      boolean needsProof;
-      try (Statement statement = connection.createStatement()) {
-        needsProof = statement.execute("CALL gavel_mark_branch(" + where() + ", " + literal(name) + ")");
-      }
+      execute("CALL gavel_mark_branch(" + where() + ", " + literal(name) + ")");
       execute("XA END " + xid);
       fate = Fate.INTACT;
       execute("XA PREPARE " + xid);
-      if (needsProof) { // A source that shuts down answers OK to prepares that no replica has.
-        execute("CALL gavel_prove_branch()");
-      }
     } catch (SQLException e) {
       throw withCure(e, null);
+    }
+    // A source that is read-only, or shutting down, answers OK to prepares that its successor will lack.
+    try {
+      execute("CALL gavel_prove_branch()");
+    } catch (SQLException e) {
+      if (e.getErrorCode() != NO_PROCEDURE) { // An older adapter has no proof.
+        throw e;
+      }
     }
   }
 
