@@ -66,7 +66,7 @@ def test_a_prepare_whose_wait_for_the_standby_is_cancelled_is_not_submitted(
 def test_a_prepare_that_mysql_gives_up_replicating_is_made_again(
     bank: Bank, tellers: Tellers, control: gavel.Client
 ) -> None:
-    """Switching the plugin off answers OK to whatever is waiting, as a shutdown does, and leaves the server to be read."""
+    """Switching the plugin off answers OK to whatever is waiting, as a shutdown does, but leaves the server up."""
     bank.open(*NEVER)
     bank.close()
     server = bank.b.server
@@ -223,10 +223,11 @@ def test_a_branch_that_waits_for_a_table_is_made_again(bank: Bank, tellers: Tell
     bank.open(*NEVER)
     with bank.b.connect() as migration:
         migration.cursor().execute("LOCK TABLES accounts WRITE")
-        teller, waits = tellers.start("once", "key"), set()
+        teller = tellers.start("once", "key")
         waiting = "SELECT id FROM information_schema.processlist WHERE state LIKE '%metadata lock'"
         until("it waits", lambda: bank.b.sql(waiting))
-        until("it has let go of the other database", lambda: waits.update(bank.a.sql(HOLDERS)) or len(waits) > 1)
+        first = until("it holds the other database", lambda: bank.a.sql(HOLDERS))
+        until("another try holds that", lambda: bank.a.sql(HOLDERS) not in ([], first))
     assert tellers.finish(teller)["answer"] == "committed"
 
 
@@ -234,9 +235,8 @@ def test_a_branch_that_waits_for_a_table_is_made_again(bank: Bank, tellers: Tell
 def test_the_mysql_adapter_outlasts_any_error_of_the_servers(bank: Bank, control: gavel.Client) -> None:
     bank.open(*NEVER)
     apply_alone(bank.b, control)
-    bank.b.sql(
-        "CREATE TRIGGER fail BEFORE UPDATE ON gavel_branches FOR EACH ROW SIGNAL SQLSTATE 'HY000' SET MYSQL_ERRNO = 1105"
-    )
+    fail = "SIGNAL SQLSTATE 'HY000' SET MYSQL_ERRNO = 1105"
+    bank.b.sql(f"CREATE TRIGGER fail BEFORE UPDATE ON gavel_branches FOR EACH ROW {fail}")
     with bank.b.connect() as connection:
         key = control.run_transaction(writer(bank.b, connection)).key
     until("it has met the error", lambda: "error 1105" in bank.cluster.log())
