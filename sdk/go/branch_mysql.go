@@ -19,10 +19,12 @@ const (
 	xaFormat       = 1734440549
 	qualifierBytes = 64
 	restoreSession = "SET innodb_lock_wait_timeout = COALESCE(@gavel_lock_wait, @@innodb_lock_wait_timeout), " +
-		"@gavel_lock_wait = NULL"
+		"@gavel_lock_wait = NULL, " +
+		"lock_wait_timeout = COALESCE(@gavel_table_wait, @@lock_wait_timeout), @gavel_table_wait = NULL"
 	noPrivilege = "this user may not join a branch; run `GRANT EXECUTE, INSERT ON DATABASE.* TO USER`"
 
 	mysqlRefusal = 50100
+	noProcedure  = 1305
 	unknownXID   = 1397
 	wrongXAState = 1399
 )
@@ -95,7 +97,15 @@ func (m *mysqlBranch) prepare(ctx context.Context, tx *Tx, b *branch, _ int) err
 	if err := b.exec(ctx, "XA END "+m.xid); err != nil {
 		return err
 	}
-	return b.exec(ctx, "XA PREPARE "+m.xid)
+	if err := b.exec(ctx, "XA PREPARE "+m.xid); err != nil {
+		return err
+	}
+	// A source that is read-only, or shutting down, answers OK to prepares that its successor will lack.
+	err := b.exec(ctx, "CALL gavel_prove_branch()")
+	if code, _ := mysqlError(err); code == noProcedure { // An older adapter has no proof.
+		return nil
+	}
+	return err
 }
 
 func (m *mysqlBranch) ending(verb string) string {

@@ -131,7 +131,14 @@ async fn keep_serving(connection: &Connection, settings: Settings, trouble: Trou
             return Error::Cluster(refusal.into());
         }
         let Err(error) = driver.hold_database(&mut adapter).await;
-        if !error.may_pass() {
+        let is_for_a_while = match error {
+            // As during a bulk load.
+            Error::Unsafe(_) => adapter.is_holder,
+            // MySQL has many numbers for an interrupted statement or a failing disk, and what it refuses is known by now.
+            Error::Mysql(_) => adapter.has_served,
+            _ => false,
+        };
+        if !error.may_pass() && !is_for_a_while {
             return error;
         }
         adapter.settings.health.iter().for_each(Health::note_failure);

@@ -14,6 +14,7 @@ import java.util.Set;
 final class MysqlBranch extends Branch {
   private static final int FORMAT_ID = 1_734_440_549;
   private static final int LONGEST_QUALIFIER = 64;
+  private static final int NO_PROCEDURE = 1305;
   private static final int NO_SUCH_XID = 1397;
   private static final Set<Integer> WAS_ROLLED_BACK = Set.of(1613, 1614);
   private static final Set<Integer> CONFLICTS = Set.of(1205, 1213, 1613, 1614);
@@ -23,7 +24,8 @@ final class MysqlBranch extends Branch {
       1370, "this user may not join a branch; run `GRANT EXECUTE, INSERT ON DATABASE.* TO USER`",
       1400, "this connection is in a transaction already; join it first");
   private static final String RESTORE_TIMEOUT =
-      "SET innodb_lock_wait_timeout = COALESCE(@gavel_lock_wait, @@innodb_lock_wait_timeout), @gavel_lock_wait = NULL";
+      "SET innodb_lock_wait_timeout = COALESCE(@gavel_lock_wait, @@innodb_lock_wait_timeout), @gavel_lock_wait = NULL, "
+          + "lock_wait_timeout = COALESCE(@gavel_table_wait, @@lock_wait_timeout), @gavel_table_wait = NULL";
 
   /** Set once the transaction has started. */
   private String xid;
@@ -66,6 +68,14 @@ final class MysqlBranch extends Branch {
       execute("XA PREPARE " + xid);
     } catch (SQLException e) {
       throw withCure(e, null);
+    }
+    // A source that is read-only, or shutting down, answers OK to prepares that its successor will lack.
+    try {
+      execute("CALL gavel_prove_branch()");
+    } catch (SQLException e) {
+      if (e.getErrorCode() != NO_PROCEDURE) { // An older adapter has no proof.
+        throw e;
+      }
     }
   }
 
