@@ -10,10 +10,12 @@ from gavel.v1 import types_pb2
 from rig import AGENTS, Json, Proxy, Sdk, Stream
 from test_endings import endings
 
+WITH_COMPLETES = [language for language in AGENTS if language not in ("java", "typescript")]
+"""The others' clients take no completion."""
 WITH_BRANCHES = [language for language in AGENTS if language not in ("rust", "typescript")]
 each_way = pytest.mark.parametrize(
     ("sdk", "order"),
-    [pytest.param(language, {}, id=f"{language}-client") for language in AGENTS]
+    [pytest.param(language, {}, id=f"{language}-client") for language in WITH_COMPLETES]
     + [pytest.param(language, {"branches": True}, id=f"{language}-branches") for language in WITH_BRANCHES],
     indirect=["sdk"],
 )
@@ -59,6 +61,7 @@ def test_a_handler_that_returns_without_its_completion_has_failed(
     assert (job.state, worker.said("tried"), endings(proxy)) == ("failed", [job.key] * 2, ["error"] * 2)
 
 
+@pytest.mark.parametrize("sdk", WITH_COMPLETES, indirect=True)
 def test_a_handler_that_returns_while_its_completion_may_yet_commit_reports_that_as_unknown(
     sdk: Sdk, control: gavel.Client, proxy: Proxy, name: str
 ) -> None:
