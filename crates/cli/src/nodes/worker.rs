@@ -8,7 +8,7 @@ use gavel_sdk::{
     worker::{Attempt, Worker},
 };
 use tokio::{
-    sync::watch,
+    sync::{Notify, watch},
     time::{Instant, sleep, timeout, timeout_at},
 };
 
@@ -24,7 +24,7 @@ again that much later and costs no attempt, or `gavel: give up`, which fails the
 
 The first SIGTERM or Ctrl-C lets running jobs finish. A second kills them, and hands them back at no cost.";
 
-/// How long a worker that has been told not to wait still does, for its programs to die and the cluster to hear of it.
+/// How long a worker that has been told not to wait still does, once its programs are gone, for the cluster to hear of it.
 const HAND_BACK_WITHIN: Duration = Duration::from_secs(3);
 /// Signals this close together are one: `timeout` sends its own to the process, and then to the process's group.
 const ECHO_WITHIN: Duration = Duration::from_millis(50);
@@ -69,7 +69,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         None => None,
     };
     let connection = super::join(&args.endpoints)?;
-    let mut worker = Worker::new(&connection, &args.queues).slots(args.slots);
+    let grace_ends = Arc::<Notify>::default();
+    let mut worker =
+        Worker::new(&connection, &args.queues).slots(args.slots).beginning_nothing_after(grace_ends.clone());
     if let Some(name) = args.name {
         worker = worker.name(name);
     }
@@ -102,6 +104,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         tracing::info!("finishing the running jobs; signal again to kill them and hand them back");
         is_forced = timeout(args.grace.unwrap_or(Duration::MAX), signals.next()).await.is_ok();
         phase.send_replace(Phase::HandingBack);
+        grace_ends.notify_one();
+        // Each handler has a receiver until its program is gone, and keeps the lease until then.
+        phase.closed().await;
         sleep(HAND_BACK_WITHIN).await;
     };
     tokio::select! {

@@ -279,7 +279,10 @@ impl<T> Batch<T> {
     }
 
     fn push_call(&mut self, tag: T, call: Call, wait: Wait, now: Instant) {
-        let completes = call.begin_completing();
+        let completes = match call.begin_completing() {
+            Ok(completes) => completes,
+            Err(error) => return self.report(tag, None, Err(error)),
+        };
         match CallRequest::new(call) {
             Ok(request) => self.admit(tag, request, completes, wait, now),
             Err(error) => self.report(tag, completes, Err(error)),

@@ -191,11 +191,12 @@ impl CallRequest {
 
 impl Call {
     /// Notes that it is under way, if it would complete an attempt.
-    pub(super) fn begin_completing(&self) -> Option<CompletingCall> {
-        let Self::SubmitTransaction(spec, wait) = self else { return None };
-        let completion = spec.completes.as_ref()?;
+    pub(super) fn begin_completing(&self) -> Result<Option<CompletingCall>, Error> {
+        let Self::SubmitTransaction(spec, wait) = self else { return Ok(None) };
+        let Some(completion) = &spec.completes else { return Ok(None) };
         let attempt = AttemptId::new(&completion.job_key, completion.token);
-        Some(CompletingCall::begin(attempt, *wait != TransactionWait::Saved))
+        let call = CompletingCall::begin(attempt, *wait != TransactionWait::Saved);
+        call.map(Some).map_err(|problem| Error { key: spec.key.clone(), problem })
     }
 }
 

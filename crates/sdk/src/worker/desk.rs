@@ -171,6 +171,13 @@ impl Desk {
         self.ask_for(0)
     }
 
+    /// Gives back the jobs that are on their way, which may not arrive before the worker has left. Returns what to send.
+    pub(super) fn refuse_announced(&mut self) -> Vec<request::Body> {
+        let mut orders = Orders::default();
+        self.take_stops(&self.docket.announced(), &mut orders);
+        orders.send
+    }
+
     /// Changes how many jobs it runs at once. Returns what to send.
     pub(super) fn ask_for(&mut self, slots: u32) -> request::Body {
         self.slots = slots;

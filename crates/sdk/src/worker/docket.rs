@@ -121,6 +121,10 @@ impl Docket {
         Ok(orders)
     }
 
+    pub(super) fn announced(&self) -> Vec<u64> {
+        self.announced.iter().copied().collect()
+    }
+
     /// Takes a `stop`, after the rest of its message.
     pub(super) fn stop(&mut self, dispatch: u64) -> Stop {
         if self.announced.remove(&dispatch) {

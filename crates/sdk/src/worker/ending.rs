@@ -11,6 +11,8 @@ use foldhash::HashMap;
 pub use gavel_proto::limits::{dropped_result, fit_result};
 use gavel_proto::{Code, Problem, Transaction, TransactionState, limits, worker_report::ending::Outcome};
 
+const NOT_COMPLETED: &str = "the handler returned, but the transaction that was to complete its job has not committed";
+
 /// Why an attempt has no result. Any error converts into one that allows a retry.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Failure {
@@ -83,10 +85,14 @@ impl AttemptId {
 }
 
 /// How far a running handler has got with completing its job by a transaction.
+#[derive(Default)]
 struct Completing {
-    /// What an ordinary error from the handler means, given its latest try.
-    error_meaning: Kind,
+    /// What an ordinary error from the handler means, given its latest try, if it has made one.
+    error_meaning: Option<Kind>,
     calls_under_way: u32,
+    has_committed: bool,
+    /// It may have left its work half done, so no completion is sent.
+    is_stopped: bool,
 }
 
 /// It is for the whole process, since a handler may complete its job from any task or thread, with any client.
@@ -101,19 +107,22 @@ pub(super) struct Running(AttemptId);
 impl Running {
     /// Comes before the handler is called.
     pub(super) fn new(id: AttemptId) -> Self {
-        running().insert(id, Completing { error_meaning: Kind::Error, calls_under_way: 0 });
+        running().insert(id, Completing::default());
         Self(id)
     }
 
-    /// What to report for what the handler has returned.
+    pub(super) fn stop(&self) {
+        running().entry(self.0).and_modify(|completing| completing.is_stopped = true);
+    }
+
+    /// What to report for what the handler has returned. One that has begun a completion succeeds only by its commit.
     pub(super) fn conclude(self, returned: Result<Bytes, Failure>) -> Outcome {
-        match returned {
-            Ok(result) => Outcome::Result(fit_result(result)),
-            Err(Failure { message, kind: Kind::Error }) => {
-                let kind = running().get(&self.0).map_or(Kind::Error, |completing| completing.error_meaning);
-                outcome(Failure { message, kind })
-            }
-            Err(failure) => outcome(failure),
+        let uncommitted = running().get(&self.0).filter(|it| !it.has_committed).and_then(|it| it.error_meaning);
+        match (returned, uncommitted) {
+            (Ok(result), None) => Outcome::Result(fit_result(result)),
+            (Ok(_), Some(kind)) => outcome(Failure { message: NOT_COMPLETED.into(), kind }),
+            (Err(Failure { message, kind: Kind::Error }), Some(kind)) => outcome(Failure { message, kind }),
+            (Err(failure), _) => outcome(failure),
         }
     }
 }
@@ -138,14 +147,24 @@ pub(crate) struct CompletingCall {
 }
 
 impl CompletingCall {
-    pub(crate) fn begin(attempt: AttemptId, waits_for_decision: bool) -> Self {
-        let is_local = running().get_mut(&attempt).map(|completing| completing.calls_under_way += 1).is_some();
-        Self { attempt, is_local, waits_for_decision }
+    pub(crate) fn begin(attempt: AttemptId, waits_for_decision: bool) -> Result<Self, Problem> {
+        let mut running = running();
+        let Some(completing) = running.get_mut(&attempt) else {
+            return Ok(Self { attempt, is_local: false, waits_for_decision });
+        };
+        if completing.is_stopped && !completing.has_committed {
+            completing.error_meaning.get_or_insert(Kind::Error);
+            let detail = "the handler has been asked to stop, so it can no longer complete its job";
+            return Err(Problem::new(Code::AttemptSuperseded, detail));
+        }
+        completing.calls_under_way += 1;
+        completing.error_meaning = Some(Kind::Unknown);
+        Ok(Self { attempt, is_local: true, waits_for_decision })
     }
 
     /// Whether its handler has ended, and left the call to another task.
     pub(crate) fn is_orphan(&self) -> bool {
-        self.is_local && !running().contains_key(&self.attempt)
+        self.is_local && running().get(&self.attempt).is_none_or(|completing| completing.is_stopped)
     }
 
     /// Takes what is known of the transaction. Unless the attempt runs here, it does nothing.
@@ -156,7 +175,10 @@ impl CompletingCall {
             Err(problem) if is_hopeless(problem) => Kind::Permanent,
             _ => Kind::Error,
         };
-        running().entry(self.attempt).and_modify(|completing| completing.error_meaning = kind);
+        running().entry(self.attempt).and_modify(|completing| {
+            completing.error_meaning = Some(kind);
+            completing.has_committed |= answer.is_ok_and(|it| it.state() == TransactionState::Committed);
+        });
     }
 }
 

@@ -51,6 +51,8 @@ pub(super) struct Handling {
 struct Progress {
     stage: Stage,
     task: Option<AbortHandle>,
+    /// From its handler's call until its ending, which a [`Hold`] can put off.
+    running: Option<Running>,
     /// When the handler began its work, from which its timeout counts.
     began: Option<Instant>,
     /// It is not timed out before this.
@@ -86,6 +88,12 @@ impl Handling {
 
     pub(super) fn has_begun(&self) -> bool {
         self.progress().began.is_some()
+    }
+
+    /// Whether its handler has been called, and what that returned has yet to get a thread.
+    fn awaits_thread(&self) -> bool {
+        let progress = self.progress();
+        matches!(progress.stage, Stage::Called) && progress.began.is_none()
     }
 
     pub(super) fn is_stopping(&self) -> bool {
@@ -129,6 +137,7 @@ impl Handling {
         self.withdraw(&mut progress, why);
         if matches!(progress.stage, Stage::Called) {
             progress.stage = Stage::Stopping(then);
+            progress.running.as_ref().inspect(|running| running.stop());
         }
         let task = progress.task.take();
         drop(progress);
@@ -136,12 +145,15 @@ impl Handling {
     }
 
     /// Reports the outcome, or else the reason for which the handler was dropped. Only the first call counts.
-    fn end(&self, returned: Option<Outcome>) {
-        let stage = std::mem::replace(&mut self.progress().stage, Stage::Ended);
-        let ending = match (stage, returned) {
+    fn end(&self, returned: Option<Result<Bytes, Failure>>) {
+        let (stage, running) = {
+            let mut progress = self.progress();
+            (std::mem::replace(&mut progress.stage, Stage::Ended), progress.running.take())
+        };
+        let ending = match (stage, running.zip(returned)) {
             (Stage::Ended, _) => return,
             // A handler is never told to stop, so one that has returned has done all of its work.
-            (_, Some(returned)) => returned,
+            (_, Some((running, returned))) => running.conclude(returned),
             (Stage::Stopping(then), None) => then,
             (_, None) => outcome(Failure::unknown("the handler was dropped, though nobody had asked it to stop")),
         };
@@ -163,13 +175,16 @@ impl Handling {
                 return;
             }
             progress.stage = Stage::Called;
+            progress.running = Some(Running::new(self.id));
         }
 
         let hold = Hold(Arc::new(Unfinished(self.clone())));
-        let running = Running::new(self.id);
-        let work = CURRENT.sync_scope(hold.clone(), || handler(attempt));
+        let work = match catch_unwind(AssertUnwindSafe(|| CURRENT.sync_scope(hold.clone(), || handler(attempt)))) {
+            Ok(work) => work,
+            Err(panic) => return self.end(Some(Err(panicked(&*panic)))),
+        };
         // The scope drops the handler before the hold.
-        let task = tokio::spawn(CURRENT.scope(hold, self.clone().run(running, work)));
+        let task = tokio::spawn(CURRENT.scope(hold, self.clone().run(work)));
 
         let mut progress = self.progress();
         if matches!(progress.stage, Stage::Stopping(_)) {
@@ -180,7 +195,7 @@ impl Handling {
         }
     }
 
-    async fn run(self: Arc<Self>, running: Running, work: impl Future<Output = Result<Bytes, Failure>>) {
+    async fn run(self: Arc<Self>, work: impl Future<Output = Result<Bytes, Failure>>) {
         if self.due.is_none() {
             self.progress().began = Some(Instant::now());
         }
@@ -192,7 +207,7 @@ impl Handling {
         tokio::select! {
             // A handler whose neighbours have kept it from a thread may need only this poll.
             biased;
-            returned = work => self.end(Some(running.conclude(returned))),
+            returned = work => self.end(Some(returned)),
             () = self.time_out() => self.stop(Outcome::Stopped(Stopped {}), ""),
         }
     }
@@ -209,6 +224,20 @@ impl Handling {
                 }
                 Some(deadline) => sleep_until(deadline).await,
             }
+        }
+    }
+}
+
+/// Returns once the runtime has had a thread to spare, since `last` got one.
+///
+/// A handler is called where the worker runs, as it need not be `Send`, and from then on its job may have had effects.
+/// So it is not called while other handlers have every thread: until then, its job can be given back at no cost.
+pub(super) async fn spare_thread(last: Option<Arc<Handling>>) {
+    loop {
+        let last = last.clone();
+        let probe = tokio::spawn(async move { last.is_some_and(|last| last.awaits_thread()) });
+        if !probe.await.unwrap_or(false) {
+            return;
         }
     }
 }

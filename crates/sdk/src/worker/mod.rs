@@ -54,13 +54,17 @@ use std::{future, panic, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use gavel_proto::Completion;
-use tokio::{runtime::Handle, sync::oneshot};
+use tokio::{
+    runtime::Handle,
+    sync::{Notify, oneshot},
+};
 use tokio_util::task::AbortOnDropHandle;
 
 pub use desk::Desk;
 pub use docket::Orders;
 pub(crate) use ending::{AttemptId, CompletingCall};
 pub use ending::{Failure, dropped_result, fit_result, is_hopeless};
+use handling::spare_thread;
 pub use handling::{Hold, hold};
 use session::{Session, Starts};
 
@@ -97,8 +101,8 @@ impl Attempt {
 
     /// For [`TransactionSpec::completes`](crate::TransactionSpec::completes): the job then succeeds with `result` if
     /// and only if the transaction commits, which it cannot do unless this attempt is still the current one.
-    /// If it commits, whatever the handler returns is ignored. If it does not, return an error. That error
-    /// fails the job at once if the transaction was refused as one that can never work.
+    /// If it commits, whatever the handler returns is ignored. If it does not, the attempt has failed, and so has the
+    /// job if the transaction was refused as one that can never work. None is sent once the attempt has been stopped.
     ///
     /// Neither the client's deadline nor the job's timeout ends that call: it is sent again for as long as the attempt
     /// stands. Leave its key out, and it is also sent under a new one after an abort that is `retryable`.
@@ -117,6 +121,7 @@ pub struct Worker {
     grace: Duration,
     shares_runtime: bool,
     runs_programs: bool,
+    grace_ends: Arc<Notify>,
 }
 
 impl Worker {
@@ -130,6 +135,7 @@ impl Worker {
             grace: Duration::MAX,
             shares_runtime: false,
             runs_programs: false,
+            grace_ends: Arc::default(),
         }
     }
 
@@ -143,7 +149,9 @@ impl Worker {
         Self { slots, ..self }
     }
 
-    /// How long a shutdown waits for jobs. It then drops their handlers, and hands them back. The default is no limit.
+    /// How long a shutdown waits for jobs. The default is no limit.
+    ///
+    /// It then drops their handlers, and hands each job back once its handler has yielded and its [`hold`]s are gone.
     pub fn grace(self, grace: Duration) -> Self {
         Self { grace, ..self }
     }
@@ -162,6 +170,12 @@ impl Worker {
     #[doc(hidden)]
     pub fn running_programs(self) -> Self {
         Self { runs_programs: true, ..self }
+    }
+
+    /// For an owner that stops its handlers itself: once this is notified in a shutdown, no other job begins.
+    #[doc(hidden)]
+    pub fn beginning_nothing_after(self, grace_ends: Arc<Notify>) -> Self {
+        Self { grace_ends, ..self }
     }
 
     /// The id that this worker's replies carry, as a [`Tap`](crate::Tap) sees them.
@@ -192,6 +206,7 @@ impl Worker {
             self.line.move_to_session_thread();
             session_thread::handle().clone()
         };
+        let may_block = !self.shares_runtime && !self.runs_programs;
         let starts = Arc::<Starts>::default();
         let (wind_down, is_winding_down) = oneshot::channel();
         let session = {
@@ -211,7 +226,15 @@ impl Worker {
                 }
             }
         });
+        let mut last = None;
         loop {
+            let next = async {
+                let next = starts.next().await;
+                if may_block {
+                    spare_thread(last.replace(next.0.clone())).await;
+                }
+                next
+            };
             tokio::select! {
                 biased;
                 stopped = &mut stopped => match stopped.map_err(|error| error.try_into_panic()) {
@@ -220,7 +243,7 @@ impl Worker {
                     // The runtime is shutting down, and is about to drop this future too.
                     Err(Err(_cancelled)) => return future::pending().await,
                 },
-                (handling, attempt) = starts.next() => handling.launch(attempt, &handler),
+                (handling, attempt) = next => handling.launch(attempt, &handler),
             }
         }
     }

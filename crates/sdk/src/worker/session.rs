@@ -38,6 +38,7 @@ pub(super) struct Session {
     desk: Desk,
     slots: u32,
     grace: Duration,
+    grace_ends: Arc<Notify>,
     /// Told when a program's timeout is due. None if the handlers are not programs.
     due: Option<Arc<Notify>>,
     /// When it made a claim to learn whether the cluster works, if that has yet to be granted.
@@ -78,13 +79,14 @@ struct Accepted {
 
 impl Session {
     pub(super) fn new(worker: Worker, starts: Arc<Starts>) -> Self {
-        let Worker { line, name, queues, slots, grace, runs_programs, .. } = worker;
+        let Worker { line, name, queues, slots, grace, grace_ends, runs_programs, .. } = worker;
         let now = Instant::now();
         Self {
             line,
             desk: Desk::of(Claimant::starting_now(&name), queues, slots).ending_attempts(),
             slots,
             grace,
+            grace_ends,
             due: runs_programs.then(Arc::default),
             probed_at: None,
             is_returning: false,
@@ -114,11 +116,20 @@ impl Session {
             return drained;
         }
 
-        self.phase = Phase::HandingBack;
+        self.begin_nothing_more();
         for accepted in self.unfinished.values() {
             accepted.handling.stop(outcome(Failure::handed_back(STOPPING)), STOPPING);
         }
+        // One that is slow to stop keeps the lease, or its job would be charged, and would run again beside it.
+        while !self.unfinished.is_empty() {
+            self.step().await?;
+        }
         timeout(FAREWELL_WAIT, self.drain()).await.unwrap_or(Ok(()))
+    }
+
+    fn begin_nothing_more(&mut self) {
+        self.phase = Phase::HandingBack;
+        self.desk.refuse_announced().into_iter().for_each(|message| self.line.send(message));
     }
 
     /// Waits until every job has been reported, and closes the session.
@@ -152,11 +163,15 @@ impl Session {
                 self.is_returning |= matches!(event, Event::Connected { .. });
                 let orders = self.desk.take_event(event)?;
                 self.obey(orders);
+                if self.phase == Phase::HandingBack {
+                    self.begin_nothing_more();
+                }
                 if self.due.is_some() && self.desk.is_open() {
                     self.time_programs_out();
                 }
             }
             Some(()) = async { self.due.as_ref()?.notified().await; Some(()) } => self.probe(),
+            () = self.grace_ends.notified(), if self.phase == Phase::Draining => self.begin_nothing_more(),
             ended = self.endings.next_many(usize::MAX) => self.report(ended),
             () = &mut self.heartbeat => self.report(Vec::new()),
         }

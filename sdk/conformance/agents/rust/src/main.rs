@@ -25,15 +25,8 @@ use tokio::{
     signal::unix::{SignalKind, signal},
 };
 
-fn main() {
-    // A worker's connection must not dial before it has moved to the session thread, or it would dial again there, and
-    // tests count streams. With one thread, nothing runs before the worker has started.
-    let is_worker = env::args().nth(1).is_some_and(|role| role == "worker");
-    let mut runtime = if is_worker { Builder::new_current_thread() } else { Builder::new_multi_thread() };
-    runtime.worker_threads(2).enable_all().build().unwrap().block_on(run());
-}
-
-async fn run() {
+#[tokio::main(worker_threads = 2)]
+async fn main() {
     let endpoints = env::var("GAVEL_ENDPOINTS").unwrap();
     let fixed_endpoints = env::var("GAVEL_FIXED_ENDPOINTS").is_ok_and(|value| value == "true");
     let (cluster, credentials) = (env::var("GAVEL_CLUSTER").ok(), Credentials::from_env().unwrap());
@@ -46,7 +39,7 @@ async fn run() {
     let arguments: Vec<_> = env::args().skip(1).collect();
     let stopped = match arguments.iter().map(String::as_str).collect::<Vec<_>>()[..] {
         ["client"] => return answer_calls(|| Client::new(connect())).await,
-        ["worker", name, queue] => work(connect(), name, queue).await.err(),
+        ["worker", name, queue] => work(connect, name, queue).await.err(),
         ["shard", name, directory, ref flags @ ..] => {
             let ledger = Ledger::open(name, Counter, Disk::open(directory, Durability::Synced).unwrap()).unwrap();
             let ledger = if let [word] = flags { ledger.accept_data_loss(*word) } else { ledger };
@@ -63,6 +56,9 @@ async fn run() {
         Some(other) => &other.to_string(),
     };
     println!("{}", json!({"exit": why, "error": error}));
+    if env::var_os("STAYS").is_some() {
+        io::copy(&mut io::stdin(), &mut io::sink()).unwrap();
+    }
 }
 
 fn text(value: &Value) -> String {
@@ -196,7 +192,14 @@ impl Drop for Waiting<'_> {
     }
 }
 
-async fn work(connection: Connection, name: &str, queue: &str) -> Result<(), Stopped> {
+async fn work(connect: impl Fn() -> Connection, name: &str, queue: &str) -> Result<(), Stopped> {
+    // The connection must not dial before it has moved to the session thread, or it would dial again there, and tests
+    // count streams. So it is opened on a runtime that starts only when the worker has.
+    let late_runtime = Builder::new_current_thread().enable_all().build().unwrap();
+    let connection = {
+        let _entered = late_runtime.enter();
+        connect()
+    };
     let mut terminate = signal(SignalKind::terminate()).unwrap();
     let grace = env::var("GRACE_MS").map_or(Duration::MAX, |millis| Duration::from_millis(millis.parse().unwrap()));
     let worker = Worker::new(&connection, [queue]).name(name).slots(16).grace(grace);
@@ -210,7 +213,14 @@ async fn work(connection: Connection, name: &str, queue: &str) -> Result<(), Sto
                                   "traceparent": traceparent})
             );
             let order: Value = serde_json::from_slice(&attempt.payload)?;
-            if order["stubborn"] == true {
+            if order["do"] == "complete" {
+                return complete(client, attempt, order).await;
+            }
+            if order["blocks"] == true {
+                while !Path::new(&text(&order["gate"])).exists() {
+                    std::thread::sleep(Duration::from_millis(10));
+                }
+            } else if order["stubborn"] == true {
                 let (gate, hold) = (text(&order["gate"]), hold());
                 let wait = move || {
                     let _hold = hold;
@@ -248,7 +258,26 @@ async fn work(connection: Connection, name: &str, queue: &str) -> Result<(), Sto
             }
         }
     };
-    worker.run_until(async { _ = terminate.recv().await }, handler).await
+    let shutdown = async {
+        std::thread::spawn(move || late_runtime.block_on(std::future::pending::<()>()));
+        terminate.recv().await;
+    };
+    worker.run_until(shutdown, handler).await
+}
+
+async fn complete(client: Client, attempt: Attempt, order: Value) -> Result<gavel_sdk::Bytes, Failure> {
+    let (_handler_lives, is_dropped) = tokio::sync::oneshot::channel::<()>();
+    let (result, hold) = (order["text"].to_string(), hold());
+    let completing = async move {
+        let _hold = hold;
+        if order["late"] == true {
+            let _ = is_dropped.await;
+        }
+        let _ = client.transact(transaction_spec(&order).completes(attempt.completion(result.clone()))).await;
+        println!("{}", json!({"tried": attempt.key}));
+        result
+    };
+    Ok(tokio::spawn(completing).await?.into())
 }
 
 struct Counter;
