@@ -1,6 +1,7 @@
 package gavel
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"database/sql/driver"
@@ -8,11 +9,16 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
+
+	"gavel.example/gavel.git/sdk/go/internal/completing"
+	"gavel.example/gavel.git/sdk/go/internal/payload"
 )
 
 const endedEarly = "a joined connection's transaction was ended early; return an error to roll back, and never commit"
 
-// A Tx is one attempt at a transaction, for the function of [Client.RunTransaction]. It is for one goroutine.
+// A Tx is one attempt at a transaction, for the function of [Client.RunTransaction].
+// That may share it with goroutines, and must wait for them.
 type Tx struct {
 	cluster  string
 	identity uint64
@@ -21,7 +27,15 @@ type Tx struct {
 	branches []*branch
 	name     string // that of the branches, once one has needed it
 	first    string // the shard in that name
-	isOver   bool
+
+	completing *completing.Attempt
+	// mistake is why the attempt must fail, whatever its function returns.
+	mistake string
+	// inUse is held for reading during each join and statement. Joins take turns under joining, and mu guards the spec.
+	inUse       sync.RWMutex
+	joining, mu sync.Mutex
+	// isOver is set under both inUse and mu.
+	isOver bool
 }
 
 // A branch is one database's transaction, from its join to its end.
@@ -33,6 +47,7 @@ type branch struct {
 	database   database
 	isPrepared bool
 	continuity continuity
+	querier    *querier // nil for a connection of pgx's
 }
 
 // A database has the SQL for one branch.
@@ -61,63 +76,66 @@ func (tx *Tx) has(wanted continuity) bool {
 	return slices.ContainsFunc(tx.branches, func(b *branch) bool { return b.continuity == wanted })
 }
 
-// Enqueue adds a job, which is enqueued if and only if the transaction commits.
+// Enqueue adds a job, which is enqueued if and only if the transaction commits. Its payload is encoded at once, and the
+// transaction fails if it cannot be.
 func (tx *Tx) Enqueue(job JobSpec) {
-	tx.mustBeOpen()
-	tx.spec.Jobs = append(tx.spec.Jobs, job)
+	encoded, err := payload.Encode(job.Payload)
+	job.Payload = encoded
+	tx.gather(func() {
+		tx.spec.Jobs = append(tx.spec.Jobs, job)
+		if err != nil {
+			tx.mistake = cmp.Or(tx.mistake, fmt.Sprintf("the payload for queue %s: %v", job.Queue, err))
+		}
+	})
 }
 
 // Complete has a job succeed if and only if the transaction commits, which it can do only while that attempt is the
-// current one. So its SQL takes effect once for the job. Such a transaction takes no key.
+// current one, and its handler has not been asked to stop. So its SQL takes effect once for the job.
+// Such a transaction takes no key, and fails if it is given a second completion.
 func (tx *Tx) Complete(completion Completion) {
-	tx.mustBeOpen()
-	tx.spec.Completes = &completion
+	completion.Result = payload.EncodeResult(completion.Result)
+	tx.gather(func() {
+		owner := completing.Find(completion.JobKey, completion.Token)
+		owner.Begin()
+		if tx.spec.Completes != nil {
+			tx.mistake = cmp.Or(tx.mistake, "a transaction can complete only one job")
+			return
+		}
+		tx.spec.Completes, tx.completing = &completion, owner
+		if tx.spec.Key != nil {
+			detail := "a transaction that completes a job takes no key: an attempt that came too late would spend it"
+			tx.mistake = cmp.Or(tx.mistake, detail)
+		}
+	})
 }
 
-// A Querier runs SQL within a branch, for one goroutine. It cannot begin a transaction: the rollback of that would end
-// the branch, and each later statement would then commit by itself.
-type Querier interface {
-	ExecContext(ctx context.Context, query string, args ...any) (sql.Result, error)
-	QueryContext(ctx context.Context, query string, args ...any) (*sql.Rows, error)
-	QueryRowContext(ctx context.Context, query string, args ...any) *sql.Row
-	PrepareContext(ctx context.Context, query string) (*sql.Stmt, error)
-}
-
-// A querier remembers its results. One that was left open would keep the connection, and so the locks, for ever.
-type querier struct {
-	Querier
-	closers []func() error
-	// screen returns the SQL to send for a query.
-	screen func(query string) string
-}
-
-func (q *querier) ExecContext(ctx context.Context, query string, args ...any) (sql.Result, error) {
-	return q.Querier.ExecContext(ctx, q.screen(query), args...)
-}
-
-func (q *querier) PrepareContext(ctx context.Context, query string) (*sql.Stmt, error) {
-	return q.Querier.PrepareContext(ctx, q.screen(query))
-}
-
-func (q *querier) QueryContext(ctx context.Context, query string, args ...any) (*sql.Rows, error) {
-	rows, err := q.Querier.QueryContext(ctx, q.screen(query), args...)
-	if err == nil {
-		q.closers = append(q.closers, rows.Close)
+func (tx *Tx) gather(change func()) {
+	tx.mu.Lock()
+	defer tx.mu.Unlock()
+	if tx.isOver {
+		panic("gavel: a Tx was used after its function had returned")
 	}
-	return rows, err
+	change()
 }
 
-func (q *querier) QueryRowContext(ctx context.Context, query string, args ...any) *sql.Row {
-	row := q.Querier.QueryRowContext(ctx, q.screen(query), args...)
-	q.closers = append(q.closers, func() error { return row.Scan() })
-	return row
-}
-
-func (q *querier) closeResults() {
-	for _, closeResult := range q.closers {
-		_ = closeResult()
+// close follows the function's end. Once it returns, no goroutine that the function has left can run any more SQL.
+func (tx *Tx) close() {
+	isIdle := tx.inUse.TryLock()
+	if !isIdle {
+		tx.inUse.Lock()
 	}
-	q.closers = nil
+	defer tx.inUse.Unlock()
+	tx.mu.Lock()
+	defer tx.mu.Unlock()
+	if !tx.isOver && !isIdle {
+		tx.mistake = cmp.Or(tx.mistake, "the function has returned while its SQL is still running; wait for all of it")
+	}
+	tx.isOver = true
+	for _, b := range tx.branches {
+		if b.querier != nil {
+			b.querier.closeAll()
+		}
+	}
 }
 
 // Join takes a connection from the pool, of PostgreSQL or MySQL, and begins this transaction's branch on that shard
@@ -127,7 +145,7 @@ func (tx *Tx) Join(ctx context.Context, shard string, db *sql.DB, options *sql.T
 	if err != nil {
 		return nil, err
 	}
-	joined, database := &querier{Querier: conn, screen: harmless}, database(&postgresBranch{})
+	joined, database := &querier{tx: tx, conn: conn, screen: harmless}, database(&postgresBranch{})
 	if found, err := isMySQL(ctx, db, conn); err != nil {
 		_ = conn.Close()
 		return nil, err
@@ -135,7 +153,6 @@ func (tx *Tx) Join(ctx context.Context, shard string, db *sql.DB, options *sql.T
 		joined.screen, database = func(query string) string { return query }, &mysqlBranch{conn: conn}
 	}
 	exec := func(ctx context.Context, sql string) error {
-		joined.closeResults()
 		_, err := conn.ExecContext(ctx, sql)
 		return err
 	}
@@ -145,7 +162,9 @@ func (tx *Tx) Join(ctx context.Context, shard string, db *sql.DB, options *sql.T
 		}
 		_ = conn.Close()
 	}
-	if err := tx.join(ctx, &branch{shard: shard, exec: exec, release: release, database: database}, options); err != nil {
+	b := &branch{shard: shard, exec: exec, release: release, database: database}
+	b.querier = joined
+	if err := tx.join(ctx, b, options); err != nil {
 		return nil, err
 	}
 	return joined, nil
@@ -174,7 +193,14 @@ func JoinPgx[Tag any](ctx context.Context, tx *Tx, shard string, conn PgxConn[Ta
 }
 
 func (tx *Tx) join(ctx context.Context, b *branch, options *sql.TxOptions) error {
-	tx.mustBeOpen()
+	tx.inUse.RLock()
+	defer tx.inUse.RUnlock()
+	if tx.isOver {
+		b.release(ctx, true)
+		return errOver()
+	}
+	tx.joining.Lock()
+	defer tx.joining.Unlock()
 	isolation, err := tx.checkJoin(b.shard, options)
 	if err != nil {
 		b.release(ctx, true)
@@ -213,12 +239,6 @@ func (tx *Tx) checkJoin(shard string, options *sql.TxOptions) (string, error) {
 		return "ISOLATION LEVEL " + options.Isolation.String(), nil
 	}
 	return "", fmt.Errorf("a branch cannot have the isolation level %q", options.Isolation)
-}
-
-func (tx *Tx) mustBeOpen() {
-	if tx.isOver {
-		panic("gavel: a Tx was used after its function had returned")
-	}
 }
 
 // nameFor gives the name that all the branches share, with one that is joining or has. It is made late, since it ages

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"gavel.example/gavel.git/sdk/go/internal/completing"
 	"gavel.example/gavel.git/sdk/go/internal/link"
 	"gavel.example/gavel.git/sdk/go/internal/pb"
 )
@@ -21,6 +22,8 @@ type call struct {
 	// How many places it takes in a batch's window, and that window once it has them.
 	places int64
 	window *window
+	// The attempt that it would complete, if that is this process's.
+	completes *completing.Attempt
 
 	client *Client
 	// The latest try, or else why there is none.
@@ -87,7 +90,9 @@ func submission[M interface{ GetKey() string }](key *any, encode func() (M, erro
 }
 
 func submitTransaction(spec TransactionSpec, until TransactionWait) *call {
-	return submitBranches(spec, "", until)
+	c := submitBranches(spec, "", until)
+	c.completes.Begin()
+	return c
 }
 
 // submitBranches sends a transaction whose parts have been prepared under that name, if there is one.
@@ -99,10 +104,23 @@ func submitBranches(spec TransactionSpec, name string, until TransactionWait) *c
 		}
 		return message, err
 	}
-	return submission(&spec.Key, encode, func(message *pb.TransactionSpec, waitMs *uint64) *pb.Request {
+	c := submission(&spec.Key, encode, func(message *pb.TransactionSpec, waitMs *uint64) *pb.Request {
 		submit := &pb.SubmitTransactionRequest{Transaction: message, Wait: pb.TransactionWait(until), WaitMs: waitMs}
 		return &pb.Request{Body: &pb.Request_SubmitTransaction{SubmitTransaction: submit}}
 	})
+	if spec.Completes != nil {
+		c.completes = completing.Find(spec.Completes.JobKey, spec.Completes.Token)
+	}
+	return c
+}
+
+// tellAttempt follows the end of a call that would complete one.
+func (c *call) tellAttempt(outcome *Transaction, failure *Error) {
+	if failure != nil && failure.Is(ErrRefused) {
+		c.completes.Refused(c.key)
+	} else if failure == nil && outcome.State != Pending {
+		c.completes.Decided(c.key, outcome.State == Committed)
+	}
 }
 
 func getTransaction(key string, until TransactionWait) *call {

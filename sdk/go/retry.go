@@ -30,6 +30,11 @@ func callOne[T any](ctx context.Context, client *Client, answerIn reader[T], c *
 
 // start makes the first try, unless the call cannot be sent.
 func (c *call) start(ctx context.Context, client *Client) {
+	c.completes.Sending(c.key)
+	if c.completes.IsBarred() {
+		detail := "the handler has been asked to stop, so it can no longer complete its job; let it return"
+		c.problem = pb.Problemf(pb.Code_CODE_ATTEMPT_SUPERSEDED, "%s", detail)
+	}
 	if c.client = client; c.problem == nil {
 		c.send(ctx)
 	}
@@ -50,7 +55,10 @@ func (c *call) send(ctx context.Context) {
 }
 
 // finish sends a started call again until there is an answer, a refusal for good, or no more time.
-func finish[T any](ctx context.Context, c *call, answerIn reader[T]) (*T, *Error) {
+func finish[T any](ctx context.Context, c *call, answerIn reader[T]) (result *T, failed *Error) {
+	if c.completes != nil {
+		defer func() { c.tellAttempt(any(result).(*Transaction), failed) }()
+	}
 	inDoubt := false
 	hasFreeRetry := true
 	wasOverloaded := false

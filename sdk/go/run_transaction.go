@@ -37,7 +37,8 @@ func (c *Client) RunTransaction(ctx context.Context, options RunOptions, functio
 	if err != nil {
 		return nil, &Error{Code: Invalid, Detail: err.Error()}
 	}
-	ctx, cancel := withDeadline(ctx)
+	// The default deadline is for each call to the cluster, and for beginning attempts. A function may take longer.
+	repeats, cancel := withDeadline(ctx)
 	defer cancel()
 	if earlier, err := c.outcomeOnRecord(ctx, key); earlier != nil || err != nil {
 		return earlier, err
@@ -81,9 +82,10 @@ func (c *Client) RunTransaction(ctx context.Context, options RunOptions, functio
 		}
 		select {
 		case <-time.After(backoff/2 + rand.N(backoff/2)):
-		case <-ctx.Done():
+		case <-repeats.Done():
 			return nil, failure
 		}
+		a.tx.completing.Withdraw()
 	}
 }
 
@@ -135,10 +137,11 @@ func (a *attempt) run(ctx context.Context, function func(*Tx) error) (*Transacti
 	if err := function(tx); err != nil {
 		return nil, err
 	}
-	if tx.spec.Completes != nil && tx.spec.Key != nil {
-		detail := "a transaction that completes a job takes no key: an attempt that came too late would spend it"
-		return nil, &Error{Code: Invalid, Detail: detail}
+	if tx.close(); tx.mistake != "" {
+		return nil, &Error{Code: Invalid, Detail: tx.mistake}
 	}
+	ctx, cancel := withDeadline(ctx)
+	defer cancel()
 
 	for _, b := range tx.branches {
 		tx.spec.Parts = append(tx.spec.Parts, Part{b.shard, []byte{}})
@@ -156,7 +159,7 @@ func (a *attempt) run(ctx context.Context, function func(*Tx) error) (*Transacti
 	outcome, err := a.submit(ctx, TransactionDecided)
 	if err != nil {
 		// An adapter has taken the branches for orphans. That leaves the key free.
-		a.isDoomed = errors.Is(err, AttemptSuperseded)
+		a.isDoomed = errors.Is(err, AttemptSuperseded) && !tx.completing.IsBarred()
 		a.mayCommit = !errors.Is(err, ErrRefused)
 		return nil, err
 	}
@@ -199,7 +202,7 @@ func (a *attempt) commit(ctx context.Context, outcome *Transaction) (*Transactio
 
 // leave ends the attempt, also after a panic.
 func (a *attempt) leave(ctx context.Context) {
-	a.tx.isOver = true
+	a.tx.close()
 	ending, cancel := forEnding(ctx)
 	defer cancel()
 	for place, b := range a.tx.branches {

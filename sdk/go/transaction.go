@@ -31,6 +31,7 @@ type Part struct {
 }
 
 // A Completion ends a job with a result, provided that the attempt with this token is still the current one.
+// A result that is too large or cannot be encoded is dropped, as a handler's is.
 type Completion struct {
 	JobKey string
 	Token  uint64
@@ -138,10 +139,7 @@ func (s *TransactionSpec) message() (*pb.TransactionSpec, error) {
 		message.Jobs = append(message.Jobs, encoded)
 	}
 	if s.Completes != nil {
-		result, err := payload.Encode(s.Completes.Result)
-		if err != nil {
-			return nil, fmt.Errorf("the job's result: %w", err)
-		}
+		result := payload.EncodeResult(s.Completes.Result)
 		message.Completes = &pb.Completion{JobKey: s.Completes.JobKey, Token: s.Completes.Token, Result: result}
 	}
 	return message, nil

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"gavel.example/gavel.git/sdk/go/internal/payload"
 	"gavel.example/gavel.git/sdk/go/internal/pb"
 )
 
@@ -62,25 +61,19 @@ var (
 	errStopped  = errors.New("the attempt has timed out, or its job was cancelled")
 	errTooLate  = errors.New("the worker was too busy to start it in time")
 	errNotBegun = errors.New("it was stopped before it began")
+
+	errNotCompleted = errors.New("the handler returned, but the transaction that was to complete its job has not committed")
 )
 
-// encodeResult never fails, since the job's work is done. In place of a result that cannot be kept it puts a note,
-// which is not JSON, so that nothing decodes it as the result.
-func encodeResult(result any) (encoded []byte) {
-	dropped := func(why any) []byte { return fmt.Appendf(nil, "gavel: result dropped: %.1000s", fmt.Sprint(why)) }
-	defer func() {
-		// As from the result's own MarshalJSON.
-		if panicked := recover(); panicked != nil {
-			encoded = dropped(panicked)
-		}
-	}()
-	encoded, err := payload.Encode(result)
-	if err != nil {
-		return dropped(err)
-	} else if len(encoded) > pb.ResultBytes {
-		return dropped(fmt.Sprintf("it has %d bytes, and the limit is %d", len(encoded), pb.ResultBytes))
+// withCompletion returns how a handler has ended, given what has become of the transactions that would complete its job.
+func withCompletion(err error, isMissing, mayCommit bool) error {
+	if err == nil && isMissing {
+		err = errNotCompleted
 	}
-	return encoded
+	if _, isMarked := find[marked](err); mayCommit && !isMarked {
+		return marked{err, unknown}
+	}
+	return err
 }
 
 func ending(dispatch uint64, result []byte, err error) *pb.WorkerReport_Ending {

@@ -11,6 +11,7 @@ import (
 
 	gavel "gavel.example/gavel.git/sdk/go"
 	"gavel.example/gavel.git/sdk/go/internal/link"
+	"gavel.example/gavel.git/sdk/go/internal/payload"
 )
 
 const (
@@ -24,8 +25,8 @@ const (
 // Finish submits a transaction that ends the job with this result if it commits, which it can do only while this
 // attempt is the current one. So its parts take effect once, however many attempts the job has.
 //
-// It returns nil only if the transaction committed, and what the handler returns is then ignored. Otherwise return the
-// error, which is [Permanent] if the transaction can never work.
+// It returns nil only if the transaction committed, and what the handler returns is then ignored. Otherwise the attempt
+// has failed. Return the error, which is [Permanent] if the transaction can never work.
 //
 // It is sent again for as long as the attempt stands and ctx lasts, and the job's timeout does not interrupt it.
 // A shard that has never joined is waited for only for a minute, or until ctx's deadline if it has one.
@@ -40,7 +41,7 @@ func (a *Attempt) Finish(ctx context.Context, result any, spec gavel.Transaction
 		// The attempt's token keeps it from having a second effect, so this is no reason to fail the job.
 		spec.Key = nil
 	}
-	spec.Completes = &gavel.Completion{JobKey: a.Key, Token: a.Token, Result: encodeResult(result)}
+	spec.Completes = &gavel.Completion{JobKey: a.Key, Token: a.Token, Result: payload.EncodeResult(result)}
 	spec.Traceparent = cmp.Or(spec.Traceparent, a.Traceparent)
 
 	a.clock.beginFinish()

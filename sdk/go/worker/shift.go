@@ -13,6 +13,7 @@ import (
 	"time"
 
 	gavel "gavel.example/gavel.git/sdk/go"
+	"gavel.example/gavel.git/sdk/go/internal/completing"
 	"gavel.example/gavel.git/sdk/go/internal/link"
 	"gavel.example/gavel.git/sdk/go/internal/logging"
 	"gavel.example/gavel.git/sdk/go/internal/pb"
@@ -24,8 +25,6 @@ const (
 	endingsPerReport   = pb.FrameBytes / pb.ResultBytes / 2
 	// How long an idle worker that is shutting down waits for a cluster that does not answer.
 	farewellWait = 2 * time.Second
-	// How long cancelled handlers have to end, before their jobs are handed back all the same.
-	cancelWait = 2 * time.Second
 )
 
 // A shift is a running worker: its session, its handlers, its heartbeat and its orderly end.
@@ -91,17 +90,25 @@ func (s *shift) windDown() error {
 		return err
 	}
 	s.cancelJobs(errStopping)
-	if isOver, err := s.drain(cancelWait); isOver {
-		return err
-	}
-	for _, t := range s.docket.held {
-		if t.ending == nil {
-			t.ending = ending(t.Number, nil, marked{errStopping, handedBack})
-			s.report(t.ending)
+	s.refuseAnnounced()
+	// One that is slow to stop keeps its job, or that job and its key's next would run beside it.
+	for s.running > 0 {
+		if err := s.step(context.Background()); err != nil {
+			return err
 		}
+	}
+	if isOver, err := s.drain(farewellWait); isOver {
+		return err
 	}
 	s.sayGoodbye()
 	return nil
+}
+
+// refuseAnnounced gives back the jobs that are on their way, once the grace is over. They may not arrive in time.
+func (s *shift) refuseAnnounced() {
+	if s.jobs.Err() != nil {
+		s.takeStops(slices.Sorted(maps.Keys(s.docket.announced)), false)
+	}
 }
 
 // drain waits until every job has been reported, and closes the session, unless the limit comes first. Zero is no limit.
@@ -186,6 +193,7 @@ func (s *shift) take(event *pb.Reply) error {
 		s.report(s.docket.unsettled()...)
 		// A replica that has yet to apply the raise drops a declaration, and its grant invites again.
 		s.takeStops(opened.Stop, opened.InvitesToEndAttempts && s.claimant.IsLatest(opened))
+		s.refuseAnnounced()
 	case *pb.Reply_SessionRefused:
 		again, err := s.claimant.Refused(body.SessionRefused)
 		if again {
@@ -265,11 +273,14 @@ func (s *shift) start(t *task) {
 			return
 		}
 		var result []byte
+		completion := completing.Register(ctx, t.JobKey, t.Token)
 		err := errors.New("the handler ended its goroutine")
 		defer func() {
 			if panicked := recover(); panicked != nil {
 				err = fmt.Errorf("panic: %v\n%s", panicked, debug.Stack())
 			}
+			isMissing, mayCommit := completion.Conclude()
+			err = withCompletion(err, isMissing, mayCommit)
 			// Whatever it returns, it may have left its work half done.
 			switch context.Cause(ctx) {
 			case errStopping:

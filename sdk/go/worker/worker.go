@@ -21,8 +21,8 @@ type Worker struct {
 	Name string
 	// Slots is how many jobs to run at once. The default is 1.
 	Slots uint32
-	// Grace is how long a shutdown may wait for jobs before it cancels them, and hands them back at no cost to their
-	// attempts. The default is no limit.
+	// Grace is how long a shutdown may wait for jobs before it cancels them. Each is handed back, at no cost to its
+	// attempts, once its handler has returned. The default is no limit.
 	Grace time.Duration
 
 	handlers map[string]handler
@@ -54,7 +54,7 @@ func Handle[Payload, Result any](w *Worker, queue string, handle func(context.Co
 		if err != nil {
 			return nil, err
 		}
-		return encodeResult(result), nil
+		return payload.EncodeResult(result), nil
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -66,6 +67,9 @@ func main() {
 		}
 	}
 	say(object{"exit": why, "error": fmt.Sprint(err)})
+	if os.Getenv("STAYS") != "" {
+		must(io.Copy(io.Discard, os.Stdin))
+	}
 }
 
 type millis int64
@@ -90,7 +94,8 @@ type order struct {
 	Backoff                     millis `json:"backoff_ms"`
 	MaxAttempts                 uint32 `json:"max_attempts"`
 	AtMostOnce                  bool   `json:"at_most_once"`
-	Stubborn                    bool
+	Stubborn, Late, Branches    bool
+	RollBack                    bool `json:"roll_back"`
 	controls
 
 	Name, Cron, Timezone string
@@ -253,7 +258,12 @@ func work(ctx context.Context, attempt *worker.Attempt, o order) (string, error)
 			return "", ctx.Err()
 		}
 	}
+	if o.Late {
+		<-ctx.Done()
+	}
 	switch o.Do {
+	case "complete":
+		complete(context.WithoutCancel(ctx), attempt, o)
 	case "fail":
 		return "", errors.New(o.Text)
 	case "give_up":
@@ -268,6 +278,23 @@ func work(ctx context.Context, attempt *worker.Attempt, o order) (string, error)
 		return "", attempt.Finish(ctx, o.Text, o.transaction())
 	}
 	return o.Text, nil
+}
+
+func complete(ctx context.Context, attempt *worker.Attempt, o order) {
+	defer say(object{"tried": attempt.Key})
+	client := must(gavel.NewClient(options()))
+	defer client.Close()
+	completion := gavel.Completion{JobKey: attempt.Key, Token: attempt.Token, Result: o.Text}
+	if !o.Branches {
+		_, _ = client.Transact(ctx, gavel.TransactionSpec{Parts: o.Parts, Completes: &completion})
+		return
+	}
+	_, _ = client.RunTransaction(ctx, gavel.RunOptions{}, func(tx *gavel.Tx) error {
+		if tx.Complete(completion); o.RollBack {
+			return errors.New("it was told to roll back")
+		}
+		return nil
+	})
 }
 
 type counter struct{}

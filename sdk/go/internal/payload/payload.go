@@ -4,17 +4,43 @@ package payload
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"reflect"
 	"regexp"
 	"strings"
+
+	"gavel.example/gavel.git/sdk/go/internal/pb"
 )
 
-// Encode copies a []byte, and writes anything else as JSON.
+// Encode copies a []byte, and writes anything else as JSON. It refuses a value that would lose its contents.
 func Encode(value any) ([]byte, error) {
 	if raw, ok := value.([]byte); ok {
 		return bytes.Clone(raw), nil
 	}
-	return json.Marshal(value)
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		return nil, err
+	}
+	return encoded, checkWhole(value, encoded)
+}
+
+// EncodeResult never fails, since the job's work is done. In place of a result that cannot be kept it puts a note,
+// which is not JSON, so that nothing decodes it as the result.
+func EncodeResult(result any) (encoded []byte) {
+	dropped := func(why any) []byte { return fmt.Appendf(nil, "gavel: result dropped: %.1000s", fmt.Sprint(why)) }
+	defer func() {
+		// As from the result's own MarshalJSON.
+		if panicked := recover(); panicked != nil {
+			encoded = dropped(panicked)
+		}
+	}()
+	encoded, err := Encode(result)
+	if err != nil {
+		return dropped(err)
+	} else if len(encoded) > pb.ResultBytes {
+		return dropped(fmt.Sprintf("it has %d bytes, and the limit is %d", len(encoded), pb.ResultBytes))
+	}
+	return encoded
 }
 
 // Decode undoes Encode. No bytes at all are the zero value, so that a job can be submitted without a payload.

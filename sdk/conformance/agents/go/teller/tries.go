@@ -1,0 +1,74 @@
+package main
+
+import (
+	"context"
+	"database/sql"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/stdlib"
+
+	gavel "gavel.example/gavel.git/sdk/go"
+)
+
+// A tracer calls its function before each statement.
+type tracer func(sql string)
+
+func (t tracer) TraceQueryStart(ctx context.Context, _ *pgx.Conn, query pgx.TraceQueryStartData) context.Context {
+	t(query.SQL)
+	return ctx
+}
+
+func (tracer) TraceQueryEnd(context.Context, *pgx.Conn, pgx.TraceQueryEndData) {}
+
+// tries prints, by name, what comes of things that must not change what a try commits. Both shards are on PostgreSQL.
+func tries(client *gavel.Client) {
+	ctx, errs := context.Background(), map[string]string{}
+	run := func(name string, function func(*gavel.Tx) error) {
+		_, err := client.RunTransaction(ctx, gavel.RunOptions{}, function)
+		errs[name] = fmt.Sprint(err)
+	}
+	run("parcels", func(tx *gavel.Tx) error {
+		parcel := map[string]int{}
+		for parcel["number"] = range 3 {
+			tx.Enqueue(gavel.JobSpec{Queue: "ship", Payload: parcel})
+		}
+		return nil
+	})
+	run("a payload with no contents", func(tx *gavel.Tx) error {
+		tx.Enqueue(gavel.JobSpec{Queue: "ship", Payload: errors.New("no stock")})
+		return nil
+	})
+	run("two completions", func(tx *gavel.Tx) error {
+		tx.Complete(gavel.Completion{JobKey: "one", Token: 1})
+		tx.Complete(gavel.Completion{JobKey: "other", Token: 2})
+		return nil
+	})
+
+	// As a goroutine that the function has left might, this writes on the first shard once that has committed.
+	var late func()
+	config := must(pgx.ParseConfig(os.Args[4]))
+	config.Tracer = tracer(func(sql string) {
+		if strings.Contains(sql, "COMMIT PREPARED") {
+			late()
+		}
+	})
+	run("late writes", func(tx *gavel.Tx) error {
+		const insert = "INSERT INTO ledger (key) VALUES ('late') RETURNING id"
+		a := must(tx.Join(ctx, os.Args[1], must(sql.Open("pgx", os.Args[2])), nil))
+		statement := must(a.PrepareContext(ctx, insert))
+		late = func() {
+			_, execErr := a.ExecContext(ctx, insert)
+			_, statementErr := statement.ExecContext(ctx)
+			errs["exec"], errs["statement"] = fmt.Sprint(execErr), fmt.Sprint(statementErr)
+			errs["row"] = fmt.Sprint(a.QueryRowContext(ctx, insert).Scan(new(int)))
+		}
+		_, err := tx.Join(ctx, os.Args[3], stdlib.OpenDB(*config), nil)
+		return err
+	})
+	fmt.Println(string(must(json.Marshal(errs))))
+}
