@@ -9,19 +9,20 @@ import pytest
 
 import gavel
 from gavel.v1 import exchange_pb2 as pb
-from rig import LEASE, Cluster, Proxy, Sdk, Stream, state_after, until
+from rig import BUILT, LEASE, PATIENCE, Agent, Cluster, Proxy, Sdk, Stream, state_after, until
 from test_endings import endings
+
+
+def keep_dispatches_back(stream: Stream, reply: pb.Reply) -> list[pb.Reply]:
+    if reply.HasField("assignments"):
+        del reply.assignments.dispatches[:]
+    return [reply]
 
 
 @pytest.mark.parametrize("grant", ["in-the-grace", "after-the-grace"])
 def test_a_job_that_never_reached_a_stopping_worker_is_not_started(
     sdk: Sdk, control: gavel.Client, proxy: Proxy, name: str, grant: str
 ) -> None:
-    def keep_dispatches_back(stream: Stream, reply: pb.Reply) -> list[pb.Reply]:
-        if reply.HasField("assignments"):
-            del reply.assignments.dispatches[:]
-        return [reply]
-
     sdk.env["GRACE_MS"] = "300"
     worker = sdk.worker()
     stream = proxy.until_declared()
@@ -78,3 +79,19 @@ def test_a_process_that_ends_before_its_handler_hands_the_job_back_as_its_last_a
     assert worker.exit() == "shutdown"
     until("the job is taken back", lambda: control.get_job(key).state != "running")
     assert (control.get_job(key).state, endings(proxy)) == ("waiting", ["handed_back"])
+
+
+def test_gavel_worker_gives_back_the_jobs_that_never_reached_it(
+    control: gavel.Client, proxy: Proxy, name: str, tmp_path: Path
+) -> None:
+    argv = [str(BUILT / "gavel"), "worker", "--queue", name, "--grace", "100ms", "--", "true"]
+    worker = Agent(argv, proxy.endpoints, None, False, tmp_path / "command", {})
+    try:
+        proxy.until_declared()
+        proxy.on_reply = keep_dispatches_back
+        key = control.enqueue(name, at_most_once=True, wait="started").key
+        worker.process.terminate()
+        assert worker.process.wait(PATIENCE) == 0
+        assert (control.get_job(key).state, endings(proxy)) == ("waiting", ["not_started"])
+    finally:
+        worker.kill()

@@ -1,6 +1,7 @@
 """Lets the conformance suite drive the Python SDK, blocking or with asyncio. ../README.md describes what it must do."""
 
 import asyncio
+import contextlib
 import dataclasses
 import json
 import os
@@ -135,7 +136,20 @@ def begin(attempt: gavel.Attempt) -> Path:
         epoch=attempt.epoch,
         traceparent=attempt.traceparent or "",
     )
-    return Path(attempt.json().get("gate", "/"))
+    return Path(attempt.json().get("gate", "/never" if "late" in attempt.json() else "/"))
+
+
+def completing(attempt: gavel.Attempt, client: Any) -> Any:
+    order = attempt.json()
+
+    def complete(tx: gavel.OpenTransaction) -> None:
+        tx.complete(attempt, order["text"])
+        if "roll_back" in order:
+            raise ValueError("it was told to roll back")
+
+    if "branches" in order:
+        return client.run_transaction(complete)
+    return client.transact(*parts(order), completes=gavel.Completion(attempt.key, attempt.token, order["text"]))
 
 
 def end(attempt: gavel.Attempt) -> object:
@@ -162,7 +176,13 @@ def blocking_handler(attempt: gavel.Attempt) -> object:
         time.sleep(0.01)
         if attempt.cancelled.is_set() and "stubborn" not in attempt.json():
             say(stopped=attempt.key)
+            if "late" in attempt.json():
+                break
             return None
+    if attempt.json().get("do") == "complete":
+        with gavel.Client(**OPTIONS) as client, contextlib.suppress(gavel.Error, ValueError):
+            completing(attempt, client)
+        say(tried=attempt.key)
     return end(attempt)
 
 
@@ -174,7 +194,14 @@ async def asyncio_handler(attempt: gavel.Attempt) -> object:
         except asyncio.CancelledError:
             if "stubborn" not in attempt.json():
                 say(stopped=attempt.key)
+                if "late" in attempt.json():
+                    break
                 raise
+    if attempt.json().get("do") == "complete":
+        async with gavel.AsyncClient(**OPTIONS) as client:
+            with contextlib.suppress(gavel.Error, ValueError):
+                await completing(attempt, client)
+        say(tried=attempt.key)
     return end(attempt)
 
 
@@ -200,6 +227,8 @@ def work(style: str, name: str, queue: str) -> None:
         say(exit="refused")
     except gavel.Error as error:
         say(exit=error.code)
+    if "STAYS" in os.environ:
+        sys.stdin.read()
 
 
 if __name__ == "__main__":

@@ -5,7 +5,7 @@ from typing import Any, Literal, NamedTuple
 
 from google.protobuf.message import Message
 
-from . import _wire
+from . import _completing, _wire
 from ._link import LARGEST_REQUEST
 from .errors import Error, Invalid
 from .model import JobSpec, JobWait, TransactionSpec, TransactionWait, new_key
@@ -43,6 +43,7 @@ class Call(NamedTuple):
     places: int
     """How many it takes in its batch's window."""
     waits_for_a_worker: bool = False
+    completes: _completing.AttemptId | None = None
 
     @property
     def is_read(self) -> bool:
@@ -78,7 +79,8 @@ def submit_transaction(spec: TransactionSpec, wait: TransactionWait, *, branch: 
         message.branch = branch
     message.key = key = message.key or new_key()
     request.submit_transaction.wait = _wire.transaction_wait(wait)
-    return _encode(key, "submit_transaction", request)
+    call = _encode(key, "submit_transaction", request)
+    return call._replace(completes=(spec.completes.job_key, spec.completes.token)) if spec.completes else call
 
 
 def get_transaction(key: str, wait: TransactionWait) -> Call:

@@ -2,6 +2,7 @@
 
 import functools
 import math
+import traceback
 from datetime import datetime, timedelta, timezone
 from typing import Any
 
@@ -37,6 +38,31 @@ def payload(value: object) -> bytes:
     if isinstance(value, _BINARY):
         return bytes(value)
     return _json.encode(value)
+
+
+def result(value: object) -> bytes:
+    """Never fails, since the job's work is done.
+
+    In place of a result that cannot be kept it puts a note, which is not JSON, so that nothing takes it for the result.
+    """
+    try:
+        encoded = payload(value)
+    except Exception as error:
+        why = clip(describe(error))
+    else:
+        if len(encoded) <= RESULT_BYTES:
+            return encoded
+        why = f"it has {len(encoded)} bytes, and the limit is {RESULT_BYTES}"
+    return f"gavel: result dropped: {why}".encode()
+
+
+def clip(text: str) -> str:
+    """Fits any text into an ending."""
+    return text.encode(errors="replace")[:ERROR_BYTES].decode(errors="ignore")
+
+
+def describe(error: BaseException) -> str:
+    return "".join(traceback.format_exception_only(error)).strip()
 
 
 def millis(seconds: Seconds) -> int:
@@ -153,7 +179,7 @@ def write_transaction(spec: TransactionSpec, message: pb.TransactionSpec) -> Non
 
 
 def _completion(completion: Completion) -> pb.Completion:
-    return pb.Completion(job_key=completion.job_key, token=completion.token, result=payload(completion.result))
+    return pb.Completion(job_key=completion.job_key, token=completion.token, result=result(completion.result))
 
 
 def transaction(message: pb.Transaction) -> Transaction:

@@ -10,7 +10,7 @@ from typing import Any, Concatenate, ParamSpec, TypeVar
 
 from google.protobuf.message import Message
 
-from . import _calls, _grpc, _thread, _wire
+from . import _calls, _completing, _grpc, _thread, _wire
 from ._batch import Batch
 from ._calls import Call, Results, TakeResults
 from ._client_process import RemoteCaller
@@ -51,7 +51,8 @@ class AsyncClient(QueueCalls):
     """A client for asyncio. Any number of tasks, on any event loops, may share one.
 
     Each call is sent again, with the same key and to whichever gateway serves, until it has an answer or its
-    deadline passes. A call whose work is saved by then returns the state so far.
+    deadline passes. A call whose work is saved by then returns the state so far. Payloads are encoded when
+    the method is called, and not when it is awaited, so they may be changed in between.
 
     Args:
         endpoints: The addresses of gateways or replicas, as host:port. By default $GAVEL_ENDPOINTS, or else those of
@@ -87,7 +88,7 @@ class AsyncClient(QueueCalls):
         self._remote = RemoteCaller(self._link, blocks=isinstance(self, _BlockingCalls))
         self._deadline = deadline
 
-    async def transact(
+    def transact(
         self,
         *parts: Part,
         key: str | None = None,
@@ -97,7 +98,7 @@ class AsyncClient(QueueCalls):
         traceparent: str | None = None,
         wait: TransactionWait = "decided",
         deadline: Seconds | None = None,
-    ) -> Transaction:
+    ) -> Coroutine[Any, Any, Transaction]:
         """Submits a transaction, of which all happens or none does. An abort is an outcome, not an error.
 
         Args:
@@ -110,7 +111,7 @@ class AsyncClient(QueueCalls):
         spec = TransactionSpec(
             parts, key=key, jobs=jobs, completes=completes, vote_timeout=vote_timeout, traceparent=traceparent
         )
-        return _transaction(await self._call(_calls.submit_transaction(spec, wait), deadline))
+        return self._answer(_submission(spec, wait), _transaction, deadline)
 
     async def run_transaction(
         self,
@@ -129,7 +130,7 @@ class AsyncClient(QueueCalls):
         """Reads a transaction. The answer reflects everything that was acknowledged before the call."""
         return _transaction(await self._call(_calls.get_transaction(key, wait), deadline))
 
-    async def enqueue(
+    def enqueue(
         self,
         queue: str,
         payload: object = None,
@@ -147,7 +148,7 @@ class AsyncClient(QueueCalls):
         traceparent: str | None = None,
         wait: JobWait = "saved",
         deadline: Seconds | None = None,
-    ) -> Job:
+    ) -> Coroutine[Any, Any, Job]:
         """Submits a job. `JobSpec` describes the options. Without a key, the client makes one for this call."""
         job = JobSpec(
             queue,
@@ -164,7 +165,7 @@ class AsyncClient(QueueCalls):
             at_most_once=at_most_once,
             traceparent=traceparent,
         )
-        return _job(await self._call(_calls.submit_job(job, wait), deadline))
+        return self._answer(_calls.submit_job(job, wait), _job, deadline)
 
     async def get_job(self, key: str, *, wait: JobWait = "saved", deadline: Seconds | None = None) -> Job:
         """Reads a job. The answer reflects everything that was acknowledged before the call."""
@@ -184,14 +185,14 @@ class AsyncClient(QueueCalls):
             job = _job(await self._call(call, max(ends_at - time.monotonic(), 0)))
         return job
 
-    async def enqueue_many(
+    def enqueue_many(
         self,
         jobs: Iterable[JobSpec],
         *,
         wait: JobWait = "saved",
         deadline: Seconds | None = None,
         on_result: Callable[[int, Job | Error], None] | None = None,
-    ) -> list[Job]:
+    ) -> Coroutine[Any, Any, list[Job]]:
         """Submits many jobs at once, with one deadline, and returns them in order.
 
         They are independent: each has its own key, retries and result, as with `enqueue`. For all or nothing, put them
@@ -201,20 +202,18 @@ class AsyncClient(QueueCalls):
         Args:
             on_result: A plain function, called with each job's place in the batch and its result as that comes.
         """
-        return await self._call_many(jobs, lambda it: _calls.submit_job(it, wait), _job, deadline, on_result)
+        return self._call_many(jobs, lambda it: _calls.submit_job(it, wait), _job, deadline, on_result)
 
-    async def transact_many(
+    def transact_many(
         self,
         transactions: Iterable[TransactionSpec],
         *,
         wait: TransactionWait = "decided",
         deadline: Seconds | None = None,
         on_result: Callable[[int, Transaction | Error], None] | None = None,
-    ) -> list[Transaction]:
+    ) -> Coroutine[Any, Any, list[Transaction]]:
         """Submits many independent transactions at once, in the manner of `enqueue_many`."""
-        return await self._call_many(
-            transactions, lambda it: _calls.submit_transaction(it, wait), _transaction, deadline, on_result
-        )
+        return self._call_many(transactions, lambda it: _submission(it, wait), _transaction, deadline, on_result)
 
     async def get_jobs(
         self,
@@ -341,20 +340,23 @@ class AsyncClient(QueueCalls):
             raise result
         return result
 
+    async def _answer(self, call: Call, decode: Callable[[Reply], T], deadline: Seconds | None) -> T:
+        return decode(await self._call(call, deadline))
+
     async def _unary(
         self, method: str, subject: str, request: Message, response: type[M], deadline: Seconds | None
     ) -> M:
         """Calls one of the service's unary methods on the stream. An error is about the key or name `subject`."""
         return response.FromString((await self._call(_calls.unary(method, subject, request), deadline)).unary)
 
-    async def _call_many(
+    def _call_many(
         self,
         subjects: Iterable[S],
         encode: Callable[[S], Call],
         decode: Callable[[Reply], T],
         deadline: Seconds | None,
         on_result: Callable[[int, T | Error], None] | None,
-    ) -> list[T]:
+    ) -> Coroutine[Any, Any, list[T]]:
         if isinstance(subjects, str) or inspect.iscoroutinefunction(on_result):
             raise TypeError("a batch takes a list, and a plain function as on_result")
         calls: dict[int, Call] = {}
@@ -374,15 +376,39 @@ class AsyncClient(QueueCalls):
                 if on_result:
                     on_result(index, answers[index])
 
-        take(refused)
-        if calls:
-            await self._run(calls, deadline, take)
-        if any(isinstance(answer, Error) for answer in answers):
-            raise BatchError(answers)
-        return answers
+        async def run() -> list[T]:
+            take(refused)
+            if calls:
+                await self._run(calls, deadline, take)
+            if any(isinstance(answer, Error) for answer in answers):
+                raise BatchError(answers)
+            return answers
+
+        return run()
 
     async def _run(self, calls: dict[int, Call], deadline: Seconds | None, take: TakeResults) -> None:
         """Returns once `take` has had every call's result."""
+        owners = {
+            index: owner
+            for index, call in calls.items()
+            if call.completes and (owner := _completing.local.get(call.completes))
+        }
+        if not owners:
+            await self._send(calls, deadline, take)
+            return
+
+        def note_and_take(results: Results) -> None:
+            for index, result in results:
+                if index in owners:
+                    owners[index].note(calls[index].key, result if isinstance(result, Error) else result.transaction)
+            take(results)
+
+        barred = {index: refusal for index, owner in owners.items() if (refusal := owner.send(calls[index].key))}
+        take(list(barred.items()))
+        if allowed := {index: call for index, call in calls.items() if index not in barred}:
+            await self._send(allowed, deadline, note_and_take)
+
+    async def _send(self, calls: dict[int, Call], deadline: Seconds | None, take: TakeResults) -> None:
         if not _grpc.can_run():
             await self._remote.call(calls, time.monotonic() + self._within(deadline), take)
             return
@@ -417,6 +443,11 @@ class _BlockingCalls(AsyncClient):
 
     def _new_inbox(self) -> _thread.BlockingInbox[Any]:
         return _thread.BlockingInbox()
+
+
+def _submission(spec: TransactionSpec, wait: TransactionWait) -> Call:
+    _completing.begin(spec.completes)
+    return _calls.submit_transaction(spec, wait)
 
 
 def _transaction(reply: Reply) -> Transaction:

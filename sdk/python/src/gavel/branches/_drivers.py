@@ -8,9 +8,17 @@ from typing import Any, Literal, NoReturn, Protocol
 
 from .. import _thread
 from ..errors import Invalid
+from ._ownership import Fence, follow_entities
 from ._statements import has_rollback
 
 MYSQL_PACKAGES = ("pymysql", "MySQLdb", "aiomysql")
+_CONNECTIONS_METHODS = ("execute", "scalar", "exec_driver_sql", "begin", "begin_nested", "commit", "rollback", "close")
+_SESSIONS_METHODS = (
+    *("execute", "scalar", "scalars", "connection", "flush", "begin", "commit", "rollback", "close", "reset"),
+    *("add", "add_all", "delete", "delete_all", "merge", "merge_all", "expunge", "expunge_all", "expire", "expire_all"),
+    *("refresh", "bulk_save_objects", "bulk_insert_mappings", "bulk_update_mappings"),
+)
+"""Those of SQLAlchemy's through which a task can write, or disturb a transaction. The rest call these."""
 
 Database = Literal["postgresql", "mysql"]
 Execute = Callable[[str], Awaitable[object]]
@@ -19,6 +27,8 @@ Undo = Callable[[Execute], Coroutine[Any, Any, None]]
 
 class Driver(Protocol):
     """For a connection that blocks, these coroutines never yield."""
+
+    fence: Fence
 
     async def begin(self) -> Database:
         """Refuses a connection that cannot be a branch, and leaves that as it was.
@@ -53,7 +63,8 @@ class Driver(Protocol):
 
 def driver_for(connection: object, *, is_async: bool) -> Driver:
     def is_a(module: str, *classes: str) -> bool:
-        return module in sys.modules and any(isinstance(connection, getattr(sys.modules[module], it)) for it in classes)
+        # Another thread may still be importing the module.
+        return any(isinstance(connection, getattr(sys.modules.get(module), it, ())) for it in classes)
 
     joined: Any = connection
     if is_async:
@@ -75,8 +86,10 @@ def driver_for(connection: object, *, is_async: bool) -> Driver:
             return _Session(joined())
         if is_a("sqlalchemy.engine", "Connection"):
             return _Connection(joined)
-        if is_a("django.db.backends.base.base", "BaseDatabaseWrapper") or is_a("django.db", "ConnectionProxy"):
+        if is_a("django.db", "ConnectionProxy"):
             return _Django(sys.modules["django.db"].connections[joined.alias])
+        if is_a("django.db.backends.base.base", "BaseDatabaseWrapper"):
+            return _Django(joined)
         kinds = (
             "a Connection of psycopg, PyMySQL, mysqlclient or SQLAlchemy, a Session, or one of django.db.connections"
         )
@@ -167,6 +180,7 @@ class _Psycopg:
     def __init__(self, connection: Any) -> None:
         self._connection = connection
         self._guard = _Guard()
+        self.fence = Fence.around(connection, ("wait",))  # All that it sends goes through this, within its lock.
 
     async def begin(self) -> Database:
         _check_autocommit(self._connection)
@@ -253,6 +267,7 @@ class _Mysql:
     def __init__(self, connection: Any) -> None:
         self._connection = connection
         self._guard = _Guard()
+        self.fence = Fence.around(connection, ("query",))
 
     async def begin(self) -> Database:
         return "mysql"
@@ -289,12 +304,15 @@ class _Mysql:
 class _Connection:
     """SQLAlchemy's. `run_sync` is that of its asyncio wrapper, if it has one."""
 
+    _fenced: tuple[str, ...] = _CONNECTIONS_METHODS
+
     def __init__(self, owner: Any, run_sync: Any = None) -> None:
         self._owner = owner
         self._run_sync = run_sync
         self._connection = owner
         self._guard = _Guard()
         self._listeners: list[tuple[object, str, object]] = []
+        self.fence = Fence.around(owner, self._fenced)
 
     async def _run(self, step: Callable[[], object]) -> object:
         return await self._run_sync(lambda _: step()) if self._run_sync else step()
@@ -372,9 +390,11 @@ class _Connection:
 
 
 class _Session(_Connection):
+    _fenced = _SESSIONS_METHODS
     _prepared_state: object = None
 
     def _begin(self) -> None:
+        follow_entities(sys.modules["sqlalchemy.orm"].InstanceState)
         session = self._owner
         if session.new or session.deleted or any(map(session.is_modified, session.dirty)):
             raise _refuse("this session was changed before it was joined, which a fresh attempt would not repeat")
@@ -386,6 +406,19 @@ class _Session(_Connection):
         super().guard(undo)
         self._listen(self._owner, "before_commit", lambda _: self._guard.check())
         self._listen(self._owner, "after_begin", self._guard_successor)
+        self._connect = self._owner.connection
+        vars(self._owner)["connection"] = self._connect_as_joined
+
+    def _connect_as_joined(self, bind_arguments: object = None, execution_options: Any = None) -> object:
+        """SQLAlchemy would only warn, and go on at the weaker level."""
+        if (level := (execution_options or {}).get("isolation_level")) is not None:
+            raise _refuse(f"this session has been joined, so it is too late for {level}; ask for that before the join")
+        return self._connect(bind_arguments, execution_options)
+
+    def _stop_listening(self) -> None:
+        if self._listeners:
+            vars(self._owner)["connection"] = self._connect
+        super()._stop_listening()
 
     def _guard_successor(self, session: Any, transaction: object, connection: Any) -> None:
         """After a rollback, a session takes a new connection."""
@@ -436,8 +469,14 @@ class _Django:
         self._atomic = importlib.import_module("django.db.transaction").atomic(using=connection.alias)
         self._guard = _Guard()
         self._hooks: list[object] = []
+        self.fence = Fence.around(connection)  # Django itself keeps each to its thread.
 
     async def begin(self) -> Database:
+        connections, alias = sys.modules["django.db"].connections, self._connection.alias
+        if alias not in connections or connections[alias] is not self._connection:
+            raise _refuse(
+                f"Django's transactions cannot use this connection; join this thread's connections[{alias!r}]"
+            )
         self._connection.ensure_connection()
         self._database = _database_of(self._connection.connection)
         if not self._connection.get_autocommit():

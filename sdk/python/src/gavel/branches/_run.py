@@ -8,6 +8,7 @@ commits. Whatever is left undone, the adapters finish.
 import asyncio
 import contextlib
 import dataclasses
+import functools
 import inspect
 import random
 import time
@@ -19,6 +20,7 @@ from ..errors import Error, Invalid, NotFound, OutcomeUnknown, Refused, Unavaila
 from ..model import Part, Seconds, Transaction, TransactionSpec, new_key
 from ._branch import Branch, Continuity
 from ._drivers import ENDED_EARLY
+from ._ownership import Fence, follow_threads, within
 from .transaction import AsyncOpenTransaction, OpenTransaction
 
 if TYPE_CHECKING:
@@ -27,6 +29,7 @@ if TYPE_CHECKING:
 _FIRST_BACKOFF = 0.004
 _LONGEST_BACKOFF = 0.2
 _MOST_FLUSHES = 100
+_LOOK_EVERY = 0.001
 _SUPERSEDED = "attempt_superseded"
 """From the cluster, it means that an adapter has doomed the branches as orphans. The key is still free."""
 
@@ -39,8 +42,10 @@ class Run:
     traceparent: str | None
     deadline: Seconds | None
     is_async: bool
+    fences: set[Fence] = dataclasses.field(default_factory=set)
 
     async def until_outcome(self) -> Transaction:
+        follow_threads()
         ends_at = time.monotonic() + self.client._within(self.deadline)
         if earlier := await self._outcome_on_record():
             return earlier
@@ -51,7 +56,8 @@ class Run:
         while True:
             attempt = _Attempt(self)
             try:
-                return await attempt.run()
+                with within(attempt.scope):
+                    return await attempt.run()
             except Exception as failure:
                 if attempt.may_commit:
                     raise
@@ -73,6 +79,7 @@ class Run:
                         detail = "its branches were prepared for too long, and have been rolled back; try again"
                         raise Unavailable("conflict", detail, self.key or "") from failure
                     raise
+            attempt.withdraw_completion()
             await self._sleep(backoff * (0.5 + random.random() / 2))
             backoff = min(2 * backoff, _LONGEST_BACKOFF)
 
@@ -117,23 +124,47 @@ def _once_visible(transaction: Transaction) -> Transaction:
     raise OutcomeUnknown("outcome_unknown", detail, transaction.key)
 
 
+def _causes(failure: BaseException) -> list[BaseException]:
+    """The failure, and all that led to it: libraries wrap errors, and a `TaskGroup` gathers them."""
+    found = [failure]
+    for error in found:
+        members = getattr(error, "exceptions", None)
+        for it in error.__cause__, *(members if isinstance(members, tuple) else ()):
+            if isinstance(it, BaseException) and all(it is not known for known in found):
+                found.append(it)
+    return found
+
+
 class _Attempt:
     def __init__(self, run: Run) -> None:
         self._run = run
         cluster = run.client._link.onward
         kind = AsyncOpenTransaction if run.is_async else OpenTransaction
         link = run.client._link
-        self._tx = kind(cluster.cluster, cluster.identity, lambda: link.lineage, has_callers_key=run.key is not None)
-        self._branches: list[Branch] = self._tx._branches
+        self._pause = functools.partial(run._sleep, _LOOK_EVERY)
+        has_key = run.key is not None
+        self._tx = kind(
+            cluster.cluster, cluster.identity, lambda: link.lineage, run.fences, self._pause, has_callers_key=has_key
+        )
+        self.scope = self._tx._scope
         self.may_commit = False
         """It has been sent, and not refused."""
         self.is_doomed = False
+
+    @property
+    def _branches(self) -> list[Branch]:
+        return self._tx._branches
+
+    def withdraw_completion(self) -> None:
+        """Only the last attempt says whether the handler meant to complete its job."""
+        if self._tx._completing:
+            self._tx._completing.begun -= 1
 
     def has(self, continuity: Continuity) -> bool:
         return any(branch.continuity is continuity for branch in self._branches)
 
     def may_be_repeated(self, failure: Exception) -> bool:
-        is_conflict = any(branch.explains_as_conflict(failure) for branch in self._branches)
+        is_conflict = any(branch.explains_as_conflict(it) for it in _causes(failure) for branch in self._branches)
         return (self.is_doomed or is_conflict) and not self.has(Continuity.UNPROVEN)
 
     async def run(self) -> Transaction:
@@ -144,37 +175,53 @@ class _Attempt:
             is_committed = transaction.committed
             return transaction
         finally:
-            self._tx._is_open = False
-            # Every connection is released, even if a cancellation interrupts the release of another.
-            async with contextlib.AsyncExitStack() as releases:
-                for branch in reversed(self._branches) if is_committed else ():
-                    releases.push_async_callback(branch.run_hooks)
-                for branch in reversed(self._branches):
-                    releases.push_async_callback(branch.release, is_committed=is_committed)
-                if not self.may_commit:
-                    await self._roll_back()
+            self._tx._close()
+            try:
+                # What the function has left running can begin nothing more, but may be in the midst of a statement.
+                while self._tx._is_busy():
+                    await self._pause()
+            finally:
+                await self._release(is_committed=is_committed)
+
+    async def _release(self, *, is_committed: bool) -> None:
+        """Every connection is released, even if a cancellation interrupts the release of another."""
+        async with contextlib.AsyncExitStack() as releases:
+            for branch in reversed(self._branches) if is_committed else ():
+                releases.push_async_callback(branch.run_hooks)
+            releases.callback(self._tx._let_go)
+            for branch in reversed(self._branches):
+                releases.push_async_callback(branch.release, is_committed=is_committed)
+            if not self.may_commit:
+                await self._roll_back()
 
     async def _call_function(self) -> None:
-        returned = self._run.function(self._tx)
-        while self._run.is_async and inspect.isawaitable(returned):
-            returned = await returned
+        try:
+            with within(self._tx._function_scope):
+                returned = self._run.function(self._tx)
+                while self._run.is_async and inspect.isawaitable(returned):
+                    returned = await returned
+        finally:
+            self._tx._function_scope.end()
         if inspect.isawaitable(returned) or inspect.isgenerator(returned) or inspect.isasyncgen(returned):
             if inspect.iscoroutine(returned):
                 returned.close()
             raise TypeError("the function's body has not run; use no yield, and give an async def to an AsyncClient")
+        self._tx._check_whole()
         await self._flush()
-        self._tx._is_open = False
+        self._tx._close()
+        self._tx._check_whole()
 
     async def _flush(self) -> None:
         """An ORM's hooks may enqueue a job, join another shard, or write to one that has been flushed."""
         for _ in range(_MOST_FLUSHES):
-            if not any([await branch.flush() for branch in self._branches]):
+            # A hook's join lengthens this list as it is read.
+            if not any([await join.branch.flush() for join in self._tx._joins if join.branch]):
                 return
         raise Invalid("invalid", "the sessions' hooks keep writing to each other; have them stop")
 
     async def _commit(self) -> Transaction:
         run, branches = self._run, self._branches
-        name = self._tx._name_after(branches[0].shard) if branches else ""
+        name = self._tx._shared_name()
         parts = [Part(branch.shard, b"") for branch in branches]
         spec = TransactionSpec(
             parts, key=run.key, jobs=self._tx._jobs, completes=self._tx._completes, traceparent=run.traceparent
@@ -188,7 +235,8 @@ class _Attempt:
         try:
             transaction = await self._submit(call)
         except Error as error:
-            self.is_doomed = error.code == _SUPERSEDED
+            is_barred = self._tx._completing is not None and self._tx._completing.is_barred
+            self.is_doomed = error.code == _SUPERSEDED and not is_barred
             self.may_commit = not (self.is_doomed or isinstance(error, Refused))
             raise
         if transaction.state == "aborted":

@@ -13,7 +13,7 @@ from ..errors import Error, Invalid, KeyExpired, KeyReused, OutcomeUnknown
 from ..model import Transaction, new_key
 from ..v1 import exchange_pb2 as pb
 from ._docket import Ending
-from ._endings import after_error, clip, unworkable
+from ._endings import after_error, unworkable
 from .attempt import Attempt
 
 _ROUND = 60.0
@@ -86,7 +86,7 @@ def _names_unknown_shard(refusal: Error) -> bool:
 
 def _after_refusal(refusal: Error, attempt: Attempt, is_in_doubt: bool) -> Ending:
     if is_in_doubt and not isinstance(refusal, KeyReused):
-        return Ending(unknown=clip(f"a try of its Finish went unanswered, and the last got {refusal}"))
+        return Ending(unknown=_wire.clip(f"a try of its Finish went unanswered, and the last got {refusal}"))
     return after_error(unworkable(refusal) if isinstance(refusal, Invalid | KeyReused) else refusal, attempt)
 
 

@@ -194,6 +194,11 @@ class Docket:
         self.unsettled[ending.dispatch] = ending
         return True
 
+    def refuse_announced(self) -> None:
+        """For a worker that starts no more jobs, and may be gone before these arrive."""
+        for number in sorted(self._announced):
+            self._hold_unstarted(number)
+
     def _take_stop(self, number: int) -> None:
         if number in self._announced:
             self._hold_unstarted(number)

@@ -1,11 +1,11 @@
 """The ways in which a handler can end, and what is reported for each."""
 
 import logging
-import traceback
 from typing import Any
 
 from .. import _calls, _log, _wire, errors
 from .._calls import Call
+from .._wire import clip
 from ..model import Completion, TransactionSpec
 from ._docket import Ending
 from ._values import Suspects, check_none_is_dropped, check_work_is_done
@@ -34,7 +34,11 @@ def _judge(value: object, handler: Handler, attempt: Attempt, is_awaited: bool) 
         raise value  # type: ignore[misc]
     if not issubclass(type(value), Finish):
         suspects = check_work_is_done(value, handler, attempt, is_awaited=is_awaited)
-        return Ending(result=_encode_result(value)), suspects
+        if attempt._completing.begun and not attempt._completing.has_committed:
+            raise RuntimeError(
+                "the handler returned, but the transaction that was to complete its job has not committed"
+            )
+        return Ending(result=_wire.result(value)), suspects
 
     assert isinstance(value, Finish)
     suspects = check_work_is_done(value.result, handler, attempt, is_awaited=False)
@@ -42,7 +46,7 @@ def _judge(value: object, handler: Handler, attempt: Attempt, is_awaited: bool) 
         spec = TransactionSpec(
             value.parts,
             jobs=value.jobs,
-            completes=Completion(attempt.key, attempt.token, _encode_result(value.result)),
+            completes=Completion(attempt.key, attempt.token, value.result),
             vote_timeout=value.vote_timeout,
             traceparent=value.traceparent or attempt.traceparent,
         )
@@ -63,29 +67,10 @@ def after_error(error: BaseException, attempt: Attempt) -> Ending:
 
     _log.log(logging.WARNING, "attempt %d of job %r failed", attempt.number, attempt.key, error=error)
     members.sort(key=lambda member: not isinstance(member, PermanentFailure))
-    text = clip("; ".join(map(_describe, members[:_MOST_MEMBERS_NAMED])))
-    return Ending(permanent_error=text) if isinstance(members[0], PermanentFailure) else Ending(error=text)
-
-
-def clip(text: str) -> str:
-    """Fits any text into an ending."""
-    return text.encode(errors="replace")[: _wire.ERROR_BYTES].decode(errors="ignore")
-
-
-def _encode_result(result: object) -> bytes:
-    """Never fails, since the job's work is done.
-
-    In place of a result that cannot be kept it puts a note, which is not JSON, so that nothing takes it for the result.
-    """
-    try:
-        encoded = _wire.payload(result)
-    except Exception as error:
-        why = clip(_describe(error))
-    else:
-        if len(encoded) <= _wire.RESULT_BYTES:
-            return encoded
-        why = f"it has {len(encoded)} bytes, and the limit is {_wire.RESULT_BYTES}"
-    return f"gavel: result dropped: {why}".encode()
+    text = clip("; ".join(map(_wire.describe, members[:_MOST_MEMBERS_NAMED])))
+    if isinstance(members[0], PermanentFailure):
+        return Ending(permanent_error=text)
+    return Ending(unknown=text) if attempt._completing.undecided else Ending(error=text)
 
 
 def _flatten(error: BaseException) -> list[BaseException]:
@@ -109,7 +94,3 @@ def _snooze(snoozes: list[BaseException]) -> Ending:
         except (TypeError, ValueError, OverflowError):
             return Ending(error=f"a snooze's delay must be a time, not {delay!a:.100}")
     return Ending(snooze_ms=longest)
-
-
-def _describe(error: BaseException) -> str:
-    return "".join(traceback.format_exception_only(error)).strip()

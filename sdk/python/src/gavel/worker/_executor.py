@@ -20,10 +20,10 @@ from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any, Protocol, cast
 
-from .. import _log
+from .. import _completing, _log, _wire
 from . import _hooks
 from ._docket import Ending
-from ._endings import STOPPING, Outcome, after_error, after_return, clip
+from ._endings import STOPPING, Outcome, after_error, after_return
 from ._event_loop import Dismissal, Siblings
 from ._threads import Threads, helpers, note_helper, watch_pools
 from .attempt import Attempt, Handler, Hook
@@ -82,6 +82,7 @@ class Executor:
         if not self._has_had_a_job:
             self._has_had_a_job = True
             self.on_loop(self.siblings.watch)
+        _completing.local[attempt.key, attempt.token] = attempt._completing
         run = self._runs[id_] = _Run(id_, attempt, begin_by)
         if self._is_closed:
             self._refuse(run, STOPPING)
@@ -116,12 +117,15 @@ class Executor:
         self.close()
         self.siblings.close()
         try:
-            await wait_despite_cancellation(lambda: not self._runs, _END_WITHIN)
+            await wait_despite_cancellation(self.is_idle, _END_WITHIN)
         finally:
             self._threads.close()
             if left := sum(run.task is None or run.task.done() for run in list(self._runs.values())):
-                message = "%d cancelled handlers are still running, and will end with the process"
+                message = "%d cancelled handlers are still running, and keep their jobs until they or the process end"
                 _log.log(logging.WARNING, message, left)
+
+    def is_idle(self) -> bool:
+        return not self._runs
 
     async def join(self) -> None:
         """Waits for the handlers that are coroutines."""
@@ -152,7 +156,7 @@ class Executor:
 
     def _refuse(self, run: _Run, why: str) -> None:
         assert not run.has_begun
-        self._end(run, Ending(not_started=clip(why)))
+        self._end(run, Ending(not_started=_wire.clip(why)))
 
     def _end(self, run: _Run, outcome: Outcome | None) -> None:
         """The run is counted until its report is sent, so that a worker that is stopping does not leave without it.

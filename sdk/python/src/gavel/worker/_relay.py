@@ -12,7 +12,9 @@ one clock for both processes. Whether a handler has been called is no message: s
 | from the worker | |
 | --- | --- |
 | ended, complete, stopped | an ending; a transaction that is to be the ending; it has stopped as it was asked to |
-| alive, wind down, crashed, leave | |
+| alive, wind down, crashed | |
+| leave | it starts no more handlers, and has asked the rest to stop |
+| exit | its process is ending, and they with it |
 """
 
 import asyncio
@@ -47,7 +49,7 @@ LEAVE_WITHIN = 2.0
 _COMMIT_WITHIN = 1.0
 """How much of that time is for completing transactions."""
 _OVERDUE_AFTER = 3.0
-"""How long after its grace a worker's jobs are handed back for it. One that can run Python has done that itself."""
+"""How long after its grace a worker is made to leave. One that can run Python has done that itself."""
 
 
 @dataclass(eq=False)
@@ -62,6 +64,8 @@ class _Held:
     began_at: float | None = None
     """None until `_has_begun` finds that its handler has been called."""
     is_completing: bool = False
+    has_stopped: bool = False
+    """Its worker has stopped it unbidden, and has yet to say why."""
     is_timed_out: bool = False
     """The worker has been told so. An ending that crosses that word on its way still stands."""
     is_over: bool = False
@@ -97,20 +101,23 @@ class Relay:
         self._has_crashed = False
         """Nobody asked the worker to stop, so one of its jobs may be the cause."""
         self._has_left = False
-        """The worker has gone, has stopped its handlers, or is too busy to."""
+        """The worker has gone, has asked its handlers to stop, or is too busy to."""
+        self._has_exited = False
+        self._is_overdue = False
+        """Its grace is over, and it has not said that it is leaving."""
 
     async def run(self, connected: socket.socket, worker: int, signals: socket.socket | None) -> None:
         """Returns when the worker has closed the channel."""
         await self.channel.open(connected)
         shift = asyncio.create_task(self._run_shift())
-        tasks = [shift, asyncio.create_task(self._watch_worker())]
+        tasks = [shift, asyncio.create_task(self._watch_worker(worker))]
         if signals:
             tasks.append(asyncio.create_task(self._obey(worker, signals)))
         try:
             await self.channel.closed.wait()
             # A death that follows a signal is no fault of its jobs. One after a mere `shutdown` may be, every time.
             self._has_crashed |= not self._signalled.is_set() and not self._has_left
-            self._leave()
+            self._exit()
             await asyncio.wait([shift], timeout=LEAVE_WITHIN)
         finally:
             self.channel.close()
@@ -118,13 +125,16 @@ class Relay:
             for task in tasks:
                 task.cancel()
 
-    async def _watch_worker(self) -> None:
+    async def _watch_worker(self, worker: int) -> None:
         while True:
             await asyncio.sleep(_LOOK_EVERY)
             is_busy = time.monotonic() > self._alive_at + _BUSY_AFTER
             self._shift.set_busy(is_busy)
             if is_busy:
                 self._take_back_unbegun(self._by_id.values(), "the worker was too busy to start it")
+            # It was signalled to stop and cannot, and only its end lets its jobs be handed back.
+            if is_busy and self._is_overdue and self._signalled.is_set() and self._by_id and worker == os.getppid():
+                os.kill(worker, signal.SIGKILL)
             # Handlers that were told to stop, and hang, would otherwise hold up a shutdown until they are revoked.
             if self._shift.is_winding_down and self._by_id and all(it.is_told_to_stop for it in self._by_id.values()):
                 self.channel.send("dismiss")
@@ -156,9 +166,10 @@ class Relay:
                 self._take_transaction(held, call)
             case "stopped", id_ if held := self._by_id.get(id_):
                 # If the worker stopped it unbidden, it is leaving, and `_leave` knows whether that is free.
-                if held.is_told_to_stop:
-                    self._end(held, Ending(stopped={}))
+                if held.is_told_to_stop or self._has_left:
+                    self._give_up(held)
                 else:
+                    held.has_stopped = True
                     held.replace_pending(None)
             case ("alive",):
                 self._alive_at = time.monotonic()
@@ -167,7 +178,10 @@ class Relay:
             case ("crashed",):
                 self._has_crashed = True
             case ("leave",):
+                self._is_overdue = False
                 self._leave()
+            case ("exit",):
+                self._exit()
 
     def _start(self, dispatch: pb.Dispatch, attempt: Attempt) -> None:
         id_ = next(filter(self._has_free_cell, itertools.islice(self._next_id, self._permits.cells)), None)
@@ -273,27 +287,38 @@ class Relay:
 
     def _wind_down(self) -> None:
         if self._grace is not None and not self._shift.is_winding_down:
-            asyncio.get_running_loop().call_later(self._grace + _OVERDUE_AFTER, self._leave)
+            asyncio.get_running_loop().call_later(self._grace + _OVERDUE_AFTER, self._leave_for_it)
         self._shift.wind_down()
+
+    def _leave_for_it(self) -> None:
+        self._is_overdue = not self._has_left
+        self._leave()
+
+    def _exit(self) -> None:
+        self._has_exited = True
+        self._leave()
 
     def _leave(self) -> None:
         self._has_left = True
-        self._shift.wind_down()
+        self._shift.leave()
         withdrawn = self._withdraw_permits(self._by_id.values())
         asyncio.get_running_loop().call_later(SEEN_WITHIN, self._give_up_handlers, withdrawn)
 
     def _give_up_handlers(self, withdrawn: list[_Held]) -> None:
+        """One that still runs keeps its job, or that job and its key's next would run beside it."""
         self._end_unbegun(withdrawn, STOPPING)
         for held in [held for held in self._by_id.values() if not held.is_completing]:
-            self._give_up(held)
-        asyncio.get_running_loop().call_later(_COMMIT_WITHIN, self._give_up_all)
+            if held.has_stopped or self._has_exited:
+                self._give_up(held)
+            else:
+                self.channel.send("stop", held.id)
+        asyncio.get_running_loop().call_later(_COMMIT_WITHIN, self._give_up_completions)
 
-    def _give_up_all(self) -> None:
-        for held in list(self._by_id.values()):
+    def _give_up_completions(self) -> None:
+        for held in [held for held in self._by_id.values() if held.is_completing]:
             self._give_up(held)
 
     def _give_up(self, held: _Held) -> None:
-        self.channel.send("stop", held.id)
         if held.is_told_to_stop:
             self._end(held, Ending(stopped={}))
         elif self._has_crashed:

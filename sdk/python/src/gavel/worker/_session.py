@@ -4,6 +4,7 @@ It has two threads of its own, which run none of the program's code: one reads, 
 """
 
 import asyncio
+import atexit
 import contextlib
 import logging
 import os
@@ -14,7 +15,7 @@ import sys
 import threading
 from collections import deque
 from collections.abc import Iterator
-from concurrent.futures import Future
+from concurrent.futures import Future, wait
 from typing import Any
 
 from .. import _grpc, _log, _thread
@@ -73,8 +74,20 @@ class Session:
         self._send("crashed")
 
     def leave(self) -> None:
-        """Gives up the jobs that are left, whose handlers have been stopped."""
+        """Gives up each job that is left, once its handler has stopped."""
         self._send("leave")
+
+    def linger(self) -> None:
+        """In place of `close`, while handlers still run: it ends with the last of them, or with the process."""
+        worker = os.getpid()
+
+        def hand_back() -> None:
+            if os.getpid() == worker:
+                self._send("exit")
+                wait([self.over], _relay.LEAVE_WITHIN)
+
+        atexit.register(hand_back)
+        self.over.add_done_callback(lambda _: atexit.unregister(hand_back))
 
     def close(self) -> None:
         self._is_closed = True

@@ -28,6 +28,7 @@ class Shift:
         """In seconds. It is a guess until a session opens."""
         self._heartbeat_every = 1.0
         self.is_winding_down = False
+        self._is_leaving = False
         self._is_busy = False
         self._is_open = False
         """Whether the latest claim has been granted."""
@@ -69,6 +70,13 @@ class Shift:
             self.is_winding_down = True
             self._claim()
             self._changed.set()
+
+    def leave(self) -> None:
+        """Also gives back the jobs that are still on their way."""
+        self.wind_down()
+        self._is_leaving = True
+        self._docket.refuse_announced()
+        self._report(self._docket.take_unreported())
 
     def set_busy(self, is_busy: bool) -> None:
         """A worker that is busy keeps its jobs, and asks for no others."""
@@ -119,6 +127,8 @@ class Shift:
         self._is_open |= self._claimant.is_latest(opened)
         self.lease = opened.lease_ms / 1000
         self._heartbeat_every = self.lease / _HEARTBEATS_PER_LEASE
+        if self._is_leaving:
+            self._docket.refuse_announced()
         self._docket.take_unreported()
         self._report(list(self._docket.unsettled.values()))
         if opened.invites_to_end_attempts and self._claimant.is_latest(opened):

@@ -69,7 +69,7 @@ class Suspects:
 _NO_SUSPECTS = Suspects([])
 
 
-def check_work_is_done(result: object, handler: Handler, attempt: Attempt, *, is_awaited: bool) -> Suspects:
+def check_work_is_done(result: object, handler: Handler | None, attempt: Attempt, *, is_awaited: bool) -> Suspects:
     """Raises `PermanentFailure` if the result is, or holds, work that has not been done.
 
     Nothing shows whether a lazy iterator is work, as `map(send, users)` is, or data, as `Path.glob` is. So it is run.
@@ -117,7 +117,7 @@ def check_none_is_dropped(suspects: Suspects) -> None:
         raise PermanentFailure(f"the handler's work is not done: its result holds {suspects.dropped[0]}")
 
 
-def _search(roots: list[object], handler: Handler, attempt: Attempt) -> Signs:
+def _search(roots: list[object], handler: Handler | None, attempt: Attempt) -> Signs:
     signs: Signs = []
     found = {id(root): root for root in roots}
     unvisited = deque(found.values())
@@ -135,7 +135,7 @@ def _search(roots: list[object], handler: Handler, attempt: Attempt) -> Signs:
     return signs
 
 
-def _certain_sign(value: Any, handler: Handler, attempt: Attempt) -> str | None:
+def _certain_sign(value: Any, handler: Handler | None, attempt: Attempt) -> str | None:
     # Tests go by `type`, since `isinstance` would run the code of a lazy proxy.
     kind = type(value)
     if issubclass(kind, _SIGNALS):
@@ -182,11 +182,11 @@ def _is_unfinished(value: Any) -> bool:
     return issubclass(kind, Awaitable) and kind is not types.CoroutineType
 
 
-def _is_unrun_handler(frame: types.FrameType | None, handler: Handler, attempt: Attempt) -> bool:
+def _is_unrun_handler(frame: types.FrameType | None, handler: Handler | None, attempt: Attempt) -> bool:
     if frame is None or frame.f_code.co_name == "<genexpr>":
         return False
     # Behind a decorator that cannot be unwrapped, the handler shows only by having been given the attempt.
-    is_handlers_code = frame.f_code is getattr(inspect.unwrap(handler), "__code__", None)
+    is_handlers_code = frame.f_code is getattr(handler and inspect.unwrap(handler), "__code__", None)
     return is_handlers_code or any(value is attempt for value in frame.f_locals.values())
 
 
@@ -196,7 +196,10 @@ def _members(value: Any) -> Iterable[object] | None:
     if issubclass(kind, dict):
         return [*dict.keys(value), *dict.values(value)]
     if issubclass(kind, list | tuple | set | frozenset | deque):
-        return list(value)
+        try:
+            return list(value)
+        except Exception:  # It loads lazily, or another thread is changing it. That is no sign of undone work.
+            return []
     return None
 
 

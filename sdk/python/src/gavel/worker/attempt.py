@@ -1,5 +1,6 @@
 """What a handler is given, and the ways in which it can end."""
 
+import functools
 import json
 import threading
 from collections.abc import Callable, Iterable
@@ -7,6 +8,7 @@ from contextlib import AbstractAsyncContextManager, AbstractContextManager
 from dataclasses import dataclass, field
 from typing import Any
 
+from .._completing import Completing
 from ..model import JobSpec, Part, Seconds
 
 
@@ -32,6 +34,10 @@ class Attempt:
     def json(self) -> Any:
         """The payload, or None if there is none."""
         return json.loads(self.payload or "null")
+
+    @functools.cached_property
+    def _completing(self) -> Completing:
+        return Completing(self.cancelled)
 
 
 Handler = Callable[[Attempt], object]

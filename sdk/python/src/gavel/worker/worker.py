@@ -149,15 +149,24 @@ class Worker:
         _event_loop.watch_for_a_crash(executor.dismissal, session.blame_jobs, may_be_cancelled=not owns_loop)
         session.open(executor)
         async with contextlib.AsyncExitStack() as last_first:
+            last_first.push_async_callback(_end_session, session, executor)
             last_first.push_async_callback(executor.join)
-            last_first.callback(session.close)
-            last_first.push_async_callback(wait_despite_cancellation, session.over.done, _HAND_BACK_WITHIN)
             last_first.callback(session.leave)
             last_first.push_async_callback(executor.stop_all)
             last_first.callback(self.shutdown)
             await executor.dismissal
         if session.over.done():
             session.over.result()
+
+
+async def _end_session(session: Session, executor: Executor) -> None:
+    if not executor.is_idle():
+        session.linger()
+        return
+    try:
+        await wait_despite_cancellation(session.over.done, _HAND_BACK_WITHIN)
+    finally:
+        session.close()
 
 
 def _is_in_a_pools_import() -> bool:
