@@ -253,6 +253,19 @@ def test_a_branch_has_the_isolation_that_was_asked_for(bank: Bank, control: gave
         assert control.run_transaction(in_time).applied
 
 
+def test_a_lock_that_comes_too_late_for_the_snapshot_is_refused(bank: Bank, control: gavel.Client) -> None:
+    def run(*statements: str) -> None:
+        control.run_transaction(lambda tx: [tx.join(bank.a.shard, a).execute(sql) for sql in statements])
+
+    with bank.a.connect() as a:
+        run("LOCK ledger", insert("read committed"))
+        a.isolation_level = psycopg.IsolationLevel.REPEATABLE_READ
+        run(insert("queried first"), "LOCK ledger")
+        with pytest.raises(gavel.Invalid, match="lock tables at READ COMMITTED"):
+            run("SET LOCAL work_mem = '1MB'", "-- One at a time.\nLOCK ledger", insert("stale"))
+    assert bank.a.ledger() == ["read committed", "queried first"]
+
+
 def test_django_joins_no_other_connection_than_it_is_given(bank: Bank, cluster: Cluster) -> None:
     program = f"""if True:
         import django, gavel, pytest

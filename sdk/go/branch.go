@@ -145,7 +145,8 @@ func (tx *Tx) Join(ctx context.Context, shard string, db *sql.DB, options *sql.T
 	if err != nil {
 		return nil, err
 	}
-	joined, database := &querier{tx: tx, conn: conn, screen: harmless}, database(&postgresBranch{})
+	postgres := &postgresBranch{}
+	joined, database := &querier{tx: tx, conn: conn, screen: postgres.screen}, database(postgres)
 	if found, err := isMySQL(ctx, db, conn); err != nil {
 		_ = conn.Close()
 		return nil, err
@@ -189,7 +190,7 @@ func JoinPgx[Tag any](ctx context.Context, tx *Tx, shard string, conn PgxConn[Ta
 			_ = conn.Close(ctx)
 		}
 	}
-	return tx.join(ctx, &branch{shard: shard, exec: exec, release: release, database: &postgresBranch{}}, options)
+	return tx.join(ctx, &branch{shard: shard, exec: exec, release: release, database: &postgresBranch{hidesSQL: true}}, options)
 }
 
 func (tx *Tx) join(ctx context.Context, b *branch, options *sql.TxOptions) error {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"reflect"
 	"strings"
+	"sync/atomic"
 )
 
 const (
@@ -21,6 +22,13 @@ const (
 	promiseProof = "SET LOCAL gavel.awaits_standbys = on"
 	proof        = "DO $$ BEGIN IF pg_catalog.current_setting('synchronous_standby_names') <> '' " +
 		"THEN PERFORM gavel.await_standbys(); END IF; END $$"
+
+	// The join has taken the snapshot, so at these levels the branch would not see what a lock's last holder wrote.
+	checkLock = "DO $$ BEGIN IF pg_catalog.current_setting('transaction_isolation') IN ('repeatable read', 'serializable') " +
+		"THEN IF %s THEN RAISE 'the join took the snapshot before LOCK TABLE was granted; lock tables at READ COMMITTED' " +
+		"USING ERRCODE = 'GV100'; END IF; END IF; END $$; "
+	holdsTableLock = "EXISTS (SELECT FROM pg_catalog.pg_locks WHERE pid = pg_catalog.pg_backend_pid() AND " +
+		"locktype = 'relation' AND mode IN ('ShareLock', 'ShareRowExclusiveLock', 'ExclusiveLock', 'AccessExclusiveLock'))"
 
 	noSuchCursor      = "34000"
 	noSuchSavepoint   = "3B001"
@@ -42,6 +50,29 @@ var (
 
 type postgresBranch struct {
 	gid string // the name that it is prepared under, as SQL
+	// hidesSQL says that the function's statements do not pass through screen.
+	hidesSQL bool
+	first    atomic.Pointer[string] // see firstOf
+}
+
+// screen returns the SQL to send for one of the function's queries.
+func (p *postgresBranch) screen(query string) string {
+	if p.first.Load() == nil {
+		if first := firstOf(query); first != "" {
+			p.first.CompareAndSwap(nil, &first)
+		}
+	}
+	return harmless(query)
+}
+
+// lockCheck returns the SQL, if any, that refuses a LOCK which has come too late for the snapshot.
+func (p *postgresBranch) lockCheck() string {
+	if first := p.first.Load(); first != nil && *first == "lock" {
+		return fmt.Sprintf(checkLock, "true")
+	} else if p.hidesSQL {
+		return fmt.Sprintf(checkLock, holdsTableLock)
+	}
+	return ""
 }
 
 func (p *postgresBranch) owner(tx *Tx, b *branch) string {
@@ -55,7 +86,7 @@ func (p *postgresBranch) begin(ctx context.Context, tx *Tx, b *branch, isolation
 
 func (p *postgresBranch) prepare(ctx context.Context, tx *Tx, b *branch, place int) error {
 	p.gid = literal(fmt.Sprintf("gavel-branch:%d:%s", place, tx.name))
-	mark := fmt.Sprintf("SELECT gavel.mark_branch(%s, %s)", p.owner(tx, b), literal(tx.name))
+	mark := p.lockCheck() + fmt.Sprintf("SELECT gavel.mark_branch(%s, %s)", p.owner(tx, b), literal(tx.name))
 	err := b.exec(ctx, fmt.Sprintf("%s; %s; %s; PREPARE TRANSACTION %s; %s", closeGuard, promiseProof, mark, p.gid, proof))
 	// Any other error of the server's comes after the cursor has been found.
 	if state := sqlState(err); err == nil || (state != "" && state != noSuchCursor && state != failedTransaction) {

@@ -5,6 +5,7 @@ package gavel
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -49,4 +50,20 @@ func harmless(sql string) string {
 			return sql
 		}
 	}
+}
+
+// firstOf returns the first word of the first statement that would take a snapshot, or is a LOCK, if there is one.
+func firstOf(sql string) string {
+	rest, isFirstWord := strings.ToLower(sql), true
+	for found := token.FindStringIndex(rest); found != nil; found = token.FindStringIndex(rest) {
+		next := rest[found[0]:found[1]]
+		rest = rest[found[1]:]
+		if next[0] == '-' || next[0] == '/' {
+			continue
+		} else if isFirstWord && !slices.Contains([]string{";", "set", "show", "savepoint", "release"}, next) {
+			return next
+		}
+		isFirstWord = next == ";"
+	}
+	return ""
 }

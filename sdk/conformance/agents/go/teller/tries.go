@@ -49,6 +49,21 @@ func tries(client *gavel.Client) {
 		return nil
 	})
 
+	const lock = "/* one at a time */ SET LOCAL work_mem = '1MB'; LOCK ledger IN EXCLUSIVE MODE"
+	pool, conn := must(sql.Open("pgx", os.Args[2])), must(pgx.Connect(ctx, os.Args[2]))
+	for _, level := range []sql.IsolationLevel{sql.LevelReadCommitted, sql.LevelRepeatableRead} {
+		options := &sql.TxOptions{Isolation: level}
+		run("a lock at "+level.String(), func(tx *gavel.Tx) error {
+			_, err := must(tx.Join(ctx, os.Args[1], pool, options)).ExecContext(ctx, lock)
+			return err
+		})
+		run("pgx's lock at "+level.String(), func(tx *gavel.Tx) error {
+			must(0, gavel.JoinPgx(ctx, tx, os.Args[1], conn, options))
+			_, err := conn.Exec(ctx, lock)
+			return err
+		})
+	}
+
 	// As a goroutine that the function has left might, this writes on the first shard once that has committed.
 	var late func()
 	config := must(pgx.ParseConfig(os.Args[4]))
@@ -59,7 +74,7 @@ func tries(client *gavel.Client) {
 	})
 	run("late writes", func(tx *gavel.Tx) error {
 		const insert = "INSERT INTO ledger (key) VALUES ('late') RETURNING id"
-		a := must(tx.Join(ctx, os.Args[1], must(sql.Open("pgx", os.Args[2])), nil))
+		a := must(tx.Join(ctx, os.Args[1], pool, nil))
 		statement := must(a.PrepareContext(ctx, insert))
 		late = func() {
 			_, execErr := a.ExecContext(ctx, insert)

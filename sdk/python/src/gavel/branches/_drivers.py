@@ -3,13 +3,13 @@
 import contextlib
 import importlib
 import sys
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine, Iterator
 from typing import Any, Literal, NoReturn, Protocol
 
 from .. import _thread
 from ..errors import Invalid
 from ._ownership import Fence, follow_entities
-from ._statements import has_rollback
+from ._statements import has_rollback, locks_first
 
 MYSQL_PACKAGES = ("pymysql", "MySQLdb", "aiomysql")
 _CONNECTIONS_METHODS = ("execute", "scalar", "exec_driver_sql", "begin", "begin_nested", "commit", "rollback", "close")
@@ -51,6 +51,9 @@ class Driver(Protocol):
     async def flush(self) -> bool:
         """Runs all that the library would run before a commit. Returns whether a hook may have run."""
 
+    def has_locked_first(self) -> bool:
+        """Whether the function began with PostgreSQL's LOCK, and so expects a snapshot from after that."""
+
     async def execute_alone(self, sql: str) -> None:
         """Runs one statement outside any transaction."""
 
@@ -71,6 +74,7 @@ def driver_for(connection: object, *, is_async: bool) -> Driver:
         if is_a("psycopg", "AsyncConnection"):
             return _AsyncPsycopg(joined)
         if is_a("sqlalchemy.ext.asyncio", "AsyncSession"):
+            _check_commit_method(joined, sys.modules["sqlalchemy.ext.asyncio"].AsyncSession)
             return _Session(joined.sync_session, joined.run_sync)
         if is_a("sqlalchemy.ext.asyncio", "AsyncConnection"):
             return _Connection(joined.sync_connection, joined.run_sync)
@@ -104,11 +108,17 @@ def _refuse_commit() -> NoReturn:
     raise _refuse("a branch cannot commit by itself; leave the commit to Gavel")
 
 
+def _check_commit_method(session: Any, base: Any) -> None:
+    if type(session).commit is not base.commit:
+        raise _refuse(f"{type(session).__name__}.commit would come too late for the branch; use a before_commit hook")
+
+
 class _Guard:
     """Refuses what would end a branch, or follow its end. A function that swallows the refusal still fails."""
 
     def __init__(self) -> None:
         self._is_ended = False
+        self.locks_first: bool | None = None
 
     def note_ending(self) -> None:
         self._is_ended = True
@@ -121,7 +131,16 @@ class _Guard:
         is_postgres = hasattr(raw, "pgconn")  # MySQL refuses all this by itself.
         if is_postgres and (not raw.pgconn.transaction_status or (isinstance(sql, str) and has_rollback(sql))):
             self.note_ending()
+        if is_postgres and self.locks_first is None and isinstance(sql, str):
+            self.locks_first = locks_first(sql)
         self.check()
+
+
+class _Guarded:
+    _guard: _Guard
+
+    def has_locked_first(self) -> bool:
+        return bool(self._guard.locks_first)
 
 
 def _run_directly(raw: Any, undo: Undo) -> None:
@@ -147,13 +166,26 @@ def _database_of(raw: Any) -> Database:
 
 
 def _is_mysql(raw: object) -> bool:
-    return any(kind.__module__.partition(".")[0] in MYSQL_PACKAGES for kind in type(raw).__mro__)
+    # A tracing library's proxy has a type of its own, and the connection's class.
+    return any(kind.__module__.partition(".")[0] in MYSQL_PACKAGES for kind in raw.__class__.__mro__)
 
 
 def _check_autocommit(raw: Any) -> None:
     """`XA START` begins a transaction in either mode, so this is only for PostgreSQL."""
-    if raw.autocommit:
+    if raw.autocommit and not raw.closed:  # One that was lost at its commit is left to raise its driver's error.
         raise _refuse("this connection is in autocommit, so each statement would commit alone; turn autocommit off")
+
+
+@contextlib.contextmanager
+def _unprepared(raw: Any) -> Iterator[None]:
+    if (threshold := getattr(raw, "prepare_threshold", None)) is None:
+        yield
+        return
+    raw.prepare_threshold = None
+    try:
+        yield
+    finally:
+        raw.prepare_threshold = threshold
 
 
 def _first_value(cursor: Any) -> object:
@@ -176,7 +208,7 @@ def _execute_alone(raw: Any, sql: str, database: Database) -> None:
             raw.close()
 
 
-class _Psycopg:
+class _Psycopg(_Guarded):
     def __init__(self, connection: Any) -> None:
         self._connection = connection
         self._guard = _Guard()
@@ -184,6 +216,8 @@ class _Psycopg:
 
     async def begin(self) -> Database:
         _check_autocommit(self._connection)
+        if self._connection._num_transactions:
+            raise _refuse(_WITHIN_A_BLOCK)
         vars(self._connection).update(commit=_refuse_commit, transaction=self._savepoint)
         return "postgresql"
 
@@ -226,7 +260,8 @@ class _Psycopg:
 
     async def release(self, *, is_committed: bool) -> None:
         self._allow_commits()
-        self._connection.rollback()
+        if not self._connection.closed:
+            self._connection.rollback()
 
     async def run_hooks(self) -> None:
         pass
@@ -258,10 +293,11 @@ class _AsyncPsycopg(_Psycopg):
 
     async def release(self, *, is_committed: bool) -> None:
         self._allow_commits()
-        await self._connection.rollback()
+        if not self._connection.closed:
+            await self._connection.rollback()
 
 
-class _Mysql:
+class _Mysql(_Guarded):
     """PyMySQL's connection, or mysqlclient's."""
 
     def __init__(self, connection: Any) -> None:
@@ -301,7 +337,7 @@ class _Mysql:
         pass
 
 
-class _Connection:
+class _Connection(_Guarded):
     """SQLAlchemy's. `run_sync` is that of its asyncio wrapper, if it has one."""
 
     _fenced: tuple[str, ...] = _CONNECTIONS_METHODS
@@ -318,6 +354,10 @@ class _Connection:
         return await self._run_sync(lambda _: step()) if self._run_sync else step()
 
     def _begin(self) -> None:
+        if self._owner._trans_context_manager or self._owner.in_nested_transaction():
+            raise _refuse(_WITHIN_A_BLOCK)
+        # After a loss, the library would take another from its pool, which has no branch.
+        self._raw = self._connection.connection.dbapi_connection
         self._database = _database_of(self._connection.connection.driver_connection)
         if self._database == "postgresql":
             _check_autocommit(self._connection.connection.driver_connection)
@@ -348,14 +388,17 @@ class _Connection:
         """A session rolls back by itself when a flush fails."""
         self._guard.note_ending()
         with contextlib.suppress(Exception):
-            _run_directly(connection.connection.dbapi_connection, self._undo)
+            _run_directly(self._raw, self._undo)
 
     async def run_directly(self, undo: Undo) -> None:
-        await self._run(lambda: _run_directly(self._connection.connection.dbapi_connection, undo))
+        await self._run(lambda: _run_directly(self._raw, undo))
 
     async def execute(self, sql: str) -> object:
         def run() -> object:
-            result = self._connection.exec_driver_sql(sql, execution_options={"no_parameters": True})
+            # Several statements in one can be neither prepared nor streamed.
+            options = {"no_parameters": True, "stream_results": False, "yield_per": None}
+            with _unprepared(self._connection.connection.driver_connection):
+                result = self._connection.exec_driver_sql(sql, execution_options=options)
             return result.scalar() if result.returns_rows else None
 
         return await self._run(run)
@@ -365,7 +408,7 @@ class _Connection:
         return False
 
     async def execute_alone(self, sql: str) -> None:
-        await self._run(lambda: _execute_alone(self._connection.connection.dbapi_connection, sql, self._database))
+        await self._run(lambda: _execute_alone(self._raw, sql, self._database))
 
     async def release(self, *, is_committed: bool) -> None:
         self._stop_listening()
@@ -396,6 +439,7 @@ class _Session(_Connection):
     def _begin(self) -> None:
         follow_entities(sys.modules["sqlalchemy.orm"].InstanceState)
         session = self._owner
+        _check_commit_method(session, sys.modules["sqlalchemy.orm"].Session)
         if session.new or session.deleted or any(map(session.is_modified, session.dirty)):
             raise _refuse("this session was changed before it was joined, which a fresh attempt would not repeat")
         self._connection = session.connection()
@@ -439,12 +483,16 @@ class _Session(_Connection):
             self._transaction._prepare_impl()
             # Another session's hooks may still write here.
             self._prepared_state, self._transaction._state = self._transaction._state, active
+        self._check_binds()
+
+    def _check_binds(self) -> None:
         if any(used[0] is not self._connection for used in self._transaction._connections.values()):
             raise _refuse("this session has used several databases; join a session of its own for each")
 
     async def flush(self) -> bool:
         session = self._owner
         if self._prepared_state and not (session.new or session.deleted or session.dirty):
+            self._check_binds()  # Another session's hook may have run a statement here.
             return False
         await self._run(self._flush)
         return True
@@ -459,11 +507,21 @@ class _Session(_Connection):
         await self._end(is_committed=True)
 
     def _finish_commit(self) -> None:
+        # The branch has committed even if its connection has since been lost, so that must not look like a rollback.
+        used = self._transaction._connections
+        connection, transaction, is_sessions, closes = used[self._connection]
+        if is_sessions:
+            try:
+                transaction.commit()
+            except Exception:
+                connection.invalidate()
+                connection.rollback()
+            used.update(dict.fromkeys(used, (connection, transaction, False, closes)))
         self._transaction._state = self._prepared_state
         super()._finish_commit()
 
 
-class _Django:
+class _Django(_Guarded):
     def __init__(self, connection: Any) -> None:
         self._connection = connection
         self._atomic = importlib.import_module("django.db.transaction").atomic(using=connection.alias)
@@ -510,14 +568,18 @@ class _Django:
     async def release(self, *, is_committed: bool) -> None:
         with contextlib.suppress(ValueError):
             self._connection.execute_wrappers.remove(self._check_statement)
-        hooks, self._connection.run_on_commit = self._connection.run_on_commit, []
+        self._hooks, self._connection.run_on_commit = self._connection.run_on_commit, []
         self._connection.set_rollback(not is_committed)
-        self._atomic.__exit__(None, None, None)
-        self._hooks = hooks
+        try:
+            self._atomic.__exit__(None, None, None)
+        except Exception:  # It has been lost, and would stay out of autocommit. Django connects again at its next use.
+            with contextlib.suppress(Exception):
+                self._connection.close()
 
     async def run_hooks(self) -> None:
         self._connection.run_on_commit = self._hooks
         self._connection.run_and_clear_commit_hooks()
 
 
+_WITHIN_A_BLOCK = "a `with` block or a savepoint owns this connection's transaction; join it outside that"
 ENDED_EARLY = "a joined connection's transaction was ended early; raise an exception to roll back, and never commit"

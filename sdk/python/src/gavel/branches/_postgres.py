@@ -15,6 +15,11 @@ _PROOF = (
     "THEN PERFORM gavel.await_standbys(); END IF; END $$"
 )
 """A prepare succeeds even if its wait for the synchronous standbys is cancelled."""
+_CHECK_LOCK = (
+    "DO $$ BEGIN IF pg_catalog.current_setting('transaction_isolation') IN ('repeatable read', 'serializable') THEN "
+    "RAISE 'the join took the snapshot before LOCK TABLE was granted; lock tables at READ COMMITTED' "
+    "USING ERRCODE = 'GV100'; END IF; END $$"
+)
 _NO_CURSOR, _NO_SAVEPOINT, _NO_TRANSACTION, _FAILED_TRANSACTION = "34000", "3B001", "25P01", "25P02"
 _NO_ADAPTER = "this database takes no branches; check the connection, and start shard {shard!r} there with --branches"
 _CURES_AT_JOIN = {
@@ -50,12 +55,16 @@ class PostgresBranch(Branch):
         self._needs_undo = True
 
     async def prepare(self, name: str, place: int) -> None:
+        if self._driver.has_locked_first():
+            await self._execute(_CHECK_LOCK, {})
         gid = _literal(f"gavel-branch:{place}:{name}")
         mark = f"{_PROMISE_PROOF}; SELECT gavel.mark_branch({self._arguments()}, {_literal(name)})"
         # A library may roll back as soon as this fails, when the savepoint may rightly be gone.
         self._prepared_as, self._needs_undo = gid, False
         try:
-            await self._execute(f"CLOSE {_GUARD}; {mark}; PREPARE TRANSACTION {gid}; {_PROOF}", {_NO_CURSOR: ENDED_EARLY})
+            await self._execute(
+                f"CLOSE {_GUARD}; {mark}; PREPARE TRANSACTION {gid}; {_PROOF}", {_NO_CURSOR: ENDED_EARLY}
+            )
         except Exception as error:
             state = _state(error)
             if state in (_FAILED_TRANSACTION, _NO_CURSOR):
