@@ -9,7 +9,7 @@ import pytest
 
 import gavel
 from gavel.v1 import exchange_pb2 as pb
-from rig import BUILT, LEASE, PATIENCE, Agent, Cluster, Proxy, Sdk, Stream, state_after, until
+from rig import AGENTS, BUILT, LEASE, PATIENCE, Agent, Cluster, Proxy, Sdk, Stream, state_after, until
 from test_endings import endings
 
 
@@ -36,6 +36,26 @@ def test_a_job_that_never_reached_a_stopping_worker_is_not_started(
     stream.flowing.set()
 
     assert worker.exit() == "shutdown" and worker.said("started") == [witness]
+    until("the jobs are taken back", lambda: all(control.get_job(key).state != "running" for key in keys))
+    assert [control.get_job(key).state for key in keys] == ["waiting"] * 3
+
+
+@pytest.mark.parametrize("grace", [{}, {"GRACE_MS": "50"}], ids=["no-grace", "grace"])
+@pytest.mark.parametrize("sdk", [it for it in AGENTS if it not in ("java", "typescript")], indirect=True)
+def test_a_worker_that_leaves_with_no_grant_gives_back_the_jobs_that_it_has_not_heard_of(
+    sdk: Sdk, control: gavel.Client, proxy: Proxy, name: str, grace: dict[str, str]
+) -> None:
+    sdk.env |= grace
+    sdk.keepalive_timeout = 600
+    worker = sdk.worker()
+    stream = proxy.until_declared()
+    assert control.enqueue(name, {"text": ""}, wait="finished").state == "succeeded"
+    until("that is settled", lambda: any(reply.assignments.settled for reply in stream.replies))
+    proxy.on_reply = lambda stream, reply: []
+    keys = [control.enqueue(name, {"text": ""}, at_most_once=True, wait="started").key for _ in range(3)]
+    worker.process.send_signal(signal.SIGTERM)
+
+    assert worker.exit() == "shutdown"
     until("the jobs are taken back", lambda: all(control.get_job(key).state != "running" for key in keys))
     assert [control.get_job(key).state for key in keys] == ["waiting"] * 3
 

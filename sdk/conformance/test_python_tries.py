@@ -95,6 +95,7 @@ def test_only_undone_work_in_a_result_fails_its_job(cluster: Cluster, control: g
 
     ways: dict[str, Callable[[gavel.Attempt], object]] = {
         "unloadable": lambda _: Unloadable(),
+        "query": lambda _: sqlalchemy.delete(Entry),
         "changed": lambda attempt: control.run_transaction(lambda tx: complete_with_a_list(tx, attempt)),
         "unencodable": lambda attempt: control.run_transaction(lambda tx: tx.complete(attempt, object())),
         "undone": lambda attempt: control.run_transaction(lambda tx: tx.complete(attempt, [threading.Thread()])),
@@ -112,7 +113,8 @@ def test_only_undone_work_in_a_result_fails_its_job(cluster: Cluster, control: g
         finally:
             worker.shutdown()
         running.result()
-    assert tries == list(ways) and jobs["changed"].json() == [1] and jobs["undone"].state == "failed"
+    assert tries == list(ways) and jobs["changed"].json() == [1]
+    assert jobs["undone"].state == jobs["query"].state == "failed"
     assert jobs["unloadable"].result_dropped and jobs["unencodable"].result_dropped
 
 

@@ -148,6 +148,14 @@ func (d *docket) interrupt(numbers []uint64) (endings []*pb.WorkerReport_Ending,
 	return endings, hasUnseen
 }
 
+// unseen returns an ending for each dispatch that may be on its way. The cluster ignores those that it has not made.
+func (d *docket) unseen(slots uint32) (endings []*pb.WorkerReport_Ending) {
+	for ahead := range uint64(slots) {
+		endings = append(endings, ending(d.position+1+ahead, nil, marked{errStopping, notStarted}))
+	}
+	return endings
+}
+
 // overrun gives an ending to each task whose handler still runs this long after its timeout, and returns those.
 func (d *docket) overrun(by time.Duration) (endings []*pb.WorkerReport_Ending) {
 	for number, t := range d.held {

@@ -25,6 +25,8 @@ const (
 	endingsPerReport   = pb.FrameBytes / pb.ResultBytes / 2
 	// How long an idle worker that is shutting down waits for a cluster that does not answer.
 	farewellWait = 2 * time.Second
+	// How much longer it then gives its last words to get out.
+	lastWordsWait = 250 * time.Millisecond
 )
 
 // A shift is a running worker: its session, its handlers, its heartbeat and its orderly end.
@@ -122,10 +124,8 @@ func (s *shift) drain(limit time.Duration) (isOver bool, err error) {
 	for lastBusy := time.Now(); ctx.Err() == nil; {
 		if s.running > 0 || !s.docket.isClear() {
 			lastBusy = time.Now()
-		} else if s.isOpen {
+		} else if s.isOpen || time.Since(lastBusy) > farewellWait {
 			s.sayGoodbye()
-			return true, nil
-		} else if time.Since(lastBusy) > farewellWait {
 			return true, nil
 		}
 		if err := s.step(ctx); err != nil {
@@ -137,9 +137,16 @@ func (s *shift) drain(limit time.Duration) (isOver bool, err error) {
 
 // sayGoodbye closes the session. If the message is lost, the lease does that instead.
 func (s *shift) sayGoodbye() {
+	wait := farewellWait
+	if !s.isOpen {
+		// The grant that would announce more jobs may be behind them on a slow link.
+		s.report(s.docket.unsettled()...)
+		s.report(s.docket.unseen(cmp.Or(s.Slots, 1))...)
+		wait = lastWordsWait
+	}
 	s.docket.close()
 	s.send(&pb.WorkerReport{Goodbye: true})
-	for timeout := time.After(farewellWait); ; {
+	for timeout := time.After(wait); ; {
 		select {
 		case event := <-s.link.Events():
 			if event.GetSessionRefused() != nil {

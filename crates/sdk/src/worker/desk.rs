@@ -178,6 +178,11 @@ impl Desk {
         orders.send
     }
 
+    /// What to send before leaving with no grant, which may be behind more jobs on a slow link.
+    pub(super) fn last_words(&self, slots: u32) -> Vec<request::Body> {
+        reports(self.docket.unsettled().chain(self.docket.unseen(slots)).collect())
+    }
+
     /// Changes how many jobs it runs at once. Returns what to send.
     pub(super) fn ask_for(&mut self, slots: u32) -> request::Body {
         self.slots = slots;

@@ -125,6 +125,13 @@ impl Docket {
         self.announced.iter().copied().collect()
     }
 
+    /// An ending for each dispatch that may be on its way. The cluster ignores those that it has not made.
+    pub(super) fn unseen(&self, slots: u32) -> impl Iterator<Item = Ending> {
+        let not_started =
+            |dispatch| Ending { dispatch, outcome: Some(Outcome::NotStarted("it had not arrived".into())) };
+        (self.position + 1..=self.position + u64::from(slots)).map(not_started)
+    }
+
     /// Takes a `stop`, after the rest of its message.
     pub(super) fn stop(&mut self, dispatch: u64) -> Stop {
         if self.announced.remove(&dispatch) {

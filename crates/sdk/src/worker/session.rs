@@ -24,6 +24,8 @@ use crate::{
 
 /// How long an idle worker that is shutting down waits for a cluster that does not answer.
 const FAREWELL_WAIT: Duration = Duration::from_secs(2);
+/// How much longer it then gives its last words to get out.
+const LAST_WORDS_WAIT: Duration = Duration::from_millis(250);
 /// If a job has waited this long for a thread, the worker asks for no more until it has one.
 const STARVED_AFTER: Duration = Duration::from_secs(1);
 const FOR_EVER: Duration = Duration::from_secs(10 * 365 * 86_400);
@@ -124,7 +126,13 @@ impl Session {
         while !self.unfinished.is_empty() {
             self.step().await?;
         }
-        timeout(FAREWELL_WAIT, self.drain()).await.unwrap_or(Ok(()))
+        if let Ok(drained) = timeout(FAREWELL_WAIT, self.drain()).await {
+            return drained;
+        }
+        if !self.desk.is_open() {
+            self.say_goodbye().await;
+        }
+        Ok(())
     }
 
     fn begin_nothing_more(&mut self) {
@@ -138,10 +146,8 @@ impl Session {
         loop {
             if !(self.desk.is_clear() && self.unfinished.is_empty()) {
                 last_busy = Instant::now();
-            } else if self.desk.is_open() {
+            } else if self.desk.is_open() || last_busy.elapsed() > FAREWELL_WAIT {
                 self.say_goodbye().await;
-                return Ok(());
-            } else if last_busy.elapsed() > FAREWELL_WAIT {
                 return Ok(());
             }
             self.step().await?;
@@ -150,9 +156,13 @@ impl Session {
 
     /// If the goodbye is lost, the lease ends the session instead.
     async fn say_goodbye(&mut self) {
+        let wait = if self.desk.is_open() { FAREWELL_WAIT } else { LAST_WORDS_WAIT };
+        if !self.desk.is_open() {
+            self.desk.last_words(self.slots).into_iter().for_each(|message| self.line.send(message));
+        }
         self.line.send(request::Body::WorkerReport(WorkerReport { endings: Vec::new(), goodbye: true }));
         let is_farewell = |event| matches!(event, Event::Message(reply::Body::SessionRefused(_)));
-        let _ = timeout(FAREWELL_WAIT, async { while !is_farewell(self.line.events.next().await) {} }).await;
+        let _ = timeout(wait, async { while !is_farewell(self.line.events.next().await) {} }).await;
     }
 
     /// Waits for one thing to happen, and deals with it. Nothing is lost if the future is dropped.

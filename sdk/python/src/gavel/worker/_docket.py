@@ -199,6 +199,11 @@ class Docket:
         for number in sorted(self._announced):
             self._hold_unstarted(number)
 
+    def unseen(self, slots: int) -> list[Ending]:
+        """An ending for each dispatch that may be on its way. The cluster ignores those that it has not made."""
+        first = self._position + 1
+        return [Ending(dispatch=number, not_started="it had not arrived") for number in range(first, first + slots)]
+
     def _take_stop(self, number: int) -> None:
         if number in self._announced:
             self._hold_unstarted(number)

@@ -17,6 +17,8 @@ _HEARTBEATS_PER_LEASE = 5
 _ENDINGS_PER_REPORT = _wire.FRAME_BYTES // _wire.RESULT_BYTES // 2
 _FAREWELL_WAIT = 2.0
 """How long an idle worker that is shutting down waits for a cluster that does not answer."""
+_LAST_WORDS_WAIT = 0.25
+"""How long it gives its last words to get out."""
 
 
 class Shift:
@@ -57,6 +59,11 @@ class Shift:
                     if not self._has_said_goodbye:
                         self._send(pb.WorkerReport())
                 await self._wait_for_change(min(last_heartbeat + self._heartbeat_every, leave_by))
+            if not self._is_over and not self._has_said_goodbye:
+                self._refuse_unseen()
+                self._has_said_goodbye = True
+                self._send(pb.WorkerReport(goodbye=True))
+                await asyncio.sleep(_LAST_WORDS_WAIT)
         finally:
             self._is_over = True
             self.link.close()
@@ -77,6 +84,13 @@ class Shift:
         self._is_leaving = True
         self._docket.refuse_announced()
         self._report(self._docket.take_unreported())
+        # Its process may be gone by the end of the farewell.
+        asyncio.get_running_loop().call_later(_FAREWELL_WAIT - _LAST_WORDS_WAIT, self._refuse_unseen)
+
+    def _refuse_unseen(self) -> None:
+        """The grant that would announce more jobs may be behind them on a slow link."""
+        if not (self._is_open or self._is_over or self._has_said_goodbye):
+            self._report([*self._docket.unsettled.values(), *self._docket.unseen(self._slots)])
 
     def set_busy(self, is_busy: bool) -> None:
         """A worker that is busy keeps its jobs, and asks for no others."""

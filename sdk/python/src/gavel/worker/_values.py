@@ -32,6 +32,8 @@ _FUTURES = asyncio.Future, concurrent.futures.Future
 _FUNCTIONS = types.FunctionType, types.MethodType, types.BuiltinFunctionType, functools.partial
 _POOLS_RESULTS = multiprocessing.pool.IMapIterator, multiprocessing.pool.IMapUnorderedIterator
 _LAZY = types.GeneratorType, map, filter, zip, enumerate, *_POOLS_RESULTS
+_QUERIES = {("sqlalchemy", "UpdateBase"), ("sqlalchemy", "TextClause"), ("peewee", "_WriteQuery")}
+"""By package and base class, the statements that write only when they are executed."""
 _END = object()
 _NO_HIDING_PLACES = (
     type,
@@ -160,6 +162,8 @@ def _likely_sign(value: Any) -> str | None:
         return f"a function that was not called: {value!r:.200}"
     if kind is types.AsyncGeneratorType and value.ag_frame is not None:
         return "an asynchronous generator that was not run; use return, not yield"
+    if any((str(base.__module__).partition(".")[0], base.__name__) in _QUERIES for base in kind.__mro__):
+        return f"a library's {kind.__name__}, which takes effect only when it is executed"
     if _is_unfinished(value):
         return f"a {kind.__name__} that has not finished its work"
     return None

@@ -1,0 +1,13 @@
+# A job and its completing transaction disagreed
+
+**Found by** testers. In Go, a second `tx.Complete` replaced the first, and a payout was made twice. In Java, a handler that had left its loop at its timeout completed its job half done, and one whose completion had rolled back succeeded. Python, Go and Rust had both of Java's mistakes.
+
+**Cause.** A completion was only a job's key and a token. The worker never learned that one had been begun, and the client never learned that the handler had been asked to stop. The cluster cannot know that either, since the worker times its own attempts.
+
+**Fix.** Each process keeps a record of its attempts, by key and token, which every client consults. A completion is refused unsent after a stop. A handler that has begun one and returns without a commit has failed, or ends as `unknown` if one may yet commit. Only the last try of a `run_transaction` counts as having begun one. Go fails a transaction that is given a second.
+
+A program under `gavel worker` completes its job from another process, which the worker cannot see. It is killed at a stop, but one that ignores a failed `gavel txn submit` and exits with 0 still succeeds.
+
+**Tests.** `test_completions.py`, and "two completions" in `test_go_tries.py`.
+
+**Cost.** An entry in a map for each attempt. A handler can no longer catch the failure of its completion and succeed with another result.
