@@ -6,7 +6,7 @@
 
 **Fix.** Each process keeps a record of its attempts, by key and token, which every client consults. A completion is refused unsent after a stop. A handler that has begun one and returns without a commit has failed, or ends as `unknown` if one may yet commit. Only the last try of a `run_transaction` counts as having begun one. Go fails a transaction that is given a second.
 
-A program under `gavel worker` completes its job from another process, which the worker cannot see. It is killed at a stop, but one that ignores a failed `gavel txn submit` and exits with 0 still succeeds.
+A program under `gavel worker` completes its job from another process, and is killed at a stop. But a script with no `set -e` exited with 0 after a failed `gavel txn submit`, and succeeded. That command now leaves a note in a file in the supervisor's memory, and such an attempt ends as `unknown`. A completion that is sent in any other way, or as another user, is still not seen.
 
 **Tests.** `test_completions.py`, and "two completions" in `test_go_tries.py`.
 

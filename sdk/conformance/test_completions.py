@@ -1,13 +1,14 @@
 """An attempt owns its completion: none is sent after a stop, and one that has not committed fails the attempt."""
 
 import signal
+from pathlib import Path
 
 import pytest
 
 import gavel
 from gavel.v1 import exchange_pb2 as pb
 from gavel.v1 import types_pb2
-from rig import AGENTS, Json, Proxy, Sdk, Stream
+from rig import AGENTS, BUILT, Agent, Json, Proxy, Sdk, Stream
 from test_endings import endings
 
 WITH_COMPLETES = [language for language in AGENTS if language not in ("java", "typescript")]
@@ -26,12 +27,15 @@ def complete(**more: object) -> Json:
 
 
 @each_way
-def test_a_completion_that_commits_ends_its_job(sdk: Sdk, order: Json, control: gavel.Client, name: str) -> None:
+def test_a_completion_that_commits_ends_its_job(
+    sdk: Sdk, order: Json, control: gavel.Client, proxy: Proxy, name: str
+) -> None:
     sdk.worker()
     job = control.enqueue(name, complete(**order), wait="finished")
     assert (job.state, job.attempts, job.json()) == ("succeeded", 1, "done")
     job = control.enqueue(name, complete(**order, text="x" * 70_000), wait="finished")
     assert (job.state, job.attempts) == ("succeeded", 1) and job.result_dropped
+    assert proxy.sent("submit_transaction")[-1].transaction.completes.result == job.result
 
 
 @each_way
@@ -77,3 +81,20 @@ def test_a_handler_that_returns_while_its_completion_may_yet_commit_reports_that
     doomed = complete(parts=[{"shard": "shard-0", "payload": {"item": name, "add": -1}}])
     assert control.enqueue(name, doomed, at_most_once=True, wait="finished").state == "lost"
     assert endings(proxy) == ["unknown"]
+
+
+def test_a_program_that_exits_with_0_without_its_completion_has_failed(
+    control: gavel.Client, proxy: Proxy, name: str, tmp_path: Path
+) -> None:
+    submit = f'{BUILT}/gavel txn submit --part shard-0=@- --completes "$GAVEL_JOB_KEY" --token "$GAVEL_FENCING_TOKEN"'
+    script = f"case $GAVEL_JOB_KEY in *plain) ;; *) {submit};; esac; exit 0"
+    argv = [str(BUILT / "gavel"), "worker", "--queue", name, "--", "sh", "-c", script]
+    worker = Agent(argv, proxy.endpoints, None, False, tmp_path / "command", {})
+    try:
+        jobs = [
+            control.enqueue(name, {"item": name, "add": add}, key=f"{name}-{key}", max_attempts=1, wait="finished")
+            for key, add in (("refused", -1), ("plain", 0), ("committed", 1))
+        ]
+        assert [job.state for job in jobs] == ["failed", "succeeded", "succeeded"]
+    finally:
+        worker.kill()

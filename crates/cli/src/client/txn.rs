@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     exit::{Exit, LocalFault},
-    nodes::program::GIVE_UP,
+    nodes::program::{GIVE_UP, completion},
     output::{self, cell, moment, span, table, titled},
     process,
 };
@@ -204,27 +204,39 @@ fn wait_for(completes_a_job: bool, asked: Wait) -> Wait {
 }
 
 async fn submit(draft: Draft, wait: Wait, common: &Common) -> anyhow::Result<Exit> {
+    draft.token.into_iter().for_each(completion::note_begun);
     let spec = draft.into_spec()?.traceparent(process::traceparent());
-    let (wait, started) = (wait_for(spec.completes.is_some(), wait), Instant::now());
-    if spec.completes.is_some() {
+    let completes_a_job = spec.completes.is_some();
+    let (wait, started) = (wait_for(completes_a_job, wait), Instant::now());
+    if completes_a_job {
         // If they stay unusable, making the client says why.
         let _ = tokio::time::timeout(common.retry_for.min(common.timeout()), wait_for_credentials(common)).await;
     }
     let client = common.client().context(LocalFault)?.deadline(common.timeout().saturating_sub(started.elapsed()));
     let transaction = client.submit_transaction(spec, wait.into()).await?;
+    note_outcome(&transaction, completes_a_job);
     common.format.print_saved(&transaction.key, &transaction, describe);
     Ok(verdict(&transaction, wait))
+}
+
+fn note_outcome(transaction: &Transaction, completes_a_job: bool) {
+    if completes_a_job && transaction.state() == TransactionState::Committed {
+        completion::note_committed();
+    }
 }
 
 async fn submit_batch(input: batch::Input, wait: Wait, common: &Common) -> anyhow::Result<Exit> {
     let traceparent = process::traceparent();
     let call_on = move |line: &[u8]| {
         let spec = batch::parse::<body::Transaction>(line)?.spec_on_line()?;
+        spec.completes.iter().for_each(|completes| completion::note_begun(completes.token));
         let wait = wait_for(spec.completes.is_some(), wait);
         Ok(Call::SubmitTransaction(spec.traceparent(&traceparent), wait.into()))
     };
     batch::run(input, common, call_on, |answer, completes_a_job| {
-        Some(verdict(&answer.into_transaction()?, wait_for(completes_a_job, wait)))
+        let transaction = answer.into_transaction()?;
+        note_outcome(&transaction, completes_a_job);
+        Some(verdict(&transaction, wait_for(completes_a_job, wait)))
     })
     .await
 }

@@ -40,6 +40,8 @@ pub enum Ending {
     /// Likewise, but nobody asked for it, as with SIGSEGV.
     Crashed(String),
     Snoozed(Duration),
+    /// It has exited with 0, after beginning a completion that is not known to have committed.
+    Uncompleted,
 }
 
 pub fn encode(message: &impl Serialize) -> Vec<u8> {

@@ -5,6 +5,7 @@
 //! supervisor finds all that the program has started, and `output` how it collects what they print. `orphans`
 //! and `guards` are for a supervisor that is killed.
 
+pub mod completion;
 mod family;
 mod guards;
 mod messages;
@@ -52,6 +53,8 @@ const OTHER_FILES: u64 = 64;
 pub const GIVE_UP: &str = "gavel: give up";
 /// Likewise, followed by a time, this runs the job again that much later, and costs no attempt.
 const SNOOZE: &str = "gavel: snooze ";
+const UNCOMPLETED: &str =
+    "the program exited with 0, but the transaction that was to complete its job has not committed";
 
 /// How far the worker has got with stopping.
 #[derive(Clone, Copy, PartialEq)]
@@ -124,6 +127,7 @@ impl Program {
             Ending::Failed(why) => ("failed", why, Failure::from),
             Ending::FailedForGood(why) => ("failed for good", why, Failure::permanent),
             Ending::NotStarted(why) => ("could not be started", why, Failure::not_started),
+            Ending::Uncompleted => ("has not completed its job", UNCOMPLETED.into(), Failure::unknown),
             Ending::Crashed(why) => ("crashed", why, Failure::unknown),
             Ending::Killed(why) if *phase.borrow() == Phase::Serving => ("was killed", why, Failure::unknown),
             // Whoever is stopping the worker may have signalled its programs too.

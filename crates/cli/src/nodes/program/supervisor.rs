@@ -21,6 +21,7 @@ use tokio::{
 };
 
 use super::{
+    completion::Notes,
     family::Family,
     messages::{self, Ending, Order, READY, Report, TAKEN},
     output::Pipes,
@@ -65,6 +66,7 @@ async fn run(file_limit: u64, program: &OsStr, arguments: &[OsString]) -> io::Re
         lifeline: BufReader::new(pipe::Receiver::from_owned_fd(io::stdin().as_fd().try_clone_to_owned()?)?),
         worker: io::stdout().as_fd().try_clone_to_owned()?.into(),
         family: Family::new()?,
+        notes: Notes::new()?,
     };
 
     // An error here means only that the worker has let go.
@@ -78,6 +80,7 @@ struct Supervision {
     lifeline: BufReader<pipe::Receiver>,
     worker: File,
     family: Family,
+    notes: Notes,
 }
 
 impl Supervision {
@@ -92,11 +95,15 @@ impl Supervision {
             self.worker.write_all(&[TAKEN])?;
 
             let mut program = process::Command::new(name);
-            let ending;
+            program.envs([self.notes.variable()]);
+            let mut ending;
             (ending, takes_another) = match self.attempt(program.args(arguments).envs(variables), &payload).await {
                 Ok(ended) => ended,
                 Err(why) => (Ending::NotStarted(format!("cannot run {}: {why}", name.display())), false),
             };
+            if self.notes.take_is_missing()? && matches!(ending, Ending::Succeeded(_)) {
+                ending = Ending::Uncompleted;
+            }
             self.worker.write_all(&messages::encode(&Report::Ended { ending, takes_another }))?;
         }
         Ok(())

@@ -200,6 +200,8 @@ func main() {
 	switch os.Args[5] {
 	case "once":
 		once(client, os.Args[6], os.Args[7:])
+	case "goroutine":
+		leaveGoroutine(client)
 	case "tries":
 		tries(client)
 	case "mistakes":

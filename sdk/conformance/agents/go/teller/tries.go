@@ -87,3 +87,29 @@ func tries(client *gavel.Client) {
 	})
 	fmt.Println(string(must(json.Marshal(errs))))
 }
+
+// leaveGoroutine has a first try leave a write for later, and meet a conflict. The write comes during the second try.
+func leaveGoroutine(client *gavel.Client) {
+	ctx := context.Background()
+	pool, conn := must(sql.Open("pgx", os.Args[2])), must(pgx.Connect(ctx, os.Args[2]))
+	for _, way := range []string{"control", "pgx"} {
+		var late func(query string) error
+		must(client.RunTransaction(ctx, gavel.RunOptions{}, func(tx *gavel.Tx) error {
+			exec := func(query string) error { _, err := conn.Exec(ctx, query); return err }
+			if way == "pgx" {
+				must(0, gavel.JoinPgx(ctx, tx, os.Args[1], conn, nil))
+			} else {
+				joined := must(tx.Join(ctx, os.Args[1], pool, nil))
+				exec = func(query string) error { _, err := joined.ExecContext(ctx, query); return err }
+			}
+			if late == nil {
+				late = exec
+				return exec("DO $$ BEGIN RAISE serialization_failure; END $$")
+			}
+			done := make(chan error)
+			go func() { done <- late("INSERT INTO ledger (key) VALUES ('" + way + "')") }()
+			<-done
+			return nil
+		}))
+	}
+}

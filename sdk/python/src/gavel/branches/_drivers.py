@@ -212,7 +212,8 @@ class _Psycopg(_Guarded):
     def __init__(self, connection: Any) -> None:
         self._connection = connection
         self._guard = _Guard()
-        self.fence = Fence.around(connection, ("wait",))  # All that it sends goes through this, within its lock.
+        # All that it sends goes through this, within its lock.
+        self.fence = Fence.around(connection, ("wait",), are_inner=True)
 
     async def begin(self) -> Database:
         _check_autocommit(self._connection)
@@ -303,7 +304,7 @@ class _Mysql(_Guarded):
     def __init__(self, connection: Any) -> None:
         self._connection = connection
         self._guard = _Guard()
-        self.fence = Fence.around(connection, ("query",))
+        self.fence = Fence.around(connection, ("query",), are_inner=True)
 
     async def begin(self) -> Database:
         return "mysql"

@@ -34,6 +34,8 @@ class Scope:
         self.fences = fences
         self.outer = _current.get()
         self.is_over = False
+        self.calls_under_way: list[None] = []
+        """On the connections that it holds. It is a count that threads can share."""
 
     def end(self) -> None:
         self.is_over, self.outer = True, None
@@ -60,16 +62,15 @@ class Fence:
 
     def __init__(self) -> None:
         self.holder: Scope | None = None
-        self.calls_under_way: list[None] = []
-        """A count that threads can share."""
 
     @staticmethod
-    def around(target: object, methods: tuple[str, ...] = ()) -> "Fence":
+    def around(target: object, methods: tuple[str, ...] = (), *, are_inner: bool = False) -> "Fence":
+        """Inner methods are called only by the target itself, so they need not keep it from being dropped."""
         fence: Fence | None = vars(target).get(_FENCE)
         if fence is None:
             fence = vars(target)[_FENCE] = Fence()
             for name in filter(functools.partial(hasattr, target), methods):
-                vars(target)[name] = fence._checking(getattr(target, name))
+                vars(target)[name] = fence._checking(getattr(target, name), are_inner)
         return fence
 
     def check(self) -> None:
@@ -81,17 +82,18 @@ class Fence:
                 raise Invalid("invalid", _LEFT_BEHIND)
             scope = scope.outer
 
-    def _checking(self, method: Callable[..., object]) -> Callable[..., object]:
-        # With no cycle, a connection that is dropped is still closed at once.
-        find: Any = weakref.WeakMethod(method) if inspect.ismethod(method) else lambda: method
+    def _checking(self, method: Callable[..., object], is_inner: bool) -> Callable[..., object]:
+        find: Any = weakref.WeakMethod(method) if is_inner and inspect.ismethod(method) else lambda: method
 
         def checked(*arguments: object, **options: object) -> object:
-            self.calls_under_way.append(None)
+            holder = self.holder
+            calls = holder.calls_under_way if holder else []
+            calls.append(None)
             try:
                 self.check()
                 return find()(*arguments, **options)
             finally:
-                self.calls_under_way.pop()
+                calls.pop()
 
         return checked
 

@@ -152,7 +152,7 @@ class _Gathering:
             return self._name
 
     def _is_busy(self) -> bool:
-        return any(join.under_way.locked() or join.driver.fence.calls_under_way for join in list(self._joins))
+        return bool(self._scope.calls_under_way) or any(join.under_way.locked() for join in list(self._joins))
 
     def _check_whole(self) -> None:
         """For when the function has returned."""
