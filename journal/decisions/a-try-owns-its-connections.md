@@ -13,7 +13,7 @@
 Only the last was built. Three things needed more than the variable.
 
 - **Threads inherit no context.** To let through whatever has none would let a failed try's threads through, and to refuse it would break every function that uses a pool. So `Thread.start` and `ThreadPoolExecutor.submit` are wrapped, from the first `run_transaction` on. What still has no scope is refused while the connection is joined.
-- **A refusal must not hurt the next try.** Raised from within a flush, it would make SQLAlchemy roll back. So the fence stands before the session's methods, and a try's end waits for the calls that are past it.
+- **A refusal must not hurt the next try.** Raised from within a flush, it would make SQLAlchemy roll back. So the fence stands before the session's methods, and a try's end waits for the calls that are past it. At first those were the public methods, and a tester got past them with SQLModel, whose `exec` calls `super().execute`: 120 orders for 72 commits. It now stands before the inner ones.
 - **Tries share a session's objects.** `item.count -= 1` calls no method of the session. Expunging the failed try's objects would silently drop the changes of a program that keeps them, so `InstanceState._modified_event` is wrapped.
 
 The price is that a long-lived task, which a function happened to start, is refused the connections that this call joined, for good. It is told why.

@@ -62,3 +62,17 @@ func TestAFileThatAnOlderSDKHasWrittenOpens(t *testing.T) {
 		reopenAndWrite(t, path)
 	}
 }
+
+func TestDamageToTheStampDoesNotTurnTheChecksumOff(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "db")
+	reopenAndWrite(t, path, map[string][]byte{"seat-14C": []byte("alice")})
+	file, err := os.ReadFile(path)
+	file = bytes.ReplaceAll(file, []byte("seat-14C"), []byte("seat-14B"))
+	file = bytes.ReplaceAll(file, []byte("saved-by\x00"), []byte("saved-by\x01"))
+	if err = errors.Join(err, os.WriteFile(path, file, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := OpenDisk(path); !errors.Is(err, errDamaged) {
+		t.Fatalf("got %v", err)
+	}
+}

@@ -202,6 +202,8 @@ func main() {
 		once(client, os.Args[6], os.Args[7:])
 	case "goroutine":
 		leaveGoroutine(client)
+	case "rows":
+		leaveRows(client)
 	case "tries":
 		tries(client)
 	case "mistakes":

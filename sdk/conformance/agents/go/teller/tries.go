@@ -113,3 +113,20 @@ func leaveGoroutine(client *gavel.Client) {
 		}))
 	}
 }
+
+// leaveRows fails while a result is open: first that of a query, and then that of a prepared statement.
+func leaveRows(client *gavel.Client) {
+	const query = "SELECT generate_series(1, 3)"
+	ctx, pool := context.Background(), must(sql.Open("pgx", os.Args[2]))
+	for _, way := range []string{"query", "statement"} {
+		_, err := client.RunTransaction(ctx, gavel.RunOptions{}, func(tx *gavel.Tx) error {
+			if joined := must(tx.Join(ctx, os.Args[1], pool, nil)); way == "query" {
+				must(joined.QueryContext(ctx, query)).Next()
+			} else {
+				must(must(joined.PrepareContext(ctx, query)).QueryContext(ctx)).Next()
+			}
+			return errors.New(way)
+		})
+		fmt.Println(err)
+	}
+}

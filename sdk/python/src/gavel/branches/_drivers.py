@@ -12,9 +12,11 @@ from ._ownership import Fence, follow_entities
 from ._statements import has_rollback, locks_first
 
 MYSQL_PACKAGES = ("pymysql", "MySQLdb", "aiomysql")
-_CONNECTIONS_METHODS = ("execute", "scalar", "exec_driver_sql", "begin", "begin_nested", "commit", "rollback", "close")
+_CONNECTIONS_METHODS = ("_execute_context", "begin", "begin_nested", "commit", "rollback", "close")
 _SESSIONS_METHODS = (
-    *("execute", "scalar", "scalars", "connection", "flush", "begin", "commit", "rollback", "close", "reset"),
+    *("connection", "flush", "begin", "commit", "rollback", "close", "reset"),
+    # A subclass's own methods, such as SQLModel's `exec`, reach these even through `super()`.
+    *("_execute_internal", "_connection_for_bind", "_save_or_update_state", "_delete_impl", "_flush"),
     *("add", "add_all", "delete", "delete_all", "merge", "merge_all", "expunge", "expunge_all", "expire", "expire_all"),
     *("refresh", "bulk_save_objects", "bulk_insert_mappings", "bulk_update_mappings"),
 )
@@ -37,7 +39,7 @@ class Driver(Protocol):
         """
 
     async def execute(self, sql: str) -> object:
-        """Runs SQL within the branch, in one round trip. On MySQL, it returns the first value of any result."""
+        """Runs SQL within the branch, in one round trip. It returns the first value of any result."""
 
     def guard(self, undo: Undo) -> None:
         """Until `release`, refuses each statement that would end the transaction or begin another.
@@ -193,6 +195,11 @@ def _first_value(cursor: Any) -> object:
     return next(iter(row.values() if isinstance(row, dict) else row))
 
 
+def _first_text(result: Any) -> object:
+    """From psycopg's result itself, whatever the connection's row factory."""
+    return result.get_value(0, 0) if result and result.ntuples else None
+
+
 def _execute_alone(raw: Any, sql: str, database: Database) -> None:
     if database == "mysql":
         raw.cursor().execute(sql)
@@ -248,8 +255,8 @@ class _Psycopg(_Guarded):
             vars(self._connection).pop(method, None)
         vars(self._connection._prepared).pop("get", None)
 
-    async def execute(self, sql: str) -> None:
-        self._connection.execute(sql, prepare=False)
+    async def execute(self, sql: str) -> object:
+        return _first_text(self._connection.execute(sql, prepare=False).pgresult)
 
     async def flush(self) -> bool:
         self._guard.check()
@@ -269,8 +276,8 @@ class _Psycopg(_Guarded):
 
 
 class _AsyncPsycopg(_Psycopg):
-    async def execute(self, sql: str) -> None:
-        await self._connection.execute(sql, prepare=False)
+    async def execute(self, sql: str) -> object:
+        return _first_text((await self._connection.execute(sql, prepare=False)).pgresult)
 
     async def run_directly(self, undo: Undo) -> None:
         self._allow_commits()
@@ -443,9 +450,23 @@ class _Session(_Connection):
         _check_commit_method(session, sys.modules["sqlalchemy.orm"].Session)
         if session.new or session.deleted or any(map(session.is_modified, session.dirty)):
             raise _refuse("this session was changed before it was joined, which a fresh attempt would not repeat")
-        self._connection = session.connection()
+        self._connection = self._connect_as_before()
         self._transaction = session.get_transaction()
         super()._begin()
+
+    def _connect_as_before(self) -> Any:
+        """Options that were given for one transaction, such as its isolation level, hold for every try."""
+        session, setup = self._owner, self.fence.setup
+        is_fresh = not (session.in_transaction() and session.get_transaction()._connections)
+        connection = session.connection(execution_options=setup.options if is_fresh else None)
+        usual, options = session.get_bind().get_execution_options(), connection.get_execution_options()
+        if setup.options is None:
+            setup.options = {name: value for name, value in options.items() if usual.get(name) != value}
+        if lost := setup.options.keys() - options.keys():
+            raise _refuse(
+                f"this session's {min(lost)} went with the first try's rollback; join it before any other use"
+            )
+        return connection
 
     def guard(self, undo: Undo) -> None:
         super().guard(undo)

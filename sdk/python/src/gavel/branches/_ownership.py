@@ -6,6 +6,7 @@ transaction the connection has next. So each inherits the scope that started it,
 
 import contextlib
 import contextvars
+import dataclasses
 import functools
 import inspect
 import threading
@@ -27,10 +28,18 @@ _FOREIGN = (
 )
 
 
+@dataclasses.dataclass
+class Setup:
+    """How a connection was when a `run_transaction` first joined it. A rollback can undo that, unknown to the program."""
+
+    options: dict[str, object] | None = None
+    isolation: int | None = None
+
+
 class Scope:
     """A try, or the call of its function. All the tries of one `run_transaction` share their `fences`."""
 
-    def __init__(self, fences: "set[Fence]") -> None:
+    def __init__(self, fences: "dict[Fence, Setup]") -> None:
         self.fences = fences
         self.outer = _current.get()
         self.is_over = False
@@ -72,6 +81,11 @@ class Fence:
             for name in filter(functools.partial(hasattr, target), methods):
                 vars(target)[name] = fence._checking(getattr(target, name), are_inner)
         return fence
+
+    @property
+    def setup(self) -> Setup:
+        assert self.holder
+        return self.holder.fences[self]
 
     def check(self) -> None:
         scope = _current.get()

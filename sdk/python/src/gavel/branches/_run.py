@@ -20,7 +20,7 @@ from ..errors import Error, Invalid, NotFound, OutcomeUnknown, Refused, Unavaila
 from ..model import Part, Seconds, Transaction, TransactionSpec, new_key
 from ._branch import Branch, Continuity
 from ._drivers import ENDED_EARLY
-from ._ownership import Fence, follow_threads, within
+from ._ownership import Fence, Setup, follow_threads, within
 from .transaction import AsyncOpenTransaction, OpenTransaction
 
 if TYPE_CHECKING:
@@ -42,7 +42,7 @@ class Run:
     traceparent: str | None
     deadline: Seconds | None
     is_async: bool
-    fences: set[Fence] = dataclasses.field(default_factory=set)
+    fences: dict[Fence, Setup] = dataclasses.field(default_factory=dict)
 
     async def until_outcome(self) -> Transaction:
         follow_threads()

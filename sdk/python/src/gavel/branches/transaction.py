@@ -14,7 +14,7 @@ from ..worker.attempt import Attempt
 from ._branch import Branch, Owner
 from ._drivers import Driver, driver_for
 from ._mysql import MysqlBranch
-from ._ownership import Fence, Scope, within
+from ._ownership import Fence, Scope, Setup, within
 from ._postgres import PostgresBranch
 
 C = TypeVar("C")
@@ -40,7 +40,7 @@ class _Gathering:
         cluster: str,
         identity: int,
         lineage: Callable[[], int],
-        fences: set[Fence],
+        fences: dict[Fence, Setup],
         pause: Callable[[], Awaitable[None]],
         *,
         has_callers_key: bool,
@@ -57,6 +57,7 @@ class _Gathering:
         self._lock = threading.RLock()
         self._joins: list[_Join] = []
         self._has_lost_its_first = False
+        self._has_lost_isolation = False
         self._jobs: list[JobSpec] = []
         self._completes: Completion | None = None
         self._completing: Completing | None = None
@@ -107,7 +108,7 @@ class _Gathering:
             if driver.fence.holder:
                 raise Invalid("invalid", "this connection has been joined already; give each shard and call its own")
             driver.fence.holder = self._scope
-            self._scope.fences.add(driver.fence)
+            self._scope.fences.setdefault(driver.fence, Setup())
             self._joins.append(join := _Join(shard, connection, driver))
             return join
 
@@ -139,7 +140,9 @@ class _Gathering:
                 self._joins.remove(join)
                 join.failure, join.driver.fence.holder = error, None
             raise
-        join.branch = branch
+        join.branch, setup = branch, self._scope.fences[join.driver.fence]
+        setup.isolation = branch.isolation if setup.isolation is None else setup.isolation
+        self._has_lost_isolation |= branch.isolation < setup.isolation
 
     def _shared_name(self) -> str:
         """The name that all the branches share. It is made late, since it ages as a key does."""
@@ -160,6 +163,11 @@ class _Gathering:
             raise Invalid("invalid", f"the join of shard {unfinished.shard!r} has not finished; await it")
         if self._has_lost_its_first:
             raise Invalid("invalid", "the first join has failed, and others were made beside it; let its error through")
+        if self._has_lost_isolation:
+            detail = (
+                "the isolation level went with the first try's rollback; set it on the connection, or in the function"
+            )
+            raise Invalid("invalid", detail)
         if self._is_busy():
             raise Invalid("invalid", "the function has returned while its SQL is still running; wait for all of it")
 
