@@ -171,6 +171,18 @@ impl Desk {
         self.ask_for(0)
     }
 
+    /// Gives back the jobs that are on their way, which may not arrive before the worker has left. Returns what to send.
+    pub(super) fn refuse_announced(&mut self) -> Vec<request::Body> {
+        let mut orders = Orders::default();
+        self.take_stops(&self.docket.announced(), &mut orders);
+        orders.send
+    }
+
+    /// What to send before leaving with no grant, which may be behind more jobs on a slow link.
+    pub(super) fn last_words(&self, slots: u32) -> Vec<request::Body> {
+        reports(self.docket.unsettled().chain(self.docket.unseen(slots)).collect())
+    }
+
     /// Changes how many jobs it runs at once. Returns what to send.
     pub(super) fn ask_for(&mut self, slots: u32) -> request::Body {
         self.slots = slots;

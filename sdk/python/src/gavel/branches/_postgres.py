@@ -15,6 +15,7 @@ _PROOF = (
     "AND pg_catalog.to_regproc('gavel.await_standbys') IS NOT NULL THEN PERFORM gavel.await_standbys(); END IF; END $$"
 )
 """A prepare succeeds even if its wait for the synchronous standbys is cancelled. An older adapter has no proof."""
+_LEVELS = {"repeatable read": 1, "serializable": 2}
 _NO_CURSOR, _NO_SAVEPOINT, _NO_TRANSACTION, _FAILED_TRANSACTION = "34000", "3B001", "25P01", "25P02"
 _NO_ADAPTER = "this database takes no branches; check the connection, and start shard {shard!r} there with --branches"
 _CURES_AT_JOIN = {
@@ -46,10 +47,15 @@ class PostgresBranch(Branch):
 
     async def _begin(self) -> None:
         guard = f"DECLARE {_GUARD} NO SCROLL CURSOR WITH HOLD FOR SELECT gavel.forbid_commit(); SAVEPOINT {_GUARD}"
-        await self._execute(f"SELECT gavel.begin_branch({self._arguments()}); {guard}", _CURES_AT_JOIN)
+        join = f"SELECT pg_catalog.current_setting('transaction_isolation'), gavel.begin_branch({self._arguments()})"
+        level = await self._execute(f"{join}; {guard}", _CURES_AT_JOIN)
+        self.isolation = _LEVELS.get(level.decode() if isinstance(level, bytes) else str(level), 0)
         self._needs_undo = True
 
     async def prepare(self, name: str, place: int) -> None:
+        if self.isolation and self._driver.has_locked_first():
+            detail = "the join took the snapshot before LOCK TABLE was granted; lock tables at READ COMMITTED"
+            raise Invalid("invalid", detail)
         gid = _literal(f"gavel-branch:{place}:{name}")
         mark = f"{_PROMISE_PROOF}; SELECT gavel.mark_branch({self._arguments()}, {_literal(name)})"
         # A library may roll back as soon as this fails, when the savepoint may rightly be gone.
@@ -87,9 +93,9 @@ class PostgresBranch(Branch):
             return bool(_server_error(failure).diag.source_function == "ProcessInterrupts")
         return _state(failure) in ("40001", "40P01")
 
-    async def _execute(self, sql: str, cures: dict[str, str]) -> None:
+    async def _execute(self, sql: str, cures: dict[str, str]) -> object:
         try:
-            await self._driver.execute(sql)
+            return await self._driver.execute(sql)
         except Exception as error:
             found = _server_error(error)
             if found and found.sqlstate == "GV100":

@@ -32,6 +32,8 @@ _FUTURES = asyncio.Future, concurrent.futures.Future
 _FUNCTIONS = types.FunctionType, types.MethodType, types.BuiltinFunctionType, functools.partial
 _POOLS_RESULTS = multiprocessing.pool.IMapIterator, multiprocessing.pool.IMapUnorderedIterator
 _LAZY = types.GeneratorType, map, filter, zip, enumerate, *_POOLS_RESULTS
+_QUERIES = {("sqlalchemy", "UpdateBase"), ("sqlalchemy", "TextClause"), ("peewee", "_WriteQuery")}
+"""By package and base class, the statements that write only when they are executed."""
 _END = object()
 _NO_HIDING_PLACES = (
     type,
@@ -69,7 +71,7 @@ class Suspects:
 _NO_SUSPECTS = Suspects([])
 
 
-def check_work_is_done(result: object, handler: Handler, attempt: Attempt, *, is_awaited: bool) -> Suspects:
+def check_work_is_done(result: object, handler: Handler | None, attempt: Attempt, *, is_awaited: bool) -> Suspects:
     """Raises `PermanentFailure` if the result is, or holds, work that has not been done.
 
     Nothing shows whether a lazy iterator is work, as `map(send, users)` is, or data, as `Path.glob` is. So it is run.
@@ -117,7 +119,7 @@ def check_none_is_dropped(suspects: Suspects) -> None:
         raise PermanentFailure(f"the handler's work is not done: its result holds {suspects.dropped[0]}")
 
 
-def _search(roots: list[object], handler: Handler, attempt: Attempt) -> Signs:
+def _search(roots: list[object], handler: Handler | None, attempt: Attempt) -> Signs:
     signs: Signs = []
     found = {id(root): root for root in roots}
     unvisited = deque(found.values())
@@ -135,7 +137,7 @@ def _search(roots: list[object], handler: Handler, attempt: Attempt) -> Signs:
     return signs
 
 
-def _certain_sign(value: Any, handler: Handler, attempt: Attempt) -> str | None:
+def _certain_sign(value: Any, handler: Handler | None, attempt: Attempt) -> str | None:
     # Tests go by `type`, since `isinstance` would run the code of a lazy proxy.
     kind = type(value)
     if issubclass(kind, _SIGNALS):
@@ -160,6 +162,8 @@ def _likely_sign(value: Any) -> str | None:
         return f"a function that was not called: {value!r:.200}"
     if kind is types.AsyncGeneratorType and value.ag_frame is not None:
         return "an asynchronous generator that was not run; use return, not yield"
+    if any((str(base.__module__).partition(".")[0], base.__name__) in _QUERIES for base in kind.__mro__):
+        return f"a library's {kind.__name__}, which takes effect only when it is executed"
     if _is_unfinished(value):
         return f"a {kind.__name__} that has not finished its work"
     return None
@@ -182,11 +186,11 @@ def _is_unfinished(value: Any) -> bool:
     return issubclass(kind, Awaitable) and kind is not types.CoroutineType
 
 
-def _is_unrun_handler(frame: types.FrameType | None, handler: Handler, attempt: Attempt) -> bool:
+def _is_unrun_handler(frame: types.FrameType | None, handler: Handler | None, attempt: Attempt) -> bool:
     if frame is None or frame.f_code.co_name == "<genexpr>":
         return False
     # Behind a decorator that cannot be unwrapped, the handler shows only by having been given the attempt.
-    is_handlers_code = frame.f_code is getattr(inspect.unwrap(handler), "__code__", None)
+    is_handlers_code = frame.f_code is getattr(handler and inspect.unwrap(handler), "__code__", None)
     return is_handlers_code or any(value is attempt for value in frame.f_locals.values())
 
 
@@ -196,7 +200,10 @@ def _members(value: Any) -> Iterable[object] | None:
     if issubclass(kind, dict):
         return [*dict.keys(value), *dict.values(value)]
     if issubclass(kind, list | tuple | set | frozenset | deque):
-        return list(value)
+        try:
+            return list(value)
+        except Exception:  # It loads lazily, or another thread is changing it. That is no sign of undone work.
+            return []
     return None
 
 
