@@ -150,6 +150,7 @@ async function handle({
     await sleep(10);
     if (signal.aborted && !order.stubborn) return say({ stopped: key });
   }
+  while (order.late && !signal.aborted) await sleep(10);
   if (order.do === "block") Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, order.delayMs);
   if (order.do === "fail") throw new Error(order.text);
   if (order.do === "give_up") throw new gavel.PermanentFailure(order.text);
@@ -173,3 +174,4 @@ async function work(name: string, queue: string): Promise<string> {
 const [role, name = "", queue = ""] = process.argv.slice(2);
 if (role === "worker") say({ exit: await work(name, queue) });
 else answerCalls();
+if (process.env.STAYS) process.stdin.resume();

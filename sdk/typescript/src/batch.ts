@@ -58,8 +58,18 @@ export async function batch<Item, T>(
   let unanswered = 0;
   let onRoom = () => {};
 
-  const send = async (item: Item): Promise<T> => {
-    const call = callOf(item);
+  // All now, and each as it comes: the caller may change an item while earlier ones wait, or yield one object many times.
+  const made: (KeyedCall<T> | { error: unknown })[] = [];
+  for (const item of items) {
+    try {
+      made.push(callOf(item));
+    } catch (error) {
+      made.push({ error });
+    }
+  }
+
+  const send = async (call: (typeof made)[number]): Promise<T> => {
+    if ("error" in call) throw call.error;
     if (hasPassed(deadline)) {
       throw new Refused("overloaded", "the batch's time ran out before this call's turn", call.subject?.key);
     }
@@ -77,20 +87,20 @@ export async function batch<Item, T>(
   // Whatever the caller's own code throws waits until every call has ended.
   const thrown: unknown[] = [];
   const results: (T | GavelError)[] = [];
-  const settle = async (item: Item, index: number): Promise<void> => {
-    const result = await send(item).catch((error) => (error instanceof GavelError ? error : Promise.reject(error)));
+  const settle = async (call: (typeof made)[number], index: number): Promise<void> => {
+    const result = await send(call).catch((error) => (error instanceof GavelError ? error : Promise.reject(error)));
     results[index] = result;
     onResult?.(result, index);
   };
 
   const calls: Promise<unknown>[] = [];
-  for (const item of [...items]) {
+  for (const call of made) {
     while (unanswered >= WINDOW) {
       await new Promise<void>((resolve) => {
         onRoom = resolve;
       });
     }
-    calls.push(settle(item, calls.length).catch((error) => thrown.push(error)));
+    calls.push(settle(call, calls.length).catch((error) => thrown.push(error)));
   }
   await Promise.all(calls);
 

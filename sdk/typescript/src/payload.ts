@@ -14,7 +14,10 @@ const LONG_WHOLE_NUMBER = /^-?\d{16,}$/;
 const WRITTEN_WITH_EXPONENT = 1e21;
 /** Anything deeper may be a cycle, which is left to `JSON.stringify` to find. */
 const PLAIN_DEPTH = 16;
+/** As it is written, and as tsc, Babel and esbuild compile it for older targets. */
+const READS_PRIVATE_FIELD = /this\.#|_classPrivateFieldGet|__privateGet/;
 
+const showingPrivateFields = new WeakMap<object, boolean>();
 const utf8 = new TextDecoder("utf-8", { fatal: true });
 
 /** Bytes that have come from Gavel. */
@@ -123,14 +126,38 @@ function refuseLoss(value: unknown): void {
   } else if (typeof value === "function" || typeof value === "symbol") {
     throw new TypeError(`JSON has no ${typeof value}`);
   } else if (typeof value === "object" && value !== null && !Array.isArray(value) && isOpaque(value)) {
-    throw new TypeError(`JSON has no ${value.constructor?.name || "such object"}; convert it first`);
+    throw new TypeError(
+      `JSON has no ${value.constructor?.name || "such object"}; convert it first, or give it a toJSON`,
+    );
   }
 }
 
 function isOpaque(value: object): boolean {
   if (Object.getPrototypeOf(value) === Object.prototype) return false;
-  // Maps, sets, typed arrays, generators and streams; and then what has no properties to show, such as a `Blob`.
+  // Maps, sets, typed arrays, generators and streams; and then what has no properties to show, such as a `Blob` or
+  // an instance whose fields are all private.
   if (Symbol.iterator in value || Symbol.asyncIterator in value) return true;
   if (types.isPromise(value) || types.isNativeError(value)) return true;
-  return Object.prototype.toString.call(value) !== "[object Object]" && Object.keys(value).length === 0;
+  const isPlain = isPlainObject(value) && Object.prototype.toString.call(value) === "[object Object]";
+  return !isPlain && (Object.keys(value).length === 0 || showsPrivateFields(Object.getPrototypeOf(value)));
+}
+
+/** Whether a getter gives out a `#field`, which JSON would leave out. Only its source can tell. */
+function showsPrivateFields(prototype: object | null): boolean {
+  if (prototype === null) return false;
+  let shows = showingPrivateFields.get(prototype);
+  if (shows === undefined) {
+    const getters = Object.values(Object.getOwnPropertyDescriptors(prototype)).map(({ get }) => String(get));
+    shows =
+      getters.some((source) => READS_PRIVATE_FIELD.test(source)) ||
+      showsPrivateFields(Object.getPrototypeOf(prototype));
+    showingPrivateFields.set(prototype, shows);
+  }
+  return shows;
+}
+
+/** Of this realm or of another, such as a test runner's. */
+export function isPlainObject(value: object): boolean {
+  const prototype = Object.getPrototypeOf(value);
+  return prototype === null || Object.getPrototypeOf(prototype) === null;
 }

@@ -64,11 +64,20 @@ export class CredentialFiles {
 }
 
 function readToken({ tokenFile, token }: Credentials): string {
-  const text = (tokenFile ? readFileSync(tokenFile, "utf8") : (token ?? "")).trim();
+  const text = (tokenFile ? readTokenFile(tokenFile) : (token ?? "")).trim();
   if (!/^[!-~]*$/.test(text) || (tokenFile && !text)) {
     throw new TypeError(`${tokenFile ?? "token"} must hold one token from \`gavel token create\`, in ASCII or UTF-8`);
   }
   return text;
+}
+
+function readTokenFile(path: string): string {
+  try {
+    return readFileSync(path, "utf8");
+  } catch (error) {
+    // Without the path, which may be the token itself, given by mistake.
+    throw new TypeError(`tokenFile cannot be read: ${(error as NodeJS.ErrnoException).code}`);
+  }
 }
 
 /** Each certificate in the file. */

@@ -25,6 +25,7 @@ export class Dispatches {
   readonly #held = new Map<bigint, Ending | undefined>();
   /** Numbers at or below the position, whose dispatches are still to come. */
   #announced = new Set<bigint>();
+  #isDeclining = false;
 
   constructor(
     private readonly runner: Runner,
@@ -57,6 +58,13 @@ export class Dispatches {
 
     for (const [number, ending] of this.#held) if (ending) this.report(number, ending);
     for (const number of stop) this.#stop(number);
+    if (this.#isDeclining) this.declineAnnounced();
+  }
+
+  /** Gives back the jobs that are still to come, now and after any later grant. The session's end would count against them. */
+  declineAnnounced(): void {
+    this.#isDeclining = true;
+    for (const number of this.#announced) this.#stop(number);
   }
 
   /** Abandons every dispatch, and forgets the session. */

@@ -38,14 +38,24 @@ export function runAttempt(hooks: readonly Hook[], handler: Handler, attempt: At
 
 async function runHandler(handler: Handler, attempt: Attempt): Promise<Return> {
   const value = await handler(attempt);
+  const kind = kindOfReturn(value);
   // Returning an error or a `Snooze` is a slip for throwing it, and must not pass for success.
-  if (isError(value)) throw value;
+  if (kind === "error") throw value;
 
-  const finish = kindOf(value) === "Finish" ? (value as Finish) : undefined;
+  const finish = kind === "Finish" ? (value as Finish) : undefined;
   const given = finish ? finish.spec?.result : value;
   const result = resultOf(given, isScalar(given) ? undefined : await settleResult(given));
   if (!finish) return { value, outcome: { case: "result", value: result } };
   return { value, outcome: { case: "transaction", value: transactionOf(finish, attempt, result) } };
+}
+
+function kindOfReturn(value: unknown): string | undefined {
+  try {
+    return isError(value) ? "error" : kindOf(value);
+  } catch {
+    // A proxy that throws for what it does not know is a mere result.
+    return undefined;
+  }
 }
 
 /** It ends only once both the hook and what is within it have. */

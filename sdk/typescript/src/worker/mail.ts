@@ -20,7 +20,12 @@ export interface SessionSettings {
   graceMs: number;
   /** One shared counter, which the program's thread raises whenever its event loop turns. */
   loopTurns: Int32Array;
+  /** One shared flag, which the session's thread sets once it has left. */
+  isOver: Int32Array;
 }
+
+/** How long the cluster has to hear of the last endings. */
+export const HAND_BACK_WITHIN = 5000;
 
 /** How often `loopTurns` is raised, and looked at. */
 export const LOOP_CHECK_EVERY = 500;
@@ -48,12 +53,18 @@ export type ToHandlers =
   | Offer
   | { do: "stop"; run: number; isHandedBack: boolean }
   | { do: "log"; message: string }
+  /** Only handlers that ignore their stop are left. The program need not wait, but the session goes on. */
+  | { do: "linger" }
   | { do: "exit"; why?: Exit };
 
 export type Exit = pb.Problem | { code: "replaced" | "quarantined"; detail: string };
 
 export type ToSession =
-  { do: "begin"; run: number } | { do: "end"; run: number; outcome: Outcome } | { do: "shutdown" };
+  | { do: "begin"; run: number }
+  | { do: "end"; run: number; outcome: Outcome }
+  | { do: "shutdown" }
+  /** The process is ending. */
+  | { do: "give up" };
 
 /** How many consecutive runs share one array of `offers`. */
 export const OFFERS_PER_ARRAY = 4096;

@@ -117,9 +117,14 @@ export class Runs implements Runner {
     for (const { run } of this.#byRun.values()) this.post({ do: "stop", run, isHandedBack: true });
   }
 
-  /** Ends what is left, without waiting any longer for its handlers. */
-  giveUpAll(): void {
+  get hasAny(): boolean {
+    return this.#byRun.size > 0;
+  }
+
+  /** Ends the attempts whose handlers have returned a transaction and, only as the process ends, those that still run. */
+  giveUp(isProcessEnding: boolean): void {
     for (const held of this.#byRun.values()) {
+      if (!held.completion && !isProcessEnding) continue;
       const isAtFault = held.state !== "standing" || now() >= held.timesOutAt;
       this.#finish(held, isAtFault ? STOPPED : HANDED_BACK);
     }

@@ -9,6 +9,7 @@ import { Dispatches } from "./dispatches.js";
 import {
   type Ending,
   type Exit,
+  HAND_BACK_WITHIN,
   LOOP_CHECK_EVERY,
   type SessionSettings,
   type ToHandlers,
@@ -25,9 +26,8 @@ const CONTESTED_PAUSE = 1000;
 const BUSY_AFTER = 3000;
 /** With nothing held, a worker that is shutting down waits no longer than this for the cluster. */
 const GOODBYE_WITHIN = 2000;
-/** After the grace: how long handlers have to stop, and then how long the cluster has to hear of it. */
+/** After the grace, how long the program waits for handlers to stop. */
 const UNWIND_WITHIN = 2000;
-const HAND_BACK_WITHIN = 5000;
 const WARN_EVERY = 10_000;
 
 export class Session implements Participant {
@@ -42,6 +42,8 @@ export class Session implements Participant {
   #heartbeats?: NodeJS.Timeout;
   #contestTimer?: NodeJS.Timeout;
   #exitTimer?: NodeJS.Timeout;
+  #isUnwound = false;
+  #handBackTimer?: NodeJS.Timeout;
   #loopTurns = 0;
   /** Counted in checks, and not by the clock, so that a pause of the whole process does not count. */
   #loopHeldFor = 0;
@@ -62,7 +64,9 @@ export class Session implements Participant {
   take(message: ToSession): void {
     if (message.do === "end") this.#runs.noteOutcome(message.run, message.outcome);
     else if (message.do === "begin") this.#runs.noteBeginning(message.run, this.#leaseMs);
-    else this.#drain();
+    else if (message.do === "shutdown") this.#drain();
+    else this.#unwind(true);
+    if (this.#isUnwound) this.#unwind(false);
   }
 
   onWelcome(welcome: pb.Welcome): void {
@@ -192,9 +196,21 @@ export class Session implements Participant {
 
     const graceEndsAt = now() + this.settings.graceMs;
     if (graceEndsAt === Infinity) return;
-    at(graceEndsAt, () => this.#runs.interruptAll());
-    at(graceEndsAt + UNWIND_WITHIN, () => this.#runs.giveUpAll());
-    at(graceEndsAt + UNWIND_WITHIN + HAND_BACK_WITHIN, () => this.#exit());
+    at(graceEndsAt, () => {
+      this.#runs.interruptAll();
+      this.#dispatches.declineAnnounced();
+    });
+    at(graceEndsAt + UNWIND_WITHIN, () => {
+      this.#unwind(false);
+      if (this.#runs.hasAny) this.post({ do: "linger" });
+    });
+  }
+
+  /** To hand a job back frees its key, so a handler that still runs keeps the lease until it stops or the process ends. */
+  #unwind(isProcessEnding: boolean): void {
+    this.#isUnwound = true;
+    this.#runs.giveUp(isProcessEnding);
+    if (!this.#runs.hasAny) this.#handBackTimer ??= setTimeout(() => this.#exit(), HAND_BACK_WITHIN);
   }
 
   #leaveIfDone(): void {
@@ -204,12 +220,18 @@ export class Session implements Participant {
       this.#exitTimer = undefined;
       return;
     }
-    this.#exitTimer ??= setTimeout(() => this.#exit(), GOODBYE_WITHIN);
+    this.#exitTimer ??= setTimeout(() => this.#stopWaiting(), GOODBYE_WITHIN);
     // An earlier claim's grant may be followed by more jobs.
     if (!this.#claimant.isLatestGranted || this.#dispatches.awaitsAny) return;
     this.#life = "leaving";
     clearInterval(this.#heartbeats);
     this.#link.tell({ case: "workerReport", value: { goodbye: true } });
+  }
+
+  #stopWaiting(): void {
+    this.#exitTimer = undefined;
+    if (this.#dispatches.awaitsAny) this.#dispatches.declineAnnounced();
+    else this.#exit();
   }
 
   #exit(why?: Exit): void {
@@ -220,5 +242,7 @@ export class Session implements Participant {
     this.#completer.close();
     this.#link.close();
     this.post({ do: "exit", why });
+    Atomics.store(this.settings.isOver, 0, 1);
+    Atomics.notify(this.settings.isOver, 0);
   }
 }

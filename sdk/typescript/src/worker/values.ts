@@ -7,6 +7,7 @@ import { Writable } from "node:stream";
 import { inspect, types } from "node:util";
 import { Worker as Thread } from "node:worker_threads";
 import { isError } from "../errors.js";
+import { isPlainObject } from "../payload.js";
 import { kindOf, PermanentFailure } from "./attempt.js";
 
 /** Where a value is, which says how likely it is that the handler put it there. */
@@ -27,21 +28,27 @@ export async function settleResult(result: unknown): Promise<Map<unknown, unknow
   const settled = new Map<unknown, unknown>();
   const seen = new Set<unknown>();
   const failures: unknown[] = [];
-  for (let values = [result]; values.length > 0;) {
-    const { promises, sign } = search(values, seen);
-    if (sign) failures.push(new PermanentFailure(`the handler's work is not done: its result is or holds ${sign}`));
 
-    // All of them, even after a failure: the attempt has not stopped until they have.
-    values = [];
-    for (const [place, outcome] of (await Promise.allSettled(promises)).entries()) {
-      if (outcome.status === "rejected") {
-        failures.push(outcome.reason);
-      } else {
-        settled.set(promises[place], outcome.value);
-        values.push(outcome.value);
-      }
+  // Each value is searched as soon as it comes: a promise within it that rejected unwatched would end the process.
+  const follow = async (promise: unknown): Promise<void> => {
+    let value: unknown;
+    try {
+      value = await promise;
+    } catch (error) {
+      failures.push(error);
+      return;
     }
-  }
+    settled.set(promise, value);
+    await settle(value);
+  };
+  const settle = async (value: unknown): Promise<void> => {
+    const { promises, sign } = search(value, seen);
+    if (sign) failures.push(new PermanentFailure(`the handler's work is not done: its result is or holds ${sign}`));
+    // All of them, even after a failure: the attempt has not stopped until they have.
+    await Promise.all(promises.map(follow));
+  };
+
+  await settle(result);
   if (failures.length > 1) throw new AggregateError(failures, "parts of the handler's result failed");
   if (failures.length > 0) throw failures[0];
   return settled;
@@ -51,23 +58,29 @@ export function isScalar(value: unknown): boolean {
   return value === null || (typeof value !== "object" && typeof value !== "function");
 }
 
-function search(values: unknown[], seen: Set<unknown>): { promises: unknown[]; sign?: string } {
+function search(within: unknown, seen: Set<unknown>): { promises: unknown[]; sign?: string } {
   const promises: unknown[] = [];
   let sign: string | undefined;
-  const stack = values.map((value) => ({ value, place: Place.Top }));
+  const stack = [{ value: within, place: Place.Top }];
   for (let next = stack.pop(); next; next = stack.pop()) {
     const { value, place } = next;
     if (isScalar(value) || seen.has(value)) continue;
     seen.add(value);
 
-    // An instance's promise may be one that never settles, such as that of a connection's end.
-    if (place !== Place.Instance && typeof (value as PromiseLike<unknown>).then === "function") {
-      promises.push(value);
-      continue;
+    try {
+      // An instance's promise may be one that never settles, such as that of a connection's end.
+      if (place !== Place.Instance && typeof (value as PromiseLike<unknown>).then === "function") {
+        promises.push(value);
+        continue;
+      }
+      // The job fails for it, and the process must not end too.
+      if (types.isPromise(value) && !isFulfilled(value)) value.catch(() => {});
+      sign ??= signOf(value as object, place);
+      const [members, kind] = contentsOf(value as object);
+      for (const member of members) if (!isScalar(member)) stack.push({ value: member, place: Math.max(place, kind) });
+    } catch {
+      // What cannot be read, such as a revoked proxy, says nothing of the work. It drops the result, as that is encoded.
     }
-    sign ??= signOf(value as object, place);
-    const [members, kind] = contentsOf(value as object);
-    for (const member of members) if (!isScalar(member)) stack.push({ value: member, place: Math.max(place, kind) });
   }
   return { promises, sign };
 }
@@ -114,9 +127,7 @@ function contentsOf(value: object): [Iterable<unknown>, Place] {
   const isLibrarys = value instanceof EventEmitter || value instanceof EventTarget || "toJSON" in value;
   if (isLibrarys || typeof value === "function" || ArrayBuffer.isView(value)) return [[], Place.Instance];
 
-  const prototype = Object.getPrototypeOf(value);
-  const isPlain = prototype === null || Object.getPrototypeOf(prototype) === null;
   // By their descriptors, so as to run no getter.
   const members = Object.keys(value).map((name) => Object.getOwnPropertyDescriptor(value, name)?.value);
-  return [members, isPlain ? Place.Data : Place.Instance];
+  return [members, isPlainObject(value) ? Place.Data : Place.Instance];
 }

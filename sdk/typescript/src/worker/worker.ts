@@ -14,6 +14,7 @@ import { Executor, type Log } from "./executor.js";
 import { folder } from "./folder.cjs";
 import {
   type Exit,
+  HAND_BACK_WITHIN,
   LOOP_CHECK_EVERY,
   type SessionSettings,
   sharedCounters,
@@ -80,6 +81,7 @@ export class Worker {
       slots,
       graceMs,
       loopTurns: sharedCounters(1),
+      isOver: sharedCounters(1),
     };
   }
 
@@ -111,13 +113,30 @@ export class Worker {
     const showTurn = setInterval(() => Atomics.add(this.#settings.loopTurns, 0, 1), LOOP_CHECK_EVERY / 2);
     const ignoreSignals = this.#listenForSignals();
 
+    let lingers = false;
     try {
-      await this.#serve(thread);
+      lingers = await this.#serve(thread);
     } finally {
       clearInterval(showTurn);
       ignoreSignals();
-      await Promise.all([thread.terminate(), this.#executor.close(UNWIND_WITHIN)]);
+      if (lingers) this.#linger(thread);
+      else await Promise.all([thread.terminate(), this.#executor.close(UNWIND_WITHIN)]);
     }
+  }
+
+  /** The session keeps its lease, but not the process. Handing back what still runs is that one's last act. */
+  #linger(thread: Thread): void {
+    this.#log("a handler has not stopped, so the worker keeps its job until it does, or the process ends");
+    const handBack = () => {
+      this.#post({ do: "give up" });
+      Atomics.wait(this.#settings.isOver, 0, 0, HAND_BACK_WITHIN);
+    };
+    process.once("exit", handBack);
+    thread.once("exit", () => process.off("exit", handBack));
+    thread.on("message", (messages: ToHandlers[]) => {
+      if (messages.some((message) => message.do === "exit")) void thread.terminate();
+    });
+    thread.unref();
   }
 
   /** Takes no more jobs. `run` returns once those that it has are finished and reported. */
@@ -143,7 +162,8 @@ export class Worker {
     return stop;
   }
 
-  #serve(thread: Thread): Promise<void> {
+  /** Gives whether the session goes on. */
+  #serve(thread: Thread): Promise<boolean> {
     return new Promise((resolve, reject) => {
       thread.on("error", reject);
       thread.on("exit", () => reject(new Error("the thread that held the worker's session has ended")));
@@ -152,8 +172,9 @@ export class Worker {
           if (message.do === "start") this.#executor.offer(message);
           else if (message.do === "stop") this.#executor.stop(message.run, message.isHandedBack);
           else if (message.do === "log") this.#log(message.message);
+          else if (message.do === "linger") resolve(!messages.some((later) => later.do === "exit"));
           else if (message.why) reject(errorAfter(message.why));
-          else resolve();
+          else resolve(false);
         }
       });
     });

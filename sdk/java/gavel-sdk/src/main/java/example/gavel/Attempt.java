@@ -5,6 +5,8 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** One run of a job. */
 public final class Attempt {
+  final Completion completion = new Completion();
+
   private final Dispatch dispatch;
   private final long epoch;
   private final Payload payload;
@@ -23,7 +25,7 @@ public final class Attempt {
 
   /** Makes any attempt of a job, for a test. */
   public static Attempt forTest(JobSpec job, int number, JsonMapper mapper) {
-    var spec = job.encode(mapper);
+    var spec = job.encode(new Encoder(mapper));
     var dispatch = Dispatch.newBuilder().setJobKey(spec.getKey().isEmpty() ? "test-job" : spec.getKey())
         .setQueue(spec.getQueue()).setPayload(spec.getPayload()).setTraceparent(spec.getTraceparent());
     return new Attempt(dispatch.setAttempt(number).setToken(number).build(), 1, mapper);
@@ -70,6 +72,7 @@ public final class Attempt {
   }
 
   void requestStop() {
+    completion.close();
     isStopRequested = true;
   }
 }

@@ -5,6 +5,8 @@ import java.lang.System.Logger.Level;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import javax.sql.DataSource;
 
 /** One database's transaction, from its join to its end. A subclass has the SQL of that database's adapter. */
@@ -14,6 +16,10 @@ abstract sealed class Branch permits PostgresBranch, MysqlBranch {
   final String shard;
   final Connection connection;
   final Welcome cluster;
+  /** Each of the application's calls holds the read lock. */
+  final ReentrantReadWriteLock uses = new ReentrantReadWriteLock();
+  /** The level that it was begun at, or -1 for the connection's own. */
+  int isolation = -1;
   boolean isPrepared;
   /** What is known of the application's SQL, in a branch that has not been prepared. */
   Fate fate = Fate.UNPROVEN;
@@ -51,6 +57,9 @@ abstract sealed class Branch permits PostgresBranch, MysqlBranch {
   /** {@code isolation} is a statement that sets that, or null. */
   abstract void begin(String isolation, OpenTransaction transaction) throws SQLException;
 
+  /** Comes before each of the application's statements. The SQL is null if it cannot be seen. */
+  void admit(String sql, boolean isInBatch) throws SQLException {}
+
   abstract void prepare(int place, String name) throws SQLException;
 
   /** Ends a branch that is prepared, with COMMIT or ROLLBACK. */
@@ -62,6 +71,18 @@ abstract sealed class Branch permits PostgresBranch, MysqlBranch {
   /** The server has rolled it back, to break a deadlock. */
   boolean wasVictim() {
     return false;
+  }
+
+  /** A transaction's level cannot change once it has begun. The strictest does for any other. */
+  final void requireIsolation(int asked) throws SQLException {
+    if (asked == -1 || asked == isolation) {
+      return;
+    }
+    isolation = isolation == -1 ? connection.getTransactionIsolation() : isolation;
+    if (asked != isolation && isolation != Connection.TRANSACTION_SERIALIZABLE) {
+      throw RefusedException.invalid("shard \"" + shard + "\" has been joined at another isolation level; ask for the level as it is "
+          + "first joined or, under Spring, on the outermost transaction");
+    }
   }
 
   /** Returns whether that has worked. If not, the adapter has ended the branch, or will. */
@@ -80,6 +101,7 @@ abstract sealed class Branch permits PostgresBranch, MysqlBranch {
   final void leave(int millis) {
     try (connection) {
       try {
+        awaitLastUse(millis);
         if (!isPrepared) {
           limitWaits(millis);
           undo();
@@ -93,6 +115,19 @@ abstract sealed class Branch permits PostgresBranch, MysqlBranch {
     } catch (SQLException | RuntimeException e) {
       Loop.LOG.log(Level.DEBUG, "a connection to " + shard + " has been closed", e);
     }
+  }
+
+  /** A thread that the try has left running may be within a call, which must not outlast the rollback. */
+  private void awaitLastUse(int millis) throws SQLException {
+    try {
+      if (uses.writeLock().tryLock() || uses.writeLock().tryLock(millis, TimeUnit.MILLISECONDS)) {
+        uses.writeLock().unlock();
+        return;
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    throw new SQLException("another thread still uses it");
   }
 
   final void limitWaits(int millis) throws SQLException {

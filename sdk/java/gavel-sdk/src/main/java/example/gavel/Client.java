@@ -21,7 +21,9 @@ public final class Client implements AutoCloseable {
   private static final SecureRandom RANDOM = new SecureRandom();
 
   final Link link;
-  final JsonMapper mapper;
+  final Encoder encoder;
+  final Results results;
+  private final JsonMapper mapper;
   private final Unanswered unanswered;
   private final long deadlineMs;
 
@@ -32,13 +34,20 @@ public final class Client implements AutoCloseable {
 
   /** Throws a {@link RefusedException} for settings that can never work. */
   public Client(Settings settings) {
-    this(new Link(settings), new Unanswered(), settings.mapper, settings.deadline);
+    link = new Link(settings);
+    unanswered = new Unanswered();
+    mapper = settings.mapper;
+    encoder = new Encoder(mapper);
+    results = new Results(mapper);
+    deadlineMs = Wire.millis("deadline", settings.deadline);
   }
 
-  Client(Link link, Unanswered unanswered, JsonMapper mapper, Duration deadline) {
-    this.link = link;
-    this.unanswered = unanswered;
-    this.mapper = mapper;
+  private Client(Client shared, Duration deadline) {
+    link = shared.link;
+    unanswered = shared.unanswered;
+    mapper = shared.mapper;
+    encoder = shared.encoder;
+    results = shared.results;
     deadlineMs = Wire.millis("deadline", deadline);
   }
 
@@ -50,7 +59,7 @@ public final class Client implements AutoCloseable {
 
   /** The same client and connection, whose calls each have that long. */
   public Client withDeadline(Duration deadline) {
-    return new Client(link, unanswered, mapper, deadline);
+    return new Client(this, deadline);
   }
 
   /** Returns once the job is saved. */
@@ -60,12 +69,12 @@ public final class Client implements AutoCloseable {
 
   /** Returns once the job has come so far. */
   public Job enqueue(JobSpec job, Job.Wait until) {
-    return jobIn(call(Wire.submitJob(job.encode(mapper), until), deadline()).await(true));
+    return jobIn(call(Wire.submitJob(job.encode(encoder), until), deadline()).await(true));
   }
 
   /** Calls are first sent in the order in which they were made. Cancelling the future does not take one back. */
   public CompletableFuture<Job> enqueueAsync(JobSpec job, Job.Wait until) {
-    return async(() -> Wire.submitJob(job.encode(mapper), until), this::jobIn);
+    return async(() -> Wire.submitJob(job.encode(encoder), until), this::jobIn);
   }
 
   /** Fails with {@code not_found} if nothing has been saved under the key. */
@@ -101,12 +110,12 @@ public final class Client implements AutoCloseable {
 
   /** Returns once the transaction has come so far. */
   public Transaction transact(TransactionSpec spec, Transaction.Wait until) {
-    return transactionIn(call(Wire.submitTransaction(spec.encode(mapper).build(), until), deadline()).await(true));
+    return transactionIn(call(Wire.submitTransaction(spec.encode(encoder).build(), until), deadline()).await(true));
   }
 
   /** Cancelling the future does not take the call back. */
   public CompletableFuture<Transaction> transactAsync(TransactionSpec spec, Transaction.Wait until) {
-    return async(() -> Wire.submitTransaction(spec.encode(mapper).build(), until), this::transactionIn);
+    return async(() -> Wire.submitTransaction(spec.encode(encoder).build(), until), this::transactionIn);
   }
 
   /** Fails with {@code not_found} if nothing has been saved under the key. */
@@ -176,7 +185,7 @@ public final class Client implements AutoCloseable {
     return Job.of(reply.getJob(), mapper);
   }
 
-  /** The future completes on another thread than the loop, which a callback must never hold up. */
+  /** The future completes neither on the loop, which a callback must never hold up, nor in a pool that its waiters can fill. */
   private <T> CompletableFuture<T> async(Supplier<Call.Subject> subject, Function<Reply, T> read) {
     try {
       return call(subject.get(), deadline()).result.handleAsync((reply, error) -> {
@@ -184,7 +193,7 @@ public final class Client implements AutoCloseable {
           throw (GavelException) error;
         }
         return read.apply(reply);
-      });
+      }, Loop.OTHERS);
     } catch (GavelException e) {
       return CompletableFuture.failedFuture(e);
     }

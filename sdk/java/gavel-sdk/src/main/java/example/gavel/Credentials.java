@@ -3,12 +3,14 @@ package example.gavel;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.List;
+import java.util.Objects;
 
 /** The CAs and the token. A file that is missing or holds nothing of use may be half written, so the last stands. */
 final class Credentials {
@@ -57,9 +59,15 @@ final class Credentials {
   }
 
   private String readToken() throws IOException {
-    String text = checked(read(tokenFile));
+    String text;
+    try {
+      text = checked(read(tokenFile));
+    } catch (FileSystemException e) {
+      // Without the path, which may be the token itself, given by mistake.
+      throw new IOException("the token's file cannot be read: " + Objects.toString(e.getReason(), e.getClass().getSimpleName()));
+    }
     if (text.isEmpty()) {
-      throw new IOException(tokenFile + " is empty");
+      throw new IOException("the token's file is empty");
     }
     return text;
   }

@@ -18,9 +18,6 @@ import java.util.function.Consumer;
  * until that is in the log. Everything here runs on the loop.
  */
 final class Docket {
-  /** Set once the worker starts no more handlers. */
-  boolean isClosed;
-
   private final Run.Crew crew;
   private final Consumer<Ending> report;
   private final Map<Long, Held> held = new LinkedHashMap<>();
@@ -30,6 +27,8 @@ final class Docket {
   /** The highest number that is accounted for. */
   private long position;
   private long leaseMs;
+  /** Set once the worker starts no more handlers. */
+  private boolean isClosed;
 
   private static final class Held {
     Run run;
@@ -53,8 +52,15 @@ final class Docket {
     return !announced.isEmpty();
   }
 
+  /** Those whose handlers have not ended. */
   List<Run> runs() {
-    return held.values().stream().map(it -> it.run).filter(Objects::nonNull).toList();
+    return held.values().stream().map(it -> it.run).filter(it -> it != null && !it.isOver()).toList();
+  }
+
+  /** Starts no more handlers. A job that is still to come is given back too, or the session's end would count against it. */
+  void close() {
+    isClosed = true;
+    List.copyOf(announced).forEach(this::stop);
   }
 
   /** The number through which no dispatch is needed again. */
@@ -75,6 +81,9 @@ final class Docket {
 
     held.values().stream().map(it -> it.ending).filter(Objects::nonNull).forEach(report);
     grant.getStopList().forEach(this::stop);
+    if (isClosed) {
+      close();
+    }
   }
 
   /** Abandons every dispatch, and forgets the session. */

@@ -13,6 +13,7 @@ final class Handlers {
   final JsonMapper mapper;
   private final Map<String, Handler> byQueue;
   private final List<Hook> hooks;
+  private final Encoder encoder;
   private final Results results;
 
   /** What a handler has returned, and what that comes to. {@code finish} is null unless it was a {@link Finish}. */
@@ -22,6 +23,7 @@ final class Handlers {
     this.byQueue = Map.copyOf(byQueue);
     this.hooks = List.copyOf(hooks);
     this.mapper = mapper;
+    encoder = new Encoder(mapper);
     results = new Results(mapper);
   }
 
@@ -70,12 +72,12 @@ final class Handlers {
     }
     Object value = Results.await(handler.handle(attempt));
     if (!(value instanceof Finish finish)) {
-      return new Return(value, results.encode(value), null);
+      return new Return(value, results.awaitAndEncode(value), null);
     }
 
-    ByteString result = results.encode(Results.await(finish.result()));
+    ByteString result = results.awaitAndEncode(finish.result());
     try {
-      var spec = finish.transaction().encode(mapper);
+      var spec = finish.transaction().encode(encoder);
       if (!spec.getKey().isEmpty()) {
         throw RefusedException.invalid("it takes no key, since an attempt that came too late would spend that");
       }

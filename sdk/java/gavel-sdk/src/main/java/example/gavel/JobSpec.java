@@ -4,7 +4,6 @@ import gavel.v1.Types;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Objects;
-import tools.jackson.databind.json.JsonMapper;
 
 /** A job to enqueue, with the options of docs/guides/jobs.md. Each method gives a changed copy. */
 public final class JobSpec {
@@ -77,8 +76,8 @@ public final class JobSpec {
     return new JobSpec(options.toBuilder().setTraceparent(Objects.toString(traceparent, "")), payload);
   }
 
-  Types.JobSpec.Builder encode(JsonMapper mapper) {
-    return options.toBuilder().setPayload(Wire.payload(mapper, payload));
+  Types.JobSpec.Builder encode(Encoder encoder) {
+    return options.toBuilder().setPayload(encoder.encode(payload));
   }
 
   /** The wire's numbers have no sign. */

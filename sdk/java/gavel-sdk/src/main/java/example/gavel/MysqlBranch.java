@@ -39,6 +39,8 @@ final class MysqlBranch extends Branch {
     if (name[2].getBytes(StandardCharsets.UTF_8).length > LONGEST_QUALIFIER) {
       throw RefusedException.invalid("with MySQL, the name of the first shard that is joined may have 64 bytes at most");
     }
+    // A driver in autocommit believes that no transaction is open, and may change hosts between any two statements.
+    setAutoCommit(false);
     try {
       String tag;
       try (Statement statement = connection.createStatement();

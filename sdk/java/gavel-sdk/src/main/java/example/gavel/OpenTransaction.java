@@ -1,5 +1,6 @@
 package example.gavel;
 
+import com.google.protobuf.ByteString;
 import gavel.v1.Types;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -9,11 +10,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.IntFunction;
 import javax.sql.DataSource;
 
 /**
- * One attempt at committing an application's own SQL, on several databases or none, with its jobs. It is for one thread.
+ * One attempt at committing an application's own SQL, on several databases or none, with its jobs. Other threads may
+ * share its work, but can do nothing in it once it is being committed or closed.
  *
  * <p>Two rules keep it whole. No branch commits before the first has, so the first database knows the outcome even if
  * the cluster is lost. And a branch that has been submitted is rolled back only on the cluster's word that it never
@@ -38,10 +41,14 @@ public final class OpenTransaction implements AutoCloseable {
   private final Map<String, Joined> joined = new LinkedHashMap<>();
   private String firstShard;
   private String name;
-  private boolean isSpoilt;
+  /** That of the attempt which it completes, if any. */
+  private Completion completion;
+  private volatile boolean isSpoilt;
+  /** It takes no more of the application's work. */
+  private volatile boolean isSealed;
   private volatile boolean isOver;
 
-  private record Joined(DataSource source, Connection connection) {}
+  private record Joined(DataSource source, Branch branch, Connection connection) {}
 
   /** An application's SQL and jobs. It may be called again, so it has no other effects. */
   @FunctionalInterface
@@ -60,14 +67,15 @@ public final class OpenTransaction implements AutoCloseable {
     return join(shard, source, -1);
   }
 
-  /** Joins at one of {@link Connection}'s isolation levels or, with -1, at the connection's own. */
-  public Connection join(String shard, DataSource source, int isolation) throws SQLException {
+  /** Joins at one of {@link Connection}'s isolation levels or, with -1, at the connection's own. A later join cannot change it. */
+  public synchronized Connection join(String shard, DataSource source, int isolation) throws SQLException {
     checkOpen();
     Joined earlier = joined.get(shard);
     if (earlier != null) {
       if (earlier.source() != source) {
         throw RefusedException.invalid("shard \"" + shard + "\" has been joined already, with another data source");
       }
+      earlier.branch().requireIsolation(isolation);
       return earlier.connection();
     }
     String statement = switch (isolation) {
@@ -90,31 +98,45 @@ public final class OpenTransaction implements AutoCloseable {
       branch.leave(ENDING_MS);
       throw e;
     }
+    branch.isolation = isolation;
     branches.add(branch);
-    joined.put(shard, new Joined(source, JoinedConnection.guard(Connection.class, branch.connection, this)));
+    joined.put(shard, new Joined(source, branch, JoinedConnection.guard(branch, this)));
     return joined.get(shard).connection();
   }
 
   /** Adds a job, which is enqueued if and only if the transaction commits. */
-  public void enqueue(JobSpec job) {
+  public synchronized void enqueue(JobSpec job) {
     checkOpen();
-    spec.addJobs(job.encode(client.mapper));
+    spec.addJobs(job.encode(client.encoder));
   }
 
   /**
    * Has a job succeed if and only if the transaction commits, which it can do only while that attempt is the current
-   * one. So its SQL takes effect once for the job. Such a transaction takes no key.
+   * one, and has not been asked to stop. So its SQL takes effect once for the job. Such a transaction takes no key.
+   * The result is awaited and encoded as a handler's is. If the handler returns and this has not committed, the attempt fails.
    */
   public void complete(Attempt attempt, Object result) {
-    checkOpen();
-    if (!spec.getKey().isEmpty()) {
-      throw RefusedException.invalid("a transaction that completes a job takes no key: an attempt that came too late would spend it");
+    attempt.completion.begin();
+    ByteString encoded;
+    try {
+      encoded = client.results.awaitAndEncode(result);
+    } catch (Exception e) {
+      throw e instanceof RuntimeException unchecked ? unchecked : new CompletionException(e);
     }
-    Handlers.complete(spec, attempt, Results.fit(Wire.payload(client.mapper, result)));
+    synchronized (this) {
+      checkOpen();
+      if (!spec.getKey().isEmpty()) {
+        throw RefusedException.invalid("a transaction that completes a job takes no key: an attempt that came too late would spend it");
+      } else if (completion != null) {
+        throw RefusedException.invalid("a transaction completes one job, once; call complete only once in it");
+      }
+      completion = attempt.completion;
+      Handlers.complete(spec, attempt, encoded);
+    }
   }
 
   /** Gives its shards and its jobs a W3C traceparent. */
-  public void traceparent(String traceparent) {
+  public synchronized void traceparent(String traceparent) {
     checkOpen();
     spec.setTraceparent(Objects.toString(traceparent, ""));
   }
@@ -125,7 +147,7 @@ public final class OpenTransaction implements AutoCloseable {
   }
 
   /** Whether it has nothing to commit, nor a key to use up. */
-  public boolean isEmpty() {
+  public synchronized boolean isEmpty() {
     return branches.isEmpty() && spec.getJobsCount() == 0 && !spec.hasCompletes() && spec.getKey().isEmpty();
   }
 
@@ -136,10 +158,18 @@ public final class OpenTransaction implements AutoCloseable {
    * @throws SQLException if a database would not prepare. All is rolled back then, as after a {@link RefusedException}
    */
   public Transaction commit() throws SQLException {
-    checkOpen();
+    synchronized (this) {
+      checkOpen();
+      isSealed = true;
+    }
     try {
-      if (isSpoilt) {
+      boolean isInUse = branches.stream().anyMatch(branch -> branch.uses.getReadLockCount() > 0);
+      if (isInUse) {
+        throw RefusedException.invalid("another thread still runs SQL in the transaction; wait for all the work that it starts");
+      } else if (isSpoilt) {
         throw RefusedException.invalid(ENDED_EARLY);
+      } else if (completion != null) {
+        completion.checkOpen();
       }
       prepare();
       outcome = decide();
@@ -152,10 +182,13 @@ public final class OpenTransaction implements AutoCloseable {
   /** Rolls back, unless it has been submitted, and gives the connections back. It throws if one was ended early. */
   @Override
   public void close() {
-    if (isOver) {
-      return;
+    synchronized (this) {
+      if (isOver) {
+        return;
+      }
+      isSealed = true;
+      isOver = true;
     }
-    isOver = true;
     for (Branch branch : mayCommit ? List.<Branch>of() : branches) {
       // Only one party can end the first. If that was not this one, the rest are left to follow it.
       if (branch.isPrepared && !branch.tryToEnd("ROLLBACK", ENDING_MS) && branch == branches.get(0) && !isDoomed) {
@@ -182,7 +215,11 @@ public final class OpenTransaction implements AutoCloseable {
   }
 
   boolean isUsable() {
-    return !isOver && !isSpoilt;
+    return !isSealed && !isSpoilt;
+  }
+
+  boolean isSpoilt() {
+    return !isOver && isSpoilt;
   }
 
   /** That of all its branches. It is made as late as can be, since an old name is refused. */
@@ -194,7 +231,7 @@ public final class OpenTransaction implements AutoCloseable {
   }
 
   private void checkOpen() {
-    if (isOver) {
+    if (isSealed) {
       throw new IllegalStateException("the transaction has been submitted or rolled back already");
     }
   }
@@ -227,18 +264,25 @@ public final class OpenTransaction implements AutoCloseable {
   }
 
   private Transaction decide() {
+    if (completion != null) {
+      completion.send();
+    }
     Transaction decided;
     try {
       mayCommit = true;
       decided = submit(Transaction.Wait.DECIDED);
     } catch (RefusedException e) {
       mayCommit = false;
+      settleCompletion(false);
       isDoomed = e.code().equals("attempt_superseded");
       throw isDoomed ? new RefusedException("conflict", "its branches were prepared for too long; try again", e.key(), e) : e;
     }
+    if (decided.state() == Transaction.State.COMMITTED) {
+      settleCompletion(true);
+    }
     if (decided.state() == Transaction.State.ABORTED) {
-      // No outcome for a handler to overlook: if its worker got the job back, a return would count as success.
       mayCommit = false;
+      settleCompletion(false);
       throw new RefusedException("attempt_superseded", "nothing was committed: " + decided.reason(), decided.key(), null);
     } else if (decided.state() == Transaction.State.COMMITTED && branches.isEmpty()) {
       return decided;
@@ -253,6 +297,12 @@ public final class OpenTransaction implements AutoCloseable {
       return decided.asApplied();
     }
     return hasFirstCommitted ? decided : onceVisible(decided);
+  }
+
+  private void settleCompletion(boolean isCommitted) {
+    if (completion != null) {
+      completion.settle(isCommitted);
+    }
   }
 
   /** The same request again, since a read could find another attempt under the key after a restore. */

@@ -23,6 +23,7 @@ final class PostgresBranch extends Branch {
       "42P03", "this connection has been joined already; give each shard its own",
       "25006", "a branch writes its marker, so it cannot be read-only");
 
+  private final LeadingLocks leadingLocks = new LeadingLocks(this, GUARD);
   private String gid;
 
   PostgresBranch(String shard, Connection connection, Welcome cluster) throws SQLException {
@@ -40,9 +41,15 @@ final class PostgresBranch extends Branch {
   }
 
   @Override
+  void admit(String sql, boolean isInBatch) throws SQLException {
+    leadingLocks.admit(sql, isInBatch);
+  }
+
+  @Override
   void prepare(int place, String name) throws SQLException {
     gid = literal("gavel-branch:" + place + ":" + name);
     try {
+      admit(null, false);
       execute("CLOSE gavel_branch; SELECT gavel.mark_branch(" + where() + ", " + literal(name) + "); PREPARE TRANSACTION " + gid);
     } catch (SQLException e) {
       String state = stateOf(e);

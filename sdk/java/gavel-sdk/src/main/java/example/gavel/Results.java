@@ -2,14 +2,8 @@ package example.gavel;
 
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
-import java.util.Collection;
-import java.util.Collections;
-import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -25,14 +19,15 @@ import tools.jackson.databind.SerializationConfig;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueSerializer;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.jsontype.TypeSerializer;
 import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.ser.ValueSerializerModifier;
 
-/** Waits for what a handler has returned, and encodes it. Success is never guessed. */
+/** Waits for what a handler has returned, and then encodes it. Only the first step can fail an attempt. */
 final class Results {
   private static final int LARGEST = 64 << 10;
   /** Values that stand for work which has not been done, and which a worker cannot wait for. */
-  private static final List<Class<?>> UNDONE = List.of(Runnable.class, Callable.class, Supplier.class, Process.class,
+  private static final List<Class<?>> UNDONE = List.of(Runnable.class, Callable.class, Process.class,
       BaseStream.class, Iterator.class, Flow.Publisher.class, Finish.class, TransactionSpec.class, JobSpec.class);
   /** The like, of libraries that may not be there. */
   private static final Pattern UNDONE_BY_NAME = Pattern.compile(String.join("|",
@@ -42,13 +37,15 @@ final class Results {
   private static final ClassValue<Boolean> IS_SPECIAL = new ClassValue<>() {
     @Override
     protected Boolean computeValue(Class<?> type) {
-      return Future.class.isAssignableFrom(type) || CompletionStage.class.isAssignableFrom(type)
-          || Throwable.class.isAssignableFrom(type) || UNDONE.stream().anyMatch(it -> it.isAssignableFrom(type))
-          || isLambda(type) || isUndoneByName(type);
+      // A page of rows is a supplier too.
+      boolean isSupplier = Supplier.class.isAssignableFrom(type) && !Iterable.class.isAssignableFrom(type);
+      boolean isUndone = isSupplier || UNDONE.stream().anyMatch(it -> it.isAssignableFrom(type)) || isUndoneByName(type);
+      return isFuture(type) || Throwable.class.isAssignableFrom(type) || isLambda(type)
+          || isUndone && !Enum.class.isAssignableFrom(type);
     }
   };
 
-  private final JsonMapper mapper;
+  private final Encoder encoder;
 
   /** Carries a failure that was found within a result out through Jackson. */
   private static final class Found extends Error {
@@ -65,7 +62,7 @@ final class Results {
         return IS_SPECIAL.get(bean.getBeanClass()) ? new Awaiting() : usual;
       }
     });
-    mapper = given.rebuild().addModule(module).build();
+    encoder = new Encoder(given, module);
   }
 
   /** The value that is left once nothing more can be waited for. An interrupt does not end the work, nor this wait. */
@@ -81,23 +78,34 @@ final class Results {
     return value;
   }
 
-  /** The work has been done, so a result that cannot be sent does not fail the job. */
-  ByteString encode(Object result) throws Exception {
-    if (result instanceof Iterable || result instanceof Map || result instanceof Object[]) {
-      awaitAll(result, Collections.newSetFromMap(new IdentityHashMap<>()));
+  /** Throws whatever fails the attempt. */
+  ByteString awaitAndEncode(Object returned) throws Exception {
+    // Here too, since the application's mapper may know how to encode what has not been done.
+    Object result = checked(await(returned));
+    Throwable failure = ResultWalk.failureIn(result, encoder.strict);
+    if (failure != null) {
+      throw rethrown(failure);
     }
+    // The work has been done, so a result that cannot be sent does not fail the job.
     try {
-      // Here too, since the application's mapper may know how to encode what has not been done.
-      return fit(Wire.payload(mapper, checked(result)));
+      ByteString bytes = encoder.encode(result);
+      return bytes.size() <= LARGEST ? bytes : dropped("it has " + bytes.size() + " bytes, and the limit is " + LARGEST);
     } catch (Found found) {
       throw rethrown(found.getCause());
-    } catch (RefusedException e) {
-      return dropped(e.getCause().toString());
+    } catch (RuntimeException | Error e) {
+      return dropped(e instanceof RefusedException ? e.getCause().toString() : e.toString());
     }
   }
 
-  static ByteString fit(ByteString result) {
-    return result.size() <= LARGEST ? result : dropped("it has " + result.size() + " bytes, and the limit is " + LARGEST);
+  static boolean isFuture(Class<?> type) {
+    return Future.class.isAssignableFrom(type) || CompletionStage.class.isAssignableFrom(type);
+  }
+
+  /** A future, a failure, or work that has not been done. */
+  static boolean standsForWork(Object value) {
+    boolean hasEnded = value instanceof Process process && !process.isAlive()
+        || value instanceof Thread thread && thread.getState() == Thread.State.TERMINATED;
+    return value != null && !hasEnded && IS_SPECIAL.get(value.getClass());
   }
 
   private static Exception rethrown(Throwable thrown) {
@@ -107,39 +115,15 @@ final class Results {
     return thrown instanceof Exception exception ? exception : new ExecutionException(thrown);
   }
 
-  /** One future's failure must not end the attempt while the others of its list still run. */
-  private static void awaitAll(Object returned, Set<Object> seen) throws Exception {
-    Object value = checked(await(returned));
-    Collection<?> members = value instanceof Map<?, ?> map ? map.values()
-        : value instanceof Object[] array ? Arrays.asList(array)
-        : value instanceof Optional<?> optional ? optional.stream().toList()
-        : value instanceof Collection<?> collection ? collection : List.of();
-    if (members.isEmpty() || !seen.add(value)) {
-      return;
-    }
-    Exception first = null;
-    for (Object member : members) {
-      try {
-        awaitAll(member, seen);
-      } catch (Exception e) {
-        // A snooze is free, so it must not hide a failure beside it.
-        first = first == null || first instanceof Snooze ? e : first;
-      }
-    }
-    if (first != null) {
-      throw first;
-    }
-  }
-
-  private static Object checked(Object value) {
-    if (value != null && IS_SPECIAL.get(value.getClass())) {
+  static Object checked(Object value) {
+    if (standsForWork(value)) {
       throw new PermanentFailure("the handler's result holds a " + value.getClass().getName()
           + ", which stands for work that has not been done; do it, or return a future");
     }
     return value;
   }
 
-  private static boolean isLambda(Class<?> type) {
+  static boolean isLambda(Class<?> type) {
     return type.isHidden() && type.isSynthetic();
   }
 
@@ -171,7 +155,7 @@ final class Results {
     return ByteString.copyFromUtf8("gavel: result dropped: " + Endings.clip(why));
   }
 
-  /** For futures and the like in an object's fields. */
+  /** Writes a future's value. It also meets what only a serializer of the application's leads to, which no walk can find. */
   private static final class Awaiting extends ValueSerializer<Object> {
     @Override
     public void serialize(Object special, JsonGenerator generator, SerializationContext context) {
@@ -181,7 +165,15 @@ final class Results {
       } catch (Exception e) {
         throw new Found(e);
       }
+      if (value == special) {
+        context.reportMappingProblem("JSON has no %s", value.getClass().getName());
+      }
       context.writeValue(generator, value);
+    }
+
+    @Override
+    public void serializeWithType(Object special, JsonGenerator generator, SerializationContext context, TypeSerializer types) {
+      serialize(special, generator, context);
     }
   }
 }

@@ -15,7 +15,10 @@ final class Run {
   /** Is given its endings, on the loop. Only {@code overran} is followed by another. */
   private final Consumer<Ending> report;
   private final long arrivedAt = Loop.now();
+  /** Guards {@code hasLeftThread}. It is not the run's own monitor, which the loop takes. */
+  private final Object interrupting = new Object();
 
+  private boolean hasLeftThread;
   private Thread thread;
   private Future<?> timer;
   private boolean isFinishing;
@@ -51,11 +54,14 @@ final class Run {
       return;
     }
     whenStopped = ending;
-    attempt.requestStop();
-    thread.interrupt();
+    interrupt();
   }
 
-  /** Reports a handler that has been asked to stop, without waiting for it any longer. */
+  synchronized boolean isOver() {
+    return isOver;
+  }
+
+  /** Reports a handler that has been asked to stop, and has not. It is only for a process that is ending. */
   synchronized void giveUp() {
     end(whenStopped);
   }
@@ -63,11 +69,23 @@ final class Run {
   /** Reports nothing more. A handler whose own transaction has settled it is left to return in peace. */
   synchronized void forget(boolean isSettled) {
     if (!isOver && thread != null && (!isSettled || isFinishing)) {
-      attempt.requestStop();
-      thread.interrupt();
+      interrupt();
     }
     isOver = true;
     Loop.cancel(timer);
+  }
+
+  /** Not on the loop, since an interrupt closes any channel that the thread reads, and that can block. */
+  private void interrupt() {
+    attempt.requestStop();
+    Thread target = thread;
+    Loop.OTHERS.execute(() -> {
+      synchronized (interrupting) {
+        if (!hasLeftThread) {
+          target.interrupt();
+        }
+      }
+    });
   }
 
   private void run() {
@@ -80,13 +98,17 @@ final class Run {
       Thread.currentThread().setContextClassLoader(crew.classLoader());
       Handlers.Return returned = crew.handlers().run(attempt);
       ending = returned.finish() != null && beginFinish() ? crew.completer().complete(returned.finish())
-          : Ending.newBuilder().setResult(returned.result()).build();
+          : attempt.completion.afterReturn(Ending.newBuilder().setResult(returned.result()).build());
     } catch (Throwable thrown) {
       failure = thrown;
       ending = Endings.of(thrown);
     }
     boolean hasFailed = !ending.hasResult() && !ending.hasSnoozeMs();
-    if (finish(ending) && hasFailed) {
+    boolean counts = finish(ending);
+    synchronized (interrupting) {
+      hasLeftThread = true;
+    }
+    if (counts && hasFailed) {
       String message = "attempt " + attempt.number() + " of job \"" + attempt.key() + "\" failed";
       Loop.LOG.log(Level.WARNING, failure == null ? message + ": " + ending : message, failure);
     }
@@ -130,8 +152,9 @@ final class Run {
     return isFinishing;
   }
 
-  /** Returns whether the handler's own ending counts. No interrupt can reach the thread afterwards. */
+  /** Returns whether the handler's own ending counts. */
   private synchronized boolean finish(Ending ending) {
+    attempt.completion.close();
     boolean counts = !isOver && (whenStopped == null || isFinishing && ending.hasResult());
     end(counts ? ending : whenStopped);
     return counts;

@@ -23,14 +23,16 @@ final class Session implements Link.Participant {
   private static final long CONTESTED_PAUSE_MS = 1000;
   /** With nothing held, a worker that is shutting down waits no longer than this for the cluster. */
   private static final long GOODBYE_MS = 2000;
-  /** After the grace: how long handlers have to stop, and then how long the cluster has to hear of it. */
+  /** After the grace, how long the program waits for handlers to stop. */
   private static final long UNWIND_MS = 2000;
+  /** Once they have, how long the cluster has to hear of it. */
   private static final long HAND_BACK_MS = 5000;
   private static final long WARN_EVERY_MS = 10_000;
 
-  /** Gives why the worker has stopped, or null if it was asked to. */
+  /** Gives why the worker has stopped, or null if it was asked to. A handler that ignores its stop may keep the session longer. */
   final CompletableFuture<GavelException> exit = new CompletableFuture<>();
 
+  private final CompletableFuture<Void> over = new CompletableFuture<>();
   private final Link link;
   private final Completer completer;
   private final Claimant claimant;
@@ -47,6 +49,8 @@ final class Session implements Link.Participant {
   private Future<?> heartbeat;
   private Future<?> contestTimer;
   private Future<?> exitTimer;
+  private boolean isUnwound;
+  private Future<?> handBackTimer;
 
   private enum Life { SERVING, DRAINING, LEAVING, OVER }
 
@@ -94,11 +98,36 @@ final class Session implements Link.Participant {
     }
     if (life == Life.DRAINING) {
       graceTimers.add(link.loop.after(graceMs, () -> {
-        docket.isClosed = true;
+        docket.close();
         docket.runs().forEach(run -> run.stop(afterGrace));
       }));
-      graceTimers.add(link.loop.after(graceMs + UNWIND_MS, () -> docket.runs().forEach(Run::giveUp)));
-      graceTimers.add(link.loop.after(graceMs + UNWIND_MS + HAND_BACK_MS, () -> stop(null)));
+      graceTimers.add(link.loop.after(graceMs + UNWIND_MS, this::unwind));
+    }
+  }
+
+  /** To hand a job back frees its key, so a handler that still runs keeps the lease until it stops or the JVM ends. */
+  private void unwind() {
+    isUnwound = true;
+    if (!docket.runs().isEmpty()) {
+      var lastAct = new Thread(() -> {
+        link.loop.execute(() -> docket.runs().forEach(Run::giveUp));
+        over.join();
+      }, "gavel-hand-back");
+      try {
+        Runtime.getRuntime().addShutdownHook(lastAct);
+        over.thenRun(() -> Worker.removeShutdownHook(lastAct));
+        warn("a handler has not stopped, so the worker keeps its job until it does, or the JVM ends");
+        exit.complete(null);
+      } catch (IllegalStateException shuttingDown) {
+        docket.runs().forEach(Run::giveUp);
+      }
+    }
+    limitHandBack();
+  }
+
+  private void limitHandBack() {
+    if (isUnwound && handBackTimer == null && docket.runs().isEmpty()) {
+      handBackTimer = link.loop.after(HAND_BACK_MS, () -> stop(null));
     }
   }
 
@@ -198,6 +227,7 @@ final class Session implements Link.Participant {
       });
     }
     unreported.add(ending);
+    limitHandBack();
   }
 
   private void tell(WorkerReport.Builder report) {
@@ -212,7 +242,7 @@ final class Session implements Link.Participant {
       exitTimer = null;
       return;
     }
-    exitTimer = exitTimer == null ? link.loop.after(GOODBYE_MS, () -> stop(null)) : exitTimer;
+    exitTimer = exitTimer == null ? link.loop.after(GOODBYE_MS, this::stopWaiting) : exitTimer;
     // An earlier claim's grant may be followed by more jobs.
     if (claimant.isLatestGranted() && !docket.awaitsAny()) {
       life = Life.LEAVING;
@@ -221,15 +251,26 @@ final class Session implements Link.Participant {
     }
   }
 
+  private void stopWaiting() {
+    if (docket.awaitsAny()) {
+      exitTimer = null;
+      docket.close();
+    } else {
+      stop(null);
+    }
+  }
+
   private void stop(GavelException why) {
     if (life != Life.OVER) {
       life = Life.OVER;
       Loop.cancel(heartbeat);
       graceTimers.forEach(Loop::cancel);
+      Loop.cancel(handBackTimer);
       endSession();
       completer.close();
       link.close();
       exit.complete(why);
+      over.complete(null);
     }
   }
 

@@ -36,6 +36,11 @@ final class TransactionRunner {
         earlier = outcomeAfter(attempt, failure);
         boolean mayPass = attempt.isDoomed || attempt.hasVictim() || Branch.isConflict(failure);
         if (earlier == null && !(mayPass && !attempt.hasFate(Branch.Fate.UNPROVEN) && pause(backoff, deadline))) {
+          if (failure instanceof OutcomeUnknownException) {
+            // It is a call's within the work. Under that call's key, a retry would pass for done.
+            throw new OutcomeUnknownException("it was rolled back, since a call within its work went unanswered; try again",
+                key.isEmpty() ? Client.newKey() : key, failure);
+          }
           throw failure;
         }
       }

@@ -5,7 +5,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import tools.jackson.databind.json.JsonMapper;
 
 /** A transaction to submit: parts for shards, and jobs to enqueue if it commits. Each method gives a changed copy. */
 public final class TransactionSpec {
@@ -53,12 +52,12 @@ public final class TransactionSpec {
     return new TransactionSpec(traced.build(), parts, jobs);
   }
 
-  Types.TransactionSpec.Builder encode(JsonMapper mapper) {
+  Types.TransactionSpec.Builder encode(Encoder encoder) {
     var spec = options.toBuilder();
     for (Part part : parts) {
-      spec.addParts(Types.Part.newBuilder().setShard(part.shard()).setPayload(Wire.payload(mapper, part.payload())));
+      spec.addParts(Types.Part.newBuilder().setShard(part.shard()).setPayload(encoder.encode(part.payload())));
     }
-    jobs.forEach(job -> spec.addJobs(job.encode(mapper)));
+    jobs.forEach(job -> spec.addJobs(job.encode(encoder)));
     return spec;
   }
 

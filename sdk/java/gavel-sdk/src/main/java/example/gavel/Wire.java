@@ -1,7 +1,5 @@
 package example.gavel;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import gavel.v1.Exchange.Reply.BodyCase;
 import gavel.v1.Exchange.Request;
 import gavel.v1.Types;
@@ -9,8 +7,6 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import tools.jackson.core.JacksonException;
-import tools.jackson.databind.json.JsonMapper;
 
 /** Turns a caller's arguments into requests. Whatever could end the stream for its other users is refused here. */
 final class Wire {
@@ -35,19 +31,6 @@ final class Wire {
       throw RefusedException.invalid(name + " must be well-formed text, and neither null, empty nor overlong");
     }
     return text;
-  }
-
-  static ByteString payload(JsonMapper mapper, Object value) {
-    if (value instanceof byte[] bytes) {
-      return ByteString.copyFrom(bytes);
-    } else if (value instanceof Payload payload) {
-      return payload.content;
-    }
-    try {
-      return UnsafeByteOperations.unsafeWrap(mapper.writeValueAsBytes(value));
-    } catch (JacksonException e) {
-      throw new RefusedException("invalid", "a payload cannot be encoded: " + e.getMessage(), null, e);
-    }
   }
 
   static Call.Subject submitJob(Types.JobSpec.Builder spec, Job.Wait until) {

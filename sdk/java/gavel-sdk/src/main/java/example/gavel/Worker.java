@@ -153,7 +153,7 @@ public final class Worker implements AutoCloseable {
     }
   }
 
-  private static boolean removeShutdownHook(Thread hook) {
+  static boolean removeShutdownHook(Thread hook) {
     try {
       return Runtime.getRuntime().removeShutdownHook(hook);
     } catch (IllegalStateException shuttingDown) {

@@ -18,9 +18,11 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.PrintStream;
+import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.util.HashMap;
@@ -38,6 +40,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** Lets the conformance suite drive this SDK. sdk/conformance/README.md describes what it must do. */
 public final class Agent {
   static final JsonMapper JSON = JsonMapper.builder().enable(JsonNodeFeature.WRITE_PROPERTIES_SORTED).build();
+  private static final boolean STAYS = System.getenv("STAYS") != null;
   private static final PrintStream EVENTS = System.out;
 
   static {
@@ -61,6 +64,9 @@ public final class Agent {
     }));
     try {
       say(Map.of("exit", work(arguments[1], arguments[2])));
+      if (STAYS) {
+        System.in.readAllBytes();
+      }
     } finally {
       said.complete(null);
     }
@@ -163,10 +169,28 @@ public final class Agent {
     try {
       var worker = new Worker(settings()).name(name).slots(16).handle(queue, Agent::handle);
       millisIn("GRACE_MS").ifPresent(worker::grace);
+      if (STAYS) {
+        onSigterm(worker::shutdown);
+      }
       worker.run();
       return "shutdown";
     } catch (GavelException e) {
       return e instanceof RefusedException ? "refused" : e.code();
+    }
+  }
+
+  /** In place of the JVM's shutdown. By reflection, since the compiler's warning about this API cannot be turned off. */
+  private static void onSigterm(Runnable action) {
+    try {
+      Class<?> signal = Class.forName("sun.misc.Signal");
+      Class<?> handler = Class.forName("sun.misc.SignalHandler");
+      signal.getMethod("handle", signal, handler).invoke(null, signal.getConstructor(String.class).newInstance("TERM"),
+          Proxy.newProxyInstance(Agent.class.getClassLoader(), new Class<?>[] {handler}, (self, method, arguments) -> {
+            action.run();
+            return null;
+          }));
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException(e);
     }
   }
 
@@ -181,6 +205,9 @@ public final class Agent {
         return null;
       }
     }
+    while (order.path("late").asBoolean(false) && !attempt.isStopRequested()) {
+      LockSupport.parkNanos(10_000_000);
+    }
     String text = order.path("text").asString("");
     return switch (order.path("do").asString("")) {
       case "fail" -> throw new IllegalStateException(text);
@@ -188,9 +215,25 @@ public final class Agent {
       case "crash" -> throw new StackOverflowError(text);
       case "snooze" -> attempt.number() > 3 ? text : new Snooze(Duration.ofMillis(order.get("delay_ms").asLong()));
       case "finish" -> finish(order, text);
+      case "complete" -> complete(attempt, order, text);
       case "exit" -> CompletableFuture.runAsync(() -> System.exit(1));
       default -> text;
     };
+  }
+
+  private static String complete(Attempt attempt, JsonNode order, String text) {
+    try (var client = new Client(settings())) {
+      client.runTransaction(tx -> {
+        tx.complete(attempt, text);
+        if (order.path("roll_back").asBoolean(false)) {
+          throw new SQLException("rolled back");
+        }
+      });
+    } catch (SQLException | GavelException e) {
+      e.printStackTrace();
+    }
+    say(Map.of("tried", attempt.key()));
+    return text;
   }
 
   /** A spec that can never work is refused as it is made, and so within the handler. */

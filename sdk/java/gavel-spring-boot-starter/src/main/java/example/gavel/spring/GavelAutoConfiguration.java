@@ -7,6 +7,7 @@ import example.gavel.Worker;
 import java.util.Optional;
 import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnMissingBean;
 import org.springframework.boot.context.properties.EnableConfigurationProperties;
 import org.springframework.context.ConfigurableApplicationContext;
@@ -36,6 +37,12 @@ public class GavelAutoConfiguration {
     Optional.ofNullable(properties.worker().name()).ifPresent(worker::name);
     Optional.ofNullable(properties.worker().slots()).ifPresent(worker::slots);
     return worker;
+  }
+
+  @Bean
+  @ConditionalOnClass(name = "org.springframework.jdbc.core.JdbcTemplate")
+  static RollbackInAttempts gavelRollbackRule() {
+    return new RollbackInAttempts();
   }
 
   @Bean

@@ -45,15 +45,20 @@ public final class GavelDataSource extends DelegatingDataSource implements AutoC
     }
   }
 
-  /** Each call goes by the thread's transaction of that moment, since a session may keep its connection across several. */
+  /**
+   * It belongs to the transaction in which it is taken or first used, and to that one's thread, even while another
+   * transaction runs within. Afterwards it is free again, since a session may keep its connection across several.
+   */
   private final class Handle implements InvocationHandler {
     private static final Set<String> CONTROLS = Set.of("commit", "rollback", "setAutoCommit", "getAutoCommit");
 
-    /** The transaction in whose callback it was taken, if any. It has had no part in that one. */
-    private final Scope ended = Optional.ofNullable(Scope.current()).filter(it -> !it.transaction.isOpen()).orElse(null);
+    /** The last transaction that it has belonged to, if any. */
+    private volatile Scope owner = Optional.ofNullable(Scope.current()).filter(it -> it.transaction.isOpen()).orElse(null);
     private Connection own;
     /** That was given back with autocommit off, so whatever had been written on it is lost. */
     private boolean wasCutShort;
+    /** An ORM may turn autocommit back on as it ends, which is not worth taking a connection for. */
+    private boolean owesAutoCommit;
     private boolean isClosed;
 
     @Override
@@ -78,24 +83,24 @@ public final class GavelDataSource extends DelegatingDataSource implements AutoC
     }
 
     private Object route(Method method, Object[] arguments) throws SQLException, ReflectiveOperationException {
-      Scope scope = Scope.current();
       if (isClosed) {
         throw new SQLException("the connection has been closed", "08003");
-      } else if (scope == null && TransactionSynchronizationManager.isActualTransactionActive()) {
+      }
+      Scope last = owner;
+      boolean isTied = last != null && last.transaction.isOpen();
+      if (last != null && last.thread != Thread.currentThread() && (isTied || !last.orm.isLentToThisThread())) {
+        throw new SQLException("this connection belongs to another thread's transaction; run its SQL on that thread", "25000");
+      }
+      Scope scope = isTied ? last : Scope.current();
+      if (scope == null && TransactionSynchronizationManager.isActualTransactionActive()) {
         throw new SQLException("shard \"" + shard + "\" is used in another manager's transaction, which would not commit it "
             + "with the rest; declare a GavelTransactionManager", "25000");
-      } else if (scope != null && scope != ended && CONTROLS.contains(method.getName())
-          && (arguments == null || arguments[0] instanceof Boolean)) {
-        return control(scope, method.getName(), arguments != null && (Boolean) arguments[0]);
-      } else if (wasCutShort && method.getName().equals("commit")) {
-        throw new SQLException("the connection's own transaction was rolled back when it was used in one of Gavel's", "40000");
-      } else if (scope != null && own == null && arguments == null && method.getName().matches("commit|rollback")) {
-        // A session that ran no SQL takes its first connection only to end its transaction.
-        return null;
-      } else if (scope == null || !scope.transaction.isOpen()) {
-        own = own == null ? obtainTargetDataSource().getConnection() : own;
-        return method.invoke(own, arguments);
       }
+      return scope != null && scope.transaction.isOpen() ? within(scope, method, arguments) : outside(scope != null, method, arguments);
+    }
+
+    private Object within(Scope scope, Method method, Object[] arguments) throws SQLException, ReflectiveOperationException {
+      owner = scope;
       // Threads that each held two of a pool's connections could wait for each other for ever.
       if (own != null) {
         if (!own.getAutoCommit()) {
@@ -104,20 +109,43 @@ public final class GavelDataSource extends DelegatingDataSource implements AutoC
         }
         releaseOwn();
       }
-      return method.invoke(scope.connection(shard, obtainTargetDataSource()), arguments);
-    }
-
-    /** An ORM begins its own transaction with these, and ends it once the real one is over. None joins the shard. */
-    private Object control(Scope scope, String name, boolean turnsAutoCommitOn) throws SQLException {
+      String name = method.getName();
+      if (name.equals("isWrapperFor") && arguments[0] == GavelDataSource.class) {
+        return false;
+      } else if (!CONTROLS.contains(name) || arguments != null && !(arguments[0] instanceof Boolean)) {
+        return method.invoke(scope.connection(shard, obtainTargetDataSource()), arguments);
+      }
+      // An ORM begins its own transaction with these. None joins the shard.
       if (name.equals("getAutoCommit")) {
         return false;
-      } else if (scope.transaction.isOpen() && (!name.equals("setAutoCommit") || turnsAutoCommitOn)) {
+      } else if (arguments == null || (Boolean) arguments[0]) {
         scope.setRollbackOnly();
         if (!name.equals("rollback")) {
           throw new SQLException("a branch cannot commit by itself; leave the commit to Gavel", "2D000");
         }
       }
       return null;
+    }
+
+    /** {@code isEnding}: the thread's transaction is over, and ORMs are ending theirs, or callbacks are running. */
+    private Object outside(boolean isEnding, Method method, Object[] arguments) throws SQLException, ReflectiveOperationException {
+      String name = method.getName();
+      if (isEnding && arguments == null && name.matches("commit|rollback") && (own == null || own.getAutoCommit())) {
+        // Nothing is pending on it.
+        return null;
+      } else if (wasCutShort && name.equals("commit")) {
+        throw new SQLException("the connection's own transaction was rolled back when it was used in one of Gavel's", "40000");
+      } else if (own == null && name.equals("setAutoCommit") && (Boolean) arguments[0]) {
+        owesAutoCommit = true;
+        return null;
+      } else if (own == null) {
+        own = obtainTargetDataSource().getConnection();
+        if (owesAutoCommit) {
+          owesAutoCommit = false;
+          own.setAutoCommit(true);
+        }
+      }
+      return method.invoke(own, arguments);
     }
 
     private void releaseOwn() throws SQLException {

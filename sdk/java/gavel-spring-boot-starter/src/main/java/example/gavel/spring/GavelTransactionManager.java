@@ -5,6 +5,7 @@ import example.gavel.Client;
 import example.gavel.GavelException;
 import example.gavel.JobSpec;
 import example.gavel.OpenTransaction;
+import example.gavel.OutcomeUnknownException;
 import example.gavel.RefusedException;
 import example.gavel.Transaction;
 import java.sql.SQLException;
@@ -36,25 +37,28 @@ import org.springframework.util.function.SingletonSupplier;
  */
 public class GavelTransactionManager extends AbstractPlatformTransactionManager implements BeanFactoryAware {
   private final transient Client client;
+  private final transient StaleCaches staleCaches;
   private transient Supplier<Function<TransactionDefinition, Scope.Orm>> orms = () -> definition -> Scope.Orm.NONE;
 
   /** As a bean, it finds the persistence units by itself. */
   public GavelTransactionManager(Client client) {
     this.client = Objects.requireNonNull(client);
+    staleCaches = new StaleCaches(client);
   }
 
   @Override
   public void setBeanFactory(BeanFactory beans) {
     ClassLoader loader = getClass().getClassLoader();
-    if (ClassUtils.isPresent("org.hibernate.Session", loader)
+    if (ClassUtils.isPresent("jakarta.persistence.EntityManager", loader)
         && ClassUtils.isPresent("org.springframework.orm.jpa.EntityManagerHolder", loader)) {
-      orms = SingletonSupplier.of(() -> HibernateSessions.of((ListableBeanFactory) beans));
+      orms = SingletonSupplier.of(() -> JpaUnits.of((ListableBeanFactory) beans));
     }
   }
 
   /**
    * Does the work in a transaction of that key, as {@link Client#runTransaction(String, OpenTransaction.Work)} does, and
-   * with its exceptions. Transactional methods that the work calls take part in it.
+   * with its exceptions. Transactional methods that the work calls take part in it, and give it their isolation level and
+   * timeout. The work is not repeated if a session from before it held entities, since the rollback has detached those.
    */
   public Transaction run(String key, Runnable work) {
     return run(key, TransactionDefinition.withDefaults(), work);
@@ -65,14 +69,15 @@ public class GavelTransactionManager extends AbstractPlatformTransactionManager 
     if (TransactionSynchronizationManager.isActualTransactionActive() || definition.isReadOnly()) {
       throw new IllegalTransactionStateException("a transaction with a key can be neither within another, nor read-only");
     }
+    var template = new TransactionTemplate(this, definition);
+    template.setPropagationBehavior(TransactionDefinition.PROPAGATION_REQUIRED);
+    var tries = new Tries(template, work);
     try {
-      return client.runTransaction(key, attempt -> {
-        var template = new TransactionTemplate(this, definition);
-        template.setPropagationBehavior(TransactionDefinition.PROPAGATION_REQUIRED);
-        runIn(attempt, template, work);
-      });
+      return client.runTransaction(key, tries);
     } catch (SQLException e) {
       throw translate(e);
+    } catch (Unrepeatable e) {
+      throw tries.failure;
     }
   }
 
@@ -84,17 +89,6 @@ public class GavelTransactionManager extends AbstractPlatformTransactionManager 
   /** Has a job succeed if and only if the thread's transaction commits: see {@link OpenTransaction#complete}. */
   public void complete(Attempt attempt, Object result) {
     writing().complete(attempt, result);
-  }
-
-  private void runIn(OpenTransaction attempt, TransactionTemplate template, Runnable work) {
-    TransactionSynchronizationManager.bindResource(OpenTransaction.class, attempt);
-    try {
-      template.executeWithoutResult(status -> work.run());
-    } catch (UnexpectedRollbackException | TransactionSystemException e) {
-      throw e.getCause() instanceof GavelException cause ? cause : e;
-    } finally {
-      TransactionSynchronizationManager.unbindResourceIfPossible(OpenTransaction.class);
-    }
   }
 
   private static OpenTransaction writing() {
@@ -122,12 +116,14 @@ public class GavelTransactionManager extends AbstractPlatformTransactionManager 
   @Override
   protected void doBegin(Object transaction, TransactionDefinition definition) {
     var handle = (Handle) transaction;
+    Scope.Orm orm = orms.get().apply(definition);
     handle.ended = handle.scope == null ? null : doSuspend(handle);
     var keyed = (OpenTransaction) TransactionSynchronizationManager.unbindResourceIfPossible(OpenTransaction.class);
-    var scope = new Scope(keyed == null ? client.begin() : keyed, definition, orms.get().apply(definition));
+    var scope = new Scope(keyed == null ? client.begin() : keyed, definition, orm);
     if (determineTimeout(definition) != TransactionDefinition.TIMEOUT_DEFAULT) {
       scope.setTimeoutInSeconds(determineTimeout(definition));
     }
+    scope.isKeyed = keyed != null;
     handle.scope = scope;
     try {
       doResume(handle, scope);
@@ -139,8 +135,12 @@ public class GavelTransactionManager extends AbstractPlatformTransactionManager 
 
   @Override
   protected Object doSuspend(Object handle) {
+    Scope scope = Scope.current();
+    if (scope.transaction.isOpen()) {
+      scope.orm.beforeSuspension();
+    }
     ((Handle) handle).scope = null;
-    var scope = (Scope) TransactionSynchronizationManager.unbindResource(Scope.class);
+    TransactionSynchronizationManager.unbindResource(Scope.class);
     scope.orm.unbind();
     return scope;
   }
@@ -151,11 +151,27 @@ public class GavelTransactionManager extends AbstractPlatformTransactionManager 
     ((Scope) suspended).orm.bind();
   }
 
-  /** By {@link #doCommit}, Spring has closed the sessions that it opened by itself. */
+  /** This is the only step that Spring also takes for a method that takes part in a transaction. */
   @Override
-  protected void prepareForCommit(DefaultTransactionStatus status) {
-    if (status.isNewTransaction() && !status.isReadOnly()) {
-      ((Handle) status.getTransaction()).scope.orm.checkOtherUnits();
+  protected void prepareSynchronization(DefaultTransactionStatus status, TransactionDefinition definition) {
+    super.prepareSynchronization(status, definition);
+    if (!status.hasTransaction()) {
+      return;
+    }
+    Scope scope = ((Handle) status.getTransaction()).scope;
+    if (status.isNewTransaction()) {
+      scope.orm.watchers().forEach(TransactionSynchronizationManager::registerSynchronization);
+      return;
+    }
+    try {
+      scope.requireIsolation(definition.getIsolationLevel());
+    } catch (SQLException e) {
+      throw translate(e);
+    }
+    int timeout = definition.getTimeout();
+    if (scope.isKeyed && timeout != TransactionDefinition.TIMEOUT_DEFAULT
+        && (!scope.hasTimeout() || scope.getTimeToLiveInSeconds() > timeout)) {
+      scope.setTimeoutInSeconds(timeout);
     }
   }
 
@@ -175,12 +191,14 @@ public class GavelTransactionManager extends AbstractPlatformTransactionManager 
     }
   }
 
-  private static void decide(Scope scope) {
+  private void decide(Scope scope) {
     try {
       if (scope.isRollbackOnly() || scope.hasTimeout() && scope.getDeadline().getTime() <= System.currentTimeMillis()) {
         throw new UnexpectedRollbackException("the transaction has timed out, or been marked for rollback");
+      } else if (scope.isAskedToStop()) {
+        throw new UnexpectedRollbackException("nothing was committed, since the job's attempt has been asked to stop");
       } else if (!scope.transaction.isEmpty()) {
-        scope.transaction.commit();
+        submit(scope);
       }
       scope.close();
     } catch (SQLException e) {
@@ -189,6 +207,18 @@ public class GavelTransactionManager extends AbstractPlatformTransactionManager 
       throw new UnexpectedRollbackException("nothing was committed: " + e.getMessage(), e);
     } catch (GavelException e) {
       throw new TransactionSystemException("transaction " + e.key() + " may yet commit: " + e.getMessage(), e);
+    }
+  }
+
+  private void submit(Scope scope) throws SQLException {
+    try {
+      Transaction outcome = scope.transaction.commit();
+      if (!outcome.applied() && !outcome.parts().isEmpty()) {
+        scope.orm.cacheEviction().ifPresent(evict -> staleCaches.watch(outcome.key(), evict));
+      }
+    } catch (OutcomeUnknownException e) {
+      scope.orm.cacheEviction().ifPresent(evict -> staleCaches.watch(e.key(), evict));
+      throw e;
     }
   }
 
@@ -223,6 +253,43 @@ public class GavelTransactionManager extends AbstractPlatformTransactionManager 
     RuntimeException known = new SQLExceptionSubclassTranslator().translate("preparing a branch", null, error);
     return known == null ? new UncategorizedSQLException("preparing a branch", null, error) : known;
   }
+
+  /** The tries of one {@link #run}. */
+  private static final class Tries implements OpenTransaction.Work {
+    private final TransactionTemplate template;
+    private final Runnable work;
+    private boolean hasDetachedEntities;
+    private RuntimeException failure;
+
+    Tries(TransactionTemplate template, Runnable work) {
+      this.template = template;
+      this.work = work;
+    }
+
+    @Override
+    public void run(OpenTransaction attempt) {
+      // Nobody would flush the work's changes to them, and the rest would commit.
+      if (hasDetachedEntities) {
+        throw new Unrepeatable();
+      }
+      TransactionSynchronizationManager.bindResource(OpenTransaction.class, attempt);
+      try {
+        template.executeWithoutResult(status -> {
+          hasDetachedEntities = Scope.current().orm.hadEntities();
+          work.run();
+        });
+      } catch (RuntimeException e) {
+        boolean isWrapped = e instanceof UnexpectedRollbackException || e instanceof TransactionSystemException;
+        failure = isWrapped && e.getCause() instanceof GavelException cause ? cause : e;
+        throw failure;
+      } finally {
+        TransactionSynchronizationManager.unbindResourceIfPossible(OpenTransaction.class);
+      }
+    }
+  }
+
+  /** It has no cause, so it is not taken for a conflict. */
+  private static final class Unrepeatable extends RuntimeException {}
 
   private static final class Handle implements SmartTransactionObject {
     Scope scope;

@@ -1,24 +1,26 @@
 package example.gavel.spring;
 
+import jakarta.persistence.EntityManager;
 import jakarta.persistence.EntityManagerFactory;
 import jakarta.persistence.RollbackException;
 import jakarta.transaction.Synchronization;
-import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
-import javax.sql.DataSource;
+import java.util.Optional;
 import org.apache.commons.logging.LogFactory;
 import org.hibernate.FlushMode;
 import org.hibernate.Session;
-import org.springframework.beans.factory.BeanFactoryUtils;
-import org.springframework.beans.factory.ListableBeanFactory;
+import org.hibernate.SessionFactory;
+import org.hibernate.cache.internal.NoCachingRegionFactory;
+import org.hibernate.engine.spi.SessionFactoryImplementor;
+import org.hibernate.engine.spi.SessionImplementor;
 import org.springframework.dao.support.DataAccessUtils;
 import org.springframework.orm.jpa.EntityManagerFactoryInfo;
 import org.springframework.orm.jpa.EntityManagerFactoryUtils;
 import org.springframework.orm.jpa.EntityManagerHolder;
 import org.springframework.transaction.TransactionDefinition;
 import org.springframework.transaction.UnexpectedRollbackException;
+import org.springframework.transaction.support.TransactionSynchronization;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
 
 /** A transaction's session of each persistence unit that is on a {@link GavelDataSource}. */
@@ -26,6 +28,8 @@ final class HibernateSessions implements Scope.Orm {
   private final List<Unit> units = new ArrayList<>();
   private final TransactionDefinition definition;
   private final List<EntityManagerFactory> factories;
+  private final OtherUnits others = new OtherUnits(HibernateSessions::isKnownClean);
+  private boolean hadEntities;
   private boolean hasBegun;
   private boolean hasCommitted;
   private RuntimeException failure;
@@ -39,31 +43,39 @@ final class HibernateSessions implements Scope.Orm {
     this.definition = definition;
   }
 
-  static Function<TransactionDefinition, Scope.Orm> of(ListableBeanFactory beans) {
-    List<EntityManagerFactory> factories = BeanFactoryUtils.beansOfTypeIncludingAncestors(beans, EntityManagerFactory.class)
-        .values().stream().filter(it -> it instanceof EntityManagerFactoryInfo info && isOnAShard(info.getDataSource()))
-        .toList();
-    return definition -> new HibernateSessions(factories, definition);
+  static Scope.Orm of(List<EntityManagerFactory> factories, TransactionDefinition definition) {
+    return new HibernateSessions(factories, definition);
   }
 
-  /** Libraries for tracing and logging wrap every data source. */
-  private static boolean isOnAShard(DataSource source) {
-    try {
-      return source instanceof GavelDataSource || source != null && source.isWrapperFor(GavelDataSource.class);
-    } catch (SQLException | IllegalStateException e) {
-      return false;
-    }
+  static boolean isHibernates(EntityManagerFactory factory) {
+    return factory instanceof SessionFactory;
   }
 
-  /** Spring lets any unit be written to in a transaction. Nobody would flush one that is not in it. */
+  private static boolean isKnownClean(EntityManager manager) {
+    return manager.getDelegate() instanceof Session session && !session.isDirty();
+  }
+
   @Override
-  public void checkOtherUnits() {
-    for (Object resource : TransactionSynchronizationManager.getResourceMap().values()) {
-      if (resource instanceof EntityManagerHolder holder && holder.isSynchronizedWithTransaction()
-          && !holder.getEntityManager().getTransaction().isActive() && holder.getEntityManager().unwrap(Session.class).isDirty()) {
-        throw new IllegalStateException("nothing was committed, since a persistence unit that has changes is not on a GavelDataSource");
-      }
-    }
+  public List<TransactionSynchronization> watchers() {
+    return definition.isReadOnly() ? List.of() : List.of(others);
+  }
+
+  @Override
+  public boolean hadEntities() {
+    return hadEntities;
+  }
+
+  @Override
+  public boolean isLentToThisThread() {
+    return units.stream().anyMatch(unit -> !unit.isOwn() && TransactionSynchronizationManager.getResource(unit.factory()) == unit.holder());
+  }
+
+  @Override
+  public Optional<Runnable> cacheEviction() {
+    List<SessionFactory> caching = factories.stream().map(it -> it.unwrap(SessionFactory.class))
+        .filter(it -> !(it.unwrap(SessionFactoryImplementor.class).getCache().getRegionFactory() instanceof NoCachingRegionFactory))
+        .toList();
+    return caching.isEmpty() ? Optional.empty() : Optional.of(() -> caching.forEach(it -> it.getCache().evictAllRegions()));
   }
 
   @Override
@@ -87,8 +99,25 @@ final class HibernateSessions implements Scope.Orm {
     holder.setSynchronizedWithTransaction(true);
     if (definition.isReadOnly()) {
       session.setHibernateFlushMode(FlushMode.MANUAL);
+    } else if (session.getHibernateFlushMode() == FlushMode.MANUAL) {
+      session.setHibernateFlushMode(FlushMode.AUTO);
+    }
+    hadEntities |= session.getStatistics().getEntityCount() > 0;
+    if (session.unwrap(SessionImplementor.class).getJdbcCoordinator().getLogicalConnection().isPhysicallyConnected()) {
+      tieConnection(session);
     }
     session.getTransaction().begin();
+  }
+
+  /** Any call that reaches its handle ties that to this transaction. This one passes lazy proxies, and joins no shard. */
+  private static void tieConnection(Session session) {
+    session.doWork(connection -> connection.isWrapperFor(GavelDataSource.class));
+  }
+
+  /** A session that has yet to take a connection would take the inner transaction's, for a lazy load. */
+  @Override
+  public void beforeSuspension() {
+    units.forEach(unit -> tieConnection(unit.session()));
   }
 
   @Override
@@ -115,6 +144,9 @@ final class HibernateSessions implements Scope.Orm {
       // A later session's listeners may have written to an earlier one.
       for (int earlier = 0; earlier < place - 1 && !definition.isReadOnly(); earlier++) {
         units.get(earlier).session().flush();
+      }
+      if (!definition.isReadOnly()) {
+        others.check();
       }
       decision.run();
       hasCommitted = true;

@@ -1,13 +1,18 @@
 package example.gavel.spring;
 
+import example.gavel.Attempt;
 import example.gavel.OpenTransaction;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import javax.sql.DataSource;
+import org.springframework.transaction.IllegalTransactionStateException;
 import org.springframework.transaction.TransactionDefinition;
 import org.springframework.transaction.support.ResourceHolderSupport;
+import org.springframework.transaction.support.TransactionSynchronization;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
 
 /** The transaction that is bound to a thread. One that only reads has plain connections, and never calls the cluster. */
@@ -15,9 +20,15 @@ final class Scope extends ResourceHolderSupport {
   final OpenTransaction transaction;
   final boolean isReadOnly;
   final Orm orm;
+  final Thread thread = Thread.currentThread();
+  /** It was begun by {@link GavelTransactionManager#run}, to give a key to the methods within it. */
+  boolean isKeyed;
 
-  private final int isolation;
+  /** The attempt that it works for, if any. One that was begun after a stop is cleaning up. */
+  private final Attempt attempt = Optional.ofNullable(Attempts.current()).filter(it -> !it.isStopRequested()).orElse(null);
+  private final Map<String, DataSource> joined = new HashMap<>();
   private final Map<String, Reader> readers = new HashMap<>();
+  private int isolation;
 
   /** What the transaction needs of an ORM. */
   interface Orm {
@@ -28,7 +39,26 @@ final class Scope extends ResourceHolderSupport {
       decision.run();
     }
 
-    default void checkOtherUnits() {}
+    default List<TransactionSynchronization> watchers() {
+      return List.of();
+    }
+
+    /** Whether a session from before the transaction held entities, which a rollback detaches. */
+    default boolean hadEntities() {
+      return false;
+    }
+
+    /** Whether a session from before the transaction has moved to this thread, as with an asynchronous web request. */
+    default boolean isLentToThisThread() {
+      return false;
+    }
+
+    /** Empty if nothing is cached beyond a session. */
+    default Optional<Runnable> cacheEviction() {
+      return Optional.empty();
+    }
+
+    default void beforeSuspension() {}
 
     default void rollBack() {}
 
@@ -60,11 +90,42 @@ final class Scope extends ResourceHolderSupport {
   Connection connection(String shard, DataSource source) throws SQLException {
     checkTime();
     if (!isReadOnly) {
-      return transaction.join(shard, source, isolation);
+      Connection connection = transaction.join(shard, source, isolation);
+      joined.put(shard, source);
+      return connection;
     } else if (!readers.containsKey(shard)) {
       readers.put(shard, beginReading(source.getConnection()));
     }
     return readers.get(shard).connection();
+  }
+
+  /** A method that takes part gets the level that it asks for, or is refused. The strictest does for any other. */
+  void requireIsolation(int asked) throws SQLException {
+    if (asked == TransactionDefinition.ISOLATION_DEFAULT || satisfies(isolation, asked)) {
+      return;
+    }
+    boolean isPossible = isolation == TransactionDefinition.ISOLATION_DEFAULT || satisfies(asked, isolation);
+    for (Reader reader : readers.values()) {
+      isPossible &= satisfies(reader.connection().getTransactionIsolation(), asked);
+    }
+    if (!isPossible) {
+      throw new IllegalTransactionStateException("a method asks for another isolation level than that of the transaction that it takes "
+          + "part in; ask for the level on the outermost one");
+    }
+    for (Map.Entry<String, DataSource> shard : joined.entrySet()) {
+      transaction.join(shard.getKey(), shard.getValue(), asked);
+    }
+    isolation = asked;
+    TransactionSynchronizationManager.setCurrentTransactionIsolationLevel(asked);
+  }
+
+  private static boolean satisfies(int level, int asked) {
+    return level == asked || level == TransactionDefinition.ISOLATION_SERIALIZABLE;
+  }
+
+  /** Its attempt's ending will not count, so the next would repeat whatever it committed. */
+  boolean isAskedToStop() {
+    return !isReadOnly && attempt != null && attempt.isStopRequested();
   }
 
   void checkTime() {

@@ -41,6 +41,7 @@ final class WorkerLifecycle implements SmartInitializingSingleton, SmartLifecycl
   @Override
   public void afterSingletonsInstantiated() {
     hooks.orderedStream().forEach(worker::around);
+    worker.around(Attempts::bind);
     for (String name : context.getBeanNamesForType(Object.class)) {
       Class<?> type = AutoProxyUtils.determineTargetClass(context.getBeanFactory(), name);
       if (type == null || ScopedProxyUtils.isScopedTarget(name) || !AnnotationUtils.isCandidateClass(type, GavelHandler.class)) {

@@ -1,0 +1,48 @@
+package example.gavel;
+
+import gavel.v1.Exchange.WorkerReport.Ending;
+
+/** What has become of the application's own transactions that were to complete one attempt. */
+final class Completion {
+  private boolean isBegun;
+  private boolean isClosed;
+  private boolean hasCommitted;
+  /** Those that have been sent, and not refused. */
+  private int inDoubt;
+
+  synchronized void begin() {
+    isBegun = true;
+  }
+
+  /** The attempt has been asked to stop, or has ended. Its work may be half done, though the cluster still takes it for current. */
+  synchronized void close() {
+    isClosed = true;
+  }
+
+  synchronized void checkOpen() {
+    if (isClosed) {
+      throw new RefusedException("attempt_superseded", "nothing was committed, since the attempt has been asked to stop, or has ended",
+          null, null);
+    }
+  }
+
+  synchronized void send() {
+    checkOpen();
+    inDoubt++;
+  }
+
+  synchronized void settle(boolean isCommitted) {
+    assert inDoubt > 0;
+    inDoubt--;
+    hasCommitted |= isCommitted;
+  }
+
+  /** What a handler's return comes to. */
+  synchronized Ending afterReturn(Ending success) {
+    if (!isBegun || hasCommitted) {
+      return success;
+    }
+    return inDoubt > 0 ? Endings.unknown("the handler returned while the transaction that completes its job was undecided")
+        : Endings.error("the handler returned, but the transaction that was to complete its job has not committed");
+  }
+}

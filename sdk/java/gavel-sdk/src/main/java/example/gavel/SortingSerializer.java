@@ -1,0 +1,108 @@
+package example.gavel;
+
+import java.io.StringWriter;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.Spliterator;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.type.WritableTypeId;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.cfg.JsonNodeFeature;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.jsontype.TypeSerializer;
+import tools.jackson.databind.ser.std.DelegatingSerializer;
+
+/**
+ * Writes a collection that has no order of its own in the order of its members' JSON. The JVM draws the order of
+ * {@code Set.of}, and of a hash set of enums, at each start, which would make a program's retry another request.
+ */
+final class SortingSerializer extends DelegatingSerializer {
+  private static final JsonMapper CANONICAL = JsonMapper.builder().enable(JsonNodeFeature.WRITE_PROPERTIES_SORTED).build();
+
+  /** The cluster ignores the order of an object's members, and so does {@code key}. */
+  private record Member(String json, String key) {
+    /** By {@code digits}, 2 comes before 10. */
+    static final Comparator<Member> ORDER =
+        Comparator.comparingInt(Member::digits).thenComparing(Member::key).thenComparing(Member::json);
+
+    Member(String json) {
+      this(json, json.contains("{") ? CANONICAL.writeValueAsString(CANONICAL.readTree(json)) : json);
+    }
+
+    int digits() {
+      return Character.isDigit(json.charAt(0)) ? json.length() : 0;
+    }
+  }
+
+  SortingSerializer(ValueSerializer<?> usual) {
+    super(usual);
+  }
+
+  @Override
+  protected ValueSerializer<Object> newDelegatingInstance(ValueSerializer<?> usual) {
+    return new SortingSerializer(usual);
+  }
+
+  @Override
+  public void serialize(Object value, JsonGenerator generator, SerializationContext context) {
+    List<Member> members = sorted(value, context);
+    if (members == null) {
+      super.serialize(value, generator, context);
+      return;
+    }
+    generator.writeStartArray(value);
+    members.forEach(member -> generator.writeRawValue(member.json()));
+    generator.writeEndArray();
+  }
+
+  @Override
+  public void serializeWithType(Object value, JsonGenerator generator, SerializationContext context, TypeSerializer types) {
+    List<Member> members = sorted(value, context);
+    if (members == null) {
+      super.serializeWithType(value, generator, context, types);
+      return;
+    }
+    WritableTypeId id = types.writeTypePrefix(generator, context, types.typeId(value, JsonToken.START_ARRAY));
+    members.forEach(member -> generator.writeRawValue(member.json()));
+    types.writeTypeSuffix(generator, context, id);
+  }
+
+  /** Null if it is to be written as usual. */
+  private List<Member> sorted(Object value, SerializationContext context) {
+    if (!lacksOrder((Collection<?>) value)) {
+      return null;
+    }
+    var text = new StringWriter();
+    try (JsonGenerator apart = context.createGenerator(text)) {
+      super.serialize(value, apart, context);
+    }
+    String json = text.toString();
+    var members = new ArrayList<Member>();
+    try (JsonParser parser = CANONICAL.createParser(json)) {
+      if (parser.nextToken() != JsonToken.START_ARRAY) {
+        return null;
+      }
+      while (parser.nextToken() != JsonToken.END_ARRAY) {
+        int from = (int) parser.currentTokenLocation().getCharOffset();
+        parser.skipChildren().finishToken();
+        members.add(new Member(json.substring(from, (int) parser.currentLocation().getCharOffset())));
+      }
+    }
+    members.sort(Member.ORDER);
+    return members;
+  }
+
+  /** The JDK's own collections all say whether they have an order. Of a library's, only a set is taken to lack one. */
+  private static boolean lacksOrder(Collection<?> value) {
+    boolean mayLack = value instanceof Set ? !(value instanceof EnumSet)
+        : !(value instanceof List) && value.getClass().getModule() == Set.class.getModule();
+    return mayLack && value.size() > 1 && !value.spliterator().hasCharacteristics(Spliterator.ORDERED);
+  }
+}
