@@ -1,14 +1,26 @@
 """In Java, a try owns what it uses, and anything else is refused aloud."""
 
+import contextlib
 import json
 import os
 import signal
 import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
 
 from gavel.v1 import exchange_pb2 as pb
-from rig import JAVA, PATIENCE, Proxy, Stream
+from rig import BUILT, JAVA, PATIENCE, STEADY, Cluster, Proxy, Stream
 from rig.bank import Bank
 from test_java import bank  # noqa: F401
+
+
+@pytest.fixture
+def cluster(tmp_path: Path) -> Iterator[Cluster]:
+    """The test's own, since the programs choose their keys and queues."""
+    with contextlib.closing(Cluster(BUILT / "gavel", tmp_path, server_flags=STEADY)) as cluster:
+        yield cluster
 
 
 def outcomes_of(program: str, bank: Bank, proxy: Proxy) -> dict[str, str]:  # noqa: F811

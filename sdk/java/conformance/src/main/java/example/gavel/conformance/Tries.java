@@ -44,7 +44,7 @@ public final class Tries {
   }
 
   /** Takes {@code SHARD_A URL_A SHARD_B URL_B}. The first is on PostgreSQL, and the second on MySQL. */
-  public static void main(String[] arguments) {
+  public static void main(String[] arguments) throws SQLException {
     var tries = new Tries(arguments);
     try {
       tries.shareWithThreads();
@@ -123,7 +123,7 @@ public final class Tries {
         }));
   }
 
-  private void mistakeOneCallForAnother() {
+  private void mistakeOneCallForAnother() throws SQLException {
     outcomes.put("a second completion", told(() -> client.runTransaction(tx -> {
       for (String key : List.of("first", "second")) {
         tx.complete(Attempt.forTest(JobSpec.of("q", 1).key(key)), null);
